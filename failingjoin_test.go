@@ -102,6 +102,25 @@ func TestATagInPortWhoseTimeoutIsSpentStillHearsThatItCameTooLate(t *testing.T) 
 	})
 }
 
+// A busy machine only makes the wait longer, so one quick try will do.
+func TestATagAtSeaGetsNoSecondTimeoutToBeClaimed(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	f := newFleet(t, 1, 5)
+	boat := f.join("boat")
+	link.HandleCall(f.stations[0].node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
+		return exchange.ClaimAnswer{}, op.Sleep(ctx, time.Hour)
+	})
+	eventually(t, "a tag whose timeout was spent ended soon", func() bool {
+		f.cutOff(true)
+		eventually(t, "the boat was at sea", func() bool { return !boat.online() })
+		f.cutOff(false)
+		began := time.Now()
+		must(boat.Tag(op.Charge(op.WithTimeout(patient, timeout), timeout), "paper", ""))
+		return time.Since(began) <= timeout*3/4
+	})
+}
+
 func TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 5)

@@ -208,3 +208,12 @@ func TestACheckThatStartsAgainGoesOnWhileItMoves(t *testing.T) {
 		t.Errorf("the notices earned %v, and not %v", earned, want)
 	}
 }
+
+func TestKnownBugWorkThatACheckRepeatsRenewsWhatIsLeftOfItsTimeout(t *testing.T) {
+	knownbug.Expect(t, "that had been read before", func(t *testing.T) {
+		same := []op.Progress{read(1)}
+		if given, earned := checkThatBreaksOff(t, 0, same, same); earned[1] >= given[1] {
+			t.Errorf("a segment that had been read before gave the try all of its %v again", given[1])
+		}
+	})
+}
