@@ -29,3 +29,12 @@ A root that has just been settled is still being copied, so the leader asks agai
 That is progress. The recorder's trace didn't show it, as it is made on the station.
 
 Seeds 741, 811, 812 and 814 were run with the fixes. The recorder still flags 11 checks in them. The four of 812 ran without that log. Each of the other seven ended within its timeout of a new segment.
+
+## Still open
+**A late word, and then a question.** Found by a tester of the timeouts, in [a traced run](late-exits-that-are-left.md#a-traced-hunt). On a link that kept breaking, the station's word that it had run out of time came 0.74 s after the timeout.
+The boat then asked for 0.8 s whether the root was collected, and so exited 1.55 s late, where the contract allows 1.5. A caller puts up with silence for 1.25 s after its timeout, so it can be about 2 s.
+To leave that question out would turn "collected" into exit 3 whenever a station is slow, so it stays. `TestKnownBugAVerifyWhoseStationIsLateStillAsksWhyItFailed` shows it.
+
+**Work that is repeated.** Found by a second reader of the tests, and not seen in a run. A try that reads the same segments again no longer makes the timeout whole, but each of them renews what that try was given.
+The contract counts none of that as progress. But without it, a check that takes longer than its timeout could never finish once it had lost its station (`TestACheckThatStartsAgainGoesOnWhileItMoves`).
+`TestKnownBugWorkThatACheckRepeatsRenewsWhatIsLeftOfItsTimeout` in `exchange` shows it.

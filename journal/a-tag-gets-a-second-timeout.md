@@ -8,7 +8,7 @@ That wait and one timeout are just 7 s.
 **Fix, at sea.** On a peer with no link to a station, `tag` and `tag --delete` give both only what is left of the timeout, and at least 0.5 s.
 A claim that was not confirmed is shown by `status`, and made again by upkeep or the next `sync`. The claim in a `sync` still has a timeout of its own. `tag --share` no longer waits for that lock beyond its timeout.
 
-**Test.** `TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking`, which fails without the fix.
+**Tests.** `TestATagAtSeaGetsNoSecondTimeoutToBeClaimed` and `TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking`, which fail without the fix.
 
 **Cost.** A boat that has spent its timeout, and has yet to dial a station, may end before it has reached one. The next `sync` then claims the root, and says so if the tag came too late.
 

@@ -280,3 +280,17 @@ Each change since d609c87 was held against the code, by a reader who wrote neith
 | `TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain`, for `TestKnownBugARestoredBoatThatRevertsASwappedImportLeavesItsRowsOut` | Yes, line for line. It fails without its fix |
 
 One test of a restored folder in `reimport_test.go` reverts with the message "a slip". Its lines are unchanged, but that revert now says that it is one, so it no longer stands for an older build's.
+
+## The tests of searches, checks ashore and claims, by a second reader
+Each is held against fd2c534.
+
+| Test | As strict as before? |
+|---|---|
+| `TestSearchesThatWaitForASilentPeerAreTakenOffTheTimeout`, for its known bug | Yes, line for line. But only one of its two stations has collected the root. The other cases are a known issue again, with a test |
+| `TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout`, for `TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout` | Not by itself. It has the same checks, but passes because its made-up network now charges its waits. `TestThatACommitsBaseIsCollectedIsNewsOnlyOnce` and `TestHalfOfTheStationsLeaveTimeToSeekACommitsCollectedBase` demand that of the real one |
+| `TestACheckThatStartsAgainDoesNotCountTheSameWorkAsProgress`, for its known bug | No. That allowed a repeated segment no renewal, and this only no whole one. The rest is [a known issue](a-check-ashore-ends-late.md#still-open) again, with a test. It does also check each try's timeout |
+| `TestACheckOnABadLinkEndsByItsTimeout`, for `TestKnownBugACheckOnABadLinkCanOverrunItsTimeout` | Yes. It has the same gaps and limit |
+| `TestASilenceIsJudgedByTheGapsBeforeIt` | Yes for a station's own check, with the same numbers. For another's, the rule has changed on purpose, and the test above holds it |
+| `TestVerifyAshoreNamesTheWrongSegment` | Yes. It demands the same count of the last notice that counts segments |
+| `TestKnownBugATagGetsASecondTimeoutToBeClaimed` | Yes in port, where its boat now is for sure. A boat with no link was left without a test of that limit, so `TestATagAtSeaGetsNoSecondTimeoutToBeClaimed` was added |
+| `TestARetainerThatMissedOneSearchIsFoundByTheNext`, for `TestACommandRemembersWhoRetainsACollectedRoot`; `TestATagGetsNoSecondTimeoutToBeClaimed`, which is gone; `TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking`, now at sea | All three are newer than fd2c534, and rightly follow what 5a5b992 took back. That commit's five new tests fail with it undone, and its two known bugs' tests then pass |

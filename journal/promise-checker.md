@@ -1201,7 +1201,7 @@ No time limit changed, and all 21 lies are caught. Nobody else has checked these
 | Q | 59 | A revert [undid its member's later write of the same value](revert-undoes-a-later-write.md) | Fixed |
 | D | 3 | `log --writers` [listed a writer twice](a-writer-is-listed-twice.md), and differently on two peers | Fixed |
 | A, W | 59, 74 | As above | Known issues |
-| L | 14 | An exit came over 1.5 s after the timeout, and the trace shows no progress that explains it | Open, in part. No test shows those that are left |
+| L | 14 | An exit came over 1.5 s after the timeout, and the trace shows no progress that explains it | [Hunted again](late-exits-that-are-left.md#a-traced-hunt). The causes that were found are known issues |
 | P | 14? | It came within a timeout of its last progress, but that was later than the judge believes | After a loss, a known issue |
 
 T1 to T3 are trial merges of unfinished work. T1 had ca9dcb4, a46a54c, 71bad53, edcd9a8, cd09d85 and 9caee00. T2 had 6c823e2, c8bfeb6, 8f2fac5, 0318069, 55d1ec8 and 961c317. T3 had 5e4f5f5, 8f2fac5, b1e9a08, 6e0818a, 55d1ec8 and 9b8772f.
