@@ -54,7 +54,7 @@ Of 42,210 calls, 2,055 exited 3 with a `--timeout`, and 177 of those over 1.5 s 
 | 1 | A check's station was late, and the boat then asked whether the root was collected | [A known issue](a-check-ashore-ends-late.md#still-open) |
 | 1 | Nothing, as the log of a check that stalled was not yet written out. It took 8.6 s for `5s` | Not known. With that mended, all of the next 74 late checks were progress |
 
-So no peer that kept running was late with a query or `diff` that got nowhere. A station passes over a silent custodian after 1.5 s, and that is the usual reason for one that takes its timeout and 1.5 s.
+So in these runs no peer that kept running was late with a query or `diff` that got nowhere. A station passes over a silent custodian after 1.5 s, and that is the usual reason for one that takes its timeout and 1.5 s.
 Some of the seven `history` calls owed their time only to the word that a parent was collected, after a vain wait of up to 2 s. That [counts as progress on purpose](history-waits-add-up.md#attempts-to-break-it).
 
 The earlier calls of [find L](promise-checker.md#finds) left no such trace, so it can't be shown that they had these causes, or [the searches'](searches-renew-a-timeout.md#still-open). These runs had no failing disks.

@@ -41,9 +41,12 @@ Also, a read that runs out of time as a last chance now exits 3 if a boat has ju
 Before that was undone, a story of 27 calls at old roots ran in the smaller half of a split. It allows 4.5 s for `3s` whatever the progress, and held in three runs of four, and with the build before in one of two. In the fourth, three calls took 7.0 s.
 They had got their commit after 3.9 s, past silent custodians, and then sought its base for one timeout. That is within the contract.
 
+A second reader then ran this build and fd2c534 on two fleets each, of five real stations, with one station or one boat paused. Boats and stations made 36 queries with timeouts of 1 to 8 s, at a collected root that another boat kept.
+This build answered 28 and exited 3 for the rest. fd2c534 answered 22, and called the root collected five times. No query failed here that had succeeded there.
+
 ## Still open
 While a station or boat is silent, a search waits a second for it if most witnesses have collected the root, and up to 5 s if only a boat has it. Its end makes the timeout whole, even if the command had heard it all before.
-Only the search for a root that this peer did not know is then charged again, with at most a quarter of the timeout. So the `revert` and the `log --root` above can be as late as they were.
+Only the search for a root that this peer did not know is then charged again, with at most a quarter of the timeout. So the `revert` and the `log --root` above can be as late as they were. Of the queries just above, those with `2s` beside a paused station exited 3 after 3.8 and 4.5 s.
 
 To charge that wait was tried, as told above. The fetch that follows may have to wait for the same silent peer before it turns to the boat, and then needs the whole timeout.
 `TestKnownBugEachSearchForACollectedRootRenewsATimeout` in `exchange` shows it.
