@@ -15,7 +15,6 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
@@ -189,37 +188,70 @@ func TestAPingDoesNotWaitForADiskThatIsNotingIdleRoots(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFullStationThatIsRestartedDeniesIdleRootsThatItHadNoRoomFor(t *testing.T) {
+func TestAFullStationThatIsRestartedDeniesNoIdleRootThatItHadNoRoomFor(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it denies that root", func(t *testing.T) {
-		s := stationsOf(t, 2)
-		store := must(chunk.Open("/store", chunk.Options{FS: diskInReserve{vfs.NewMem()}, Small: true, Log: slog.New(slog.DiscardHandler)}))
-		defer store.Close()
-		full := New(&exchange.Exchange{Self: s[1].x.Self, Store: store, Book: s[1].x.Book, Node: s[1].x.Node})
-		full.idle.inReserve = maxIdleInReserve
-		check(t, s[0].saveIdle([]idleNote{{Root: first}}, false))
-		check(t, full.PullIdle(patient, s[0].x.Self.ID()))
-		restarted := New(full.x)
-		restarted.SetCaughtUp(func() bool { return true })
-		if kept := must(restarted.keepIdle(patient, member.Member{}, idleQuestion{Ask: first})); kept == (keptIdle{Complete: true}) {
-			t.Error("it denies that root")
-		}
-	})
+	s := stationsOf(t, 2)
+	store := must(chunk.Open("/store", chunk.Options{FS: diskInReserve{vfs.NewMem()}, Small: true, Log: slog.New(slog.DiscardHandler)}))
+	defer store.Close()
+	full := New(&exchange.Exchange{Self: s[1].x.Self, Store: store, Book: s[1].x.Book, Node: s[1].x.Node})
+	full.idle.inReserve = maxIdleInReserve
+	check(t, s[0].saveIdle([]idleNote{{Root: first}}, false))
+	check(t, full.PullIdle(patient, s[0].x.Self.ID()))
+	restarted := New(full.x)
+	restarted.SetCaughtUp(func() bool { return true })
+	if kept := must(restarted.keepIdle(patient, member.Member{}, idleQuestion{Ask: first})); kept == (keptIdle{Complete: true}) {
+		t.Error("it denies that root")
+	}
 }
 
-func TestKnownBugStationsNeverAgreeOnIdleRootsThatAHostileOneHasPiledUp(t *testing.T) {
+func TestStationsAgreeOnIdleRootsThatAHostileOneHasPiledUp(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "they still differ", func(t *testing.T) {
-		s := stationsOf(t, 2)
-		s[0].idle.maxAnswer, s[1].idle.maxAnswer = 5, 5
-		for madeUp := range byte(9) {
-			must(s[0].keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{madeUp}, Tell: []chunk.Hash{first}}))
-		}
-		for range 3 {
-			check(t, s[1].PullIdle(patient, s[0].x.Self.ID()))
-		}
-		if s[0].IdleDigest() != s[1].IdleDigest() {
-			t.Error("they still differ")
-		}
-	})
+	s := stationsOf(t, 2)
+	s[0].idle.maxAnswer, s[1].idle.maxAnswer = 5, 5
+	for madeUp := range byte(9) {
+		must(s[0].keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{madeUp}, Tell: []chunk.Hash{first}}))
+	}
+	for range 3 {
+		check(t, s[1].PullIdle(patient, s[0].x.Self.ID()))
+	}
+	if s[0].IdleDigest() != s[1].IdleDigest() {
+		t.Error("they still differ")
+	}
+	if !s[1].hasAllIdle() {
+		t.Error("it still doesn't count")
+	}
+}
+
+func TestAStationThatCatchesUpFromAFullOneDeniesNoIdleRootThatThisLacks(t *testing.T) {
+	t.Parallel()
+	s := stationsOf(t, 3)
+	check(t, s[0].saveIdle([]idleNote{{Root: first}}, false))
+	check(t, s[1].setShort(s[0].x.Self.ID(), true))
+	s[2].SetCaughtUp(func() bool { return false })
+	check(t, s[2].PullIdle(patient, s[1].x.Self.ID()))
+	s[2].SetCaughtUp(func() bool { return true })
+	if kept := must(s[2].keepIdle(patient, member.Member{}, idleQuestion{Ask: first})); kept.Complete {
+		t.Errorf("it answers %+v", kept)
+	}
+	check(t, s[2].PullIdle(patient, s[0].x.Self.ID()))
+	if !New(s[2].x).hasAllIdle() {
+		t.Error("it doesn't count, although it has asked for itself")
+	}
+}
+
+func TestEveryPartOfTheIdleRootsCanBeCutOffAtOnce(t *testing.T) {
+	t.Parallel()
+	s := stationsOf(t, 2)
+	s[0].idle.maxAnswer = 1
+	var notes []idleNote
+	for i := range 2 * idleParts {
+		notes = append(notes, idleNote{Root: chunk.Hash{byte(i / 2), byte(i)}, By: member.ID{1}})
+	}
+	check(t, s[0].saveIdle(notes, true))
+	for range 3 {
+		check(t, s[1].PullIdle(patient, s[0].x.Self.ID()))
+	}
+	if s[0].IdleDigest() != s[1].IdleDigest() || !s[1].hasAllIdle() {
+		t.Error("they still differ")
+	}
 }

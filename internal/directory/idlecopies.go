@@ -15,16 +15,19 @@ import (
 
 // Stations copy the notes of idle roots from each other, as they do used tokens. There may be too many to hold
 // in memory, so a station keeps only a sum for each first byte of their roots, and asks for the parts that differ.
-var listIdleMethod = link.Method{Name: "directory.idle.list", MaxConcurrent: 4, MaxBytes: 8 << 10}
+var listIdleMethod = link.Method{Name: "directory.idle.list", MaxConcurrent: 4, MaxBytes: 32 << 10}
 
 const (
+	// shortPrefix lists the stations with notes that this one could not take.
+	shortPrefix = "idle/short/"
+
 	idleParts = 256
 	idlePage  = 4096 // notes, after which an answer takes no further part
 	// maxIdleInReserve is how many notes a full station still copies until it is restarted, so that it can agree with the others and retire.
 	maxIdleInReserve = 10_000
 	// maxIdleOfMember is the count of a member's notes in one part at which it can add no more. A part is copied whole, and a boat can make up roots.
 	maxIdleOfMember = 1024
-	// maxIdleAnswer is where a part is cut off, so that it fits in a message and in a batch.
+	// maxIdleAnswer is where a part is cut off, so that it fits in a message and in a batch. The next pull goes on from there.
 	maxIdleAnswer = 1 << 18
 )
 
@@ -51,7 +54,13 @@ type idleCopies struct {
 	mu   sync.Mutex // every ping takes it, so it is never held while the disk works
 	sums []uint64   // by part; nil until they are read. It is set under both locks
 
-	short sync.Map // the stations with notes that it could not take
+	short sync.Map // as under shortPrefix, which the disk may have refused
+	cuts  sync.Map // partOf → the idleNote after which the last pull was cut off
+}
+
+type partOf struct {
+	station member.ID
+	part    int
 }
 
 // idleCounts counts notes by member and part. It goes by the start of a member's id, which bounds it whatever ids a station makes up.
@@ -85,14 +94,17 @@ func (c *idleCopies) setSums(sums []uint64) {
 }
 
 type idleListQuestion struct {
-	Sums []uint64 // the caller's
-	From int      // the first part to look at
+	Sums  []uint64   // the caller's
+	From  int        // the first part to look at
+	After []idleNote `cbor:",omitempty"` // where to go on, in the parts that were cut off
 }
 
 // An idleList has the notes of the next parts that differ.
 type idleList struct {
-	Notes []idleNote `cbor:",omitempty"`
-	Next  int        // the first part that was not looked at
+	Notes []idleNote  `cbor:",omitempty"`
+	Next  int         // the first part that was not looked at
+	Cut   bool        `cbor:",omitempty"` // the part of the last note has more
+	Short []member.ID `cbor:",omitempty"` // the stations with notes that the callee could not take
 }
 
 func (d *Directory) idlePart(part int) (notes []idleNote, err error) {
@@ -204,53 +216,112 @@ func (d *Directory) applyIdle(notes []idleNote, copied bool) error {
 }
 
 func (d *Directory) listIdle(_ context.Context, _ member.Member, q idleListQuestion) (list idleList, err error) {
+	list.Short = d.shortOf()
 	sums, err := d.idleSums()
-	for list.Next = max(q.From, 0); list.Next < idleParts && err == nil && len(list.Notes) < idlePage; list.Next++ {
+	for list.Next = max(q.From, 0); list.Next < idleParts && err == nil && len(list.Notes) < idlePage && !list.Cut; list.Next++ {
 		if part := list.Next; part >= len(q.Sums) || sums[part] != q.Sums[part] {
 			var notes []idleNote
 			notes, err = d.idlePart(part)
-			list.Notes = append(list.Notes, notes[:min(len(notes), d.idle.maxAnswer)]...)
+			if i := slices.IndexFunc(q.After, func(n idleNote) bool { return int(n.Root[0]) == part }); i >= 0 {
+				notes = notes[slices.Index(notes, q.After[i])+1:]
+			}
+			list.Notes, list.Cut = append(list.Notes, notes[:min(len(notes), d.idle.maxAnswer)]...), len(notes) > d.idle.maxAnswer
 		}
 	}
 	return list, err
 }
 
 // PullIdle takes in, durably, all of another station's notes of idle roots. A station that has no room for them,
-// or gets a part that is cut off, may catch up all the same, but no longer says of any root that nobody has told of it.
+// or gets only a page of some part, may catch up all the same, but no longer says of any root that nobody has told of it.
 func (d *Directory) PullIdle(ctx context.Context, from member.ID) error {
 	sums, err := d.idleSums()
-	cut := false
-	for q := (idleListQuestion{Sums: sums}); err == nil && q.From < idleParts; {
-		var list idleList
-		if list, err = link.Call[idleListQuestion, idleList](ctx, d.x.Node, link.Target{ID: from}, listIdleMethod, q); err != nil {
+	if err != nil {
+		return err
+	}
+	q := idleListQuestion{Sums: sums}
+	for part := range idleParts {
+		if n, cut := d.idle.cuts.Load(partOf{from, part}); cut {
+			q.After = append(q.After, n.(idleNote))
+		}
+	}
+	short := len(q.After) > 0
+	for q.From < idleParts {
+		list, err := link.Call[idleListQuestion, idleList](ctx, d.x.Node, link.Target{ID: from}, listIdleMethod, q)
+		if err == nil && !d.CaughtUp() {
+			err = d.inheritShort(list.Short)
+		}
+		if err != nil {
 			return err
 		}
-		cut = cut || len(list.Notes) >= d.idle.maxAnswer
-		if q.From, err = max(list.Next, q.From+1), d.saveIdle(list.Notes, true); err != nil && d.x.Store.Room() != nil {
-			d.idle.short.Store(from, true)
-			return nil
+		if err := d.saveIdle(list.Notes, true); err != nil && d.x.Store.Room() != nil {
+			return d.setShort(from, true)
+		} else if err != nil {
+			return err
+		}
+		for next := min(max(list.Next, q.From+1), idleParts); q.From < next; q.From++ {
+			d.idle.cuts.Delete(partOf{from, q.From})
+		}
+		if list.Cut && len(list.Notes) > 0 {
+			short = true
+			last := list.Notes[len(list.Notes)-1]
+			d.idle.cuts.Store(partOf{from, int(last.Root[0])}, last)
 		}
 	}
-	if cut {
-		d.idle.short.Store(from, true)
-	} else if err == nil {
-		d.idle.short.Delete(from)
+	return d.setShort(from, short)
+}
+
+// inheritShort has a station that catches up from another lack what that one lacks, until it has asked for itself.
+func (d *Directory) inheritShort(theirs []member.ID) error {
+	for _, id := range d.stations() {
+		if id != d.x.Self.ID() && slices.Contains(theirs, id) {
+			if err := d.setShort(id, true); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
+}
+
+// setShort notes whether a station has notes that this one could not take. That it has must outlast a restart, after which there may be no catching up.
+func (d *Directory) setShort(id member.ID, short bool) error {
+	var b chunk.Batch
+	key := shortPrefix + id.Hex()
+	if short {
+		d.idle.short.Store(id, true)
+		b.Set(key, history.Marshal(id))
+	} else {
+		d.idle.short.Delete(id)
+		b.Delete(key)
+	}
+	_, held, err := d.x.Store.Meta(key)
+	if held != short || err != nil {
+		err = d.x.Store.Apply(&b)
+	}
+	if err != nil || !short {
+		return err
+	}
+	return d.x.Store.Sync()
+}
+
+// shortOf lists those that are still stations, and have notes that this one could not take.
+func (d *Directory) shortOf() []member.ID {
+	return slices.DeleteFunc(slices.Clone(d.stations()), func(id member.ID) bool {
+		_, short := d.idle.short.Load(id)
+		_, noted, err := d.x.Store.Meta(shortPrefix + id.Hex())
+		return !short && !noted && err == nil
+	})
 }
 
 // pullIdleAgain asks the stations whose notes this one could not take. It may have got them elsewhere since, and then their sums give no cause to.
 func (d *Directory) pullIdleAgain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, gossipInterval)
 	defer cancel()
-	for _, id := range d.stations() {
-		if _, short := d.idle.short.Load(id); short && !d.x.Health.Down(id) {
+	for _, id := range d.shortOf() {
+		if !d.x.Health.Down(id) {
 			_ = d.PullIdle(ctx, id) // the next turn tries again
 		}
 	}
 }
 
 // hasAllIdle reports whether this station could take all that it has pulled from those that are still stations.
-func (d *Directory) hasAllIdle() bool {
-	return !slices.ContainsFunc(d.stations(), func(id member.ID) bool { _, short := d.idle.short.Load(id); return short })
-}
+func (d *Directory) hasAllIdle() bool { return len(d.shortOf()) == 0 }
