@@ -945,14 +945,68 @@ func TestARevertLeavesAValueThatWasWrittenBackByHand(t *testing.T) {
 	holdsValues(t, d.Peer, "a.x=2 a.y=2")
 }
 
-func TestKnownBugARevertOfAnotherEditHidesThatAValueWasWrittenAgain(t *testing.T) {
-	knownbug.Expect(t, `the values are \[?a.x=1`, func(t *testing.T) {
-		d := newDesk(t)
-		d.on("", putA(`"x":1`))
-		first := d.on("", setA(`"x":2`))
-		d.on("", setA(`"x":2`))
-		d.undo(d.on("", setA(`"y":1`)))
-		d.undo(first)
-		holdsValues(t, d.Peer, "a.x=2")
-	})
+func TestARevertOfAnotherEditDoesNotHideThatAValueWasWrittenAgain(t *testing.T) {
+	d := newDesk(t)
+	d.on("", putA(`"x":1`))
+	first := d.on("", setA(`"x":2`))
+	d.on("", setA(`"x":2`))
+	d.undo(d.on("", setA(`"y":1`)))
+	if r := d.undo(first); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
+		t.Errorf("it has left %v alone", r.LeftAlone)
+	}
+	holdsValues(t, d.Peer, "a.x=2")
+}
+
+func TestAValueIsWrittenAgainOnceTheRevertOfThatIsUndone(t *testing.T) {
+	d := newDesk(t)
+	d.on("", putA(`"x":1,"y":1`))
+	first := d.on("", setA(`"x":2`))
+	redone := d.undo(d.undo(d.on("", setA(`"x":2,"y":2`))).Root).Root
+	d.undo(first)
+	holdsValues(t, d.Peer, "a.x=2 a.y=2")
+	must(d.Revert(patient, RevertOptions{Root: redone, Anyway: true}))
+	d.undo(first)
+	holdsValues(t, d.Peer, "a.x=1 a.y=1")
+}
+
+// Each of these reverts writes over the one before it.
+func TestCommitsThatRepeatAValueAreUndoneInTurn(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"station", "port", "sea"} {
+		for _, imports := range []bool{true, false} {
+			t.Run(fmt.Sprint(where, imports), func(t *testing.T) {
+				t.Parallel()
+				f := newFleet(t, 1, 4)
+				station, boat := f.stations[0], f.join("boat")
+				d := desk{boat.Peer, t}
+				if where == "station" {
+					d.Peer = station.Peer
+				}
+				d.bring("", docA(`"x":0,"y":0`))
+				if boat.sync(); where == "sea" {
+					must(boat.Keep(patient, Filter{}))
+					stop(station)
+				}
+				var roots []string
+				for y := range 4 {
+					if fields := fmt.Sprintf(`"x":1,"y":%d`, y+1); imports {
+						roots = append(roots, d.bring("", docA(fields)))
+					} else {
+						roots = append(roots, d.on("", setA(fields)))
+					}
+				}
+				for _, root := range slices.Backward(roots) {
+					if where == "port" {
+						boat.sync()
+					}
+					if r := d.undo(root); len(r.LeftAlone) > 0 {
+						t.Errorf("it has left %v alone", r.LeftAlone)
+					}
+				}
+				if r := must(d.Get(patient, "a", "")); string(r.Doc) != docA(`"x":0,"y":0`) {
+					t.Errorf("the record is %s", r.Doc)
+				}
+			})
+		}
+	}
 }

@@ -133,6 +133,7 @@ type reverter struct {
 
 	reverts map[record.Dot]bool // whether later commits are
 	blind   bool                // one of those was out of reach
+	later   laterReverts        // once they are needed
 
 	lines, entries *sheet.Writer // by id
 	result         Reverted

@@ -2,13 +2,11 @@ package atlas
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 
 	"tidewater/internal/chunk"
-	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
 
@@ -23,24 +21,20 @@ func revertMessage(target chunk.Hash, message string) string {
 	return fmt.Sprintf("Revert %.12s%s", target, message)
 }
 
-var saysRevert = regexp.MustCompile(`^Revert [0-9a-f]{12}`)
+var saysRevert = regexp.MustCompile(`^Revert ([0-9a-f]{12})`)
 
 // isRevert reports whether a dot is known to be that of a revert.
 func (r *reverter) isRevert(ctx context.Context, d record.Dot) (bool, error) {
 	if is, known := r.reverts[d]; known {
 		return is, nil
-	} else if r.blind {
-		ctx = Offline(ctx)
 	}
-	run, _, err := runOf(ctx, r.db, d)
-	if r.reverts[d] = err == nil && saysRevert.MatchString(run.Commits[d.Seq-run.First].Message); errors.Is(err, op.ErrUnreachable) {
-		r.blind, err = true, nil // in doubt, its values are left alone
-	}
-	return r.reverts[d], err
+	run, _, err := runOf(r.inReach(ctx), r.db, d)
+	r.reverts[d] = err == nil && saysRevert.MatchString(run.Commits[d.Seq-run.First].Message)
+	return r.reverts[d], r.unlessOutOfReach(err)
 }
 
 // rewritten returns the fields to undo that have an equal value of this member's from a later commit, which is no revert. It leaves
-// out a commit that may have been undone: one that makes no difference to the record any more, while a revert has written to that.
+// out a commit that has been undone, if it makes no difference to the record any more, and a revert has written to that.
 func (u undoing) rewritten(ctx context.Context) (fields []string, err error) {
 	if !u.after.Live() || !u.now.Live() || u.now.Crowded() || slices.Equal(u.after, u.now) {
 		return nil, nil
@@ -78,7 +72,13 @@ func (u undoing) rewritten(ctx context.Context) (fields []string, err error) {
 		}
 	}
 	for d, names := range equal {
-		if later[d] || !reverted {
+		undone := false
+		if reverted && !later[d] {
+			if undone, err = u.isUndone(ctx, d); err != nil {
+				return nil, err
+			}
+		}
+		if !undone {
 			fields = append(fields, names...)
 		}
 	}

@@ -1,0 +1,155 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// maxLaterRuns bounds the runs in which reverts are looked for, newest first.
+const maxLaterRuns = 1000
+
+// laterReverts are the reverts that the commits to undo had not seen. A record doesn't show them all, as each writes over the last.
+type laterReverts struct {
+	runs   map[record.Writer][]history.Info // of all later commits
+	naming map[string][]record.Dot          // by the start of the hash of the commit that they undo
+	undone map[record.Dot]bool
+}
+
+// isUndone reports whether a later commit is known to be named by a revert that has not been undone itself.
+func (r *reverter) isUndone(ctx context.Context, d record.Dot) (bool, error) {
+	if r.later.naming == nil {
+		if err := r.findReverts(ctx); err != nil {
+			return false, err
+		}
+	}
+	if is, known := r.later.undone[d]; known {
+		return is, nil
+	}
+	r.later.undone[d] = false
+	root, err := r.rootOf(r.inReach(ctx), d)
+	if err != nil {
+		return false, r.unlessOutOfReach(err)
+	}
+	for _, revert := range r.later.naming[root.String()[:12]] {
+		if redone, err := r.isUndone(ctx, revert); err != nil || !redone {
+			r.later.undone[d] = err == nil
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// unlessOutOfReach lets a revert go on with what is aboard, once peers have failed it. In doubt, values are left alone.
+func (r *reverter) unlessOutOfReach(err error) error {
+	if errors.Is(err, op.ErrUnreachable) {
+		r.blind = true
+		return nil
+	}
+	return err
+}
+
+func (r *reverter) inReach(ctx context.Context) context.Context {
+	if r.blind {
+		return Offline(ctx)
+	}
+	return ctx
+}
+
+// laterParts describes the head's commits that the ones to undo had not seen, as far as they are in reach.
+func (r *reverter) laterParts(ctx context.Context) (parts []history.Part, err error) {
+	var tips [2][]history.Tip
+	for i, v := range []history.Version{r.first.parent.With(r.last.tip()), r.head} {
+		if tips[i], err = r.db.LogTips(r.inReach(ctx), v); r.unlessOutOfReach(err) != nil {
+			return nil, err
+		} else if err != nil {
+			tips[i] = v.Tips
+		}
+	}
+	seen := map[record.Writer]uint64{}
+	for _, t := range tips[0] {
+		seen[t.Writer] = max(seen[t.Writer], t.Seq)
+	}
+	var want []history.Stretch
+	for _, t := range tips[1] {
+		if seen[t.Writer] < t.Seq {
+			want = append(want, history.StretchTo(seen[t.Writer], t))
+		}
+	}
+	runs, err := r.db.FindRuns(r.inReach(ctx), want)
+	byWriter := history.ByWriter(runs)
+	for _, t := range tips[1] {
+		parts = append(parts, history.Tail(byWriter[t.Writer], seen[t.Writer], t)...)
+	}
+	return parts, r.unlessOutOfReach(err)
+}
+
+// findReverts fills later with what is in reach.
+func (r *reverter) findReverts(ctx context.Context) error {
+	parts, err := r.laterParts(ctx)
+	if err != nil {
+		return err
+	}
+	r.later = laterReverts{history.ByWriter(history.RunsOf(parts)), map[string][]record.Dot{}, map[record.Dot]bool{}}
+	slices.SortFunc(parts, func(a, b history.Part) int { return cmp.Compare(b.Time, a.Time) })
+	for some := range slices.Chunk(parts[:min(len(parts), maxLaterRuns)], logFetches) {
+		var g errgroup.Group
+		runs := make([]*history.Run, len(some))
+		for i, part := range some {
+			g.Go(func() (err error) { runs[i], err = r.db.loadRun(r.inReach(ctx), part.Info); return err })
+		}
+		if err := r.unlessOutOfReach(g.Wait()); err != nil {
+			return err
+		}
+		for i, run := range runs {
+			for seq := some[i].From; run != nil && seq <= min(some[i].To, run.Last()) && seq >= run.First; seq++ {
+				c := run.Commits[seq-run.First]
+				if named := saysRevert.FindStringSubmatch(c.Message); named != nil {
+					name := r.db.commitNamed(named[1])
+					r.later.naming[name] = append(r.later.naming[name], record.Dot{Time: c.Time, Writer: run.Writer(), Seq: seq})
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// commitNamed turns the start of a settled root that an import has returned into that of its last commit.
+func (db *DB) commitNamed(start string) string {
+	_ = history.ScanNotes(db.store, returnedPrefix+start, func(_ string, note returned) error {
+		if !note.Import.IsZero() {
+			start = note.Import.String()[:len(start)]
+		}
+		return nil
+	}) // or that import passes for one that stands
+	return start
+}
+
+// rootOf returns the hash of a later commit, or of the last one of its import. It is zero if that commit was not found.
+func (r *reverter) rootOf(ctx context.Context, d record.Dot) (chunk.Hash, error) {
+	runs := r.later.runs[d.Writer]
+	i := slices.IndexFunc(runs, func(run history.Info) bool { return run.First <= d.Seq && d.Seq <= run.Last })
+	if i < 0 {
+		return chunk.Hash{}, nil
+	} else if d.Seq < runs[i].Last {
+		commits, err := r.db.readLogged(ctx, runs[i], func(record.Dot, record.Edit) error { return nil })
+		if err != nil || d.Seq-runs[i].First >= uint64(len(commits)) {
+			return chunk.Hash{}, err
+		}
+		return commits[d.Seq-runs[i].First].Hash, nil
+	}
+	for ; i+1 < len(runs); i++ {
+		if same, err := r.sameImport(ctx, runs[i], runs[i+1]); !same {
+			return runs[i].Tip, err
+		}
+	}
+	return runs[i].Tip, nil
+}
