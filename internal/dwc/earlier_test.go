@@ -130,26 +130,70 @@ func TestSuchRowsAreNotDoubledEitherIfAllHaveChangedSince(t *testing.T) {
 	must(t, bring(p, "cruise,Cod,2020,3,4,female\n"))
 }
 
-func TestKnownBugABoatAtSeaDoublesRowsThatTheOldestBuildsImportedUnderAWrongDate(t *testing.T) {
+func TestSuchRowsAreFoundBehindManyNewOnes(t *testing.T) {
+	events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-03-01/2020-03-20\n")
+	path := writeFile(t, "log.csv", "eventID,scientificName,year,month,day,sex\n"+strings.Repeat("cruise,Ling,2020,3,5,male\n", 200)+"cruise,Cod,2020,3,4,male\n")
+	if _, err := Import(t.Context(), newPeer(t, oldestCod), path, tidewater.ImportOptions{}, Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}}); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("importing the rows gives %v", err)
+	}
+}
+
+// voyage returns a boat of an atlas that has oldestCod, and a function that has it sail.
+func voyage(t *testing.T) (boat *tidewater.Peer, sail func()) {
+	station, err := tidewater.Init(t.TempDir(), 8, tidewater.Options{})
+	must(t, err)
+	_, err = station.Import(t.Context(), strings.NewReader(oldestCod), tidewater.ImportOptions{})
+	must(t, err)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	must(t, station.Serve(l, tidewater.ServeOptions{}))
+	token, err := station.Invite(t.Context(), "boat")
+	must(t, err)
+	boat, err = tidewater.Join(t.Context(), t.TempDir(), token, l.Addr().String(), tidewater.Options{CacheBytes: 1})
+	must(t, err)
+	t.Cleanup(func() { boat.Close() })
+	return boat, func() { must(t, station.Close()) }
+}
+
+// bringDated imports rows of a cruise that have their own dates.
+func bringDated(t *testing.T, p *tidewater.Peer, idColumns, rows string) error {
+	events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-03-01/2020-03-20\n")
+	path := writeFile(t, "log.csv", "eventID,scientificName,year,month,day,sex\n"+rows)
+	_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, Options{Events: events, IDColumns: strings.Split(idColumns, ",")})
+	return err
+}
+
+func TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "importing the row at sea gives <nil>", func(t *testing.T) {
-		station, err := tidewater.Init(t.TempDir(), 8, tidewater.Options{})
-		must(t, err)
-		_, err = station.Import(t.Context(), strings.NewReader(oldestCod), tidewater.ImportOptions{})
-		must(t, err)
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		must(t, station.Serve(l, tidewater.ServeOptions{}))
-		token, err := station.Invite(t.Context(), "boat")
-		must(t, err)
-		boat, err := tidewater.Join(t.Context(), t.TempDir(), token, l.Addr().String(), tidewater.Options{})
-		must(t, err)
-		defer boat.Close()
-		must(t, station.Close())
-		events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-03-01/2020-03-20\n")
-		path := writeFile(t, "log.csv", "eventID,scientificName,year,month,day\ncruise,Cod,2020,3,4\n")
-		if _, err := Import(t.Context(), boat, path, tidewater.ImportOptions{}, Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}}); !errors.Is(err, op.ErrBadInput) {
-			t.Errorf("importing the row at sea gives %v", err)
+	boat, sail := voyage(t)
+	sail()
+	if err := bringDated(t, boat, "scientificName,eventDate", "cruise,Cod,2020,3,4,\n"); !errors.Is(err, op.ErrUnreachable) {
+		t.Errorf("importing the row at sea gives %v", err)
+	}
+	if status, err := boat.Status(t.Context()); err != nil || status.Pending > 0 {
+		t.Errorf("it has %d commits: %v", status.Pending, err)
+	}
+	must(t, bringDated(t, boat, "scientificName,year,month,day", "cruise,Ling,2020,3,4,\n"))
+}
+
+func TestRowsWithIDsOfTheirOwnDatesAreAddedToAndCorrectedAtSea(t *testing.T) {
+	t.Parallel()
+	boat, sail := voyage(t)
+	must(t, bringDated(t, boat, "scientificName,eventDate", "cruise,Ling,2020,3,4,\n"))
+	sail()
+	_, err := boat.Collect(t.Context()) // which empties the cache
+	must(t, err)
+	must(t, bringDated(t, boat, "scientificName,eventDate", "cruise,Sole,2020,3,5,\ncruise,Ling,2020,3,4,\n"))
+	must(t, bringDated(t, boat, "scientificName,eventDate", "cruise,Sole,2020,3,5,male\ncruise,Ling,2020,3,4,male\n"))
+}
+
+func TestKnownBugNewRowsWhoseIDsTheOldestBuildsMadeOtherwiseWaitForPort(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "can't be checked", func(t *testing.T) {
+		boat, sail := voyage(t)
+		sail()
+		if err := bringDated(t, boat, "scientificName,eventDate", "cruise,Ling,2020,3,4,\n"); err != nil {
+			t.Error(err)
 		}
 	})
 }

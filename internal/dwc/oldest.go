@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -19,9 +20,6 @@ import (
 
 // maxRenamed bounds the bytes of the rows that are kept to find that out.
 const maxRenamed = 8 << 20
-
-// maxLookups bounds those whose records are read one by one.
-const maxLookups = 100
 
 // renamed holds some rows whose ids have changed in that way, as NDJSON.
 type renamed struct {
@@ -86,14 +84,18 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 	}
 	// Rows that have all changed since show in the dates of their records. There are no counts if those are another member's, or out of reach.
 	changed := func(res tidewater.ImportResult) bool {
-		if res.Unchecked > 0 || res.ImportCounts != nil && res.Changed == 0 || !k.hasRecord(ctx, db) {
+		if res.Unchecked > 0 || res.ImportCounts != nil && res.Changed == 0 {
 			return false
 		}
 		now := try(k.is, true)
-		return now.ImportCounts != nil && now.New == k.rows
+		return now.ImportCounts != nil && now.New == k.rows && k.hasRecord(ctx, db)
 	}
-	if was := try(k.was, false); !imported(k.was, was) && !changed(was) || imported(k.is, try(k.is, false)) {
+	was := try(k.was, false)
+	found := imported(k.was, was) || changed(was)
+	if !found && was.Unchecked == 0 || imported(k.is, try(k.is, false)) {
 		return err
+	} else if !found {
+		return cmp.Or(err, k.checkAtSea(ctx, db))
 	}
 	// That log goes on holding a row whose record has been deleted.
 	if now := try(k.was, true); err != nil || now.ImportCounts != nil && now.New == k.rows {
@@ -103,10 +105,20 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 		"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have a date of their own, and import again", k.example)
 }
 
-// hasRecord reports whether one of the first rows has a record under the id that it had, with both its own date and its event's.
+// checkAtSea refuses rows whose old ids are out of reach, unless the first has a record under its new one.
+func (k *renamed) checkAtSea(ctx context.Context, db tidewater.DB) error {
+	if _, err := db.Get(op.Within(ctx, time.Second), gjson.GetBytes(k.is, idField).Str, ""); err == nil {
+		return nil
+	}
+	return op.Unreachable("an older build would have put these rows' event's date into their ids, as in %q, in place of their own. "+
+		"Whether it has imported them can't be checked, so nothing was imported; import them with a station in reach or, "+
+		"if they are new to the atlas, make their ids of other columns, such as year, month and day", k.example)
+}
+
+// hasRecord reports whether one of the rows has a record under the id that it had, with both its own date and its event's.
 func (k *renamed) hasRecord(ctx context.Context, db tidewater.DB) bool {
 	dates := func(doc []byte) string { return gjson.GetBytes(doc, "[eventDate,year,month,day]").Raw }
-	for _, row := range bytes.SplitN(k.was, []byte("\n"), maxLookups+1)[:min(k.rows, maxLookups)] {
+	for row := range bytes.Lines(k.was) {
 		if r, err := db.Get(ctx, gjson.GetBytes(row, idField).Str, ""); err == nil && dates(r.Doc) == dates(row) {
 			return true
 		} else if err != nil && !errors.Is(err, tidewater.ErrNotFound) {
