@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -77,19 +78,64 @@ func (db *DB) CatchUpImportLog(ctx context.Context) error {
 	if err = since(until); err != nil { // that log may be lost
 		err = since(chunk.Hash{})
 	}
-	var runs []history.Info
+	var runs, marked []history.Info
+	older := until.IsZero() // an older build has left the log
+	if err == nil && older && !IsOffline(ctx) {
+		runs, err = db.importedByOlderBuilds(ctx, head)
+	}
 	if err == nil {
-		runs, err = db.madeElsewhere(ctx, history.Version{}.With(tips...).Tips)
+		marked, err = db.madeElsewhere(ctx, history.Version{}.With(tips...).Tips)
+		runs = append(runs, marked...)
 	}
 	for i := 0; i < len(runs) && err == nil; i++ {
 		err = db.logRun(ctx, runs[i])
 	}
-	if err != nil || until == base.Log {
+	if err != nil || until == base.Log || older && IsOffline(ctx) {
 		return err
 	}
 	var b chunk.Batch
 	b.Set(caughtUpKey, history.Marshal(base.Log))
 	return db.store.Apply(&b)
+}
+
+// importedByOlderBuilds returns, oldest first, this member's imports that have seen the folder's last one, and whose writers have no mark.
+// That takes asking about every writer. But only a log that an older build has left can lack them, so it is done once.
+func (db *DB) importedByOlderBuilds(ctx context.Context, head history.Version) (runs []history.Info, err error) {
+	s, _ := db.snapshot()
+	last := s.Imports.Tip
+	if last.Seq == 0 {
+		return nil, nil
+	}
+	parts, err := db.allParts(ctx, head)
+	at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Writer == last.Writer && p.From <= last.Seq && last.Seq <= p.To })
+	if err != nil || at < 0 {
+		return nil, err
+	}
+	since := parts[at].Time
+	later := slices.DeleteFunc(history.RunsOf(parts), func(run history.Info) bool { return run.First != run.Last || run.Time < since })
+	slices.SortFunc(later, func(a, b history.Info) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.First, b.First)) })
+	found := make([]bool, len(later))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(logFetches)
+	for i, info := range later {
+		g.Go(func() error {
+			run, err := db.loadRun(ctx, info)
+			if err != nil || run.Author != db.cfg.Signer.PublicKey() || changesImportLog(run) {
+				return err
+			} else if past := history.NewPast(ctx, db.reader, info.Parent); past.Seq(last.Writer) < last.Seq {
+				return past.Err()
+			}
+			_, err = db.readLogged(ctx, info, func(_ record.Dot, e record.Edit) error { found[i] = found[i] || e.Op == record.Import; return nil })
+			return err
+		})
+	}
+	err = g.Wait()
+	for i, info := range later {
+		if found[i] {
+			runs = append(runs, info)
+		}
+	}
+	return runs, err
 }
 
 // madeElsewhere returns, oldest first, those runs up to some tips that change this member's import log, and that it doesn't know of.
@@ -151,6 +197,9 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			return err
 		}
 		switch fields, _ := record.CutReplaced(e.Fields); {
+		case e.Op.Whole() && !hasMark(run.Writer, db.cfg.Signer.PublicKey()):
+			// An older build's revert of this import would not be found, so neither row may be left out.
+			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten}
 		case e.Op.Whole():
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing()}
 		case entry.exists():

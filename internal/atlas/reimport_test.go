@@ -300,6 +300,37 @@ func TestOnlyAMembersImportsAreCaughtUpWith(t *testing.T) {
 	h.shows([]string{doc("h", `"n":2`)})
 }
 
+func TestAnOlderBuildsRestoredFolderCatchesUpWithThatBuildsImports(t *testing.T) {
+	station, boats := port(t, 1)
+	h, file := &harbour{t: t, station: station, a: boats[0], atSea: true}, []string{doc("h1", `"n":1`), doc("h2", `"n":1`), doc("h3", `"n":1`)}
+	h.bring(h.a, ImportOptions{}, file...)
+	var b chunk.Batch
+	b.Delete(caughtUpKey)
+	check(t, h.a.store.Apply(&b))
+	check(t, h.a.store.Sync())
+	first := h.a.state.Imports.Tip.Writer
+	h.afterABackup(func() {
+		two := record.AppendField(nil, record.NameOf("n"), textOf([]byte("2")))
+		for n, edit := range []record.Edit{
+			record.Edit{Op: record.Import, ID: []byte("h1"), Fields: two}.Replacing(first),
+			{Op: record.Put, ID: []byte("h2"), Fields: two}, // by hand
+			record.Edit{Op: record.Import, ID: []byte("h3"), Fields: two}.Replacing(first),
+			{Op: record.Patch, ID: []byte("h3"), Fields: record.AppendField(nil, record.NameOf("n"), textOf([]byte("1")))}, // a revert, with a message
+		} {
+			run := history.Run{Author: h.a.cfg.Signer.PublicKey(), Nonce: history.Nonce{4: byte(n)}, First: 1, Parent: h.a.Head()}
+			h.a.open = must(h.a.open.with(journalEntry{Start: &run, Time: h.a.cfg.Now().UnixMilli(), Edits: [][]byte{edit.Append(nil)}}))
+			h.a.state.Head = h.a.open.version()
+			check(t, h.a.Seal())
+		}
+	})
+	if w := h.bring(h.a, ImportOptions{}, file[0], file[1], doc("h3", `"n":2`)); w.Unchanged != 1 {
+		t.Errorf("it reports %+v", w)
+	}
+	if got := station.all(station.Head()); got["h1"] != file[0] || got["h2"] != doc("h2", `"n":2`) || got["h3"] != doc("h3", `"n":2`) {
+		t.Errorf("the atlas shows %v", got)
+	}
+}
+
 func TestKnownBugARestoredFolderMissesAnImportThatWroteNothing(t *testing.T) {
 	knownbug.Expect(t, "the atlas shows", func(t *testing.T) {
 		station, boats := port(t, 1)
