@@ -35,10 +35,21 @@ It looks at the first 8 MB of those rows.
 ### Attempts to break it
 The sample data was imported in eight ways, four with ids made of dates, by this build, `fd2c534` and `d609c87`, and then again by this one. It gave the records of `fd2c534`, refused the same two, and doubled none.
 
-**Broken, and fixed.** A file whose rows had all changed since, as by one more column, was doubled in port too. Now the records under the first hundred old ids are read, and the file is refused if one has its row's own date beside its event's,
+**Broken, and fixed.** A file whose rows had all changed since, as by one more column, was doubled in port too. Now the records under the old ids are read, and the file is refused if one has its row's own date beside its event's,
 and no row has a record under its new id (`TestSuchRowsAreNotDoubledEitherIfAllHaveChangedSince`). That costs those reads only if some old id has a record.
 
+### At sea
+**How it showed.** A boat that had neither the records nor those very rows in its import log doubled them. And in port a file was missed if all of those rows had changed, and the first hundred were new. Found by a reader of the fix.
+
+**Cause.** What was out of reach was taken not to be there.
+
+**Fix.** The import exits 3, unless the log holds one of those rows under its new id, or the first has its record aboard. So a file that this boat has imported can grow, and be corrected. In port, all the rows that were kept are looked up.
+Mending it at the next sync was weighed. That must delete another member's records, against promise 33, or else rows of an import that has returned its root.
+
+**Test.** `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, `TestSuchRowsAreFoundBehindManyNewOnes` and `TestRowsWithIDsOfTheirOwnDatesAreAddedToAndCorrectedAtSea`.
+
+**Cost.** See below. At sea, such a file waits for up to four more dry runs of 3 s.
+
 ## Still open
-A boat at sea that has neither the records nor those very rows in its import log can't tell that the atlas has them, and doubles them (`TestKnownBugABoatAtSeaDoublesRowsThatTheOldestBuildsImportedUnderAWrongDate`).
-Its folder and the file are then as they are for a first import, which must work at sea. So no refusal can be right. `--dry-run` in port tells.
-In port, a file is still missed if all of those rows have changed, and the first hundred of them are new.
+A boat at sea can't tell such a file from one that is new to the atlas, as its folder is the same in both cases. So it refuses that too, after 7 s (`TestKnownBugNewRowsWhoseIDsTheOldestBuildsMadeOtherwiseWaitForPort`).
+A wait is the lesser harm, and new rows can get their ids from `year`, `month` and `day`. The check goes by the first 8 MB of the rows whose ids differ.

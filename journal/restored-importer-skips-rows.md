@@ -34,6 +34,17 @@ misses a disk's image, and has every folder that was only moved make conflicts a
 **Cost.** About 5 ms to draw such a writer. A folder that has imported compares two logs at each sync, both aboard, and fetches one run's head for every 16,384 writers that have changed. One of an older build does that once for all writers.
 After a restore, the first sync fetches the member's imports since the backup. A note, in folder 4. No root or message changes.
 
+## An older build's imports
+**How it showed.** A backup of a build before folder 4 still left a row out at sea if that build had imported another version since, as its writers have no mark. Found by a reader of this file.
+
+**Fix.** Only a log that such a build has left can lack those imports, as it opens no newer folder. So the first sync of that folder asks about every writer, once, and looks for the member's imports that have seen its last one.
+The log lets go of their rows, and doesn't hold the new ones, since a revert of them might not be found.
+
+**Test.** `TestAnOlderBuildsRestoredFolderCatchesUpWithThatBuildsImports` in `internal/atlas`.
+
+**Cost.** After an upgrade from such a build, a folder that has imported lists all runs once, as `log` does, and fetches the heads of those of one commit that are later than its last import.
+After a restore, the same file may make conflicts of others' corrections to those rows.
+
 ## Still open
 An import that wrote nothing, as the record already showed its row, changes the log and nothing else. After a restore, the folder and the atlas are then byte for byte as if it had not been run, and there the earlier row
 must be left out, or it would displace the correction. So that has no fix while such an import makes no commit (`TestKnownBugARestoredFolderMissesAnImportThatWroteNothing`).
@@ -42,7 +53,8 @@ must be left out, or it would displace the correction. So that has no fix while 
 So importing an export made a commit, called the row contested, and would have given the record the import's credit. `TestARemovedCopyOfARowIsDeletedUnlessItMayHaveBeenCorrected` failed on that. It harms ordinary use to mend a case that needs a restore.
 The witnesses' note of that import's root was weighed too. It says neither which rows there were nor whether any differed, so the restored folder would have to doubt them all, and a nightly import of the same file would displace every correction.
 
-An older build's writers have no mark, so its imports are found only by the lookup above. `--replace` imports the row in both cases.
+An older build's import with `--replace` has the very edits of puts by hand, and its revert with a message those of patches. A row must be left out after those, so that has no fix either. Nor is its plain revert known at sea, or its import if the folder
+is of version 1, or imports again before its first sync: those are found only by the lookup in port. `--replace` imports the row in all these cases.
 
 ## Attempts to break it
 A random test plays imports, with credits and `--replace`, in port and at sea, and edits, deletes, reverts and rescues by two members, and reboots. It never restores, so a row that the log holds must always be left out

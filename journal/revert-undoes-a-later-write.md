@@ -14,8 +14,14 @@ The text of `-m` now comes after `Revert ROOT: `.
 
 ## An import that agreed with another's edit
 A boat's import was in conflict with another's patch, and its next import had the patch's value. Reverting that left the field, as "written since", though nothing had been.
-The patch's value is still there, and to bring back the import before would replace it. No commit on the head can bring the conflict back. So the field stays, and the words now say why (`agreed.txtar` in `cmd/tidewater`).
-That is less than `RevertResult.Ended` used to say, so [the promises](../docs/promises.md#known-exceptions) list it. No value is replaced, and the field is listed.
+Found by the promise checker. The patch's value is still there, and to patch the earlier import's back would replace it. At first only the words were changed (`agreed.txtar` in `cmd/tidewater`).
+
+**Fix.** An import can bring the conflict back, as it displaces what a patch replaces. So if the record has not been touched since, the revert imports what it showed before (`importAgain`). It has a writer of its own, as an import removes its writer's values.
+Three things went wrong on the way, and have tests. The member who made the patch would have removed it. The import before could not be undone next. And undoing that revert by a patch made the other member's value one that the next import replaced, so that is an import too.
+
+**Test.** `TestUndoingAnImportThatAgreedWithAnEditBringsTheirConflictBack`, and the three that follow it in `undo_test.go`. In 1,500 throw-away seasons of imports and reverts over another's patch, its value went only where a revert was undone that had written it, as before.
+
+**Cost.** Such a revert writes all fields of that record, so it conflicts with a concurrent edit of any, as the import did.
 
 ## Attempts to break it
 In 500 throw-away seasons of imports that were undone newest first, and redone, as many records were left alone as before the fix.
@@ -30,7 +36,18 @@ That was 4 of each 60 with a message, and is none now (`TestImportsWithALicenceA
 **Broken, and fixed.** A value that was changed and then written back by hand passed for a revert's, and so did one whose message had "Revert " in it, and two fields that two patches had written again (`TestARevertLeavesAValueThatWasWrittenBackByHand`).
 Likewise, reverting an import a second time deleted the records of a later import of that file. `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` relied on that, and was [changed](changed-tests.md#the-tests-of-rescues-ids-and-reverts).
 
+## A revert of another edit hid the later write
+**How it showed.** A member wrote `x=2` twice, wrote `y` and reverted that, and reverted the first write. `x` went back, and was not listed. So it did if the second write had been undone and redone. Found by a reader of the fix above.
+
+**Cause.** A revert doesn't write the fields that its commit left as they were, so those keep that commit's dot. Such a commit passed for undone once any revert had written to the record.
+
+**Fix.** A revert that has not been undone must also name that commit, or its import (`atlas/undone.go`). Each revert writes over the last, so they are looked for among the commits since the one to undo. This only adds a condition, so it replaces no value that was left before.
+
+**Test.** `TestARevertOfAnotherEditDoesNotHideThatAValueWasWrittenAgain`, `TestAValueIsWrittenAgainOnceTheRevertOfThatIsUndone`. `TestCommitsThatRepeatAValueAreUndoneInTurn` shows that chains still work, on a station, in port and at sea.
+
+**Cost.** Only for such a record: the revert reads two logs, and the heads of the newest 1,000 runs since. If the revert that it looks for is older or out of reach, the field is left alone and listed.
+
 ## Still open
-A revert doesn't write the fields that its commit left as they were, so those keep that commit's dot. To let the commit before be undone next, a write of the same value passes for undone once any revert has written to its record.
-That revert may have been of another edit (`TestKnownBugARevertOfAnotherEditHidesThatAValueWasWrittenAgain`). The field then gets the value from before both writes, and no other member's value is touched.
-Two ways were weighed, and not built. Finding the revert that names that very commit means reading every commit since, as a later revert writes over it. Having a revert write all the fields of its commit would put it in conflict with edits that it has no quarrel with.
+An import that agreed with an edit is not undone in that field if its record has been written since (`TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince`), or is crowded, or has over 128 KiB. The field is listed, and no value is lost.
+Of the edits that a commit can have, a patch would replace the other edit's value, and an import writes every field, also those that were written since. Promise 59 forbids both.
+A second commit, on the root before that edit, could make the conflict. But that root may be collected, and a revert is one commit, which can itself be undone.

@@ -111,8 +111,12 @@ Four things broke. Each test failed before its fix, and all but the second are i
 - **Pings waited for the disk** while a note was stored, which may take a checkpoint of the index. They now wait only while all notes are read: at the start, and after a failed sync. That took 1.4 s for 420,000 (`TestAPingDoesNotWaitForADiskThatIsNotingIdleRoots`).
 - **A station that once had no room might not count again until it restarted,** if it then got the notes from another station than the one it had asked. It now asks that one again, every minute (`TestAStationThatHadNoRoomForIdleRootsCountsAgain`).
 
-**Still open.** Each needs another format, and neither fix was tried. A full station that is restarted forgets that it had no room, until its next pull; it would have to keep a note of that
-(`TestKnownBugAFullStationThatIsRestartedDeniesIdleRootsThatItHadNoRoomFor`). And stations never agree on a part that is cut off; that takes pages within a part (`TestKnownBugStationsNeverAgreeOnIdleRootsThatAHostileOneHasPiledUp`).
+The same tester found two more, which were known issues for a while.
+- **A full station that was restarted forgot that it had had no room,** and denied roots until its next pull. It now keeps a note under `idle/short/`, before the pull counts (`TestAFullStationThatIsRestartedDeniesNoIdleRootThatItHadNoRoomFor`).
+  A reader of that found that a station which caught up from a full one denied them too. It now lacks what that one lacks, until it has asked for itself (`TestAStationThatCatchesUpFromAFullOneDeniesNoIdleRootThatThisLacks`).
+  **Cost:** a note in folder 5, and a field in shore 6. A station that can't write even that note doesn't catch up.
+- **Stations never agreed on a part that was cut off,** as it was cut at the same note each time. The next pull now goes on from there (`TestStationsAgreeOnIdleRootsThatAHostileOneHasPiledUp`, `TestEveryPartOfTheIdleRootsCanBeCutOffAtOnce`).
+  One pull still takes one page of a part, so a large one holds up no catching up. The station counts again after a pull that needs no pages. **Cost:** two fields in shore 6, and a question may have 32 KiB. A restart begins at the first page.
 
 Nothing broke with real processes. Fleets of 10 and of 30 stations of `fd2c534` were told of such a root, and were all stopped and upgraded. Four of the oldest retired in turn, each in about a second, and two more were wiped.
 `all_copies` came back each time, and `revert` refused that root before and after. Three stations of `d609c87`, which keeps no such notes, upgraded, retired and refilled too.

@@ -22,7 +22,7 @@ func (a *app) revertCommand() *cobra.Command {
 it; log lists them. Fields that have been written since are left alone, and listed
 on stderr. A record that it added stays whole if any of its fields has been.
 So are fields with a value that an import displaced, which it would write over.
-Open conflicts stay open. One that the commit ended can't be brought back, and is listed.
+Open conflicts stay open. One that the commit ended and that can't be brought back is listed.
 
 An import or revert that writes nothing prints the root of the command before it. That
 root is then refused, unless you give --anyway: on other peers, once this one has synced.
