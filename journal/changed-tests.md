@@ -294,3 +294,12 @@ Each is held against fd2c534.
 | `TestVerifyAshoreNamesTheWrongSegment` | Yes. It demands the same count of the last notice that counts segments |
 | `TestKnownBugATagGetsASecondTimeoutToBeClaimed` | Yes in port, where its boat now is for sure. A boat with no link was left without a test of that limit, so `TestATagAtSeaGetsNoSecondTimeoutToBeClaimed` was added |
 | `TestARetainerThatMissedOneSearchIsFoundByTheNext`, for `TestACommandRemembersWhoRetainsACollectedRoot`; `TestATagGetsNoSecondTimeoutToBeClaimed`, which is gone; `TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking`, now at sea | All three are newer than fd2c534, and rightly follow what 5a5b992 took back. That commit's five new tests fail with it undone, and its two known bugs' tests then pass |
+
+## The tests of the last known issues
+None of these has had a second reader yet.
+
+| Test | As strict as before? |
+|---|---|
+| `TestAFullStationThatIsRestartedDeniesNoIdleRootThatItHadNoRoomFor`, `TestStationsAgreeOnIdleRootsThatAHostileOneHasPiledUp` and `TestARevertOfAnotherEditDoesNotHideThatAValueWasWrittenAgain`, for their known bugs' tests | Yes, line for line. The last two have one more check |
+| `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, for its known bug's test | It asks for exit 3 in place of exit 2, which is said only when known, and also that no commit was made. Its boat has no cache |
+| `agreed.txtar` | It asked that the field be left, against promise 59. It now asks that only after another edit of the record, and otherwise that the field be undone |
