@@ -1082,3 +1082,17 @@ func TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince(t *
 		holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1 a.z=1")
 	})
 }
+
+func TestARevertsMessageBeginsAsItWasGiven(t *testing.T) {
+	d := newDesk(t)
+	root := d.on("", putA(`"x":1`))
+	mark := " (Revert " + root[:12] + ")"
+	text := strings.Repeat("a", history.MaxMessage-len(mark))
+	if _, err := d.Revert(patient, RevertOptions{Root: root, Message: text + "a"}); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), fmt.Sprint(len(text))) {
+		t.Errorf("a message that is too long: %v", err)
+	}
+	must(d.Revert(patient, RevertOptions{Root: root, Message: text}))
+	if got := must(d.db.Log(patient, d.db.Head(), 1))[0].Message; got != text+mark {
+		t.Errorf("the message is %q", got)
+	}
+}

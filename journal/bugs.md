@@ -73,6 +73,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
+- [A revert's message did not begin as it was given](revert-moved-the-members-message.md)
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)

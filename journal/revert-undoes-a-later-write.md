@@ -5,12 +5,12 @@ So it was for the same patch twice, and a revert of the first.
 
 **Cause.** A revert passed over any later value of its own member's that equals the one to undo, so that commits can be undone one after another, newest first.
 
-**Fix.** Such a value now counts as written since, unless its commit is a revert, or may have been undone itself (`atlas/rewritten.go`). Only its message tells a revert, so that now always starts with `Revert ROOT`.
+**Fix.** Such a value now counts as written since, unless its commit is a revert, or may have been undone itself (`atlas/rewritten.go`). Only its message tells a revert, so that now always has `Revert ROOT` in it.
 
 **Test.** `TestARevertLeavesAValueThatALaterCommandWroteAgain`.
 
 **Cost.** For such fields, a revert reads the messages of the record's later commits. If it can't, it leaves them alone and lists them. So it does after a revert that an older build made with `-m`. A patch that was made twice must be undone by hand: the second changed nothing, and the first has been written since.
-The text of `-m` now comes after `Revert ROOT: `.
+`(Revert ROOT)` now [follows](revert-moved-the-members-message.md) the text of `-m`.
 
 ## An import that agreed with another's edit
 A boat's import was in conflict with another's patch, and its next import had the patch's value. Reverting that left the field, as "written since", though nothing had been.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -532,7 +531,7 @@ func (m *importer) isReverted(ctx context.Context, state record.State, undoer re
 			ctx = Offline(ctx)
 		}
 		run, _, err := runOf(ctx, m.db, d)
-		return err == nil && strings.HasPrefix(run.Commits[d.Seq-run.First].Message, "Revert ")
+		return err == nil && revertedBy(run.Commits[d.Seq-run.First].Message) != ""
 	}))
 	return answer.(func() bool)()
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -138,8 +137,8 @@ func (m *importer) undid(ctx context.Context, d record.Dot, r *importRow, state 
 		if err != nil {
 			return nil, err
 		}
-		var target string
-		if _, err := fmt.Sscanf(run.Commits[d.Seq-run.First].Message, "Revert %12s", &target); err != nil || m.inHead.Seq(w) == 0 {
+		target := revertedBy(run.Commits[d.Seq-run.First].Message)
+		if target == "" || m.inHead.Seq(w) == 0 {
 			return nil, nil
 		}
 		runs, err := m.db.FindRuns(ctx, []history.Stretch{{Writer: w, From: 1, To: m.inHead.Seq(w)}})

@@ -70,7 +70,7 @@ func (u undoing) needsImport(key []byte, left []string) bool {
 	if !u.displaces || !u.before.Live() || u.before.Crowded() || u.now.Crowded() || !bytes.Equal(u.after, u.now) || len(u.before) > record.MaxSize/8 {
 		return false
 	}
-	if redo := u.now.HasConflict() && saysRevert.MatchString(u.last.Message); !redo && len(left) == 0 {
+	if redo := u.now.HasConflict() && revertedBy(u.last.Message) != ""; !redo && len(left) == 0 {
 		return false
 	} else if now := valuesOf(u.now); differ(now[record.DeletedField]) || !redo && !slices.ContainsFunc(left, func(field string) bool { return !differ(now[field]) }) {
 		return false

@@ -43,7 +43,8 @@ const maxEnded = 1000
 // before it, after it and at the head. It passes leftAlone the fields that it doesn't touch, as they have values
 // that were written since or are in conflict. If there is nothing to undo, it commits nothing, and the root is zero.
 func Revert(ctx context.Context, db *DB, target history.Named, message string, leftAlone func(id string, fields []string)) (Reverted, error) {
-	if err := db.mayWrite(message); err != nil {
+	message, err := revertMessage(target.Hash, message)
+	if err := cmp.Or(db.mayWrite(message), err); err != nil {
 		return Reverted{}, err
 	}
 	_ = db.CatchUpImportLog(Offline(ctx)) // or the log would learn of an import only after its revert
@@ -98,7 +99,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 		return r.result, err
 	}
 	// Restored values get this commit's dot, so its message takes over their credits.
-	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, revertMessage(target.Hash, message))
+	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, message)
 	if err != nil {
 		return Reverted{}, err
 	}

@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
 
@@ -14,14 +18,30 @@ import (
 // those that it brings back, and those of that commit which it had no need to change. Any other has been written since.
 
 // revertMessage always says that its commit is a revert, as the edits are those that anyone might make by hand.
-func revertMessage(target chunk.Hash, message string) string {
-	if message != "" {
-		message = ": " + message
+// The member's text comes first, for scripts that look for it there.
+func revertMessage(target chunk.Hash, text string) (string, error) {
+	mark, gap := fmt.Sprintf("Revert %.12s", target), " "
+	if text == "" {
+		return mark, nil
+	} else if strings.Contains(text, "\n") {
+		gap = "\n" // or a last line that looks like a credit's would take the mark in
 	}
-	return fmt.Sprintf("Revert %.12s%s", target, message)
+	if mark = gap + "(" + mark + ")"; len(text+mark) > history.MaxMessage {
+		return "", op.BadInput("the message is longer than %d bytes", history.MaxMessage-len(mark))
+	}
+	return text + mark, nil
 }
 
-var saysRevert = regexp.MustCompile(`^Revert ([0-9a-f]{12})`)
+var revertMark = regexp.MustCompile(`^Revert ([0-9a-f]{12})$|(?:^|\s)\(Revert ([0-9a-f]{12})\)$`)
+
+// revertedBy returns the start of the root that a commit with this message undoes, or "" if it is no revert.
+func revertedBy(message string) string {
+	_, message = credit.Parse(message)
+	if named := revertMark.FindStringSubmatch(message); named != nil {
+		return named[1] + named[2]
+	}
+	return ""
+}
 
 // isRevert reports whether a dot is known to be that of a revert.
 func (r *reverter) isRevert(ctx context.Context, d record.Dot) (bool, error) {
@@ -29,7 +49,7 @@ func (r *reverter) isRevert(ctx context.Context, d record.Dot) (bool, error) {
 		return is, nil
 	}
 	run, _, err := runOf(r.inReach(ctx), r.db, d)
-	r.reverts[d] = err == nil && saysRevert.MatchString(run.Commits[d.Seq-run.First].Message)
+	r.reverts[d] = err == nil && revertedBy(run.Commits[d.Seq-run.First].Message) != ""
 	return r.reverts[d], r.unlessOutOfReach(err)
 }
 

@@ -112,8 +112,8 @@ func (r *reverter) findReverts(ctx context.Context) error {
 		for i, run := range runs {
 			for seq := some[i].From; run != nil && seq <= min(some[i].To, run.Last()) && seq >= run.First; seq++ {
 				c := run.Commits[seq-run.First]
-				if named := saysRevert.FindStringSubmatch(c.Message); named != nil {
-					name := r.db.commitNamed(named[1])
+				if named := revertedBy(c.Message); named != "" {
+					name := r.db.commitNamed(named)
 					r.later.naming[name] = append(r.later.naming[name], record.Dot{Time: c.Time, Writer: run.Writer(), Seq: seq})
 				}
 			}
