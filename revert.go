@@ -57,6 +57,11 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	target, err := p.db.Resolve(ctx, o.Root)
 	if err == nil && !o.Anyway && p.self.Role() != member.Reader { // who may not ask, and is refused below
 		err = p.db.CheckMeant(ctx, target, func(needed bool) (own, others bool, err error) {
+			if needed && op.Timeout(ctx) > 0 && !p.isStation() { // with a timeout, it has not yet asked whether it is at sea
+				if ctx = p.offlineUnlessReached(ctx); atlas.IsOffline(ctx) {
+					return false, false, nil
+				}
+			}
 			began := time.Now()
 			idle, err := p.askIdle(ctx, target.Hash, needed)
 			ctx = op.Charge(ctx, time.Since(began))
@@ -94,6 +99,17 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	return result, nil
 }
 
+// offlineUnlessReached is offlineIfAtSea, but tries for the whole timeout, as the stations may only be restarting.
+func (p *Peer) offlineUnlessReached(ctx context.Context) context.Context {
+	began := time.Now()
+	var station member.ID
+	err := p.directory.Ashore(ctx, "reach a station", func(_ context.Context, id member.ID) error { station = id; return nil })
+	if ctx = op.Charge(ctx, time.Since(began)); err != nil {
+		return atlas.Offline(ctx)
+	}
+	return directory.Reached(ctx, station)
+}
+
 // askIdle asks the witnesses whether a command that wrote nothing has returned a root.
 func (p *Peer) askIdle(ctx context.Context, root chunk.Hash, needed bool) (directory.Idle, error) {
 	if !needed {
@@ -103,13 +119,6 @@ func (p *Peer) askIdle(ctx context.Context, root chunk.Hash, needed bool) (direc
 	}
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, op.FirstContactTimeout)
-	} else if !p.isStation() { // with a timeout, it has not yet asked whether it is at sea
-		began := time.Now()
-		station, err := p.directory.Reach(ctx, op.Share(ctx, idleTimeout))
-		if err != nil {
-			return directory.Idle{}, nil
-		}
-		ctx = directory.Reached(op.Charge(ctx, time.Since(began)), station)
 	}
 	idle, err := p.directory.AwaitIdle(ctx, root)
 	if errors.Is(err, ErrUnreachable) {

@@ -1096,3 +1096,84 @@ func TestARevertsMessageBeginsAsItWasGiven(t *testing.T) {
 		t.Errorf("the message is %q", got)
 	}
 }
+
+const unsetX = `{"op":"patch","id":"a","unset":["x"]}`
+
+func TestARevertLeavesWhatALaterCommitDeletedOrRemovedAgain(t *testing.T) {
+	slip := func(d desk, edit string) { d.undo(d.on("", edit)) }
+	for name, c := range map[string]struct {
+		edit         string
+		later        func(a, b desk)
+		left, values string
+	}{
+		"a delete": {deleteA, func(a, _ desk) { a.on("", putA(`"x":7`)); a.on("", deleteA) }, "[{a [_deleted]}]", ""},
+		"a delete and a slip": {deleteA, func(a, _ desk) {
+			a.on("", putA(`"x":7`))
+			a.on("", deleteA)
+			slip(a, putA(`"x":8`))
+		}, "[{a [_deleted]}]", ""},
+		"a put":             {unsetX, func(_, b desk) { b.on("", setA(`"x":5`)); b.on("", putA(`"y":9`)) }, "[{a [x]}]", "a.y=9"},
+		"a put and a patch": {putA(`"y":1`), func(_, b desk) { b.on("", putA(`"y":8`)); b.on("", setA(`"y":9`)) }, "[{a [x]}]", "a.y=9"},
+		"imports": {putA(`"y":1`), func(a, _ desk) {
+			a.bring("", docA(`"x":5,"y":1`))
+			must(a.Import(patient, strings.NewReader(docA(`"y":2`)), ImportOptions{Replace: true}))
+		}, "[{a [x]}]", "a.y=2"},
+		"a value that a slip's revert brought back": {setA(`"x":2`), func(a, b desk) {
+			b.on("", setA(`"x":3`))
+			b.on("", setA(`"x":2`))
+			must(b.Sync(patient, SyncOptions{}))
+			must(a.Sync(patient, SyncOptions{}))
+			slip(a, setA(`"x":4`))
+		}, "[{a [x]}]", "a.x=2 a.y=1"},
+
+		"only a slip after a delete":   {deleteA, func(a, _ desk) { slip(a, putA(`"x":7`)) }, "[]", "a.x=1 a.y=1"},
+		"only a put that was undone":   {unsetX, func(_, b desk) { slip(b, putA(`"y":9`)) }, "[]", "a.x=1 a.y=1"},
+		"only a patch of all the rest": {putA(`"y":1`), func(_, b desk) { b.on("", setA(`"y":9`)) }, "[]", "a.x=1 a.y=9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			a, b := f.join("boat"), f.join("boat")
+			a.commit(putA(`"x":1,"y":1`))
+			root := a.commit(c.edit)
+			a.sync()
+			b.sync()
+			c.later(desk{a.Peer, t}, desk{b.Peer, t})
+			b.sync()
+			a.sync()
+			if r := (desk{a.Peer, t}).undo(root); fmt.Sprint(r.LeftAlone) != c.left {
+				t.Errorf("it has left %v alone", r.LeftAlone)
+			}
+			holdsValues(t, a.Peer, c.values)
+		})
+	}
+}
+
+func TestImportsAreUndoneInTurnAlthoughAPatchHasReplacedTheFirstRevert(t *testing.T) {
+	d := newDesk(t)
+	d.bring("", docA(`"x":0,"y":0`))
+	wrong := d.bring("", docA(`"x":1,"y":0`))
+	d.undo(d.bring("", docA(`"x":1,"y":1`)))
+	d.on("", setA(`"y":7`))
+	d.undo(wrong)
+	holdsValues(t, d.Peer, "a.x=0 a.y=7")
+}
+
+// The stations answer everything but the question by which a boat finds out whether it is at sea.
+func TestARevertThatTakesItselfToBeAtSeaReadsNothingFromTheShore(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	f.load(400)
+	station := f.stations[0]
+	idle := importsAgain(t, station, "a")
+	station.sync()
+	other := f.join("boat")
+	other.sync()
+	must(other.Log(patient, idle, 1))
+	link.HandleCall(station.node, link.Method{Name: "directory", Least: member.Reader}, func(context.Context, member.Member, map[string]any) (bool, error) {
+		return false, op.ErrUnreachable
+	})
+	if r, err := other.Revert(WithTimeout(t.Context(), 2*time.Second), RevertOptions{Root: idle}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+	}
+}

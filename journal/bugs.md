@@ -82,6 +82,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
+- [Revert undid later deletes and removals, and refused a field whose later write was undone](revert-undoes-later-deletes-and-removals.md)
+- [After a short silence, revert undid the commit before an import that wrote nothing](revert-after-a-short-silence.md)
+- [A full station told no witness of an import that wrote nothing](a-full-station-swallows-an-idle-root.md)
+- [One row that was imported since let the oldest builds' rows be doubled](old-ids-doubled-after-one-new-row.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)

@@ -276,7 +276,7 @@ Each change since d609c87 was held against the code, by a reader who wrote neith
 |---|---|
 | `TestARescueTakesAPatchThatARepairHasSetAside`, for `TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside` | Yes, by a second reader. It makes the same call of the same helper, and one more |
 | `TestRowsThatTheOldestBuildsImportedUnderAWrongDateAreNotDoubled`, for `TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges` | Not by itself, says a second reader. It rightly asks for no doubling in place of the old id, but only of unchanged rows in port, while the known issue was taken out whole. Changed rows have a fix and a test now, and a boat at sea is a known issue again |
-| `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` | Changed, and judged only by whoever changed it. It had a second revert of one import delete the records of the next, against promise 59. It now asks that they stay, and reaches that deletion by way of another edit's revert. It still fails if the log goes on holding the row |
+| `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` | Yes, by a second reader: the old test was wrong, as it had a second revert of one import delete the records of the next, against promise 59, and the new one was as strict. But its last part reached that deletion by a bug, and never checked that it had. It now reverts the second import first, which has one more row for that, and checks the deletion. It fails if both branches of `noteUndone` that release the row are off, and in its last part if only `takesAlong` and the second are. That change has had no second reader yet |
 | `TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain`, for `TestKnownBugARestoredBoatThatRevertsASwappedImportLeavesItsRowsOut` | Yes, line for line. It fails without its fix |
 
 One test of a restored folder in `reimport_test.go` reverts with the message "a slip". Its lines are unchanged, but that revert now says that it is one, so it no longer stands for an older build's.

@@ -47,6 +47,8 @@ Likewise, reverting an import a second time deleted the records of a later impor
 
 **Cost.** Only for such a record: the revert reads two logs, and the heads of the newest 1,000 runs since. If the revert that it looks for is older or out of reach, the field is left alone and listed.
 
+[A later fix](revert-undoes-later-deletes-and-removals.md) follows each field back, and no longer needs a revert's value in the record.
+
 ## Still open
 An import that agreed with an edit is not undone in that field if its record has been written since (`TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince`), or is crowded, or has over 128 KiB. The field is listed, and no value is lost.
 Of the edits that a commit can have, a patch would replace the other edit's value, and an import writes every field, also those that were written since. Promise 59 forbids both.

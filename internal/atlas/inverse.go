@@ -91,7 +91,7 @@ func (u undoing) importAgain() (e record.Edit, ended []string, err error) {
 func (u undoing) revive(ctx context.Context) (e record.Edit, left, ended []string) {
 	now := valuesOf(u.now)
 	isOthers := func(v record.Value) bool { return !u.past.Has(v.Dot) && !u.authors.IsOwn(ctx, v.Dot) }
-	if slices.ContainsFunc(now[record.DeletedField], isOthers) || u.now.Crowded() && !bytes.Equal(u.after, u.now) {
+	if len(u.again) > 0 || slices.ContainsFunc(now[record.DeletedField], isOthers) || u.now.Crowded() && !bytes.Equal(u.after, u.now) {
 		return e, []string{record.DeletedField}, nil
 	}
 	if e.Op = record.Patch; u.now.Crowded() {

@@ -465,18 +465,21 @@ func TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond(t *testing.T) {
 	h.undo(h.a, first)
 	h.call(h.a)
 	h.shows(nil)
-	h.bring(h.a, ImportOptions{}, file...)
-	h.shows(file)
+	longer := []string{doc("g", `"x":1`), file[0]}
+	second := h.bring(h.a, ImportOptions{}, longer...).Root
+	h.shows(longer)
 
 	h.undo(h.a, first) // the record has been written since
 	h.call(h.a)
-	h.shows(file)
+	h.shows(longer)
 
 	var edit chunk.Hash
 	h.a.online(func() { edit = h.a.commit(patch("h", `"y":1`)) })
-	h.undo(h.a, edit) // now the second import may pass for undone
+	h.undo(h.a, second) // which leaves the edited record alone
+	h.undo(h.a, edit)
 	h.undo(h.a, first)
 	h.call(h.a)
+	h.shows(nil)
 	h.bring(h.a, ImportOptions{}, file...)
 	h.shows(file)
 }

@@ -384,21 +384,20 @@ func errNoOneCommit(root chunk.Hash) error {
 func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (err error) {
 	var states [3][]record.State
 	for i, v := range views {
-		v.tombstones, v.conflicts = []prolly.Selector{keys}, true
-		// What a pending import displaced need not be aboard. Only the undoing of an import could write over that.
-		if states[i], err = v.states(ctx, keys); notAboard(ctx, err) && !r.displaces {
-			v.conflicts = false
-			states[i], err = v.states(ctx, keys)
+		if states[i], err = r.statesAt(ctx, v, keys); err != nil {
+			return err
 		}
-		if err != nil {
+	}
+	// This reads more states, which may be too large, so it comes before anything is done.
+	all, t := make([]undoing, len(keys)), &trails{reverter: r, keys: keys, found: map[record.Dot]map[int]foundState{}}
+	for i := range keys {
+		all[i] = undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
+		if all[i].again, err = all[i].rewritten(ctx, t, i); err != nil {
 			return err
 		}
 	}
 	for i, key := range keys {
-		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
-		if u.again, err = u.rewritten(ctx); err != nil {
-			return err
-		}
+		id, u := index.ID(key), all[i]
 		if u.now.Crowded() && !bytes.Equal(u.after, u.now) {
 			if u.dots, err = r.db.dots(ctx, r.head, string(id), u.now); err != nil {
 				return err
@@ -432,6 +431,18 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 	return nil
 }
 
+// statesAt reads records with their tombstones and conflicts.
+func (r *reverter) statesAt(ctx context.Context, v *view, keys prolly.Keys) ([]record.State, error) {
+	v.tombstones, v.conflicts = []prolly.Selector{keys}, true
+	states, err := v.states(ctx, keys)
+	// What a pending import displaced need not be aboard. Only the undoing of an import could write over that.
+	if notAboard(ctx, err) && !r.displaces {
+		v.conflicts = false
+		return v.states(ctx, keys)
+	}
+	return states, err
+}
+
 // noteUndone has the import log no longer hold a row if it is this folder's import of it that is undone,
 // so that the row counts when it comes again. Undoing that revert has the log hold it again.
 // The row before it stands again only if all of it is undone, which whole says, and no import or revert is undone out of turn.
@@ -454,7 +465,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
 		entry.restores = entry.restores || did == record.Import && u.after.HasConflict() // it writes over the edit that the row agreed with
-		if entry.earlier == entry.digest { // an import that wrote nothing has taken the place of the one that was undone
+		if entry.earlier == entry.digest {                                               // an import that wrote nothing has taken the place of the one that was undone
 			entry.earlier = 0
 		}
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):

@@ -14,9 +14,6 @@ import (
 	"tidewater/internal/record"
 )
 
-// A revert may replace a later value of its own member's that equals the one to undo. Undoing a later commit leaves such values:
-// those that it brings back, and those of that commit which it had no need to change. Any other has been written since.
-
 // revertMessage always says that its commit is a revert, as the edits are those that anyone might make by hand.
 // The member's text comes first, for scripts that look for it there.
 func revertMessage(target chunk.Hash, text string) (string, error) {
@@ -53,53 +50,29 @@ func (r *reverter) isRevert(ctx context.Context, d record.Dot) (bool, error) {
 	return r.reverts[d], r.unlessOutOfReach(err)
 }
 
-// rewritten returns the fields to undo that have an equal value of this member's from a later commit, which is no revert. It leaves
-// out a commit that has been undone, if it makes no difference to the record any more, and a revert has written to that.
-func (u undoing) rewritten(ctx context.Context) (fields []string, err error) {
-	if !u.after.Live() || !u.now.Live() || u.now.Crowded() || slices.Equal(u.after, u.now) {
+// rewritten returns the fields to undo that are as the commits left them, but only because a later commit that stands has made them so.
+func (u undoing) rewritten(ctx context.Context, of *trails, at int) (fields []string, err error) {
+	if u.after.Live() != u.now.Live() || u.now.Crowded() || slices.Equal(u.after, u.now) {
 		return nil, nil
 	}
-	now, differing := valuesOf(u.now), map[string]bool{}
-	for _, name := range changedFields(u.after, u.now) {
-		differing[name.String()] = true
-	}
-	later := map[record.Dot]bool{} // says whether a commit makes a difference
-	for field, values := range now {
-		for _, v := range values {
-			if !u.past.Has(v.Dot) {
-				later[v.Dot] = later[v.Dot] || differing[field]
+	var asked []string
+	if u.now.Live() {
+		differing := changedFields(u.after, u.now)
+		for _, name := range changedFields(u.before, u.after) {
+			if _, differs := slices.BinarySearchFunc(differing, name, record.Name.Compare); !differs {
+				asked = append(asked, name.String())
 			}
 		}
+	} else if u.before.Live() {
+		asked = []string{record.DeletedField}
 	}
-	equal := map[record.Dot][]string{}
-	for _, name := range changedFields(u.before, u.after) {
-		for _, v := range now[name.String()] {
-			if !differing[name.String()] && !u.past.Has(v.Dot) && u.authors.IsOwn(ctx, v.Dot) {
-				equal[v.Dot] = append(equal[v.Dot], name.String())
-			}
-		}
-	}
-	if len(equal) == 0 {
-		return nil, nil
-	}
-	reverted := false
-	for d := range later {
-		if is, err := u.isRevert(ctx, d); err != nil {
+	now, t := valuesOf(u.now), trail{trails: of, at: at, values: map[record.Dot]map[string][]record.Value{}}
+	for _, field := range asked {
+		t.steps = 0
+		if is, err := t.isWritten(ctx, u.now, now, field, false); err != nil {
 			return nil, err
 		} else if is {
-			reverted = true
-			delete(equal, d)
-		}
-	}
-	for d, names := range equal {
-		undone := false
-		if reverted && !later[d] {
-			if undone, err = u.isUndone(ctx, d); err != nil {
-				return nil, err
-			}
-		}
-		if !undone {
-			fields = append(fields, names...)
+			fields = append(fields, field)
 		}
 	}
 	return fields, nil

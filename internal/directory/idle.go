@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -76,31 +77,31 @@ func (d *Directory) callIdle(ctx context.Context, q idleQuestion) (Idle, error) 
 
 func (d *Directory) serveIdle(ctx context.Context, from member.Member, q idleQuestion) (Idle, error) {
 	q.By = from.ID
-	own, err := d.keepIdle(ctx, from, q)
+	own, failed := d.keepIdle(ctx, from, q) // if its disk is full, the other witnesses may be enough
 	idle := own.Idle
-	if err != nil || d.x.Book.IsOnly(d.x.Self.ID()) || len(q.Tell) == 0 && idle.Asker {
-		return idle, err
+	if d.x.Book.IsOnly(d.x.Self.ID()) || len(q.Tell) == 0 && idle.Asker {
+		return idle, failed
 	}
 	witnesses := d.x.Book.Roster().Witnesses()
 	need := majority(witnesses)
 	if len(q.Tell) == 0 {
 		need = enoughToRead(witnesses)
 	}
-	if !own.Complete { // it may catch up before poll counts it
+	if failed != nil || !own.Complete { // it may catch up before poll counts it
 		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(id member.ID) bool { return id == d.x.Self.ID() })
 	}
 	var mu sync.Mutex
-	err = d.poll(ctx, witnesses, need, 0, func(ctx context.Context, id member.ID) (bool, error) {
+	err := d.poll(ctx, witnesses, need, 0, func(ctx context.Context, id member.ID) (bool, error) {
 		theirs, err := link.Call[idleQuestion, keptIdle](ctx, d.x.Node, link.Target{ID: id}, keepIdleMethod, q)
 		mu.Lock()
 		defer mu.Unlock()
 		idle = Idle{idle.Asker || theirs.Idle.Asker, idle.Others || theirs.Idle.Others}
 		return theirs.Complete, err
 	})
-	if idle != (Idle{}) {
-		err = nil
+	if err == nil || idle != (Idle{}) {
+		return idle, nil
 	}
-	return idle, err
+	return idle, cmp.Or(failed, err)
 }
 
 // A keptIdle is one witness's answer.

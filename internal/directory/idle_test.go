@@ -255,3 +255,22 @@ func TestEveryPartOfTheIdleRootsCanBeCutOffAtOnce(t *testing.T) {
 		t.Error("they still differ")
 	}
 }
+
+func TestAFullStationTellsTheOtherWitnessesOfAnIdleRoot(t *testing.T) {
+	t.Parallel()
+	s := stationsOf(t, 3)
+	store := must(chunk.Open("/store", chunk.Options{FS: diskInReserve{vfs.NewMem()}, Small: true, Log: slog.New(slog.DiscardHandler)}))
+	defer store.Close()
+	full := New(&exchange.Exchange{Self: s[0].x.Self, Store: store, Book: s[0].x.Book, Node: s[0].x.Node})
+	full.SetCaughtUp(func() bool { return true })
+	check(t, full.TellIdle(patient, []chunk.Hash{first}))
+	for _, d := range s[1:] {
+		if kept := must(d.keepIdle(patient, member.Member{}, idleQuestion{Ask: first})); !kept.Idle.Others {
+			t.Error("a witness has not been told")
+		}
+	}
+	s[1].x.Node.Close()
+	if full.TellIdle(patient, []chunk.Hash{{1}}) == nil {
+		t.Error("it counts itself")
+	}
+}

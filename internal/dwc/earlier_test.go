@@ -197,3 +197,35 @@ func TestKnownBugNewRowsWhoseIDsTheOldestBuildsMadeOtherwiseWaitForPort(t *testi
 		}
 	})
 }
+
+func TestSuchRowsAreNotDoubledBesideOneThatWasImportedSince(t *testing.T) {
+	const ids, ling = "scientificName,eventDate", "cruise,Ling,2020,3,5,\n"
+	for _, cod := range []string{"cruise,Cod,2020,3,4,\n", "cruise,Cod,2020,3,4,male\n"} {
+		p := newPeer(t, oldestCod)
+		must(t, bringDated(t, p, ids, ling))
+		if err := bringDated(t, p, ids, cod+ling); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("importing the whole log gives %v", err)
+		}
+	}
+
+	// A row that was doubled, and whose new record has been deleted, is left out.
+	p := newPeer(t)
+	must(t, bringDated(t, p, ids, "cruise,Cod,2020,3,4,\n"))
+	_, err := p.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":`+oldestCod+"}\n"+`{"op":"delete","id":"log:Cod:2020-03-04"}`), tidewater.CommitOptions{})
+	must(t, err)
+	must(t, bringDated(t, p, ids, "cruise,Cod,2020,3,4,\n"+ling))
+}
+
+func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "there twice", func(t *testing.T) {
+		boat, sail := voyage(t)
+		must(t, bringDated(t, boat, "scientificName,eventDate", "cruise,Ling,2020,3,4,\n"))
+		sail()
+		_, err := boat.Collect(t.Context()) // which empties the cache
+		must(t, err)
+		if bringDated(t, boat, "scientificName,eventDate", "cruise,Cod,2020,3,4,\ncruise,Ling,2020,3,4,\n") == nil {
+			t.Error("the cod is there twice")
+		}
+	})
+}

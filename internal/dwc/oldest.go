@@ -91,6 +91,13 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 		return now.ImportCounts != nil && now.New == k.rows && k.hasRecord(ctx, db)
 	}
 	was := try(k.was, false)
+	if was.Unchecked == 0 && (was.ImportCounts == nil || was.New < k.rows) { // each row is judged by itself, as others may have been imported since
+		if rows := k.stranded(ctx, db); len(rows) > 0 { // the folder's log may leave them out all the same
+			if now := try(rows, false); now.Unchecked == 0 && (now.ImportCounts == nil || now.New > 0) {
+				return cmp.Or(err, k.refusal())
+			}
+		}
+	}
 	found := imported(k.was, was) || changed(was)
 	if !found && was.Unchecked == 0 || imported(k.is, try(k.is, false)) {
 		return err
@@ -101,6 +108,10 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 	if now := try(k.was, true); err != nil || now.ImportCounts != nil && now.New == k.rows {
 		return err
 	}
+	return k.refusal()
+}
+
+func (k *renamed) refusal() error {
 	return op.BadInput("an older build has imported these rows with their event's date in their ids, as in %q, in place of their own. "+
 		"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have a date of their own, and import again", k.example)
 }
@@ -117,7 +128,6 @@ func (k *renamed) checkAtSea(ctx context.Context, db tidewater.DB) error {
 
 // hasRecord reports whether one of the rows has a record under the id that it had, with both its own date and its event's.
 func (k *renamed) hasRecord(ctx context.Context, db tidewater.DB) bool {
-	dates := func(doc []byte) string { return gjson.GetBytes(doc, "[eventDate,year,month,day]").Raw }
 	for row := range bytes.Lines(k.was) {
 		if r, err := db.Get(ctx, gjson.GetBytes(row, idField).Str, ""); err == nil && dates(r.Doc) == dates(row) {
 			return true
@@ -126,4 +136,23 @@ func (k *renamed) hasRecord(ctx context.Context, db tidewater.DB) bool {
 		}
 	}
 	return false
+}
+
+func dates(doc []byte) string { return gjson.GetBytes(doc, "[eventDate,year,month,day]").Raw }
+
+// stranded returns, under their new ids, the rows that have such a record and none under the new id. It stops at the first that is out of reach.
+func (k *renamed) stranded(ctx context.Context, db tidewater.DB) (rows []byte) {
+	is := slices.Collect(bytes.Lines(k.is))
+	for i, was := range slices.Collect(bytes.Lines(k.was)) {
+		r, err := db.Get(ctx, gjson.GetBytes(was, idField).Str, "")
+		if err == nil && dates(r.Doc) == dates(was) {
+			if _, err = db.Get(ctx, gjson.GetBytes(is[i], idField).Str, ""); errors.Is(err, tidewater.ErrNotFound) {
+				rows = append(rows, is[i]...)
+			}
+		}
+		if err != nil && !errors.Is(err, tidewater.ErrNotFound) {
+			break
+		}
+	}
+	return rows
 }
