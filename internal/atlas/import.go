@@ -405,6 +405,9 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 		var buf [1024]byte
 		r.same = xxh3.Hash(state.AppendShown(buf[:0])) == r.digest && !(m.Replace && (state.HasConflict() || m.lacksCredit(ctx, state)))
 	}
+	if r.same {
+		r.borrowed, r.lenders = lendersIn(m.was.Head, state)
+	}
 	if state == nil || r.same || m.Replace {
 		return nil
 	}
@@ -564,7 +567,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	if r.surplus {
 		entry.earlier = 0
 	} else if !r.same || !r.before.holds(r.digest) {
-		entry.earlier, entry.borrowed = r.before.standing(), r.same && len(m.was.Head.Tips) > 0
+		entry.earlier, entry.borrowed, entry.lenders = r.before.standing(), r.borrowed, r.lenders
 	}
 	entry.flags, entry.digest = entry.flags&(entryApart|entryUnchecked)|entryHeld, r.digest
 	if r.repeat {

@@ -49,7 +49,12 @@ type importEntry struct {
 	restores bool
 	// borrowed is set if the row was not written, as a head with pending commits showed it already. Those may yet be given up.
 	borrowed bool
+	// lenders lists the commits that had values in the record then, each as a writer and a number. It is empty if they aren't known.
+	lenders string
 }
+
+// unknownRow stands in earlier for a row that was let go of. No row is left out as it, but the record is treated as one that was imported before.
+const unknownRow = 1
 
 // The last byte of an entry that has earlier has these flags.
 const entryRestores, entryBorrowed = 1, 2
@@ -67,7 +72,8 @@ const (
 	importEntrySize = 1 + 8 + len(record.Writer{})           // without an undoer
 	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
 	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
-	earlierSize     = 8 + 1 // what earlier, restores and borrowed add to any of those
+	earlierSize     = 8 + 1                    // what earlier, restores and borrowed add to any of those
+	lenderSize      = len(record.Writer{}) + 8 // lenders follow the longest
 )
 
 func (e importEntry) exists() bool { return e != importEntry{} }
@@ -82,6 +88,36 @@ func (e importEntry) standing() uint64 {
 	return e.earlier
 }
 
+// lendersIn says whether a record may rest on pending commits of a head, and lists those if it can.
+func lendersIn(head history.Version, state record.State) (borrowed bool, lenders string) {
+	if len(head.Tips) == 0 || state.Crowded() { // a summary lists only one of its dots
+		return len(head.Tips) > 0, ""
+	}
+	var list []byte
+	state.Dots(func(d record.Dot) {
+		if head.Seq(d.Writer) > 0 {
+			list = binary.BigEndian.AppendUint64(append(list, d.Writer[:]...), d.Seq)
+		}
+	})
+	return len(list) > 0, string(list)
+}
+
+// lostLender reports whether the row may rest on a commit that a head lacks.
+func (e importEntry) lostLender(inHead *history.Past) bool {
+	for lender := range slices.Chunk([]byte(e.lenders), lenderSize) {
+		if inHead.Seq(record.Writer(lender)) < binary.BigEndian.Uint64(lender[lenderSize-8:]) {
+			return true
+		}
+	}
+	return e.borrowed && e.lenders == ""
+}
+
+// withoutBorrowedRow returns an entry whose row counts again.
+func (e importEntry) withoutBorrowedRow() importEntry {
+	e.flags, e.earlier, e.undoer, e.borrowed, e.lenders = e.flags&^entryHeld, unknownRow, record.Writer{}, false, ""
+	return e
+}
+
 // replaceableUndoer returns the undoer, unless it restores.
 func (e importEntry) replaceableUndoer() record.Writer {
 	if e.restores {
@@ -92,11 +128,11 @@ func (e importEntry) replaceableUndoer() record.Writer {
 
 func (e importEntry) append(dst []byte) []byte {
 	dst = append(binary.BigEndian.AppendUint64(append(dst, e.flags), e.digest), e.writer[:]...)
-	deferred := e.flags&(entrySpare|entryUnchecked) != 0
-	if deferred || e.undoer != (record.Writer{}) {
+	full := e.flags&(entrySpare|entryUnchecked) != 0 || e.lenders != ""
+	if full || e.undoer != (record.Writer{}) {
 		dst = append(dst, e.undoer[:]...)
 	}
-	if deferred {
+	if full {
 		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(dst, e.since.Writer[:]...), e.since.Seq), uint64(e.since.Time))
 	}
 	var more byte
@@ -109,7 +145,7 @@ func (e importEntry) append(dst []byte) []byte {
 	if more != 0 || e.earlier != 0 {
 		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), more)
 	}
-	return dst
+	return append(dst, e.lenders...)
 }
 
 // wasThere reports whether a dot is that of the entry's import, or of its undoing, from before the row became a spare copy.
@@ -137,6 +173,11 @@ func (e importEntry) remainsAmong(dots []record.Dot) bool {
 func readImportEntry(b []byte) importEntry {
 	known := func(size int) bool {
 		return size == importEntrySize || size == undoneEntrySize || size == fullEntrySize
+	}
+	if size := fullEntrySize + earlierSize; len(b) > size && (len(b)-size)%lenderSize == 0 {
+		e := readImportEntry(b[:size])
+		e.lenders = string(b[size:])
+		return e
 	}
 	if size := len(b) - earlierSize; known(size) {
 		e := readImportEntry(b[:size])
@@ -257,20 +298,19 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 	return err
 }
 
-// dropBorrowedRows lets go, as part of b, of the rows that only pending commits may have shown, as some of those have left the head.
+// dropBorrowedRows lets go, as part of b, of the rows that were shown only by commits which the next head lacks.
 // If it can't, it drops the whole log. The caller holds importMu and writeMu.
-func (db *DB) dropBorrowedRows(ctx context.Context, b *chunk.Batch) {
+func (db *DB) dropBorrowedRows(ctx context.Context, b *chunk.Batch, next history.Version) {
 	m := db.newImporter(ImportOptions{})
 	defer m.close()
 	var err error
 	if m.log, err = db.importLog(); err == nil && !m.log.root.IsZero() {
-		entries := m.entries.NewWriter()
+		entries, inHead := m.entries.NewWriter(), history.NewPast(Offline(ctx), db.reader, next)
 		err = m.log.each(ctx, entryHeld, func(id []byte, e importEntry) error {
-			if !e.borrowed {
+			if !e.lostLender(inHead) {
 				return nil
 			}
-			e.flags, e.earlier, e.undoer, e.borrowed = e.flags&^entryHeld, 0, record.Writer{}, false
-			return entries.Add(id, e.append(nil))
+			return entries.Add(id, e.withoutBorrowedRow().append(nil))
 		})
 		if err = cmp.Or(err, entries.Close()); err == nil && m.entries.Rows() > 0 {
 			err = m.updateLog(ctx, b, record.Dot{})

@@ -39,6 +39,9 @@ type importRow struct {
 	own                   []record.Writer
 	// fields are those of the record, if it has been replaced as a whole since the row was imported.
 	fields []byte
+	// borrowed and lenders are for the log's entry, if the record is the same.
+	borrowed bool
+	lenders  string
 }
 
 // parse is the parseFunc of an import. Like rows are sorted under one key, each with the rest of its id.

@@ -795,3 +795,57 @@ func TestARescueKeepsAPatchThatIsSetAsideUnlessItsRecordWasReplaced(t *testing.T
 		}
 	}
 }
+
+func TestTheSameFileChangesNothingOnceAnUnrelatedCommitHasLeftTheHead(t *testing.T) {
+	losses := map[string]func(l ledger){
+		"as stations refused it": func(l ledger) {
+			revoked := l.sea.add()
+			revoked.commit(put("unrelated", ""))
+			swap(revoked, l.peer)
+			must(l.Disown(ctx, revoked.Head().Tips[0].Writer))
+		},
+		"as the journal lost it": func(l ledger) {
+			l.commit(put("unrelated", ""))
+			check(l.sea.t, l.journal.Reset())
+			check(l.sea.t, l.journal.Append([]byte("damaged")))
+			l.restart()
+		},
+		"as a repair gave it up": func(l ledger) {
+			root := l.commit(put("unrelated", ""))
+			check(l.sea.t, l.sealInTurn(ctx))
+			l.lose(root)
+		},
+	}
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger(t)
+			station, file := l.sea.peers[0], []string{doc("settled", `"x":1,"y":1`), doc("pending", `"x":1,"y":1`)}
+			station.commit(put("settled", `"x":1,"y":1`))
+			check(t, l.Advance(ctx, station.settle()))
+			l.commit(put("pending", `"x":1,"y":1`))
+			must(l.Import(ctx, lines(file...), ImportOptions{}))
+			check(t, l.sealInTurn(ctx))
+			station.settle(l.Head())
+			station.commit(put("settled", `"x":1`), remove("pending"))
+			check(t, l.Advance(ctx, station.settle()))
+			lose(l)
+			if w, err := l.Import(ctx, lines(file...), ImportOptions{}); err != nil || w.Unchanged != 2 {
+				t.Errorf("the same file reports %+v and %v", w, err)
+			}
+		})
+	}
+}
+
+func TestARowThatCountsAgainDoesNotBringBackWhatAPutRemoved(t *testing.T) {
+	l := newLedger(t)
+	station, revoked := l.sea.peers[0], l.sea.add()
+	revoked.commit(put("h", `"x":1,"y":1`))
+	swap(revoked, l.peer)
+	must(l.Import(ctx, lines(doc("h", `"x":1,"y":1`)), ImportOptions{}))
+	must(l.Disown(ctx, revoked.Head().Tips[0].Writer))
+	station.commit(put("h", `"x":1`))
+	check(t, l.Advance(ctx, station.settle()))
+	if w, err := l.Import(ctx, lines(doc("h", `"x":1,"y":1`)), ImportOptions{}); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("the row reports %+v and %v", w, err)
+	}
+}

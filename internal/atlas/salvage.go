@@ -56,7 +56,7 @@ func (db *DB) salvageJournal(ctx context.Context, entries [][]byte) error {
 		next.Head = next.Head.With(rest.info.LastTip())
 	}
 	next.Own = own{} // the lost commits' numbers must not be used again
-	db.dropBorrowedRows(ctx, &b)
+	db.dropBorrowedRows(ctx, &b, next.Head)
 	db.store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); the %d intact ones after them were committed again, with new roots",
 		lost, db.today(), len(entries)-lost))
 	if err := db.save(&b, next); err != nil {
@@ -318,7 +318,7 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 	for _, p := range slices.Concat(w.broken, w.unsound, w.stranded) {
 		db.shelf.Remove(b, p.Info)
 	}
-	if err := db.mendImportLog(ctx, b, mayBeImports, again.moved); err != nil {
+	if err := db.mendImportLog(ctx, b, next.Head, mayBeImports, again.moved); err != nil {
 		return err
 	}
 	for _, l := range lost {
@@ -671,7 +671,7 @@ func (c *copier) edit(p history.Part, e record.Edit) (_ record.Edit, taken bool)
 
 // mendImportLog gives, as part of b, the rows that were committed again their new writers.
 // It forgets the other rows of the writers that have lost commits, so that they can be imported again.
-func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record.Writer]bool, moved *sheet.Set) (err error) {
+func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, next history.Version, lost map[record.Writer]bool, moved *sheet.Set) (err error) {
 	m := &importer{db: db, entries: db.cfg.Space.NewSet()}
 	defer m.entries.Close()
 	if m.log, err = db.importLog(); err != nil {
@@ -679,6 +679,7 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 	}
 	entries, moves := m.entries.NewWriter(), moved.Read(nil, nil)
 	defer moves.Close()
+	inHead := history.NewPast(Offline(ctx), db.reader, next)
 	err = prolly.Scan(ctx, db.store, history.Tree(m.log.root), nil, func(id, value []byte) error {
 		before := readImportEntry(value)
 		entry := before
@@ -690,9 +691,13 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 				entry.undoer = to
 			}
 		}
-		// An entry doesn't say which commits its row rests on besides, nor whose import its earlier row was. Those may be lost too.
-		doubted := entry.borrowed || entry.flags&entryHeld != 0 && entry.undoer != before.undoer
-		if entry.earlier = 0; lost[entry.writer] || lost[entry.undoer] || doubted {
+		// An entry doesn't say whose import its earlier row was. That may be lost too.
+		if entry.earlier != unknownRow {
+			entry.earlier = 0
+		}
+		if entry.lostLender(inHead) {
+			entry = entry.withoutBorrowedRow()
+		} else if lost[entry.writer] || lost[entry.undoer] || entry.flags&entryHeld != 0 && entry.undoer != before.undoer {
 			entry.flags, entry.undoer = entry.flags&^entryHeld, record.Writer{} // whose undoing would have the log hold the row again
 		}
 		if entry == before || moves.Err() != nil {
