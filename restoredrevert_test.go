@@ -29,3 +29,23 @@ func TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain(t *testing.T) {
 		t.Error("the row was left out, although its import had been reverted")
 	}
 }
+
+func TestABoatRestoredToBeforeItsFirstImportTakesTheRowsThatItReverts(t *testing.T) {
+	f := newFleet(t, 1, 4)
+	boat, restored := f.join("boat"), &testPeer{t: t, dir: t.TempDir()}
+	neighbour := f.join("boat").serve(ServeOptions{ManualSync: true})
+	check(t, boat.Close())
+	check(t, os.CopyFS(restored.dir, os.DirFS(boat.dir)))
+	boat.adopt(Open(boat.dir, boat.options()))
+	first := desk{boat.Peer, t}.bring("", docA(`"x":1`))
+	boat.syncWith(neighbour.addr())
+	check(t, boat.Close())
+
+	restored.adopt(Open(restored.dir, restored.options()))
+	restored.syncWith(neighbour.addr())
+	d := desk{restored.Peer, t}
+	d.undo(first)
+	if other := d.bring("", `{"occurrenceID":"other"}`); d.bring("", docA(`"x":1`)) == other {
+		t.Error("the row was left out, although its import had been reverted")
+	}
+}

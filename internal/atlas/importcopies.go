@@ -50,9 +50,16 @@ func withMark(n history.Nonce, author [32]byte) history.Nonce {
 // CatchUpImportLog adds to the log the head's imports, and their reverts, that this member made in another copy of the folder.
 // If it fails, it goes on from there the next time.
 func (db *DB) CatchUpImportLog(ctx context.Context) error {
+	return db.catchUpImportLog(ctx, record.Writer{})
+}
+
+// catchUpImportLog starts a log, if there is none, only for the revert of a commit whose writer may make this member's imports.
+func (db *DB) catchUpImportLog(ctx context.Context, reverted record.Writer) error {
 	log, err := db.importLog()
-	if err != nil || log.root.IsZero() || db.cfg.Signer == nil {
+	if err != nil || db.cfg.Signer == nil {
 		return err
+	} else if log.root.IsZero() && (reverted == record.Writer{} || !hasMark(reverted, db.cfg.Signer.PublicKey())) {
+		return nil
 	}
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, importTimeout)
@@ -81,10 +88,15 @@ func (db *DB) CatchUpImportLog(ctx context.Context) error {
 	if err == nil {
 		runs, err = db.madeElsewhere(ctx, history.Version{}.With(tips...).Tips)
 	}
+	var left error
+	if err != nil && log.root.IsZero() { // settled imports are out of reach, and must wait
+		left = err
+		runs, err = db.madeElsewhere(ctx, head.Tips)
+	}
 	for i := 0; i < len(runs) && err == nil; i++ {
 		err = db.logRun(ctx, runs[i])
 	}
-	if err != nil || until == base.Log {
+	if err = cmp.Or(err, left); err != nil || until == base.Log {
 		return err
 	}
 	var b chunk.Batch

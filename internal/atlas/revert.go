@@ -46,7 +46,8 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	if err := db.mayWrite(message); err != nil {
 		return Reverted{}, err
 	}
-	_ = db.CatchUpImportLog(Offline(ctx)) // or the log would learn of an import only after its revert
+	undone, _ := tipOf(target)
+	_ = db.catchUpImportLog(Offline(ctx), undone.Writer) // or the log would learn of an import only after its revert
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
