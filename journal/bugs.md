@@ -70,11 +70,13 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ## Edits and undo
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
+- [A rescue dropped a patch that was set aside, or brought back one that was replaced](set-aside-patches-in-a-rescue.md)
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
+- [The same file undid corrections, once any commit had left the head](same-file-undoes-corrections.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
@@ -82,6 +84,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A restored boat left out the rows of an import that it had reverted](revert-before-the-log-catches-up.md)
+- [So did one that was restored to before its first import](revert-without-an-import-log.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
 - [An import brought back a field that a put had removed](removed-field-comes-back.md)
 - [A copy that a corrected file dropped stayed, at sea](dropped-row-stays-at-sea.md)

@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tidwall/gjson"
-
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/record"
@@ -50,8 +48,13 @@ type orphans struct {
 	aside   bool
 	bases   []chunk.Hash // of the head
 	parents []history.Version
-	// replaces reports whether a pending edit has come after them. This member's has, if they are set aside.
-	replaces func(record.Dot) bool
+	isOwn   func(record.Dot) bool
+	taken   history.Version // the parent of the last edit that was taken
+}
+
+// follows reports whether a pending edit has come after the last that was taken. This member's has, if that is set aside and had not seen it.
+func (o *orphans) follows(d record.Dot) bool {
+	return o.aside && o.taken.Seq(d.Writer) < d.Seq && o.isOwn(d)
 }
 
 const (
@@ -90,7 +93,7 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 	}
 	it := edits.Read(nil, nil)
 	authors := NewAuthors(db)
-	o := &orphans{edits, it, it.Next(), aside, head.Bases, parents, func(d record.Dot) bool { return aside && authors.IsOwn(ctx, d) }}
+	o := &orphans{edits, it, it.Next(), aside, head.Bases, parents, func(d record.Dot) bool { return authors.IsOwn(ctx, d) }, history.Version{}}
 	if err := it.Err(); err != nil {
 		o.close()
 		return nil, err
@@ -144,7 +147,7 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 			later = len(pending.Edits)
 		}
 		r, err := o.take(isPending, later)
-		if err == nil && isPending && !(o.replaces(pending.Last) && slices.ContainsFunc(pending.Edits, replacesAll)) {
+		if err == nil && isPending && !slices.ContainsFunc(pending.wipes, o.follows) {
 			pending.Edits = append(r.Edits, pending.Edits...)
 		} else if err == nil && !isPending {
 			err = f(r)
@@ -157,11 +160,6 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 		return nil
 	}
 	return f(*pending)
-}
-
-// replacesAll reports whether a listed edit leaves nothing of its record. A patch keeps other fields, and an import keeps edits by hand.
-func replacesAll(line []byte) bool {
-	return gjson.GetBytes(line, "op").Str != "patch" && !gjson.GetBytes(line, "rescue.import").Exists()
 }
 
 // An orphan is one edit, or several in a row that were made on the same bases, as one.
@@ -194,11 +192,11 @@ func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err erro
 			return r, err
 		}
 		r.LastOp, r.Last = e.Op, record.Dot{Time: int64(binary.BigEndian.Uint64(value)), Writer: record.Writer(value[8:]), Seq: binary.BigEndian.Uint64(value[orphanDotBytes-8:])}
-		if e.Op == record.Import {
+		if o.taken = o.parents[binary.BigEndian.Uint64(value[orphanDotBytes:])]; e.Op == record.Import {
 			imported = e.Clone()
 		} else {
 			r.Edits = append(r.Edits, e.AppendJSON(nil))
-			sides = withOrphan(sides, orphan{e.Clone(), r.Last, o.parents[binary.BigEndian.Uint64(value[orphanDotBytes:])]})
+			sides = withOrphan(sides, orphan{e.Clone(), r.Last, o.taken})
 		}
 	}
 	// An import yields to edits by hand, whenever those were made. They need the record, so it must then be in their commit.

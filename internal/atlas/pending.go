@@ -22,6 +22,8 @@ type PendingRecord struct {
 	Edits  [][]byte
 	Last   record.Dot
 	LastOp record.Op
+
+	wipes []record.Dot // of the edits that leave nothing of what they had seen: its puts, and its deletes if it is still deleted
 }
 
 // EachPending passes f the head's pending records, and those of this member's orphans, in order of id. Each is valid during the call.
@@ -58,6 +60,7 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 		}
 		if len(steps) == 0 { // they were too many to hold
 			state.Dots(func(d record.Dot) { r.Last = d })
+			r.wipes = append(r.wipes, r.Last)
 			if r.LastOp, r.Edits = record.Put, [][]byte{record.Edit{Op: record.Put, ID: r.ID, Fields: state.AppendShown(nil)}.AppendJSON(nil)}; !state.Live() {
 				r.LastOp, r.Edits = record.Delete, append(r.Edits, record.Edit{Op: record.Delete, ID: r.ID}.AppendJSON(nil))
 			}
@@ -75,6 +78,9 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 		}
 		plain = plain && !slices.ContainsFunc(steps, func(s settle.Step) bool { return credits[s.Part] != credit.Credit{} })
 		for _, s := range steps {
+			if s.Edit.Op == record.Put || s.Edit.Op == record.Delete && !state.Live() {
+				r.wipes = append(r.wipes, s.Dot)
+			}
 			if r.Last, r.LastOp = s.Dot, s.Edit.Op; plain {
 				r.Edits = append(r.Edits, s.Edit.AppendJSON(nil))
 			}

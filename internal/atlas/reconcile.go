@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -74,7 +75,8 @@ func holdsDot(s history.Stretch, d record.Dot) bool {
 }
 
 // Reconcile replaces the values that are back only because commits were given up, and have turned up since.
-// It returns a zero root if there are none, and leaves all for later if it fails.
+// It returns a zero root if there are none, and leaves all for later if it fails. If some records are out of reach,
+// it mends the others, and returns both their root and that error.
 func (db *DB) Reconcile(ctx context.Context) (root chunk.Hash, err error) {
 	if notes, _, err := db.dueCopies(ctx, db.Head()); err != nil || len(notes) == 0 {
 		return root, err
@@ -117,6 +119,9 @@ func (db *DB) Reconcile(ctx context.Context) (root chunk.Hash, err error) {
 			return chunk.Hash{}, err
 		}
 	}
+	if r.unreached != nil {
+		return root, r.unreached
+	}
 	var b chunk.Batch
 	for _, c := range notes {
 		if complete {
@@ -158,6 +163,8 @@ type reconciler struct {
 	runs   []copied                 // those that are looked at. One that is no copy has no Original
 	// time is that of the earliest value that is written again, so that none hides a correction which is still at sea.
 	time int64
+	// unreached is why some records were not looked at.
+	unreached error
 }
 
 // prove goes by hashes, as a clone of a writer may have given the awaited numbers to other commits.
@@ -217,8 +224,16 @@ func (r *reconciler) plan(ctx context.Context, head history.Version, notes []cop
 	v.conflicts, v.piecemeal = true, true
 	it := edits.Read(nil, nil)
 	defer it.Close()
-	return eachKeys(edits, func(keys prolly.Keys) error {
-		states, err := v.states(ctx, keys)
+	return eachKeys(edits, func(keys prolly.Keys) (err error) {
+		var states []record.State
+		if r.unreached == nil {
+			if states, err = v.states(ctx, keys); errors.Is(err, op.ErrUnreachable) {
+				r.unreached = err
+			}
+		}
+		if r.unreached != nil {
+			states, _, err = v.heldStates(ctx, keys)
+		}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			if states[i].Live() && !states[i].Crowded() {
 				it.Seek(keys[i], append(slices.Clip(keys[i]), 0))

@@ -1,0 +1,26 @@
+# A rescue dropped a patch that was set aside, or brought back one that was replaced
+
+Both were found by the tester of the fixes to imports and rescues, who compared a rescue of [such patches](rescue-drops-a-value.md#patches-that-a-repair-has-set-aside) with the boat's own sync.
+
+## Dropped
+**How it showed.** A swap brought another member's put of the record, and the boat then patched another field. `pending --edits` left out the patch that was set aside.
+
+**Cause.** It asked whether the last edit was this member's, and whether any was a put or delete. Those need not be the same edit.
+
+**Fix.** The patch is left out only for a put of this member's that it had not seen, or for such a delete while the record is still deleted.
+
+**Test.** `TestARescueKeepsASetAsidePatchBesideAnothersPut`. **Cost.** None.
+
+## Brought back
+**How it showed.** The boat replaced the record by a put, and a swap then took the patch back into the head. Its field was shown again, without a conflict, and a rescue made that last.
+
+**Cause.** A swap [replaces such values again](lost-commit-is-not-reported.md), but gave up altogether if any one of their records was out of reach. Here that was another record, which had been imported at sea.
+
+**Fix.** It mends the records that it can read, and looks at all again at the next swap or sync.
+
+**Test.** `TestASetAsidePatchIsReplacedAgainWhileAnotherRecordIsOutOfReach`. **Cost.** A swap may make one small commit that the next sync would have made.
+
+## Where the two still differ
+Each difference is one more value in a listed conflict.
+- A later patch of the same field conflicts with the earlier one in a rescue, while its record is out of reach.
+- After a put and then an import that disagree on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict.
