@@ -40,4 +40,4 @@ The record then has just the patched fields, as it has after the boat's own sync
 In 30 orders of a patch, put, delete, import, repair, swap and newer base, the rescue was compared with settling the boat's commits. A record with an import from before the repair was never set aside, as it can be read without its base, and its rescue gave the same values.
 
 **Broken, and fixed.** Any later edit of the member's was taken to have replaced the patches that were set aside, so the rescue left them out. That is true of a put or delete, but not of an import, or of a patch of another field on a newer base.
-They are now listed too (`TestARescueKeepsAPatchThatIsSetAsideUnlessItsRecordWasReplaced`). **Cost:** if such a later patch wrote the same field, the two are a conflict.
+They are now listed too (`TestARescueKeepsAPatchThatIsSetAsideUnlessItsRecordWasReplaced`). [More followed](set-aside-patches-in-a-rescue.md).

@@ -9,7 +9,9 @@ Both were found by the tester of the fixes to imports and rescues, who compared 
 
 **Fix.** The patch is left out only for a put of this member's that it had not seen, or for such a delete while the record is still deleted.
 
-**Test.** `TestARescueKeepsASetAsidePatchBesideAnothersPut`. **Cost.** None.
+A field that such a later patch has written is left out too. It used to be a conflict, in which the older value was shown.
+
+**Test.** `TestARescueKeepsASetAsidePatchBesideAnothersPut` and `TestARescueShowsTheCorrectionOfASetAsidePatch`. **Cost.** None.
 
 ## Brought back
 **How it showed.** The boat replaced the record by a put, and a swap then took the patch back into the head. Its field was shown again, without a conflict, and a rescue made that last.
@@ -22,5 +24,5 @@ Both were found by the tester of the fixes to imports and rescues, who compared 
 
 ## Where the two still differ
 Each difference is one more value in a listed conflict.
-- A later patch of the same field conflicts with the earlier one in a rescue, while its record is out of reach.
+- If a swap has taken the patch back into the head while its record is out of reach, a rescue lists it beside its correction, which is shown.
 - After a put and then an import that disagree on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict.

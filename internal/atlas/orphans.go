@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/record"
+	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
 )
 
@@ -142,9 +143,9 @@ func (o *orphans) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }
 func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) error {
 	for o.more && (pending == nil || bytes.Compare(o.id(), pending.ID) <= 0) {
 		isPending := pending != nil && bytes.Equal(o.id(), pending.ID)
-		later := 0
+		var later PendingRecord
 		if isPending {
-			later = len(pending.Edits)
+			later = *pending
 		}
 		r, err := o.take(isPending, later)
 		if err == nil && isPending && !slices.ContainsFunc(pending.wipes, o.follows) {
@@ -160,6 +161,24 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 		return nil
 	}
 	return f(*pending)
+}
+
+// unpatched returns the fields of the last record taken that no patch has written since.
+func (o *orphans) unpatched(fields []byte, steps []settle.Step) (left []byte) {
+	written := map[string]bool{}
+	for _, s := range steps {
+		if s.Edit.Op == record.Patch && o.follows(s.Dot) {
+			for it := record.Iterate(s.Edit.Fields); it.Next(); {
+				written[it.Name.String()] = true
+			}
+		}
+	}
+	for it := record.Iterate(fields); it.Next(); {
+		if !written[it.Name.String()] {
+			left = record.AppendField(left, it.Name, it.Value)
+		}
+	}
+	return left
 }
 
 // An orphan is one edit, or several in a row that were made on the same bases, as one.
@@ -181,8 +200,8 @@ func withOrphan(all []orphan, next orphan) []orphan {
 }
 
 // take returns the next record, without a state: that is in the base's trees, which are lost too.
-// Its lines have no side below firstSide.
-func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err error) {
+// Its lines share no side with those of later, which is what is pending of it.
+func (o *orphans) take(isPending bool, later PendingRecord) (r PendingRecord, err error) {
 	var imported record.Edit
 	var sides []orphan
 	for r.ID = bytes.Clone(o.id()); o.more && bytes.Equal(o.id(), r.ID); o.more = o.it.Next() {
@@ -204,7 +223,12 @@ func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err erro
 	case imported.ID == nil && o.aside: // the base may lack their record, and they have seen nothing that is pending
 		r.Edits = nil
 		for i, s := range sides {
-			how := Rescue{Side: firstSide + i}
+			if s.edit.Op == record.Patch && len(s.edit.Fields) > 0 {
+				if s.edit.Fields = o.unpatched(s.edit.Fields, later.steps); len(s.edit.Fields) == 0 {
+					continue
+				}
+			}
+			how := Rescue{Side: len(later.Edits) + i}
 			if !slices.Equal(s.parent.Bases, o.bases) {
 				how.Root = s.parent.Bases[0].String()
 			}

@@ -23,7 +23,8 @@ type PendingRecord struct {
 	Last   record.Dot
 	LastOp record.Op
 
-	wipes []record.Dot // of the edits that leave nothing of what they had seen: its puts, and its deletes if it is still deleted
+	wipes []record.Dot  // of the edits that leave nothing of what they had seen: its puts, and its deletes if it is still deleted
+	steps []settle.Step // nil if they were too many
 }
 
 // EachPending passes f the head's pending records, and those of this member's orphans, in order of id. Each is valid during the call.
@@ -77,6 +78,7 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 			return err
 		}
 		plain = plain && !slices.ContainsFunc(steps, func(s settle.Step) bool { return credits[s.Part] != credit.Credit{} })
+		r.steps = slices.Clone(steps)
 		for _, s := range steps {
 			if s.Edit.Op == record.Put || s.Edit.Op == record.Delete && !state.Live() {
 				r.wipes = append(r.wipes, s.Dot)

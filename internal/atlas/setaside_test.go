@@ -59,3 +59,12 @@ func TestASetAsidePatchIsReplacedAgainWhileAnotherRecordIsOutOfReach(t *testing.
 		t.Errorf("the rescue gives %s", got)
 	}
 }
+
+func TestARescueShowsTheCorrectionOfASetAsidePatch(t *testing.T) {
+	l, station, _ := setsAside(t, patch("h", `"y":1,"z":"a"`))
+	must(l.Import(ctx, lines(doc("h", `"x":4`)), ImportOptions{}))
+	l.commit(patch("h", `"y":5`))
+	if got := l.rescuedTo(station); got != doc("h", `"x":4,"y":5,"z":"a"`) {
+		t.Errorf("the rescue gives %s", got)
+	}
+}
