@@ -19,7 +19,8 @@ Found by the promise checker. The patch's value is still there, and to patch the
 **Fix.** An import can bring the conflict back, as it displaces what a patch replaces. So if the record has not been touched since, the revert imports what it showed before (`importAgain`). It has a writer of its own, as an import removes its writer's values.
 Three things went wrong on the way, and have tests. The member who made the patch would have removed it. The import before could not be undone next. And undoing that revert by a patch made the other member's value one that the next import replaced, so that is an import too.
 
-**Test.** `TestUndoingAnImportThatAgreedWithAnEditBringsTheirConflictBack`, and the three that follow it in `undo_test.go`. In 1,500 throw-away seasons of imports and reverts over another's patch, its value went only where a revert was undone that had written it, as before.
+**Test.** `TestUndoingAnImportThatAgreedWithAnEditBringsTheirConflictBack`, and the three that follow it in `undo_test.go`.
+In 1,500 throw-away seasons of imports and reverts over another's patch, its value was gone at some step in 372, and in 392 before the fix. That happens when a revert that has written it is undone, as it did in the only two that are new.
 
 **Cost.** Such a revert writes all fields of that record, so it conflicts with a concurrent edit of any, as the import did.
 

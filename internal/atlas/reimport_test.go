@@ -327,7 +327,7 @@ func TestAnOlderBuildsRestoredFolderCatchesUpWithThatBuildsImports(t *testing.T)
 		t.Errorf("it reports %+v", w)
 	}
 	if got := station.all(station.Head()); got["h1"] != file[0] || got["h2"] != doc("h2", `"n":2`) || got["h3"] != doc("h3", `"n":2`) {
-		t.Errorf("the atlas shows %v", got)
+		t.Errorf("the atlas shows %s, %s and %s", got["h1"], got["h2"], got["h3"])
 	}
 }
 

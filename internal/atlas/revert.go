@@ -453,7 +453,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
 		entry.restores = entry.restores || did == record.Import && u.after.HasConflict() // it writes over the edit that the row agreed with
-		if entry.earlier == entry.digest { // an import that wrote nothing has taken the place of the one that was undone
+		if entry.earlier == entry.digest {                                               // an import that wrote nothing has taken the place of the one that was undone
 			entry.earlier = 0
 		}
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
