@@ -150,7 +150,13 @@ type ImportOptions struct {
 	// DryRun returns the counts or the refusal that an import would, and writes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	Ask    bool `json:"ask,omitempty"` // as in CommitOptions
+	// NamedAfter is set if ids may have been made of a file's name, which other tables can share.
+	NamedAfter FileName `json:"named_after,omitzero"`
 }
+
+// A FileName tells apart the tables whose ids start alike. Without Replace, an import
+// is refused if it would replace such a record that came from another Variant.
+type FileName = atlas.FileName
 
 // RepeatPrefix, in place of the opening brace of a line to import, says that an id
 // such as "a#2" only numbers the rows that share the id "a". Each of those rows then

@@ -69,6 +69,9 @@ func (s *server) query(out *reply, r *http.Request) error {
 		return err
 	}
 	defer a.Close()
+	if a.Credits != nil && a.Credits.Incomplete && r.URL.Query().Get("partial") != "true" {
+		return part("Some commits are out of reach, so a data set's credit may be missing.")
+	}
 	out.header.Set("Tidewater-Root", a.Root)
 	out.header.Set("Tidewater-Records", strconv.FormatInt(a.Records, 10))
 	if a.Next != "" {

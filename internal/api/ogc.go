@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -36,7 +37,7 @@ type link struct {
 // linkTo links to a path with the request's parameters, so that a root or a
 // filter in the address that a GIS was given holds wherever it goes from there.
 func linkTo(r *http.Request, path, rel, mediaType string) link {
-	return link{address(r, path, paramsWithout(r, "limit", "after")...), rel, mediaType}
+	return link{address(r, path, paramsWithout(r, "limit", "after", "view")...), rel, mediaType}
 }
 
 // paramsWithout returns the request's other parameters, each once, and spelled as
@@ -101,6 +102,8 @@ func (s *server) collection(out *reply, r *http.Request) error {
 }
 
 func describeCollection(r *http.Request) map[string]any {
+	params := append(paramsWithout(r, "limit", "after", "view"), "view="+rand.Text()) // last, for moveID
+	schema := address(r, collectionPath+"/schema", params...)
 	return map[string]any{
 		"id":          "occurrences",
 		"title":       "Occurrences",
@@ -110,9 +113,9 @@ func describeCollection(r *http.Request) map[string]any {
 		"extent":      map[string]any{"spatial": map[string]any{"bbox": [][]int{{-180, -90, 180, 90}}, "crs": crs84}},
 		"links": []link{
 			linkTo(r, collectionPath, "self", "application/json"),
-			linkTo(r, collectionPath+"/items", "items", geoJSONType),
-			linkTo(r, collectionPath+"/schema", "describedby", schemaType),
-			linkTo(r, collectionPath+"/schema", "describedBy", schemaType), // as GDAL 3.6 spells it
+			{address(r, collectionPath+"/items", params...), "items", geoJSONType},
+			{schema, "describedby", schemaType},
+			{schema, "describedBy", schemaType}, // as GDAL 3.6 spells it
 		},
 	}
 }
@@ -198,7 +201,11 @@ func (s *server) items(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	q.Total = q.After == ""
+	if q.Total = q.After == ""; q.Total {
+		if q.Root, err = s.views.root(r.URL.Query().Get("view"), q.Root); err != nil {
+			return err
+		}
+	}
 	a, err := dwc.Ask(r.Context(), s.db, q, dwc.GeoJSON)
 	if err != nil {
 		return err
@@ -225,7 +232,11 @@ func (s *server) items(out *reply, r *http.Request) error {
 }
 
 func (s *server) item(out *reply, r *http.Request) error {
-	record, err := s.db.Get(r.Context(), r.PathValue("featureId"), r.URL.Query().Get("root"))
+	root, err := s.views.root(r.URL.Query().Get("view"), r.URL.Query().Get("root"))
+	if err != nil {
+		return err
+	}
+	record, err := s.db.Get(r.Context(), r.PathValue("featureId"), root)
 	if err != nil {
 		return err
 	}
@@ -253,8 +264,12 @@ type schemaOf struct {
 // schema describes the features' properties. Without it GDAL guesses them from
 // the first ten records, and silently drops or rounds whatever differs later.
 // So it is drawn from all of them: one data set follows another, and each has fields of its own.
-func (s *server) schema(out *reply, r *http.Request) error {
-	q, err := featureQuery(r.URL.Query())
+func (s *server) schema(out *reply, r *http.Request) (err error) {
+	var q tidewater.Query
+	name := r.URL.Query().Get("view")
+	s.views.set(name, view{err: op.Unreachable("they are still being read")})
+	defer func() { s.views.set(name, view{q.Root, err}) }()
+	q, err = featureQuery(r.URL.Query())
 	if err != nil {
 		return err
 	}

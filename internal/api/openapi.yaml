@@ -12,6 +12,7 @@ x-lists: # of parameters that several operations share
   ogc: &ogc
     - &timeout {$ref: "#/components/parameters/timeout"}
     - &root {$ref: "#/components/parameters/root"}
+    - {name: view, in: query, description: "From the collection's links. A view's pages are of its schema's root, and fail if that did.", schema: {type: string}}
     - &species {$ref: "#/components/parameters/species"}
     - &taxon {$ref: "#/components/parameters/taxon"}
     - &bbox {$ref: "#/components/parameters/bbox"}
@@ -55,7 +56,8 @@ paths:
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives no next.", schema: {type: string}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
-         {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}}]
+         {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}},
+         {name: partial, in: query, description: "Give a file even if some of its credits are out of reach, which it then says.", schema: {type: boolean}}]
       responses:
         "200":
           description: The whole answer, or one whole page of it.
@@ -561,7 +563,7 @@ paths:
     parameters: *ogc
     get:
       operationId: getSchema
-      summary: The fields and types of the first 100,000 matching records.
+      summary: The fields and types of the matching records.
       responses:
         "200": {description: A JSON Schema of a feature., content: {application/schema+json: {schema: {type: object, required: [properties]}}}}
         default: *error

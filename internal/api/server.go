@@ -65,13 +65,14 @@ func Handler(db tidewater.DB, o Options) http.Handler {
 	}
 	mux.Handle("GET /{$}", web.Handler())
 	mux.Handle("GET /static/", web.Handler())
-	return s.checkHost(mux)
+	return s.checkHost(moveID(mux))
 }
 
 type server struct {
 	db tidewater.DB
 	Options
 	lastSchema atomic.Pointer[schemaOf]
+	views      views
 }
 
 // A route is one operation of openapi.yaml.
@@ -84,11 +85,13 @@ type route struct {
 func (s *server) routes() []route {
 	with := func(more ...string) []string { return append(filterParams(), more...) }
 	// GIS programs repeat the parameters of the address they were given on every request.
-	ogc := func(more ...string) []string { return append(with("root", "f", "scientificName", "datetime"), more...) }
+	ogc := func(more ...string) []string {
+		return append(with("root", "f", "scientificName", "datetime", "view"), more...)
+	}
 	return []route{
 		{"GET /api/openapi.json", nil, s.openAPI},
 		{"GET /api/status", nil, s.status},
-		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort"), s.query},
+		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort", "partial"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
 		{"GET /api/checklist", with("root", "by_year"), s.checklist},
 		{"GET /api/credits", with("root", "partial"), s.credits},

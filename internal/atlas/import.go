@@ -44,6 +44,24 @@ type ImportOptions struct {
 	Message string
 	Replace bool // write puts, over anything that differs
 	DryRun  bool
+
+	NamedAfter FileName
+}
+
+// A FileName says that the ids which start with Prefix, Dataset and a colon were made of a file's name.
+type FileName struct {
+	Prefix  string `json:"prefix,omitempty"`
+	Dataset string `json:"dataset,omitempty"`
+	Variant string `json:"variant,omitempty"` // what those ids leave out, such as a version or a sheet
+}
+
+// variantOf returns the variant for an id's entry in the log, and whether the id was made of the name.
+func (f FileName) variantOf(id []byte) (variant uint32, made bool) {
+	made = f.Dataset != "" && bytes.HasPrefix(id, []byte(f.Prefix+f.Dataset+":"))
+	if made && f.Variant != "" {
+		variant = uint32(xxh3.HashString(f.Variant)) | 1
+	}
+	return variant, made
 }
 
 // Imported describes an import. Each id of its input is in one of the first four counts.
@@ -557,6 +575,14 @@ func (m *importer) decide(r *importRow) (err error) {
 		return err
 	}
 	id, entry := index.ID(r.key), r.before
+	variant, made := m.NamedAfter.variantOf(id)
+	if made && !m.Replace && !r.same && variant != entry.variant && (r.live || entry.standing() != 0) {
+		return op.BadInput("record %q may be from another file or sheet, whose ids start alike, so nothing was imported; "+
+			"if this is another table, give --dataset a new name; if it corrects that one, give --dataset %q", id, m.NamedAfter.Dataset)
+	}
+	if !r.surplus && (!r.same || entry.standing() == 0) {
+		entry.variant = variant
+	}
 	if r.same && m.logged(*r) && entry.flags&entryHeld == 0 { // it stands by a revert, which may yet be undone
 		m.count(r)
 		return m.amend(r)
@@ -603,7 +629,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	if entry.flags&^r.before.flags&(entrySpare|entryUnchecked) != 0 {
 		entry.flags |= entryDeferred
 	}
-	var buf [fullEntrySize + earlierSize]byte
+	var buf [fullEntrySize + earlierSize + variantSize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
 }
 

@@ -49,6 +49,8 @@ type importEntry struct {
 	restores bool
 	// borrowed is set if the row was not written, as a head with pending commits showed it already. Those may yet be given up.
 	borrowed bool
+	// variant is a hash of the FileName.Variant that the row came from, or 0 if there was none or it isn't known.
+	variant uint32
 }
 
 // The last byte of an entry that has earlier has these flags.
@@ -68,6 +70,7 @@ const (
 	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
 	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
 	earlierSize     = 8 + 1 // what earlier, restores and borrowed add to any of those
+	variantSize     = 4     // what a variant adds after that
 )
 
 func (e importEntry) exists() bool { return e != importEntry{} }
@@ -109,6 +112,9 @@ func (e importEntry) append(dst []byte) []byte {
 	if more != 0 || e.earlier != 0 {
 		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), more)
 	}
+	if e.variant != 0 {
+		dst = binary.BigEndian.AppendUint32(dst, e.variant)
+	}
 	return dst
 }
 
@@ -137,6 +143,11 @@ func (e importEntry) remainsAmong(dots []record.Dot) bool {
 func readImportEntry(b []byte) importEntry {
 	known := func(size int) bool {
 		return size == importEntrySize || size == undoneEntrySize || size == fullEntrySize
+	}
+	if size := len(b) - variantSize; known(size) || known(size-earlierSize) {
+		e := readImportEntry(b[:size])
+		e.variant = binary.BigEndian.Uint32(b[size:])
+		return e
 	}
 	if size := len(b) - earlierSize; known(size) {
 		e := readImportEntry(b[:size])

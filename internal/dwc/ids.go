@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater"
 	"tidewater/internal/op"
 )
 
@@ -109,22 +110,39 @@ func fingerprint(o object, date string) string {
 // nameFromPath names a data set after its file, less extensions and version.
 // Half the world's files are called occurrence.csv, so those take their
 // folder's name too. An upload's name is no path on this machine, so without a folder of its own it then gives none.
-func nameFromPath(path string, upload bool) string {
+// Nor does a pipe's number.
+func nameFromPath(path string, upload bool) (name, version string) {
 	if path == "-" {
-		return ""
+		return "", ""
 	}
 	if abs, err := filepath.Abs(path); err == nil && !upload {
 		path = abs
 	}
+	if regexp.MustCompile(`^/(dev/stdin|(dev|proc/[^/]+)/fd/\d+)$`).MatchString(path) {
+		return "", ""
+	}
 	suffixes := regexp.MustCompile(`(?i)([-_]v[\d.]+?)?(\.(csv|tsv|txt|zip|parquet|ndjson|jsonl|json|geojson|xlsx))?(\.gz)?$`)
-	name := suffixes.ReplaceAllString(filepath.Base(path), "")
+	name, version = suffixes.ReplaceAllString(filepath.Base(path), ""), suffixes.FindStringSubmatch(filepath.Base(path))[1]
 	switch strings.ToLower(name) {
 	case "occurrence", "occurrences", "data", "dwca", "":
 		folder := filepath.Base(filepath.Dir(path))
 		if folder == "." || folder == ".." {
-			return ""
+			return "", ""
 		}
 		name = folder + "/" + name
 	}
-	return toUTF8(name)
+	return toUTF8(name), version
+}
+
+// namedAfter describes the ids that would be made of the file's name, if any. They have neither its version, which
+// may be a voyage's number, nor its sheet.
+func (in *input) namedAfter(path string, o Options) tidewater.FileName {
+	name, version := nameFromPath(cmp.Or(o.Name, path), o.Name != "")
+	if name == "" || o.Dataset != "" || in.data.name != "" || in.format == formatNDJSON && !o.makesIDs() {
+		return tidewater.FileName{}
+	}
+	if o.Sheet != "" && in.format == formatWorkbook {
+		version += "/" + o.Sheet
+	}
+	return tidewater.FileName{Prefix: toUTF8(o.IDPrefix), Dataset: name, Variant: toUTF8(version)}
 }

@@ -94,7 +94,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	var records io.Reader
 	finish := func() error { return nil }
 	sum := &Summary{Format: src.format, Credit: src.credit}
-	how.Message = src.credit.Message(how.Message)
+	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
 		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
@@ -193,7 +193,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	defer memory.close()
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path), o.Name != ""), scratch: memory, sum: sum, found: map[string]bool{}},
+		ids:      identifier{options: o, metadata: data.name, fileName: src.namedAfter(path, o).Dataset, scratch: memory, sum: sum, found: map[string]bool{}},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error

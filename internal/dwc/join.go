@@ -40,6 +40,7 @@ const (
 	usedKey       = "u" // + owner: present once a record has taken the owner's rows
 	orphanKey     = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
 	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
+	eventOfKey    = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
 	seenKey       = "s" // + id: how often it has come up
 )
 
@@ -108,6 +109,9 @@ func (j *join) times(key string) int { return len(j.scratch.get(timesKey + key))
 // countKeys finds the ids that repeat.
 func (j *join) countKeys(r row) error {
 	if key, event := j.keyOf(r); key != "" {
+		if event != "" && j.times(key) == 0 {
+			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
+		}
 		for _, key := range []string{key, inEvent(key, event)} {
 			if j.times(key) < 2 {
 				j.scratch.append(timesKey+key, "1")
@@ -180,6 +184,9 @@ func (j *join) loadEvent(r row) error {
 func (j *join) ownerOf(r row) (string, error) {
 	switch key, event := j.keyOf(r); {
 	case key != "" && j.times(key) < 2:
+		if linked := j.occurrenceCore && r.link != ""; !linked && !j.mayBeOf(key, event) {
+			return "", nil
+		}
 		return ownedByRecord + key, nil
 	case key != "" && j.times(inEvent(key, event)) == 1:
 		return ownedByRecord + inEvent(key, event), nil
@@ -189,6 +196,36 @@ func (j *join) ownerOf(r row) (string, error) {
 		return ownedByEvent + event, nil
 	}
 	return "", nil
+}
+
+// mayBeOf reports whether the only occurrence with a key can be the one that a row of an event means.
+// If neither's event lies under the other's, the row is about another with that key, which the file lacks.
+func (j *join) mayBeOf(key, event string) bool {
+	if event == "" || j.times(inEvent(key, event)) > 0 {
+		return true
+	}
+	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
+	return own == "" || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
+}
+
+// liesUnder reports whether an event is another, or one of its descendants.
+func (j *join) liesUnder(link, ancestor string) bool {
+	for n := 0; n < maxGenerations && link != "" && link != ancestor; n++ {
+		text := j.scratch.get(eventKey + link)
+		if text == "" {
+			break
+		}
+		parent := j.linkOf(parseObject(object{}, text).text("parentEventID"))
+		if parent == link {
+			break
+		}
+		link = parent
+	}
+	return link == ancestor
+}
+
+func (j *join) linkOf(eventID string) string {
+	return cmp.Or(j.scratch.get(eventLinkKey+eventID), eventID)
 }
 
 // complete adds what the row inherits from the event at link and its
@@ -266,9 +303,10 @@ func (j *join) use(owner string) {
 
 func (j *join) used(owner string) bool { return j.scratch.get(usedKey+owner) != "" }
 
+const maxGenerations = 100
+
 // trace sets the lineage: the event at link, then its ancestors.
 func (j *join) trace(link string, at place) error {
-	const maxGenerations = 100
 	if link == j.lineageOf {
 		return nil
 	}
@@ -286,8 +324,7 @@ func (j *join) trace(link string, at place) error {
 		}
 		j.lineage = append(j.lineage, e)
 		j.use(ownedByEvent + link)
-		parent := e.fields.text("parentEventID")
-		if link = cmp.Or(j.scratch.get(eventLinkKey+parent), parent); link == e.link {
+		if link = j.linkOf(e.fields.text("parentEventID")); link == e.link {
 			break // some publishers mark the top event as its own parent
 		}
 	}

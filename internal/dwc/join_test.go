@@ -37,3 +37,19 @@ func TestOccurrencesWithOneIDGetTheirOwnMeasurements(t *testing.T) {
 	}
 	refused(t, "a.csv", fish, measured("h1,1,40\n,1,12\n"), "m.csv, line 3: several occurrences")
 }
+
+func TestAFishGetsNoMeasurementOfAnotherHaul(t *testing.T) {
+	got, sum := converted(t, writeFile(t, "a.csv", "occurrenceID,eventID,parentEventID\n1,h7,\n2,h7,\n3,,\n4,h9,leg\n"), Options{
+		Events: writeFile(t, "e.csv", "eventID,parentEventID\ncruise,cruise\nh7,cruise\nh8,cruise\nbasket,h7\n"),
+		Measurements: writeFile(t, "m.csv", "eventID,occurrenceID,measurementValue\n"+
+			"h7,1,1\nh8,1,2\ncruise,1,3\nbasket,1,4\n,1,5\nh8,2,6\nh8,3,7\nleg,4,8\n"),
+	})
+	for i, want := range []string{"[1,3,4,5]", "", "[7]", "[8]"} {
+		if values := gjson.Get(got[i], "measurements.#.measurementValue").Raw; values != want {
+			t.Errorf("fish %d has the lengths %s, want %s", i+1, values, want)
+		}
+	}
+	if n := noted(sum, "unused_row"); n != 2 {
+		t.Errorf("%d rows are counted as left out, want 2", n)
+	}
+}

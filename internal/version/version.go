@@ -36,8 +36,10 @@
 //	2027-01-05  shore 5     An inventory compares the holders of tokens. A job may report that its own segment is wrong.
 //	2027-01-05  socket 6    The status says whether the head is stale.
 //	2027-01-06  folder 5    A store marks that a collection has spared what it could not read. A station's memo counts the roots of commands that wrote nothing.
+//	                        Entries of the import log tell apart the files and sheets whose ids start alike.
 //	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
 //	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them.
+//	2027-01-06  socket 7    An import says which ids were made of its file's name.
 package version
 
 import (
@@ -56,7 +58,7 @@ const (
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 6
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 6
+	Socket = 7
 )
 
 // build is set by the linker; see the Makefile.

@@ -171,7 +171,12 @@ export class Results {
   async #download() {
     const format = $('#download').value;
     $('#download').value = '';
-    const { name, blob } = await api.file({ ...this.#shown.filter, root: this.#shown.root, format });
-    save(name, blob);
+    const params = { ...this.#shown.filter, root: this.#shown.root, format };
+    const file = await api.file(params).catch(async error => {
+      if (error.code !== 'unreachable') throw error;
+      const uncredited = await api.file({ ...params, partial: true }); // which fails too if records are out of reach
+      return await ask('No station is in reach, so the file may lack a data set\'s licence and citation.', 'Download anyway') && uncredited;
+    });
+    if (file) save(file.name, file.blob);
   }
 }

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// linksOf opens the layer as GDAL does.
+func linksOf(s *site) (schema, items string) {
+	links := s.get("/ogc/collections").Get("collections.0.links")
+	return links.Get(`#(rel=="describedBy").href`).Str, links.Get(`#(rel=="items").href`).Str
+}
+
+func TestPagesAreOfTheSchemasRoot(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 3), Options{})
+	schema, items := linksOf(s)
+	_, withoutSchema := linksOf(s)
+	s.get(schema)
+	s.post("/api/commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"z","occurrenceStatus":"absent"}}]}`)
+	want(t, s.get(items), "numberReturned", "3")
+	want(t, s.get(withoutSchema), "numberReturned", "4")
+}
+
+// outage fails every query while it is down.
+type outage struct {
+	tidewater.DB
+	down atomic.Bool
+}
+
+func (o *outage) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	if o.down.Load() {
+		return tidewater.QueryResult{}, op.Unreachable("no station is in reach")
+	}
+	return o.DB.Query(ctx, q, w)
+}
+
+func TestNoPageFollowsAFailedSchema(t *testing.T) {
+	t.Parallel()
+	db := &outage{DB: newStation(t, 3)}
+	s := newSite(t, db, Options{})
+	schema, items := linksOf(s)
+	db.down.Store(true)
+	s.do(503, "GET", schema, "")
+	db.down.Store(false)
+	nextSchema, nextItems := linksOf(s)
+	s.get(nextSchema)
+	want(t, s.get(nextItems), "numberReturned", "3")
+	s.do(503, "GET", items, "")
+}
+
+func TestGDALFindsAFeatureByItsID(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, defaultPage+1)
+	const odd = "z:1+2&3/4"
+	_, err := station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"`+odd+`"}}`), tidewater.CommitOptions{})
+	must(t, err)
+	server := httptest.NewServer(Handler(station, Options{}))
+	defer server.Close()
+	for _, address := range []string{"/ogc", "/ogc?id_from=r"} {
+		for _, id := range []string{"r1000", odd} {
+			if got := features(t, "OAPIF:"+server.URL+address, "-where", "id = '"+id+"'"); len(got) != 1 || got[id] == nil {
+				t.Errorf("%s in %s gave %v", id, address, got)
+			}
+		}
+	}
+}
+
+// uncredited finds no query's credits.
+type uncredited struct{ tidewater.DB }
+
+func (u uncredited) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	res, err := u.DB.Query(ctx, q, w)
+	if q.Credits {
+		res.Credits = &tidewater.Credits{Incomplete: true}
+	}
+	return res, err
+}
+
+func TestADownloadWithoutItsCreditsMustBeAskedFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, uncredited{newStation(t, 3)}, Options{})
+	for _, format := range []string{"csv", "geojson", "geoparquet", "dwca"} {
+		s.do(503, "GET", "/api/query?format="+format, "")
+		s.get("/api/query?partial=true&format=" + format)
+	}
+	s.get("/api/query?format=ndjson")
+}
