@@ -101,6 +101,13 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Some types of Parquet were imported as noise](parquet-from-other-writers.md)
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
+- [GDAL's pages did not match its schema](gdal-pages-without-their-schema.md)
+- [A second voyage, sheet or pipe replaced the first](a-table-replaces-another.md)
+- [A fish got the length of another haul's](a-fish-gets-another-hauls-length.md)
+- [`prey:scientificName` took the place of `scientificName`](a-column-takes-anothers-name.md)
+- [A no-break space of Windows-1252 was kept](a-no-break-space-is-kept.md)
+- [A download lacked its licence, with status 200](a-download-lacks-its-licence.md)
+- [Files and features did not say that the head was stale](downloads-do-not-say-stale.md)
 - [Importing an export lost its licences](importing-an-export-loses-credits.md)
 - [A month written as `3.0` gave a record the wrong date](a-month-with-a-decimal-point.md)
 - [An import left out rows without a word](rows-that-an-import-left-out.md)

@@ -37,6 +37,24 @@ func (s *server) stale(r *http.Request, rootParam string) *tidewater.Stale {
 	return status.Stale
 }
 
+// readAt names in headers the root of an answer, and says if that is an old head.
+func (r *reply) readAt(root string, stale *tidewater.Stale) {
+	r.header.Set("Tidewater-Root", root)
+	if stale != nil {
+		text, _ := json.Marshal(stale) // its time is this peer's own
+		r.header.Set("Tidewater-Stale", string(text))
+	}
+}
+
+// get reads one record. If an old head lacks it, the error says so.
+func (s *server) get(r *http.Request, id, root string) (tidewater.Record, error) {
+	record, err := s.db.Get(r.Context(), id, root)
+	if err != nil && record.Stale != nil {
+		err = fmt.Errorf("%w; that root may be stale, as this peer isn't following the stations", err)
+	}
+	return record, err
+}
+
 // withStale adds to an answer how old its root is, if stale isn't nil.
 func withStale(answer map[string]any, stale *tidewater.Stale) map[string]any {
 	if stale != nil {

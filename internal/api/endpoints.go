@@ -72,7 +72,7 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if a.Credits != nil && a.Credits.Incomplete && r.URL.Query().Get("partial") != "true" {
 		return part("Some commits are out of reach, so a data set's credit may be missing.")
 	}
-	out.header.Set("Tidewater-Root", a.Root)
+	out.readAt(a.Root, a.Stale)
 	out.header.Set("Tidewater-Records", strconv.FormatInt(a.Records, 10))
 	if a.Next != "" {
 		out.header.Set("Tidewater-Next", a.Next)
@@ -153,7 +153,7 @@ func (s *server) record(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return out.result(s.db.Get(r.Context(), id, root))
+	return out.result(s.get(r, id, root))
 }
 
 func (s *server) measure(out *reply, r *http.Request) error {

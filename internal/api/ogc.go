@@ -222,7 +222,7 @@ func (s *server) items(out *reply, r *http.Request) error {
 		Matched  *int64 `json:"numberMatched,omitempty"`
 		Returned int64  `json:"numberReturned"`
 	}{"FeatureCollection", a.Root, a.Total, a.Records}
-	out.header.Set("Tidewater-Root", a.Root)
+	out.readAt(a.Root, a.Stale)
 	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
 	return out.object(geoJSONType, head, "features", func() error {
 		err := a.WriteFeatures(out)
@@ -236,7 +236,7 @@ func (s *server) item(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	record, err := s.db.Get(r.Context(), r.PathValue("featureId"), root)
+	record, err := s.get(r, r.PathValue("featureId"), root)
 	if err != nil {
 		return err
 	}
@@ -251,7 +251,7 @@ func (s *server) item(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	out.header.Set("Tidewater-Root", record.Root)
+	out.readAt(record.Root, record.Stale)
 	return out.jsonAs(geoJSONType, feature)
 }
 
@@ -279,6 +279,7 @@ func (s *server) schema(out *reply, r *http.Request) (err error) {
 		return err
 	}
 	q.Root, q.Limit, q.Count = head.Root, 0, false
+	out.readAt(head.Root, head.Stale)
 	key := fmt.Sprintf("%#v", q)
 	known := s.lastSchema.Load()
 	if known == nil || known.key != key {

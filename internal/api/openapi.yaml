@@ -63,6 +63,7 @@ paths:
           description: The whole answer, or one whole page of it.
           headers:
             Tidewater-Root: &rootHeader {required: true, description: The root that was read., schema: {type: string}}
+            Tidewater-Stale: &staleHeader {description: "As JSON, what the member stale has in other answers.", schema: {type: string}}
             Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
             Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
           content:
@@ -579,7 +580,7 @@ paths:
       responses:
         "200":
           description: The page.
-          headers: {Tidewater-Root: *rootHeader}
+          headers: {Tidewater-Root: *rootHeader, Tidewater-Stale: *staleHeader}
           content: {application/geo+json: {schema: {$ref: "#/components/schemas/FeatureCollection"}}}
         default: *error
   /ogc/collections/occurrences/items/{featureId}:
@@ -591,7 +592,7 @@ paths:
       responses:
         "200":
           description: The feature.
-          headers: {Tidewater-Root: *rootHeader}
+          headers: {Tidewater-Root: *rootHeader, Tidewater-Stale: *staleHeader}
           content: {application/geo+json: {schema: {$ref: "#/components/schemas/Feature"}}}
         default: *error
 

@@ -93,3 +93,27 @@ func TestADownloadWithoutItsCreditsMustBeAskedFor(t *testing.T) {
 	}
 	s.get("/api/query?format=ndjson")
 }
+
+func TestFilesAndFeaturesOfAnOldHeadSayThatItIsStale(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 1)
+	addr := servePeer(t, station)
+	_, err := station.Sync(t.Context(), tidewater.SyncOptions{})
+	must(t, err)
+	token, err := station.Invite(t.Context(), "boat")
+	must(t, err)
+	boat, err := tidewater.Join(t.Context(), t.TempDir(), token, addr, tidewater.Options{})
+	must(t, err)
+	t.Cleanup(func() { boat.Close() })
+	s := newSite(t, boat, Options{})
+	for _, path := range []string{"/api/query?format=csv", collectionPath + "/schema", collectionPath + "/items", collectionPath + "/items/r0000"} {
+		if _, response := s.do(200, "GET", path, ""); response.Header.Get("Tidewater-Stale") == "" {
+			t.Errorf("%s has the headers %v", path, response.Header)
+		}
+	}
+	for _, path := range []string{"/api/record?id=nobody", collectionPath + "/items/nobody"} {
+		if answer, _ := s.do(404, "GET", path, ""); !strings.Contains(answer.Raw, "stale") {
+			t.Errorf("%s: %s", path, answer)
+		}
+	}
+}

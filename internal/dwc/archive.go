@@ -337,6 +337,9 @@ func (t archiveTable) names() []string {
 	names := make([]string, len(t.Fields))
 	for i, f := range t.Fields {
 		names[i] = localName(f.Term)
+		if f.Term == iriSpace+names[i] && slices.ContainsFunc(t.Fields[i:], func(later metaField) bool { return later.Term == dwcSpace+names[i] }) {
+			names[i] = "dwciri:" + names[i] // so as not to pass for that
+		}
 		if escaped, ok := strings.CutPrefix(f.Term, ownSpace); ok {
 			if name, err := url.QueryUnescape(escaped); err == nil {
 				names[i] = name

@@ -82,13 +82,21 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 			taken[to] = 1
 		}
 	}
+	holders := map[string]string{} // the heading that has got each standard name
 	for i, heading := range headings {
 		heading = strings.TrimSpace(toUTF8(heading))
 		name, mapped := r.lookup(heading)
 		if !mapped && heading != rootColumn && heading != creditsColumn {
 			usual := standardName(heading)
 			name = freeName(usual, i, taken)
-			if name != usual && heading != "" {
+			if holder, ok := holders[usual]; ok && claim(heading) > claim(holder) {
+				// To give it the name would change the ids that earlier imports made.
+				return nil, op.BadInput("%s: the columns %q and %q would both be %s; give the first another name with --map %q"+
+					" (if the file was imported before, the first had that name, and ids may have been made of it)", file, holder, heading, usual, holder+"=NAME")
+			} else if name == usual && name != heading {
+				holders[usual] = heading
+			}
+			if (name != usual || claim(heading) == foreignClaim) && heading != "" {
 				sum.note(renamedColumn, fmt.Sprintf("%s: %q is now %q", file, heading, name))
 			}
 		}
@@ -143,7 +151,7 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) error 
 		}
 		if value = Degrees(c.name, cell); value != "" {
 			sum.noteAt(madeDegrees, r.at, c.name, cell)
-		} else {
+		} else if cell == strings.TrimSpace(cell) { // or else trimLate will see
 			sum.noteAt(notNumber, r.at, c.name, cell)
 		}
 	case quantity:
@@ -163,6 +171,29 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) error 
 	if r.size += len(c.name) + len(value); r.size > maxRow {
 		return tooLarge(r.at)
 	}
+	return nil
+}
+
+const noBreakSpace = "\u00a0"
+
+// trimLate drops the no-break spaces of Windows-1252 around a row's values, which add leaves
+// because ids are made, and tables joined, with them.
+func (r *row) trimLate(sum *Summary) error {
+	padded := func(f field) bool {
+		return f.name != idField && (strings.HasPrefix(f.value, `"`+noBreakSpace) || strings.HasSuffix(f.value, noBreakSpace+`"`))
+	}
+	if sum.Format != formatText && sum.Format != formatArchive || !slices.ContainsFunc(r.fields, padded) {
+		return nil
+	}
+	trimmed := row{at: r.at}
+	for _, f := range r.fields {
+		if !padded(f) {
+			trimmed.fields = append(trimmed.fields, f)
+		} else if err := (column{f.name, kindOf(f.name)}).add(&trimmed, plain(f.value), false, sum); err != nil {
+			return err
+		}
+	}
+	r.fields = trimmed.fields
 	return nil
 }
 

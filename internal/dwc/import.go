@@ -315,6 +315,9 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	if len(id) > maxID {
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
+	if err := r.trimLate(rw.sum); err != nil {
+		return err
+	}
 	fields := r.fields.set(idField, quoted(toUTF8(id)))
 	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord && !restorable(fields, id) {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))

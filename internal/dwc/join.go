@@ -141,6 +141,9 @@ func (j *join) load() error {
 			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
 				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
 			}
+			if err := r.trimLate(j.sum); err != nil {
+				return err
+			}
 			return j.addToList(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",", r.at)
 		})
 		if err != nil {

@@ -87,7 +87,7 @@ func (o oddity) describe() (kind, meaning string) {
 		notUTF8:       {"not_utf8", "Values that are not UTF-8, read as Windows-1252"},
 		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},
 		emptyRow:      {"empty_row", "Rows with nothing in them, skipped"},
-		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken"},
+		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken, or ends in a standard term"},
 		otherSheet:    {"other_sheet", "Sheets after the first, which were not read (--sheet NAME reads one)"},
 	}[o]
 	return text[0], text[1]

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"slices"
 	"strings"
 	"sync"
 )
@@ -12,6 +13,7 @@ const (
 	creditsColumn     = "_credits" // and credits its data sets
 
 	dwcSpace  = "http://rs.tdwg.org/dwc/terms/"
+	iriSpace  = "http://rs.tdwg.org/dwc/iri/" // the same terms, with addresses for values
 	dcSpace   = "http://purl.org/dc/terms/"
 	obisSpace = "http://rs.iobis.org/obis/terms/"
 	ownSpace  = "urn:tidewater:field/" // for fields that no standard names
@@ -69,6 +71,24 @@ func standardName(name string) string {
 		return t.name
 	}
 	return name
+}
+
+// How strong a heading's claim to its standardName is.
+const (
+	foreignClaim  = iota // "prey:sex"
+	standardClaim        // "Sex", "dwc:sex"
+	exactClaim
+)
+
+func claim(heading string) int {
+	prefix := strings.ToLower(strings.TrimSuffix(heading, localName(heading)))
+	switch {
+	case heading == standardName(heading):
+		return exactClaim
+	case slices.Contains([]string{"", "dwc:", "dc:", "dcterms:", "obis:", dwcSpace, dcSpace, obisSpace}, prefix):
+		return standardClaim
+	}
+	return foreignClaim
 }
 
 // localName drops a URI's namespace.

@@ -1,0 +1,39 @@
+package dwc
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAColumnDoesNotTakeTheNameOfALaterOne(t *testing.T) {
+	for _, headings := range []string{"prey:sex,sex", "Sex,sex", "prey:sex,dwc:sex"} {
+		refused(t, "a.csv", "occurrenceID,"+headings+"\na,male,female\n", Options{}, "would both be sex")
+	}
+	refused(t, "a.zip", zipped(t, map[string]string{"o.txt": "a,http://example.org/absent,absent\n", "meta.xml": `<archive><core rowType="Occurrence">` +
+		`<files><location>o.txt</location></files><field index="0" term="occurrenceID"/><field index="1" term="` + iriSpace + `occurrenceStatus"/>` +
+		`<field index="2" term="` + dwcSpace + `occurrenceStatus"/></core></archive>`}), Options{}, "dwciri:occurrenceStatus=NAME")
+
+	table := writeFile(t, "a.csv", "occurrenceID,prey:sex,sex\na,male,female\n")
+	got, _ := converted(t, table, Options{Map: map[string]string{"prey:sex": "preySex"}})
+	wantRecords(t, got, `{"occurrenceID":"a","preySex":"male","sex":"female"}`)
+	got, _ = converted(t, table, Options{Map: map[string]string{"prey:sex": "sex"}}) // as earlier builds read it
+	wantRecords(t, got, `{"occurrenceID":"a","sex":"male","sex_2":"female"}`)
+	if _, sum := converted(t, writeFile(t, "a.csv", "dwc:occurrenceID,prey:sex\na,male\n"), Options{}); noted(sum, "renamed_column") != 1 {
+		t.Errorf("the summary is %v", sum)
+	}
+}
+
+func TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs(t *testing.T) {
+	padded := func(name, text string) string { return writeFile(t, name, strings.ReplaceAll(text, "~", "\xa0")) }
+	got, sum := converted(t, padded("log.csv", "occurrenceID,eventID,scientificName,individualCount,sex\na~,h,~Cod~,3~,~\n,h,Ling~,,\n"), Options{
+		IDColumns:    []string{"scientificName", "eventDate"},
+		Events:       padded("e.csv", "eventID,eventDate\nh,2020-03-04~\n"),
+		Measurements: padded("m.csv", "occurrenceID,measurementValue\na~,41~\n"),
+	})
+	wantRecords(t, got,
+		`{"occurrenceID":"a\u00a0","eventID":"h","scientificName":"Cod","individualCount":3,"eventDate":"2020-03-04","measurements":[{"measurementValue":41}]}`,
+		`{"occurrenceID":"log:Ling\u00a0:2020-03-04\u00a0","eventID":"h","scientificName":"Ling","eventDate":"2020-03-04"}`)
+	if noted(sum, "not_a_number") > 0 {
+		t.Errorf("the summary is %v", sum)
+	}
+}

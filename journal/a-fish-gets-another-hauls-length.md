@@ -1,0 +1,12 @@
+# A fish got the length of another haul's
+
+**How it showed.** Each haul numbered its fish from 1. One haul, imported with the cruise's `--measurements`, got the other hauls' lengths too.
+Found by the tester of the clients and connectors.
+
+**Cause.** A row's `eventID` counted only if several occurrences in the file had its id.
+
+**Fix.** A row whose event is not the occurrence's, nor above or below it, is counted in the summary as left out. An archive's link to an occurrence core is still trusted.
+
+**Test.** `TestAFishGetsNoMeasurementOfAnotherHaul` in `internal/dwc`.
+
+**Cost.** Rows with a misspelt `eventID` are left out too, and so are those of a related event that no table relates. A join remembers each occurrence's event.

@@ -1,0 +1,16 @@
+# GDAL's pages did not match its schema
+
+**How it showed.** `ogr2ogr` exited 0 with absences turned into sightings, and 0.5 into 0: if the station was out of reach as it opened the layer, or if a record
+was written meanwhile. Found by the tester of the clients and connectors.
+
+**Cause.** GDAL drops the fields that the schema lacks, and guesses them if the request for it fails, both without a word. Nothing tied the pages to that request.
+
+**Fix.** Each description of the collection puts a new `view` in its links. The server remembers the root or the failure of each view's schema, and gives its pages the same.
+Reading the schema with the collection would have had QGIS, which needs none, read the whole atlas on connecting.
+GDAL asks for one feature by adding `/ID` to the link, query and all, so the server moves that id into the path.
+
+**Tests.** `TestPagesAreOfTheSchemasRoot`, `TestNoPageFollowsAFailedSchema` and `TestGDALFindsAFeatureByItsID` in `internal/api`.
+
+**Cost.** At sea `-spat` is not enough for GDAL: the address needs a filter, as the documents say. An open layer stays at its root.
+
+**Limits.** A view is forgotten after 4,096 others or a restart, and its first page is then of the head. A request that never reaches the server is not known to have failed.
