@@ -21,6 +21,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
 - [On a real full disk, a commit that had failed came back](a-full-disk-takes-part-of-a-write.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
+- [`tag --share` exited 1 on a full boat, and had shared the name](a-refused-tag-is-shared.md)
+- [The same `keep` again stopped all reads at sea](keeping-again-blinds-a-boat.md)
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
@@ -68,6 +70,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
 
 ## Edits and undo
+- [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
 - [A rescue dropped a patch that was set aside, or brought back one that was replaced](set-aside-patches-in-a-rescue.md)
@@ -104,6 +107,13 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Some types of Parquet were imported as noise](parquet-from-other-writers.md)
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
+- [GDAL's pages did not match its schema](gdal-pages-without-their-schema.md)
+- [A second voyage, sheet or pipe replaced the first](a-table-replaces-another.md)
+- [A fish got the length of another haul's](a-fish-gets-another-hauls-length.md)
+- [`prey:scientificName` took the place of `scientificName`](a-column-takes-anothers-name.md)
+- [A no-break space of Windows-1252 was kept](a-no-break-space-is-kept.md)
+- [A download lacked its licence, with status 200](a-download-lacks-its-licence.md)
+- [Files and features did not say that the head was stale](downloads-do-not-say-stale.md)
 - [Importing an export lost its licences](importing-an-export-loses-credits.md)
 - [A month written as `3.0` gave a record the wrong date](a-month-with-a-decimal-point.md)
 - [An import left out rows without a word](rows-that-an-import-left-out.md)

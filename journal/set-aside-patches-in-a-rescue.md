@@ -25,4 +25,4 @@ A field that such a later patch has written is left out too. It used to be a con
 ## Where the two still differ
 Each difference is one more value in a listed conflict.
 - If a swap has taken the patch back into the head while its record is out of reach, a rescue lists it beside its correction, which is shown.
-- After a put and then an import that disagree on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict.
+- After a put or patch, and then an import that disagrees with it on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict.

@@ -51,6 +51,8 @@ type importEntry struct {
 	borrowed bool
 	// lenders lists the commits that had values in the record then, each as a writer and a number. It is empty if they aren't known.
 	lenders string
+	// variant is a hash of the FileName.Variant that the row came from, or 0 if there was none or it isn't known.
+	variant uint32
 }
 
 // unknownRow stands in earlier for a row that was let go of. No row is left out as it, but the record is treated as one that was imported before.
@@ -73,6 +75,7 @@ const (
 	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
 	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
 	earlierSize     = 8 + 1                    // what earlier, restores and borrowed add to any of those
+	variantSize     = 4                        // what a variant adds after that
 	lenderSize      = len(record.Writer{}) + 8 // lenders follow the longest
 )
 
@@ -145,6 +148,9 @@ func (e importEntry) append(dst []byte) []byte {
 	if more != 0 || e.earlier != 0 {
 		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), more)
 	}
+	if e.variant != 0 || e.lenders != "" {
+		dst = binary.BigEndian.AppendUint32(dst, e.variant)
+	}
 	return append(dst, e.lenders...)
 }
 
@@ -174,9 +180,14 @@ func readImportEntry(b []byte) importEntry {
 	known := func(size int) bool {
 		return size == importEntrySize || size == undoneEntrySize || size == fullEntrySize
 	}
-	if size := fullEntrySize + earlierSize; len(b) > size && (len(b)-size)%lenderSize == 0 {
+	if size := fullEntrySize + earlierSize + variantSize; len(b) > size && (len(b)-size)%lenderSize == 0 {
 		e := readImportEntry(b[:size])
 		e.lenders = string(b[size:])
+		return e
+	}
+	if size := len(b) - variantSize; known(size) || known(size-earlierSize) {
+		e := readImportEntry(b[:size])
+		e.variant = binary.BigEndian.Uint32(b[size:])
 		return e
 	}
 	if size := len(b) - earlierSize; known(size) {
