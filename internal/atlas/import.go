@@ -43,6 +43,24 @@ type ImportOptions struct {
 	Message string
 	Replace bool // write puts, over anything that differs
 	DryRun  bool
+
+	NamedAfter FileName
+}
+
+// A FileName says that the ids which start with Prefix, Dataset and a colon were made of a file's name.
+type FileName struct {
+	Prefix  string `json:"prefix,omitempty"`
+	Dataset string `json:"dataset,omitempty"`
+	Variant string `json:"variant,omitempty"` // what those ids leave out, such as a version or a sheet
+}
+
+// variantOf returns the variant for an id's entry in the log, and whether the id was made of the name.
+func (f FileName) variantOf(id []byte) (variant uint32, made bool) {
+	made = f.Dataset != "" && bytes.HasPrefix(id, []byte(f.Prefix+f.Dataset+":"))
+	if made && f.Variant != "" {
+		variant = uint32(xxh3.HashString(f.Variant)) | 1
+	}
+	return variant, made
 }
 
 // Imported describes an import. Each id of its input is in one of the first four counts.
@@ -404,6 +422,9 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 		var buf [1024]byte
 		r.same = xxh3.Hash(state.AppendShown(buf[:0])) == r.digest && !(m.Replace && (state.HasConflict() || m.lacksCredit(ctx, state)))
 	}
+	if r.same {
+		r.borrowed, r.lenders = lendersIn(m.was.Head, state)
+	}
 	if state == nil || r.same || m.Replace {
 		return nil
 	}
@@ -556,6 +577,14 @@ func (m *importer) decide(r *importRow) (err error) {
 		return err
 	}
 	id, entry := index.ID(r.key), r.before
+	variant, made := m.NamedAfter.variantOf(id)
+	if made && !m.Replace && !r.same && variant != entry.variant && (r.live || entry.standing() != 0) {
+		return op.BadInput("record %q may be from another file or sheet, whose ids start alike, so nothing was imported; "+
+			"if this is another table, give --dataset a new name; if it corrects that one, give --dataset %q", id, m.NamedAfter.Dataset)
+	}
+	if !r.surplus && (!r.same || entry.standing() == 0) {
+		entry.variant = variant
+	}
 	if r.same && m.logged(*r) && entry.flags&entryHeld == 0 { // it stands by a revert, which may yet be undone
 		m.count(r)
 		return m.amend(r)
@@ -563,7 +592,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	if r.surplus {
 		entry.earlier = 0
 	} else if !r.same || !r.before.holds(r.digest) {
-		entry.earlier, entry.borrowed = r.before.standing(), r.same && len(m.was.Head.Tips) > 0
+		entry.earlier, entry.borrowed, entry.lenders = r.before.standing(), r.borrowed, r.lenders
 	}
 	entry.flags, entry.digest = entry.flags&(entryApart|entryUnchecked)|entryHeld, r.digest
 	if r.repeat {
@@ -602,7 +631,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	if entry.flags&^r.before.flags&(entrySpare|entryUnchecked) != 0 {
 		entry.flags |= entryDeferred
 	}
-	var buf [fullEntrySize + earlierSize]byte
+	var buf [fullEntrySize + earlierSize + variantSize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
 }
 

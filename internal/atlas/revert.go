@@ -47,7 +47,8 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	if err := cmp.Or(db.mayWrite(message), err); err != nil {
 		return Reverted{}, err
 	}
-	_ = db.CatchUpImportLog(Offline(ctx)) // or the log would learn of an import only after its revert
+	undone, _ := tipOf(target)
+	_ = db.catchUpImportLog(Offline(ctx), undone.Writer) // or the log would learn of an import only after its revert
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
