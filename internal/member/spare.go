@@ -23,15 +23,31 @@ type spare struct {
 	text     []byte // that the file has, if it is this folder's
 }
 
+var (
+	serviceCache = "/var/cache/tidewater" // the CACHE_DIRECTORY of packaging/tidewater.service
+	userCache    = fmt.Sprint("/var/tmp/tidewater-", os.Getuid())
+)
+
 // SparePath returns the file of a station's spare roster, or "" if the system has no place for it.
 func SparePath(station ID) string {
-	dir := os.Getenv("CACHE_DIRECTORY") // from systemd, under which /var/tmp may not last
-	if !filepath.IsAbs(dir) {
-		if dir = fmt.Sprint("/var/tmp/tidewater-", os.Getuid()); !makePrivate(dir) {
-			return ""
-		}
+	name := "roster-" + station.Hex()
+	if dir := os.Getenv("CACHE_DIRECTORY"); filepath.IsAbs(dir) { // from systemd, under which /var/tmp may not last
+		return filepath.Join(dir, name)
 	}
-	return filepath.Join(dir, "roster-"+station.Hex())
+	var users string
+	if makePrivate(userCache) {
+		users = filepath.Join(userCache, name)
+	}
+	// A command of the service's user lacks the variable. It goes by the service's spare, unless there is only one from before the service.
+	if services := filepath.Join(serviceCache, name); isOwn(serviceCache) && (exists(services) || !exists(users)) {
+		return services
+	}
+	return users
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // A Home is the folder in which a station is open.
@@ -126,10 +142,7 @@ func parseSpare(text []byte) (path string, made int64, roster []byte) {
 	return "", 0, nil
 }
 
-func holdsPeer(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, identityFile))
-	return err == nil
-}
+func holdsPeer(dir string) bool { return exists(filepath.Join(dir, identityFile)) }
 
 // asidePath is where a folder's spare is put when a copy of that folder writes its own.
 func (s *spare) asidePath(home string) string { return s.path + "-" + chunk.Sum([]byte(home)).Short() }

@@ -3,3 +3,5 @@
 package member
 
 func makePrivate(string) bool { return false }
+
+func isOwn(string) bool { return false }

@@ -17,3 +17,13 @@ func makePrivate(dir string) bool {
 	stat, ok := info.Sys().(*syscall.Stat_t)
 	return ok && int(stat.Uid) == os.Getuid() && info.IsDir() && info.Mode().Perm() == 0o700
 }
+
+// isOwn reports whether dir is this user's directory, in which no other can write.
+func isOwn(dir string) bool {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return false
+	}
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && int(stat.Uid) == os.Getuid() && info.IsDir() && info.Mode().Perm()&0o722 == 0o700
+}

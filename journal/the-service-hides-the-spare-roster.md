@@ -1,0 +1,13 @@
+# Commands did not find the spare roster of the systemd service
+
+**How it showed.** A founder under `packaging/tidewater.service` was restored from a backup of when it was alone. Before the service was started, `query` exited 0 with the old records,
+`sync` said `fresh`, and `tag --share` gave a name a second root. Found by the tester of the operator's tools.
+
+**Cause.** The service keeps the spare in its `CACHE_DIRECTORY`, `/var/cache/tidewater`. A command lacks that variable, and looked only in `/var/tmp`.
+
+**Fix.** Without the variable, `SparePath` takes `/var/cache/tidewater` if that is this user's and no other can write in it, unless only `/var/tmp` has the station's spare.
+The unit's steps make that directory, so that commands use it from the start.
+
+**Test.** `TestACommandFindsTheSpareRosterOfTheService`. It was not tried under systemd itself.
+
+**Cost.** None. A command of another user, root too, still has a place of its own, and so has a service with another `CacheDirectory`.
