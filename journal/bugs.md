@@ -51,6 +51,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
 - [`members` gave a short list, and said nothing](members-short-without-a-word.md)
+- [`members` gave old names and revocations, and left out a revoked founder](members-gives-old-names-and-revocations.md)
 - [A station lacked what it had just settled for a boat](own-head-lags-a-call.md)
 
 ## Retiring and collecting

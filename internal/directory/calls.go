@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -33,6 +34,23 @@ type membersQuestion struct {
 	Gather bool          // from the other stations too
 	Joined bool          // add those who have joined but are not known to have called
 	Linger time.Duration `cbor:",omitempty"` // how long to wait for the stations beyond enough witnesses
+	Has    uint64        `cbor:",omitempty"` // the asker's summary
+}
+
+// A listed is one line of the answer.
+type listed struct {
+	Call
+	Same bool `cbor:",omitempty"` // in the first: the station's summary is the asker's, so there is nothing to fetch
+}
+
+// summaryProtocol is the first with Has and Same.
+const summaryProtocol = 6
+
+// summary is the same for two peers that have the same roster, and the same entries of those that a role keeps.
+func (d *Directory) summary(role member.Role) uint64 {
+	_, entries := d.fingerprints(role)
+	roster := d.x.Book.Roster().Digest()
+	return entries + binary.BigEndian.Uint64(roster[:])
 }
 
 // NoteCall notes that a member has joined or synced just now. A crash may lose that.
@@ -48,8 +66,12 @@ func noteCalls(store *chunk.Store, calls ...Call) {
 
 // Known returns the members that this peer has heard of, in order of id.
 func (d *Directory) Known(more ...Call) ([]Call, error) {
-	more = append(more, Call{Member: d.x.Self.Member()})
 	roster := d.x.Book.Roster()
+	var revoked []Call // the first station has no redemption to be known by
+	for _, m := range roster.RevokedStations() {
+		revoked = append(revoked, Call{Member: m})
+	}
+	more = append(append(revoked, more...), Call{Member: d.x.Self.Member()})
 	for _, s := range slices.Concat(roster.Stations(), roster.Former()) {
 		more = append(more, Call{Member: member.Member{ID: s.ID, Role: member.Station, Invite: s.Invite}})
 	}
@@ -61,7 +83,7 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 	return slices.SortedFunc(maps.Values(latest), func(a, b Call) int { return a.Member.ID.Compare(b.Member.ID) }), err
 }
 
-// Members asks the stations for everyone who has joined. A boat or reader keeps the answer for Known.
+// Members asks the stations for everyone who has joined, and takes in their names and revocations. A boat or reader keeps the answer for Known.
 func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
 	ctx, stalled := op.Watch(ctx)
 	err = d.Ashore(ctx, "list the members", func(ctx context.Context, id member.ID) (err error) {
@@ -87,7 +109,18 @@ func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func()
 	defer cancel()
 	ask := func(id member.ID, linger time.Duration) ([]Call, error) {
 		q := membersQuestion{Gather: true, Joined: true, Linger: linger}
-		return link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+		if d.x.Node.Versions()[id].Protocol >= summaryProtocol {
+			q.Has = d.summary(d.x.Self.Role())
+		}
+		list, err := link.Call[membersQuestion, []listed](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+		if err == nil && id != d.x.Self.ID() && (len(list) == 0 || !list[0].Same) {
+			err = d.pullWithRoster(ctx, id) // which has just heard the witnesses
+		}
+		calls := make([]Call, len(list))
+		for i, l := range list {
+			calls[i] = l.Call
+		}
+		return calls, err
 	}
 	var wg sync.WaitGroup
 	spare := make(chan []Call, 1)
@@ -122,17 +155,26 @@ func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func()
 	return calls, err
 }
 
-// serveMembers fails unless enough witnesses answer. Every redemption is told to them.
-func (d *Directory) serveMembers(ctx context.Context, from member.Member, q membersQuestion) (calls []Call, err error) {
+// serveMembers fails unless enough witnesses answer. Every redemption is told to them. It also takes in their names and revocations.
+func (d *Directory) serveMembers(ctx context.Context, from member.Member, q membersQuestion) (list []listed, err error) {
+	var calls []Call
 	if q.Gather {
 		var mu sync.Mutex
 		witnesses := d.x.Book.Roster().Witnesses()
 		err := d.poll(ctx, d.stations(), enoughToRead(witnesses), min(cmp.Or(q.Linger, stationTimeout), maxLinger), func(ctx context.Context, id member.ID) (bool, error) {
-			theirs, err := link.Call[bool, callsAnswer](ctx, d.x.Node, link.Target{ID: id}, callsMethod, slices.Contains(witnesses, id))
+			var wg sync.WaitGroup
+			var heard bool
+			var hearErr error
+			isWitness := slices.Contains(witnesses, id)
+			if isWitness {
+				wg.Go(func() { heard, hearErr = d.exchangeWithRoster(ctx, id) })
+			}
+			theirs, err := link.Call[bool, callsAnswer](ctx, d.x.Node, link.Target{ID: id}, callsMethod, isWitness)
+			wg.Wait()
 			mu.Lock()
 			defer mu.Unlock()
 			calls = append(calls, theirs.Calls...)
-			return theirs.CaughtUp, err
+			return theirs.CaughtUp && heard, cmp.Or(err, hearErr)
 		})
 		if err != nil {
 			return nil, err
@@ -142,7 +184,11 @@ func (d *Directory) serveMembers(ctx context.Context, from member.Member, q memb
 	if err != nil {
 		return nil, err
 	}
-	return d.Known(append(calls, own.Calls...)...)
+	calls, err = d.Known(append(calls, own.Calls...)...)
+	for i, c := range calls {
+		list = append(list, listed{c, i == 0 && q.Has != 0 && q.Has == d.summary(from.Role)})
+	}
+	return list, err
 }
 
 type callsAnswer struct {

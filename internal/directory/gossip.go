@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -135,6 +138,28 @@ func (d *Directory) exchange(ctx context.Context, with member.ID, news ...Entry)
 	return caughtUp, err
 }
 
+// exchangeWithRoster is exchange between stations, for names: what one means depends on who is revoked.
+// The roster comes second, so that it is that of a station which has caught up.
+func (d *Directory) exchangeWithRoster(ctx context.Context, with member.ID) (caughtUp bool, err error) {
+	if caughtUp, err = d.exchange(ctx, with); err == nil {
+		err = d.x.ShareRosterNews(ctx, link.Target{ID: with})
+	}
+	return caughtUp, err
+}
+
+// pullWithRoster is Pull for a boat or reader that also needs to know who is revoked.
+func (d *Directory) pullWithRoster(ctx context.Context, from member.ID) error {
+	shared := make(chan error, 1)
+	go func() {
+		err := d.x.ShareRoster(ctx, link.Target{ID: from})
+		if err != nil && !exchange.IsRefusal(err) && !chunk.IsNoSpace(err) {
+			err = op.Unreachable("%w", err) // see orAskAnother
+		}
+		shared <- err
+	}()
+	return cmp.Or(d.Pull(ctx, from), <-shared)
+}
+
 // counts reports whether a station's answer counts towards a majority. One that has other witnesses doesn't,
 // as the new ones may have caught up from it already. The two then compare rosters, for the next try.
 func (d *Directory) counts(ctx context.Context, from member.ID, answer gossip) bool {
@@ -256,9 +281,25 @@ func (d *Directory) SeekMember(ctx context.Context, name string) error {
 	return d.seek(ctx, "find out whether a member is called "+strconv.Quote(name), func() bool { _, known := d.Find(name); return known })
 }
 
-// HearNames takes in the names that the witnesses have, and fails unless enough of them answer and have caught up.
+// HearNames takes in the names that the witnesses have, and the roster. It fails unless enough of them answer and have caught up.
 func (d *Directory) HearNames(ctx context.Context) error {
-	return d.seek(ctx, "ask the witnesses", func() bool { return false })
+	return d.Ashore(ctx, "ask the witnesses", func(ctx context.Context, id member.ID) error {
+		if id == d.x.Self.ID() {
+			witnesses := d.x.Book.Roster().Witnesses()
+			return d.poll(ctx, witnesses, enoughToRead(witnesses), 0, d.exchangeWithRoster)
+		} else if err := d.confirm(ctx, id); err != nil {
+			return err
+		}
+		return d.pullWithRoster(ctx, id)
+	})
+}
+
+// confirm has a station hear the witnesses, unless it is too old for that.
+func (d *Directory) confirm(ctx context.Context, station member.ID) (err error) {
+	if d.isCurrent(station) {
+		_, err = link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: station}, gossipMethod, gossip{Confirm: true})
+	}
+	return err
 }
 
 func (d *Directory) seek(ctx context.Context, what string, known func() bool) error {
@@ -268,10 +309,8 @@ func (d *Directory) seek(ctx context.Context, what string, known func() bool) er
 			return nil
 		case id == d.x.Self.ID():
 			return d.hear(ctx)
-		case d.isCurrent(id):
-			_, err = link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, gossip{Confirm: true})
 		}
-		if err == nil {
+		if err = d.confirm(ctx, id); err == nil {
 			err = d.Pull(ctx, id)
 		}
 		return err

@@ -46,6 +46,7 @@ func stationsOf(t *testing.T, n int) (stations []*Directory) {
 	for self := founder; len(stations) < n; self = must(member.Redeem(must(founder.Invite(member.Station)))) {
 		d, l := connected(t, self, book), testnet.Listen()
 		must(book.Merge(must(book.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
+		d.x.Serve(nil)
 		d.Serve(func() ([]member.Member, error) { return nil, nil })
 		d.SetCaughtUp(func() bool { return true })
 		go d.x.Node.Serve(l)

@@ -114,6 +114,17 @@ func (r *Roster) Stations() []Entry { return slices.Clip(r.active) }
 // Former lists the retired stations, which keep nothing new but may still be read.
 func (r *Roster) Former() []Entry { return slices.Clip(r.former) }
 
+// RevokedStations lists the stations that have been revoked, in order of invite key.
+func (r *Roster) RevokedStations() (revoked []Member) {
+	for _, s := range r.statements {
+		if s.kind == kindEntry && r.Revoked(s.member) {
+			revoked = append(revoked, s.member)
+		}
+	}
+	slices.SortFunc(revoked, func(a, b Member) int { return a.Invite.Compare(b.Invite) })
+	return revoked
+}
+
 // Listed counts the stations that the roster has ever listed, retired and revoked ones too.
 func (r *Roster) Listed() (n int) {
 	for at := range r.statements {

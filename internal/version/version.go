@@ -38,6 +38,7 @@
 //	2027-01-06  folder 5    A store marks that a collection has spared what it could not read. A station's memo counts the roots of commands that wrote nothing.
 //	                        A station notes whose such roots it could not take.
 //	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
+//	                        The list of members says whether the asker has the station's names and roster.
 //	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them. Their list has pages, and says whose the callee lacks.
 package version
 
