@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidewater/internal/member"
@@ -37,8 +38,9 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		}
 	})
 	if p.isStation() {
+		var later <-chan string
 		if o.Advertise == "" {
-			o.Advertise = reachableAddr(l.Addr())
+			o.Advertise, later = p.ownAddr(l.Addr())
 		}
 		if err := p.enlist(o.Advertise, o.Site); err != nil {
 			return err
@@ -46,7 +48,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		if err := p.startStation(); err != nil {
 			return err
 		}
-		p.background.Go(func() { p.stayListed(o) })
+		p.background.Go(func() { p.stayListed(o, later) })
 		p.background.Go(func() { p.directory.Follow(p.ctx) })
 	} else {
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
@@ -67,25 +69,47 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 	return nil
 }
 
-// reachableAddr replaces "all interfaces" by one that others may be able to dial.
-func reachableAddr(addr net.Addr) string {
-	tcp, ok := addr.(*net.TCPAddr)
+// ownAddr returns the address to list a station at that was given none. On a machine that has none yet, as
+// at boot, that is the one which it is listed at already, or else loopback. later then gives the first that comes.
+func (p *Peer) ownAddr(listening net.Addr) (addr string, later <-chan string) {
+	tcp, ok := listening.(*net.TCPAddr)
 	if !ok || !tcp.IP.IsUnspecified() {
-		return addr.String()
+		return listening.String(), nil
 	}
-	host := "127.0.0.1"
-	addrs, _ := net.InterfaceAddrs()
-	for _, a := range addrs {
-		if ip, ok := a.(*net.IPNet); ok && ip.IP.IsGlobalUnicast() && ip.IP.To4() != nil {
-			host = ip.IP.String()
-			break
+	port := strconv.Itoa(tcp.Port)
+	if host := reachableHost(); host != "" {
+		return net.JoinHostPort(host, port), nil
+	}
+	found := make(chan string, 1)
+	p.background.Go(func() {
+		for op.Sleep(p.ctx, time.Second) == nil {
+			if host := reachableHost(); host != "" {
+				found <- net.JoinHostPort(host, port)
+				return
+			}
 		}
+	})
+	if listed, _ := p.book.Roster().Station(p.self.ID()); strings.HasSuffix(listed.Addr, ":"+port) {
+		return listed.Addr, found
 	}
-	return net.JoinHostPort(host, strconv.Itoa(tcp.Port))
+	return net.JoinHostPort("127.0.0.1", port), found
 }
 
-// stayListed renews this station's entry if a merge brings back an older one that it had forgotten.
-func (p *Peer) stayListed(o ServeOptions) {
+var interfaceAddrs = net.InterfaceAddrs // tests replace it
+
+// reachableHost returns an address of this machine that others may be able to dial, or "".
+func reachableHost() string {
+	addrs, _ := interfaceAddrs()
+	for _, a := range addrs {
+		if ip, ok := a.(*net.IPNet); ok && ip.IP.IsGlobalUnicast() && ip.IP.To4() != nil {
+			return ip.IP.String()
+		}
+	}
+	return ""
+}
+
+// stayListed renews this station's entry if a merge brings back an older one that it had forgotten, or it gets an address.
+func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 	for {
 		changed := p.book.Changed()
 		if err := p.enlist(o.Advertise, o.Site); err != nil {
@@ -93,6 +117,7 @@ func (p *Peer) stayListed(o ServeOptions) {
 		}
 		select {
 		case <-changed:
+		case o.Advertise = <-addr:
 		case <-time.After(24 * time.Hour):
 			p.book.RenewSpare()
 		case <-p.ctx.Done():

@@ -131,6 +131,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
+- [Stations that started before their network listed themselves at loopback](a-station-that-starts-before-its-network.md)
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
