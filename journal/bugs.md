@@ -36,6 +36,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [After a full restore, boats were told for ever that their commits were safe](restored-stations-strand-boats.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
 - [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
+- [A commit on a root with a clone's branch exited 1](commit-on-another-branch-exits-1.md)
 - [A swap waited for the shore once for each carried writer, and locked out writes](swap-never-ends-with-many-carried-writers.md)
 - [An early boat of protocol 1 was let in, and misread records](early-protocol-1-boat-misreads-records.md)
 - [At sea, a boat could not put on a root on which it had just committed](a-parent-is-forgotten-at-sea.md)

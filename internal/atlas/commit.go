@@ -195,6 +195,9 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeM
 				err = db.Advance(ctx, maximal[i])
 			}
 		}
+		if errors.Is(err, ErrForked) {
+			return op.Unreachable("%w", err) // as errApart is
+		}
 		// A head can have several bases, but not one that only a fork keeps from holding another.
 		if err != nil && (!errors.Is(err, ErrDiverged) || len(maximal) == 1) {
 			return err

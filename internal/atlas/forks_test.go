@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/editblock"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/record/model"
@@ -333,6 +334,25 @@ func TestRandomForks(t *testing.T) {
 			t.Errorf("the histories had no %s, so they show little", what)
 		}
 	}
+}
+
+func TestACommitOnARootWithAnotherBranchWaitsForASync(t *testing.T) {
+	sea := newSea(t, 2)
+	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
+	twin.cfg.Signer = boat.cfg.Signer
+	check(t, twin.start())
+	boat.commit(put("a", ""))
+	check(t, twin.Advance(ctx, boat.settle()))
+	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
+	twin.commit(put("b", ""))
+	boat.commit(put("c", ""))
+	station.settle(twin.Head())
+	parent := station.Head()
+	if _, err := boat.Commit(ctx, lines(put("d", "")), &parent, ""); !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("it says %v", err)
+	}
+	check(t, boat.Advance(ctx, station.settle(boat.Head())))
+	must(boat.Commit(ctx, lines(put("d", "")), &parent, ""))
 }
 
 // A commit may be made while a call is under way, and be the first of its branch.
