@@ -132,6 +132,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
+- [`serve` did not start on a full XFS or btrfs](serve-needs-room-for-its-socket.md)
 - [Stations that started before their network listed themselves at loopback](a-station-that-starts-before-its-network.md)
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)

@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -24,6 +22,7 @@ var errStopping = errors.New("the peer is stopping; run the command again")
 // A Server offers a DB on a folder's socket.
 type Server struct {
 	dir    string
+	remove func() error // the socket
 	http   *http.Server
 	cancel context.CancelCauseFunc
 	served chan struct{}  // closed once no more connections are accepted
@@ -32,12 +31,13 @@ type Server struct {
 
 // Serve starts answering for db in dir, which the caller must have open.
 func Serve(dir string, db tidewater.DB) (*Server, error) {
-	l, err := listen(dir)
+	s := &Server{dir: dir, served: make(chan struct{})}
+	l, err := s.listen()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
-	s := &Server{dir: dir, cancel: cancel, served: make(chan struct{})}
+	s.cancel = cancel
 	s.http = &http.Server{
 		Handler:     routes(db),
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -62,7 +62,7 @@ func (s *Server) countConn(_ net.Conn, state http.ConnState) {
 // Close removes the socket, cancels the calls under way, and returns when none
 // of them uses the DB any more. It doesn't close the DB.
 func (s *Server) Close() error {
-	err := os.Remove(filepath.Join(s.dir, socketName))
+	err := s.remove()
 	s.cancel(errStopping)
 	ctx, cancel := context.WithTimeout(context.Background(), closeGrace)
 	defer cancel()

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"tidewater/internal/chunk"
 )
 
 const (
@@ -29,7 +31,23 @@ func socketAddress(dir string) (address string, done func(), err error) {
 	return filepath.Join(alias, socketName), done, err
 }
 
-// listen creates the folder's socket. The caller has the folder open, so a
+// listen creates the folder's socket: in the folder or, if its disk has no room even for that, elsewhere.
+func (s *Server) listen() (net.Listener, error) {
+	s.remove = func() error { return os.Remove(filepath.Join(s.dir, socketName)) }
+	l, err := listenInFolder(s.dir)
+	if !chunk.IsNoSpace(err) {
+		return l, err
+	}
+	var otherErr error
+	if l, s.remove, otherErr = listenElsewhere(s.dir); otherErr != nil {
+		return nil, errors.Join(err, otherErr)
+	}
+	return l, nil
+}
+
+var listenInFolder = listen // tests replace it
+
+// listen creates a socket in dir. The caller has the folder open, so a
 // socket that is already there was left by a process that died.
 func listen(dir string) (net.Listener, error) {
 	path := filepath.Join(dir, socketName)
@@ -60,5 +78,11 @@ func dial(ctx context.Context, dir string) (net.Conn, error) {
 	}
 	defer done()
 	var d net.Dialer
-	return d.DialContext(ctx, "unix", address)
+	conn, err := d.DialContext(ctx, "unix", address)
+	if err != nil {
+		if address, found := findElsewhere(dir); found {
+			return d.DialContext(ctx, "unix", address)
+		}
+	}
+	return conn, err
 }

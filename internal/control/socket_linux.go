@@ -3,7 +3,9 @@ package control
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -22,4 +24,53 @@ func restrictBeforeBind(_, _ string, c syscall.RawConn) error {
 	var chmodErr error
 	err := c.Control(func(fd uintptr) { chmodErr = syscall.Fchmod(int(fd), socketMode) })
 	return errors.Join(err, chmodErr)
+}
+
+var memory = "/dev/shm" // tests replace it
+
+// elsewhere returns the directory in memory for the socket of a folder on a full disk, and the folder's owner.
+// It goes by the inode, so that every path to the folder leads to it, and none to a copy.
+func elsewhere(folder os.FileInfo) (dir string, owner uint32) {
+	stat := folder.Sys().(*syscall.Stat_t)
+	return filepath.Join(memory, fmt.Sprintf("tidewater-%d-socket-%x-%x", stat.Uid, stat.Dev, stat.Ino)), stat.Uid
+}
+
+// isPrivate reports whether dir is one user's alone, and no link. Anybody may have made it.
+func isPrivate(dir string, user uint32) bool {
+	info, err := os.Lstat(dir)
+	return err == nil && info.IsDir() && info.Mode().Perm() == 0o700 && info.Sys().(*syscall.Stat_t).Uid == user
+}
+
+// listenElsewhere creates a socket in memory that only the folder's owner can reach.
+func listenElsewhere(folder string) (l net.Listener, remove func() error, err error) {
+	f, err := os.Open(folder) // until remove, so that no other folder gets its inode
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return nil, nil, errors.Join(err, f.Close())
+	}
+	dir, owner := elsewhere(info)
+	if int(owner) != os.Geteuid() {
+		return nil, nil, errors.Join(errors.New("only the folder's owner can serve it until there is room"), f.Close())
+	}
+	if _ = os.Mkdir(dir, 0o700); !isPrivate(dir, owner) {
+		return nil, nil, errors.Join(fmt.Errorf("can't have %s as a private directory for the socket", dir), f.Close())
+	}
+	remove = func() error { return errors.Join(os.RemoveAll(dir), f.Close()) }
+	if l, err = listen(dir); err != nil {
+		return nil, nil, errors.Join(err, remove())
+	}
+	return l, remove, nil
+}
+
+// findElsewhere returns the address of the socket that listenElsewhere has made for a folder, if it has.
+func findElsewhere(folder string) (address string, found bool) {
+	info, err := os.Stat(folder)
+	if err != nil {
+		return "", false
+	}
+	dir, owner := elsewhere(info)
+	return filepath.Join(dir, socketName), isPrivate(dir, owner)
 }

@@ -3,7 +3,9 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -33,3 +35,9 @@ func shortAlias(dir string) (alias string, done func(), err error) {
 
 // restrictBeforeBind does nothing: only Linux lets a socket have a mode before it has a file.
 func restrictBeforeBind(_, _ string, _ syscall.RawConn) error { return nil }
+
+func listenElsewhere(string) (net.Listener, func() error, error) {
+	return nil, nil, errors.New("this system has no other place for the socket")
+}
+
+func findElsewhere(string) (address string, found bool) { return "", false }
