@@ -146,6 +146,15 @@ test('a season', { skip }, async t => {
     const download = page.waitForEvent('download');
     await page.getByLabel('Download').selectOption('csv');
     assert.match(readFileSync(await (await download).path(), 'utf8'), /CC-BY/);
+
+    const uncredited = url => url.searchParams.has('format') && !url.searchParams.has('partial');
+    await page.route(uncredited, route => route.fulfill({ status: 503, json: { code: 'unreachable' } }));
+    const anyway = page.waitForEvent('download');
+    await page.getByLabel('Download').selectOption('csv');
+    await shows(page, '#question', 'may lack');
+    await press(page, 'Download anyway');
+    await anyway;
+    await page.unroute(uncredited);
   });
 
   await t.test('in port, names the sides of a conflict, and combines edits of measurements', async () => {
