@@ -53,20 +53,20 @@ func (s *Store) renewDoubt() {
 	}
 }
 
-// takeDoubts erases the batches that noteDoubt has noted. It uses up the note: a batch that this
-// opening shows must stay, as someone may go by it. One that fails, or only hides them, calls putBack.
-func (s *Store) takeDoubts() (putBack func()) {
+// takeDoubts erases the batches that noteDoubt has noted. An opening that succeeds, and does not only hide them,
+// must then call useUp: a batch that it shows must stay, as someone may go by it. Until then, a crash leaves the note.
+func (s *Store) takeDoubts() (useUp func()) {
 	p := s.shelf.get(s.shelf.newest.Load())
 	if s.volatile == "" || p == nil {
 		return func() {}
 	}
 	path := s.doubtPath(p, p.size.Load())
 	notes, err := os.ReadFile(path)
-	if err != nil || os.Remove(path) != nil {
+	if err != nil {
 		return func() {}
 	}
 	s.eraseDoubts(p, notes)
-	return func() { _ = os.WriteFile(path, notes, 0o600) }
+	return func() { _ = os.Remove(path) }
 }
 
 // eraseDoubts makes a torn write of each noted batch that nothing confirms. If the disk doesn't

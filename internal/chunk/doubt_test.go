@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -164,6 +165,46 @@ func TestAnOpeningThatCannotEraseAFailedSaveDoesNotShowIt(t *testing.T) {
 		s := mustOpen(t, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: share, RNG: seeded(1)}), roomy)
 		if meta := allMeta(t, s); meta["head"] != "saved" || meta["tag"] != "saved" || s.Losses() > 0 {
 			t.Errorf("after a power cut the notes are %q, with %d losses", meta, s.Losses())
+		}
+	}
+}
+
+func TestAnOpeningThatIsKilledDoesNotBringAFailedSaveBack(t *testing.T) {
+	var doomed, dead, opening atomic.Bool
+	type remains struct {
+		disk     vfs.FS
+		volatile string
+	}
+	kills := make(chan remains, 1000)
+	mem, volatile := vfs.NewCrashableMem(), t.TempDir()
+	disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if o.Kind != errorfs.OpFileSyncData && o.Kind != errorfs.OpFileWriteAt || !strings.HasSuffix(o.Path, ".pack") {
+			return nil
+		}
+		if opening.Load() {
+			left := remains{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: seeded(1)}), t.TempDir()}
+			kills <- left
+			return os.CopyFS(left.volatile, os.DirFS(volatile))
+		}
+		if dead.Load() || doomed.Load() && o.Kind == errorfs.OpFileSyncData {
+			dead.Store(true)
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s := openWithDoubts(t, disk, volatile)
+	check(t, saveMeta(s, "head", "saved"))
+	if doomed.Store(true); saveMeta(s, "head", "failed") == nil || s.Close() == nil {
+		t.Fatal("the disk did not fail")
+	}
+	opening.Store(true)
+	check(t, openWithDoubts(t, disk, volatile).Close())
+	if close(kills); len(kills) == 0 {
+		t.Fatal("the opening wrote nothing")
+	}
+	for left := range kills {
+		if meta := allMeta(t, openWithDoubts(t, left.disk, left.volatile)); meta["head"] != "saved" {
+			t.Errorf("the notes are %q", meta)
 		}
 	}
 }

@@ -120,14 +120,14 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)
-	putBack := s.takeDoubts()
+	useUp := s.takeDoubts()
 	if err := s.recover(); err != nil {
-		putBack()
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
 	}
 	if s.out.unerased != nil {
 		s.out.torn = true
-		putBack()
+	} else {
+		useUp()
 	}
 	s.keepFound(nil)
 	return s, nil
