@@ -31,7 +31,7 @@ spares every chunk that the store had when the first such collection ran. `store
 **Cost.** While such a sector stays bad, a boat keeps the cache and garbage that it had then, beside its usual cache, and each collection warns of that. It ends with `repair` in port, the release of that area, the deletion of the `.unread` file, or a full disk.
 Older builds ignore the file.
 
-**Limits.** A second sector that fails before the first is mended is covered only for the older chunks. So is a chunk that has been both moved and put again.
+**Limits.** A second sector that fails before the first is mended is covered only for the older chunks. Chunks that are moved [needed another fix](a-kill-after-a-wary-collection-drops-kept-data.md).
 
 **Open.** On a full disk, a collection still drops what lies under the node. It must drop something for the boat to work again, and no chunk says what refers to it: any that is unmarked may be garbage, or lie under the node.
 To refuse would leave a boat with one dead sector full for good, while what is dropped can be fetched again in port, and queries of it exit 3 until then. `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` shows it.

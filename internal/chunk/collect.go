@@ -119,6 +119,7 @@ type collection struct {
 	used        map[uint32]int64 // bytes of the chunks that stay, by pack
 	marked      []location       // of those that stay and are marked as damaged, which used leaves out at first
 	overlong    map[uint32]bool  // the packs that were written on a larger disk
+	lastSpared  uint32           // the packs up to this are spared whole, and not rewritten
 	stats       CollectStats
 	pause       func()
 }
@@ -329,6 +330,8 @@ func (c *collection) compact(ctx context.Context, tight bool) error {
 	}
 	sparse := slices.DeleteFunc(s.shelf.all(), isDense)
 	overlong := slices.DeleteFunc(s.shelf.all(), func(p *pack) bool { return !isDense(p) || !c.overlong[p.id] })
+	isSpared := func(p *pack) bool { return p.id <= c.lastSpared }
+	sparse, overlong = slices.DeleteFunc(sparse, isSpared), slices.DeleteFunc(overlong, isSpared)
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for i, p := range slices.Concat(sparse, overlong) {
 		// A rewrite that ran out of room would free nothing, and leave none for the next collection to begin.

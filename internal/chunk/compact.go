@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 )
 
 // rewritePack moves what is current in p to the newest pack, removes p, and
@@ -56,6 +57,7 @@ func (s *Store) hasChunksIn(ctx context.Context, p *pack) (bool, error) {
 func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	names, holes, oldest := map[string]bool{}, false, p == s.shelf.all()[0] && sc.offset == 0
 	lastMoved := false // the record before this one
+	beforeMoving := sync.OnceValue(func() error { return s.forgetSpared(p) })
 	for err == nil && sc.next() {
 		if sc.rec == nil && !sc.torn {
 			s.reportDamage(p.path, sc.offset)
@@ -73,7 +75,7 @@ func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(
 			err = s.EndSector()
 		default:
 			var n int64
-			n, err = s.move(p, sc.scanner, dropped)
+			n, err = s.move(p, sc.scanner, dropped, beforeMoving)
 			moved, lastMoved = moved+n, n > 0
 		}
 	}
@@ -87,7 +89,7 @@ func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(
 }
 
 // move appends the scanner's record again, if it is a frame that the index refers to.
-func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool) (moved int64, err error) {
+func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool, before func() error) (moved int64, err error) {
 	f, ok := frameOf(sc.rec)
 	if !ok {
 		return 0, nil
@@ -100,7 +102,7 @@ func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool) (mo
 		if e, err := s.index.get(k); err != nil || e.location != here {
 			return err
 		}
-		if err := s.checkpointIfDue(); err != nil {
+		if err := cmp.Or(before(), s.checkpointIfDue()); err != nil {
 			return err
 		}
 		if err := s.out.lockFor(len(sc.rec), true); err != nil {

@@ -5,7 +5,9 @@ package chunk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 )
 
@@ -24,7 +26,7 @@ func (c *collection) spareUnseen(ctx context.Context, misread bool) error {
 	} else if err != nil {
 		return err
 	}
-	// A rebuild of the index renews a chunk's time, and a rewrite gives it another pack. So either will do.
+	// A replay renews a chunk's time, but its pack stays; see forgetSpared. One that is mended gets another.
 	var lastPack uint32
 	var lastPut int64
 	if _, err := fmt.Sscan(string(noted), &lastPack, &lastPut); err != nil {
@@ -33,6 +35,7 @@ func (c *collection) spareUnseen(ctx context.Context, misread bool) error {
 			_ = syncDir(s.disk, s.dir)
 		}
 	}
+	c.lastSpared = lastPack
 	s.log.Warn("keeping older chunks, as one that can't be read may refer to them; check the disk, and run repair in reach of a station", "dir", s.dir)
 	return c.eachPage(ctx, func(rows []row) error {
 		for _, r := range rows {
@@ -42,4 +45,21 @@ func (c *collection) spareUnseen(ctx context.Context, misread bool) error {
 		}
 		return nil
 	})
+}
+
+// forgetSpared must precede the move of a chunk out of p. If the chunk may be spared for its pack,
+// it would be no longer, so this removes the note. The next collection then spares all that it finds.
+func (s *Store) forgetSpared(p *pack) error {
+	path := s.disk.PathJoin(s.dir, sparedName)
+	noted, _, err := readWhatIsThere(s.disk, path)
+	var lastPack uint32
+	if _, scanErr := fmt.Sscan(string(noted), &lastPack); err == nil && (scanErr != nil || p.id > lastPack) {
+		return nil
+	}
+	if err := s.disk.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return writeError(s.dir, err)
+	}
+	return writeError(s.dir, syncDir(s.disk, s.dir))
 }

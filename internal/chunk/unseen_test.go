@@ -51,3 +51,30 @@ func TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo(t *testing.T) {
 		mustGet(t, s, leaf)
 	}
 }
+
+// A rebuild of the index renews the time of every chunk, as the replay after a crash does for those that were moved.
+func TestWhatAWaryCollectionSparesOutlivesARewriteAndAReplay(t *testing.T) {
+	for _, scrubbed := range []bool{false, true} {
+		var failing atomic.Bool
+		mem, r := vfs.NewMem(), seeded(1)
+		node, leaf := New(noise(r, 4*sectorSize)), New(noise(r, 2*sectorSize))
+		s := mustOpen(t, mem, roomy)
+		check(t, errors.Join(s.Put(node, Chunk{}), s.Put(leaf, Chunk{})))
+		for range 20 { // so that the pack is sparse
+			check(t, saveMeta(s, "note", string(noise(r, sectorSize))))
+		}
+		check(t, s.Close())
+		disk := withBadSector(mem, &failing, s.shelf.get(1).path, sectorSize)
+		failing.Store(true)
+		for range 2 {
+			dropIndex(t, mem)
+			s = mustOpen(t, disk, roomy)
+			_, err := s.Sweep(t.Context(), Sweep{Since: time.Now().Add(time.Hour), Wary: true, Mark: func(_, _ func(Hash) bool) error { return nil }})
+			if check(t, err); scrubbed {
+				_, err = s.rewritePack(t.Context(), s.shelf.get(1), nil, func() {})
+			}
+			mustGet(t, s, leaf)
+			check(t, errors.Join(err, s.Close()))
+		}
+	}
+}
