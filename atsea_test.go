@@ -5,6 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/index"
+	"tidewater/internal/record"
 )
 
 func TestBoatsSwapCommitsServeChunksAndCarryThemAshore(t *testing.T) {
@@ -68,5 +72,25 @@ func TestKeepingAgainInAnotherIndexLeavesPendingEditsReadable(t *testing.T) {
 	boat.reopen(Options{})
 	if _, err := boat.ask(hasty, Query{Filter: kept}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestACrowdedRecordWhoseSharesAreAshoreHidesNoOtherConflict(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, boat := desk{f.stations[0].Peer, t}, f.join("boat")
+	base := boat.sync().Root
+	shore.crowd(base, `"x":1,`)
+	shore.on(base, putA(`"x":2`))
+	f.stations[0].sync()
+	base = boat.sync().Root
+	must(boat.db.Query(patient, boat.db.Head(), atlas.Query{Range: index.Conflicts}, func([]byte, record.State) error { return nil }))
+	for _, x := range []string{"1", "2"} {
+		desk{boat.Peer, t}.on(base, `{"op":"put","doc":{"occurrenceID":"b","x":`+x+`}}`)
+	}
+	f.cutOff(true)
+	var out strings.Builder
+	if err := boat.Conflicts(atlas.Offline(patient), "", &out); !errors.Is(err, ErrPartial) || !strings.HasPrefix(out.String(), `{"id":"b"`) {
+		t.Errorf("it lists %.100q: %v", out.String(), err)
 	}
 }

@@ -65,6 +65,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder := newEncoder(out)
 	found := false // the one record that was asked for
+	lacked := false
 	var root string
 	if withRoot {
 		root = named.Hash.String()
@@ -75,7 +76,11 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 		if q.ID != "" && id != q.ID {
 			return nil
 		} else if found = q.ID != ""; state.Crowded() {
-			return p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &shown, author)
+			err := p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &shown, author)
+			if atlas.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable) { // its shares are not aboard, and nothing of it is written
+				lacked, err = true, nil
+			}
+			return err
 		}
 		for _, c := range state.Conflicts() {
 			conflict := newConflict(id, c, author)
@@ -101,6 +106,9 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 			if state, getErr := p.db.Get(ctx, named.Version, q.ID); getErr == nil {
 				err = write(index.DocKey(nil, []byte(q.ID)), state)
 			}
+		}
+		if err == nil && lacked {
+			err = ErrPartial
 		}
 	} else {
 		_, err = p.db.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, write)

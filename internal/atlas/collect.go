@@ -221,6 +221,9 @@ func (db *DB) markKept(ctx context.Context, m Marker) error {
 	if err != nil {
 		return err
 	}
+	if len(kept) > 0 { // those that are aboard: to tell whose they are would take reading all that is kept
+		kept = append(kept, allShares)
+	}
 	inUse, err := db.InUse(ctx)
 	if err != nil {
 		return err

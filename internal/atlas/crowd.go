@@ -1,9 +1,13 @@
 package atlas
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
+	"time"
 
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/prolly"
@@ -12,6 +16,50 @@ import (
 )
 
 // The state of a crowded record is only a summary. What needs all of its values reads its shares.
+
+var allShares = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(index.Shares))}}
+
+// askIfCrowded starts to fetch the part of root's top tree that shows whether any record is crowded. The caller must
+// call answer, which hardly waits for that, and says yes if in doubt: a no only saves reading the kept areas.
+func (db *DB) askIfCrowded(ctx context.Context, root history.Root) (answer func() bool) {
+	asking, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = db.reader.Ensure(asking, fetch.Want{From: history.Tree(root.Top), Select: allShares, Depth: fetch.Top})
+	}()
+	return func() bool {
+		defer cancel()
+		defer time.AfterFunc(atSea, cancel).Stop()
+		<-done
+		segments, err := prolly.Segments(ctx, db.store, root.Top, prolly.Spans(allShares.Spans))
+		return err != nil || slices.ContainsFunc(segments, func(s prolly.Subtree) bool { return bytes.HasPrefix(s.Anchor, []byte{byte(index.Shares)}) })
+	}
+}
+
+// fetchShares makes the store hold the shares of the crowded records in some kept areas, which it holds already.
+func (db *DB) fetchShares(ctx context.Context, root history.Root, kept ...index.Selection) error {
+	for _, k := range kept {
+		sel, err := k.Selector()
+		if err != nil {
+			return err
+		}
+		var spans prolly.Spans
+		err = db.scanHeld(ctx, root, k, func(key, state []byte) error {
+			if record.State(state).Crowded() && sel.Overlaps(key, append(slices.Clip(key), 0)) {
+				spans = append(spans, index.SharesOf(index.ID(key)))
+			}
+			return nil
+		})
+		if slices.SortFunc(spans, func(a, b prolly.Span) int { return bytes.Compare(a.Lo, b.Lo) }); err == nil && len(spans) > 0 {
+			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: index.Selection{Spans: spans}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // withCrowd passes f the shares of the document at key.
 func (v *view) withCrowd(ctx context.Context, key []byte, f func(*settle.Crowd) error) error {

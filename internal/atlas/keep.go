@@ -72,8 +72,9 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	defer db.keepMu.Unlock()
 	head := db.Head()
 	var records int64
+	crowded := false
 	reading, err := db.Query(ctx, head, Query{Filter: filter}, func(_ []byte, s record.State) error {
-		records++
+		records, crowded = records+1, crowded || s.Crowded()
 		for _, observe := range observers {
 			observe(s)
 		}
@@ -82,8 +83,18 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	if err != nil {
 		return head, 0, err
 	}
+	selection := index.Selection{Range: reading.Range, Filter: filter}
+	if crowded {
+		base, err := db.base(ctx, head)
+		if err == nil {
+			err = db.fetchShares(ctx, base, selection)
+		}
+		if err != nil {
+			return head, 0, err
+		}
+	}
 	var b chunk.Batch
-	b.Set(keepKey(filter), history.Marshal(index.Selection{Range: reading.Range, Filter: filter}))
+	b.Set(keepKey(filter), history.Marshal(selection))
 	was, kept, err := history.ReadNote[index.Selection](db.store, keepKey(filter))
 	if err == nil && kept && was.Range != reading.Range {
 		return head, records, db.giveUpRanges(ctx, &b)

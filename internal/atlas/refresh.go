@@ -30,6 +30,8 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	}
 	defer db.refreshes.Add(1)
 	op.Report(ctx, op.Progress{Stage: "refreshing kept areas"})
+	whole := ctx
+	mayBeCrowded := db.askIfCrowded(ctx, root)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(keptAtOnce)
 	for _, k := range kept {
@@ -51,7 +53,10 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 			return err
 		})
 	}
-	if err := g.Wait(); err != nil {
+	if err = g.Wait(); mayBeCrowded() && err == nil {
+		err = db.fetchShares(whole, root, kept...)
+	}
+	if err != nil {
 		return fmt.Errorf("refresh a kept area: %w", err)
 	}
 	return nil

@@ -3,9 +3,12 @@ package atlas
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/index"
+	"tidewater/internal/record"
 )
 
 // churn returns edits of every kind to n different sightings, picked from those that are live.
@@ -56,5 +59,39 @@ func TestARefreshBringsOnlyTheRowsThatOthersChanged(t *testing.T) {
 				agrees(t, boat, station, area)
 			}
 		})
+	}
+}
+
+func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
+	for _, keptFirst := range []bool{true, false} {
+		station, boats := port(t, 1)
+		boat, base := boats[0], station.Head()
+		var inside, outside string
+		for n, aboard := 0, must(boat.ask(boat.Head(), Query{Filter: west})); inside == "" || outside == ""; n++ {
+			if _, ok := aboard[idOf(n)]; ok {
+				inside = idOf(n)
+			} else {
+				outside = idOf(n)
+			}
+		}
+		for n := range 6 {
+			track := `"track":"` + strings.Repeat(fmt.Sprint(n), 900_000) + `"`
+			must(station.Commit(ctx, lines(patch(inside, track), patch(outside, track)), &base, ""))
+		}
+		boat.online(func() {
+			if !keptFirst {
+				must(boat.Release(ctx, nil))
+			}
+			if check(t, boat.Advance(ctx, station.settle())); !keptFirst {
+				_, _, err := boat.Keep(ctx, west)
+				check(t, err)
+			}
+		})
+		must(boat.Collect(ctx, Policy{Grace: -time.Hour}))
+		if boat.EachConflict(ctx, boat.Head(), outside, func(string, record.Value) error { return nil }) == nil {
+			t.Error("the shares of a record that is not kept are aboard")
+		}
+		boat.commit(patch(inside, `"note":1`))
+		agrees(t, boat, station, west)
 	}
 }
