@@ -27,8 +27,9 @@ doc is the record as it now stands. A deleted one has none, and matches no filte
 
 With --edits it prints only the edits, in the form that commit takes. That rescues
 the work of a revoked boat: another member commits them, on the root that it names.
-A line starts with "rescue" if its edit is an import's, was made on an older root or
-met a concurrent one. Commit then keeps it apart, so that conflicts stay conflicts.
+A line starts with "rescue" if its edit is an import's, was made on an older root, met a
+concurrent one, or is a delete after other edits. Commit then keeps it apart, so that
+conflicts stay conflicts and no value is lost.
 
 Once sync has found that the stations have lost part of this peer's root, this member's
 commits that were lost with it count as unsettled too. Their records have no doc.`,

@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -33,10 +34,19 @@ func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error
 		return err
 	}
 	defer o.close()
-	if err := db.eachPending(ctx, head, func(r PendingRecord) error { return o.upTo(&r, f) }); err != nil {
+	pass := func(r PendingRecord) error { r.setDeleteApart(); return f(r) }
+	if err := db.eachPending(ctx, head, func(r PendingRecord) error { return o.upTo(&r, pass) }); err != nil {
 		return err
 	}
-	return o.upTo(nil, f)
+	return o.upTo(nil, pass)
+}
+
+// setDeleteApart gives a last plain delete a commit of its own. In one with the plain lines before it, it would take their place.
+func (r *PendingRecord) setDeleteApart() {
+	e, last := record.Edit{Op: record.Delete, ID: r.ID}, len(r.Edits)-1
+	if last > 0 && r.LastOp == record.Delete && bytes.Equal(r.Edits[last], e.AppendJSON(nil)) && !bytes.HasPrefix(r.Edits[last-1], []byte(rescuePrefix)) {
+		r.Edits[last] = Rescue{After: true}.line(e)
+	}
 }
 
 func (db *DB) eachPending(ctx context.Context, head history.Version, f func(PendingRecord) error) error {
@@ -58,8 +68,11 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 		}
 		if len(steps) == 0 { // they were too many to hold
 			state.Dots(func(d record.Dot) { r.Last = d })
-			if r.LastOp, r.Edits = record.Put, [][]byte{record.Edit{Op: record.Put, ID: r.ID, Fields: state.AppendShown(nil)}.AppendJSON(nil)}; !state.Live() {
+			if r.LastOp, r.Edits = record.Put, [][]byte{record.Edit{Op: record.Put, ID: r.ID, Fields: state.AppendKept(nil)}.AppendJSON(nil)}; !state.Live() {
 				r.LastOp, r.Edits = record.Delete, append(r.Edits, record.Edit{Op: record.Delete, ID: r.ID}.AppendJSON(nil))
+			}
+			if !state.Live() && state.Crowded() { // its summary has no fields, so that put would only remove some
+				r.Edits = [][]byte{Rescue{}.line(record.Edit{Op: record.Delete, ID: r.ID})}
 			}
 			if state.HasConflict() {
 				sides, err := v.conflictLines(ctx, e.key)
@@ -140,7 +153,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		credit credit.Credit
 		edit   record.Edit
 	}
-	var parts, absent []part
+	var parts, absent, deletes []part
 	slices.SortFunc(steps, func(a, b settle.Step) int { return a.Dot.Compare(b.Dot) })
 	for _, s := range steps {
 		p := part{edit: s.Edit, credit: credits[s.Part]}
@@ -162,7 +175,8 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 			}
 			p.edit = p.edit.Replacing(writers...)
 		}
-		if !state.Live() && s.Edit.Op != record.Delete {
+		if !state.Live() && s.Edit.Op == record.Delete {
+			deletes = append(deletes, p)
 			continue
 		}
 		if n := len(parts) - 1; n >= 0 && parts[n].root == p.root && parts[n].credit == p.credit {
@@ -173,8 +187,9 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		}
 		parts = append(parts, p)
 	}
-	for i, p := range append(parts, absent...) {
-		how := Rescue{Side: i, Root: p.root, Credit: p.credit}
+	parts = append(parts, absent...)
+	for i, p := range append(parts, deletes...) {
+		how := Rescue{Side: i, Root: p.root, Credit: p.credit, After: i >= len(parts) && len(parts) > 0}
 		if p.edit.Op == record.Import {
 			how.Import = replacedBy(p.edit)
 		}
@@ -187,7 +202,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 // and the import then has no value to set against the step's. On the step's own root, the patch replaces only what the step does.
 func leftOut(s settle.Step, state record.State) record.Edit {
 	e := record.Edit{Op: record.Patch, ID: s.Edit.ID}
-	if s.Edit.Op == record.Import || !state.Live() || !state.HasConflict() { // an import replaces less than a patch would
+	if s.Edit.Op == record.Import || state.Live() && !state.HasConflict() { // an import replaces less than a patch would
 		return e
 	}
 	for _, field := range state.Values() {

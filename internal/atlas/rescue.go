@@ -26,6 +26,8 @@ import (
 type Rescue struct {
 	Side int    `json:"side"`           // edits of different sides are concurrent
 	Root string `json:"root,omitempty"` // that it was made on, if that is not the head's base
+	// After is set for a delete that had seen the plain lines and the lower sides. It is committed on top of them, as a tombstone keeps their values.
+	After bool `json:"after,omitempty"`
 	// Import is set for a put that is an import's. It has the writers whose values that replaces, in hex.
 	Import *string `json:"import,omitempty"`
 	// Credit is that of the edit's commit.
@@ -46,12 +48,21 @@ func (r Rescue) line(e record.Edit) []byte {
 
 type side struct {
 	number int
+	after  bool
 	root   string
 	credit credit.Credit
 }
 
+// rank puts a side that comes after the lower ones before the others of its number, which it has not seen.
+func (s side) rank() int {
+	if s.after {
+		return 0
+	}
+	return 1
+}
+
 func (s side) compare(o side) int {
-	return cmp.Or(cmp.Compare(s.number, o.number), cmp.Compare(s.root, o.root), cmp.Compare(s.credit.String(), o.credit.String()))
+	return cmp.Or(cmp.Compare(s.number, o.number), cmp.Compare(s.rank(), o.rank()), cmp.Compare(s.root, o.root), cmp.Compare(s.credit.String(), o.credit.String()))
 }
 
 // A rescue is those lines of a commit's input that have a Rescue.
@@ -92,6 +103,9 @@ func (r *rescue) parse(p *lineParser, line uint64, text []byte) (e record.Edit, 
 	if e, err = p.Edit(rest); err != nil {
 		return e, err
 	}
+	if how.After && e.Op != record.Delete {
+		return e, op.BadInput(`"after" is not as pending --edits writes it`)
+	}
 	if how.Import != nil {
 		digits, err := hex.DecodeString(*how.Import)
 		size := len(record.Writer{})
@@ -105,7 +119,7 @@ func (r *rescue) parse(p *lineParser, line uint64, text []byte) (e record.Edit, 
 		e.Op = record.Import
 		e = e.Replacing(writers...)
 	}
-	return e, cmp.Or(r.add(side{how.Side, how.Root, how.Credit}, e), errSetAside)
+	return e, cmp.Or(r.add(side{how.Side, how.After, how.Root, how.Credit}, e), errSetAside)
 }
 
 func (r *rescue) add(s side, e record.Edit) error {
@@ -160,7 +174,9 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 	var b chunk.Batch
 	var runs []history.Info
 	next := db.state
-	write := func(on history.Version, in *input, message string) error {
+	var earlier []history.Version // the parents of the commits that a delete may come after
+	var earlierTips []history.Tip
+	write := func(on history.Version, after bool, in *input, message string) error {
 		if err := db.mayWrite(message); err != nil {
 			return err
 		}
@@ -168,8 +184,15 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 		if err == nil && !on.Equal(db.state.Head) {
 			next.Head, err = db.join(ctx, next.Head, on)
 		}
+		for _, v := range earlier {
+			if err == nil && after && !on.Equal(v) {
+				on, err = db.join(ctx, on, v)
+			}
+		}
 		if err != nil {
 			return err
+		} else if after {
+			on = on.With(earlierTips...)
 		}
 		// A later side has a later time, so that the same value is shown as was aboard.
 		run := history.Run{Author: db.cfg.Signer.PublicKey(), Nonce: history.NewNonce(db.cfg.Now()), First: 1, Parent: on,
@@ -179,10 +202,15 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 		}
 		run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, drafts[0].digest.Sum())
 		runs = append(runs, history.Info{Writer: run.Writer(), Last: 1, Tip: run.Tip})
+		if !after {
+			if earlierTips = append(earlierTips, runs[len(runs)-1].LastTip()); !slices.ContainsFunc(earlier, on.Equal) {
+				earlier = append(earlier, on)
+			}
+		}
 		return db.putRun(&b, &run, []chunk.Hash{run.Tip})
 	}
 	if plain.edits > 0 {
-		if err := write(parent, plain, message); err != nil {
+		if err := write(parent, false, plain, message); err != nil {
 			return chunk.Hash{}, err
 		}
 	}
@@ -194,7 +222,7 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 		in := newInput(db.cfg.Space)
 		err := r.fill(in, r.sides[s])
 		if err == nil {
-			err = write(on, in, s.credit.Message(message))
+			err = write(on, s.after, in, s.credit.Message(message))
 		}
 		if in.close(); err != nil {
 			return chunk.Hash{}, err

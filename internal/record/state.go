@@ -138,8 +138,16 @@ func (s State) AppendFields(dst, id []byte, names []string) []byte {
 }
 
 // AppendShown appends the fields that a live record shows, as a Put of it would have them.
-func (s State) AppendShown(dst []byte) []byte {
-	for it := Iterate(s.visible()); it.Next(); {
+func (s State) AppendShown(dst []byte) []byte { return appendSet(dst, s.visible()) }
+
+// AppendKept is AppendShown, but for a deleted record it appends the fields that would be shown if it came back.
+func (s State) AppendKept(dst []byte) []byte {
+	_, _, shown := s.split()
+	return appendSet(dst, shown)
+}
+
+func appendSet(dst, fields []byte) []byte {
+	for it := Iterate(fields); it.Next(); {
 		if !it.Value.IsNull() {
 			dst = AppendField(dst, it.Name, it.Value)
 		}
