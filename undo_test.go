@@ -445,6 +445,48 @@ func TestARescueKeepsConflicts(t *testing.T) {
 	holdsValues(t, operator.Peer, want)
 }
 
+func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
+	t.Parallel()
+	const correct = `{"op":"patch","id":"a","set":{"x":2},"unset":["wrong"]}`
+	for name, c := range map[string]struct {
+		edit func(aboard desk, older, base string)
+		want string
+	}{
+		"a patch":           {func(d desk, _, _ string) { d.on("", correct) }, "a.x=2"},
+		"a put":             {func(d desk, _, _ string) { d.on("", putA(`"x":2`)) }, "a.x=2"},
+		"two sides":         {func(d desk, _, base string) { d.on(base, correct); d.on(base, setA(`"x":3`)) }, "a.x=2 a.x=3"},
+		"on an older root":  {func(d desk, older, _ string) { d.on(older, correct) }, "a.x=2"},
+		"a delete and back": {func(d desk, _, _ string) { d.on("", correct); d.undo(d.on("", deleteA)) }, "a.x=2"},
+		"too many to hold": {func(d desk, _, _ string) {
+			for range 17 {
+				d.on("", putA(`"pad":"`+strings.Repeat("x", 1_000_000)+`"`))
+			}
+			d.on("", putA(`"x":2`))
+		}, "a.x=2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			shore, lost, operator := desk{f.stations[0].Peer, t}, f.join("boat"), f.join("boat")
+			shore.on("", putA(`"x":1,"wrong":1`), `{"op":"put","doc":{"occurrenceID":"b"}}`)
+			f.stations[0].sync()
+			older := lost.sync().Root
+			shore.on("", `{"op":"delete","id":"b"}`)
+			f.stations[0].sync()
+			base, aboard := lost.sync().Root, desk{lost.Peer, t}
+			c.edit(aboard, older, base)
+			aboard.on("", deleteA)
+
+			desk{operator.Peer, t}.on(base, aboard.pendingEdits()...)
+			holdsValues(t, operator.Peer, "")
+			shore.on("", setA(`"note":1`))
+			f.stations[0].sync()
+			operator.sync()
+			holdsValues(t, operator.Peer, "a._deleted=true a.note=1 "+c.want)
+		})
+	}
+}
+
 func (d desk) pendingEdits() (edits []string) {
 	var pending bytes.Buffer
 	check(d.t, d.Pending(patient, Filter{}, &pending))
@@ -1081,4 +1123,43 @@ func TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince(t *
 		d.undo(agreed)
 		holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1 a.z=1")
 	})
+}
+
+func TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, boat, other := desk{f.stations[0].Peer, t}, f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
+	for id, bringAshore := range map[string]func(){
+		"left":    func() { must(boat.Sync(patient, SyncOptions{NoWait: true})) },
+		"carried": func() { boat.syncWith(other.addr()); other.sync() },
+	} {
+		set := func(x int) string { return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"x":%d}}`, id, x) }
+		base := boat.sync().Root
+		shore.on(base, set(1))
+		f.stations[0].sync()
+		desk{boat.Peer, t}.on(base, set(2))
+		bringAshore()
+		eventually(t, "the commit settles", func() bool { f.stations[0].sync(); return sightOf(shore.Peer).inConflict(id, "x") })
+		if r := boat.sync(); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{id}) {
+			t.Errorf("%s: the sync reports %+v", id, r)
+		}
+	}
+}
+
+func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	boat := f.join("boat")
+	base := f.stations[0].commit(putA(`"x":1`))
+	f.stations[0].sync()
+	desk{f.stations[0].Peer, t}.crowd(base, `"x":1,`)
+	f.stations[0].sync()
+	boat.sync()
+	f.cutOff(true)
+	must(boat.Import(hasty, strings.NewReader(docA(`"x":1,"pad":"`+strings.Repeat("x", 900_000)+`"`)), ImportOptions{}))
+	f.cutOff(false)
+	must(boat.Sync(patient, SyncOptions{NoWait: true}))
+	if r := boat.sync(); r.Edits != 1 || r.Conflicts != 0 {
+		t.Errorf("the sync reports %+v", r)
+	}
 }

@@ -13,6 +13,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
 - [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)
+- [A kill after a wary collection let the next one drop kept data](a-kill-after-a-wary-collection-drops-kept-data.md)
+- [An opening that was killed brought a failed save back](a-killed-opening-brings-a-failed-save-back.md)
 - [A rebuild of the index during a collection lost a chunk that had been saved](a-rebuild-during-a-rewrite-loses-a-chunk.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
@@ -80,6 +82,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [A rescue dropped the edits before a delete](rescue-drops-edits-before-a-delete.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
@@ -120,6 +123,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
+- [A sync named no conflict if its commits had settled earlier](sync-misses-conflicts-that-settled-earlier.md)
+- [A kept record that was crowded could not be edited at sea](kept-crowded-record-cannot-be-edited.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)

@@ -30,6 +30,17 @@ func (db *DB) StillInConflict(ctx context.Context, root chunk.Hash, ids []string
 	return still, err
 }
 
+// MayBeElsewhere reports whether another peer may have some of the parts: one has been sent, or is another member's.
+func (db *DB) MayBeElsewhere(ctx context.Context, parts []history.Part) bool {
+	return slices.ContainsFunc(parts, func(p history.Part) bool {
+		if db.lastSent(p.Writer) >= p.From {
+			return true
+		}
+		run, err := db.loadRun(Offline(ctx), p.Info)
+		return err != nil || run.Author != db.cfg.Signer.PublicKey()
+	})
+}
+
 func conflictKey(id []byte) []byte { return append([]byte{byte(index.Conflicts)}, id...) }
 
 // ConflictsOf counts the records that some commits have edited, and in which one of their writers
@@ -84,7 +95,11 @@ func (db *DB) ConflictsOf(ctx context.Context, root chunk.Hash, parts []history.
 		state := record.State(value)
 		dots, err := db.dots(ctx, history.Settled(root), string(index.ID(key)), state)
 		edited := slices.ContainsFunc(dots, func(d record.Dot) bool { return since[d.Writer] > 0 && d.Seq >= since[d.Writer] })
-		if edited && (state.Crowded() || slices.ContainsFunc(state.Conflicts(), isParty)) {
+		found := edited && slices.ContainsFunc(state.Conflicts(), isParty)
+		if edited && err == nil && state.Crowded() { // its summary takes any displaced value for a conflict
+			err = db.EachConflict(ctx, history.Settled(root), string(index.ID(key)), func(string, record.Value) error { found = true; return nil })
+		}
+		if found {
 			if count++; len(ids) < settle.MaxConflictIDs {
 				ids = append(ids, string(index.ID(key)))
 			}

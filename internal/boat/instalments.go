@@ -39,6 +39,8 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		}
 	}
 	sum.Commits, sum.Edits, sum.parts = commits, edits, slices.Clip(parts)
+	// Another call may settle them just before this one, and after the station has said what it holds.
+	sum.uncounted = b.DB.MayBeElsewhere(ctx, parts) || resuming && b.X.Self.Role() == member.Station
 	rest, bases := history.PastFirst(append(pending, others...)), holdings.Head.Bases
 	var held []history.Tip
 	for _, instalment := range history.Instalments(rest, b.instalmentBytes()) {
@@ -48,7 +50,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		c.more, c.NoWait = len(rest) > 0, b.NoWait && len(rest) == 0 && len(sum.Refused) == 0
 		report, err := c.run(ctx, first, resuming)
 		if heirs := b.heirs(ctx, report.Refused, rest); err == nil && len(heirs) > 0 {
-			sum.addConflicts(report.Result)
+			sum.addConflicts(report)
 			c = b.newCall(bases, instalment, carried, heirs)
 			c.more = true
 			report, err = c.run(ctx, report.Station, true)
@@ -60,7 +62,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		if err != nil {
 			return sum, err
 		}
-		sum.addConflicts(report.Result)
+		sum.addConflicts(report)
 		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
 		held, first = append(held, settled...), report.Station
@@ -87,7 +89,8 @@ func (b Boat) uncountLeftOut(ctx context.Context, sum *Report, call exchange.Res
 
 func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }
 
-func (r *Report) addConflicts(call exchange.Result) {
+func (r *Report) addConflicts(call Report) {
+	r.uncounted = r.uncounted || call.uncounted
 	for _, id := range call.ConflictIDs {
 		if at, listed := slices.BinarySearch(r.ConflictIDs, id); listed {
 			r.Conflicts--

@@ -45,6 +45,8 @@ type Report struct {
 	Left           bool  // the call ended at the hand-over, so there is no Result
 
 	parts []history.Part // handed over
+	// uncounted says that some of the parts may have settled by another call, so that no station has named their conflicts.
+	uncounted bool
 }
 
 // A call is one port call, over as many attempts as it takes.
@@ -58,6 +60,7 @@ type call struct {
 	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
 	last       member.ID   // the station of the last attempt
 	handedOver bool
+	early      bool              // a station has said that some parts had settled before
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
 	furthest   op.Furthest[uploadTo]
@@ -88,7 +91,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		report, err := b.handOver(ctx, first, resuming)
 		if sum.Commits > 0 { // an earlier call handed them over
 			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
-			report.parts = sum.parts
+			report.parts, report.uncounted = sum.parts, report.uncounted || sum.uncounted
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another sequencer's root meanwhile; the next root will hold both.
@@ -128,6 +131,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		c.last = report.Station
 		repeated := c.uploaded.Load()
 		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
+		report.uncounted = report.uncounted || c.early || err != nil
 		if err == nil || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
@@ -412,6 +416,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.Held != nil {
 			up.hear(n.Held)
+			c.early = c.early || len(n.Held.Settled) > 0
 		}
 		if n.Head != nil && n.Held != nil && len(c.parts) > 0 && slices.Equal(c.hello.Bases, c.DB.Head().Bases) {
 			c.DB.NoteShoreRoot(n.Head.Hash, len(n.Held.Settled) == 0)

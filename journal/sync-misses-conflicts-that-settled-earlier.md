@@ -1,0 +1,16 @@
+# A sync named no conflict if its commits had settled earlier
+
+**How it showed.** After `sync --no-wait`, a sync that was cut, or another boat's call, the next sync said `"commits": 1, "conflicts": 0` though that commit was in conflict.
+Found by the recorder of the promises (82).
+
+**Cause.** Stations count conflicts in the epochs that settle a call's runs. Runs that another call has settled are in none of those.
+
+**Fix.** The boat counts them itself, at the root that it returns, whenever another call may have settled some: a run has been sent before or is another member's, an attempt has failed, or a station says that it has one.
+That count took every crowded record with a displaced value for a conflict, and now reads its shares.
+
+**Tests.** `TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore`. `TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues` guards against a false count.
+
+**Cost.** Such a sync decodes its commits again, and looks their records up. If that gets nowhere for 10 s it still succeeds, with the stations' count and a warning.
+A boat's first try with its own commits reads nothing more from the shore.
+
+**Limit.** That first try goes by the stations' count, which is as of the epoch that settled its commits. A conflict that a later commit makes is told to that commit's sync.
