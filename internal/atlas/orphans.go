@@ -7,11 +7,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tidwall/gjson"
-
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/record"
+	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
 )
 
@@ -50,8 +49,13 @@ type orphans struct {
 	aside   bool
 	bases   []chunk.Hash // of the head
 	parents []history.Version
-	// replaces reports whether a pending edit has come after them. This member's has, if they are set aside.
-	replaces func(record.Dot) bool
+	isOwn   func(record.Dot) bool
+	taken   history.Version // the parent of the last edit that was taken
+}
+
+// follows reports whether a pending edit has come after the last that was taken. This member's has, if that is set aside and had not seen it.
+func (o *orphans) follows(d record.Dot) bool {
+	return o.aside && o.taken.Seq(d.Writer) < d.Seq && o.isOwn(d)
 }
 
 const (
@@ -90,7 +94,7 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 	}
 	it := edits.Read(nil, nil)
 	authors := NewAuthors(db)
-	o := &orphans{edits, it, it.Next(), aside, head.Bases, parents, func(d record.Dot) bool { return aside && authors.IsOwn(ctx, d) }}
+	o := &orphans{edits, it, it.Next(), aside, head.Bases, parents, func(d record.Dot) bool { return authors.IsOwn(ctx, d) }, history.Version{}}
 	if err := it.Err(); err != nil {
 		o.close()
 		return nil, err
@@ -139,12 +143,12 @@ func (o *orphans) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }
 func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) error {
 	for o.more && (pending == nil || bytes.Compare(o.id(), pending.ID) <= 0) {
 		isPending := pending != nil && bytes.Equal(o.id(), pending.ID)
-		later := 0
+		var later PendingRecord
 		if isPending {
-			later = len(pending.Edits)
+			later = *pending
 		}
 		r, err := o.take(isPending, later)
-		if err == nil && isPending && !(o.replaces(pending.Last) && slices.ContainsFunc(pending.Edits, replacesAll)) {
+		if err == nil && isPending && !slices.ContainsFunc(pending.wipes, o.follows) {
 			pending.Edits = append(r.Edits, pending.Edits...)
 		} else if err == nil && !isPending {
 			err = f(r)
@@ -159,9 +163,22 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 	return f(*pending)
 }
 
-// replacesAll reports whether a listed edit leaves nothing of its record. A patch keeps other fields, and an import keeps edits by hand.
-func replacesAll(line []byte) bool {
-	return gjson.GetBytes(line, "op").Str != "patch" && !gjson.GetBytes(line, "rescue.import").Exists()
+// unpatched returns the fields of the last record taken that no patch has written since.
+func (o *orphans) unpatched(fields []byte, steps []settle.Step) (left []byte) {
+	written := map[string]bool{}
+	for _, s := range steps {
+		if s.Edit.Op == record.Patch && o.follows(s.Dot) {
+			for it := record.Iterate(s.Edit.Fields); it.Next(); {
+				written[it.Name.String()] = true
+			}
+		}
+	}
+	for it := record.Iterate(fields); it.Next(); {
+		if !written[it.Name.String()] {
+			left = record.AppendField(left, it.Name, it.Value)
+		}
+	}
+	return left
 }
 
 // An orphan is one edit, or several in a row that were made on the same bases, as one.
@@ -183,8 +200,8 @@ func withOrphan(all []orphan, next orphan) []orphan {
 }
 
 // take returns the next record, without a state: that is in the base's trees, which are lost too.
-// Its lines have no side below firstSide.
-func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err error) {
+// Its lines share no side with those of later, which is what is pending of it.
+func (o *orphans) take(isPending bool, later PendingRecord) (r PendingRecord, err error) {
 	var imported record.Edit
 	var sides []orphan
 	for r.ID = bytes.Clone(o.id()); o.more && bytes.Equal(o.id(), r.ID); o.more = o.it.Next() {
@@ -194,11 +211,11 @@ func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err erro
 			return r, err
 		}
 		r.LastOp, r.Last = e.Op, record.Dot{Time: int64(binary.BigEndian.Uint64(value)), Writer: record.Writer(value[8:]), Seq: binary.BigEndian.Uint64(value[orphanDotBytes-8:])}
-		if e.Op == record.Import {
+		if o.taken = o.parents[binary.BigEndian.Uint64(value[orphanDotBytes:])]; e.Op == record.Import {
 			imported = e.Clone()
 		} else {
 			r.Edits = append(r.Edits, e.AppendJSON(nil))
-			sides = withOrphan(sides, orphan{e.Clone(), r.Last, o.parents[binary.BigEndian.Uint64(value[orphanDotBytes:])]})
+			sides = withOrphan(sides, orphan{e.Clone(), r.Last, o.taken})
 		}
 	}
 	// An import yields to edits by hand, whenever those were made. They need the record, so it must then be in their commit.
@@ -206,7 +223,12 @@ func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err erro
 	case imported.ID == nil && o.aside: // the base may lack their record, and they have seen nothing that is pending
 		r.Edits = nil
 		for i, s := range sides {
-			how := Rescue{Side: firstSide + i}
+			if s.edit.Op == record.Patch && len(s.edit.Fields) > 0 {
+				if s.edit.Fields = o.unpatched(s.edit.Fields, later.steps); len(s.edit.Fields) == 0 {
+					continue
+				}
+			}
+			how := Rescue{Side: len(later.Edits) + i}
 			if !slices.Equal(s.parent.Bases, o.bases) {
 				how.Root = s.parent.Bases[0].String()
 			}
