@@ -228,6 +228,7 @@ func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 		if !due || p.isOnlyStation() && !local {
 			return
 		}
+		claim.AddAliases(p.db.TagAliases(ctx))
 		answer, err := p.x.Claim(ctx, claim, local)
 		if err == nil {
 			err = p.db.Withdrawn(append(claim.Withdrawn, answer.Withdrawn...))

@@ -54,6 +54,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Retiring and collecting
 - [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
+- [Roots that only one peer had named were lost with it, even if tagged](retire-loses-roots-that-it-returned.md)
 - [The last two stations could both retire](last-two-stations-can-both-retire.md)
 - [A commit that can't settle kept a station from retiring](waiting-commit-blocks-retire.md)
 - [A retired station went on building, so `retire` never ended on a busy fleet](retire-stalls-on-a-busy-fleet.md)
@@ -61,6 +62,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A copy of a folder gave up the original's tagged root](copied-folder-gives-up-a-tagged-root.md)
 - [A tag of a root that another peer had merged was lost with that peer](tag-of-anothers-merge-is-lost.md)
 - ["Collected" was never taken back](collected-mark-is-never-taken-back.md)
+- [A station's old head came back as a root that nobody could read](an-old-head-is-uncollected.md)
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
 - [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)

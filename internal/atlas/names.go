@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -312,6 +313,8 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, op.Unreachable("no peer in reach knows a root %s", ref)
 	case found[0].Hash == head.Hash:
 		return head, nil // the head's way of writing it is the one that is kept readable
+	case found[0].Collected && known && found[0].MadeOf != nil:
+		return db.collectedMerge(ctx, found[0])
 	case found[0].Collected && known:
 		return found[0], db.uncollected(ctx, found[0].Version)
 	case found[0].Collected:
@@ -324,6 +327,28 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		}
 	}
 	return found[0], nil
+}
+
+// collectedMerge resolves a root that this peer has merged and collected. It is merged again if the stations have an alias for it.
+func (db *DB) collectedMerge(ctx context.Context, named history.Named) (history.Named, error) {
+	said := db.askVerdict(op.Within(ctx, askPatience), named.Hash)
+	if said.toMerge != nil && !said.retained {
+		return db.MergeAgain(ctx, *said.toMerge)
+	}
+	said.collected = true // no station need know it
+	return named, said.refusal(named.Hash)
+}
+
+// EachAlias calls f with the aliases of the unions and merges that this peer has named.
+func (db *DB) EachAlias(ctx context.Context, f func(history.Alias) error) (err error) {
+	each := func(named history.Named) error {
+		if alias, ok := history.AliasOf(ctx, db.store, named); ok && !(named.Collected && named.MadeOf != nil) {
+			return f(alias)
+		}
+		return nil
+	}
+	db.unlisted.Range(func(_, named any) bool { err = each(named.(history.Named)); return err == nil })
+	return cmp.Or(err, db.names.Each("", each), context.Cause(ctx))
 }
 
 // Known returns the roots that this peer knows whose hashes start with the given hex digits.
@@ -375,12 +400,17 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 	ctx = op.Charge(ctx, op.Share(ctx, time.Since(began)))
 	// A peer that still has a root counts for more than one that collected it.
 	slices.SortStableFunc(claims, func(a, b history.Named) int { return strings.Compare(fmt.Sprint(a.Collected), fmt.Sprint(b.Collected)) })
+	var toMerge []history.Named
 	for _, claim := range claims {
 		if !claim.Version.WellFormed() || !strings.HasPrefix(claim.Hash.String(), prefix) ||
 			slices.ContainsFunc(found, func(n history.Named) bool { return n.Hash == claim.Hash }) {
 			continue
 		}
 		if claim.MadeOf != nil && !claim.MadeOf.WellFormed() {
+			continue
+		}
+		if claim.ToMerge() {
+			toMerge = append(toMerge, claim)
 			continue
 		}
 		search := ctx
@@ -402,6 +432,27 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 	}
 	if len(found) > 0 {
 		return found, nil
+	} else if len(toMerge) > 0 {
+		return db.mergeAlias(ctx, toMerge)
+	}
+	return nil, err
+}
+
+// mergeAlias makes a root of which the stations have only aliases. If those are of several roots, it just returns two of them.
+func (db *DB) mergeAlias(ctx context.Context, claims []history.Named) (_ []history.Named, err error) {
+	if i := slices.IndexFunc(claims, func(n history.Named) bool { return n.Hash != claims[0].Hash }); i >= 0 {
+		return []history.Named{claims[0], claims[i]}, nil
+	}
+	tried := map[chunk.Hash]bool{}
+	for _, claim := range claims {
+		if id := claim.Version.Digest(); !tried[id] {
+			tried[id] = true
+			named, mergeErr := db.MergeAgain(ctx, claim)
+			if mergeErr == nil && !named.ToMerge() {
+				return []history.Named{named}, nil
+			}
+			err = cmp.Or(err, db.Explain(ctx, mergeErr, claim.Version))
+		}
 	}
 	return nil, err
 }

@@ -76,6 +76,8 @@ type verdict struct {
 	aboard    bool // a boat or reader retains it or has read it, and may have any part of it
 	offered   bool // such a peer has just said so
 	collected bool // by most witnesses; a boat's word, or one station's, doesn't show that
+
+	toMerge *history.Named // if a station can say what it was merged from, and retains that
 }
 
 func (db *DB) askVerdict(ctx context.Context, root chunk.Hash) (said verdict) {
@@ -91,6 +93,10 @@ func (said verdict) with(root chunk.Hash, claims []history.Named) verdict {
 	for _, claim := range claims {
 		switch {
 		case claim.Hash != root:
+		case claim.ToMerge():
+			if !claim.Collected && claim.Version.WellFormed() {
+				said.toMerge = &claim
+			}
 		case claim.Collected:
 			said.collected = said.collected || !claim.Hearsay
 		case claim.Hearsay:

@@ -225,6 +225,18 @@ func (db *DB) TagClaims() (roots map[string][]chunk.Hash, withdrawn []string, er
 	return roots, withdrawn, err
 }
 
+// TagAliases returns, by id, the aliases of the tagged roots that need one. It leaves out what it can't read.
+func (db *DB) TagAliases(ctx context.Context) map[string]history.Alias {
+	aliases := map[string]history.Alias{}
+	_ = history.ScanNotes(db.store, tagPrefix, func(_ string, t tag) error {
+		if alias, ok := history.AliasOf(ctx, db.store, t.Named); ok {
+			aliases[t.ID] = alias
+		}
+		return nil
+	})
+	return aliases
+}
+
 // Withdrawn takes note that the shore has withdrawn some tags' ids. If such a tag
 // is still here, another copy of this folder removed it, and it gets a new id.
 func (db *DB) Withdrawn(ids []string) error {

@@ -3,9 +3,12 @@ package exchange
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -20,6 +23,25 @@ type Claim struct {
 	Withdrawn []string
 	// From protocol 3 on:
 	Linger time.Duration `cbor:",omitempty"` // how long to wait for the stations beyond a majority
+	// From protocol 6 on:
+	Aliases map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
+}
+
+// aliasProtocol is the first protocol with aliases.
+const aliasProtocol = 6
+
+// MaxAliasBytes bounds the aliases that stations keep for one member's tags. That is room for over a thousand.
+const MaxAliasBytes = 256 << 10
+
+// AddAliases adds as many aliases to c as the stations will keep.
+func (c *Claim) AddAliases(aliases map[string]history.Alias) {
+	c.Aliases = map[string]history.Alias{}
+	room := MaxAliasBytes - 16 // for the head of the map
+	for _, id := range slices.Sorted(maps.Keys(aliases)) {
+		if size := len(history.Marshal(id)) + len(history.Marshal(aliases[id])); size <= room {
+			c.Aliases[id], room = aliases[id], room-size
+		}
+	}
 }
 
 // A ClaimAnswer says what the shore can't do for a claim.
@@ -46,6 +68,9 @@ func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer C
 
 // ClaimAt is Claim through one station, without a limit of its own.
 func (x *Exchange) ClaimAt(ctx context.Context, station member.ID, claim Claim) (ClaimAnswer, error) {
+	if station != x.Self.ID() && x.Node.Versions()[station].Protocol < aliasProtocol {
+		claim.Aliases = nil
+	}
 	answer, err := link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: station}, ClaimMethod, claim)
 	if remote, ok := errors.AsType[*link.RemoteError](err); ok && station != x.Self.ID() && remote.Unwrap() == nil {
 		x.Health.Failed(station) // its own failure, such as a full disk, so another may do

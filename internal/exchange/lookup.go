@@ -281,6 +281,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			var own []history.Named
 			if x.library != nil {
 				own, _ = x.known(ctx, prefix) // the caller has read it, and knows if that fails
+				own = x.withAliases(ctx, prefix, own)
 			}
 			if found = x.locate(ctx, prefix, everyone, own, s); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
@@ -350,6 +351,19 @@ func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, e
 	return found, err
 }
 
+// withAliases adds to a station's own answer what it has been told of other peers' unions and merges.
+func (x *Exchange) withAliases(ctx context.Context, prefix string, own []history.Named) []history.Named {
+	if !x.isStation() {
+		return own
+	}
+	aliases, _ := history.Aliases{Store: x.Store}.Find(ctx, prefix) // the other stations have them too
+	return append(own, slices.DeleteFunc(aliases, func(alias history.Named) bool {
+		return slices.ContainsFunc(own, func(n history.Named) bool {
+			return n.Hash == alias.Hash && (!n.Collected || n.Version.IsSettled() && n.MadeOf == nil)
+		})
+	})...)
+}
+
 func isCollected(n history.Named) bool  { return n.Collected }
 func saysWhatItIs(n history.Named) bool { return !n.Cached() }
 
@@ -369,7 +383,7 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 	return ayes >= needed
 }
 
-func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
+func (x *Exchange) serveLocate(ctx context.Context, from member.Member, req locateRequest) ([]history.Named, error) {
 	found, err := x.known(ctx, req.Prefix)
 	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
 		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
@@ -379,7 +393,11 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, found, new(search)), nil
+	found = x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, x.withAliases(ctx, req.Prefix, found), new(search))
+	if x.Node.Versions()[from.ID].Protocol < aliasProtocol { // it can't use those, and would stop asking for the merger
+		found = slices.DeleteFunc(found, history.Named.ToMerge)
+	}
+	return found, nil
 }
 
 // distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
@@ -471,6 +489,9 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 func markHearsay(answers []history.Named, fromStation bool) {
 	for i := range answers {
 		answers[i].Hearsay = answers[i].Hearsay || !fromStation
+		if !fromStation && answers[i].ToMerge() { // or any boat could have the asker merge what it likes
+			answers[i].MadeOf = nil
+		}
 	}
 }
 

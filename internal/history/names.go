@@ -21,8 +21,10 @@ func Name(ctx context.Context, src chunk.Source, v Version, parts []Part) (chunk
 	if err != nil {
 		return chunk.Hash{}, err
 	}
-	return chunk.Sum(append([]byte{kindUnion}, log[:]...)), nil
+	return unionName(log), nil
 }
+
+func unionName(log chunk.Hash) chunk.Hash { return chunk.Sum(append([]byte{kindUnion}, log[:]...)) }
 
 // soleMaximal returns the commit whose past is all the rest of v, if there is one.
 // Only a tip can be that commit: a base that held it would hold all of v.

@@ -36,8 +36,9 @@
 //	2027-01-05  shore 5     An inventory compares the holders of tokens. A job may report that its own segment is wrong.
 //	2027-01-05  socket 6    The status says whether the head is stale.
 //	2027-01-06  folder 5    A store marks that a collection has spared what it could not read. A station's memo counts the roots of commands that wrote nothing.
-//	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
-//	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them.
+//	                        Aliases of other peers' unions and merges.
+//	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them. A claim has aliases, and stations answer from them.
+//	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them. Aliases are spread with claims, and handed on.
 package version
 
 import (

@@ -36,16 +36,22 @@ const (
 type claim struct {
 	Member    member.Member
 	Tags      map[string][]chunk.Hash
-	Withdrawn map[string]int64 // and when
+	Withdrawn map[string]int64         // and when
+	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
 }
 
 // with returns the sum of two claims of one member. It forgets the oldest
 // withdrawals, which at worst lets a station that missed one keep a root for ever.
 func (c claim) with(o claim) claim {
-	sum := claim{Member: o.Member, Tags: map[string][]chunk.Hash{}, Withdrawn: map[string]int64{}}
+	sum := claim{Member: o.Member, Tags: map[string][]chunk.Hash{}, Withdrawn: map[string]int64{}, Aliases: map[string]history.Alias{}}
 	for _, part := range []claim{o, c} {
 		for id, roots := range part.Tags { // only a hostile member gives one id different roots, but all stations must still agree
 			sum.Tags[id] = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(sum.Tags[id], roots)), chunk.Hash.Compare))
+		}
+		for id, alias := range part.Aliases { // likewise
+			if other, ok := sum.Aliases[id]; !ok || idOf(alias).Compare(idOf(other)) < 0 {
+				sum.Aliases[id] = alias
+			}
 		}
 		for id, at := range part.Withdrawn {
 			sum.Withdrawn[id] = max(sum.Withdrawn[id], at)
@@ -54,6 +60,7 @@ func (c claim) with(o claim) claim {
 	for id := range sum.Withdrawn {
 		delete(sum.Tags, id)
 	}
+	maps.DeleteFunc(sum.Aliases, func(id string, _ history.Alias) bool { _, stands := sum.Tags[id]; return !stands })
 	newestFirst := slices.SortedFunc(maps.Keys(sum.Withdrawn), func(a, b string) int {
 		return cmp.Or(cmp.Compare(sum.Withdrawn[b], sum.Withdrawn[a]), cmp.Compare(a, b))
 	})
@@ -64,7 +71,8 @@ func (c claim) with(o claim) claim {
 }
 
 func (c claim) equal(o claim) bool {
-	return maps.Equal(c.Withdrawn, o.Withdrawn) && maps.EqualFunc(c.Tags, o.Tags, slices.Equal)
+	return maps.Equal(c.Withdrawn, o.Withdrawn) && maps.EqualFunc(c.Tags, o.Tags, slices.Equal) &&
+		maps.EqualFunc(c.Aliases, o.Aliases, func(a, b history.Alias) bool { return idOf(a) == idOf(b) })
 }
 
 func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
@@ -76,7 +84,7 @@ func (cu *Custodian) claimOf(id member.ID) (claim, error) {
 
 // newClaim checks what a member asks for, and reports whether it adds to what this station has.
 func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim, news bool, err error) {
-	c = claim{Member: from, Tags: asked.Tags, Withdrawn: map[string]int64{}}
+	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
 	}
@@ -87,6 +95,10 @@ func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim
 	sum := old.with(c)
 	if max(len(sum.Tags), len(sum.roots())) > maxClaimedRoots {
 		return c, false, op.BadInput("a member can have at most %d roots retained; delete some tags", maxClaimedRoots)
+	}
+	if len(history.Marshal(sum.Aliases)) > exchange.MaxAliasBytes { // the roots under those tags are retained all the same
+		c.Aliases = nil
+		sum = old.with(c)
 	}
 	return c, !sum.equal(old), err
 }
@@ -220,6 +232,7 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 		sum := old.with(c)
 		if !sum.equal(old) {
 			b.Set(claimPrefix+c.Member.ID.Hex(), history.Marshal(sum))
+			cu.indexAliases(&b, old, sum)
 		}
 		// A copy of the member's folder may still have a tag that is withdrawn. It gets a whole retention period to say so.
 		for id, roots := range old.Tags {
@@ -231,6 +244,21 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 		}
 	}
 	return cu.persist(&b)
+}
+
+// indexAliases lets the aliases of a member's claim be found by their hashes, as part of b.
+func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
+	aliases := history.Aliases{Store: cu.store}
+	for id, alias := range old.Aliases {
+		if kept, ok := now.Aliases[id]; !ok || kept.Hash != alias.Hash {
+			aliases.Delete(b, tagSource(now.Member.ID, id), alias)
+		}
+	}
+	for id, alias := range now.Aliases {
+		if was, ok := old.Aliases[id]; !ok || idOf(was) != idOf(alias) {
+			aliases.Set(b, tagSource(now.Member.ID, id), alias)
+		}
+	}
 }
 
 func (cu *Custodian) claims() (claims []claim, err error) {

@@ -67,6 +67,8 @@ type inventoryState struct {
 	recent recentRoots
 	spread spreadState
 
+	outdated outdated
+
 	offered   atomic.Pointer[time.Time] // when offerRoots last began, and found nothing left to do
 	adoptedAt time.Time                 // when a note under adoptedPrefix was last written; NamesLock guards it
 }
@@ -341,6 +343,9 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 			if _, takeBack, err = cu.store.Meta(adoptedKey); err != nil {
 				return err
 			}
+		}
+		if ok && known.MadeOf == nil && !known.Collected && r.Collected && known.Time > time.Now().Unix()-r.Age+outdatedBy {
+			inv.outdated.roots.LoadOrStore(known.Hash, false)
 		}
 		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
 			continue

@@ -74,6 +74,9 @@ func (cu *Custodian) sumTags() chunk.Hash {
 		b = append(b, c.Member.ID[:]...)
 		for _, id := range slices.Sorted(maps.Keys(c.Tags)) {
 			b = fmt.Appendf(b, "%q %x", id, slices.SortedFunc(slices.Values(c.Tags[id]), chunk.Hash.Compare))
+			if alias, ok := c.Aliases[id]; ok {
+				b = append(b, history.Marshal(alias)...)
+			}
 		}
 		b = fmt.Appendf(b, "%q", slices.Sorted(maps.Keys(c.Withdrawn)))
 	}
@@ -150,6 +153,7 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 			wg.Go(func() { cu.askRecords(ctx, id) })
 		}
 		wg.Wait()
+		cu.giveUpOutdated(ctx, cu.inventory.outdated.unchecked(false))
 		if len(peers.Up(cu.x, cu.untold())) > 0 && !cu.state.wantsInventory(soon) {
 			cu.state.wantInventory(soon) // which ends by telling them
 			cu.wake()

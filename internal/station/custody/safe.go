@@ -35,7 +35,8 @@ type keepsRequest struct {
 	Records Records      // the asker's
 	Take    []listedRoot // to be retained from now on
 	Roots   []chunk.Hash
-	Commits *history.Root // asks after the station's share of this root's commits
+	Commits *history.Root   // asks after the station's share of this root's commits
+	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
 }
 
 type keepsAnswer struct {
@@ -51,11 +52,14 @@ type keepsAnswer struct {
 // Safe reports whether this station holds its share of all that is retained, and has heard from every record keeper what that is.
 // It must also have told the others of the roots that they would not hear of otherwise.
 func (cu *Custodian) Safe() bool {
-	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && cu.Whole()
+	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && len(cu.inventory.outdated.unchecked(false)) == 0 && cu.Whole()
 }
 
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)
+	if e, _ := cu.roster().Station(from.ID); len(req.Aliases) > 0 && !e.Retired {
+		return keepsAnswer{}, op.Unreachable("this station has not heard that the caller has retired")
+	}
 	a, err := cu.answerKeeps(ctx, req)
 	if err != nil {
 		cu.log.Debug("can't take in or look up another station's roots", "peer", from.ID, "error", err)
@@ -67,6 +71,8 @@ func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req kee
 
 func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keepsAnswer, err error) {
 	if err := cu.listRoots(req.Take); err != nil {
+		return a, err
+	} else if err := cu.keepAliases(req.Aliases); err != nil {
 		return a, err
 	}
 	for i, h := range req.Roots {
@@ -200,6 +206,9 @@ type handing struct {
 	rechecked int // the most of those that one pass has found again
 	// first is the runs that the first pass asked after. To find those that keep coming is no progress.
 	first map[chunk.Hash]bool
+	// aliases is those that all of keepers have taken.
+	aliases map[chunk.Hash]bool
+	keepers []member.ID
 }
 
 // HandOn waits until the other stations hold all that this one does, which must have retired.
@@ -280,7 +289,9 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 	left.runs += h.runsLeft(sur.runs, left.count() == 0, func(runs []history.Info) []history.Info {
 		return cu.confirm(ctx, surplus{runs: runs}).runs
 	})
-	return left, nil
+	aliases, err := cu.handOnAliases(ctx, h) // last, as it may have given out names meanwhile
+	left.roots += aliases
+	return left, err
 }
 
 // ownHeadHas reports whether this peer's own head is a settled root that holds another.
@@ -377,7 +388,7 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 			h.early[named.Hash] = true
 		}
 	}
-	keepers := slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool { e, _ := cu.roster().Station(id); return e.Retired })
+	keepers := cu.remainingKeepers()
 	differs := map[member.ID]bool{} // and whether it has answered
 	for start := 0; start == 0 || start < len(roots); start += holdsBatch {
 		batch := roots[start:min(start+holdsBatch, len(roots))]
@@ -431,6 +442,11 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 		a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{})[id]
 		return answered && cu.Compare(id, a.Records)
 	}), nil
+}
+
+// remainingKeepers returns the other record keepers that have not retired.
+func (cu *Custodian) remainingKeepers() []member.ID {
+	return slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool { e, _ := cu.roster().Station(id); return e.Retired })
 }
 
 // stillDiffering gives those that have answered a few more tries. A retired station is not told of new tags,

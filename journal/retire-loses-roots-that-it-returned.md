@@ -1,0 +1,26 @@
+# Roots that only one peer had named were lost with it, even if tagged
+
+**How it showed.** A station's `retire` exited 0, and it was switched off. Roots that its `query` or `merge` had returned then gave exit 3 on every peer, for good, although all their commits were ashore
+(promises 15, 30 and 84). The same went for a boat that had tagged such a root, synced and sailed. Found by the tester of the core, in a recorded run with disk faults and churn.
+
+**Cause.** The name of a union (a head with concurrent pending commits, or with one over a base that has moved) and the root of a `merge` are only notes on the peer that gave them out.
+`retire` handed on only what the shore had settled, and a tag's claim only the settled roots under it.
+
+**Fix.** An **alias** (`history/alias.go`) says which version such a name stands for, and has the root's chunk if it is a merge. A claim carries the aliases of its tags, so every station has them, and they go when the tag does.
+`retire` gives the record keepers one for each such root that the station has named, or was given in this way. Stations answer `locate` from them, as hearsay.
+
+- A station answers only from an alias that stands on roots which the shore has settled, and whose log is the one that the hash covers. It checks that as it answers, from its own disk.
+- The asker checks a union as it does a boat's word. It makes a merge again, and compares the hash, unless a peer that has it is in reach. Only a station's answer makes it do so.
+- No alias replaces another's. A member's take at most 256 KiB, and only a retired station can hand any on, to a disk that has room.
+- Boats before protocol 6 send none, and are sent none. They can read a union that the stations have an alias for, but not a merge. Their tags get aliases at the first `sync` after an upgrade.
+
+**Tests.** `TestRetireHandsOnTheUnionsAndMergesThatItHasNamed`, `TestATaggedUnionOrMergeOutlivesTheBoatThatNamedIt` and `TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany`.
+
+**Cost.** New fields in folder 5, protocol 6 and shore 6. The first read of such a merge on a peer takes as long as the `merge` did, and needs room for it.
+A retiring station leaves a note of a few hundred bytes on each record keeper for each such root, for ever, and waits for one whose disk is full.
+
+## Still open
+Without a tag, such a root can still be read only while the peer that named it is in reach, or has retired. It is lost with that peer's disk: `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk`.
+No record is lost. Copying each alias before its name is given out would make every read of a pending head wait for other stations, and a boat at sea can't. Copying them later, as upkeep, was not tried.
+
+A merge of both branches of a fork has no alias, as no version stands for it. Nor have a member's tags beyond that allowance, which is over a thousand such roots.
