@@ -36,6 +36,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [After a full restore, boats were told for ever that their commits were safe](restored-stations-strand-boats.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
 - [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
+- [A commit on a root with a clone's branch exited 1](commit-on-another-branch-exits-1.md)
 - [A swap waited for the shore once for each carried writer, and locked out writes](swap-never-ends-with-many-carried-writers.md)
 - [An early boat of protocol 1 was let in, and misread records](early-protocol-1-boat-misreads-records.md)
 - [At sea, a boat could not put on a root on which it had just committed](a-parent-is-forgotten-at-sea.md)
@@ -47,9 +48,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
 - [A station that had lost its roster denied tags and members](a-lost-roster-denies-tags.md)
 - [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
+- [Commands did not find the spare roster of the systemd service](the-service-hides-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
 - [`members` gave a short list, and said nothing](members-short-without-a-word.md)
+- [`members` gave old names and revocations, and left out a revoked founder](members-gives-old-names-and-revocations.md)
 - [A station lacked what it had just settled for a boat](own-head-lags-a-call.md)
 
 ## Retiring and collecting
@@ -75,11 +78,13 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
+- [A rescue dropped a patch that was set aside, or brought back one that was replaced](set-aside-patches-in-a-rescue.md)
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
+- [The same file undid corrections, once any commit had left the head](same-file-undoes-corrections.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
@@ -87,6 +92,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A restored boat left out the rows of an import that it had reverted](revert-before-the-log-catches-up.md)
+- [So did one that was restored to before its first import](revert-without-an-import-log.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
 - [An import brought back a field that a put had removed](removed-field-comes-back.md)
 - [A copy that a corrected file dropped stayed, at sea](dropped-row-stays-at-sea.md)
@@ -138,6 +144,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
+- [`serve` did not start on a full XFS or btrfs](serve-needs-room-for-its-socket.md)
+- [Stations that started before their network listed themselves at loopback](a-station-that-starts-before-its-network.md)
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
