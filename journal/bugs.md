@@ -77,6 +77,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
 
 ## Edits and undo
+- [A rescue lost the conflict of a field that was unset after a put](rescue-folds-an-unset-into-a-put.md)
+- [A restored folder's import brought back a field that a put had removed](restored-importer-brings-back-a-removed-field.md)
 - [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)

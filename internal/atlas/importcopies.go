@@ -211,13 +211,15 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 		switch fields, _ := record.CutReplaced(e.Fields); {
 		case e.Op.Whole() && !hasMark(run.Writer, db.cfg.Signer.PublicKey()):
 			// An older build's revert of this import would not be found, so neither row may be left out.
-			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten}
+			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten, earlier: unknownRow}
 		case e.Op.Whole():
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing()}
 		case entry.exists():
 			entry.flags = entry.flags&(entryRepeat|entryApart) | entryUndone
 			// That may be the undoing of a revert, so to undo it need not bring the row back.
-			entry.digest, entry.earlier, entry.restores = 0, 0, e.Op != record.Delete
+			if entry.digest, entry.earlier, entry.restores = 0, 0, e.Op != record.Delete; entry.restores {
+				entry.earlier = unknownRow
+			}
 		default:
 			return nil
 		}

@@ -123,11 +123,24 @@ func (v *view) credits(ctx context.Context) ([]credit.Credit, error) {
 	return credits, nil
 }
 
+func unsetsAField(e record.Edit) bool {
+	for it := record.Iterate(e.Fields); e.Op == record.Patch && it.Next(); {
+		if it.Value.IsNull() {
+			return true
+		}
+	}
+	return false
+}
+
 // isPlain reports whether a record's steps can be the lines of one commit on the base:
 // each had seen the base and the step before, none is an import, and each found its record.
 func (v *view) isPlain(ctx context.Context, key []byte, steps []settle.Step, pasts []*history.Past) (bool, error) {
-	size := 0
+	size, afterPut := 0, false
 	for i, s := range steps {
+		// Folded into a put, the unsetting of a field would leave nothing to conflict with.
+		if afterPut = s.Edit.Op == record.Put || afterPut && s.Edit.Op == record.Patch; afterPut && unsetsAField(s.Edit) {
+			return false, nil
+		}
 		// Together they may be too large for one edit.
 		if size += s.Edit.Size(); !v.holding[s.Part] || s.Edit.Op == record.Import || i > 0 && size > record.MaxSize/2 {
 			return false, nil

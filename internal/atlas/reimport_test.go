@@ -883,3 +883,52 @@ func TestARowThatCountsAgainDoesNotBringBackWhatAPutRemoved(t *testing.T) {
 		t.Errorf("the row reports %+v and %v", w, err)
 	}
 }
+
+func TestAnOlderBuildsRestoredFolderBringsBackNoFieldThatAPutHasRemoved(t *testing.T) {
+	station, boats := port(t, 1)
+	h, corrected := &harbour{t: t, station: station, a: boats[0]}, doc("h1", `"n":2,"y":1`)
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":1,"y":1`))
+	var b chunk.Batch
+	b.Delete(caughtUpKey)
+	check(t, h.a.store.Apply(&b))
+	check(t, h.a.store.Sync())
+	first := h.a.state.Imports.Tip.Writer
+	h.afterABackup(func() {
+		two := record.AppendField(nil, record.NameOf("n"), textOf([]byte("2")))
+		edit := record.Edit{Op: record.Import, ID: []byte("h1"), Fields: record.AppendField(two, record.NameOf("y"), textOf([]byte("1")))}.Replacing(first)
+		run := history.Run{Author: h.a.cfg.Signer.PublicKey(), Nonce: history.Nonce{4: 1}, First: 1, Parent: h.a.Head()}
+		h.a.open = must(h.a.open.with(journalEntry{Start: &run, Time: h.a.cfg.Now().UnixMilli(), Edits: [][]byte{edit.Append(nil)}}))
+		h.a.state.Head = h.a.open.version()
+		check(t, h.a.Seal())
+	})
+	station.commit(`{"op":"put","doc":` + doc("h1", `"n":2`) + `}`)
+	station.settle(station.Head())
+	h.call(h.a)
+	if _, err := h.try(h.a, ImportOptions{}, corrected); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("the same row again gives %v", err)
+	}
+}
+
+func TestAFolderThatHadRevertedAnImportBringsBackNoFieldThatAPutHasRemoved(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		station, boats := port(t, 1)
+		h := &harbour{t: t, station: station, a: boats[0]}
+		corrected := []string{doc("h1", `"n":2,"y":1`), doc("h2", `"n":2,"y":1`), doc("h3", `"y":1`)}
+		h.bring(h.a, ImportOptions{}, doc("h1", `"n":1,"y":1`), doc("h2", `"n":1`), doc("h3", `"n":1`))
+		slip := func() { h.undo(h.a, h.bring(h.a, ImportOptions{}, corrected...).Root) }
+		if restored {
+			h.afterABackup(slip)
+		} else {
+			slip()
+		}
+		h.correct(`{"op":"put","doc":` + doc("h1", `"n":1`) + `}`)
+		if _, err := h.try(h.a, ImportOptions{}, corrected[0]); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("restored (%v), the row gives %v", restored, err)
+		}
+		for _, row := range corrected[1:] { // only the revert has removed their field
+			if _, err := h.try(h.a, ImportOptions{}, row); err != nil {
+				t.Errorf("restored (%v), %s gives %v", restored, row, err)
+			}
+		}
+	}
+}
