@@ -50,8 +50,9 @@ func (n behindAPrefetch) Fetch(ctx context.Context, w fetch.Want, got func(chunk
 	}
 }
 
-func TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp(t *testing.T) {
-	ctx, log := op.WithTimeout(t.Context(), time.Minute), slog.New(slog.DiscardHandler)
+// newShore starts a station, and returns it and a way to make boats.
+func newShore(ctx context.Context, t *testing.T) (shore Boat, join func(func(*exchange.Exchange) atlas.Network) Boat) {
+	log := slog.New(slog.DiscardHandler)
 	founder, l := got(member.Create(t.TempDir(), 4)), got(net.Listen("tcp", "127.0.0.1:0"))
 	roster := got(member.NewRoster(founder.Atlas()).WithStation(founder, l.Addr().String(), "", time.Now()))
 	open := func(self *member.Identity, network func(*exchange.Exchange) atlas.Network) Boat {
@@ -67,9 +68,18 @@ func TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp(t *testing.T) {
 		t.Cleanup(func() { x.Node.Close(); db.Close(); store.Close() })
 		return Boat{DB: db, X: x}
 	}
-	shore := open(founder, func(x *exchange.Exchange) atlas.Network { return x })
+	shore = open(founder, func(x *exchange.Exchange) atlas.Network { return x })
 	t.Cleanup(got(station.Start(shore.X, shore.DB, directory.New(shore.X), new(station.Memo))).Close)
 	go shore.X.Node.Serve(l)
+	return shore, func(network func(*exchange.Exchange) atlas.Network) Boat {
+		return open(got(member.Redeem(got(founder.Invite(member.Boat)))), network)
+	}
+}
+
+func TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp(t *testing.T) {
+	ctx := op.WithTimeout(t.Context(), time.Minute)
+	shore, join := newShore(ctx, t)
+	founder := shore.X.Self
 	got(shore.DB.Commit(ctx, strings.NewReader(`{"op":"put","doc":{"occurrenceID":"a"}}`), nil, ""))
 	root := got(shore.Sync(ctx, founder.ID(), false)).Root
 
@@ -80,7 +90,7 @@ func TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp(t *testing.T) {
 		}
 	}()
 	defer p.offer(history.Root{})
-	b := open(got(member.Redeem(got(founder.Invite(member.Boat)))), func(x *exchange.Exchange) atlas.Network { return behindAPrefetch{x, p} })
+	b := join(func(x *exchange.Exchange) atlas.Network { return behindAPrefetch{x, p} })
 	if _, _, err := b.DB.Keep(ctx, index.Filter{}); err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package boat
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tidewater/internal/op"
@@ -16,8 +17,21 @@ func (r *Report) Include(earlier Report) {
 	r.addConflicts(earlier)
 }
 
+// count finds the conflicts that no station has named. It comes before the head moves, as after that no sync would look for them.
+func (b Boat) count(ctx context.Context, r *Report) error {
+	if !r.uncounted || b.Casual {
+		return nil
+	}
+	count, ids, err := b.DB.ConflictsOf(ctx, r.Root.Hash, r.parts)
+	if err != nil {
+		return fmt.Errorf("the commits have settled, but whether they met conflicts could not be read; sync again, or run conflicts: %w", err)
+	}
+	r.Conflicts, r.ConflictIDs, r.uncounted = count, ids, false
+	return nil
+}
+
 // Recount gives a report the conflicts that its root has. The commits have settled whether or
-// not that can be read. If it can't, the report keeps those that the stations have named.
+// not that can be read. If it can't, the report keeps those that its calls have found.
 func (b Boat) Recount(ctx context.Context, r *Report) {
 	if r.Conflicts == 0 && !r.uncounted {
 		return

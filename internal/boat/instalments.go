@@ -3,12 +3,14 @@ package boat
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
 
@@ -68,10 +70,15 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
 	}
+	// Only a failure that may pass keeps the commits pending, for the next sync to count.
+	countErr := b.count(ctx, &sum)
+	if errors.Is(countErr, op.ErrUnreachable) || countErr != nil && ctx.Err() != nil {
+		return sum, countErr
+	}
 	if err := b.disown(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	return sum, b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	return sum, cmp.Or(b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) }), countErr)
 }
 
 // uncountLeftOut takes the parts that a call's root lacks off those that count as handed over.

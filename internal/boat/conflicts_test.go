@@ -1,0 +1,54 @@
+package boat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/fetch"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+)
+
+// cutAtConflicts is a link that fails just when conflicts are asked for.
+type cutAtConflicts struct {
+	atlas.Network
+	cut *atomic.Bool
+}
+
+func (n cutAtConflicts) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	if n.cut.Load() && len(w.Select.Keys) > 0 && w.Select.Keys[0][0] == byte(index.Conflicts) {
+		return op.ErrUnreachable
+	}
+	return n.Network.Fetch(ctx, w, got)
+}
+
+func TestASyncThatCannotCountItsConflictsLeavesThemToTheNext(t *testing.T) {
+	ctx := op.WithTimeout(t.Context(), time.Minute)
+	shore, join := newShore(ctx, t)
+	cut, station := new(atomic.Bool), shore.X.Self.ID()
+	b := join(func(x *exchange.Exchange) atlas.Network { return cutAtConflicts{x, cut} })
+	for x, p := range []Boat{shore, b} {
+		got(p.DB.Commit(ctx, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","x":%d}}`, x)), nil, ""))
+	}
+	got(shore.Sync(ctx, station, false))
+	hasty := b
+	hasty.NoWait = true
+	got(hasty.Sync(ctx, station, false))
+	cut.Store(true)
+	if r, err := b.Sync(ctx, station, true); !errors.Is(err, op.ErrUnreachable) {
+		t.Errorf("with no way to count them, it reports %d conflicts: %v", r.Conflicts, err)
+	}
+	cut.Store(false)
+	if r := got(b.Sync(ctx, station, true)); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{"a"}) {
+		t.Errorf("the next sync counts %d conflicts, and names %q", r.Conflicts, r.ConflictIDs)
+	}
+}

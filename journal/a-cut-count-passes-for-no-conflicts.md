@@ -1,0 +1,13 @@
+# A count of conflicts that was cut off passed for none
+
+**How it showed.** If the link dropped near the end of a repeated `sync`, that exited 0 with `"conflicts": 0` though its commit was in conflict, and no later sync said so.
+Found by a tester of [the fix before](sync-misses-conflicts-that-settled-earlier.md).
+
+**Cause.** The boat counted after its head had moved, and on an error kept the stations' count, which nobody had made.
+
+**Fix.** It counts before the head moves. If the conflicts are out of reach, the sync exits 3 and the commits stay pending, so the next one counts. On any other error the head moves, and the sync still fails.
+
+**Test.** `TestASyncThatCannotCountItsConflictsLeavesThemToTheNext` in `internal/boat`.
+
+**Cost.** Such a sync exits 3 for as long as those conflicts can't be read. Its commits have settled all the same.
+A station's head, and that of a boat that syncs by itself, moves on without a count, so the error also names `conflicts`.
