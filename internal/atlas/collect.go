@@ -221,9 +221,6 @@ func (db *DB) markKept(ctx context.Context, m Marker) error {
 	if err != nil {
 		return err
 	}
-	if len(kept) > 0 { // those that are aboard: to tell whose they are would take reading all that is kept
-		kept = append(kept, allShares)
-	}
 	inUse, err := db.InUse(ctx)
 	if err != nil {
 		return err
@@ -231,7 +228,10 @@ func (db *DB) markKept(ctx context.Context, m Marker) error {
 	slices.SortFunc(inUse, chunk.Hash.Compare)
 	for _, h := range slices.Compact(inUse) {
 		root, err := m.Root(ctx, h)
-		for _, k := range kept {
+		if err != nil {
+			return err
+		}
+		for _, k := range slices.Concat(kept, db.keptShares(ctx, root, kept)) {
 			if err == nil {
 				err = m.selected(ctx, root, k)
 			}

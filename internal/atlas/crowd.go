@@ -32,26 +32,53 @@ func (db *DB) askIfCrowded(ctx context.Context, root history.Root) (answer func(
 		defer cancel()
 		defer time.AfterFunc(atSea, cancel).Stop()
 		<-done
-		segments, err := prolly.Segments(ctx, db.store, root.Top, prolly.Spans(allShares.Spans))
-		return err != nil || slices.ContainsFunc(segments, func(s prolly.Subtree) bool { return bytes.HasPrefix(s.Anchor, []byte{byte(index.Shares)}) })
+		return db.mayBeCrowded(ctx, root)
 	}
+}
+
+func (db *DB) mayBeCrowded(ctx context.Context, root history.Root) bool {
+	segments, err := prolly.Segments(ctx, db.store, root.Top, prolly.Spans(allShares.Spans))
+	return err != nil || slices.ContainsFunc(segments, func(s prolly.Subtree) bool { return bytes.HasPrefix(s.Anchor, []byte{byte(index.Shares)}) })
+}
+
+// keptShares selects the shares of the crowded records in some kept areas, or all if it can't tell which those are.
+func (db *DB) keptShares(ctx context.Context, root history.Root, kept []index.Selection) (shares []index.Selection) {
+	if len(kept) == 0 {
+		return nil
+	} else if !db.mayBeCrowded(ctx, root) {
+		return []index.Selection{allShares} // which keeps the nodes that say so
+	}
+	for _, k := range kept {
+		if spans, err := db.sharesIn(Offline(ctx), root, k); err != nil {
+			return []index.Selection{allShares}
+		} else if len(spans) > 0 {
+			shares = append(shares, index.Selection{Spans: spans})
+		}
+	}
+	return shares
+}
+
+// sharesIn returns the spans of the shares of the crowded records in an area that the store holds.
+func (db *DB) sharesIn(ctx context.Context, root history.Root, area index.Selection) (spans prolly.Spans, err error) {
+	sel, err := area.Selector()
+	if err != nil {
+		return nil, err
+	}
+	err = db.scanHeld(ctx, root, area, func(key, state []byte) error {
+		if record.State(state).Crowded() && sel.Overlaps(key, append(slices.Clip(key), 0)) {
+			spans = append(spans, index.SharesOf(index.ID(key)))
+		}
+		return nil
+	})
+	slices.SortFunc(spans, func(a, b prolly.Span) int { return bytes.Compare(a.Lo, b.Lo) })
+	return spans, err
 }
 
 // fetchShares makes the store hold the shares of the crowded records in some kept areas, which it holds already.
 func (db *DB) fetchShares(ctx context.Context, root history.Root, kept ...index.Selection) error {
 	for _, k := range kept {
-		sel, err := k.Selector()
-		if err != nil {
-			return err
-		}
-		var spans prolly.Spans
-		err = db.scanHeld(ctx, root, k, func(key, state []byte) error {
-			if record.State(state).Crowded() && sel.Overlaps(key, append(slices.Clip(key), 0)) {
-				spans = append(spans, index.SharesOf(index.ID(key)))
-			}
-			return nil
-		})
-		if slices.SortFunc(spans, func(a, b prolly.Span) int { return bytes.Compare(a.Lo, b.Lo) }); err == nil && len(spans) > 0 {
+		spans, err := db.sharesIn(ctx, root, k)
+		if err == nil && len(spans) > 0 {
 			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: index.Selection{Spans: spans}})
 		}
 		if err != nil {

@@ -92,6 +92,9 @@ func (db *DB) MendKept(ctx context.Context) error {
 			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(base.Top), Select: k})
 		}
 	}
+	if err == nil && db.mayBeCrowded(ctx, base) {
+		err = db.fetchShares(ctx, base, kept...)
+	}
 	db.refreshes.Add(1)
 	if err == nil && !db.cfg.Ashore {
 		err = db.fetchPriors(ctx, head)

@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
 	"tidewater/internal/index"
+	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 )
 
@@ -93,5 +97,69 @@ func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
 		}
 		boat.commit(patch(inside, `"note":1`))
 		agrees(t, boat, station, west)
+	}
+}
+
+// crowdedPort returns a boat at sea, and two crowded records of which it keeps the first.
+func crowdedPort(t *testing.T) (boat *peer, inside, outside string) {
+	station, boats := port(t, 1)
+	boat, base := boats[0], station.Head()
+	for n, aboard := 0, must(boat.ask(boat.Head(), Query{Filter: west})); inside == "" || outside == ""; n++ {
+		if _, ok := aboard[idOf(n)]; ok {
+			inside = idOf(n)
+		} else {
+			outside = idOf(n)
+		}
+	}
+	for n := range 6 {
+		track := `"track":"` + strings.Repeat(fmt.Sprint(n), 900_000) + `"`
+		must(station.Commit(ctx, lines(patch(inside, track), patch(outside, track)), &base, ""))
+	}
+	boat.online(func() { check(t, boat.Advance(ctx, station.settle())) })
+	return boat, inside, outside
+}
+
+func (p *peer) readShares(id string) error {
+	return p.EachConflict(ctx, p.Head(), id, func(string, record.Value) error { return nil })
+}
+
+func TestACollectionKeepsOnlyTheSharesOfKeptRecords(t *testing.T) {
+	boat, inside, outside := crowdedPort(t)
+	boat.online(func() { check(t, boat.readShares(outside)) })
+	must(boat.Collect(ctx, Policy{Grace: -time.Hour}))
+	check(t, boat.readShares(inside))
+	spans := prolly.Spans{index.SharesOf([]byte(outside))}
+	want := fetch.Want{From: history.Tree(must(boat.base(ctx, boat.Head())).Top), Select: index.Selection{Spans: spans}}
+	if boat.reader.Ensure(ctx, want) == nil {
+		t.Error("the shares of a record that is not kept are still aboard")
+	}
+}
+
+func TestARepairFetchesTheSharesOfKeptRecords(t *testing.T) {
+	boat, inside, _ := crowdedPort(t)
+	var b chunk.Batch
+	b.Set(keepKey(west), history.Marshal(must(boat.Kept())[0]))
+	must(boat.Release(ctx, nil))
+	must(boat.Collect(ctx, Policy{Grace: -time.Hour}))
+	check(t, boat.store.Apply(&b)) // the area is kept again, and all of it is lost
+	boat.online(func() { check(t, boat.MendKept(ctx)) })
+	check(t, boat.readShares(inside))
+}
+
+func TestABacklogCountsOnlyThePendingEditsOfARun(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	boat.commit(put("a", ""), put("b", ""))
+	first := boat.Head()
+	boat.commit(put("c", ""))
+	for range 2 { // in the journal, and then sealed
+		if b := must(boat.Backlog(ctx, Holdings{Head: first})); b.Pending != 1 || b.PendingEdits != 2 {
+			t.Errorf("the first commit is %+v", b)
+		}
+		check(t, boat.Seal())
+	}
+	check(t, boat.Advance(ctx, station.settle(first)))
+	if b := must(boat.Backlog(ctx, boat.Holdings())); b.Pending != 1 || b.PendingEdits != 1 {
+		t.Errorf("what is left is %+v", b)
 	}
 }
