@@ -125,13 +125,34 @@ func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
 	_, open := db.snapshot()
 	pending, all, err := db.aboard(ctx, h, open)
 	for _, p := range pending {
-		b.Pending, b.PendingEdits = b.Pending+int64(p.To-p.From+1), b.PendingEdits+int64(p.Edits)
+		b.Pending, b.PendingEdits = b.Pending+int64(p.To-p.From+1), b.PendingEdits+int64(db.editsOf(ctx, p, open))
 	}
 	for _, p := range all {
 		b.Carried += int64(p.To - p.From + 1)
 	}
 	b.Carried -= b.Pending
 	return b, err
+}
+
+// editsOf counts the edits of a part, or of its whole run if that can't be read.
+func (db *DB) editsOf(ctx context.Context, p history.Part, open *openRun) (edits uint64) {
+	var run *history.Run
+	switch {
+	case p.From == p.First && p.To == p.Last:
+	case open != nil && p.Hash == open.info.Hash:
+		run = &open.run
+	default:
+		run, _ = db.loadRun(Offline(ctx), p.Info)
+	}
+	if run == nil {
+		return p.Edits
+	}
+	for i, c := range run.Commits {
+		if seq := run.First + uint64(i); p.From <= seq && seq <= p.To {
+			edits += c.Edits
+		}
+	}
+	return edits
 }
 
 // A Parcel is commits for another boat. Its chunks travel beside it.
