@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -214,6 +215,18 @@ func TestSuchRowsAreNotDoubledBesideOneThatWasImportedSince(t *testing.T) {
 	_, err := p.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":`+oldestCod+"}\n"+`{"op":"delete","id":"log:Cod:2020-03-04"}`), tidewater.CommitOptions{})
 	must(t, err)
 	must(t, bringDated(t, p, ids, "cruise,Cod,2020,3,4,\n"+ling))
+}
+
+func TestSuchRowsAreNotDoubledAfterManyNewOnes(t *testing.T) {
+	var rows string
+	for n := range 2*maxRenamed/900_000 + 2 {
+		rows += fmt.Sprintf("cruise,Ling%d,2020,3,5,%s\n", n, strings.Repeat("x", 900_000))
+	}
+	p := newPeer(t, oldestCod)
+	if err := bringDated(t, p, "scientificName,eventDate", rows+"cruise,Cod,2020,3,4,\n"); err == nil || !strings.Contains(err.Error(), "there twice") {
+		t.Errorf("importing the whole log gives %v", err)
+	}
+	must(t, bringDated(t, p, "scientificName,eventDate", rows))
 }
 
 func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *testing.T) {

@@ -101,13 +101,14 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		o.markRepeats, o.sample = true, how.DryRun
 		if o.namesADate() {
 			o.renamed = new(renamed)
+			o.renamed.checkRows = func() error { return o.renamed.check(ctx, db) }
 		}
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
 			err := convert(ctx, src, path, o, sum, w)
 			if err == nil && o.renamed != nil { // the database is still reading, and holds no lock
-				err = o.renamed.check(ctx, db)
+				err = o.renamed.flush()
 			}
 			done <- err // before the database can see the failure
 			w.CloseWithError(err)

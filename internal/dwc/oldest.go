@@ -18,7 +18,7 @@ import (
 // The oldest builds gave a row its event's date even if it had a year, month and day of its own. An id that
 // --id-columns makes of a date was then another, so a file that they imported would now double its records.
 
-// maxRenamed bounds the bytes of the rows that are kept to find that out.
+// maxRenamed bounds the bytes of the rows that are kept at a time to find that out.
 const maxRenamed = 8 << 20
 
 // renamed holds some rows whose ids have changed in that way, as NDJSON.
@@ -26,6 +26,19 @@ type renamed struct {
 	was, is []byte
 	rows    int64
 	example string // the first id that was
+
+	checkRows func() error // calls check
+	later     bool         // other rows have been checked before these
+	err       error
+}
+
+// flush checks the rows, and makes room for more. It returns the first failure so far.
+func (k *renamed) flush() error {
+	if k.err == nil {
+		k.err = k.checkRows()
+	}
+	k.was, k.is, k.rows, k.example, k.later = nil, nil, 0, "", true
+	return k.err
 }
 
 // namesADate reports whether ids are made of a field that goes with an event's date.
@@ -39,7 +52,7 @@ func readsNoPart(string) (int, error) { return 0, strconv.ErrSyntax }
 // noteRenamed keeps the row that has just been written, if it had another id.
 func (rw *recordWriter) noteRenamed(r row, id string) {
 	k := rw.ids.options.renamed
-	if r.oldest == nil || r.fields.text(idField) != "" || len(k.was) > maxRenamed {
+	if r.oldest == nil || r.fields.text(idField) != "" || k.err != nil || len(k.was) > maxRenamed && k.flush() != nil {
 		return
 	}
 	if date := rw.ids.options.madeDate(r.oldest, rw.sum.Format, strconv.Atoi); date != "" {
@@ -97,6 +110,9 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 				return cmp.Or(err, k.refusal())
 			}
 		}
+	}
+	if k.later { // the file as a whole goes by its first rows
+		return err
 	}
 	found := imported(k.was, was) || changed(was)
 	if !found && was.Unchecked == 0 || imported(k.is, try(k.is, false)) {

@@ -1,0 +1,11 @@
+# The oldest builds' rows were doubled if they came late in a file
+
+**How it showed.** A log whose [old rows](old-ids-doubled-after-one-new-row.md) came after 8 MB of new ones with dates of their own was imported, and doubled them. Found by the author of that fix.
+
+**Cause.** The check kept only the first 8 MB of such rows.
+
+**Fix.** It takes them 8 MB at a time. A later batch refuses the file if one of its rows has a record under its old id, and none under its new one. At sea the file still goes by its first rows, [as before](old-ids-doubled-after-one-new-row.md#still-open).
+
+**Test.** `TestSuchRowsAreNotDoubledAfterManyNewOnes` in `internal/dwc`.
+
+**Cost.** A dry run for each 8 MB of such rows. Other files pay nothing.
