@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -75,7 +76,11 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		return result, nil
 	}
 	synced, err := p.Sync(ctx, SyncOptions{})
-	if err != nil {
+	if errors.Is(err, op.ErrUnreachable) { // to pass that on would say that nothing was imported
+		p.log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
+		p.noteWrite()
+		return result, nil
+	} else if err != nil {
 		return result, fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", result.Root, err)
 	}
 	// Without the note, revert would not know the settled root for the import's.
