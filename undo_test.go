@@ -463,6 +463,12 @@ func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
 			}
 			d.on("", putA(`"x":2`))
 		}, "a.x=2"},
+		"more puts than sides": {func(d desk, older, _ string) {
+			d.on(older, correct)
+			for n := range 1030 {
+				d.on("", putA(fmt.Sprint(`"x":`, n)))
+			}
+		}, "a.x=1029"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -484,6 +490,29 @@ func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
 			operator.sync()
 			holdsValues(t, operator.Peer, "a._deleted=true a.note=1 "+c.want)
 		})
+	}
+}
+
+func TestARescueKeepsTheValuesOfADeletedRecordThatIsCrowdedAndMuchEdited(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, lost, operator := desk{f.stations[0].Peer, t}, f.join("boat"), f.join("boat")
+	shore.on("", putA(`"x":0,"wrong":1`))
+	f.stations[0].sync()
+	base, aboard := lost.sync().Root, desk{lost.Peer, t}
+	for range 4 {
+		aboard.crowd(base, `"x":1,`)
+	}
+	aboard.on(base, putA(`"x":2`))
+	aboard.on("", deleteA)
+
+	desk{operator.Peer, t}.on(base, aboard.pendingEdits()...)
+	holdsValues(t, operator.Peer, "")
+	shore.on("", setA(`"note":1`))
+	f.stations[0].sync()
+	operator.sync()
+	if seen := sightOf(operator.Peer); !seen.facts[fact{"a", "x", "1"}] || !seen.facts[fact{"a", "x", "2"}] || seen.facts[fact{"a", "wrong", "1"}] {
+		t.Errorf("the record is back with x=%s and wrong=%s", seen.docs["a"]["x"], seen.docs["a"]["wrong"])
 	}
 }
 
@@ -1238,6 +1267,41 @@ func TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore(t *testing.T) {
 		if r := boat.sync(); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{id}) {
 			t.Errorf("%s: the sync reports %+v", id, r)
 		}
+	}
+}
+
+func TestKnownBugASyncMissesAConflictThatIsMadeBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "its root has a conflict, and", func(t *testing.T) {
+		f := newFleet(t, 1, 4)
+		shore, boat := desk{f.stations[0].Peer, t}, f.join("boat")
+		base := boat.sync().Root
+		boat.boat.InstalmentBytes = 1 // so that the commits settle one after another
+		boat.commit(putA(`"x":1`))
+		check(t, boat.db.Seal())
+		boat.commit(photo(1, 200<<10))
+		var once sync.Once
+		r := must(boat.Sync(WithProgress(patient, func(Progress) {
+			if sightOf(shore.Peer).docs["a"] != nil {
+				once.Do(func() { shore.on(base, putA(`"x":2`)); f.stations[0].sync() })
+			}
+		}), SyncOptions{}))
+		if sightOf(boat.Peer).inConflict("a", "x") && r.Conflicts != 1 {
+			t.Errorf("its root has a conflict, and the sync counts %d", r.Conflicts)
+		}
+	})
+}
+
+func TestAnImportThatIsSavedOnTheOnlyStationDoesNotTimeOut(t *testing.T) {
+	d := newDesk(t)
+	other, end, err := d.syncer.begin(patient, true)
+	check(t, err)
+	defer end()
+	_, wait := op.Wait(other) // the indexing comes after a sync that gets nowhere
+	defer wait.End()
+	r, err := d.Import(hasty, strings.NewReader(docA(`"x":1`)), ImportOptions{})
+	if holdsValues(t, d.Peer, "a.x=1"); err != nil || r.Root != must(d.Status(patient)).Root {
+		t.Errorf("the import gives root %s: %v", r.Root, err)
 	}
 }
 

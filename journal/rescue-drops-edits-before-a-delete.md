@@ -11,4 +11,4 @@ Found by the recorder of the promises (80), in 4 of 40 random rescues.
 
 **Cost.** Older builds refuse the new key. Such a rescue is several commits, so `revert` refuses the root that it prints; its commits are in the log.
 
-**Limit.** Of a deleted record that is crowded and also has over 16 MiB of pending edits, only the delete is listed.
+A deleted record that is crowded and also has over 16 MiB of pending edits [needed another fix](a-rescue-drops-a-crowded-tombstones-values.md).

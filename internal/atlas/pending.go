@@ -75,8 +75,10 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 			if r.LastOp, r.Edits = record.Put, [][]byte{record.Edit{Op: record.Put, ID: r.ID, Fields: state.AppendKept(nil)}.AppendJSON(nil)}; !state.Live() {
 				r.LastOp, r.Edits = record.Delete, append(r.Edits, record.Edit{Op: record.Delete, ID: r.ID}.AppendJSON(nil))
 			}
-			if !state.Live() && state.Crowded() { // its summary has no fields, so that put would only remove some
-				r.Edits = [][]byte{Rescue{}.line(record.Edit{Op: record.Delete, ID: r.ID})}
+			if !state.Live() && state.Crowded() { // its summary has no fields
+				if r.Edits, err = v.tombstoneLines(ctx, e.key); err != nil {
+					return err
+				}
 			}
 			if state.HasConflict() {
 				sides, err := v.conflictLines(ctx, e.key)
@@ -174,7 +176,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		credit credit.Credit
 		edit   record.Edit
 	}
-	var parts, absent, deletes []part
+	var parts, absent, deletes, emptied []part
 	slices.SortFunc(steps, func(a, b settle.Step) int { return a.Dot.Compare(b.Dot) })
 	for _, s := range steps {
 		p := part{edit: s.Edit, credit: credits[s.Part]}
@@ -194,7 +196,15 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 			if p.edit.Fields = nil; i >= 0 {
 				p.edit.Fields = shares[i].Fields
 			}
-			p.edit = p.edit.Replacing(writers...)
+			if p.edit = p.edit.Replacing(writers...); i < 0 {
+				same := func(o part) bool {
+					return o.root == p.root && o.credit == p.credit && o.edit.Op == p.edit.Op && bytes.Equal(o.edit.Fields, p.edit.Fields)
+				}
+				if slices.ContainsFunc(emptied, same) { // which removes just as much
+					continue
+				}
+				emptied = append(emptied, p)
+			}
 		}
 		if !state.Live() && s.Edit.Op == record.Delete {
 			deletes = append(deletes, p)
@@ -265,6 +275,21 @@ func (v *view) conflictLines(ctx context.Context, key []byte) (lines [][]byte, e
 		})
 	})
 	return lines, err
+}
+
+// tombstoneLines returns lines that make a deleted record again, with just the values that it keeps.
+func (v *view) tombstoneLines(ctx context.Context, key []byte) ([][]byte, error) {
+	id := index.ID(key)
+	lines := [][]byte{Rescue{}.line(record.Edit{Op: record.Put, ID: id})}
+	err := v.withCrowd(ctx, key, func(c *settle.Crowd) error {
+		return c.Each(func(s record.Share) error {
+			if len(s.Fields) > 0 { // the latest comes first, and the greatest side is shown
+				lines = append(lines, Rescue{Side: -len(lines)}.line(record.Edit{Op: record.Patch, ID: id, Fields: s.Fields}))
+			}
+			return nil
+		})
+	})
+	return append(lines, Rescue{Side: 1, After: true}.line(record.Edit{Op: record.Delete, ID: id})), err
 }
 
 // joinPatches returns one patch for two that set different fields.

@@ -131,7 +131,8 @@ func (r *rescue) add(s side, e record.Edit) error {
 	at, known := r.sides[s]
 	if !known {
 		if at = uint32(len(r.sides)); at == maxSides {
-			return op.BadInput("a rescue may have at most %d sides; commit the lines in several parts, on the same root", maxSides)
+			return op.BadInput("a rescue may have at most %d sides; commit the lines in several parts, on the same root, and keep each record's lines in one part. "+
+				"If a deleted record's lines must be split, it comes back: delete it again afterwards", maxSides)
 		}
 		r.sides[s] = at
 	}
