@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/knownbug"
 )
 
 func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
@@ -73,6 +75,20 @@ func TestATagOfAMergedForkKeepsTheRootsUnderIt(t *testing.T) {
 	if n := len(boat.all("paper")); n != 203 {
 		t.Errorf("the tagged root has %d records", n)
 	}
+}
+
+func TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "could not find root", func(t *testing.T) {
+		f, boat, merged := mergedFork(t)
+		must(boat.Tag(patient, "paper", merged))
+		f.stations[0].commit(put(2000)) // so that the shore never settles that very root
+		f.stations[0].sync()
+		boat.sync()
+		stop(boat)
+		_, err := f.join("boat").ask(WithTimeout(patient, 3*time.Second), Query{Root: merged})
+		check(t, err)
+	})
 }
 
 // Nobody else knows what such a root was merged from, so a tag could hold it only while the merger does.

@@ -28,7 +28,8 @@ spares every chunk that the store had when the first such collection ran. `store
 
 **Tests.** `TestASectorThatComesBackAfterADayHasCostNothing` in `internal/atlas`, which was a known bug's test and has the same checks, and `TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo` in `internal/chunk`. Both fail without the fix.
 
-**Cost.** While such a sector stays bad, a boat keeps the cache and garbage that it had then, beside its usual cache, and each collection warns of that. It ends with `repair` in port, the release of that area, the deletion of the `.unread` file, or a full disk.
+**Cost.** While such a sector stays bad, a boat keeps the cache and garbage that it had then, beside its usual cache, and each collection warns of that. It ends with a full disk, or at the first collection after `repair` in port or the release of that area.
+If there is an `.unread` file, that must be deleted too. `repair` leaves it on purpose: nobody can tell what the hidden part holds, and it may be the only copy of a commit. That costs only room.
 Older builds ignore the file.
 
 **Limits.** A second sector that fails before the first is mended is covered only for the older chunks. Chunks that are moved [needed another fix](a-kill-after-a-wary-collection-drops-kept-data.md).

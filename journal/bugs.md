@@ -93,11 +93,14 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [A rescue dropped the edits before a delete](rescue-drops-edits-before-a-delete.md)
+- [A rescue in parts brought a deleted record back](a-rescue-in-parts-undoes-a-delete.md)
+- [A rescue dropped the values of a deleted record that was crowded](a-rescue-drops-a-crowded-tombstones-values.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [Revert undid later deletes and removals, and refused a field whose later write was undone](revert-undoes-later-deletes-and-removals.md)
 - [After a short silence, revert undid the commit before an import that wrote nothing](revert-after-a-short-silence.md)
 - [A full station told no witness of an import that wrote nothing](a-full-station-swallows-an-idle-root.md)
 - [One row that was imported since let the oldest builds' rows be doubled](old-ids-doubled-after-one-new-row.md)
+- [The oldest builds' rows were doubled if they came late in a file](old-ids-doubled-late-in-a-file.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
@@ -146,7 +149,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
 - [A sync named no conflict if its commits had settled earlier](sync-misses-conflicts-that-settled-earlier.md)
+- [A count of conflicts that was cut off passed for none](a-cut-count-passes-for-no-conflicts.md)
+- [`status` counted too many pending edits](status-counts-settled-edits.md)
+- [An import on the only station exited 3 although it was saved](a-saved-import-exits-3.md)
 - [A kept record that was crowded could not be edited at sea](kept-crowded-record-cannot-be-edited.md)
+- [A collection kept too many shares, and `repair` fetched none](kept-shares-and-upkeep.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)

@@ -10,7 +10,12 @@ That count took every crowded record with a displaced value for a conflict, and 
 
 **Tests.** `TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore`. `TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues` guards against a false count.
 
-**Cost.** Such a sync decodes its commits again, and looks their records up. If that gets nowhere for 10 s it still succeeds, with the stations' count and a warning.
+**Cost.** Such a sync decodes its commits again, and looks their records up. If that gets nowhere, it [exits 3](a-cut-count-passes-for-no-conflicts.md).
 A boat's first try with its own commits reads nothing more from the shore.
 
-**Limit.** That first try goes by the stations' count, which is as of the epoch that settled its commits. A conflict that a later commit makes is told to that commit's sync.
+## Still open
+That first try goes by the stations' count, which is as of the epoch that settled its commits. A conflict that a later commit makes is told only to that commit's sync,
+even if it is in the root that this one returns: `TestKnownBugASyncMissesAConflictThatIsMadeBeforeItEnds`. `conflicts` lists it.
+
+Having the boat count in every sync was tried, and passes that test. But each sync with commits then needs one more read from the shore, and fails without it,
+which `TestAFailedPrefetchDoesNotFailTheSync` forbids. The sequencer would have to tell each call of the conflicts in all epochs up to the root that it answers with.

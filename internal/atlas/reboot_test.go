@@ -122,7 +122,10 @@ func playImports(t *testing.T, rng *rand.Rand) {
 			w, err := boat.Import(ctx, lines(next), o)
 			boat.offline.Store(false)
 			if did(w.Root, err, "import %s replace %v credit %v sea %v unchecked %d", next, o.Replace, o.Message != "", atSea, w.Unchecked); err == nil {
-				row = next
+				// A row that stands only by a revert leaves the undone one in the log, as that revert may be undone.
+				if log := must(boat.importLog()); !w.Root.IsZero() || must(log.get(ctx, []byte("h"))).flags&entryHeld != 0 {
+					row = next
+				}
 			}
 		case roll < 8:
 			edit := pick(rng, []string{patch("h", `"x":1`), patch("h", `"x":2`), patch("h", `"y":2`), patch("h", `"z":1`), put("h", fields()), remove("h")})

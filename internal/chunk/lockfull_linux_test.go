@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/knownbug"
 )
 
 // A chokedFS has no room even to empty a file, which taking a lock does.
@@ -39,4 +41,14 @@ func TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce(t *testing.T) {
 		}
 		check(t, s.Close())
 	}
+}
+
+// A disk in memory has no second kind of lock, as other systems have none.
+func TestKnownBugOnOtherSystemsADiskWithNoRoomToTakeTheLockOpensNoFolder(t *testing.T) {
+	knownbug.Expect(t, "the disk is full.*LOCK", func(t *testing.T) {
+		mem := vfs.NewMem()
+		s := mustOpen(t, mem, roomy)
+		check(t, errors.Join(saveMeta(s, "head", "saved"), s.Close()))
+		mustOpen(t, chokedFS{mem}, roomy)
+	})
 }
