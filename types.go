@@ -381,3 +381,9 @@ type RepairResult struct {
 	Whole   bool     `json:"whole"`          // the peer now holds all that it should
 	Lost    []string `json:"lost,omitempty"` // what its disk has lost for good, as Status says it
 }
+
+// GoBackResult is what Peer.GoBack did.
+type GoBackResult struct {
+	Root      string `json:"root"`
+	Forgotten int64  `json:"forgotten"` // later roots
+}

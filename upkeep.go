@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -180,6 +181,30 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 		err = p.mendOwn(ctx)
 	}
 	result.Whole = err == nil
+	return result, err
+}
+
+// GoBack makes the folder of a stopped station forget the roots that are later than ref, a settled root's hash or the start of one.
+// It is for when all stations are restored from backups of different times, and must be done to each before any is started:
+// see docs/operations.md. It refuses to give up pending commits unless dropPending is set. The peer must then be closed.
+func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result GoBackResult, err error) {
+	if !p.isStation() {
+		return result, op.BadInput("this peer is a %s, and only a station can go back", p.self.Role())
+	} else if p.workingStation() != nil {
+		return result, op.BadInput("this station is at work; stop all stations first")
+	}
+	root, err := p.db.ShoreRoot(ctx, ref)
+	if err != nil {
+		return result, err
+	}
+	err = p.withStation(func(s *station.Station) (err error) {
+		result.Root = root.Hash.String()
+		result.Forgotten, err = s.GoBack(ctx, root, dropPending)
+		return err
+	})
+	if p.level.Store(nil); errors.Is(err, atlas.ErrPending) {
+		err = op.BadInput("%v, so nothing was changed; save their edits with `pending --edits`, and repeat with --drop-pending", err)
+	}
 	return result, err
 }
 

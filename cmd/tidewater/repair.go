@@ -6,11 +6,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/control"
 	"tidewater/internal/op"
 )
 
 func (a *app) repairCommand() *cobra.Command {
-	return &cobra.Command{
+	var backTo string
+	var dropPending bool
+	cmd := &cobra.Command{
 		Use:   "repair",
 		Short: "Find damage on disk, and fetch what is missing",
 		Long: `Repair checks every stored chunk, and fetches whatever this peer should hold and
@@ -23,10 +26,21 @@ is given up, so that the others can be read and handed over. If another peer may
 have it, that waits until every station has said that it doesn't. This peer's
 later commits keep their edits, but get new roots. Status and sync then say what
 was lost, until you delete the file that they name. If a commit that was given up
-turns up after all, the next sync replaces again what the later ones had replaced.`,
-		Example: "  tidewater repair",
+turns up after all, the next sync replaces again what the later ones had replaced.
+
+If all stations were restored from backups of different times, the newest root may
+need commits that none of them has. Stop them all, run repair --back-to on each,
+with the base that status shows in the oldest backup, and only then start them.
+That gives up what was settled after that root, but for what boats bring again.
+A station that is left out gives the later roots back to the others.`,
+		Example: "  tidewater repair\n  tidewater repair --back-to 3f9a0c1b2d4e",
 		Args:    cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("back-to") {
+				return a.goBack(backTo, dropPending)
+			} else if dropPending {
+				return op.BadInput("--drop-pending needs --back-to")
+			}
 			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RepairResult, error) { return db.Repair(ctx) })
 			if err != nil {
 				return err
@@ -42,6 +56,27 @@ turns up after all, the next sync replaces again what the later ones had replace
 			return nil
 		},
 	}
+	cmd.Flags().StringVar(&backTo, "back-to", "", "make a stopped station forget the roots after this `root`, and do nothing else")
+	cmd.Flags().BoolVar(&dropPending, "drop-pending", false, "with --back-to, give up the station's pending commits too")
+	return cmd
+}
+
+func (a *app) goBack(root string, dropPending bool) error {
+	ctx, done := a.operation()
+	peer, err := control.Own(ctx, a.dir, a.options())
+	var r tidewater.GoBackResult
+	if err == nil {
+		r, err = peer.GoBack(ctx, root, dropPending)
+		a.close(peer)
+	}
+	if done(); err != nil {
+		return err
+	}
+	if err := a.reportLine(r, "Forgot %s.", count(r.Forgotten, "later root")); err != nil {
+		return err
+	}
+	a.hint("Do the same on every other station before you start any.")
+	return nil
 }
 
 func (a *app) noteLost(lines []string) {

@@ -126,6 +126,9 @@ func (n Names) Get(h chunk.Hash) (Named, bool, error) {
 // Set lists named as part of b.
 func (Names) Set(b *chunk.Batch, named Named) { b.Set(namePrefix+named.Hash.String(), Marshal(named)) }
 
+// Delete takes a name off the list as part of b.
+func (Names) Delete(b *chunk.Batch, h chunk.Hash) { b.Delete(namePrefix + h.String()) }
+
 // AddRoot lists, as part of b, a root that a station has settled.
 func (n Names) AddRoot(b *chunk.Batch, root chunk.Hash) {
 	n.Set(b, Named{Hash: root, Version: Settled(root), Time: time.Now().Unix()})

@@ -266,6 +266,9 @@ func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
 	cu.host.Holds(hashes)
 }
 
+// ForgetCheckpoint deletes, as part of b, the note of a station's checkpoint.
+func ForgetCheckpoint(b *chunk.Batch) { b.Delete(checkpointKey) }
+
 // Checkpoint returns the last heads of which this station was found to hold its share.
 func (cu *Custodian) Checkpoint() []chunk.Hash {
 	cu.copier.mu.Lock()

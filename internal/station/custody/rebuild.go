@@ -234,7 +234,10 @@ func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
 	if err == nil {
 		err = cu.db.Rebuild(ctx, root, g.segments)
 	}
-	if err != nil {
+	if errors.Is(err, op.ErrUnreachable) {
+		return fmt.Errorf("rebuild root %s from its commits: %w; bring back the stations or boats that have them or, "+
+			"if all stations were restored, see `tidewater help repair`", h.Short(), err)
+	} else if err != nil {
 		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)
 	}
 	cu.metrics.rebuilds.Inc()

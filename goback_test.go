@@ -1,0 +1,142 @@
+package tidewater
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
+)
+
+// Sightings that are made between two backups.
+const settledSince, importedSince = 5000, 6000
+
+// restoredInTurn returns four stopped stations, restored from backups. The last backup has a later head than the others,
+// with an import of its own, and lacks one of that head's commits and some of its segments. The boat has made that commit.
+func restoredInTurn(t *testing.T) (f *fleet, s []*testPeer, boat *testPeer) {
+	f, s = witnesses(t, 4)
+	f.load(2000)
+	f.awaitAllCopies()
+	var restores []func()
+	for _, p := range s[:3] {
+		stop(p)
+		restores = append(restores, p.backUp())
+		start(p)
+		f.awaitAllCopies()
+	}
+	last := s[3]
+	for tries := 0; ; tries++ { // each boat's commits have a chance of one in four
+		boat = f.join("boat")
+		boat.commit(puts(settledSince, settledSince+500)...)
+		tip := boat.db.Head().Tips[0]
+		if !last.workingStation().Custody().InCustody(tip.Writer[:]) {
+			break
+		} else if check(t, boat.Close()); tries == 200 {
+			t.Fatal("the last station has custody of every writer's commits")
+		}
+	}
+	tip := boat.db.Head().Tips[0]
+	boat.syncWith(s[0].addr())
+	f.awaitAllCopies()
+	must(last.Import(patient, sightings(importedSince, importedSince+1), ImportOptions{}))
+	last.sync()
+	f.awaitAllCopies()
+	eventually(t, "the last station had no copy of the boat's commit", func() bool {
+		last.collect()
+		return len(must(history.Shelf{Store: last.store}.Runs(history.StretchTo(0, tip)))) == 0
+	})
+	stop(last)
+	for _, restore := range append(restores, last.backUp()) {
+		restore()
+	}
+	reboot(s...)
+	return f, s, boat
+}
+
+// goBack does that to a stopped station.
+func (p *testPeer) goBack(root string, dropPending bool) (GoBackResult, error) {
+	p.adopt(Open(p.dir, p.options()))
+	defer stop(p)
+	return p.GoBack(patient, root, dropPending)
+}
+
+func TestStationsThatWereBackedUpInTurnGoBackToAWholeRoot(t *testing.T) {
+	t.Parallel()
+	f, s, boat := restoredInTurn(t)
+	for i, p := range s {
+		if result := must(p.goBack(f.loaded[:12], false)); (result.Forgotten > 0) != (i == 3) {
+			t.Errorf("station %d: %+v", i, result)
+		}
+	}
+	start(s...)
+	f.awaitAllCopies()
+	if root := s[3].sync().Root; root != f.loaded || len(s[3].all("")) != 2000 {
+		t.Fatalf("the head is %s, and should be %s", root, f.loaded)
+	}
+
+	// The station must not take its import for done, nor go on with that writer.
+	must(s[3].Import(patient, sightings(importedSince, importedSince+1), ImportOptions{}))
+	if s[3].sync(); !s[3].has(idOf(importedSince)) {
+		t.Error("an import that was given up was left out when it was repeated")
+	}
+	boat.serve(ServeOptions{ManualSync: true}).sync()
+	if root := s[1].sync().Root; len(s[1].all(root)) != 2501 || !s[1].isRight(root) {
+		t.Error("the commit of a boat that came back has not settled again")
+	}
+	f.awaitAllCopies()
+}
+
+func TestAStationThatGoesBackAloneGetsTheLaterRootsAgain(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 3)
+	f.load(10)
+	f.awaitAllCopies()
+	s[0].settleFresh(settledSince)
+	f.awaitAllCopies()
+	stop(s[0])
+	must(s[0].goBack(f.loaded, false))
+	start(s[0])
+	if !s[0].has(idOf(settledSince)) {
+		t.Error("a station answers from the root that it alone went back to")
+	}
+	f.awaitAllCopies()
+}
+
+func TestGoingBackRefusesWhatItCannotDoSafely(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	f.load(10)
+	p, boat := s[0], f.join("boat")
+	p.settleFresh(settledSince)
+	pending := p.commit(put(importedSince))
+	refusals := []error{second(p.GoBack(patient, f.loaded, true)), second(boat.GoBack(patient, f.loaded, true))}
+	stop(p)
+	refusals = append(refusals, second(p.goBack(f.loaded, false)), second(p.goBack(pending, true)), second(p.goBack("0123456789ab", true)), second(p.goBack("", true)))
+	if i := slices.IndexFunc(refusals, func(err error) bool { return !errors.Is(err, ErrBadInput) }); i >= 0 {
+		t.Fatalf("attempt %d: %v", i, refusals[i])
+	}
+	if start(p); len(p.all("")) != 12 {
+		t.Fatal("a refusal has changed the head")
+	}
+	stop(p)
+	must(p.goBack(f.loaded, true))
+	if start(p); p.sync().Root != f.loaded {
+		t.Error("the station has not gone back")
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the restored head can't be read", func(t *testing.T) {
+		_, s, _ := restoredInTurn(t)
+		start(s...)
+		awaitCaughtUp(s...)
+		if _, err := s[3].Query(aWhile, Query{}, io.Discard); err != nil {
+			t.Fatalf("the restored head can't be read: %v", err)
+		}
+	})
+}
