@@ -77,6 +77,9 @@ var errBaseLost = errors.New("this peer's root holds commits that no station has
 	"so nothing that builds on it can settle. If another boat made those commits, sync again while that boat is in port and serving. " +
 	"Otherwise save this peer's edits with pending --edits, join in a new folder, and commit them there")
 
+var errReadersBaseLost = errors.New("this reader's root holds commits that no station has, as when the stations have been restored from a backup, " +
+	"so it can't move on. Sync again once the boats that made those commits have synced, or join in a new folder")
+
 // Sync hands over the pending and carried commits, waits for a root that holds
 // them, and moves the head there. first, unless it is zero, is the station to
 // try first. An attempt that breaks off is resumed, at any station.
@@ -147,6 +150,8 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
 	}
 	switch {
+	case errors.Is(err, op.ErrUnreachable) && c.lost && c.X.Self.Role() < member.Boat:
+		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errReadersBaseLost)
 	case errors.Is(err, op.ErrUnreachable) && c.lost:
 		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errBaseLost)
 	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(c.parts) > 0 && !c.more:

@@ -35,8 +35,8 @@ func (s *Station) isUnsettled(h chunk.Hash) bool {
 }
 
 // watchBases says that the call is handed over once the heads hold its bases, if its runs have been taken.
-// Until then, it tells the boat whenever no station has their commits.
-func (c *call) watchBases(ctx context.Context, taken bool) {
+// Until then, it tells the boat whenever no station has their commits. Nothing is settled on the word of a caller that isn't trusted.
+func (c *call) watchBases(ctx context.Context, taken, trusted bool) {
 	s, bases := c.s, slices.Clone(c.hello.Bases)
 	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))
 	isAshore := func(h chunk.Hash) bool {
@@ -55,7 +55,7 @@ func (c *call) watchBases(ctx context.Context, taken bool) {
 		for i := 0; i < len(bases) && looks%lostAfter == 0; i++ {
 			lacks, remains, lost := s.remainsOf(ctx, bases[i])
 			notice.Lost, notice.Lacks = notice.Lost || lost, append(notice.Lacks, lacks...)
-			if !lost {
+			if !lost || !trusted {
 				continue
 			}
 			// The boat is told to leave its folder, so the shore takes all that it can. That may outlast the call.

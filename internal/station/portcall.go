@@ -277,8 +277,8 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true}); err != nil {
 		return result, err
 	}
-	if !listed && req.trusted {
-		c.background.Go(func() { c.watchBases(ctx, taken) })
+	if !listed {
+		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
 	}
 	answer, err := c.await(ctx, sub)
 	if err = cmp.Or(v.Stranded, err); err != nil {
