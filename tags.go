@@ -143,15 +143,20 @@ func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer)
 		ctx, cancel := context.WithTimeoutCause(ctx, exchange.ClaimPatience, op.ErrUnreachable)
 		defer cancel()
 		answer, err := claim(ctx, at, exchange.Claim{Tags: map[string][]chunk.Hash{id: {root}}, Linger: p.directory.LingerFor(ctx, at)})
-		if err == nil && slices.Contains(answer.Late, root) {
+		switch unknown := slices.Contains(answer.Unknown, root); {
+		case err != nil:
+			return err
+		case slices.Contains(answer.Late, root) || unknown && answer.Everyone:
 			return errTooLateToShare(root)
+		case unknown:
+			return op.Unreachable("no station in reach knows root %s, so nothing was shared", root.Short())
 		}
-		return err
+		return nil
 	})
 }
 
 func errTooLateToShare(root chunk.Hash) error {
-	return fmt.Errorf("root %s %w ashore, and can't be relied on, so nothing was shared; share a newer root", root.Short(), ErrCollected)
+	return fmt.Errorf("root %s %w ashore, or lost in a restore, and can't be relied on, so nothing was shared; share a newer root", root.Short(), ErrCollected)
 }
 
 // UnshareTag implements DB.
@@ -236,9 +241,18 @@ func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 			p.log.Debug("the stations don't know of the tags yet", "error", err)
 			return
 		}
-		p.note(lateKey, answer.Late)
+		p.note(lateKey, append(answer.Late, p.lostAshore(answer)...))
 		p.note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
 	}
+}
+
+// lostAshore returns the roots of a claim that the shore once settled, and that every station has since denied knowing.
+func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
+	before, _, _ := history.ReadNote[[]chunk.Hash](p.store, lateKey)
+	return slices.DeleteFunc(answer.Unknown, func(h chunk.Hash) bool {
+		named, _, err := history.Names{Store: p.store}.Get(h)
+		return err != nil || named.MergedHere() || !answer.Everyone && !slices.Contains(before, h)
+	})
 }
 
 // lateTags returns, in order, the tags that reached the stations after they had collected their roots.
@@ -258,5 +272,5 @@ func (p *Peer) lateTags() (names []string) {
 }
 
 func lateTagError(name string) error {
-	return fmt.Errorf("tag %q came too late: its root %w ashore, and can't be relied on; delete the tag, or move it to a newer root", name, ErrCollected)
+	return fmt.Errorf("tag %q came too late: its root %w ashore, or lost in a restore, and can't be relied on; delete the tag, or move it to a newer root", name, ErrCollected)
 }

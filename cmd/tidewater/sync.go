@@ -79,7 +79,7 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(r.Carried, "commit"))
 	}
 	for _, name := range r.LateTags {
-		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root. Delete it, or move it to a newer root.\n", name)
+		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root, or lost it in a restore. Delete it, or move it to a newer root.\n", name)
 	}
 	if r.Conflicts == 0 {
 		return

@@ -26,6 +26,9 @@ type Claim struct {
 type ClaimAnswer struct {
 	Late      []chunk.Hash // roots that some station has collected already
 	Withdrawn []string     // tags that another copy of the member has withdrawn
+	// From protocol 6 on:
+	Unknown  []chunk.Hash `cbor:",omitempty"` // roots that no station that answered has heard of, as after a restore of all
+	Everyone bool         `cbor:",omitempty"` // there are such, and every station has answered
 }
 
 // ClaimPatience bounds a claim, so that tagging at sea doesn't hang.

@@ -40,6 +40,7 @@
 //	                        Entries of the import log tell apart the files and sheets whose ids start alike.
 //	                        An entry of the import log lists the pending commits that showed its row.
 //	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
+//	                        The answer to a claim lists the roots that no station knows.
 //	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them. Their list has pages, and says whose the callee lacks.
 //	2027-01-06  socket 7    An import says which ids were made of its file's name.
 package version

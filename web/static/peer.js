@@ -79,7 +79,7 @@ export class Peer {
 
   async #sync(options) {
     const result = await this.#doing('Syncing…', () => api.post('sync', options));
-    const warnings = [...result.lost ?? [], ...(result.late_tags ?? []).map(name => `the tag ${name} came too late, as the stations had collected its root`)];
+    const warnings = [...result.lost ?? [], ...(result.late_tags ?? []).map(name => `the tag ${name} came too late, as the stations had collected its root, or lost it in a restore`)];
     notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
       result.fresh ? '' : 'Some stations were out of reach, so the newest records may be missing.',
