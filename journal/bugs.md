@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [After a full restore, a reader was never told that its root was lost](restore-strands-readers.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
 - [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
+- [A commit on a root with a clone's branch exited 1](commit-on-another-branch-exits-1.md)
 - [A swap waited for the shore once for each carried writer, and locked out writes](swap-never-ends-with-many-carried-writers.md)
 - [An early boat of protocol 1 was let in, and misread records](early-protocol-1-boat-misreads-records.md)
 - [At sea, a boat could not put on a root on which it had just committed](a-parent-is-forgotten-at-sea.md)
@@ -50,9 +51,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
 - [A station that had lost its roster denied tags and members](a-lost-roster-denies-tags.md)
 - [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
+- [Commands did not find the spare roster of the systemd service](the-service-hides-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
 - [`members` gave a short list, and said nothing](members-short-without-a-word.md)
+- [`members` gave old names and revocations, and left out a revoked founder](members-gives-old-names-and-revocations.md)
 - [A station lacked what it had just settled for a boat](own-head-lags-a-call.md)
 
 ## Retiring and collecting
@@ -142,6 +145,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
+- [`serve` did not start on a full XFS or btrfs](serve-needs-room-for-its-socket.md)
+- [Stations that started before their network listed themselves at loopback](a-station-that-starts-before-its-network.md)
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
