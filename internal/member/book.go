@@ -19,7 +19,7 @@ type Book struct {
 	path    string
 	writing sync.Mutex
 	saved   func(*Roster) // guarded by writing
-	spare   *spare        // likewise
+	spare   *spare        // likewise, but for what it awaits
 	page    atomic.Pointer[page]
 	notOnly ID // a station that is known not to be the only one that there has been
 	taken   atomic.Pointer[func(Member) bool]
@@ -58,6 +58,9 @@ func (b *Book) ExpectOthers(self ID) { b.notOnly = self }
 
 // Lacks reports whether one of the book's rosters is known to lack stations.
 func (b *Book) Lacks(r *Roster) bool {
+	if b.spare != nil && b.spare.awaits(r) {
+		return true
+	}
 	if b.notOnly.IsZero() || len(r.byID) > 1 {
 		return false
 	}

@@ -12,15 +12,15 @@ import (
 	"tidewater/internal/chunk"
 )
 
-// A station that is restored to a time when it was the only one has the same bytes as one that still is, and would wait
-// for nobody. So once it has company, it keeps a spare roster outside its folder, in a place that outlasts a reboot.
+// Stations that are restored to a time when they were the whole fleet have the same bytes as ones that still are, and would wait
+// for nobody else. So once a station has company, it keeps a spare roster outside its folder, in a place that outlasts a reboot.
 // Without the spare it only knows less, so failures to read or write it are not reported.
 type spare struct {
-	path     string
-	home     Home
-	self     ID
-	wasAlone bool   // when the book was opened
-	text     []byte // that the file has, if it is this folder's
+	path    string
+	home    Home
+	self    ID
+	awaited []Entry // the other stations of the folder that this one is a copy of; never changed
+	text    []byte  // that the file has, if it is this folder's
 }
 
 var (
@@ -57,14 +57,13 @@ type Home struct {
 	Copied bool   // its store was last open somewhere else
 }
 
-// KeepSpare gives a station that takes itself for alone what its spare roster knows, and keeps
+// KeepSpare gives a station what its spare roster knows, and keeps
 // that up to date from now on. Call it before the book is shared.
 func (b *Book) KeepSpare(self ID, home Home) error {
 	s := &spare{path: SparePath(self), home: home, self: self}
 	if s.path == "" {
 		return nil
 	}
-	s.wasAlone = !s.hasCompany(b.Roster())
 	if err := s.read(b); err != nil {
 		return err
 	}
@@ -77,12 +76,20 @@ func (s *spare) hasCompany(r *Roster) bool {
 	return slices.ContainsFunc(r.Stations(), func(e Entry) bool { return e.ID != s.self })
 }
 
+// awaits reports whether r has yet to hear of a station that the spare of another folder lists.
+func (s *spare) awaits(r *Roster) bool {
+	return slices.ContainsFunc(s.awaited, func(e Entry) bool {
+		return !r.has(kindEntry, e.Invite) && !r.Revoked(Member{ID: e.ID, Invite: e.Invite})
+	})
+}
+
 // read takes the spare over, unless it is another folder's. A copy of a folder may be an experiment, so
 // it is not drawn into the original's fleet, nor the original into the copy's.
-// But it may also be a backup that was restored, so it doesn't take itself for alone if the original is not.
+// But it may also be a backup that was restored, so it waits until it hears of the original's stations.
 func (s *spare) read(b *Book) error {
-	if text, _ := readFile(s.asidePath(s.home.Path)); s.wasAlone {
-		_, _, roster := parseSpare(text)
+	wasAlone := !s.hasCompany(b.Roster())
+	aside, _ := readFile(s.asidePath(s.home.Path))
+	if _, _, roster := parseSpare(aside); roster != nil {
 		if err := b.mergeStations(roster); err != nil {
 			return err
 		}
@@ -98,21 +105,23 @@ func (s *spare) read(b *Book) error {
 	marked, _ := readFile(markPath)
 	isOriginal := !s.home.Copied && !bytes.Equal(marked, mark) && (s.home.Made < made || s.home.Made == 0)
 	if !here && holdsPeer(path) {
-		if known, err := b.Roster().MergeEncoded(roster); err == nil && !isOriginal && s.hasCompany(known) {
-			b.ExpectOthers(s.self)
-			if s.wasAlone && s.home.Copied {
+		if known, err := b.Roster().MergeEncoded(roster); err == nil && !isOriginal {
+			s.awaited = slices.DeleteFunc(slices.Clone(known.Stations()), func(e Entry) bool { return e.ID == s.self })
+			if s.awaits(b.Roster()) && s.home.Copied {
 				_ = writeFile(markPath, mark)
 			}
 		}
 		return nil
 	}
-	if s.wasAlone && !here && isOriginal {
-		_ = os.Remove(s.path) // it is that of a copy, which is gone
+	if !here && isOriginal { // it is that of a copy, which is gone
+		if wasAlone {
+			_ = os.Remove(s.path)
+		}
 		return nil
 	}
 	s.text = text
 	known, err := b.Roster().MergeEncoded(roster)
-	if err != nil || !s.wasAlone {
+	if err != nil {
 		return nil
 	}
 	if here {
@@ -122,14 +131,16 @@ func (s *spare) read(b *Book) error {
 	return b.mergeStations(roster)
 }
 
-// mergeStations takes only the stations from a spare that may be that of an experiment, as revoking is for good. If it is not, they will tell the rest.
+// mergeStations takes only new stations from a spare that may be that of an experiment, as revoking is for good, and
+// its addresses could part the stations. If it is not, they will tell the rest.
 func (b *Book) mergeStations(roster []byte) error {
-	known, err := b.Roster().MergeEncoded(roster)
+	r := b.Roster()
+	known, err := r.MergeEncoded(roster)
 	if err != nil {
 		return nil
 	}
 	return b.MergeEntries(roster, func(m Member) bool {
-		return slices.ContainsFunc(known.Stations(), func(e Entry) bool { return e.ID == m.ID })
+		return !r.has(kindEntry, m.Invite) && slices.ContainsFunc(known.Stations(), func(e Entry) bool { return e.ID == m.ID })
 	})
 }
 
@@ -171,9 +182,9 @@ func (b *Book) RenewSpare() {
 	}
 }
 
-// update writes the spare if the station may once have been alone, as only the oldest can have been.
+// update writes the spare once the station has had company. A copy that waits leaves the original's, by which it knows to wait.
 func (s *spare) update(r *Roster) {
-	if stations := r.Stations(); s.text == nil && (len(stations) < 2 || !s.wasAlone && stations[0].ID != s.self) {
+	if s.text == nil && !s.hasCompany(r) || s.awaits(r) {
 		return
 	}
 	if text := slices.Concat([]byte(s.home.Path), binary.AppendVarint([]byte{0}, s.home.Made), r.Encode()); !bytes.Equal(text, s.text) && s.write(text) == nil {

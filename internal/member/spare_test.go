@@ -108,3 +108,100 @@ func TestACopyOfAFounderIsStillKnownForOneWhenItIsOpenedAgain(t *testing.T) {
 		}
 	}
 }
+
+// growing returns five stations, and the rosters of the first one, two and so on. The first has the atlas key.
+func growing(t *testing.T) (stations []*Identity, rosters []*Roster) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	founder := must(Create(t.TempDir(), 4))
+	r := NewRoster(founder.Atlas())
+	for i, s := 0, founder; i < 5; i, s = i+1, must(Redeem(must(founder.Invite(Station)))) {
+		r = must(r.WithStation(s, "", "", time.Unix(int64(i+1), 0)))
+		stations, rosters = append(stations, s), append(rosters, r)
+	}
+	return stations, rosters
+}
+
+func folderOf(t *testing.T, station *Identity) string {
+	dir := t.TempDir()
+	if err := station.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestASuccessorThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone(t *testing.T) {
+	s, rosters := growing(t)
+	alone := must(rosters[1].WithRetired(s[0], s[0].ID()))
+	original := openWithSpare(t, s[1], alone, Home{Path: folderOf(t, s[1]), Made: 1})
+	isAlone := func() bool {
+		return openWithSpare(t, s[1], alone, Home{Path: t.TempDir(), Made: 2, Copied: true}).IsOnly(s[1].ID())
+	}
+	if !original.IsOnly(s[1].ID()) || !isAlone() {
+		t.Error("it waits, though it is the last one left")
+	}
+	if must(original.Merge(rosters[2])); isAlone() {
+		t.Error("it takes itself for alone, though another has joined")
+	}
+	if must(original.Merge(must(rosters[2].WithRetired(s[0], s[2].ID())))); !original.IsOnly(s[1].ID()) || !isAlone() {
+		t.Error("it waits for a station that has retired")
+	}
+}
+
+func TestAStationThatIsRestoredToASmallerFleetGetsTheOthersBack(t *testing.T) {
+	for _, where := range []string{"in place", "in place, after a look at a copy", "elsewhere"} {
+		s, rosters := growing(t)
+		for i, station := range s[:2] {
+			dir := folderOf(t, station)
+			must(openWithSpare(t, station, rosters[1], Home{Path: dir, Made: 1}).Merge(rosters[4]))
+			if where == "in place, after a look at a copy" {
+				openWithSpare(t, station, rosters[4], Home{Path: folderOf(t, station), Made: 2, Copied: true})
+			}
+			if _ = os.Remove(filepath.Join(dir, rosterFile)); where == "elsewhere" {
+				_, dir = os.RemoveAll(dir), t.TempDir()
+			}
+			b := openWithSpare(t, station, rosters[1], Home{Path: dir, Made: 3, Copied: true})
+			if n := len(b.Roster().Stations()); n != 5 || b.Lacks(b.Roster()) {
+				t.Errorf("restored %s, station %d lists %d of 5, and waits for a roster: %v", where, i, n, b.Lacks(b.Roster()))
+			}
+		}
+	}
+}
+
+func TestAStationOfASmallerFleetThatIsRestoredBesideItsOldFolderWaitsForTheOthers(t *testing.T) {
+	s, rosters := growing(t)
+	openWithSpare(t, s[1], rosters[4], Home{Path: folderOf(t, s[1]), Made: 1})
+	var b *Book
+	for i, beside := 0, t.TempDir(); i < 2; i++ {
+		b = openWithSpare(t, s[1], rosters[1], Home{Path: beside, Copied: i == 0})
+		if r := b.Roster(); !b.Lacks(r) || r.Digest() != rosters[1].Digest() {
+			t.Fatalf("at opening %d it lists %d stations, and waits: %v", i, len(r.Stations()), b.Lacks(r))
+		}
+	}
+	if must(b.Merge(rosters[3])); !b.Lacks(b.Roster()) {
+		t.Error("it goes on with four of five")
+	}
+	if must(b.Merge(rosters[4])); b.Lacks(b.Roster()) {
+		t.Error("it still waits once it has heard of all")
+	}
+}
+
+func TestAnExperimentWithACopyOfAFleetLeavesTheOriginalAsItWas(t *testing.T) {
+	s, rosters := growing(t)
+	grown := must(rosters[2].WithStation(s[0], "elsewhere:1", "", time.Unix(9, 0)))
+	for _, gone := range []bool{false, true} {
+		original, experiment := Home{Path: folderOf(t, s[1]), Made: 1}, Home{Path: folderOf(t, s[1]), Made: 2, Copied: true}
+		openWithSpare(t, s[1], rosters[1], original)
+		if openWithSpare(t, s[1], grown, experiment); gone {
+			_ = os.RemoveAll(experiment.Path)
+		}
+		if b := openWithSpare(t, s[1], rosters[1], original); b.Lacks(b.Roster()) || b.Roster().Digest() != rosters[1].Digest() {
+			t.Errorf("the original goes by the copy's roster; the copy is gone: %v", gone)
+		}
+	}
+	experiment := Home{Path: t.TempDir(), Made: 2, Copied: true}
+	openWithSpare(t, s[1], grown, experiment)
+	later := openWithSpare(t, s[1], rosters[1], Home{Path: t.TempDir(), Made: 3, Copied: true})
+	if e, _ := later.Roster().Station(s[0].ID()); e.Addr != "" {
+		t.Errorf("a later copy looks for a station at %s, where the experiment had it", e.Addr)
+	}
+}
