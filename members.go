@@ -62,6 +62,11 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 			return err
 		}
 	}
+	if id.String() != p.self.ID().String() {
+		if err := p.hearOfStation(ctx, id); err != nil {
+			return err
+		}
+	}
 	if err := p.refuseLast(id); err != nil {
 		return err
 	}
@@ -73,6 +78,16 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	}
 	err = p.spreadRoster(ctx)
 	return cmp.Or(p.refuseLast(id), err)
+}
+
+// hearOfStation asks for the stations' rosters if this peer's, which may be old, would refuse to retire id.
+func (p *Peer) hearOfStation(ctx context.Context, id member.ID) error {
+	if p.refuseLast(id) != nil {
+		_ = p.spreadRoster(op.WithTimeout(ctx, asideLimit(ctx, probeTimeout))) // only that station could tell of another
+	} else if !p.book.Roster().Lists(id) && p.spreadRoster(ctx) != nil {
+		return op.Unreachable("%s is not a station in this peer's roster, which may be old, and no station answers; nothing is changed", id)
+	}
+	return nil
 }
 
 // refuseLast fails if id is the last station. That stays on the roster even if it has been retired.

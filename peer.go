@@ -218,6 +218,7 @@ func Open(dir string, o Options) (*Peer, error) {
 
 func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	self = self.In(dir)
 	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1)}
 	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.disk, Small: !p.isStation(), Log: o.Log, Volatile: atlas.VolatileDir()})
 	if errors.Is(err, chunk.ErrLocked) {

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station"
+	"tidewater/internal/station/peers"
 )
 
 // A syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -263,8 +264,15 @@ func (p *Peer) lastSynced() time.Time {
 
 // stale returns nil if root was asked for by name, or if this peer is keeping its head new by itself.
 func (p *Peer) stale(root string) *Stale {
-	if root != "" || p.workingStation() != nil || p.isOnlyStation() {
+	if root != "" || p.isOnlyStation() {
 		return nil
+	}
+	if p.workingStation() != nil {
+		// One that is cut off or revoked goes on working, while the others settle without it.
+		if peers.IsMajority(p.x, func(id member.ID) bool { return !p.x.Health.Down(id) || p.node.Connected(id) }) {
+			return nil
+		}
+		return &Stale{}
 	}
 	synced := p.lastSynced()
 	if p.syncer.periodic.Load() && time.Since(synced) < 2*refreshInterval {

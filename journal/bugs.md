@@ -48,6 +48,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
 - [A station that had lost its roster denied tags and members](a-lost-roster-denies-tags.md)
 - [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
+- [Restored stations passed over the spare roster, and said `fresh`](restored-stations-pass-over-the-spare-roster.md)
+- [A revoked station didn't say `stale`, a key that was put back was ignored, and `retire` went by an old roster](three-slips-of-the-operators-commands.md)
 - [Commands did not find the spare roster of the systemd service](the-service-hides-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)

@@ -33,7 +33,7 @@ A boat of this version was also run against a restored founder of `d609c87`, and
 
 That left a founder that was restored and rebooted, or restored to another path. It has the same bytes as one that has always been alone, so the difference must lie outside the folder, and outlast a reboot.
 The oldest station now keeps a spare roster in `/var/tmp`, or systemd's `CACHE_DIRECTORY`, once it has company (`member/spare.go`). A station whose roster lists no other merges it as it opens.
-A directory in `/var/tmp` that another user could write to is not used (`TestASpareRosterIsKeptOnlyWhereNobodyElseCanWrite`).
+([Now every station does](restored-stations-pass-over-the-spare-roster.md).) A directory in `/var/tmp` that another user could write to is not used (`TestASpareRosterIsKeptOnlyWhereNobodyElseCanWrite`).
 It merges the spare at another path too, unless the station is still in the old one: a copy beside its original may be an experiment.
 
 **Tests.** `TestAFounderFromBeforeTheOthersJoinedDoesNotTakeItselfForAlone`, `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet`. The tests above now also take the spare away, so that they show what they did.

@@ -46,6 +46,7 @@ type Identity struct {
 	credential []byte
 	redeemed   int64              // Unix ns; the earlier of two stations with one token keeps it
 	atlasKey   ed25519.PrivateKey // nil on all peers but the founder
+	dir        string             // where the atlas key may be put later, if that is known
 	folder     int                // the version of the folder that it was loaded from
 }
 
@@ -89,18 +90,31 @@ func (i *Identity) Invite(r Role) (token string, err error) {
 	if !r.valid() {
 		return "", op.BadInput("%d is not a role", r)
 	}
-	if err := i.needAtlasKey("invite"); err != nil {
+	key, err := i.needAtlasKey("invite")
+	if err != nil {
 		return "", err
 	}
-	grant, inviteKey := newGrant(i.atlasKey, r, i.SegmentBits())
+	grant, inviteKey := newGrant(key, r, i.SegmentBits())
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(slices.Concat(i.atlas[:], grant, inviteKey.Seed())), nil
 }
 
-func (i *Identity) needAtlasKey(verb string) error {
-	if i.HoldsAtlasKey() {
-		return nil
+// In returns i as it is when open in dir: it can use an atlas key that is put there later.
+func (i *Identity) In(dir string) *Identity {
+	open := *i
+	open.dir = dir
+	return &open
+}
+
+func (i *Identity) needAtlasKey(verb string) (ed25519.PrivateKey, error) {
+	if i.atlasKey != nil {
+		return i.atlasKey, nil
 	}
-	return fmt.Errorf("only the holder of the atlas key can %s: run this on the peer that ran init, whose folder has %s", verb, atlasKeyFile)
+	if i.dir != "" {
+		if key, err := readAtlasKey(i.dir, i.atlas); key != nil || err != nil {
+			return key, err
+		}
+	}
+	return nil, fmt.Errorf("only the holder of the atlas key can %s: run this on the peer that ran init, whose folder has %s", verb, atlasKeyFile)
 }
 
 // Redeem makes a new member from a token. The invite key is not kept.
@@ -126,7 +140,7 @@ func (i *Identity) Save(dir string) error {
 		return op.BadInput("%s already belongs to an atlas: use another folder", dir)
 	}
 	// The identity goes last: a folder that has one is complete.
-	if path := filepath.Join(dir, atlasKeyFile); i.HoldsAtlasKey() {
+	if path := filepath.Join(dir, atlasKeyFile); i.atlasKey != nil {
 		if old, err := readFile(path); !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(old, i.atlasKey.Seed()) {
 			return op.BadInput("%s is the key of another atlas: use another folder", path)
 		}
@@ -214,19 +228,27 @@ func Load(dir string) (*Identity, error) {
 		return nil, fmt.Errorf("%s is not an identity that this version can read", path)
 	}
 	i.folder = folder
-	path = filepath.Join(dir, atlasKeyFile)
+	if i.atlasKey, err = readAtlasKey(dir, i.atlas); err != nil {
+		return nil, err
+	}
+	return i, nil
+}
+
+// readAtlasKey returns nil if dir has none.
+func readAtlasKey(dir string, atlas ID) (ed25519.PrivateKey, error) {
+	path := filepath.Join(dir, atlasKeyFile)
 	seed, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return i, nil
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	if len(seed) == ed25519.SeedSize {
-		if i.atlasKey = ed25519.NewKeyFromSeed(seed); publicID(i.atlasKey) == i.atlas {
-			return i, nil
+		if key := ed25519.NewKeyFromSeed(seed); publicID(key) == atlas {
+			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("%s is not the key of atlas %s: move it away", path, i.atlas)
+	return nil, fmt.Errorf("%s is not the key of atlas %s: move it away", path, atlas)
 }
 
 func decodeIdentity(b []byte) (*Identity, bool) {
@@ -264,7 +286,10 @@ func (i *Identity) SegmentBits() int { return int(i.credential[2]) }
 func (i *Identity) Credential() []byte { return i.credential }
 
 // HoldsAtlasKey reports whether this peer can invite and revoke.
-func (i *Identity) HoldsAtlasKey() bool { return i.atlasKey != nil }
+func (i *Identity) HoldsAtlasKey() bool {
+	key, _ := i.needAtlasKey("")
+	return key != nil
+}
 
 // Sign signs msg for ID.Verify. Callers that sign several kinds of message
 // must start each kind differently.
@@ -272,10 +297,11 @@ func (i *Identity) Sign(msg []byte) []byte { return forMessage.sign(i.key, msg) 
 
 // SignAsAtlas is Sign with the atlas key. verb says what it is for, in case this peer lacks that key.
 func (i *Identity) SignAsAtlas(verb string, msg []byte) ([]byte, error) {
-	if err := i.needAtlasKey(verb); err != nil {
+	key, err := i.needAtlasKey(verb)
+	if err != nil {
 		return nil, err
 	}
-	return forMessage.sign(i.atlasKey, msg), nil
+	return forMessage.sign(key, msg), nil
 }
 
 // TLSKey is the member key, for TLS alone.

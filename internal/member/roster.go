@@ -303,6 +303,9 @@ func (r *Roster) entry(id ID) *statement {
 	return nil
 }
 
+// Lists reports whether the roster has ever listed a station, by full or short id.
+func (r *Roster) Lists(id ID) bool { return r.entry(id) != nil }
+
 // WithRetired retires a station for good, by full or short id. A station may
 // retire itself; the holder of the atlas key may retire any.
 func (r *Roster) WithRetired(i *Identity, id ID) (*Roster, error) {
@@ -313,23 +316,25 @@ func (r *Roster) WithRetired(i *Identity, id ID) (*Roster, error) {
 	if s.member.ID == i.ID() {
 		return r.state(signStatement(i.atlas, i.key, kindLeave, i.credential))
 	}
-	if err := i.needAtlasKey("retire another station"); err != nil {
+	key, err := i.needAtlasKey("retire another station")
+	if err != nil {
 		return nil, err
 	}
-	return r.state(signStatement(i.atlas, i.atlasKey, kindRetire, s.key[:]))
+	return r.state(signStatement(i.atlas, key, kindRetire, s.key[:]))
 }
 
 // WithRevoked revokes a member or an invite key for good, by full or short id.
 // A station's invite key is barred with it. The roster doesn't list boats or
 // readers, so theirs is barred by whoever knows it: see WithBarred.
 func (r *Roster) WithRevoked(i *Identity, id ID) (*Roster, error) {
-	if err := i.needAtlasKey("revoke"); err != nil {
+	key, err := i.needAtlasKey("revoke")
+	if err != nil {
 		return nil, err
 	}
 	if id.short() == i.ID().short() || id.short() == i.member.Invite.short() {
 		return nil, op.BadInput("%s is this peer, which could then tell nobody: move %s to another member's folder and revoke from there", id, atlasKeyFile)
 	}
-	next, err := r.state(signStatement(i.atlas, i.atlasKey, kindRevoke, id[:len(shortID{})]))
+	next, err := r.state(signStatement(i.atlas, key, kindRevoke, id[:len(shortID{})]))
 	if s := r.entry(id); s != nil && err == nil {
 		next = next.WithBarred(s.credential)
 	}
