@@ -82,10 +82,8 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 
 // hearOfStation asks for the stations' rosters if this peer's, which may be old, would refuse to retire id.
 func (p *Peer) hearOfStation(ctx context.Context, id member.ID) error {
-	if p.refuseLast(id) != nil {
-		_ = p.spreadRoster(op.WithTimeout(ctx, asideLimit(ctx, probeTimeout))) // only that station could tell of another
-	} else if !p.book.Roster().Lists(id) && p.spreadRoster(ctx) != nil {
-		return op.Unreachable("%s is not a station in this peer's roster, which may be old, and no station answers; nothing is changed", id)
+	if doubted := p.refuseLast(id) != nil || !p.book.Roster().Lists(id); doubted && p.spreadRoster(ctx) != nil {
+		return op.Unreachable("nothing is changed: by this peer's roster, which may be old, %s is no station or the last one, and none answers", id)
 	}
 	return nil
 }

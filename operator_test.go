@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 func (p *testPeer) takeAtlasKey(from *testPeer) {
@@ -55,5 +57,45 @@ func TestARevokedStationSaysThatItsHeadIsStale(t *testing.T) {
 	check(t, s[0].Revoke(patient, s[2].self.ID().String()))
 	eventually(t, "only the revoked station called its head stale", func() bool {
 		return must(s[2].Status(patient)).Stale != nil && must(s[0].Status(patient)).Stale == nil
+	})
+}
+
+// twoOfFiveGoBack restores two stations to when they were the whole fleet, and starts only those.
+func twoOfFiveGoBack(t *testing.T, lose func(*testPeer)) []*testPeer {
+	f, s := witnesses(t, 2)
+	stop(s...)
+	restores := []func(){s[0].backUp(), s[1].backUp()}
+	start(s...)
+	for range 3 {
+		f.stations = append(f.stations, f.join("station").serve(ServeOptions{ManualSync: true}))
+	}
+	f.awaitAllCopies()
+	f.stations[2].settleFresh(1)
+	stop(f.stations...)
+	for i, restore := range restores {
+		lose(s[i])
+		restore()
+	}
+	start(s...)
+	return f.stations
+}
+
+func TestStationsThatAreRestoredToWhenTheyWereTheFleetWaitForTheOthers(t *testing.T) {
+	t.Parallel()
+	s := twoOfFiveGoBack(t, (*testPeer).losePower)
+	if result, err := s[0].Sync(aWhile, SyncOptions{}); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("two of five stations answered: %+v, %v", result, err)
+	}
+	start(s[2:]...)
+	awaitCaughtUp(s...)
+	s[0].syncsFresh(1)
+}
+
+func TestKnownBugStationsThatAreRestoredOnOtherMachinesTakeThemselvesForTheFleet(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
+		s := twoOfFiveGoBack(t, (*testPeer).changeMachine)
+		awaitCaughtUp(s[:2]...)
+		s[0].lacksNothingIfFresh(1)
 	})
 }

@@ -14,11 +14,11 @@ another station took from it. A copy waited only while its roster had never list
 - Beside its old folder it takes nothing, and waits until its roster has heard of each active station in the spare, or has revoked it. Meanwhile it leaves that spare as it is.
 - As before, an original takes nothing from the spare of its copy, and nobody waits for a station that has retired.
 
-**Tests.** In `internal/member`: `TestASuccessorThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone`, `TestAStationThatIsRestoredToASmallerFleetGetsTheOthersBack` and
+**Tests.** `TestStationsThatAreRestoredToWhenTheyWereTheFleetWaitForTheOthers`. In `internal/member`: `TestASuccessorThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone`, `TestAStationThatIsRestoredToASmallerFleetGetsTheOthersBack` and
 `TestAStationOfASmallerFleetThatIsRestoredBesideItsOldFolderWaitsForTheOthers`. `TestAnExperimentWithACopyOfAFleetLeavesTheOriginalAsItWas` is the reverse.
 With real processes, two of five that were restored in place, or beside their folders, exited 3 while cut off, and had the fleet's root once they were not.
 
 **Cost.** Two fsyncs on every station at each change of the roster. To go back on purpose to a smaller fleet, or to before a retirement or revocation, the spare must now be deleted on each machine.
 
 **What is left.** If all the stations of an earlier fleet go back to it on machines that have no spare, nothing tells them from a fleet that never grew.
-That is the [known issue](restored-founder-believes-it-is-alone.md#still-open) of the lone founder, with more stations.
+That is the [known issue](restored-founder-believes-it-is-alone.md#still-open) of the lone founder, with more stations (`TestKnownBugStationsThatAreRestoredOnOtherMachinesTakeThemselvesForTheFleet`).
