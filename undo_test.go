@@ -445,6 +445,48 @@ func TestARescueKeepsConflicts(t *testing.T) {
 	holdsValues(t, operator.Peer, want)
 }
 
+func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
+	t.Parallel()
+	const correct = `{"op":"patch","id":"a","set":{"x":2},"unset":["wrong"]}`
+	for name, c := range map[string]struct {
+		edit func(aboard desk, older, base string)
+		want string
+	}{
+		"a patch":           {func(d desk, _, _ string) { d.on("", correct) }, "a.x=2"},
+		"a put":             {func(d desk, _, _ string) { d.on("", putA(`"x":2`)) }, "a.x=2"},
+		"two sides":         {func(d desk, _, base string) { d.on(base, correct); d.on(base, setA(`"x":3`)) }, "a.x=2 a.x=3"},
+		"on an older root":  {func(d desk, older, _ string) { d.on(older, correct) }, "a.x=2"},
+		"a delete and back": {func(d desk, _, _ string) { d.on("", correct); d.undo(d.on("", deleteA)) }, "a.x=2"},
+		"too many to hold": {func(d desk, _, _ string) {
+			for range 17 {
+				d.on("", putA(`"pad":"`+strings.Repeat("x", 1_000_000)+`"`))
+			}
+			d.on("", putA(`"x":2`))
+		}, "a.x=2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			shore, lost, operator := desk{f.stations[0].Peer, t}, f.join("boat"), f.join("boat")
+			shore.on("", putA(`"x":1,"wrong":1`), `{"op":"put","doc":{"occurrenceID":"b"}}`)
+			f.stations[0].sync()
+			older := lost.sync().Root
+			shore.on("", `{"op":"delete","id":"b"}`)
+			f.stations[0].sync()
+			base, aboard := lost.sync().Root, desk{lost.Peer, t}
+			c.edit(aboard, older, base)
+			aboard.on("", deleteA)
+
+			desk{operator.Peer, t}.on(base, aboard.pendingEdits()...)
+			holdsValues(t, operator.Peer, "")
+			shore.on("", setA(`"note":1`))
+			f.stations[0].sync()
+			operator.sync()
+			holdsValues(t, operator.Peer, "a._deleted=true a.note=1 "+c.want)
+		})
+	}
+}
+
 func (d desk) pendingEdits() (edits []string) {
 	var pending bytes.Buffer
 	check(d.t, d.Pending(patient, Filter{}, &pending))
@@ -1081,4 +1123,138 @@ func TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince(t *
 		d.undo(agreed)
 		holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1 a.z=1")
 	})
+}
+
+func TestARevertsMessageBeginsAsItWasGiven(t *testing.T) {
+	d := newDesk(t)
+	root := d.on("", putA(`"x":1`))
+	mark := " (Revert " + root[:12] + ")"
+	text := strings.Repeat("a", history.MaxMessage-len(mark))
+	if _, err := d.Revert(patient, RevertOptions{Root: root, Message: text + "a"}); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), fmt.Sprint(len(text))) {
+		t.Errorf("a message that is too long: %v", err)
+	}
+	must(d.Revert(patient, RevertOptions{Root: root, Message: text}))
+	if got := must(d.db.Log(patient, d.db.Head(), 1))[0].Message; got != text+mark {
+		t.Errorf("the message is %q", got)
+	}
+}
+
+const unsetX = `{"op":"patch","id":"a","unset":["x"]}`
+
+func TestARevertLeavesWhatALaterCommitDeletedOrRemovedAgain(t *testing.T) {
+	slip := func(d desk, edit string) { d.undo(d.on("", edit)) }
+	for name, c := range map[string]struct {
+		edit         string
+		later        func(a, b desk)
+		left, values string
+	}{
+		"a delete": {deleteA, func(a, _ desk) { a.on("", putA(`"x":7`)); a.on("", deleteA) }, "[{a [_deleted]}]", ""},
+		"a delete and a slip": {deleteA, func(a, _ desk) {
+			a.on("", putA(`"x":7`))
+			a.on("", deleteA)
+			slip(a, putA(`"x":8`))
+		}, "[{a [_deleted]}]", ""},
+		"a put":             {unsetX, func(_, b desk) { b.on("", setA(`"x":5`)); b.on("", putA(`"y":9`)) }, "[{a [x]}]", "a.y=9"},
+		"a put and a patch": {putA(`"y":1`), func(_, b desk) { b.on("", putA(`"y":8`)); b.on("", setA(`"y":9`)) }, "[{a [x]}]", "a.y=9"},
+		"imports": {putA(`"y":1`), func(a, _ desk) {
+			a.bring("", docA(`"x":5,"y":1`))
+			must(a.Import(patient, strings.NewReader(docA(`"y":2`)), ImportOptions{Replace: true}))
+		}, "[{a [x]}]", "a.y=2"},
+		"a value that a slip's revert brought back": {setA(`"x":2`), func(a, b desk) {
+			b.on("", setA(`"x":3`))
+			b.on("", setA(`"x":2`))
+			must(b.Sync(patient, SyncOptions{}))
+			must(a.Sync(patient, SyncOptions{}))
+			slip(a, setA(`"x":4`))
+		}, "[{a [x]}]", "a.x=2 a.y=1"},
+
+		"only a slip after a delete":   {deleteA, func(a, _ desk) { slip(a, putA(`"x":7`)) }, "[]", "a.x=1 a.y=1"},
+		"only a put that was undone":   {unsetX, func(_, b desk) { slip(b, putA(`"y":9`)) }, "[]", "a.x=1 a.y=1"},
+		"only a patch of all the rest": {putA(`"y":1`), func(_, b desk) { b.on("", setA(`"y":9`)) }, "[]", "a.x=1 a.y=9"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			a, b := f.join("boat"), f.join("boat")
+			a.commit(putA(`"x":1,"y":1`))
+			root := a.commit(c.edit)
+			a.sync()
+			b.sync()
+			c.later(desk{a.Peer, t}, desk{b.Peer, t})
+			b.sync()
+			a.sync()
+			if r := (desk{a.Peer, t}).undo(root); fmt.Sprint(r.LeftAlone) != c.left {
+				t.Errorf("it has left %v alone", r.LeftAlone)
+			}
+			holdsValues(t, a.Peer, c.values)
+		})
+	}
+}
+
+func TestImportsAreUndoneInTurnAlthoughAPatchHasReplacedTheFirstRevert(t *testing.T) {
+	d := newDesk(t)
+	d.bring("", docA(`"x":0,"y":0`))
+	wrong := d.bring("", docA(`"x":1,"y":0`))
+	d.undo(d.bring("", docA(`"x":1,"y":1`)))
+	d.on("", setA(`"y":7`))
+	d.undo(wrong)
+	holdsValues(t, d.Peer, "a.x=0 a.y=7")
+}
+
+// The stations answer everything but the question by which a boat finds out whether it is at sea.
+func TestARevertThatTakesItselfToBeAtSeaReadsNothingFromTheShore(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	f.load(400)
+	station := f.stations[0]
+	idle := importsAgain(t, station, "a")
+	station.sync()
+	other := f.join("boat")
+	other.sync()
+	must(other.Log(patient, idle, 1))
+	link.HandleCall(station.node, link.Method{Name: "directory", Least: member.Reader}, func(context.Context, member.Member, map[string]any) (bool, error) {
+		return false, op.ErrUnreachable
+	})
+	if r, err := other.Revert(WithTimeout(t.Context(), 2*time.Second), RevertOptions{Root: idle}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+	}
+}
+
+func TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, boat, other := desk{f.stations[0].Peer, t}, f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
+	for id, bringAshore := range map[string]func(){
+		"left":    func() { must(boat.Sync(patient, SyncOptions{NoWait: true})) },
+		"carried": func() { boat.syncWith(other.addr()); other.sync() },
+	} {
+		set := func(x int) string { return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"x":%d}}`, id, x) }
+		base := boat.sync().Root
+		shore.on(base, set(1))
+		f.stations[0].sync()
+		desk{boat.Peer, t}.on(base, set(2))
+		bringAshore()
+		eventually(t, "the commit settles", func() bool { f.stations[0].sync(); return sightOf(shore.Peer).inConflict(id, "x") })
+		if r := boat.sync(); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{id}) {
+			t.Errorf("%s: the sync reports %+v", id, r)
+		}
+	}
+}
+
+func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	boat := f.join("boat")
+	base := f.stations[0].commit(putA(`"x":1`))
+	f.stations[0].sync()
+	desk{f.stations[0].Peer, t}.crowd(base, `"x":1,`)
+	f.stations[0].sync()
+	boat.sync()
+	f.cutOff(true)
+	must(boat.Import(hasty, strings.NewReader(docA(`"x":1,"pad":"`+strings.Repeat("x", 900_000)+`"`)), ImportOptions{}))
+	f.cutOff(false)
+	must(boat.Sync(patient, SyncOptions{NoWait: true}))
+	if r := boat.sync(); r.Edits != 1 || r.Conflicts != 0 {
+		t.Errorf("the sync reports %+v", r)
+	}
 }

@@ -13,6 +13,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
 - [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)
+- [A kill after a wary collection let the next one drop kept data](a-kill-after-a-wary-collection-drops-kept-data.md)
+- [An opening that was killed brought a failed save back](a-killed-opening-brings-a-failed-save-back.md)
 - [A rebuild of the index during a collection lost a chunk that had been saved](a-rebuild-during-a-rewrite-loses-a-chunk.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
@@ -59,6 +61,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Retiring and collecting
 - [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
+- [Roots that only one peer had named were lost with it, even if tagged](retire-loses-roots-that-it-returned.md)
 - [The last two stations could both retire](last-two-stations-can-both-retire.md)
 - [A commit that can't settle kept a station from retiring](waiting-commit-blocks-retire.md)
 - [A retired station went on building, so `retire` never ended on a busy fleet](retire-stalls-on-a-busy-fleet.md)
@@ -66,6 +69,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A copy of a folder gave up the original's tagged root](copied-folder-gives-up-a-tagged-root.md)
 - [A tag of a root that another peer had merged was lost with that peer](tag-of-anothers-merge-is-lost.md)
 - ["Collected" was never taken back](collected-mark-is-never-taken-back.md)
+- [A station's old head came back as a root that nobody could read](an-old-head-is-uncollected.md)
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
 - [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)
@@ -78,6 +82,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
+- [A revert's message did not begin as it was given](revert-moved-the-members-message.md)
 - [A rescue dropped a patch that was set aside, or brought back one that was replaced](set-aside-patches-in-a-rescue.md)
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
@@ -87,7 +92,12 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The same file undid corrections, once any commit had left the head](same-file-undoes-corrections.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [A rescue dropped the edits before a delete](rescue-drops-edits-before-a-delete.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
+- [Revert undid later deletes and removals, and refused a field whose later write was undone](revert-undoes-later-deletes-and-removals.md)
+- [After a short silence, revert undid the commit before an import that wrote nothing](revert-after-a-short-silence.md)
+- [A full station told no witness of an import that wrote nothing](a-full-station-swallows-an-idle-root.md)
+- [One row that was imported since let the oldest builds' rows be doubled](old-ids-doubled-after-one-new-row.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
@@ -135,6 +145,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
+- [A sync named no conflict if its commits had settled earlier](sync-misses-conflicts-that-settled-earlier.md)
+- [A kept record that was crowded could not be edited at sea](kept-crowded-record-cannot-be-edited.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)

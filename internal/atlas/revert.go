@@ -43,7 +43,8 @@ const maxEnded = 1000
 // before it, after it and at the head. It passes leftAlone the fields that it doesn't touch, as they have values
 // that were written since or are in conflict. If there is nothing to undo, it commits nothing, and the root is zero.
 func Revert(ctx context.Context, db *DB, target history.Named, message string, leftAlone func(id string, fields []string)) (Reverted, error) {
-	if err := db.mayWrite(message); err != nil {
+	message, err := revertMessage(target.Hash, message)
+	if err := cmp.Or(db.mayWrite(message), err); err != nil {
 		return Reverted{}, err
 	}
 	undone, _ := tipOf(target)
@@ -99,7 +100,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 		return r.result, err
 	}
 	// Restored values get this commit's dot, so its message takes over their credits.
-	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, revertMessage(target.Hash, message))
+	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, message)
 	if err != nil {
 		return Reverted{}, err
 	}
@@ -384,21 +385,20 @@ func errNoOneCommit(root chunk.Hash) error {
 func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (err error) {
 	var states [3][]record.State
 	for i, v := range views {
-		v.tombstones, v.conflicts = []prolly.Selector{keys}, true
-		// What a pending import displaced need not be aboard. Only the undoing of an import could write over that.
-		if states[i], err = v.states(ctx, keys); notAboard(ctx, err) && !r.displaces {
-			v.conflicts = false
-			states[i], err = v.states(ctx, keys)
+		if states[i], err = r.statesAt(ctx, v, keys); err != nil {
+			return err
 		}
-		if err != nil {
+	}
+	// This reads more states, which may be too large, so it comes before anything is done.
+	all, t := make([]undoing, len(keys)), &trails{reverter: r, keys: keys, found: map[record.Dot]map[int]foundState{}}
+	for i := range keys {
+		all[i] = undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
+		if all[i].again, err = all[i].rewritten(ctx, t, i); err != nil {
 			return err
 		}
 	}
 	for i, key := range keys {
-		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
-		if u.again, err = u.rewritten(ctx); err != nil {
-			return err
-		}
+		id, u := index.ID(key), all[i]
 		if u.now.Crowded() && !bytes.Equal(u.after, u.now) {
 			if u.dots, err = r.db.dots(ctx, r.head, string(id), u.now); err != nil {
 				return err
@@ -430,6 +430,18 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 		}
 	}
 	return nil
+}
+
+// statesAt reads records with their tombstones and conflicts.
+func (r *reverter) statesAt(ctx context.Context, v *view, keys prolly.Keys) ([]record.State, error) {
+	v.tombstones, v.conflicts = []prolly.Selector{keys}, true
+	states, err := v.states(ctx, keys)
+	// What a pending import displaced need not be aboard. Only the undoing of an import could write over that.
+	if notAboard(ctx, err) && !r.displaces {
+		v.conflicts = false
+		return v.states(ctx, keys)
+	}
+	return states, err
 }
 
 // noteUndone has the import log no longer hold a row if it is this folder's import of it that is undone,
