@@ -150,13 +150,19 @@ type ImportOptions struct {
 	// DryRun returns the counts or the refusal that an import would, and writes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	Ask    bool `json:"ask,omitempty"` // as in CommitOptions
-	// NamedAfter is set if ids may have been made of a file's name, which other tables can share.
+	// NamedAfter tells apart the tables whose made ids start alike.
 	NamedAfter FileName `json:"named_after,omitzero"`
+	// Corrects says that the records are corrections, whichever table had their ids before.
+	Corrects bool `json:"corrects,omitempty"`
 }
 
-// A FileName tells apart the tables whose ids start alike. Without Replace, an import
-// is refused if it would replace such a record that came from another Variant.
+// A FileName is the version and sheet of a table. Without Replace or Corrects, an import
+// is refused if a line with MadePrefix would replace a record that came from another.
 type FileName = atlas.FileName
+
+// MadePrefix says that a line's id was made. ShortPrefix says that it lacks joined rows that older builds gave it, so that it needs
+// Corrects to replace their record. Either takes the place of the opening brace, or follows RepeatPrefix without its own.
+const MadePrefix, ShortPrefix = atlas.MadePrefix, atlas.ShortPrefix
 
 // RepeatPrefix, in place of the opening brace of a line to import, says that an id
 // such as "a#2" only numbers the rows that share the id "a". Each of those rows then

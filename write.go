@@ -53,7 +53,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if err := p.awaitHead(ctx); err != nil {
 		return ImportResult{}, err
 	}
-	w, err := p.db.Import(askIf(ctx, o.Ask), records, atlas.ImportOptions{Message: o.Message, Replace: o.Replace, DryRun: o.DryRun, NamedAfter: o.NamedAfter})
+	w, err := p.db.Import(askIf(ctx, o.Ask), records, atlas.ImportOptions{Message: o.Message, Replace: o.Replace, DryRun: o.DryRun, NamedAfter: o.NamedAfter, Corrects: o.Corrects})
 	if err != nil {
 		return ImportResult{}, err
 	}

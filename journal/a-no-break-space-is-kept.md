@@ -2,12 +2,11 @@
 
 **How it showed.** `--species "Gadus morhua"` missed a record whose cell ended in one. Found by the tester of the clients and connectors.
 
-**Cause.** Cells were trimmed before they were decoded.
+**Cause.** Cells are trimmed before they are decoded.
 
-**Fix.** Values are trimmed again once the row has been joined and has its id, so no id changes.
+## Still open
+We trimmed values again once the row had its id. The tester of that fix then imported the same file after the upgrade: like rows moved to other ids, one fish was lost and
+another doubled, and corrections and deletes were undone. The import log knows a row by its digest, which the trimming changed. That was worse, so it is undone.
+A fix must have the log, `revert` and a restored folder's checks know each row by both digests.
 
-**Test.** `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` in `internal/dwc`.
-
-**Cost.** Importing such a file again corrects those records.
-
-**Limits.** Ids keep the space, tables are joined with it, and no date is made of a year, month or day that has one.
+**Tests.** `TestKnownBugANoBreakSpaceOfWindows1252IsKept` and `TestTheSameFileChangesNothingThatAnOlderBuildImported` in `internal/dwc`.

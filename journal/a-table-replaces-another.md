@@ -6,12 +6,22 @@ that came through `/dev/stdin` or `<(…)`. Found by the tester of the clients a
 **Cause.** Ids are made of the file's name without its version or sheet, and a pipe was called `stdin` or `63`. The second table passed for a correction.
 
 **Fix.** No id changes. The import log keeps a hash of the version and sheet with each such row, and an import that would change or remove the row of another is refused,
-until `--dataset` names a new data set or the shared one. `--replace` is not refused. A pipe names no data set, like `-`.
+until `--dataset` names a new data set, or `--corrects` says that it is a correction. `--replace` is not refused. A pipe names no data set, like `-`.
 
-**Tests.** `TestATableIsNotTakenForACorrectionOfAnother` and `TestAPipeNamesNoDataSet` in `internal/dwc`.
+The tester of that fix found four gaps, now closed:
+- A new sheet in front passed for the old first one. The log has the name of the sheet that was read.
+- A `revert` brought back the earlier row but not its version. The log has both.
+- Ids that were made of a `datasetName` were not guarded. Each line now says whether its id was made.
+- The refusal advised `--dataset`, which outranks a row's `datasetName`, and so doubled that row. `--corrects` changes no id.
 
-**Cost.** Socket 7, and 4 bytes more for such an entry of the log. A real new version, `catch-v2.csv`, needs `--dataset catch`. So does a correction of a file with a version
+**Tests.** `TestATableIsNotTakenForACorrectionOfAnother`, `TestNoOtherTableSlipsPastTheImportLog` and `TestAPipeNamesNoDataSet` in `internal/dwc`.
+
+**Cost.** Socket 7, and 6 bytes more for such an entry of the log. A real new version, `catch-v2.csv`, needs `--corrects`, as does a renamed sheet. So does a correction of a file with a version
 or of a named sheet, if an older build or another copy of the folder imported it.
 
-**Limits.** `2024/catch.csv` and `2025/catch.csv` are still one table, as documented: that can't be told from a corrected copy. What an older build imported has no version
-in the log, so a file without one may still replace it.
+`2024/catch.csv`, `2025/catch.csv` and `catch.txt` are one table, as documented: they can't be told from a corrected copy, or one saved in another format.
+
+## Still open
+What an older build or another copy of the folder imported has no version in the log, and its commit doesn't name the file. A file that shows none may replace it.
+To refuse that would refuse the correction of every file that was imported before the upgrade, as the two leave the same trace.
+`TestKnownBugAFileWithoutAVersionReplacesWhatAnOlderBuildImportedWithOne` shows it.

@@ -304,3 +304,4 @@ None of these has had a second reader yet.
 | `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, for its known bug's test | It asks for exit 3 in place of exit 2, which is said only when known, and also that no commit was made. Its boat has no cache |
 | `agreed.txtar` | It asked that the field be left, against promise 59. It now asks that only after another edit of the record, and otherwise that the field be undone |
 | `stationsOf`, in the directory's tests | Yes. Its stations now answer for the roster too, as real ones do. No check changed |
+| `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |

@@ -63,6 +63,9 @@ docs/formats.md has the details.`,
 	// Off, as it overwrites others' corrections, and conflicts with edits that are still at sea. Turn it on if the file is the truth, or
 	// to give earlier imports a credit. The gain was not measured. See journal/importing-again.md.
 	flags.BoolVar(&f.how.Replace, "replace", false, "make the records exactly as in the file, even over other members' work")
+	// Off, as a table could replace another's records. Turn it on when a refusal says so, and the file is a correction. It changes no id.
+	// The gain was not measured. See journal/a-table-replaces-another.md.
+	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version or sheet")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and

@@ -13,7 +13,7 @@ import (
 // fileType is that of a file to import. Like JSON's, no other site can send it without asking first.
 const fileType = "application/octet-stream"
 
-var importParams = []string{"name", "dry_run", "replace", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation"}
+var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation"}
 
 func (s *server) importFile(out *reply, r *http.Request) error {
 	p := r.URL.Query()
@@ -26,7 +26,7 @@ func (s *server) importFile(out *reply, r *http.Request) error {
 		return op.BadInput("name must be a file's name without its folder, not %q", o.Name)
 	}
 	var err error
-	for name, flag := range map[string]*bool{"dry_run": &how.DryRun, "replace": &how.Replace, "ask": &how.Ask} {
+	for name, flag := range map[string]*bool{"dry_run": &how.DryRun, "replace": &how.Replace, "corrects": &how.Corrects, "ask": &how.Ask} {
 		if *flag, err = boolOf(p, name); err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ x-lists: # of parameters that several operations share
   ogc: &ogc
     - &timeout {$ref: "#/components/parameters/timeout"}
     - &root {$ref: "#/components/parameters/root"}
-    - {name: view, in: query, description: "From the collection's links. A view's pages are of its schema's root, and fail if that did.", schema: {type: string}}
+    - {name: view, in: query, description: "From the collection's links. A view's pages are of its schema's root, and fail if that did, or if it is forgotten.", schema: {type: string}}
     - &species {$ref: "#/components/parameters/species"}
     - &taxon {$ref: "#/components/parameters/taxon"}
     - &bbox {$ref: "#/components/parameters/bbox"}
@@ -185,6 +185,7 @@ paths:
         - {name: name, in: query, description: "The file's name, for its format, for errors and for any ids that are made.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
+        - {name: corrects, in: query, description: Take the file for a correction of another version or sheet., schema: {type: boolean}}
         - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
         - {name: message, in: query, schema: {type: string}}

@@ -45,22 +45,25 @@ type ImportOptions struct {
 	DryRun  bool
 
 	NamedAfter FileName
+	Corrects   bool // the input is a correction of whatever had its ids
 }
 
-// A FileName says that the ids which start with Prefix, Dataset and a colon were made of a file's name.
+// A FileName has what made ids leave out of the name of their table.
 type FileName struct {
-	Prefix  string `json:"prefix,omitempty"`
-	Dataset string `json:"dataset,omitempty"`
-	Variant string `json:"variant,omitempty"` // what those ids leave out, such as a version or a sheet
+	Version string `json:"version,omitempty"` // which may be a voyage's number
+	Sheet   string `json:"sheet,omitempty"`
+	Chosen  bool   `json:"chosen,omitempty"` // the sheet was asked for, and not just the first
 }
 
-// variantOf returns the variant for an id's entry in the log, and whether the id was made of the name.
-func (f FileName) variantOf(id []byte) (variant uint32, made bool) {
-	made = f.Dataset != "" && bytes.HasPrefix(id, []byte(f.Prefix+f.Dataset+":"))
-	if made && f.Variant != "" {
-		variant = uint32(xxh3.HashString(f.Variant)) | 1
+// variantOf returns the variant for a row's entry in the log.
+func (f FileName) variantOf(r *importRow) uint32 {
+	switch {
+	case r.marks&markShort != 0:
+		return shortVariant
+	case r.marks&markMade == 0 || f.Version+f.Sheet == "":
+		return 0
 	}
-	return variant, made
+	return uint32(xxh3.HashString(f.Version+"/"+f.Sheet))&maxVariant | 1
 }
 
 // Imported describes an import. Each id of its input is in one of the first four counts.
@@ -74,7 +77,7 @@ type Imported struct {
 }
 
 // Import writes NDJSON records on the head. It makes a chain of bounded commits,
-// which joins the head only when whole. A line may start with RepeatPrefix.
+// which joins the head only when whole. A line may start with RepeatPrefix, MadePrefix or ShortPrefix.
 func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (Imported, error) {
 	if err := db.mayWrite(o.Message); err != nil && !o.DryRun {
 		return Imported{}, err
@@ -577,22 +580,24 @@ func (m *importer) decide(r *importRow) (err error) {
 		return err
 	}
 	id, entry := index.ID(r.key), r.before
-	variant, made := m.NamedAfter.variantOf(id)
-	if made && !m.Replace && !r.same && variant != entry.variant && (r.live || entry.standing() != 0) {
-		return op.BadInput("record %q may be from another file or sheet, whose ids start alike, so nothing was imported; "+
-			"if this is another table, give --dataset a new name; if it corrects that one, give --dataset %q", id, m.NamedAfter.Dataset)
-	}
-	if !r.surplus && (!r.same || entry.standing() == 0) {
-		entry.variant = variant
+	if err := m.checkVariant(r); err != nil {
+		return err
 	}
 	if r.same && m.logged(*r) && entry.flags&entryHeld == 0 { // it stands by a revert, which may yet be undone
 		m.count(r)
 		return m.amend(r)
 	}
+	variant := m.NamedAfter.variantOf(r)
 	if r.surplus {
 		entry.earlier = 0
 	} else if !r.same || !r.before.holds(r.digest) {
 		entry.earlier, entry.borrowed, entry.lenders = r.before.standing(), r.borrowed, r.lenders
+		entry.variant, entry.earlierVariant = variant, r.before.standingVariant()
+		if entry.earlier == 0 && (r.same || !r.live) {
+			entry.earlierVariant = variant
+		}
+	} else if m.Corrects || m.Replace {
+		entry.variant = variant
 	}
 	entry.flags, entry.digest = entry.flags&(entryApart|entryUnchecked)|entryHeld, r.digest
 	if r.repeat {
@@ -633,6 +638,26 @@ func (m *importer) decide(r *importRow) (err error) {
 	}
 	var buf [fullEntrySize + earlierSize + variantSize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
+}
+
+// checkVariant refuses a row that would change a record, and may be no correction of it.
+func (m *importer) checkVariant(r *importRow) error {
+	before, name := r.before, m.NamedAfter
+	fits := func(logged uint32) bool {
+		// Older builds noted no variant. A name that shows none is taken for theirs.
+		return logged == name.variantOf(r) || logged == 0 && r.marks&markMade != 0 && name.Version == "" && !name.Chosen
+	}
+	switch {
+	case m.Replace || m.Corrects || r.same:
+	case fits(before.standingVariant()) && (before.standing() > unknownRow || fits(before.variant)): // else either row may stand
+	case r.marks&markMade != 0 && (r.live || before.standing() != 0):
+		return op.BadInput("record %q may be from another file or sheet, whose ids start alike, so nothing was imported; "+
+			"if this is another table, give --dataset a new name; if it corrects that one, give --corrects", index.ID(r.key))
+	case r.marks&markShort != 0 && before.standing() != 0:
+		return op.BadInput("record %q may lose measurements or other rows that it was imported with, as their eventID is another's, so nothing was imported; "+
+			"mend their eventID, or give --corrects to leave them out", index.ID(r.key))
+	}
+	return nil
 }
 
 // checkLarge lets a record that merges have made too large for one edit be restored, where there is none.

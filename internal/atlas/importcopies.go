@@ -213,7 +213,7 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			// An older build's revert of this import would not be found, so neither row may be left out.
 			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten}
 		case e.Op.Whole():
-			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing()}
+			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing(), earlierVariant: entry.standingVariant()}
 		case entry.exists():
 			entry.flags = entry.flags&(entryRepeat|entryApart) | entryUndone
 			// That may be the undoing of a revert, so to undo it need not bring the row back.

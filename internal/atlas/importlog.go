@@ -51,9 +51,13 @@ type importEntry struct {
 	borrowed bool
 	// lenders lists the commits that had values in the record then, each as a writer and a number. It is empty if they aren't known.
 	lenders string
-	// variant is a hash of the FileName.Variant that the row came from, or 0 if there was none or it isn't known.
-	variant uint32
+	// variant is a hash of the FileName that the row came from, or shortVariant, or 0 if there was none or it isn't known.
+	// earlierVariant is that of the row before it, or the same if there was no record.
+	variant, earlierVariant uint32
 }
+
+// Variants that are hashes are odd.
+const shortVariant, maxVariant = 2, 1<<24 - 1
 
 // unknownRow stands in earlier for a row that was let go of. No row is left out as it, but the record is treated as one that was imported before.
 const unknownRow = 1
@@ -75,7 +79,7 @@ const (
 	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
 	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
 	earlierSize     = 8 + 1                    // what earlier, restores and borrowed add to any of those
-	variantSize     = 4                        // what a variant adds after that
+	variantSize     = 3 + 3                    // what the variants add after that
 	lenderSize      = len(record.Writer{}) + 8 // lenders follow the longest
 )
 
@@ -89,6 +93,14 @@ func (e importEntry) standing() uint64 {
 		return e.digest
 	}
 	return e.earlier
+}
+
+// standingVariant returns the variant of that row.
+func (e importEntry) standingVariant() uint32 {
+	if e.flags&entryHeld != 0 {
+		return e.variant
+	}
+	return e.earlierVariant
 }
 
 // lendersIn says whether a record may rest on pending commits of a head, and lists those if it can.
@@ -148,8 +160,8 @@ func (e importEntry) append(dst []byte) []byte {
 	if more != 0 || e.earlier != 0 {
 		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), more)
 	}
-	if e.variant != 0 || e.lenders != "" {
-		dst = binary.BigEndian.AppendUint32(dst, e.variant)
+	if e.variant != 0 || e.earlierVariant != 0 || e.lenders != "" {
+		dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(dst, e.variant<<8|e.earlierVariant>>16), uint16(e.earlierVariant))
 	}
 	return append(dst, e.lenders...)
 }
@@ -187,7 +199,7 @@ func readImportEntry(b []byte) importEntry {
 	}
 	if size := len(b) - variantSize; known(size) || known(size-earlierSize) {
 		e := readImportEntry(b[:size])
-		e.variant = binary.BigEndian.Uint32(b[size:])
+		e.variant, e.earlierVariant = binary.BigEndian.Uint32(b[size:])>>8, binary.BigEndian.Uint32(b[size+2:])&maxVariant
 		return e
 	}
 	if size := len(b) - earlierSize; known(size) {

@@ -20,6 +20,26 @@ import (
 // that it had before.
 const RepeatPrefix = `{"_repeat":true,`
 
+// These may start a line in the same way, or follow the comma of RepeatPrefix without their brace.
+const (
+	// MadePrefix says that the id was made, and that another table's row may have got the same.
+	MadePrefix = `{"_made":true,`
+	// ShortPrefix says that the record lacks joined rows that older builds gave it.
+	ShortPrefix = `{"_short":true,`
+)
+
+const markMade, markShort = 1, 2
+
+// cutPrefix takes one of those off a line, in place.
+func cutPrefix(text []byte, prefix string) ([]byte, bool) {
+	if !bytes.HasPrefix(text, []byte(prefix)) {
+		return text, false
+	}
+	text = text[len(prefix)-1:]
+	text[0] = '{'
+	return text, true
+}
+
 // An importRow is one record of an import, without its fields.
 type importRow struct {
 	key    []byte // of its document
@@ -28,6 +48,7 @@ type importRow struct {
 	digest uint64
 	before importEntry
 
+	marks   byte
 	repeat  bool
 	moved   bool // it has the id of a like row, not that of its line
 	surplus bool // it is no row, but the record of an exact copy that is gone from the input
@@ -46,10 +67,12 @@ type importRow struct {
 
 // parse is the parseFunc of an import. Like rows are sorted under one key, each with the rest of its id.
 func (m *importer) parse(p *lineParser, line uint64, text []byte) (record.Edit, error) {
-	repeat := bytes.HasPrefix(text, []byte(RepeatPrefix))
-	if repeat {
-		text = text[len(RepeatPrefix)-1:]
-		text[0] = '{'
+	text, repeat := cutPrefix(text, RepeatPrefix)
+	var marks byte
+	if rest, ok := cutPrefix(text, MadePrefix); ok {
+		text, marks = rest, markMade
+	} else if rest, ok := cutPrefix(text, ShortPrefix); ok {
+		text, marks = rest, markShort
 	}
 	e, err := p.LargeDoc(text)
 	if err != nil {
@@ -71,12 +94,12 @@ func (m *importer) parse(p *lineParser, line uint64, text []byte) (record.Edit, 
 	}
 	p.key = index.DocKey(p.key[:0], e.ID[:end])
 	p.row = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(p.row[:0], line), uint32(e.Size()))
-	p.row = append(binary.BigEndian.AppendUint64(p.row, xxh3.Hash(e.Fields)), e.ID[end:]...)
+	p.row = append(append(binary.BigEndian.AppendUint64(p.row, xxh3.Hash(e.Fields)), marks), e.ID[end:]...)
 	return e, nil
 }
 
 // importRowHead is the length of a sorted row, but for the rest of its id.
-const importRowHead = 8 + 4 + 8
+const importRowHead = 8 + 4 + 8 + 1
 
 // group appends the like rows that were sorted under one key. Of lines with one id, the last counts.
 func (m *importer) group(ctx context.Context, group []importRow, key []byte, rows [][]byte) (_ []importRow, err error) {
@@ -84,7 +107,7 @@ func (m *importer) group(ctx context.Context, group []importRow, key []byte, row
 	first, imported := -1, false
 	for _, row := range rows {
 		r := importRow{
-			key: slices.Concat(key, row[importRowHead:]), repeat: len(row) > importRowHead,
+			key: slices.Concat(key, row[importRowHead:]), repeat: len(row) > importRowHead, marks: row[importRowHead-1],
 			line: binary.BigEndian.Uint64(row), size: int(binary.BigEndian.Uint32(row[8:])), digest: binary.BigEndian.Uint64(row[12:]),
 		}
 		if r.before, err = m.log.get(ctx, index.ID(r.key)); err != nil {
@@ -194,7 +217,7 @@ func keepIDs(rows, left []importRow) []importRow {
 	}
 	for i, s := range slots {
 		if digest := s.before.standing(); !taken[i] && digest != 0 && present[digest] {
-			rows = append(rows, importRow{key: s.key, digest: digest, before: s.before, repeat: s.repeat, surplus: true})
+			rows = append(rows, importRow{key: s.key, digest: digest, before: s.before, marks: rows[0].marks & markMade, repeat: s.repeat, surplus: true})
 		}
 	}
 	return rows

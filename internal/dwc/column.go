@@ -31,6 +31,7 @@ type row struct {
 	inherited object
 	// oldest is all of its fields as the oldest builds joined them, if that may have given it another id.
 	oldest object
+	short  bool // rows that name it were left out as another event's
 }
 
 func (r row) joinedAsBefore() object {
@@ -151,7 +152,7 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) error 
 		}
 		if value = Degrees(c.name, cell); value != "" {
 			sum.noteAt(madeDegrees, r.at, c.name, cell)
-		} else if cell == strings.TrimSpace(cell) { // or else trimLate will see
+		} else {
 			sum.noteAt(notNumber, r.at, c.name, cell)
 		}
 	case quantity:
@@ -171,29 +172,6 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) error 
 	if r.size += len(c.name) + len(value); r.size > maxRow {
 		return tooLarge(r.at)
 	}
-	return nil
-}
-
-const noBreakSpace = "\u00a0"
-
-// trimLate drops the no-break spaces of Windows-1252 around a row's values, which add leaves
-// because ids are made, and tables joined, with them.
-func (r *row) trimLate(sum *Summary) error {
-	padded := func(f field) bool {
-		return f.name != idField && (strings.HasPrefix(f.value, `"`+noBreakSpace) || strings.HasSuffix(f.value, noBreakSpace+`"`))
-	}
-	if sum.Format != formatText && sum.Format != formatArchive || !slices.ContainsFunc(r.fields, padded) {
-		return nil
-	}
-	trimmed := row{at: r.at}
-	for _, f := range r.fields {
-		if !padded(f) {
-			trimmed.fields = append(trimmed.fields, f)
-		} else if err := (column{f.name, kindOf(f.name)}).add(&trimmed, plain(f.value), false, sum); err != nil {
-			return err
-		}
-	}
-	r.fields = trimmed.fields
 	return nil
 }
 

@@ -134,15 +134,11 @@ func nameFromPath(path string, upload bool) (name, version string) {
 	return toUTF8(name), version
 }
 
-// namedAfter describes the ids that would be made of the file's name, if any. They have neither its version, which
-// may be a voyage's number, nor its sheet.
-func (in *input) namedAfter(path string, o Options) tidewater.FileName {
-	name, version := nameFromPath(cmp.Or(o.Name, path), o.Name != "")
-	if name == "" || o.Dataset != "" || in.data.name != "" || in.format == formatNDJSON && !o.makesIDs() {
-		return tidewater.FileName{}
+// namedAfter returns what made ids leave out of the table's name.
+func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
+	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
+	if t, ok := in.data.occurrences.(workbookTable); ok {
+		name.Sheet, name.Chosen = toUTF8(t.sheetName()), o.Sheet != ""
 	}
-	if o.Sheet != "" && in.format == formatWorkbook {
-		version += "/" + o.Sheet
-	}
-	return tidewater.FileName{Prefix: toUTF8(o.IDPrefix), Dataset: name, Variant: toUTF8(version)}
+	return name
 }

@@ -42,7 +42,7 @@ type Options struct {
 	IDPrefix     string            // goes before every id
 	Memory       int               // bytes that joins may hold before they spill to disk; 0 for 64 MiB
 
-	markRepeats bool // with tidewater.RepeatPrefix
+	markRepeats bool // with tidewater.RepeatPrefix, and lines with the other prefixes
 	sample      bool
 	renamed     *renamed // nil unless ids may have changed
 }
@@ -191,9 +191,10 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	}
 	memory := newScratch(o.Memory)
 	defer memory.close()
+	fileName, _ := nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: src.namedAfter(path, o).Dataset, scratch: memory, sum: sum, found: map[string]bool{}},
+		ids:      identifier{options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum, found: map[string]bool{}},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error
@@ -315,9 +316,7 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	if len(id) > maxID {
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
-	if err := r.trimLate(rw.sum); err != nil {
-		return err
-	}
+	made := r.fields.text(idField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == ""
 	fields := r.fields.set(idField, quoted(toUTF8(id)))
 	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord && !restorable(fields, id) {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))
@@ -333,8 +332,15 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.sum.Checked})
 		}
 	}
-	if rw.line = append(rw.line, '\n'); repeat && rw.ids.options.markRepeats {
-		rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.RepeatPrefix)...)
+	if rw.line = append(rw.line, '\n'); rw.ids.options.markRepeats {
+		if made {
+			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.MadePrefix)...)
+		} else if r.short {
+			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.ShortPrefix)...)
+		}
+		if repeat {
+			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.RepeatPrefix)...)
+		}
 	}
 	_, err := rw.w.Write(rw.line)
 	return err

@@ -41,6 +41,7 @@ const (
 	orphanKey     = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
 	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
 	eventOfKey    = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
+	shortKey      = "t" // + a record's key: present if a row that names it is left out as another event's
 	seenKey       = "s" // + id: how often it has come up
 )
 
@@ -70,6 +71,7 @@ func (j *join) run(emit, orphan func(row) error) error {
 	}
 	err := j.occurrences.each(j.sum, func(r row) error {
 		owner, event := j.keyOf(r)
+		r.short = len(j.extensions) > 0 && j.scratch.get(shortKey+owner) != ""
 		if len(j.extensions) > 0 && j.times(owner) > 1 {
 			owner = inEvent(owner, event)
 		}
@@ -136,13 +138,13 @@ func (j *join) load() error {
 		err := x.table.each(j.sum, func(r row) error {
 			owner, err := j.ownerOf(r)
 			if owner == "" {
+				if key, _ := j.keyOf(r); key != "" {
+					j.scratch.set(shortKey+key, "1")
+				}
 				return err // or else for sweep to report
 			}
 			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
 				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
-			}
-			if err := r.trimLate(j.sum); err != nil {
-				return err
 			}
 			return j.addToList(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",", r.at)
 		})
@@ -208,7 +210,15 @@ func (j *join) mayBeOf(key, event string) bool {
 		return true
 	}
 	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
-	return own == "" || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
+	return own == "" || sameEvent(own, event) || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
+}
+
+// sameEvent reports whether two ids differ only by space around them, or as "1" and "1.0" do.
+func sameEvent(a, b string) bool {
+	a, b = strings.TrimSpace(a), strings.TrimSpace(b)
+	m, errA := wholeNumber(a)
+	n, errB := wholeNumber(b)
+	return a == b || errA == nil && errB == nil && m == n
 }
 
 // liesUnder reports whether an event is another, or one of its descendants.

@@ -60,6 +60,19 @@ func unescapeCell(text string) string {
 	})
 }
 
+// sheetName returns the name of the sheet to read. If the workbook is damaged, reading it will say so.
+func (t workbookTable) sheetName() string {
+	var index struct {
+		Sheets []struct {
+			Name string `xml:"name,attr"`
+		} `xml:"sheets>sheet"`
+	}
+	if t.sheet != "" || readXML(t.files, workbookFile, &index) != nil || len(index.Sheets) == 0 {
+		return t.sheet
+	}
+	return index.Sheets[0].Name
+}
+
 type sheetCell struct {
 	Ref     string    `xml:"r,attr"` // such as "B7"
 	Type    string    `xml:"t,attr"`

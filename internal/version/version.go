@@ -45,7 +45,7 @@
 //	                        A claim has aliases, and stations answer from them.
 //	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them. Their list has pages, and says whose the callee lacks.
 //	                        Aliases are spread with claims, and handed on by a station that retires.
-//	2027-01-06  socket 7    An import says which ids were made of its file's name.
+//	2027-01-06  socket 7    An import says which ids were made, its file's version and sheet, and whether it corrects another.
 package version
 
 import (

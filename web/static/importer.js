@@ -52,7 +52,7 @@ export class Importer {
   }
 
   #complain(error) {
-    const message = error.message.replace(/--(dataset|licence)( NAME)?/g, (_, name) => `“${this.#form[name].labels[0].textContent}”`);
+    const message = error.message.replace(/--(dataset|licence|corrects)( NAME)?/g, (_, name) => `“${this.#form[name].labels[0].textContent}”`);
     if (message !== error.message) $('#importer details').open = true;
     $('#preview').replaceChildren(el('p', { className: 'error', role: 'alert' }, message), this.#suggest(error.suggested_map));
   }
