@@ -86,9 +86,6 @@ func (a *app) query(f queryFlags) error {
 	}
 	a.explainNothing(f.Filter, result.Records)
 	a.noteCredits(result.Credits)
-	if result.Credits != nil && dwc.Format(f.format) != dwc.CSV { // which carries none here
-		a.partUnlessCredited(result.Credits)
-	}
 	if err := a.describeAnswer(result, f.explain); err != nil || !f.Count {
 		return err
 	}

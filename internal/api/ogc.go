@@ -3,11 +3,12 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,17 +93,17 @@ func (s *server) conformance(out *reply, _ *http.Request) error {
 
 func (s *server) collections(out *reply, r *http.Request) error {
 	return out.json(map[string]any{
-		"collections": []any{describeCollection(r)},
+		"collections": []any{s.describeCollection(r)},
 		"links":       []link{linkTo(r, "/ogc/collections", "self", "application/json")},
 	})
 }
 
 func (s *server) collection(out *reply, r *http.Request) error {
-	return out.json(describeCollection(r))
+	return out.json(s.describeCollection(r))
 }
 
-func describeCollection(r *http.Request) map[string]any {
-	params := append(paramsWithout(r, "limit", "after", "view"), "view="+rand.Text()) // last, for moveID
+func (s *server) describeCollection(r *http.Request) map[string]any {
+	params := append(paramsWithout(r, "limit", "after", "view"), "view="+s.views.newName()) // last, for moveID
 	schema := address(r, collectionPath+"/schema", params...)
 	return map[string]any{
 		"id":          "occurrences",
@@ -201,8 +202,14 @@ func (s *server) items(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if q.Total = q.After == ""; q.Total {
-		if q.Root, err = s.views.root(r.URL.Query().Get("view"), q.Root); err != nil {
+	v, err := s.views.get(r.URL.Query().Get("view"))
+	if q.Total = q.After == ""; q.Total { // later pages name their root
+		if q.Root = cmp.Or(v.root, q.Root); err != nil {
+			return err
+		}
+	}
+	if id, ok := r.Context().Value(wantedID{}).(string); ok {
+		if q, err = s.aroundID(r, q, id); err != nil {
 			return err
 		}
 	}
@@ -222,7 +229,7 @@ func (s *server) items(out *reply, r *http.Request) error {
 		Matched  *int64 `json:"numberMatched,omitempty"`
 		Returned int64  `json:"numberReturned"`
 	}{"FeatureCollection", a.Root, a.Total, a.Records}
-	out.readAt(a.Root, a.Stale)
+	out.readAt(a.Root, cmp.Or(a.Stale, v.stale))
 	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
 	return out.object(geoJSONType, head, "features", func() error {
 		err := a.WriteFeatures(out)
@@ -231,14 +238,55 @@ func (s *server) items(out *reply, r *http.Request) error {
 	})
 }
 
+// withinIDs narrows a query to the ids from one up to another.
+func withinIDs(q tidewater.Query, from, to string) tidewater.Query {
+	if q.IDTo != "" {
+		to = min(to, q.IDTo)
+	}
+	q.IDFrom, q.IDTo = min(max(from, q.IDFrom), to), to
+	return q
+}
+
+// matches reports whether a query finds any record.
+func (s *server) matches(r *http.Request, q tidewater.Query) (bool, error) {
+	q.Count, q.Total = true, false
+	found, err := s.db.Query(r.Context(), q, io.Discard)
+	return found.Records > 0, err
+}
+
+// aroundID narrows a query to what GDAL may mean by an id. It escapes none, so "a#2" arrives as "a".
+// It picks the right record from the page, and reads no second one.
+func (s *server) aroundID(r *http.Request, q tidewater.Query, id string) (tidewater.Query, error) {
+	const afterHash = "$"
+	q.Limit = 0
+	if unescaped, err := url.PathUnescape(id); err == nil && unescaped != id { // as its HTTP library may have done
+		if asItIs, err := s.matches(r, withinIDs(q, id, id+afterHash)); err != nil {
+			return q, err
+		} else if !asItIs {
+			id = unescaped
+		}
+	}
+	return withinIDs(q, id, id+afterHash), nil
+}
+
 func (s *server) item(out *reply, r *http.Request) error {
-	root, err := s.views.root(r.URL.Query().Get("view"), r.URL.Query().Get("root"))
+	q, err := featureQuery(r.URL.Query())
 	if err != nil {
 		return err
 	}
-	record, err := s.get(r, r.PathValue("featureId"), root)
+	v, err := s.views.get(r.URL.Query().Get("view"))
 	if err != nil {
 		return err
+	}
+	id := r.PathValue("featureId")
+	record, err := s.get(r, id, cmp.Or(v.root, q.Root))
+	if err != nil {
+		return err
+	}
+	if q.Root = record.Root; !reflect.ValueOf(q.Filter).IsZero() {
+		if found, err := s.matches(r, withinIDs(q, id, id+"\x00")); err != nil || !found {
+			return cmp.Or(err, fmt.Errorf("%q with this filter: %w", id, tidewater.ErrNotFound))
+		}
 	}
 	var feature map[string]json.RawMessage
 	if err := json.Unmarshal(dwc.Feature(string(record.Doc)), &feature); err != nil {
@@ -251,7 +299,7 @@ func (s *server) item(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	out.readAt(record.Root, record.Stale)
+	out.readAt(record.Root, cmp.Or(record.Stale, v.stale))
 	return out.jsonAs(geoJSONType, feature)
 }
 
@@ -266,15 +314,16 @@ type schemaOf struct {
 // So it is drawn from all of them: one data set follows another, and each has fields of its own.
 func (s *server) schema(out *reply, r *http.Request) (err error) {
 	var q tidewater.Query
+	var head tidewater.QueryResult
 	name := r.URL.Query().Get("view")
 	s.views.set(name, view{err: op.Unreachable("they are still being read")})
-	defer func() { s.views.set(name, view{q.Root, err}) }()
+	defer func() { s.views.set(name, view{q.Root, head.Stale, err}) }()
 	q, err = featureQuery(r.URL.Query())
 	if err != nil {
 		return err
 	}
 	q.Limit, q.Count = 1, true
-	head, err := s.db.Query(r.Context(), q, new(bytes.Buffer))
+	head, err = s.db.Query(r.Context(), q, new(bytes.Buffer))
 	if err != nil {
 		return err
 	}

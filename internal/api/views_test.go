@@ -117,3 +117,75 @@ func TestFilesAndFeaturesOfAnOldHeadSayThatItIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeatureByItsIDIsOneOfTheLayer(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 1)
+	ids := []string{"a", "a#2", "a#b", "d%20e", "å"}
+	edits := `{"op":"put","doc":{"occurrenceID":"sole","scientificName":"Solea"}}`
+	for _, id := range ids {
+		edits += "\n" + `{"op":"put","doc":{"occurrenceID":"` + id + `","scientificName":"Cod"}}`
+	}
+	_, err := station.Commit(t.Context(), strings.NewReader(edits), tidewater.CommitOptions{})
+	must(t, err)
+	s := newSite(t, station, Options{})
+	s.get(collectionPath + "/items/sole?species=Solea")
+	for _, filter := range []string{"species=Cod", "id_to=b", "id_from=t", "bbox=0,0,1,1"} {
+		s.do(404, "GET", collectionPath+"/items/sole?"+filter, "")
+	}
+	server := httptest.NewServer(Handler(station, Options{}))
+	defer server.Close()
+	for _, id := range append(ids, "sole") {
+		got := features(t, "OAPIF:"+server.URL+"/ogc?species=Cod", "-where", "id = '"+id+"'")
+		if id == "sole" && len(got) > 0 || id != "sole" && (len(got) != 1 || got[id] == nil) {
+			t.Errorf("%s gave %v", id, got)
+		}
+	}
+}
+
+func TestAForgottenViewHasNoFirstPage(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 1)
+	s := newSite(t, station, Options{})
+	schema, items := linksOf(s)
+	s.get(schema)
+	items = items[strings.Index(items, collectionPath):]
+	restarted := newSite(t, station, Options{})
+	linksOf(restarted)
+	restarted.do(400, "GET", items, "")
+
+	var v views
+	first := v.newName()
+	v.set(first, view{root: "r"})
+	for range maxViews {
+		v.set(v.newName(), view{root: "r"})
+	}
+	if _, err := v.get(first); err == nil {
+		t.Error("a view that was forgotten passes for one without a schema")
+	}
+	_, err := v.get(v.newName())
+	must(t, err)
+}
+
+// oldHead says that every answer from the head is stale.
+type oldHead struct{ tidewater.DB }
+
+func (o oldHead) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	res, err := o.DB.Query(ctx, q, w)
+	if q.Root == "" {
+		res.Stale = &tidewater.Stale{}
+	}
+	return res, err
+}
+
+func TestThePagesOfAStaleSchemaSaySo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, oldHead{newStation(t, 3)}, Options{})
+	schema, items := linksOf(s)
+	s.get(schema)
+	for _, path := range []string{items, items + "/r0001", s.get(items + "&limit=1").Get(`links.#(rel=="next").href`).Str} {
+		if _, response := s.do(200, "GET", path, ""); response.Header.Get("Tidewater-Stale") == "" {
+			t.Errorf("%s has the headers %v", path, response.Header)
+		}
+	}
+}
