@@ -62,6 +62,11 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 			return err
 		}
 	}
+	if id.String() != p.self.ID().String() {
+		if err := p.hearOfStation(ctx, id); err != nil {
+			return err
+		}
+	}
 	if err := p.refuseLast(id); err != nil {
 		return err
 	}
@@ -73,6 +78,14 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	}
 	err = p.spreadRoster(ctx)
 	return cmp.Or(p.refuseLast(id), err)
+}
+
+// hearOfStation asks for the stations' rosters if this peer's, which may be old, would refuse to retire id.
+func (p *Peer) hearOfStation(ctx context.Context, id member.ID) error {
+	if doubted := p.refuseLast(id) != nil || !p.book.Roster().Lists(id); doubted && p.spreadRoster(ctx) != nil {
+		return op.Unreachable("nothing is changed: by this peer's roster, which may be old, %s is no station or the last one, and none answers", id)
+	}
+	return nil
 }
 
 // refuseLast fails if id is the last station. That stays on the roster even if it has been retired.

@@ -36,6 +36,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ## Handing over
 - [A boat with many commits could never hand them over](long-voyage-can-never-be-handed-over.md)
 - [After a full restore, boats were told for ever that their commits were safe](restored-stations-strand-boats.md)
+- [Backups that were taken in turn had a head that could never be read](backups-taken-in-turn.md)
+- [After a full restore, a tag could be shared for a root that no station had](restore-leaves-dead-tags.md)
+- [After a full restore, a reader was never told that its root was lost](restore-strands-readers.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
 - [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
 - [A commit on a root with a clone's branch exited 1](commit-on-another-branch-exits-1.md)
@@ -50,6 +53,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
 - [A station that had lost its roster denied tags and members](a-lost-roster-denies-tags.md)
 - [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
+- [Restored stations passed over the spare roster, and said `fresh`](restored-stations-pass-over-the-spare-roster.md)
+- [A revoked station didn't say `stale`, a key that was put back was ignored, and `retire` went by an old roster](three-slips-of-the-operators-commands.md)
 - [Commands did not find the spare roster of the systemd service](the-service-hides-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)

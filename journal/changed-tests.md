@@ -306,3 +306,4 @@ None of these has had a second reader yet.
 | `stationsOf`, in the directory's tests | Yes. Its stations now answer for the roster too, as real ones do. No check changed |
 | `TestAFolderThatWasNeverRestoredAgreesWithItsImportLog` | Yes: same seeds, commands and checks. It took the last row imported for the one that the log holds. After an import that was undone, one that wrote nothing, and the undoing of that revert, the log and the record rightly have the undone import's row again. Seeds 242, 304, 382 and 428 of 600 failed for that. It now asks for that row there |
 | `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` | Yes. Its setup became `newShore`. No check changed |
+| `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |
