@@ -5,7 +5,7 @@ Found by a tester of [the fix before](sync-misses-conflicts-that-settled-earlier
 
 **Cause.** The boat counted after its head had moved, and on an error kept the stations' count, which nobody had made.
 
-**Fix.** It counts before the head moves. If the conflicts are out of reach, the sync exits 3 and the commits stay pending, so the next one counts. On any other error the head moves, and the sync still fails.
+**Fix.** It counts before the head moves. If the conflicts are out of reach, the sync exits 3 and the commits stay pending, so the next one counts. On any other error the head moves, and the sync still fails. A full disk counts without keeping what it reads.
 
 **Test.** `TestASyncThatCannotCountItsConflictsLeavesThemToTheNext` in `internal/boat`.
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater/internal/fetch"
 	"tidewater/internal/op"
 )
 
@@ -22,7 +23,7 @@ func (b Boat) count(ctx context.Context, r *Report) error {
 	if !r.uncounted || b.Casual {
 		return nil
 	}
-	count, ids, err := b.DB.ConflictsOf(ctx, r.Root.Hash, r.parts)
+	count, ids, err := b.DB.ConflictsOf(fetch.ForReading(ctx), r.Root.Hash, r.parts) // a full disk can count too
 	if err != nil {
 		return fmt.Errorf("the commits have settled, but whether they met conflicts could not be read; sync again, or run conflicts: %w", err)
 	}
@@ -36,7 +37,7 @@ func (b Boat) Recount(ctx context.Context, r *Report) {
 	if r.Conflicts == 0 && !r.uncounted {
 		return
 	}
-	ctx = op.Within(ctx, recountTimeout)
+	ctx = op.Within(fetch.ForReading(ctx), recountTimeout)
 	var count int64
 	var ids []string
 	var err error
