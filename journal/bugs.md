@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [A rescue dropped the edits before a delete](rescue-drops-edits-before-a-delete.md)
 - [A rescue in parts brought a deleted record back](a-rescue-in-parts-undoes-a-delete.md)
+- [A rescue showed an imported field that a later import had left out](a-rescue-shows-a-deleted-imports-field.md)
 - [A rescue dropped the values of a deleted record that was crowded](a-rescue-drops-a-crowded-tombstones-values.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [Revert undid later deletes and removals, and refused a field whose later write was undone](revert-undoes-later-deletes-and-removals.md)

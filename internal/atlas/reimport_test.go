@@ -932,3 +932,32 @@ func TestAFolderThatHadRevertedAnImportBringsBackNoFieldThatAPutHasRemoved(t *te
 		}
 	}
 }
+
+func TestARescueKeepsTheConflictOfAnImportedFieldThatAnothersImportLeftOut(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	station.commit(put("h", `"x":0`))
+	station.commit(remove("h"))
+	check(t, boat.Advance(ctx, station.settle()))
+	base := station.Head()
+	must(station.Import(ctx, lines(doc("h", `"x":2,"z":1`)), ImportOptions{}))
+	boat.clock.Add(5)
+	must(boat.Commit(ctx, lines(remove("h")), new(station.Head()), ""))
+	boat.clock.Add(1)
+	boat.all(boat.Head())
+	boat.offline.Store(true) // in port, the import would be refused
+	must(boat.Import(ctx, lines(doc("h", `"x":2`)), ImportOptions{}))
+	boat.offline.Store(false)
+	var edits []string
+	check(t, EachPending(ctx, boat.DB, func(r PendingRecord) error {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+		return nil
+	}))
+	rescuer := sea.add()
+	must(rescuer.Commit(ctx, lines(edits...), &base, ""))
+	if got := rescuer.all(rescuer.Head())["h"]; got != boat.all(boat.Head())["h"] || !slices.Contains(conflictsAt(rescuer), "h.z 1 null") {
+		t.Errorf("the rescue gives %s, with the conflicts %q", got, conflictsAt(rescuer))
+	}
+}
