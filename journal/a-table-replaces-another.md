@@ -25,3 +25,5 @@ or of a named sheet, if an older build or another copy of the folder imported it
 What an older build or another copy of the folder imported has no version in the log, and its commit doesn't name the file. A file that shows none may replace it.
 To refuse that would refuse the correction of every file that was imported before the upgrade, as the two leave the same trace.
 `TestKnownBugAFileWithoutAVersionReplacesWhatAnOlderBuildImportedWithOne` shows it.
+
+A tester of these fixes found that `log.csv` is refused as a correction of `log.xlsx`, against a sentence of the docs. It may be of any of the sheets, so the refusal stays, and `--corrects` gets past it. The sentence is mended.

@@ -303,7 +303,7 @@ None of these has had a second reader yet.
 | `TestAFullStationThatIsRestartedDeniesNoIdleRootThatItHadNoRoomFor`, `TestStationsAgreeOnIdleRootsThatAHostileOneHasPiledUp` and `TestARevertOfAnotherEditDoesNotHideThatAValueWasWrittenAgain`, for their known bugs' tests | Yes, line for line. The last two have one more check |
 | `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, for its known bug's test | It asks for exit 3 in place of exit 2, which is said only when known, and also that no commit was made. Its boat has no cache |
 | `agreed.txtar` | It asked that the field be left, against promise 59. It now asks that only after another edit of the record, and otherwise that the field be undone |
-| `stationsOf`, in the directory's tests | Yes. Its stations now answer for the roster too, as real ones do. No check changed |
-| `TestAFolderThatWasNeverRestoredAgreesWithItsImportLog` | Yes: same seeds, commands and checks. It took the last row imported for the one that the log holds. After an import that was undone, one that wrote nothing, and the undoing of that revert, the log and the record rightly have the undone import's row again. Seeds 242, 304, 382 and 428 of 600 failed for that. It now asks for that row there |
-| `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` | Yes. Its setup became `newShore`. No check changed |
+| `stationsOf`, in the directory's tests | Yes, also by a second reader. Its stations now answer for the roster too, as real ones do. No check changed |
+| `TestAFolderThatWasNeverRestoredAgreesWithItsImportLog` | Yes, also by a second reader: same seeds, commands and checks. It took the last row imported for the one that the log holds. After an import that was undone, one that wrote nothing, and the undoing of that revert, the log and the record rightly have the undone import's row again. Seeds 242, 304, 382 and 428 of 600 failed for that. It now asks for that row there |
+| `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` | Yes, also by a second reader. Its setup became `newShore`. No check changed |
 | `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |

@@ -124,7 +124,7 @@ func (s *spare) read(b *Book) error {
 	if err != nil {
 		return nil
 	}
-	if here {
+	if here && wasAlone { // the others of a full backup may alone have its data, even if they have left since
 		_, err = b.Merge(known)
 		return err
 	}

@@ -205,3 +205,14 @@ func TestAnExperimentWithACopyOfAFleetLeavesTheOriginalAsItWas(t *testing.T) {
 		t.Errorf("a later copy looks for a station at %s, where the experiment had it", e.Addr)
 	}
 }
+
+func TestAFullBackupKeepsTheStationsThatHaveLeftSince(t *testing.T) {
+	s, rosters := growing(t)
+	later := must(must(rosters[3].WithRetired(s[0], s[1].ID())).WithRevoked(s[0], s[2].ID()))
+	dir := folderOf(t, s[0])
+	must(openWithSpare(t, s[0], rosters[2], Home{Path: dir, Made: 1}).Merge(later))
+	_ = os.Remove(filepath.Join(dir, rosterFile))
+	if r := openWithSpare(t, s[0], rosters[2], Home{Path: dir, Made: 3, Copied: true}).Roster(); r.Digest() != rosters[3].Digest() {
+		t.Errorf("it lists %d stations, and not the backup's three and the one that has joined", len(r.Stations()))
+	}
+}
