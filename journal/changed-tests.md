@@ -296,11 +296,11 @@ Each is held against fd2c534.
 | `TestARetainerThatMissedOneSearchIsFoundByTheNext`, for `TestACommandRemembersWhoRetainsACollectedRoot`; `TestATagGetsNoSecondTimeoutToBeClaimed`, which is gone; `TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking`, now at sea | All three are newer than fd2c534, and rightly follow what 5a5b992 took back. That commit's five new tests fail with it undone, and its two known bugs' tests then pass |
 
 ## The tests of the last known issues
-None of these has had a second reader yet.
+A second reader has checked the first two rows: e678625's test is stricter, and ee5ce7b's two and 1fed927's are as strict. The others have had none yet.
 
 | Test | As strict as before? |
 |---|---|
 | `TestAFullStationThatIsRestartedDeniesNoIdleRootThatItHadNoRoomFor`, `TestStationsAgreeOnIdleRootsThatAHostileOneHasPiledUp` and `TestARevertOfAnotherEditDoesNotHideThatAValueWasWrittenAgain`, for their known bugs' tests | Yes, line for line. The last two have one more check |
 | `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, for its known bug's test | It asks for exit 3 in place of exit 2, which is said only when known, and also that no commit was made. Its boat has no cache |
-| `agreed.txtar` | It asked that the field be left, against promise 59. It now asks that only after another edit of the record, and otherwise that the field be undone |
+| `agreed.txtar` | It is again as it was before c6f76a7, which was [taken back](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit). That commit's four tests went with it, and `TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField` replaces its known bug's, without the later patch |
 | `stationsOf`, in the directory's tests | Yes. Its stations now answer for the roster too, as real ones do. No check changed |

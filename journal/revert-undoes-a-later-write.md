@@ -16,13 +16,13 @@ So it was for the same patch twice, and a revert of the first.
 A boat's import was in conflict with another's patch, and its next import had the patch's value. Reverting that left the field, as "written since", though nothing had been.
 Found by the promise checker. The patch's value is still there, and to patch the earlier import's back would replace it. At first only the words were changed (`agreed.txtar` in `cmd/tidewater`).
 
-**Fix.** An import can bring the conflict back, as it displaces what a patch replaces. So if the record has not been touched since, the revert imports what it showed before (`importAgain`). It has a writer of its own, as an import removes its writer's values.
-Three things went wrong on the way, and have tests. The member who made the patch would have removed it. The import before could not be undone next. And undoing that revert by a patch made the other member's value one that the next import replaced, so that is an import too.
+**A fix that was taken back.** An import can bring the conflict back, as it displaces what a patch replaces. So c6f76a7 had the revert import what the record showed before, if that had not been touched since.
+The tester of that fix found two silent losses, each worse than a field that is left and listed:
 
-**Test.** `TestUndoingAnImportThatAgreedWithAnEditBringsTheirConflictBack`, and the three that follow it in `undo_test.go`.
-In 1,500 throw-away seasons of imports and reverts over another's patch, its value was gone at some step in 372, and in 392 before the fix. That happens when a revert that has written it is undone, as it did in the only two that are new.
+- An import writes every field. So the revert brought back one that its commit had never changed, and that another member's put had removed meanwhile. A put stores nothing for such a field, so there was no conflict.
+- A restored folder took that revert for an import of its own. Its next row with that id then replaced another member's record, where it should have been refused.
 
-**Cost.** Such a revert writes all fields of that record, so it conflicts with a concurrent edit of any, as the import did.
+**Test.** `TestUndoingAnImportThatAgreedWithAnEditBringsBackNoFieldThatAPutRemoved` and `TestARestoredBoatDoesNotTakeItsRevertOfAnothersImportForItsOwnRow` fail with that fix. The first case is [open](#still-open) again.
 
 ## Attempts to break it
 In 500 throw-away seasons of imports that were undone newest first, and redone, as many records were left alone as before the fix.
@@ -51,6 +51,6 @@ Likewise, reverting an import a second time deleted the records of a later impor
 [A later fix](revert-undoes-later-deletes-and-removals.md) follows each field back, and no longer needs a revert's value in the record.
 
 ## Still open
-An import that agreed with an edit is not undone in that field if its record has been written since (`TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince`), or is crowded, or has over 128 KiB. The field is listed, and no value is lost.
-Of the edits that a commit can have, a patch would replace the other edit's value, and an import writes every field, also those that were written since. Promise 59 forbids both.
+An import that agreed with an edit is not undone in that field (`TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField`). The field is listed, and no value is lost.
+Of the edits that a commit can have, a patch would replace the other edit's value, and an import writes every field, which [was tried](#an-import-that-agreed-with-anothers-edit). Promise 59 forbids both.
 A second commit, on the root before that edit, could make the conflict. But that root may be collected, and a revert is one commit, which can itself be undone.

@@ -21,7 +21,7 @@ func (a *app) revertCommand() *cobra.Command {
 		Long: `Revert commits the undoing of the commit or import that returned ROOT, whoever made
 it; log lists them. Fields that have been written since are left alone, and listed
 on stderr. A record that it added stays whole if any of its fields has been.
-So are fields with a value that an import displaced, which it would write over.
+So are fields with a value that an import displaced or agreed with, which it would write over.
 Open conflicts stay open. One that the commit ended and that can't be brought back is listed.
 
 An import or revert that writes nothing prints the root of the command before it. That

@@ -71,11 +71,6 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	var reads atomic.Bool // a put reads nothing
 	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
 		e, err := rescue.parse(p, line, text)
-		if r != nil && e.Op == record.Put { // see importAgain
-			e.Op = record.Import
-			e = e.Replacing(r.last.Dot.Writer)
-			p.row = lineEdit{line, e.Size(), e}.appendRow(p.row[:0])
-		}
 		if e.Op != record.Put && !reads.Load() {
 			reads.Store(true)
 		}
@@ -136,7 +131,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 				db.NoteParent(named)
 			}
 		}
-	case r != nil && (r.imports.entries.Rows() > 0 || r.reimports):
+	case r != nil && r.imports.entries.Rows() > 0:
 		if r.imports.log, err = db.importLog(); err == nil {
 			w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, r.imports)
 		}

@@ -64,28 +64,6 @@ func (u undoing) inverse(ctx context.Context) (e record.Edit, left, ended []stri
 	return e, left, ended
 }
 
-// needsImport reports whether an import has ended a conflict in one of the fields that are left, by having the value that an earlier one
-// had displaced, or whether it is the undoing of that. The record must not have been touched since.
-func (u undoing) needsImport(key []byte, left []string) bool {
-	if !u.displaces || !u.before.Live() || u.before.Crowded() || u.now.Crowded() || !bytes.Equal(u.after, u.now) || len(u.before) > record.MaxSize/8 {
-		return false
-	}
-	if redo := u.now.HasConflict() && revertedBy(u.last.Message) != ""; !redo && len(left) == 0 {
-		return false
-	} else if now := valuesOf(u.now); differ(now[record.DeletedField]) || !redo && !slices.ContainsFunc(left, func(field string) bool { return !differ(now[field]) }) {
-		return false
-	}
-	u.edits.Seek(key, append(slices.Clip(key), 0))
-	return u.edits.Next() && record.Op(u.edits.Value()[0]) == record.Import
-}
-
-// importAgain is inverse for such a record. Only an import can bring back what was shown, and keep the other value as a conflict.
-func (u undoing) importAgain() (e record.Edit, ended []string, err error) {
-	e = record.Edit{Op: record.Import, Fields: u.before.AppendShown(nil)}
-	u.now, err = record.Apply(nil, u.now, e.Replacing(u.last.Dot.Writer), record.Dot{Seq: 1}, func(record.Dot) bool { return true })
-	return e, u.endedConflicts(), err
-}
-
 // revive is inverse for a delete. A tombstone keeps all values with their writers, so a patch
 // of nothing brings the record back as it was, with its conflicts and credits.
 func (u undoing) revive(ctx context.Context) (e record.Edit, left, ended []string) {
@@ -157,15 +135,13 @@ func (u undoing) writtenSince(ctx context.Context) (fields []string) {
 		return !u.past.Has(d) && (u.now.HasConflict() || !u.authors.IsOwn(ctx, d))
 	})
 	for field, values := range valuesOf(u.now) {
-		// What they had displaced is still there if a revert has imported their row again.
-		rivals := slices.DeleteFunc(slices.Clone(values), func(v record.Value) bool { return v.Displaced && u.past.Has(v.Dot) })
 		if hidden || slices.ContainsFunc(values, func(v record.Value) bool {
 			// Any edit marks a record as live, so of those marks only a deletion counts. Under a tombstone no field does.
 			counts, wrote := u.now.Live(), u.after.Lookup(record.NameOf(field)).AppendJSON(nil)
 			if field == record.DeletedField {
 				counts, wrote = string(v.JSON) == "true", []byte(strconv.FormatBool(!u.after.Live()))
 			}
-			return counts && !u.past.Has(v.Dot) && (differ(rivals) || !bytes.Equal(v.JSON, wrote) || !u.authors.IsOwn(ctx, v.Dot))
+			return counts && !u.past.Has(v.Dot) && (differ(values) || !bytes.Equal(v.JSON, wrote) || !u.authors.IsOwn(ctx, v.Dot))
 		}) {
 			fields = append(fields, field)
 		}

@@ -126,7 +126,6 @@ type reverter struct {
 	inferred    bool          // from a settled root, so they must be an import
 	credited    bool          // they have a credit
 	displaces   bool          // they have a record.Import
-	reimports   bool          // so has the revert, which then needs a writer of its own
 	past        *history.Past // of the last of them, itself included
 	touched     *sheet.Set    // key of a document that they edit → the op, and the digest of its fields
 	edits       *sheet.Iter   // over touched
@@ -405,12 +404,6 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 			}
 		}
 		e, left, ended := u.inverse(ctx)
-		if u.needsImport(key, left) {
-			if e, ended, err = u.importAgain(); err != nil {
-				return err
-			}
-			left, r.reimports = nil, true
-		}
 		if e.ID = id; len(left) > 0 {
 			r.leftAlone(string(id), left)
 		}
@@ -465,8 +458,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
-		entry.restores = entry.restores || did == record.Import && u.after.HasConflict() // it writes over the edit that the row agreed with
-		if entry.earlier == entry.digest {                                               // an import that wrote nothing has taken the place of the one that was undone
+		if entry.earlier == entry.digest { // an import that wrote nothing has taken the place of the one that was undone
 			entry.earlier = 0
 		}
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
