@@ -1227,3 +1227,114 @@ func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T
 		t.Errorf("the sync reports %+v", r)
 	}
 }
+
+func TestAnEditThatARevertBroughtBackOutlivesAnImportThatAgreedWithIt(t *testing.T) {
+	for _, y := range []string{"1", "2"} { // the first writes nothing
+		t.Run(y, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			a, b := f.join("boat"), f.join("boat")
+			d := desk{a.Peer, t}
+			d.bring("", docA(`"x":1,"y":1`))
+			a.sync()
+			b.sync()
+			b.commit(setA(`"x":2`))
+			b.sync()
+			a.sync()
+			d.undo(d.bring("", docA(`"x":3,"y":1`)))
+			d.bring("", docA(`"x":2,"y":`+y))
+			d.bring("", docA(`"x":4,"y":4`))
+			holdsValues(t, d.Peer, "a.x=2 a.x=4 a.y=4")
+		})
+	}
+}
+
+func TestARevertLeavesAFieldThatAPutRemovedBesideOtherEdits(t *testing.T) {
+	for name, c := range map[string]struct {
+		later func(d desk, before, root string)
+		left  string
+	}{
+		"an older patch": {func(d desk, _, root string) {
+			d.on(root, setA(`"z":1`))
+			d.on(d.on(root, setA(`"x":5`)), putA(`"y":9`))
+		}, "[{a [x]}]"},
+		"the same put":             {func(d desk, before, _ string) { d.on(before, putA(`"y":1`)) }, "[{a [x]}]"},
+		"the same put and a patch": {func(d desk, before, _ string) { d.on(d.on(before, putA(`"y":2`)), setA(`"y":1`)) }, "[{a [x]}]"},
+		"only patches": {func(d desk, before, _ string) {
+			d.on(before, setA(`"z":1`))
+			for i := range 20 {
+				d.on("", setA(fmt.Sprintf(`"f%d":1`, i)))
+			}
+		}, "[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			before := d.on("", putA(`"x":1,"y":1`))
+			root := d.on("", putA(`"y":1`))
+			c.later(d, before, root)
+			if r := d.undo(root); fmt.Sprint(r.LeftAlone) != c.left || (r.Edits == 1) != (c.left == "[]") {
+				t.Errorf("it reports %+v", r)
+			}
+		})
+	}
+}
+
+func TestARevertAtSeaLeavesTheValueOfACommitThatAnotherHasPutBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	a, b := f.join("boat"), f.join("boat")
+	a.commit(putA(`"x":1,"y":0`))
+	a.sync()
+	must(a.Keep(patient, Filter{}))
+	first := a.commit(putA(`"x":2,"y":1`))
+	undone := desk{a.Peer, t}.undo(a.commit(putA(`"x":2,"y":2`))).Root
+	a.sync()
+	b.sync()
+	desk{b.Peer, t}.undo(undone)
+	b.sync()
+	a.sync()
+	f.cutOff(true)
+	if r := must(a.Revert(t.Context(), RevertOptions{Root: first, Anyway: true})); fmt.Sprint(r.LeftAlone) != "[{a [x y]}]" {
+		t.Errorf("it reports %+v", r)
+	}
+}
+
+func TestABoatUndoesTheOnlyStationsImportsInTurn(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, boat := desk{f.stations[0].Peer, t}, f.join("boat")
+	shore.bring("", docA(`"x":1,"y":0`))
+	first, second := shore.bring("", docA(`"y":1`)), shore.bring("", docA(`"y":2`))
+	boat.sync()
+	for _, root := range []string{second, first} {
+		must(boat.Revert(patient, RevertOptions{Root: root, Anyway: true}))
+	}
+	holdsValues(t, boat.Peer, "a.x=1 a.y=0")
+}
+
+func TestUndoingAnUnsetLeavesAFieldThatALaterImportLacksToo(t *testing.T) {
+	d := newDesk(t)
+	d.bring("", docA(`"x":1,"y":1`))
+	unset := d.on("", unsetX)
+	imported := d.bring("", docA(`"y":2`))
+	if r := d.undo(unset); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
+		t.Fatalf("it reports %+v", r)
+	}
+	must(d.Revert(patient, RevertOptions{Root: imported, Anyway: true}))
+	d.undo(unset)
+	holdsValues(t, d.Peer, "a.x=1 a.y=1")
+}
+
+func TestARevertLeavesWhatTheRevertOfAnEarlierCommitHasWritten(t *testing.T) {
+	d := newDesk(t)
+	made := d.on("", putA(`"x":1`))
+	deleted := d.on("", deleteA)
+	d.undo(deleted)
+	withdrawn := d.undo(made).Root
+	if r := d.undo(deleted); fmt.Sprint(r.LeftAlone) != "[{a [_deleted]}]" {
+		t.Errorf("it reports %+v", r)
+	}
+	holdsValues(t, d.Peer, "")
+	must(d.Revert(patient, RevertOptions{Root: withdrawn, Anyway: true}))
+	holdsValues(t, d.Peer, "a.x=1")
+}

@@ -91,19 +91,23 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
+- [After an import was undone, a later one erased another member's edit](an-undone-import-lets-the-next-erase-an-edit.md)
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [The same file undid corrections, once any commit had left the head](same-file-undoes-corrections.md)
+- [The same file undid corrections after a repair](same-file-undoes-corrections-after-a-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [A rescue dropped the edits before a delete](rescue-drops-edits-before-a-delete.md)
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [Revert undid later deletes and removals, and refused a field whose later write was undone](revert-undoes-later-deletes-and-removals.md)
+- [Revert still misjudged five kinds of later commit](revert-misjudges-later-commits.md)
 - [After a short silence, revert undid the commit before an import that wrote nothing](revert-after-a-short-silence.md)
 - [A full station told no witness of an import that wrote nothing](a-full-station-swallows-an-idle-root.md)
 - [One row that was imported since let the oldest builds' rows be doubled](old-ids-doubled-after-one-new-row.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
+- [A failed search for an older build's imports stopped all catching up](one-failed-search-stops-catching-up.md)
 - [A restored boat left out the rows of an import that it had reverted](revert-before-the-log-catches-up.md)
 - [So did one that was restored to before its first import](revert-without-an-import-log.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
@@ -197,6 +201,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A `repair` that could mend nothing took minutes](a-hopeless-repair-takes-minutes.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
+- [At sea, an import of rows with dates in their ids was refused late](a-dated-import-is-refused-late.md)
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
 - [`history` waited for each half-collected root](history-waits-for-each-collected-root.md)
 - [Tries that kept failing renewed a call's timeout](halving-counts-as-progress.md)

@@ -29,7 +29,8 @@ root is then refused, unless you give --anyway: on other peers, once this one ha
 So in port, undoing another member's commit needs most witnesses, or --anyway.
 A part of a large import is refused too.
 
-The commit's message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
+The commit's message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)",
+with the root that log lists for that commit.
 
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,

@@ -70,7 +70,7 @@ func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []recor
 	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
 	var b chunk.Batch
 	if !next.Head.Equal(db.state.Head) {
-		db.dropBorrowedRows(context.WithoutCancel(ctx), &b, next.Head)
+		db.dropBorrowedRows(context.WithoutCancel(ctx), &b, next.Head, nil)
 	}
 	return own, db.save(&b, next)
 }

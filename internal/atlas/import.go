@@ -212,7 +212,7 @@ type importer struct {
 	undone  sync.Map              // the dot of a revert, and a writer → func() ([]history.Info, error), the import that it undid
 	rowsOf  sync.Map              // dot → func() ([]importedRow, error)
 	made    sync.Map              // writer → the number of its last commit here, or 0
-	reverts sync.Map              // dot → func() bool
+	reverts sync.Map              // dot → func() (isRevert bool, err error)
 	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
 
 	runsMu sync.Mutex
@@ -446,7 +446,7 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 			if own, err = m.isOwn(ctx, d); err != nil {
 				break
 			}
-			imported := unedited
+			imported := unedited && !(own && r.live && !r.surplus && m.mayRestore(ctx, d))
 			if own && !r.before.exists() && len(dots) == 1 { // the log may have been lost
 				if imported, err = m.isImport(ctx, d); err != nil {
 					break
@@ -547,14 +547,30 @@ func (m *importer) isReverted(ctx context.Context, state record.State, undoer re
 	if d.Writer == undoer {
 		return true
 	}
-	answer, _ := m.reverts.LoadOrStore(d, sync.OnceValue(func() bool {
+	is, _ := m.isRevert(ctx, d)
+	return is
+}
+
+// isRevert reports whether the message of a dot's commit is that of a revert.
+func (m *importer) isRevert(ctx context.Context, d record.Dot) (bool, error) {
+	answer, _ := m.reverts.LoadOrStore(d, sync.OnceValues(func() (bool, error) {
 		if m.blind.Load() {
 			ctx = Offline(ctx)
 		}
 		run, _, err := runOf(ctx, m.db, d)
-		return err == nil && revertedBy(run.Commits[d.Seq-run.First].Message) != ""
+		return err == nil && revertedBy(run.Commits[d.Seq-run.First].Message) != "", err
 	}))
-	return answer.(func() bool)()
+	return answer.(func() (bool, error))()
+}
+
+// mayRestore reports whether a dot of this member's may be that of the revert of an import.
+// Such a revert writes over the values that the import had displaced, so its own may stand for another member's.
+func (m *importer) mayRestore(ctx context.Context, d record.Dot) bool {
+	if d.Writer == m.was.Own.Tip.Writer || !hasMark(d.Writer, m.db.cfg.Signer.PublicKey()) {
+		return false
+	}
+	is, err := m.isRevert(ctx, d)
+	return is || err != nil
 }
 
 // eachEditOf passes f the edits of a dot's commit.

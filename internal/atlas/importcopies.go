@@ -86,15 +86,17 @@ func (db *DB) catchUpImportLog(ctx context.Context, reverted record.Writer) erro
 		err = since(chunk.Hash{})
 	}
 	var runs, marked []history.Info
+	var left error
 	older := until.IsZero() // an older build has left the log
 	if err == nil && older && !IsOffline(ctx) {
-		runs, err = db.importedByOlderBuilds(ctx, head)
+		if runs, left = db.importedByOlderBuilds(ctx, head); left != nil { // they must wait, but the others need not
+			runs = nil
+		}
 	}
 	if err == nil {
 		marked, err = db.madeElsewhere(ctx, history.Version{}.With(tips...).Tips)
 		runs = append(runs, marked...)
 	}
-	var left error
 	if err != nil && log.root.IsZero() { // settled imports are out of reach, and must wait
 		left = err
 		runs, err = db.madeElsewhere(ctx, head.Tips)

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -113,6 +115,15 @@ func (e importEntry) lostLender(inHead *history.Past) bool {
 		}
 	}
 	return e.borrowed && e.lenders == ""
+}
+
+// lentAgain has a row that has lost a lender rest on a put that was committed again, if that has just the row's fields.
+// A patch can't stand in like that, as what it leaves of the record may have been the lost commit's work.
+func (e importEntry) lentAgain(inHead *history.Past, put record.Dot, digest uint64) importEntry {
+	if e.holds(digest) && e.lostLender(inHead) {
+		e.lenders = string(binary.BigEndian.AppendUint64(put.Writer[:], put.Seq))
+	}
+	return e
 }
 
 // withoutBorrowedRow returns an entry whose row counts again.
@@ -310,8 +321,14 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 }
 
 // dropBorrowedRows lets go, as part of b, of the rows that were shown only by commits which the next head lacks.
-// If it can't, it drops the whole log. The caller holds importMu and writeMu.
-func (db *DB) dropBorrowedRows(ctx context.Context, b *chunk.Batch, next history.Version) {
+// again, if not nil, has the commits that were made again. If it can't, it drops the whole log. The caller holds importMu and writeMu.
+func (db *DB) dropBorrowedRows(ctx context.Context, b *chunk.Batch, next history.Version, again *openRun) {
+	puts := map[string][]int{}
+	for i := 0; again != nil && i < len(again.edits); i++ {
+		if e := again.edits[i]; e.Op == record.Put {
+			puts[string(e.ID)] = append(puts[string(e.ID)], i)
+		}
+	}
 	m := db.newImporter(ImportOptions{})
 	defer m.close()
 	var err error
@@ -321,7 +338,13 @@ func (db *DB) dropBorrowedRows(ctx context.Context, b *chunk.Batch, next history
 			if !e.lostLender(inHead) {
 				return nil
 			}
-			return entries.Add(id, e.withoutBorrowedRow().append(nil))
+			for _, i := range puts[string(id)] {
+				e = e.lentAgain(inHead, again.dots[i], xxh3.Hash(again.edits[i].Fields))
+			}
+			if e.lostLender(inHead) {
+				e = e.withoutBorrowedRow()
+			}
+			return entries.Add(id, e.append(nil))
 		})
 		if err = cmp.Or(err, entries.Close()); err == nil && m.entries.Rows() > 0 {
 			err = m.updateLog(ctx, b, record.Dot{})

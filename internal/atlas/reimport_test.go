@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -930,5 +931,86 @@ func TestAFolderThatHadRevertedAnImportBringsBackNoFieldThatAPutHasRemoved(t *te
 				t.Errorf("restored (%v), %s gives %v", restored, row, err)
 			}
 		}
+	}
+}
+
+// importsAgainAfterALoss has a boat import a row that its edit shows already, correct it, and lose the commit before that edit.
+func importsAgainAfterALoss(t *testing.T, lost, edit string, inJournal bool) Imported {
+	l := newLedger(t)
+	station := l.sea.peers[0]
+	station.commit(put("h", `"x":0`))
+	check(t, l.Advance(ctx, station.settle()))
+	root := l.commit(lost)
+	if !inJournal {
+		check(t, l.sealInTurn(ctx))
+	}
+	l.commit(edit)
+	must(l.Import(ctx, lines(doc("h", `"x":1`)), ImportOptions{}))
+	l.commit(put("h", `"x":9`))
+	if inJournal {
+		open := l.open
+		check(t, l.journal.Reset())
+		check(t, l.journal.Append([]byte("damaged")))
+		for i := 1; i < 3; i++ {
+			check(t, l.journal.Append(history.Marshal(journalEntry{Time: open.dots[i].Time, Edits: [][]byte{open.edits[i].Append(nil)}})))
+		}
+		l.restart()
+	} else {
+		check(t, l.sealInTurn(ctx))
+		l.lose(root)
+	}
+	return must(l.Import(ctx, lines(doc("h", `"x":1`)), ImportOptions{}))
+}
+
+func TestTheSameFileChangesNothingOnceThePutOfItsRowIsCommittedAgain(t *testing.T) {
+	for _, inJournal := range []bool{false, true} {
+		if w := importsAgainAfterALoss(t, put("unrelated", ""), put("h", `"x":1`), inJournal); w.Unchanged != 1 {
+			t.Errorf("in the journal: %v; the same file reports %+v", inJournal, w)
+		}
+		if w := importsAgainAfterALoss(t, put("h", `"x":1`), put("unrelated", ""), inJournal); w.Unchanged != 0 {
+			t.Errorf("in the journal: %v; the row of a lost put reports %+v", inJournal, w)
+		}
+	}
+}
+
+func TestKnownBugARowThatAPatchShowedCountsAgainAfterARepair(t *testing.T) {
+	knownbug.Expect(t, "the same file reports", func(t *testing.T) {
+		if w := importsAgainAfterALoss(t, put("unrelated", ""), `{"op":"patch","id":"h","set":{"x":1}}`, false); w.Unchanged != 1 {
+			t.Errorf("the same file reports %+v", w)
+		}
+	})
+}
+
+type withoutHistory struct{ Network }
+
+func (withoutHistory) Runs(context.Context, []history.Stretch) ([]history.Info, error) {
+	return nil, op.ErrUnreachable
+}
+
+func TestAnOlderBuildsLogCatchesUpAlthoughSomeHistoryIsOutOfReach(t *testing.T) {
+	station, boats := port(t, 2)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.bring(h.a, ImportOptions{}, doc("h", `"n":1`))
+	var b chunk.Batch
+	b.Delete(caughtUpKey)
+	check(t, h.a.store.Apply(&b))
+	check(t, h.a.store.Sync())
+	backup := vfs.NewMem()
+	h.a.stop()
+	must(vfs.Clone(h.a.disk, backup, "/peer", "/peer"))
+	check(t, h.a.start())
+	h.a.clock.Add(1)
+	must(h.a.Import(ctx, lines(doc("h", `"n":2`)), ImportOptions{}))
+	later := []history.Tip{h.a.state.Imports.Tip}
+	swap(h.a, boats[1])
+	h.a.disk = backup
+	h.a.restart()
+	swap(boats[1], h.a)
+	h.a.DB.cfg.Network = withoutHistory{h.a.DB.cfg.Network}
+	if err := h.a.CatchUpImportLog(ctx); !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("catching up gives %v", err)
+	}
+	if runs := must(h.a.madeElsewhere(ctx, later)); len(runs) > 0 {
+		t.Errorf("the log lacks %d imports that are aboard", len(runs))
 	}
 }

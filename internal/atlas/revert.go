@@ -42,8 +42,8 @@ const maxEnded = 1000
 // Revert commits, on the head, the undoing of the commit or import whose root is target. It reads each of its records
 // before it, after it and at the head. It passes leftAlone the fields that it doesn't touch, as they have values
 // that were written since or are in conflict. If there is nothing to undo, it commits nothing, and the root is zero.
-func Revert(ctx context.Context, db *DB, target history.Named, message string, leftAlone func(id string, fields []string)) (Reverted, error) {
-	message, err := revertMessage(target.Hash, message)
+func Revert(ctx context.Context, db *DB, target history.Named, text string, leftAlone func(id string, fields []string)) (Reverted, error) {
+	message, err := revertMessage(target.Hash, text)
 	if err := cmp.Or(db.mayWrite(message), err); err != nil {
 		return Reverted{}, err
 	}
@@ -52,7 +52,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
-	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, reverts: map[record.Dot]bool{}, imports: db.newImporter(ImportOptions{})}
+	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, reverts: map[record.Dot]string{}, imports: db.newImporter(ImportOptions{})}
 	defer r.touched.Close()
 	defer r.imports.close()
 	tip, err := r.commitOf(ctx, target)
@@ -65,6 +65,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	if err != nil {
 		return Reverted{}, err
 	}
+	message, _ = revertMessage(r.last.Hash, text) // as other peers can't tell which import a settled root stands for
 	inHead := history.NewPast(ctx, db.reader, head)
 	if !inHead.Has(r.last.Dot) {
 		return Reverted{}, cmp.Or(inHead.Err(), op.BadInput("this peer's head doesn't hold commit %s yet; sync first", r.last.Hash.Short()))
@@ -133,9 +134,9 @@ type reverter struct {
 	credits     credit.Passed // of those
 	imports     *importer     // has the import log's new entries
 
-	reverts map[record.Dot]bool // whether later commits are
-	blind   bool                // one of those was out of reach
-	later   laterReverts        // once they are needed
+	reverts map[record.Dot]string // what later commits name, if they are
+	blind   bool                  // one of those was out of reach
+	later   laterReverts          // once they are needed
 
 	lines, entries *sheet.Writer // by id
 	result         Reverted

@@ -42,12 +42,14 @@ func revertedBy(message string) string {
 
 // isRevert reports whether a dot is known to be that of a revert.
 func (r *reverter) isRevert(ctx context.Context, d record.Dot) (bool, error) {
-	if is, known := r.reverts[d]; known {
-		return is, nil
+	if named, known := r.reverts[d]; known {
+		return named != "", nil
 	}
 	run, _, err := runOf(r.inReach(ctx), r.db, d)
-	r.reverts[d] = err == nil && revertedBy(run.Commits[d.Seq-run.First].Message) != ""
-	return r.reverts[d], r.unlessOutOfReach(err)
+	if r.reverts[d] = ""; err == nil {
+		r.reverts[d] = revertedBy(run.Commits[d.Seq-run.First].Message)
+	}
+	return r.reverts[d] != "", r.unlessOutOfReach(err)
 }
 
 // rewritten returns the fields to undo that are as the commits left them, but only because a later commit that stands has made them so.
@@ -68,7 +70,7 @@ func (u undoing) rewritten(ctx context.Context, of *trails, at int) (fields []st
 	}
 	now, t := valuesOf(u.now), trail{trails: of, at: at, values: map[record.Dot]map[string][]record.Value{}}
 	for _, field := range asked {
-		t.steps = 0
+		t.steps, t.asked = 0, map[lack]bool{}
 		if is, err := t.isWritten(ctx, u.now, now, field, false); err != nil {
 			return nil, err
 		} else if is {

@@ -8,11 +8,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/editblock"
@@ -56,7 +59,7 @@ func (db *DB) salvageJournal(ctx context.Context, entries [][]byte) error {
 		next.Head = next.Head.With(rest.info.LastTip())
 	}
 	next.Own = own{} // the lost commits' numbers must not be used again
-	db.dropBorrowedRows(ctx, &b, next.Head)
+	db.dropBorrowedRows(ctx, &b, next.Head, rest)
 	db.store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); the %d intact ones after them were committed again, with new roots",
 		lost, db.today(), len(entries)-lost))
 	if err := db.save(&b, next); err != nil {
@@ -451,7 +454,7 @@ type recommit struct {
 	head  history.Version
 	apart []string      // the records whose edits are not in that head, in order
 	aside []history.Tip // the commits that have those
-	moved *sheet.Set    // the id of each edit that may be in the import log → its old writer and its new one
+	moved *sheet.Set    // the id of each edit that may be in the import log → its old writer and its new one; for each put, also those with its new number and digest
 }
 
 // commitAgain adds copies of this peer's stranded runs to the sound part of the head. A patch of a record that
@@ -618,6 +621,12 @@ func (c *copier) copyEdits(ctx context.Context, p history.Part, run *history.Run
 			return nil
 		}
 		counts[d.Seq-p.First]++
+		if e.Op == record.Put {
+			numbered := binary.BigEndian.AppendUint64(slices.Clip(move), run.First+d.Seq-p.First)
+			if err := c.moves.Add(e.ID, binary.BigEndian.AppendUint64(numbered, xxh3.Hash(e.Fields))); err != nil {
+				return err
+			}
+		}
 		if digests[d.Seq-p.First].Add(e); len(digests) > 1 {
 			return nil
 		}
@@ -685,7 +694,9 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, next history.Ve
 		entry := before
 		for moves.Seek(id, append(slices.Clip(id), 0)); moves.Next(); {
 			from, to := record.Writer(moves.Value()), record.Writer(moves.Value()[len(record.Writer{}):])
-			if before.writer == from {
+			if put := moves.Value()[2*len(from):]; len(put) > 0 {
+				entry = entry.lentAgain(inHead, record.Dot{Writer: to, Seq: binary.BigEndian.Uint64(put)}, binary.BigEndian.Uint64(put[8:]))
+			} else if before.writer == from {
 				entry.writer = to
 			} else if before.undoer == from {
 				entry.undoer = to

@@ -38,10 +38,17 @@ type trail struct {
 	*trails
 	at, steps int
 	values    map[record.Dot]map[string][]record.Value // before each commit
+	asked     map[lack]bool
 }
 
-// isWritten reports whether a later commit that stands may have written a field of s, which has these values. Reverts don't count,
-// nor what they have undone. replaced says that a revert wrote over the field next, and so took its value for one that doesn't stand.
+// A lack is a field that a record is without, and a commit that may have removed it.
+type lack struct {
+	field string
+	dot   record.Dot
+}
+
+// isWritten reports whether a later commit that stands may have written a field of s, which has these values. Reverts of later commits
+// don't count, nor what has been undone. replaced says that a revert wrote over the field next, and so took its value for one that doesn't stand.
 func (t *trail) isWritten(ctx context.Context, s record.State, all map[string][]record.Value, field string, replaced bool) (bool, error) {
 	if t.steps++; s.Crowded() || t.steps > maxTrail {
 		return true, nil
@@ -50,16 +57,23 @@ func (t *trail) isWritten(ctx context.Context, s record.State, all map[string][]
 			return is, err
 		}
 	}
-	values, absent := all[field], len(all[field]) == 0
+	// An import that lacks the field stores nothing for it, and only displaces what is there.
+	values := all[field]
+	absent := !slices.ContainsFunc(values, func(v record.Value) bool { return !v.Displaced || !t.past.Has(v.Dot) })
 	if absent {
-		values = t.nearestWhole(all)
+		values = t.mayHaveRemoved(all, field)
 	}
 	for _, v := range values {
 		if t.past.Has(v.Dot) {
 			continue
 		}
 		revert, err := t.isRevert(ctx, v.Dot)
-		passes := revert || replaced && !absent
+		passes := replaced && !absent
+		if revert && !passes {
+			var earlier bool
+			earlier, err = t.undoesEarlier(ctx, v.Dot)
+			passes = !earlier
+		}
 		if err == nil && !passes {
 			passes, err = t.isUndone(ctx, v.Dot)
 		}
@@ -77,24 +91,18 @@ func (t *trail) isWritten(ctx context.Context, s record.State, all map[string][]
 	return false, nil
 }
 
-// nearestWhole returns the oldest value of a record, whose commit is the last put or import or comes after that.
-// It returns none if the record has had no such edit since the commits to undo.
-func (t *trail) nearestWhole(fields map[string][]record.Value) []record.Value {
-	var all []record.Value
+// mayHaveRemoved returns a value of each later commit in a record that has not been asked about a field yet. Any of them
+// may be a put or import, or have written over one, as commits that were made apart don't have each other in their past.
+func (t *trail) mayHaveRemoved(fields map[string][]record.Value, field string) (later []record.Value) {
 	for _, values := range fields {
 		for _, v := range values {
-			if v.Displaced {
-				continue
-			} else if t.past.Has(v.Dot) {
-				return nil
+			if l := (lack{field, v.Dot}); !v.Displaced && !t.past.Has(v.Dot) && !t.asked[l] {
+				later, t.asked[l] = append(later, v), true
 			}
-			all = append(all, v)
 		}
 	}
-	if len(all) == 0 {
-		return nil
-	}
-	return []record.Value{slices.MinFunc(all, func(a, b record.Value) int { return a.Dot.Compare(b.Dot) })}
+	slices.SortFunc(later, func(a, b record.Value) int { return a.Dot.Compare(b.Dot) })
+	return later
 }
 
 // before returns the record as a later commit found it, unless that is collected or out of reach.

@@ -3,8 +3,10 @@ package atlas
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,17 +21,39 @@ const maxLaterRuns = 1000
 
 // laterReverts are the reverts that the commits to undo had not seen. A record doesn't show them all, as each writes over the last.
 type laterReverts struct {
-	runs   map[record.Writer][]history.Info // of all later commits
-	naming map[string][]record.Dot          // by the start of the hash of the commit that they undo
-	undone map[record.Dot]bool
+	runs    map[record.Writer][]history.Info // of all later commits
+	naming  map[string][]record.Dot          // by the start of the hash of the commit that they undo
+	undone  map[record.Dot]bool
+	parts   []history.Part
+	earlier map[string]bool // by what a revert names; see undoesEarlier
+	// settled is set if some commits were out of reach. Any of those may have undone a settled revert, but none a pending one.
+	settled *history.Past
+}
+
+// undoesEarlier reports whether a revert is that of a commit before the ones to undo, and so a write like any other.
+func (r *reverter) undoesEarlier(ctx context.Context, revert record.Dot) (bool, error) {
+	name := r.db.commitNamed(r.reverts[revert])
+	if strings.HasPrefix(r.last.Hash.String(), name) {
+		return false, nil
+	} else if err := r.findReverts(ctx); err != nil {
+		return false, err
+	}
+	start, _ := hex.DecodeString(name)
+	if is, known := r.later.earlier[name]; known || slices.ContainsFunc(r.later.parts, func(p history.Part) bool { return p.MayName(start) }) {
+		return is, nil
+	}
+	// It may also name a later commit that is out of reach, or to which a repair has given a new root.
+	named, err := r.db.Resolve(r.inReach(ctx), name)
+	tip, isCommit := tipOf(named)
+	r.later.earlier[name] = errors.Is(err, ErrCollected) || err == nil && isCommit && r.past.Has(record.Dot{Writer: tip.Writer, Seq: tip.Seq})
+	_ = r.unlessOutOfReach(err)
+	return r.later.earlier[name], context.Cause(ctx)
 }
 
 // isUndone reports whether a later commit is known to be named by a revert that has not been undone itself.
 func (r *reverter) isUndone(ctx context.Context, d record.Dot) (bool, error) {
-	if r.later.naming == nil {
-		if err := r.findReverts(ctx); err != nil {
-			return false, err
-		}
+	if err := r.findReverts(ctx); err != nil {
+		return false, err
 	}
 	if is, known := r.later.undone[d]; known {
 		return is, nil
@@ -40,6 +64,9 @@ func (r *reverter) isUndone(ctx context.Context, d record.Dot) (bool, error) {
 		return false, r.unlessOutOfReach(err)
 	}
 	for _, revert := range r.later.naming[root.String()[:12]] {
+		if settled := r.later.settled; settled != nil && (settled.Has(revert) || settled.Err() != nil) {
+			continue
+		}
 		if redone, err := r.isUndone(ctx, revert); err != nil || !redone {
 			r.later.undone[d] = err == nil
 			return err == nil, err
@@ -92,13 +119,16 @@ func (r *reverter) laterParts(ctx context.Context) (parts []history.Part, err er
 	return parts, r.unlessOutOfReach(err)
 }
 
-// findReverts fills later with what is in reach.
+// findReverts fills later with what is in reach, once.
 func (r *reverter) findReverts(ctx context.Context) error {
+	if r.later.naming != nil {
+		return nil
+	}
 	parts, err := r.laterParts(ctx)
 	if err != nil {
 		return err
 	}
-	r.later = laterReverts{history.ByWriter(history.RunsOf(parts)), map[string][]record.Dot{}, map[record.Dot]bool{}}
+	r.later = laterReverts{runs: history.ByWriter(history.RunsOf(parts)), naming: map[string][]record.Dot{}, undone: map[record.Dot]bool{}, parts: parts, earlier: map[string]bool{}}
 	slices.SortFunc(parts, func(a, b history.Part) int { return cmp.Compare(b.Time, a.Time) })
 	for some := range slices.Chunk(parts[:min(len(parts), maxLaterRuns)], logFetches) {
 		var g errgroup.Group
@@ -119,10 +149,13 @@ func (r *reverter) findReverts(ctx context.Context) error {
 			}
 		}
 	}
+	if r.blind {
+		r.later.settled = history.NewPast(Offline(ctx), r.db.reader, history.Version{Bases: r.head.Bases})
+	}
 	return nil
 }
 
-// commitNamed turns the start of a settled root that an import has returned into that of its last commit.
+// commitNamed turns the start of a settled root that an import has returned into that of its last commit. Older builds' reverts name that.
 func (db *DB) commitNamed(start string) string {
 	_ = history.ScanNotes(db.store, returnedPrefix+start, func(_ string, note returned) error {
 		if !note.Import.IsZero() {

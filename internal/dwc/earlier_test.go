@@ -1,11 +1,13 @@
 package dwc
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/knownbug"
@@ -228,4 +230,22 @@ func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *
 			t.Error("the cod is there twice")
 		}
 	})
+}
+
+// aSilentShore notes how long a Get would have waited.
+type aSilentShore struct {
+	tidewater.DB
+	waited time.Duration
+}
+
+func (s *aSilentShore) Get(ctx context.Context, _, _ string) (tidewater.Record, error) {
+	s.waited += op.Timeout(ctx)
+	return tidewater.Record{}, op.ErrUnreachable
+}
+
+func TestSuchRowsAreRefusedAtSeaWithoutAnotherWait(t *testing.T) {
+	db := new(aSilentShore)
+	if err := new(renamed).checkAtSea(t.Context(), db); !errors.Is(err, op.ErrUnreachable) || db.waited == 0 || db.waited > 100*time.Millisecond {
+		t.Errorf("it gives %v after %v", err, db.waited)
+	}
 }

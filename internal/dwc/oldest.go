@@ -117,8 +117,9 @@ func (k *renamed) refusal() error {
 }
 
 // checkAtSea refuses rows whose old ids are out of reach, unless the first has a record under its new one.
+// The dry runs have waited for peers already, so this leaves them next to no time.
 func (k *renamed) checkAtSea(ctx context.Context, db tidewater.DB) error {
-	if _, err := db.Get(op.Within(ctx, time.Second), gjson.GetBytes(k.is, idField).Str, ""); err == nil {
+	if _, err := db.Get(op.Within(ctx, 100*time.Millisecond), gjson.GetBytes(k.is, idField).Str, ""); err == nil {
 		return nil
 	}
 	return op.Unreachable("an older build would have put these rows' event's date into their ids, as in %q, in place of their own. "+

@@ -90,6 +90,12 @@ func (i Info) MayHold(prefix []byte) bool {
 	return false
 }
 
+// MayName is MayHold for the part's own commits.
+func (p Part) MayName(prefix []byte) bool {
+	from, to := (max(p.From, p.First)-p.First)*markSize, min((p.To+1-p.First)*markSize, uint64(len(p.Marks)))
+	return from < to && Info{Marks: p.Marks[from:to]}.MayHold(prefix)
+}
+
 // A Stretch is the commits From to To of one writer.
 type Stretch struct {
 	Writer   record.Writer
