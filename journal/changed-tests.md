@@ -304,3 +304,4 @@ A second reader has checked the first two rows: e678625's test is stricter, and 
 | `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, for its known bug's test | It asks for exit 3 in place of exit 2, which is said only when known, and also that no commit was made. Its boat has no cache |
 | `agreed.txtar` | It is again as it was before c6f76a7, which was [taken back](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit). That commit's four tests went with it, and `TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField` replaces its known bug's, without the later patch |
 | `stationsOf`, in the directory's tests | Yes. Its stations now answer for the roster too, as real ones do. No check changed |
+| `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |
