@@ -42,8 +42,8 @@ const maxEnded = 1000
 // Revert commits, on the head, the undoing of the commit or import whose root is target. It reads each of its records
 // before it, after it and at the head. It passes leftAlone the fields that it doesn't touch, as they have values
 // that were written since or are in conflict. If there is nothing to undo, it commits nothing, and the root is zero.
-func Revert(ctx context.Context, db *DB, target history.Named, message string, leftAlone func(id string, fields []string)) (Reverted, error) {
-	message, err := revertMessage(target.Hash, message)
+func Revert(ctx context.Context, db *DB, target history.Named, text string, leftAlone func(id string, fields []string)) (Reverted, error) {
+	message, err := revertMessage(target.Hash, text)
 	if err := cmp.Or(db.mayWrite(message), err); err != nil {
 		return Reverted{}, err
 	}
@@ -52,7 +52,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
-	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, reverts: map[record.Dot]bool{}, imports: db.newImporter(ImportOptions{})}
+	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, reverts: map[record.Dot]string{}, imports: db.newImporter(ImportOptions{})}
 	defer r.touched.Close()
 	defer r.imports.close()
 	tip, err := r.commitOf(ctx, target)
@@ -65,6 +65,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	if err != nil {
 		return Reverted{}, err
 	}
+	message, _ = revertMessage(r.last.Hash, text) // as other peers can't tell which import a settled root stands for
 	inHead := history.NewPast(ctx, db.reader, head)
 	if !inHead.Has(r.last.Dot) {
 		return Reverted{}, cmp.Or(inHead.Err(), op.BadInput("this peer's head doesn't hold commit %s yet; sync first", r.last.Hash.Short()))
@@ -126,7 +127,6 @@ type reverter struct {
 	inferred    bool          // from a settled root, so they must be an import
 	credited    bool          // they have a credit
 	displaces   bool          // they have a record.Import
-	reimports   bool          // so has the revert, which then needs a writer of its own
 	past        *history.Past // of the last of them, itself included
 	touched     *sheet.Set    // key of a document that they edit → the op, and the digest of its fields
 	edits       *sheet.Iter   // over touched
@@ -134,9 +134,9 @@ type reverter struct {
 	credits     credit.Passed // of those
 	imports     *importer     // has the import log's new entries
 
-	reverts map[record.Dot]bool // whether later commits are
-	blind   bool                // one of those was out of reach
-	later   laterReverts        // once they are needed
+	reverts map[record.Dot]string // what later commits name, if they are
+	blind   bool                  // one of those was out of reach
+	later   laterReverts          // once they are needed
 
 	lines, entries *sheet.Writer // by id
 	result         Reverted
@@ -405,12 +405,6 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 			}
 		}
 		e, left, ended := u.inverse(ctx)
-		if u.needsImport(key, left) {
-			if e, ended, err = u.importAgain(); err != nil {
-				return err
-			}
-			left, r.reimports = nil, true
-		}
 		if e.ID = id; len(left) > 0 {
 			r.leftAlone(string(id), left)
 		}
@@ -465,8 +459,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
-		entry.restores = entry.restores || did == record.Import && u.after.HasConflict() // it writes over the edit that the row agreed with
-		if entry.earlier == entry.digest {                                               // an import that wrote nothing has taken the place of the one that was undone
+		if entry.earlier == entry.digest { // an import that wrote nothing has taken the place of the one that was undone
 			entry.earlier = 0
 		}
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
