@@ -21,7 +21,7 @@ repairs still took up to 40 s. In the three that were read, about 17 s went on t
 
 ## Behind upkeep that is getting somewhere
 The tester of these fixes restarted six stations just after a call, and paused one. `repair --timeout 2s` on the others often exited 3 only after 6.6 s. A trace of the queue showed no wait that went uncounted:
-the upkeep received nodes of the station's share after 1.5, 3.0 and 4.5 s, each time after a stall, and the repair ended 2 s after the last of them. The timeout is for time without progress, so nothing was changed.
+the upkeep received nodes of the station's share after 1.5, 3.0 and 4.5 s, each time after a stall, and the repair ended 2 s after the last of them. The timeout is for time without progress, so that is no bug, and nothing was changed.
 
 ## Still open
 A repair that has the turn still sits out one wait after another: for the likely holders, a search, the commits, a replay, a rebuild, and then some of those for older roots. Each has the whole timeout.

@@ -8,4 +8,4 @@
 
 **Test.** `TestARescueKeepsTheValuesOfADeletedRecordThatIsCrowdedAndMuchEdited`.
 
-**Cost.** Those values are all written anew, which can make more conflicts than a sync would have. Over 1,022 shares must be [committed in parts](a-rescue-in-parts-undoes-a-delete.md).
+**Cost.** Those values are all written anew, which can make more conflicts than a sync would have. That is no bug, as every value is kept and each conflict is listed. Over 1,022 shares must be [committed in parts](a-rescue-in-parts-undoes-a-delete.md).

@@ -4,7 +4,7 @@
 
 **Cause.** The patch that stands for a field that was left out was made for no import's fields, as it could replace a value that the import had spared.
 
-**Fix.** It is made for those too, unless the field has a settled value. That one is still in conflict with the import's, though the rescue then shows the import's.
+**Fix.** It is made for those too, unless the field has a settled value. That one is still in conflict with the import's, though the rescue then shows the import's. That is no bug, as both values are kept and listed.
 
 **Test.** `TestARescueKeepsTheConflictOfAnImportedFieldThatAnothersImportLeftOut` in `internal/atlas`.
 

@@ -1,6 +1,6 @@
 # A restored station revoked the member that used to have a name
 
-It had no reproduction, and was found with real processes, in an attempt to break [the fix of names](a-name-from-another-folder-is-lost.md).
+Found by a tester, with real processes, in an attempt to break [the fix of names](a-name-from-another-folder-is-lost.md).
 
 **How it showed.** After a backup, a boat was renamed and another was given its name. The founder was restored, and the other stations were silent for 4 s. `revoke NAME` exited 0, and had shut out the first boat for good.
 

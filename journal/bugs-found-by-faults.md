@@ -64,7 +64,7 @@ Found by reading the code for what it takes on a member's word, and then attacki
 | A call that named made-up roots held the side lane | The lane itself searched for their commits, 4 s for each | `TestRootsThatCannotBeHadHoldUpNobody` |
 | A reader got a revoked boat's commits settled | That search skipped the hand-over's checks | `TestARevokedBoatsCommitsDoNotComeInThroughAReader` |
 | Stuck commits outlived their calls without limit, and could take all of an inbox's slots | Nothing told them from commits that could settle | `TestStuckCommitsDoNotCrowdOutOneThatWasHandedOver` |
-| 70 patches of 1 MB made a root with a leaf that no store can read, and an honest large call after it had not ended a minute later | Stations store leaves by their compressed size | `internal/settle`: `TestARecordCannotOutgrowALeaf`. The attack itself takes two CPU-minutes under the race detector, so the test is of the limit alone |
+| 70 patches of 1 MB made a root with a leaf that no store can read, and an honest large call after it had not ended a minute later | Stations store leaves by their compressed size | `internal/settle`: `TestARecordCannotOutgrowALeaf`, since replaced by `TestAnyNumberOfConcurrentValuesSettle`. The attack itself takes two CPU-minutes under the race detector, so the test is of the limit alone |
 | A builder held any amount of one record's edits in memory (seen in the code; not run to exhaustion) | They are sorted by id alone, and then read whole | `internal/settle`: `TestTheEditsOfOneRecordTakeBoundedMemory` |
 | A run could be listed many times in a call, and a tree in a walk | Each was worked on again | `TestForgedCommitsAreRefused`, `TestARequestCannotNameOneTreeManyTimes` |
 | A reader made a station take the others to be down | A true node that didn't fit the reader's description was blamed on its source | `TestAReaderCannotMakeAStationDistrustTheOthers` |
@@ -100,7 +100,7 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 | Two witnesses on old disks called a stale root fresh (the checker's `amnesia`) | After 4 s a witness made do with others that had not caught up either | `TestTwoWitnessesOnOldDisksCallNoStaleRootFresh` |
 | With two witnesses down, a restart of a third ended freshness | It couldn't prove that its disk was its own | `TestWitnessesThatOnlyRestartedVoteWhileTwoAreDown` |
 | When the witnesses became fewer, a majority might never have seen a fresh root (found by reading) | Only newcomers caught up | `TestFewerWitnessesCatchUpWithTheEarlierOnes` |
-| A ballot counted although its witness had since lost its disk (found by reading) | Ballots didn't say in which life they were cast | `TestABallotFromAnEarlierLifeIsStruckOut` |
+| A ballot counted although its witness had since lost its disk (found by reading) | Ballots didn't say in which life they were cast | `TestABallotFromAnEarlierLifeIsStruckOut`, which went when e36b4d6b moved the tally to `internal/station/quorum` |
 
 ## A call that could not settle never ran out of time
 
@@ -128,13 +128,13 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Cause:** a station deferred a writer's later, carried commits. The boat then took all of that writer's commits out of its head,
   though its own built on the earlier ones. Giving up a refused writer had the same flaw.
   The first fix still shrank the head for a moment where nothing built on them (promise 8), as an independent reading showed.
-- **Tests:** `TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn`, `TestDeferringACarriedRunDoesNotShrinkTheHead`.
+- **Tests:** `TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn`, `TestDeferringACarriedRunDoesNotShrinkTheHead`, since replaced by `TestAPendingCommitIsNeverDeferred`.
 
 ## A silent coordinator held a call for ever
 
 - **Seen:** at 151088d, seed 7007: a hostile coordinator answered pings, and never a request to settle (promise 14).
 - **Cause:** 1b746b2 spared the coordinator its notice a second for each request, and had the asking station say "working" by itself, without end.
-- **Fix:** a notice every 8 s, and 16 s without one is a failure. **Test:** `TestARequestLeavesACoordinatorThatSaysNothing`.
+- **Fix:** a notice every 8 s, and 16 s without one is a failure. **Test:** `TestARequestLeavesACoordinatorThatSaysNothing`, which went with the rounds (01955d57).
 
 ## A wiped station was still checking its share after 90 s
 
@@ -254,7 +254,7 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 | `TestCollectionIsSafeBesideRoundsAndQueries` | Unchanged; the second's allowance cured only one of its two failures. With 100 ms added before a head moves, it failed 1 run of 12 without the allowance and none with it. With 4 s added between resolving the head and reading it, it still failed 5 of 12, and none once reads held the head |
 | `TestAChangeMovesAFewShares` | Groups did make its predecessor false. But it allowed up to twice what is moved, and now allows a tenth more. It fails if bids depend on a station's place in the roster, or without the jump hash |
 | `TestVerifyAshoreFailsOverAndChecksCopies` | The old one did race with mending. The new one had lost the flipped bit, could pass without the pass over the other copies, and still raced with the scrub. With these put right, a build that ignores damage to the other copies fails 8 of 8 |
-| The hostile `Cells` in `TestAStationThatAnswersGarbageIsPassedOver` | They never reach the grid: the test passes with the bounds checks removed. `TestCellsThatDoNotFitTheGridAreHarmless` does not |
+| The hostile `Cells` in `TestAStationThatAnswersGarbageIsPassedOver` | They never reach the grid: the test passes with the bounds checks removed. `TestCellsThatDoNotFitTheGridAreHarmless` did not, and was removed in f3af9148 |
 | The checker's acceptance of `"truncated": true` | Any history, even an empty one, could be cut short in a run with short retention. Now only beyond the documented 250,000 edits |
 | `TestACallWhoseEpochsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
 | `TestPaddingIsBoundedByTheUploadAndByALimit` | After a stall its boat dialled again, by the roster's address and so past the delay, and rightly got no padding. The roster now has the delayed address. With the process stopped at random it failed often, and now passes 480 runs of 480 |

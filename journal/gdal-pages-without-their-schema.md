@@ -18,4 +18,4 @@ The tester of that fix found these, now mended:
 
 **Cost.** At sea `-spat` is not enough for GDAL: the address needs a filter, as the documents say. An open layer stays at its root. A link with a `view` does not outlast a restart.
 
-**Limits.** A request that never reaches the server is not known to have failed.
+**Limits.** A request that never reaches the server is not known to have failed. That is no bug of the server's: its pages are then right, and it is GDAL that guesses their fields without a word.

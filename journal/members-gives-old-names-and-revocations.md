@@ -15,3 +15,8 @@
 
 **Cost.** A round trip more between stations. One or two more for a boat that has news to fetch, or whose station is older than protocol 6, which gains two fields.
 A peer that has no room to save the news fails, where it gave the old answer. An older station passes on only the names and revocations that it has itself.
+
+## Still open
+Names are taken in by saving them, so this fix made `members` fail on a disk with no byte free, once there is a new name (`TestKnownBugADiskWithNoByteFreeCannotListTheMembers`).
+A witness that can't save one doesn't count either. With one of three that full and another down, no peer gets the whole list (`TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted`).
+The fix stays, as the old answer was wrong. To answer from names that are held only in memory was not tried.

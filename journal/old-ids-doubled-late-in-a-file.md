@@ -4,8 +4,12 @@
 
 **Cause.** The check kept only the first 8 MB of such rows.
 
-**Fix.** It takes them 8 MB at a time. A later batch refuses the file if one of its rows has a record under its old id, and none under its new one. At sea the file still goes by its first rows, [as before](old-ids-doubled-after-one-new-row.md#still-open).
+**Fix.** It takes them 8 MB at a time. A later batch refuses the file if one of its rows has a record under its old id, and none under its new one.
 
 **Test.** `TestSuchRowsAreNotDoubledAfterManyNewOnes` in `internal/dwc`.
 
 **Cost.** A dry run for each 8 MB of such rows. Other files pay nothing.
+
+## Still open
+At sea the file still goes by its first 8 MB of such rows. If those pass, later ones whose old ids are out of reach are doubled (`TestKnownBugSuchRowsAreDoubledAtSeaIfTheyComeLateInAFile`).
+They look like rows that were added to a log, [as in a small file](old-ids-doubled-after-one-new-row.md#still-open).

@@ -201,7 +201,7 @@ The same person reviewed two changes to tests, against builds that were broken o
 | Change | Finding |
 |---|---|
 | The judge's `History.Foreign` (4c487d1) | As strict. The checker's own runs never set it. In `tools/scale` it tells roots apart only by the voyages that their markers show; made to tell all roots apart, it fails that tool's test. One gap: a settled root that a probe first sees in a query, after a `sync` that failed, may not have its voyages read, and is then not compared with those that have |
-| The message in `TestAWrongShippedCopyIsFoundAndMendedUnread` (fe4475f, 795abcf) | As strict: it ships the same wrong frame, and fails if arrivals are not checked at all. But its segment is one leaf, so it passes if only segments are checked, and not frames. It also passes if the check doesn't call `Damaged`, and it sends nothing among the compressed deltas |
+| The message in `TestAWrongShippedCopyIsFoundAndMendedUnread` (fe4475f, 795abcf), since replaced by `TestAWrongCopyIsFoundAndMendedUnread` | As strict: it ships the same wrong frame, and fails if arrivals are not checked at all. But its segment is one leaf, so it passes if only segments are checked, and not frames. It also passes if the check doesn't call `Damaged`, and it sends nothing among the compressed deltas |
 
 ## A second independent check, which also failed
 

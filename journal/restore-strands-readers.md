@@ -11,4 +11,4 @@ as its head would lose commits that a boat may yet bring back.
 
 **Test.** `TestAReaderIsToldThatARestoreHasLostItsRoot`.
 
-**Cost.** A reader whose base the station doesn't list makes it search every three seconds of the call, as a boat does. If all the commits can be found but no writer has brought them in, its `sync` still exits 3.
+**Cost.** A reader whose base the station doesn't list makes it search every three seconds of the call, as a boat does. If all the commits can be found but no writer has brought them in, its `sync` still exits 3. That is no bug, as the root is not lost, and waits for a writer's call.

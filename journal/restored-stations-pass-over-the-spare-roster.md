@@ -1,6 +1,6 @@
 # Restored stations passed over the spare roster
 
-Covers `operator-successor-restored-beside-is-alone` and `operator-two-restored-stations-say-fresh`. Found by the tester of the operator's tools.
+Found by the tester of the operator's tools.
 
 **How it showed.** In both cases `query` gave old records, `sync` said `fresh`, and a shared tag was given to a second root.
 - The founder had retired. Its successor was restored beside its old folder, to when it was the only station.

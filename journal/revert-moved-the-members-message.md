@@ -8,4 +8,4 @@
 
 **Test.** `TestARevertsMessageBeginsAsItWasGiven`, `TestOnlyTheMarkTellsARevert` in `internal/atlas`.
 
-**Cost.** The text may have 4,074 bytes, not 4,096. A commit whose message is made by hand in exactly one of those forms still passes for a revert.
+**Cost.** The text may have 4,074 bytes, not 4,096. A commit whose message is made by hand in exactly one of those forms still [passes for a revert](revert-misjudges-later-commits.md#still-open).

@@ -1,6 +1,6 @@
 # `revoke` picked either of two members with one name
 
-It had no reproduction, and was found in an attempt to break [the fix of names](a-name-from-another-folder-is-lost.md).
+Found by a tester, in an attempt to break [the fix of names](a-name-from-another-folder-is-lost.md).
 
 **How it showed.** A folder with the atlas key that is at sea, or was restored, doesn't know of every name, and can give one again. `revoke NAME` then exited 0, and shut out one of the two for good, by chance. `name` renamed either.
 

@@ -12,4 +12,7 @@ It is then checked as a corrected row is, so it can't bring back in silence what
 **Test.** `TestTheSameFileChangesNothingOnceAnUnrelatedCommitHasLeftTheHead` and `TestARowThatCountsAgainDoesNotBringBackWhatAPutRemoved`.
 
 **Cost.** Such an entry is longer, by about 80 bytes (folder 5). A row that was let go of is refused if its record now lacks one of its fields, with a word on what to do.
+
+## Still open
 An entry of an older build lists no commits, nor does that of a record with too many values to list. Those are still let go of when any commit leaves, so corrections of them become conflicts, or the import is refused.
+To keep them could leave a row out in silence. `TestKnownBugARowThatListsNoCommitsCountsAgainWhenAnyLeavesTheHead` shows it, on such an entry alone.

@@ -1010,6 +1010,17 @@ func TestKnownBugARowThatAPatchShowedCountsAgainAfterARepair(t *testing.T) {
 	})
 }
 
+// An older build's entry in the import log is like this one, which lists no commits. See journal/same-file-undoes-corrections.md.
+func TestKnownBugARowThatListsNoCommitsCountsAgainWhenAnyLeavesTheHead(t *testing.T) {
+	knownbug.Expect(t, "it is let go of", func(t *testing.T) {
+		l := newLedger(t)
+		l.commit(put("h", `"x":1`))
+		if (importEntry{flags: entryHeld, borrowed: true}).lostLender(history.NewPast(ctx, l.reader, l.Head())) {
+			t.Error("it is let go of, though the head has the commit that showed it")
+		}
+	})
+}
+
 type withoutHistory struct{ Network }
 
 func (withoutHistory) Runs(context.Context, []history.Stretch) ([]history.Info, error) {

@@ -2,8 +2,10 @@ package atlas
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -67,4 +69,60 @@ func TestARescueShowsTheCorrectionOfASetAsidePatch(t *testing.T) {
 	if got := l.rescuedTo(station); got != doc("h", `"x":4,"y":5,"z":"a"`) {
 		t.Errorf("the rescue gives %s", got)
 	}
+}
+
+// See journal/set-aside-patches-in-a-rescue.md, for this and the next two.
+func TestKnownBugARescueDropsASetAsidePatchBeforeItsDelete(t *testing.T) {
+	knownbug.Expect(t, "the rescue gives .*, and a sync .*\"x\":2", func(t *testing.T) {
+		l := newLedger(t)
+		station, twin, other := l.sea.peers[0], l.sea.add(), l.sea.add()
+		station.commit(put("old", ""))
+		check(t, l.Advance(ctx, station.settle()))
+		l.offline.Store(true)
+		lost := l.commit(put("h", `"x":1`))
+		check(t, l.sealInTurn(ctx))
+		l.commit(patch("h", `"x":2`))
+		l.commit(remove("h"))
+		l.lose(lost)
+		l.rescuedTo(station)
+		l.offline.Store(false)
+		twin.settle(l.Head().With(l.Holdings().Carried...))
+		other.commit(put("h", `"y":3`)) // which brings the record back
+		revived := func(p *peer) string {
+			p.settle(other.Head())
+			return p.all(p.Head())["h"]
+		}
+		if got, want := revived(station), revived(twin); got != want {
+			t.Errorf("the rescue gives %s, and a sync %s", got, want)
+		}
+	})
+}
+
+func TestKnownBugARescueListsASetAsidePatchBesideItsCorrection(t *testing.T) {
+	knownbug.Expect(t, `the conflicts are \[h.z (3 4|4 3)\]`, func(t *testing.T) {
+		l, station, other := setsAside(t, patch("h", `"z":3`))
+		must(l.Import(ctx, lines(doc("h", `"x":4`)), ImportOptions{}))
+		l.commit(patch("h", `"z":4`))
+		must(other.Import(ctx, lines(doc("h", `"x":4`)), ImportOptions{}))
+		swap(other, l.peer)
+		l.ReconcileAtSea(ctx)
+		l.rescuedTo(station)
+		if got := conflictsAt(station); len(got) > 0 {
+			t.Errorf("the conflicts are %s", got)
+		}
+	})
+}
+
+func TestKnownBugASyncListsASetAsideValueInALaterConflict(t *testing.T) {
+	knownbug.Expect(t, "the replaced value is listed", func(t *testing.T) {
+		l, station, _ := setsAside(t, patch("h", `"z":3`))
+		l.commit(put("h", `"z":4`))
+		must(l.Import(ctx, lines(doc("h", `"z":5`)), ImportOptions{}))
+		l.offline.Store(false)
+		check(t, l.Advance(ctx, station.settle(l.Head().With(l.Holdings().Carried...))))
+		must(l.Reconcile(ctx))
+		if got := strings.Join(conflictsAt(l.peer), ", "); strings.Contains(got, "3") {
+			t.Errorf("the replaced value is listed: %s", got)
+		}
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo(t *testing.T) {
@@ -50,6 +52,43 @@ func TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo(t *testing.T) {
 		}
 		mustGet(t, s, leaf)
 	}
+}
+
+// See journal/a-bad-sector-during-gc-drops-kept-data.md.
+func TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt(t *testing.T) {
+	knownbug.Expect(t, "the leaf is dropped", func(t *testing.T) {
+		var first, second atomic.Bool
+		mem, r := vfs.NewMem(), seeded(1)
+		older, node, leaf := New(noise(r, 4*sectorSize)), New(noise(r, 4*sectorSize)), New(noise(r, 2*sectorSize))
+		s := mustOpen(t, mem, roomy)
+		check(t, errors.Join(s.Put(older, Chunk{}), s.Close()))
+		disk := withBadSector(mem, &first, s.shelf.get(1).path, sectorSize)
+		collect := func() {
+			_, err := s.Sweep(t.Context(), Sweep{Since: time.Now().Add(time.Hour), Wary: true, Mark: func(keep, _ func(Hash) bool) error {
+				keep(older.Hash)
+				keep(node.Hash)
+				_, _ = GetOne(t.Context(), s, older.Hash)
+				if _, err := GetOne(t.Context(), s, node.Hash); err == nil {
+					keep(leaf.Hash)
+				}
+				return nil
+			}})
+			check(t, err)
+		}
+		first.Store(true)
+		s = mustOpen(t, disk, roomy)
+		collect()
+		check(t, s.out.roll(s.out.pack))
+		time.Sleep(time.Millisecond) // so that the clock has moved
+		check(t, errors.Join(s.Put(node, Chunk{}), s.Put(leaf, Chunk{})))
+		disk = withBadSector(disk, &second, s.out.pack.path, sectorSize)
+		check(t, s.Close())
+		s = mustOpen(t, disk, roomy)
+		second.Store(true)
+		if collect(); !s.Has(leaf.Hash) {
+			t.Error("the leaf is dropped")
+		}
+	})
 }
 
 // A rebuild of the index renews the time of every chunk, as the replay after a crash does for those that were moved.

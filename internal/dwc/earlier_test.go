@@ -245,6 +245,26 @@ func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *
 	})
 }
 
+// The first batch passes at sea, as the boat has imported it. See journal/old-ids-doubled-late-in-a-file.md.
+func TestKnownBugSuchRowsAreDoubledAtSeaIfTheyComeLateInAFile(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "there twice", func(t *testing.T) {
+		const ids = "scientificName,eventDate"
+		var rows string
+		for n := range maxRenamed/900_000 + 1 {
+			rows += fmt.Sprintf("cruise,Ling%d,2020,3,5,%s\n", n, strings.Repeat("x", 900_000))
+		}
+		boat, sail := voyage(t)
+		must(t, bringDated(t, boat, ids, rows))
+		sail()
+		_, err := boat.Collect(t.Context()) // which empties the cache
+		must(t, err)
+		if bringDated(t, boat, ids, rows+"cruise,Cod,2020,3,4,\n") == nil {
+			t.Error("the cod is there twice")
+		}
+	})
+}
+
 // aSilentShore notes how long a Get would have waited.
 type aSilentShore struct {
 	tidewater.DB

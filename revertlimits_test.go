@@ -1,0 +1,42 @@
+package tidewater
+
+import (
+	"strings"
+	"testing"
+
+	"tidewater/internal/knownbug"
+)
+
+// The tests of this file are told of in journal/revert-misjudges-later-commits.md.
+
+func TestKnownBugARevertPassesOverTheRevertOfACommitThatNobodyKnows(t *testing.T) {
+	knownbug.Expect(t, "the values are .*a.x=1", func(t *testing.T) {
+		d := newDesk(t)
+		d.on("", putA(`"x":1`))
+		deleted := d.on("", deleteA)
+		d.undo(deleted)
+		// This is what a revert of the put leaves, but for the root that it names.
+		must(d.Commit(patient, strings.NewReader(deleteA), CommitOptions{Message: "Revert 0123456789ab"}))
+		d.undo(deleted)
+		holdsValues(t, d.Peer, "")
+	})
+}
+
+func TestKnownBugUndoingACreationDeletesARecordThatALaterCommitLeftAsItWas(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ first, later string }{
+		"an unset":       {putA(`"x":1`), `{"op":"patch","id":"a","unset":["y"]}`},
+		"a put of an id": {`{"op":"put","doc":{"occurrenceID":"a"}}`, `{"op":"put","doc":{"occurrenceID":"a"}}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "the record is deleted", func(t *testing.T) {
+				d := newDesk(t)
+				made := d.on("", c.first)
+				d.on("", c.later)
+				if r := d.undo(made); len(sightOf(d.Peer).docs) == 0 {
+					t.Errorf("the record is deleted, and it lists %v", r.LeftAlone)
+				}
+			})
+		})
+	}
+}
