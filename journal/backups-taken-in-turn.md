@@ -9,7 +9,7 @@ other boats' commits never settled, and neither `repair` nor `recompute` helped,
 The others took that head, and nothing could ever replace it but a root that holds it. Emptying the last station is no way out: under load every backup has a later head than the one before.
 
 **Fix.** `repair --back-to ROOT` makes the folder of a stopped station forget the roots that ROOT doesn't hold. It then counts as an old disk, so if one station is left out,
-all get the later roots back. It deletes no commit. The station's own notes that rely on its head only growing go too: with its import log, it would leave out rows that it had imported since.
+all get the later roots back. It deletes no commit. The station's own notes that rely on its head only growing go too. Its import log is [taken back](going-back-forgets-imports.md), or it would leave out rows that it had imported since.
 The operator's guide says how to take a backup of one moment, and how to restore one that isn't. A rebuild that lacks commits points there.
 
 **Tests.** `TestStationsThatWereBackedUpInTurnGoBackToAWholeRoot`, `TestAStationThatGoesBackAloneGetsTheLaterRootsAgain` and `TestGoingBackRefusesWhatItCannotDoSafely`. With six real processes it was tried

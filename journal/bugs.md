@@ -37,6 +37,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A boat with many commits could never hand them over](long-voyage-can-never-be-handed-over.md)
 - [After a full restore, boats were told for ever that their commits were safe](restored-stations-strand-boats.md)
 - [Backups that were taken in turn had a head that could never be read](backups-taken-in-turn.md)
+- [After `repair --back-to`, a station's next import undid corrections](going-back-forgets-imports.md)
 - [After a full restore, a tag could be shared for a root that no station had](restore-leaves-dead-tags.md)
 - [After a full restore, a reader was never told that its root was lost](restore-strands-readers.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)

@@ -1,12 +1,17 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
+	"slices"
+	"strings"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // ErrPending matches a GoBack that would give up pending commits, and was not allowed to.
@@ -58,7 +63,7 @@ func (db *DB) GoBack(ctx context.Context, b *chunk.Batch, root history.Root, dro
 			return 0, ErrPending
 		}
 		next = state{Head: history.Settled(root.Hash)}
-		if err := db.forgetOwnPast(b); err != nil {
+		if err := cmp.Or(db.forgetOwnPast(b), db.takeImportLogBack(ctx, b, root, isLater)); err != nil {
 			return 0, err
 		}
 	}
@@ -83,7 +88,7 @@ func (db *DB) GoBack(ctx context.Context, b *chunk.Batch, root history.Root, dro
 
 // forgetOwnPast deletes the notes that rely on the head never losing a commit. An empty disk has none of them either.
 func (db *DB) forgetOwnPast(b *chunk.Batch) error {
-	for _, key := range []string{importLogKey, logStartKey, caughtUpKey, spareCopiesKey, uncheckedRowsKey, shoreRootKey, pinsKey} {
+	for _, key := range []string{caughtUpKey, shoreRootKey, pinsKey} {
 		b.Delete(key)
 	}
 	for _, prefix := range []string{outgrownPrefix, copiedPrefix} {
@@ -92,4 +97,52 @@ func (db *DB) forgetOwnPast(b *chunk.Batch) error {
 		}
 	}
 	return nil
+}
+
+// takeImportLogBack keeps the import log if root holds all that it rests on. Otherwise
+// the log lets go of its rows, and catches up with root's imports as a backup's does.
+func (db *DB) takeImportLogBack(ctx context.Context, b *chunk.Batch, root history.Root, isLater func(history.Version) (bool, error)) error {
+	var made []history.Tip
+	if last := db.state.Imports.Tip; last.Seq > 0 {
+		made = append(made, last)
+		noteMade(b, last.Writer, last.Seq) // an older build did not
+	}
+	err := history.ScanNotes(db.store, madePrefix, func(key string, seq uint64) error {
+		w, _ := hex.DecodeString(strings.TrimPrefix(key, madePrefix))
+		if len(w) == len(record.Writer{}) && db.cfg.Signer != nil && hasMark(record.Writer(w), db.cfg.Signer.PublicKey()) {
+			made = append(made, history.Tip{Writer: record.Writer(w), Seq: seq})
+		}
+		return nil
+	})
+	decidedOn, _, noteErr := history.ReadNote[history.Version](db.store, decidedOnKey)
+	later, laterErr := isLater(decidedOn)
+	if laterErr != nil && !slices.ContainsFunc(decidedOn.Bases, func(h chunk.Hash) bool { return !db.isCollected(h) }) {
+		later, laterErr = false, nil // it is older than any root that one can go back to
+	}
+	inRoot := history.NewPast(ctx, db.store, history.Settled(root.Hash))
+	later = later || slices.ContainsFunc(slices.Concat(made, decidedOn.Tips), func(t history.Tip) bool { return inRoot.Seq(t.Writer) < t.Seq })
+	if !later && cmp.Or(err, noteErr, laterErr, inRoot.Err()) == nil {
+		return nil
+	}
+
+	for _, t := range made {
+		b.Delete(madePrefix + t.Writer.String())
+	}
+	for _, key := range []string{importLogKey, decidedOnKey, logStartKey, spareCopiesKey, uncheckedRowsKey} {
+		b.Delete(key)
+	}
+	m := db.newImporter(ImportOptions{})
+	defer m.close()
+	log, err := db.importLog()
+	if err != nil || log.root.IsZero() {
+		return nil // to lose it is safe
+	}
+	entries := m.entries.NewWriter()
+	err = log.each(ctx, anyEntry, func(id []byte, e importEntry) error {
+		return entries.Add(id, importEntry{flags: e.flags & entryRepeat, earlier: unknownRow, variant: e.variant, earlierVariant: e.standingVariant()}.append(nil))
+	})
+	if err = cmp.Or(err, entries.Close()); err != nil || m.entries.Rows() == 0 {
+		return err
+	}
+	return m.updateLog(ctx, b, record.Dot{})
 }

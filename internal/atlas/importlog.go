@@ -25,6 +25,9 @@ const importLogKey = "imported"
 // logStartKey holds the settled root under the first import, unless an older build made that.
 const logStartKey = "imported-since"
 
+// decidedOnKey holds the head against which the log's newest entries were decided. An import that wrote nothing leaves no other trace.
+const decidedOnKey = "imported-on"
+
 // spareCopiesKey is set while the log may hold entries with entrySpare.
 const spareCopiesKey = "spare-copies"
 
@@ -262,11 +265,14 @@ func (l *importLog) get(ctx context.Context, id []byte) (_ importEntry, err erro
 	return importEntry{}, err
 }
 
+// anyEntry stands for a flag that all entries have.
+const anyEntry = 0
+
 // each passes f the entries that have a flag, but for those that are lost.
 func (l *importLog) each(ctx context.Context, flag byte, f func(id []byte, e importEntry) error) error {
 	err := l.store.Steadily(func() error {
 		return prolly.Scan(ctx, l.store, history.Tree(l.root), prolly.Spans{{}}, func(id, value []byte) error {
-			if e := readImportEntry(value); e.flags&flag != 0 {
+			if e := readImportEntry(value); e.flags&flag != 0 || flag == anyEntry {
 				return f(id, e)
 			}
 			return nil
@@ -309,6 +315,9 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
 	m.noteStart(ctx, b)
+	if len(m.was.Head.Bases) > 0 {
+		b.Set(decidedOnKey, history.Marshal(m.was.Head))
+	}
 	if last := m.was.Imports.Tip; last.Seq > 0 && last.Writer != first.Writer {
 		noteMade(b, last.Writer, m.lastMade(last.Writer)) // an older build did not
 	}
