@@ -1,10 +1,13 @@
 package tidewater
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
@@ -86,6 +89,83 @@ func TestStationsThatWereBackedUpInTurnGoBackToAWholeRoot(t *testing.T) {
 		t.Error("the commit of a boat that came back has not settled again")
 	}
 	f.awaitAllCopies()
+}
+
+func TestGoingBackKeepsTheImportsThatItsRootHolds(t *testing.T) {
+	t.Parallel()
+	importSome := func(p *testPeer, from, to int) { must(p.Import(patient, sightings(from, to), ImportOptions{})) }
+	for name, since := range map[string]func(office, boat *testPeer){
+		"another's commit": func(_, boat *testPeer) { boat.settleFresh(9) },
+		"an import":        func(office, _ *testPeer) { importSome(office, 9, 10) },
+		"an import that wrote nothing": func(office, boat *testPeer) {
+			boat.settleFresh(9)
+			office.sync()
+			importSome(office, 9, 10)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, s := witnesses(t, 1)
+			office, boat := s[0], f.join("boat")
+			importSome(office, 0, 2)
+			importSome(office, 2, 4)
+			office.commit(patch(0, `"count":77`), remove(1))
+			office.sync()
+			boat.sync()
+			boat.commit(patch(2, `"count":78`))
+			boat.sync()
+			root := office.sync().Root
+			since(office, boat)
+			office.sync()
+			stop(office)
+			must(office.goBack(root, false))
+			start(office)
+			office.sync()
+			if _, err := office.Import(patient, sightings(0, 4), ImportOptions{}); err != nil || office.sync().Root != root {
+				t.Errorf("the same rows were not left out: %v", err)
+			}
+			if importSome(office, 9, 10); !office.has(idOf(9)) {
+				t.Error("a row that was given up was left out")
+			}
+		})
+	}
+}
+
+func TestAReaderIsToldOfARootThatTheStationsWentBackFrom(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 2)
+	f.load(10)
+	reader := f.join("reader")
+	s[0].settleFresh(settledSince)
+	f.awaitAllCopies()
+	reader.sync()
+	stop(s...)
+	for _, p := range s {
+		must(p.goBack(f.loaded, false))
+	}
+	start(s...)
+	f.awaitAllCopies()
+	reader.isToldWithoutATimeout()
+}
+
+func TestASyncWithoutATimeoutIsToldThatItsRootIsLost(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	boat := f.join("boat")
+	restoreAll := f.backUpAll()
+	s[0].settleFresh(1)
+	boat.sync()
+	restoreAll()
+	boat.isToldWithoutATimeout()
+}
+
+func (p *testPeer) isToldWithoutATimeout() {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second) // which the call doesn't see as one
+	defer cancel()
+	if _, err := p.Sync(ctx, SyncOptions{}); err == nil || !strings.Contains(err.Error(), "join in a new folder") || !must(p.Status(patient)).BaseLost {
+		p.t.Fatalf("the sync ended with: %v", err)
+	}
 }
 
 func TestAStationThatGoesBackAloneGetsTheLaterRootsAgain(t *testing.T) {

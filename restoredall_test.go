@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/knownbug"
+	"tidewater/internal/member"
 )
 
 // backUpAll copies all stations at one moment, and returns a function that restores and starts them.
@@ -73,6 +76,19 @@ func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 		t.Errorf("sharing a root that no station in reach has ended with: %v", err)
 	}
 	must(boat.ShareTag(patient, "second", ""))
+}
+
+func TestALargeFleetSaysOfAnOldClaimThatNoStationKnowsItsRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, member.SmallFleet+1, 5)
+	boat, at := f.join("boat"), f.stations[0].self.ID()
+	boat.sync()
+	c := exchange.Claim{Tags: map[string][]chunk.Hash{"paper": {chunk.Sum([]byte("lost"))}}}
+	eventually(t, "the claim was taken", func() bool { _, err := boat.x.ClaimAt(patient, at, c); return err == nil })
+	eventually(t, "all stations had denied knowing the root", func() bool {
+		answer, err := boat.x.ClaimAt(patient, at, c)
+		return err == nil && len(answer.Unknown) == 1 && answer.Everyone
+	})
 }
 
 func TestAReaderIsToldThatARestoreHasLostItsRoot(t *testing.T) {

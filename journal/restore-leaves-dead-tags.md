@@ -14,6 +14,12 @@ Otherwise `tag --share` exits 3, and a tag is late only if it was so before. Roo
 
 **Cost.** `ClaimAnswer.Unknown` and `Everyone`, in protocol 6. Older boats are told nothing, and can still share such a root. A root can't be shared while all stations that know it are out of reach.
 
+## In a large fleet
+
+The tester of that fix found that all stations were asked only when a claim was news, and after that only the witnesses. So if one was down at the first call, the tag was never called late.
+Now all are asked whenever none is down and the station doesn't know a claimed root, other than a merge. That costs such a member's syncs a message to every station, until it deletes the tag.
+`TestALargeFleetSaysOfAnOldClaimThatNoStationKnowsItsRoot`.
+
 ## Still open
 
 The lost root is not made again, although its commits may be ashore. So a shared tag from after the backup can't be read, and only a member who has it as a tag of its own is told.

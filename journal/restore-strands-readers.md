@@ -11,4 +11,15 @@ as its head would lose commits that a boat may yet bring back.
 
 **Test.** `TestAReaderIsToldThatARestoreHasLostItsRoot`.
 
-**Cost.** A reader whose base the station doesn't list makes it search every three seconds of the call, as a boat does. If all the commits can be found but no writer has brought them in, its `sync` still exits 3.
+**Cost.** A reader whose base the station doesn't list makes it search every three seconds of the call, as a boat does.
+
+## Two gaps
+
+Both were found by the tester of that fix.
+
+- **After `repair --back-to`** all the commits are still on the shelves, so the root was not called lost, and nothing settles them on a reader's word. Its `sync` exited 3 for ever.
+  Now a reader is also told if the head lacks some of them, and every other station says that it has not heard of the root. `TestAReaderIsToldOfARootThatTheStationsWentBackFrom`.
+- **Without `--timeout`** a boat or reader waited for ever, as it acted on the notice only when its time ran out. So did a serving peer's own syncs.
+  Such a call now notes the lost base at once, and ends at the third notice. `TestASyncWithoutATimeoutIsToldThatItsRootIsLost`.
+
+**Cost.** A call without a timeout waits only about ten seconds for a boat that has the commits. A reader's search also asks every station about the root.

@@ -63,6 +63,8 @@ type call struct {
 	early      bool              // a station has said that some parts had settled before
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
+	toldLost   int               // how often a station has said so
+	endless    bool              // it has no timeout
 	furthest   op.Furthest[uploadTo]
 	hopeful    bool   // it has got somewhere since its last setback
 	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
@@ -80,8 +82,13 @@ var errBaseLost = errors.New("this peer's root holds commits that no station has
 	"so nothing that builds on it can settle. If another boat made those commits, sync again while that boat is in port and serving. " +
 	"Otherwise save this peer's edits with pending --edits, join in a new folder, and commit them there")
 
-var errReadersBaseLost = errors.New("this reader's root holds commits that no station has, as when the stations have been restored from a backup, " +
+var errReadersBaseLost = errors.New("this reader's root holds commits that no station's root has, as when the stations have been restored from a backup, " +
 	"so it can't move on. Sync again once the boats that made those commits have synced, or join in a new folder")
+
+// lostNotices is how often a call without a timeout hears that its base is lost before it ends. A boat with the commits may be about to attend.
+const lostNotices = 3
+
+var errStaysLost = op.Unreachable("the base stays lost")
 
 // Sync hands over the pending and carried commits, waits for a root that holds
 // them, and moves the head there. first, unless it is zero, is the station to
@@ -124,6 +131,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 
 // run makes attempts until one ends the call, and takes in the roster that comes with the result.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
+	c.endless = op.Timeout(ctx) == 0
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -135,7 +143,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		repeated := c.uploaded.Load()
 		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
 		report.uncounted = report.uncounted || c.early || err != nil
-		if err == nil || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
+		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
 		// A link that broke says nothing against the station, which has what was sent so far.
@@ -456,7 +464,12 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			c.handedOver, c.lost, settling = true, false, true
 		}
 		if n.Lost {
-			c.lost, c.lacks = true, n.Lacks
+			c.lost, c.lacks, c.toldLost = true, n.Lacks, c.toldLost+1
+			if c.endless && c.toldLost >= lostNotices {
+				return exchange.Result{}, errStaysLost
+			} else if c.endless {
+				_ = c.DB.NoteLostBase(c.lacks) // for status meanwhile; the call's end notes it again
+			}
 		}
 		if n.Place > 0 {
 			op.Report(ctx, op.Progress{Stage: fmt.Sprintf("waiting ashore, number %d in the queue", n.Place)})

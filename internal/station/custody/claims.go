@@ -111,6 +111,18 @@ type savedClaim struct {
 	Retained  []chunk.Hash
 }
 
+// missesARootOf reports whether the station has not heard of one of a claim's roots, other than a merge.
+func (a savedClaim) missesARootOf(c claim) bool {
+	known := map[chunk.Hash]bool{}
+	for _, root := range slices.Concat(a.Collected, a.Retained) {
+		known[root] = true
+	}
+	for _, alias := range c.Aliases {
+		known[alias.Hash] = true
+	}
+	return slices.ContainsFunc(c.roots(), func(root chunk.Hash) bool { return !known[root] })
+}
+
 // Claim is serveClaim for this station's own member.
 func (cu *Custodian) Claim(ctx context.Context, asked exchange.Claim) (exchange.ClaimAnswer, error) {
 	return cu.serveClaim(ctx, cu.x.Self.Member(), asked)
@@ -130,7 +142,7 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
 	defer cancel()
 	to := peers.RecordKeepers(cu.x)
-	if news {
+	if news || own.missesARootOf(c) && !slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) { // it takes all to say that a root is lost
 		to = append(to, peers.Up(cu.x, peers.Others(cu.x))...)
 	} else if up := peers.Up(cu.x, to); cu.mostWitnesses(func(id member.ID) bool { return id == cu.self || slices.Contains(up, id) }) {
 		to = up // every sync repeats the claim, and must not wait for a silent station
