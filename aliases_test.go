@@ -97,6 +97,45 @@ func TestATaggedUnionOrMergeOutlivesTheBoatThatNamedIt(t *testing.T) {
 	}
 }
 
+func TestAliasesThatWereHandedOnOutliveEveryDisk(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 5)
+	f.load(20)
+	_, _, want := f.unionAndMerge(f.stations[3])
+	check(t, f.stations[3].Retire(patient, ""))
+	f.drop(f.stations[3])
+	for _, s := range f.stations {
+		f.awaitAllCopies()
+		s.reopen(s.options(), s.wipe)
+	}
+	f.awaitAllCopies()
+	for _, s := range f.stations {
+		for root := range want {
+			if len(must(history.Aliases{Store: s.store}.Find(patient, root))) == 0 {
+				t.Fatalf("a station has no alias for %s", root)
+			}
+		}
+	}
+	f.join("boat").showsAll(want)
+}
+
+func TestABoatThatHasCollectedATaggedMergeDoesNotHideIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat, other := f.join("boat"), f.join("boat")
+	_, merged, want := f.unionAndMerge(boat)
+	must(boat.Tag(patient, "merged", merged))
+	boat.sync()
+	stop(boat)
+	other.shows(merged, want[merged])
+	other.reopen(Options{Retention: brief})
+	eventually(t, "the merge was collected", func() bool { other.collect(); return other.hasGivenUp(merged) })
+	other.serve(ServeOptions{ManualSync: true}).sync()
+	eventually(t, "the boat attended", func() bool { return len(f.stations[0].node.Attending()) > 0 })
+	f.join("boat").shows(merged, want[merged])
+}
+
 func TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 5)

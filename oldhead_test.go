@@ -56,3 +56,55 @@ func TestAnOldHeadThatIsWholeStays(t *testing.T) {
 	}
 	back.shows(f.loaded, want)
 }
+
+// oldHeadComesBackInTime has a station return while the others still retain its head. It returns what makes them collect that root.
+func oldHeadComesBackInTime(t *testing.T) (f *fleet, back *testPeer, collect func()) {
+	f = newFleet(t, 5, 4)
+	f.load(200)
+	f.awaitAllCopies()
+	back, others, h := f.stations[4], f.stations[:4], must(chunk.ParseHash(f.loaded))
+	stop(back)
+	f.stations[0].rewrite(200, 1)
+	f.stations[0].rewrite(200, 2)
+	for _, s := range others { // an hour passes
+		eventually(t, "the station had moved on", func() bool { return s.sync().Root != f.loaded })
+		var b chunk.Batch
+		history.Names{Store: s.store}.Set(&b, history.Named{Hash: h, Version: history.Settled(h), Time: time.Now().Add(-time.Hour).Unix()})
+		check(t, s.store.Apply(&b))
+	}
+	start(back)
+	f.awaitAllCopies()
+	eventually(t, "the station had moved on", func() bool { return back.sync().Root != f.loaded })
+	return f, back, func() {
+		for _, s := range others {
+			named, _, err := history.Names{Store: s.store}.Get(h)
+			must(s.db.GiveUp(must(named, err)))
+		}
+		for _, s := range others {
+			_, err := s.workingStation().Custody().Collect(patient, brief, 0)
+			check(t, err)
+		}
+	}
+}
+
+func TestAnOldHeadIsGivenUpWhenTheOthersCollectItLater(t *testing.T) {
+	t.Parallel()
+	f, back, collect := oldHeadComesBackInTime(t)
+	if back.collect(); back.hasGivenUp(f.loaded) {
+		t.Fatal("the station gave up a root that the others retain")
+	}
+	eventually(t, "the station had given the root up", func() bool { collect(); return back.hasGivenUp(f.loaded) })
+}
+
+func TestAnOldHeadThatWasInUseIsLookedIntoAgain(t *testing.T) {
+	t.Parallel()
+	f, back, collect := oldHeadComesBackInTime(t)
+	release := back.db.Hold(must(chunk.ParseHash(f.loaded)))
+	eventually(t, "another had given the root up", func() bool { collect(); return f.stations[0].hasGivenUp(f.loaded) })
+	check(t, back.workingStation().Custody().Pull(patient, f.stations[0].self.ID()))
+	if f.awaitAllCopies(); back.hasGivenUp(f.loaded) {
+		t.Fatal("the station gave up a root that is in use")
+	}
+	release()
+	eventually(t, "the station had given the root up", func() bool { collect(); return back.hasGivenUp(f.loaded) })
+}

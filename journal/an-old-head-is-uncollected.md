@@ -11,3 +11,17 @@ it has no tag and is not in use, and all stations deny having one of its segment
 **Tests.** `TestAnOldHeadDoesNotBringBackARootOfWhichOnlyAShareIsLeft`, and `TestAnOldHeadThatIsWholeStays` for the other side.
 
 **Cost.** One walk of that root's top tree, and a question to every station. Nothing is decided while a station is down.
+
+## Two gaps
+
+Both were found by the tester of that fix.
+
+- **After an absence shorter than the retention period**, the others still retained the root at the station's return, and no later inventory listed it. Now the station watches the 64 roots
+  that it dates furthest after another does, and asks the witnesses whether they have collected them. It doesn't adopt their time, as it may have served that head while it was cut off.
+  `TestAnOldHeadIsGivenUpWhenTheOthersCollectItLater`.
+- **One look was all until the next collection**, even if a station was silent or the root in use. Now it looks again, at pauses that grow to a minute. `all_copies` still waits only for the first look,
+  so a root that stays can't keep it false. `TestAnOldHeadThatWasInUseIsLookedIntoAgain`.
+
+What it takes to give a root up has not changed.
+
+**Cost.** While it watches any root, a station sends each witness a message at each collection, and every five seconds, or five minutes in a large fleet. A read can still exit 3 until the next look.

@@ -19,6 +19,17 @@
 **Cost.** New fields in folder 5, protocol 6 and shore 6. The first read of such a merge on a peer takes as long as the `merge` did, and needs room for it.
 A retiring station leaves a note of a few hundred bytes on each record keeper for each such root, for ever, and waits for one whose disk is full.
 
+## Two gaps
+
+Both were found by the tester of that fix.
+
+- **A boat that had read a tagged merge, and collected its copy, hid it.** Its word that the root was collected came before the stations' alias, so others exited 3 while it was in port.
+  Now such a word is passed over if an alias can still be merged. A prefix that fits an alias and another root is refused. `TestABoatThatHasCollectedATaggedMergeDoesNotHideIt`.
+- **Aliases that were handed on were never copied again**, so they went with the last of those disks while `all_copies` was true. Now they are in the sum of a station's records,
+  and an inventory brings them if the sums differ. `TestAliasesThatWereHandedOnOutliveEveryDisk`.
+
+**Cost.** Two fields of `stock`, in shore 6. Every station keeps those aliases for good, and gets them all if one differs. `all_copies` waits for that.
+
 ## Still open
 Without a tag, such a root can still be read only while the peer that named it is in reach, or has retired. It is lost with that peer's disk: `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk`.
 No record is lost. Copying each alias before its name is given out would make every read of a pending head wait for other stations, and a boat at sea can't. Copying them later, as upkeep, was not tried.

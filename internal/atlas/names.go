@@ -413,6 +413,9 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 			toMerge = append(toMerge, claim)
 			continue
 		}
+		if claim.Collected && slices.ContainsFunc(toMerge, func(n history.Named) bool { return n.Hash == claim.Hash && !n.Collected }) {
+			continue // that peer's copy is gone, but the root can be merged again
+		}
 		search := ctx
 		if claim.Hearsay {
 			search = fetch.OnABoatsWord(ctx)
@@ -431,6 +434,9 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 		}
 	}
 	if len(found) > 0 {
+		if i := slices.IndexFunc(toMerge, func(n history.Named) bool { return n.Hash != found[0].Hash }); i >= 0 && len(found) == 1 {
+			found = append(found, toMerge[i]) // the prefix could be either
+		}
 		return found, nil
 	} else if len(toMerge) > 0 {
 		return db.mergeAlias(ctx, toMerge)

@@ -41,6 +41,12 @@ func (a Alias) key(source string) string { return aliasPrefix + a.Hash.String() 
 // Set keeps an alias, unchecked, as part of b.
 func (Aliases) Set(b *chunk.Batch, source string, a Alias) { b.Set(a.key(source), Marshal(a)) }
 
+// Has reports whether an alias is kept from that source, and can be read.
+func (s Aliases) Has(source string, a Alias) bool {
+	_, ok, err := ReadNote[Alias](s.Store, a.key(source))
+	return ok && err == nil
+}
+
 // Delete drops an alias as part of b.
 func (Aliases) Delete(b *chunk.Batch, source string, a Alias) { b.Delete(a.key(source)) }
 

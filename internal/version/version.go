@@ -39,13 +39,13 @@
 //	                        A station notes whose such roots it could not take.
 //	                        Entries of the import log tell apart the files and sheets whose ids start alike.
 //	                        An entry of the import log lists the pending commits that showed its row.
-//	                        Aliases of other peers' unions and merges.
+//	                        Aliases of other peers' unions and merges. A note of the head on which the import log last changed.
 //	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
 //	                        The list of members says whether the asker has the station's names and roster.
 //	                        A claim has aliases, and stations answer from them.
 //	                        The answer to a claim lists the roots that no station knows.
 //	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them. Their list has pages, and says whose the callee lacks.
-//	                        Aliases are spread with claims, and handed on by a station that retires.
+//	                        Aliases are spread with claims, and handed on by a station that retires. An inventory has those too.
 //	2027-01-06  socket 7    An import says which ids were made, its file's version and sheet, and whether it corrects another.
 package version
 

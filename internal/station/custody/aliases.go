@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -62,16 +63,55 @@ func (cu *Custodian) handOnAliases(ctx context.Context, h *handing) (left int, e
 	return left, nil
 }
 
-// keepAliases stores those that a retiring station hands on. Notes may use the reserve that a collection needs, so a full disk takes none.
+// handedOn is the sum of the aliases that have been handed on. Like claims, they belong on every station.
+type handedOn struct {
+	mu  sync.Mutex
+	sum *chunk.Hash // nil if it must be taken again
+}
+
+// handedOnAliases returns the readable ones, by their ids.
+func (cu *Custodian) handedOnAliases() (map[chunk.Hash]history.Alias, error) {
+	all := map[chunk.Hash]history.Alias{}
+	return all, history.Aliases{Store: cu.store}.EachFrom(handedOnPrefix, func(a history.Alias) error { all[idOf(a)] = a; return nil })
+}
+
+// sumHandedOn is zero if there are none.
+func (cu *Custodian) sumHandedOn() (sum chunk.Hash) {
+	h := &cu.summary.handedOn
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.sum != nil {
+		return *h.sum
+	}
+	all, err := cu.handedOnAliases()
+	if len(all) > 0 {
+		sum = chunk.Sum(history.Marshal(slices.SortedFunc(maps.Keys(all), chunk.Hash.Compare)))
+	}
+	if err == nil {
+		h.sum = &sum
+	}
+	return sum
+}
+
+// keepAliases stores those that a station has handed on. Notes may use the reserve that a collection needs, so a full disk takes none.
 func (cu *Custodian) keepAliases(aliases []history.Alias) error {
-	if len(aliases) == 0 {
+	var b chunk.Batch
+	kept, news := history.Aliases{Store: cu.store}, false
+	for _, a := range aliases {
+		if source := handedOnPrefix + idOf(a).String(); !kept.Has(source, a) {
+			kept.Set(&b, source, a)
+			news = true
+		}
+	}
+	if !news {
 		return nil
 	} else if err := cu.store.Room(); err != nil {
 		return err
 	}
-	var b chunk.Batch
-	for _, a := range aliases {
-		history.Aliases{Store: cu.store}.Set(&b, handedOnPrefix+idOf(a).String(), a)
-	}
+	h := &cu.summary.handedOn
+	defer cu.records.changes.Add(1)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sum = nil
 	return cu.store.Apply(&b)
 }

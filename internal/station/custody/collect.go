@@ -121,7 +121,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	if err := cu.expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}
-	cu.giveUpOutdated(ctx, cu.inventory.outdated.unchecked(true))
+	cu.giveUpOutdated(ctx, true)
 	ctx = op.WithTimeout(ctx, patience)
 	pause := cu.collectionPacer(ctx)
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,24 +29,27 @@ var inventoryMethod = link.Method{Name: "stock", MaxConcurrent: 4, MaxBytes: 1 <
 const (
 	inventoryTimeout = 5 * time.Second // for each message
 	inventoryPage    = 512
+	aliasPage        = 64
 )
 
 type inventoryRequest struct {
 	Records bool          // send the claims, tokens and roots too
 	Within  time.Duration // only the roots that were heads this recently; 0 for all, and the tokens
 	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is the sum of their holders
+	Aliases chunk.Hash    `cbor:",omitzero"` // with Records, the aliases that were handed on too, unless this is their sum
 }
 
-// A inventoryReport is followed by pages of listedRoot.
+// A inventoryReport is followed by any pages of aliases, and then by pages of listedRoot.
 type inventoryReport struct {
-	CaughtUp bool // before it read the rest
-	Roster   chunk.Hash
-	Busy     time.Duration // how long its oldest work has been under way, repairs aside
-	Heads    []history.Root
-	Tips     []history.Root // that it is working on as sequencer; they may be unknown to any other
-	Wanted   []chunk.Hash   // roots to retain
-	Claims   []claim        `cbor:",omitempty"`
-	Tokens   []Redemption   `cbor:",omitempty"`
+	CaughtUp   bool // before it read the rest
+	Roster     chunk.Hash
+	Busy       time.Duration // how long its oldest work has been under way, repairs aside
+	Heads      []history.Root
+	Tips       []history.Root // that it is working on as sequencer; they may be unknown to any other
+	Wanted     []chunk.Hash   // roots to retain
+	Claims     []claim        `cbor:",omitempty"`
+	Tokens     []Redemption   `cbor:",omitempty"`
+	AliasPages int            `cbor:",omitempty"`
 
 	unstored bool // the disk that it was asked for is too full to take in its roots
 }
@@ -278,6 +282,9 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if records && cu.comparesTokensWith(id) {
 		req.Tokens = cu.sumHolders()
 	}
+	if records {
+		req.Aliases = cu.sumHandedOn()
+	}
 	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+cu.x.Slack())))
 	defer timeout.End()
 	stream, err := cu.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
@@ -287,6 +294,15 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	defer stream.Close()
 	if err = stream.Send(req); err == nil {
 		err = stream.Recv(&report)
+	}
+	var aliases []history.Alias
+	for i := 0; i < report.AliasPages && err == nil; i++ {
+		var page []history.Alias
+		timeout.Advanced()
+		if err = stream.Recv(&page); err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
+		aliases = append(aliases, page...)
 	}
 	var roots []listedRoot
 	for err == nil {
@@ -311,6 +327,11 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	}
 	if err = cu.host.Hear(ctx, report.Heads, id); err == nil {
 		err = cu.listRoots(roots)
+	}
+	for page := range slices.Chunk(aliases, aliasesAtOnce) {
+		if err == nil {
+			err = cu.keepAliases(page)
+		}
 	}
 	// A full disk must not stand in the way of the collection that would empty it.
 	if report.unstored = errors.Is(err, chunk.ErrDiskFull); report.unstored {
@@ -344,8 +365,12 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 				return err
 			}
 		}
-		if ok && known.MadeOf == nil && !known.Collected && r.Collected && known.Time > time.Now().Unix()-r.Age+outdatedBy {
-			inv.outdated.roots.LoadOrStore(known.Hash, false)
+		if lead := known.Time - (time.Now().Unix() - r.Age); ok && known.MadeOf == nil && !known.Collected && lead > outdatedBy {
+			if r.Collected {
+				inv.outdated.add(known.Hash)
+			} else if !r.Keep {
+				inv.outdated.watch(known.Hash, lead)
+			}
 		}
 		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
 			continue
@@ -426,8 +451,16 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	if err == nil && req.Records && (req.Within == 0 || !req.Tokens.IsZero() && req.Tokens != cu.sumHolders()) {
 		report.Tokens, err = cu.savedRedemptions()
 	}
-	if err == nil {
+	var aliases map[chunk.Hash]history.Alias
+	if err == nil && req.Records && req.Aliases != cu.sumHandedOn() {
+		aliases, err = cu.handedOnAliases()
+	}
+	pages := slices.Collect(slices.Chunk(slices.Collect(maps.Values(aliases)), aliasPage))
+	if report.AliasPages = len(pages); err == nil {
 		err = stream.Send(report)
+	}
+	for i := 0; i < len(pages) && err == nil; i++ {
+		err = stream.Send(pages[i])
 	}
 	if err != nil || !req.Records {
 		return err

@@ -3,11 +3,14 @@ package custody
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/peers"
@@ -15,34 +18,113 @@ import (
 
 // A station starts the retention of its head when it learns of a newer one. After a long absence the others may have collected
 // that root already, and its own share is then all that is left. Such a root is outdated: another station has collected it, and dated it earlier.
+// After a shorter absence it becomes so later, when inventories no longer list it. So a root that another dates earlier is watched until then.
 type outdated struct {
-	roots sync.Map // chunk.Hash → whether it has been looked into
+	mu      sync.Mutex
+	roots   map[chunk.Hash]nextLook
+	watched map[chunk.Hash]int64 // how many seconds longer this station retains them
+	asked   time.Time            // when the witnesses were last asked after those
 }
 
-// outdatedBy is by how many seconds two stations' times for a root must differ. They are rounded, and a root takes a moment to spread.
-const outdatedBy = 2
+// A nextLook is zero for a root that has not been looked into. No look is the last: a station
+// may have been silent, the root in use, or its segments not yet dropped. Safe waits only for the first.
+type nextLook struct {
+	at    time.Time
+	pause time.Duration
+}
 
-// unchecked returns the outdated roots that have not been looked into or, with again, all of them.
-func (o *outdated) unchecked(again bool) (roots []chunk.Hash) {
-	o.roots.Range(func(h, checked any) bool {
-		if again || !checked.(bool) {
-			roots = append(roots, h.(chunk.Hash))
+const (
+	// outdatedBy is by how many seconds two stations' times for a root must differ. They are rounded, and a root takes a moment to spread.
+	outdatedBy = 2
+	// maxWatched bounds the watched roots. Most on a busy fleet have only spread slowly, and expire here a moment after they do elsewhere.
+	maxWatched = 64
+
+	watchInterval = 5 * time.Second // in a small fleet
+	maxLookPause  = time.Minute
+)
+
+func (o *outdated) add(h chunk.Hash) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.roots == nil {
+		o.roots = map[chunk.Hash]nextLook{}
+	}
+	if _, noted := o.roots[h]; !noted {
+		o.roots[h] = nextLook{}
+	}
+	delete(o.watched, h)
+}
+
+// watch keeps the roots with the longest leads.
+func (o *outdated) watch(h chunk.Hash, lead int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.watched == nil {
+		o.watched = map[chunk.Hash]int64{}
+	}
+	if o.watched[h] = max(o.watched[h], lead); len(o.watched) > maxWatched {
+		delete(o.watched, slices.MinFunc(slices.Collect(maps.Keys(o.watched)), func(a, b chunk.Hash) int { return cmp.Compare(o.watched[a], o.watched[b]) }))
+	}
+}
+
+func (o *outdated) forget(h chunk.Hash) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.roots, h)
+	delete(o.watched, h)
+}
+
+func (o *outdated) allLookedInto() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, next := range o.roots {
+		if next.at.IsZero() {
+			return false
 		}
-		return true
-	})
+	}
+	return true
+}
+
+// due returns the outdated roots that it is time to look into, or all of them. Those that have waited longest come first.
+func (o *outdated) due(all bool) []chunk.Hash {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	roots := slices.DeleteFunc(slices.Collect(maps.Keys(o.roots)), func(h chunk.Hash) bool { return !all && time.Until(o.roots[h].at) > 0 })
+	slices.SortFunc(roots, func(a, b chunk.Hash) int { return o.roots[a].at.Compare(o.roots[b].at) })
 	return roots
 }
 
-// giveUpOutdated gives up those of some outdated roots that are needless, and of which a part is on no station. One that can still be read stays.
-func (cu *Custodian) giveUpOutdated(ctx context.Context, roots []chunk.Hash) {
-	if others := peers.Others(cu.x); len(roots) == 0 || !cu.host.CaughtUp() || slices.ContainsFunc(others, cu.x.Health.Down) {
+func (o *outdated) lookedInto(h chunk.Hash) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	pause := min(max(2*o.roots[h].pause, time.Second), maxLookPause)
+	o.roots[h] = nextLook{time.Now().Add(pause), pause}
+}
+
+// toAskAfter returns the watched roots, unless it has done so within the interval.
+func (o *outdated) toAskAfter(interval time.Duration) []chunk.Hash {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if time.Since(o.asked) < interval {
+		return nil
+	}
+	o.asked = time.Now()
+	return slices.Collect(maps.Keys(o.watched))
+}
+
+// giveUpOutdated gives up the outdated roots that are needless, and of which a part is on no station. One that can still be read stays.
+// Unless all is set, it sees only to those whose time has come.
+func (cu *Custodian) giveUpOutdated(ctx context.Context, all bool) {
+	if !cu.host.CaughtUp() || slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) {
 		return
 	}
+	o := &cu.inventory.outdated
 	ctx = op.Within(ctx, peers.FetchTimeout(cu.x))
-	for _, h := range roots {
+	cu.askAfterWatched(ctx, all)
+	for _, h := range o.due(all) {
 		named, _, err := history.Names{Store: cu.store}.Get(h)
 		if named.Collected {
-			cu.inventory.outdated.roots.Delete(h)
+			o.forget(h)
 			continue
 		}
 		if err == nil && cu.isAbandoned(ctx, h) && cu.lacksASegment(ctx, h) {
@@ -51,7 +133,35 @@ func (cu *Custodian) giveUpOutdated(ctx context.Context, roots []chunk.Hash) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			cu.log.Debug("can't give up a root that the others have collected", "root", h.Short(), "error", err)
 		}
-		cu.inventory.outdated.roots.Store(h, true) // each collection looks again
+		o.lookedInto(h)
+	}
+}
+
+// askAfterWatched notes as outdated the watched roots that a witness has collected by now.
+func (cu *Custodian) askAfterWatched(ctx context.Context, now bool) {
+	o, interval := &cu.inventory.outdated, watchInterval
+	if now {
+		interval = 0
+	} else if cu.inLargeFleet() {
+		interval = inventoryInterval
+	}
+	roots := slices.DeleteFunc(o.toAskAfter(interval), func(h chunk.Hash) bool {
+		named, _, _ := history.Names{Store: cu.store}.Get(h)
+		if named.Collected {
+			o.forget(h)
+		}
+		return named.Collected
+	})
+	if len(roots) == 0 {
+		return
+	}
+	witnesses := slices.DeleteFunc(cu.roster().Witnesses(), func(id member.ID) bool { return id == cu.self })
+	for _, a := range cu.askKeeps(ctx, witnesses, keepsRequest{Roots: roots}) {
+		for i, h := range roots {
+			if slices.Contains(a.Collected, i) {
+				o.add(h)
+			}
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // Records sums up what a station keeps beside trees and commits. Stations put it in their pings, and ask each other when theirs differ.
 type Records struct {
 	_         struct{}   `cbor:",toarray"`
-	Tags      chunk.Hash // the claims, which tagged roots are known, and which of those are marked as collected
+	Tags      chunk.Hash // the claims, the aliases that were handed on, which tagged roots are known, and which of those are marked as collected
 	Tokens    chunk.Hash // which are used
 	Directory uint64
 	Idle      uint64 // the roots of commands that wrote nothing, which are kept wherever tokens are
@@ -43,6 +43,8 @@ type summary struct {
 	records Records
 	changes int64
 	roster  chunk.Hash
+
+	handedOn handedOn
 
 	differing sync.Map // the stations whose Records were last said to be others
 	said      sync.Map // member.ID → when it last said what they are
@@ -79,6 +81,9 @@ func (cu *Custodian) sumTags() chunk.Hash {
 			}
 		}
 		b = fmt.Appendf(b, "%q", slices.Sorted(maps.Keys(c.Withdrawn)))
+	}
+	if sum := cu.sumHandedOn(); !sum.IsZero() {
+		b = append(b, sum[:]...)
 	}
 	tagged, _ := cu.tagged()
 	for _, h := range slices.SortedFunc(maps.Keys(tagged), chunk.Hash.Compare) {
@@ -153,7 +158,7 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 			wg.Go(func() { cu.askRecords(ctx, id) })
 		}
 		wg.Wait()
-		cu.giveUpOutdated(ctx, cu.inventory.outdated.unchecked(false))
+		cu.giveUpOutdated(ctx, false)
 		if len(peers.Up(cu.x, cu.untold())) > 0 && !cu.state.wantsInventory(soon) {
 			cu.state.wantInventory(soon) // which ends by telling them
 			cu.wake()

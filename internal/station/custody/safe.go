@@ -24,7 +24,7 @@ import (
 //
 //   - every commit, settled or only handed over, on its custodians;
 //   - every retained root: its name, log and top tree on every station, and its segments on their custodians;
-//   - the claims and the directory on every station, and the used tokens on every record keeper (records.go).
+//   - the claims, the aliases that were handed on and the directory on every station, and the used tokens on every record keeper (records.go).
 //
 // all_copies is that every station says Safe, and that their Records agree. HandOn waits for the same of all that one
 // station has, and a check of all copies for the same of one root. A collection drops only what is none of these, or is safe elsewhere.
@@ -52,7 +52,7 @@ type keepsAnswer struct {
 // Safe reports whether this station holds its share of all that is retained, and has heard from every record keeper what that is.
 // It must also have told the others of the roots that they would not hear of otherwise.
 func (cu *Custodian) Safe() bool {
-	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && len(cu.inventory.outdated.unchecked(false)) == 0 && cu.Whole()
+	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && cu.inventory.outdated.allLookedInto() && cu.Whole()
 }
 
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
@@ -126,6 +126,13 @@ func (cu *Custodian) askAnyKeeps(ctx context.Context, ids []member.ID, req keeps
 	defer cancel()
 	req.Records = cu.Records()
 	return peers.AskEach[keepsRequest, keepsAnswer](ctx, cu.x, peers.Up(cu.x, ids), keepsMethod, req)
+}
+
+// NoOtherKnows reports whether all the other stations say that they have not heard of a root.
+func (cu *Custodian) NoOtherKnows(ctx context.Context, root chunk.Hash) bool {
+	others := peers.Others(cu.x)
+	answers := cu.askKeeps(ctx, others, keepsRequest{Roots: []chunk.Hash{root}})
+	return !slices.ContainsFunc(others, func(id member.ID) bool { return len(answers[id].Unknown) == 0 })
 }
 
 // awaitSafe waits until every station has what it should of a root apart from its segments, and all have the same records.
