@@ -150,13 +150,13 @@ func TestAReaderIsToldOfARootThatTheStationsWentBackFrom(t *testing.T) {
 
 func TestASyncWithoutATimeoutIsToldThatItsRootIsLost(t *testing.T) {
 	t.Parallel()
-	f, s := witnesses(t, 1)
-	boat := f.join("boat")
+	f, s := witnesses(t, 3)
+	reader := f.join("reader")
 	restoreAll := f.backUpAll()
 	s[0].settleFresh(1)
-	boat.sync()
+	reader.sync()
 	restoreAll()
-	boat.isToldWithoutATimeout()
+	reader.isToldWithoutATimeout()
 }
 
 func (p *testPeer) isToldWithoutATimeout() {

@@ -80,7 +80,7 @@ func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 
 func TestALargeFleetSaysOfAnOldClaimThatNoStationKnowsItsRoot(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, member.SmallFleet+1, 5)
+	f := newFleet(t, member.SmallFleet+2, 5)
 	boat, at := f.join("boat"), f.stations[0].self.ID()
 	boat.sync()
 	c := exchange.Claim{Tags: map[string][]chunk.Hash{"paper": {chunk.Sum([]byte("lost"))}}}
