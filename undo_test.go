@@ -463,6 +463,12 @@ func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
 			}
 			d.on("", putA(`"x":2`))
 		}, "a.x=2"},
+		"more puts than sides": {func(d desk, older, _ string) {
+			d.on(older, correct)
+			for n := range 1030 {
+				d.on("", putA(fmt.Sprint(`"x":`, n)))
+			}
+		}, "a.x=1029"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -484,6 +490,29 @@ func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
 			operator.sync()
 			holdsValues(t, operator.Peer, "a._deleted=true a.note=1 "+c.want)
 		})
+	}
+}
+
+func TestARescueKeepsTheValuesOfADeletedRecordThatIsCrowdedAndMuchEdited(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, lost, operator := desk{f.stations[0].Peer, t}, f.join("boat"), f.join("boat")
+	shore.on("", putA(`"x":0,"wrong":1`))
+	f.stations[0].sync()
+	base, aboard := lost.sync().Root, desk{lost.Peer, t}
+	for range 4 {
+		aboard.crowd(base, `"x":1,`)
+	}
+	aboard.on(base, putA(`"x":2`))
+	aboard.on("", deleteA)
+
+	desk{operator.Peer, t}.on(base, aboard.pendingEdits()...)
+	holdsValues(t, operator.Peer, "")
+	shore.on("", setA(`"note":1`))
+	f.stations[0].sync()
+	operator.sync()
+	if seen := sightOf(operator.Peer); !seen.facts[fact{"a", "x", "1"}] || !seen.facts[fact{"a", "x", "2"}] || seen.facts[fact{"a", "wrong", "1"}] {
+		t.Errorf("the record is back with x=%s and wrong=%s", seen.docs["a"]["x"], seen.docs["a"]["wrong"])
 	}
 }
 
@@ -1065,64 +1094,33 @@ func agreeing(importer, patcher desk, pass func()) (patch, differing, agreed str
 	return patch, differing, agreed
 }
 
-func TestUndoingAnImportThatAgreedWithAnEditBringsTheirConflictBack(t *testing.T) {
-	d := newDesk(t)
-	patch, differing, agreed := agreeing(d, d, func() {})
-	undo := func(root, shown, values string) string {
-		t.Helper()
-		r := must(d.Revert(patient, RevertOptions{Root: root, Anyway: true}))
-		if doc := must(d.Get(patient, "a", "")).Doc; len(r.LeftAlone) > 0 || string(doc) != docA(shown) {
-			t.Errorf("the record is %s, and it lists %v", doc, r.LeftAlone)
-		}
-		holdsValues(t, d.Peer, values)
-		return r.Root
-	}
-	undo(agreed, `"x":3,"y":1`, "a.x=2 a.x=3 a.y=1")
-	undo(differing, `"x":2,"y":1`, "a.x=2 a.y=1")
-	undo(patch, `"x":1,"y":1`, "a.x=1 a.y=1")
+func TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField(t *testing.T) {
+	knownbug.Expect(t, `the values are \[?a.x=2 a.y=1`, func(t *testing.T) {
+		d := newDesk(t)
+		_, _, agreed := agreeing(d, d, func() {})
+		d.undo(agreed)
+		holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1")
+	})
 }
 
-func TestAnEditThatAnImportAgreedWithOutlivesARedoAndTheNextImport(t *testing.T) {
+func TestUndoingAnImportThatAgreedWithAnEditBringsBackNoFieldThatAPutRemoved(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 4)
 	a, b := f.join("boat"), f.join("boat")
 	d := desk{a.Peer, t}
-	_, _, agreed := agreeing(d, desk{b.Peer, t}, func() { a.sync(); b.sync(); a.sync() })
-	d.undo(d.undo(agreed).Root)
-	holdsValues(t, d.Peer, "a.x=2 a.y=2")
-	d.bring("", docA(`"x":4,"y":4`))
-	holdsValues(t, d.Peer, "a.x=2 a.x=4 a.y=4")
-}
-
-func TestARowThatAgreedWithAnEditCountsAgainOnceItIsUndone(t *testing.T) {
-	d := newDesk(t)
-	_, _, agreed := agreeing(d, d, func() {})
-	d.undo(agreed)
-	d.bring("", docA(`"x":3,"y":1`))
-	holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1")
-	d.bring("", docA(`"x":2,"y":2`))
-	holdsValues(t, d.Peer, "a.x=2 a.y=2")
-}
-
-// An import removes its own writer's values, so the revert must not have that of the patch.
-func TestAMemberWhoUndoesAnImportThatAgreedWithItKeepsItsValue(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1, 4)
-	a, b := f.join("boat"), f.join("boat")
-	_, _, agreed := agreeing(desk{a.Peer, t}, desk{b.Peer, t}, func() { a.sync(); b.sync(); a.sync() })
-	desk{b.Peer, t}.undo(agreed)
+	d.bring("", docA(`"x":1,"note":1`))
+	d.on("", setA(`"x":2`))
+	d.bring("", docA(`"x":3,"note":1`))
+	agreed := d.bring("", docA(`"x":2,"y":2,"note":1`))
+	a.sync()
 	b.sync()
-	holdsValues(t, f.stations[0].Peer, "a.x=2 a.x=3 a.y=1")
-}
-
-func TestKnownBugAnImportThatAgreedWithAnEditStaysIfItsRecordWasWrittenSince(t *testing.T) {
-	knownbug.Expect(t, `the values are \[?a.x=2 a.y=1 a.z=1`, func(t *testing.T) {
-		d := newDesk(t)
-		_, _, agreed := agreeing(d, d, func() {})
-		d.on("", setA(`"z":1`))
-		d.undo(agreed)
-		holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1 a.z=1")
-	})
+	b.commit(putA(`"x":2,"y":2`))
+	b.sync()
+	d.undo(agreed)
+	a.sync()
+	if doc := string(must(d.Get(patient, "a", "")).Doc); strings.Contains(doc, "note") {
+		t.Errorf("the record is %s", doc)
+	}
 }
 
 func TestARevertsMessageBeginsAsItWasGiven(t *testing.T) {
@@ -1241,6 +1239,41 @@ func TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore(t *testing.T) {
 	}
 }
 
+func TestKnownBugASyncMissesAConflictThatIsMadeBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "its root has a conflict, and", func(t *testing.T) {
+		f := newFleet(t, 1, 4)
+		shore, boat := desk{f.stations[0].Peer, t}, f.join("boat")
+		base := boat.sync().Root
+		boat.boat.InstalmentBytes = 1 // so that the commits settle one after another
+		boat.commit(putA(`"x":1`))
+		check(t, boat.db.Seal())
+		boat.commit(photo(1, 200<<10))
+		var once sync.Once
+		r := must(boat.Sync(WithProgress(patient, func(Progress) {
+			if sightOf(shore.Peer).docs["a"] != nil {
+				once.Do(func() { shore.on(base, putA(`"x":2`)); f.stations[0].sync() })
+			}
+		}), SyncOptions{}))
+		if sightOf(boat.Peer).inConflict("a", "x") && r.Conflicts != 1 {
+			t.Errorf("its root has a conflict, and the sync counts %d", r.Conflicts)
+		}
+	})
+}
+
+func TestAnImportThatIsSavedOnTheOnlyStationDoesNotTimeOut(t *testing.T) {
+	d := newDesk(t)
+	other, end, err := d.syncer.begin(patient, true)
+	check(t, err)
+	defer end()
+	_, wait := op.Wait(other) // the indexing comes after a sync that gets nowhere
+	defer wait.End()
+	r, err := d.Import(hasty, strings.NewReader(docA(`"x":1`)), ImportOptions{})
+	if holdsValues(t, d.Peer, "a.x=1"); err != nil || r.Root != must(d.Status(patient)).Root {
+		t.Errorf("the import gives root %s: %v", r.Root, err)
+	}
+}
+
 func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 4)
@@ -1257,4 +1290,115 @@ func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T
 	if r := boat.sync(); r.Edits != 1 || r.Conflicts != 0 {
 		t.Errorf("the sync reports %+v", r)
 	}
+}
+
+func TestAnEditThatARevertBroughtBackOutlivesAnImportThatAgreedWithIt(t *testing.T) {
+	for _, y := range []string{"1", "2"} { // the first writes nothing
+		t.Run(y, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			a, b := f.join("boat"), f.join("boat")
+			d := desk{a.Peer, t}
+			d.bring("", docA(`"x":1,"y":1`))
+			a.sync()
+			b.sync()
+			b.commit(setA(`"x":2`))
+			b.sync()
+			a.sync()
+			d.undo(d.bring("", docA(`"x":3,"y":1`)))
+			d.bring("", docA(`"x":2,"y":`+y))
+			d.bring("", docA(`"x":4,"y":4`))
+			holdsValues(t, d.Peer, "a.x=2 a.x=4 a.y=4")
+		})
+	}
+}
+
+func TestARevertLeavesAFieldThatAPutRemovedBesideOtherEdits(t *testing.T) {
+	for name, c := range map[string]struct {
+		later func(d desk, before, root string)
+		left  string
+	}{
+		"an older patch": {func(d desk, _, root string) {
+			d.on(root, setA(`"z":1`))
+			d.on(d.on(root, setA(`"x":5`)), putA(`"y":9`))
+		}, "[{a [x]}]"},
+		"the same put":             {func(d desk, before, _ string) { d.on(before, putA(`"y":1`)) }, "[{a [x]}]"},
+		"the same put and a patch": {func(d desk, before, _ string) { d.on(d.on(before, putA(`"y":2`)), setA(`"y":1`)) }, "[{a [x]}]"},
+		"only patches": {func(d desk, before, _ string) {
+			d.on(before, setA(`"z":1`))
+			for i := range 20 {
+				d.on("", setA(fmt.Sprintf(`"f%d":1`, i)))
+			}
+		}, "[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			before := d.on("", putA(`"x":1,"y":1`))
+			root := d.on("", putA(`"y":1`))
+			c.later(d, before, root)
+			if r := d.undo(root); fmt.Sprint(r.LeftAlone) != c.left || (r.Edits == 1) != (c.left == "[]") {
+				t.Errorf("it reports %+v", r)
+			}
+		})
+	}
+}
+
+func TestARevertAtSeaLeavesTheValueOfACommitThatAnotherHasPutBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	a, b := f.join("boat"), f.join("boat")
+	a.commit(putA(`"x":1,"y":0`))
+	a.sync()
+	must(a.Keep(patient, Filter{}))
+	first := a.commit(putA(`"x":2,"y":1`))
+	undone := desk{a.Peer, t}.undo(a.commit(putA(`"x":2,"y":2`))).Root
+	a.sync()
+	b.sync()
+	desk{b.Peer, t}.undo(undone)
+	b.sync()
+	a.sync()
+	f.cutOff(true)
+	if r := must(a.Revert(t.Context(), RevertOptions{Root: first, Anyway: true})); fmt.Sprint(r.LeftAlone) != "[{a [x y]}]" {
+		t.Errorf("it reports %+v", r)
+	}
+}
+
+func TestABoatUndoesTheOnlyStationsImportsInTurn(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, boat := desk{f.stations[0].Peer, t}, f.join("boat")
+	shore.bring("", docA(`"x":1,"y":0`))
+	first, second := shore.bring("", docA(`"y":1`)), shore.bring("", docA(`"y":2`))
+	boat.sync()
+	for _, root := range []string{second, first} {
+		must(boat.Revert(patient, RevertOptions{Root: root, Anyway: true}))
+	}
+	holdsValues(t, boat.Peer, "a.x=1 a.y=0")
+}
+
+func TestUndoingAnUnsetLeavesAFieldThatALaterImportLacksToo(t *testing.T) {
+	d := newDesk(t)
+	d.bring("", docA(`"x":1,"y":1`))
+	unset := d.on("", unsetX)
+	imported := d.bring("", docA(`"y":2`))
+	if r := d.undo(unset); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
+		t.Fatalf("it reports %+v", r)
+	}
+	must(d.Revert(patient, RevertOptions{Root: imported, Anyway: true}))
+	d.undo(unset)
+	holdsValues(t, d.Peer, "a.x=1 a.y=1")
+}
+
+func TestARevertLeavesWhatTheRevertOfAnEarlierCommitHasWritten(t *testing.T) {
+	d := newDesk(t)
+	made := d.on("", putA(`"x":1`))
+	deleted := d.on("", deleteA)
+	d.undo(deleted)
+	withdrawn := d.undo(made).Root
+	if r := d.undo(deleted); fmt.Sprint(r.LeftAlone) != "[{a [_deleted]}]" {
+		t.Errorf("it reports %+v", r)
+	}
+	holdsValues(t, d.Peer, "")
+	must(d.Revert(patient, RevertOptions{Root: withdrawn, Anyway: true}))
+	holdsValues(t, d.Peer, "a.x=1")
 }

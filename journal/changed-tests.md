@@ -276,7 +276,7 @@ Each change since d609c87 was held against the code, by a reader who wrote neith
 |---|---|
 | `TestARescueTakesAPatchThatARepairHasSetAside`, for `TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside` | Yes, by a second reader. It makes the same call of the same helper, and one more |
 | `TestRowsThatTheOldestBuildsImportedUnderAWrongDateAreNotDoubled`, for `TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges` | Not by itself, says a second reader. It rightly asks for no doubling in place of the old id, but only of unchanged rows in port, while the known issue was taken out whole. Changed rows have a fix and a test now, and a boat at sea is a known issue again |
-| `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` | Yes, by a second reader: the old test was wrong, as it had a second revert of one import delete the records of the next, against promise 59, and the new one was as strict. But its last part reached that deletion by a bug, and never checked that it had. It now reverts the second import first, which has one more row for that, and checks the deletion. It fails if both branches of `noteUndone` that release the row are off, and in its last part if only `takesAlong` and the second are. That change has had no second reader yet |
+| `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` | Yes, by a second reader: the old test was wrong, as it had a second revert of one import delete the records of the next, against promise 59, and the new one was as strict. But its last part reached that deletion by a bug, and never checked that it had. It now reverts the second import first, which has one more row for that, and checks the deletion. It fails if both branches of `noteUndone` that release the row are off, and in its last part if only `takesAlong` and the second are. Another reader found that as strict, with five mutations of `noteUndone` |
 | `TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain`, for `TestKnownBugARestoredBoatThatRevertsASwappedImportLeavesItsRowsOut` | Yes, line for line. It fails without its fix |
 
 One test of a restored folder in `reimport_test.go` reverts with the message "a slip". Its lines are unchanged, but that revert now says that it is one, so it no longer stands for an older build's.
@@ -296,12 +296,14 @@ Each is held against fd2c534.
 | `TestARetainerThatMissedOneSearchIsFoundByTheNext`, for `TestACommandRemembersWhoRetainsACollectedRoot`; `TestATagGetsNoSecondTimeoutToBeClaimed`, which is gone; `TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking`, now at sea | All three are newer than fd2c534, and rightly follow what 5a5b992 took back. That commit's five new tests fail with it undone, and its two known bugs' tests then pass |
 
 ## The tests of the last known issues
-None of these has had a second reader yet.
+A second reader has checked the first two rows: e678625's test is stricter, and ee5ce7b's two and 1fed927's are as strict. The others have had none yet.
 
 | Test | As strict as before? |
 |---|---|
 | `TestAFullStationThatIsRestartedDeniesNoIdleRootThatItHadNoRoomFor`, `TestStationsAgreeOnIdleRootsThatAHostileOneHasPiledUp` and `TestARevertOfAnotherEditDoesNotHideThatAValueWasWrittenAgain`, for their known bugs' tests | Yes, line for line. The last two have one more check |
 | `TestABoatAtSeaDoesNotDoubleRowsThatTheOldestBuildsImportedUnderAWrongDate`, for its known bug's test | It asks for exit 3 in place of exit 2, which is said only when known, and also that no commit was made. Its boat has no cache |
-| `agreed.txtar` | It asked that the field be left, against promise 59. It now asks that only after another edit of the record, and otherwise that the field be undone |
-| `stationsOf`, in the directory's tests | Yes. Its stations now answer for the roster too, as real ones do. No check changed |
+| `stationsOf`, in the directory's tests | Yes, also by a second reader. Its stations now answer for the roster too, as real ones do. No check changed |
+| `TestAFolderThatWasNeverRestoredAgreesWithItsImportLog` | Yes, also by a second reader: same seeds, commands and checks. It took the last row imported for the one that the log holds. After an import that was undone, one that wrote nothing, and the undoing of that revert, the log and the record rightly have the undone import's row again. Seeds 242, 304, 382 and 428 of 600 failed for that. It now asks for that row there |
+| `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` | Yes, also by a second reader. Its setup became `newShore`. No check changed |
+| `agreed.txtar` | It is again as it was before c6f76a7, which was [taken back](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit). That commit's four tests went with it, and `TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField` replaces its known bug's, without the later patch |
 | `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |
