@@ -10,4 +10,4 @@
 
 **Tests.** `TestAnOlderBuildsRestoredFolderBringsBackNoFieldThatAPutHasRemoved` and `TestAFolderThatHadRevertedAnImportBringsBackNoFieldThatAPutHasRemoved`. Each fails without its half. The tester's script passes.
 
-**Cost.** Such a row is refused, as on any other folder.
+**Cost.** Such a row is refused. So was the row that stood before the reverted import, until [a later fix](an-import-after-a-revert-brings-back-a-delete.md).

@@ -436,7 +436,7 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	held, standing := r.before.flags&entryHeld != 0, r.before.standing()
 	// No edit can be lost if the record is still the row that was last imported, or if a revert has deleted it.
 	unedited := (held || r.surplus) && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == standing ||
-		r.before.exists() && !held && !r.live && m.isReverted(ctx, state, r.before.replaceableUndoer())
+		r.before.exists() && !held && !r.live && !r.before.restores && m.isReverted(ctx, state, r.before.replaceableUndoer())
 	if m.sweeping && slices.ContainsFunc(dots, func(d record.Dot) bool { return !r.before.wasThere(d) }) {
 		r.edited = true
 		return nil

@@ -203,6 +203,7 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 	}
 	past, entries := history.NewPast(ctx, db.reader, run.Parent), m.entries.NewWriter()
 	unseen := func(w record.Writer) bool { return w != (record.Writer{}) && past.Seq(w) == 0 }
+	undoes := m.undoneBy(ctx, run, past)
 	_, err = db.readLogged(ctx, run, func(_ record.Dot, e record.Edit) error {
 		entry, err := m.log.get(ctx, e.ID)
 		if err != nil || unseen(entry.writer) || unseen(entry.undoer) {
@@ -214,10 +215,12 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten, earlier: unknownRow}
 		case e.Op.Whole():
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing(), earlierVariant: entry.standingVariant()}
+		case entry.earlier != 0 && undoes(e.ID, entry): // the earlier row stands again
+			entry.flags, entry.restores = entry.flags&(entryRepeat|entryApart)|entryUndone, true
 		case entry.exists():
 			entry.flags = entry.flags&(entryRepeat|entryApart) | entryUndone
-			// That may be the undoing of a revert, so to undo it need not bring the row back.
-			if entry.digest, entry.earlier, entry.restores = 0, 0, e.Op != record.Delete; entry.restores {
+			// That may be the undoing of a revert, so to undo it need not bring the row back. A delete over an earlier row may put back another's.
+			if entry.digest, entry.earlier, entry.restores = 0, 0, e.Op != record.Delete || entry.earlier != 0; entry.restores {
 				entry.earlier = unknownRow
 			}
 		default:
@@ -243,4 +246,47 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 		return err
 	}
 	return db.persist(&b)
+}
+
+// undoneBy returns a function that reports whether a run is known to revert the import that wrote an entry's row, and none before that.
+func (m *importer) undoneBy(ctx context.Context, revert history.Info, past *history.Past) func(id []byte, e importEntry) bool {
+	since := map[record.Writer][]history.Info{}
+	return func(id []byte, e importEntry) bool {
+		if e.flags&entryHeld == 0 || e.writer == (record.Writer{}) {
+			return false
+		}
+		runs, found := since[e.writer]
+		if !found {
+			runs = m.runsSinceUndone(ctx, revert, e.writer, past.Seq(e.writer))
+			since[e.writer] = runs
+		}
+		for _, run := range slices.Backward(runs) {
+			digest, wrote, err := m.importedAs(ctx, record.Dot{Time: run.Time, Writer: e.writer, Seq: run.Last}, id, e.flags&entryApart != 0)
+			if wrote || err != nil {
+				return wrote && digest == e.digest && run.Time == runs[0].Time
+			}
+		}
+		return false
+	}
+}
+
+// runsSinceUndone returns a writer's runs up to a commit, from the first of the import that a revert names. It returns none if that isn't found.
+func (m *importer) runsSinceUndone(ctx context.Context, revert history.Info, w record.Writer, to uint64) []history.Info {
+	run, err := m.db.loadRun(ctx, revert)
+	if err != nil {
+		return nil
+	}
+	target := revertedBy(run.Commits[0].Message)
+	if target == "" {
+		return nil
+	}
+	runs, err := m.db.FindRuns(ctx, []history.Stretch{{Writer: w, From: 1, To: to}})
+	i := slices.IndexFunc(runs, func(run history.Info) bool { return run.Tip.String()[:12] == target })
+	if err != nil || i < 0 {
+		return nil
+	}
+	last := runs[i] // the commits of one import have one time
+	runs = slices.DeleteFunc(runs, func(run history.Info) bool { return run.Last > to || run.Last < last.Last && run.Time != last.Time })
+	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Compare(a.First, b.First) })
+	return runs
 }
