@@ -21,7 +21,7 @@ func (a *app) revertCommand() *cobra.Command {
 		Long: `Revert commits the undoing of the commit or import that returned ROOT, whoever made
 it; log lists them. Fields that have been written since are left alone, and listed
 on stderr. A record that it added stays whole if any of its fields has been.
-So are fields with a value that an import displaced, which it would write over.
+So are fields with a value that an import displaced or agreed with, which it would write over.
 Open conflicts stay open. One that the commit ended and that can't be brought back is listed.
 
 An import or revert that writes nothing prints the root of the command before it. That
@@ -29,7 +29,8 @@ root is then refused, unless you give --anyway: on other peers, once this one ha
 So in port, undoing another member's commit needs most witnesses, or --anyway.
 A part of a large import is refused too.
 
-The commit's message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
+The commit's message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)",
+with the root that log lists for that commit.
 
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,

@@ -1,11 +1,14 @@
 package dwc
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/knownbug"
@@ -216,6 +219,18 @@ func TestSuchRowsAreNotDoubledBesideOneThatWasImportedSince(t *testing.T) {
 	must(t, bringDated(t, p, ids, "cruise,Cod,2020,3,4,\n"+ling))
 }
 
+func TestSuchRowsAreNotDoubledAfterManyNewOnes(t *testing.T) {
+	var rows string
+	for n := range 2*maxRenamed/900_000 + 2 {
+		rows += fmt.Sprintf("cruise,Ling%d,2020,3,5,%s\n", n, strings.Repeat("x", 900_000))
+	}
+	p := newPeer(t, oldestCod)
+	if err := bringDated(t, p, "scientificName,eventDate", rows+"cruise,Cod,2020,3,4,\n"); err == nil || !strings.Contains(err.Error(), "there twice") {
+		t.Errorf("importing the whole log gives %v", err)
+	}
+	must(t, bringDated(t, p, "scientificName,eventDate", rows))
+}
+
 func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "there twice", func(t *testing.T) {
@@ -228,4 +243,22 @@ func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *
 			t.Error("the cod is there twice")
 		}
 	})
+}
+
+// aSilentShore notes how long a Get would have waited.
+type aSilentShore struct {
+	tidewater.DB
+	waited time.Duration
+}
+
+func (s *aSilentShore) Get(ctx context.Context, _, _ string) (tidewater.Record, error) {
+	s.waited += op.Timeout(ctx)
+	return tidewater.Record{}, op.ErrUnreachable
+}
+
+func TestSuchRowsAreRefusedAtSeaWithoutAnotherWait(t *testing.T) {
+	db := new(aSilentShore)
+	if err := new(renamed).checkAtSea(t.Context(), db); !errors.Is(err, op.ErrUnreachable) || db.waited == 0 || db.waited > 100*time.Millisecond {
+		t.Errorf("it gives %v after %v", err, db.waited)
+	}
 }
