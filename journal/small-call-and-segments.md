@@ -40,6 +40,15 @@ For a while it also counted at only 500 and 7,600 segments. The ratio is the sam
 With Status made to walk the documents' quarter of the top tree, five of the seven kinds of station stayed within the limit, and the worst
 read 2.4 times as much. At 23,000 all seven fail, with 2.5 to 3.7 times. Either size takes about a minute, so it is 23,000 again.
 
+## A failure on a busy machine
+It failed once under a load of 50, as a bystander read 63 chunks and then 142. That run left no trace. In 57 more, under loads of 40 to 200, it passed. A bystander read about 76 and then 102,
+at fd2c534 and since. With each read traced to its caller, three things vary, and none grows with the segments:
+- `MaximalRoots` takes roots in the order of their hashes. So a call reads 58 or 88 chunks by chance, and 82 or 112 in the larger atlas.
+- A call that an inventory falls into reads each recent root. That is about 5 at first, and 20 to 35 after the earlier calls.
+- If a heartbeat brings a root while it is still being learnt in another way, that is done twice, for up to 50 more.
+
+A mean of six calls can so be low in the first atlas and high in the second. The test is unchanged.
+
 ## What still lists every segment
 - Custody's repair pass does after a start, a change of roster or damage, once a day, and when it has noted 262,144 nodes and segments and forgets them.
 - Status does after a start or a change of roster, and likewise when it forgets its counts.
