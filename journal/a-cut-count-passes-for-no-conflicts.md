@@ -11,3 +11,7 @@ Found by a tester of [the fix before](sync-misses-conflicts-that-settled-earlier
 
 **Cost.** Such a sync exits 3 for as long as those conflicts can't be read. Its commits have settled all the same.
 A station's head, and that of a boat that syncs by itself, moves on without a count, so the error also names `conflicts`.
+A repeated sync also downloads the conflicts near its records: 12 MB in one case with 17,000 new records among others' conflicts, and 22 MB for two crowded records, where it had taken 15 kB.
+
+**Broken, and fixed.** A tester of this fix found that a full boat, on a link that lasted 8 s at a time, began its count anew in every sync, and never moved its head.
+A full boat now counts after its head has moved, and exits 3 if it can't (`TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn`).

@@ -4,8 +4,8 @@
 
 **Cause.** The patch that stands for a field that was left out was made for no import's fields, as it could replace a value that the import had spared.
 
-**Fix.** It is made for those too, unless the field has a settled value. That one is still in conflict with the import's, though the rescue then shows the import's.
+## Still open
+**What was tried.** That patch was made for imports' fields too, unless the field had a settled value. A tester of that fix found that it erased a settled value all the same: after an import
+the record's state is read without its base, which need not be aboard. That is worse than a field that is shown again, so the fix was taken back.
 
-**Test.** `TestARescueKeepsTheConflictOfAnImportedFieldThatAnothersImportLeftOut` in `internal/atlas`.
-
-**Cost.** One more side for such a record.
+**Tests.** `TestKnownBugARescueShowsAnImportedFieldThatAnothersImportLeftOut`, and `TestARescueOfTwoMembersImportsKeepsTheShoresValue`, which fails with that fix.

@@ -183,7 +183,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		if !v.holding[s.Part] {
 			p.root = v.parts[s.Part].Parent.Bases[0].String()
 		}
-		if e := leftOut(s, steps, state); e.Fields != nil {
+		if e := leftOut(s, state); e.Fields != nil {
 			absent = append(absent, part{root: p.root, edit: e})
 		}
 		if !crowded {
@@ -231,18 +231,14 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 
 // leftOut returns a patch that unsets the fields which a step wrote, and a later import left out. A rescue makes those concurrent,
 // and the import then has no value to set against the step's. On the step's own root, the patch replaces only what the step does.
-func leftOut(s settle.Step, steps []settle.Step, state record.State) record.Edit {
+func leftOut(s settle.Step, state record.State) record.Edit {
 	e := record.Edit{Op: record.Patch, ID: s.Edit.ID}
-	if state.Live() && !state.HasConflict() {
+	if s.Edit.Op == record.Import || state.Live() && !state.HasConflict() { // an import replaces less than a patch would
 		return e
-	}
-	isSettled := func(v record.Value) bool {
-		return !slices.ContainsFunc(steps, func(o settle.Step) bool { return o.Dot == v.Dot })
 	}
 	for _, field := range state.Values() {
 		wrote := slices.ContainsFunc(field.Values, func(v record.Value) bool { return v.Dot == s.Dot })
-		// An import spares another's value, which the patch would replace.
-		if wrote && field.Values[len(field.Values)-1].Displaced && !(s.Edit.Op == record.Import && slices.ContainsFunc(field.Values, isSettled)) {
+		if wrote && field.Values[len(field.Values)-1].Displaced {
 			e.Fields = record.AppendField(e.Fields, record.NameOf(field.Field), record.Text{})
 		}
 	}

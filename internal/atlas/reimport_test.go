@@ -934,7 +934,43 @@ func TestAFolderThatHadRevertedAnImportBringsBackNoFieldThatAPutHasRemoved(t *te
 	}
 }
 
-func TestARescueKeepsTheConflictOfAnImportedFieldThatAnothersImportLeftOut(t *testing.T) {
+func TestKnownBugARescueShowsAnImportedFieldThatAnothersImportLeftOut(t *testing.T) {
+	knownbug.Expect(t, "the rescue gives", rescuesAFieldThatWasLeftOut)
+}
+
+func TestARescueOfTwoMembersImportsKeepsTheShoresValue(t *testing.T) {
+	sea := newSea(t, 4)
+	station, first, second := sea.add(), sea.add(), sea.add()
+	station.commit(put("h", `"x":0`))
+	root := station.settle()
+	base := station.Head()
+	for _, boat := range []*peer{first, second} {
+		check(t, boat.Advance(ctx, root))
+	}
+	first.offline.Store(true) // in port, the imports would be refused
+	must(first.Import(ctx, lines(doc("h", `"x":1`)), ImportOptions{}))
+	first.offline.Store(false)
+	second.clock.Add(5)
+	must(second.Commit(ctx, lines(put("other", "")), new(first.Head()), ""))
+	second.offline.Store(true)
+	must(second.Import(ctx, lines(doc("h", `"z":1`)), ImportOptions{}))
+	second.offline.Store(false)
+	var edits []string
+	check(t, EachPending(ctx, second.DB, func(r PendingRecord) error {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+		return nil
+	}))
+	must(station.Commit(ctx, lines(edits...), &base, ""))
+	station.settle()
+	hasTheShores := func(c string) bool { return strings.HasPrefix(c, "h.x") && strings.Contains(c, " 0") }
+	if conflicts := conflictsAt(station); !slices.ContainsFunc(conflicts, hasTheShores) {
+		t.Errorf("the conflicts are %q", conflicts)
+	}
+}
+
+func rescuesAFieldThatWasLeftOut(t *testing.T) {
 	sea := newSea(t, 4)
 	station, boat := sea.add(), sea.add()
 	station.commit(put("h", `"x":0`))

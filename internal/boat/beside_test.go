@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/directory"
@@ -52,12 +54,20 @@ func (n behindAPrefetch) Fetch(ctx context.Context, w fetch.Want, got func(chunk
 
 // newShore starts a station, and returns it and a way to make boats.
 func newShore(ctx context.Context, t *testing.T) (shore Boat, join func(func(*exchange.Exchange) atlas.Network) Boat) {
+	return newShoreOn(ctx, t, nil)
+}
+
+// newShoreOn gives the boats a disk of their own kind, unless that is nil.
+func newShoreOn(ctx context.Context, t *testing.T, disk vfs.FS) (shore Boat, join func(func(*exchange.Exchange) atlas.Network) Boat) {
 	log := slog.New(slog.DiscardHandler)
 	founder, l := got(member.Create(t.TempDir(), 4)), got(net.Listen("tcp", "127.0.0.1:0"))
 	roster := got(member.NewRoster(founder.Atlas()).WithStation(founder, l.Addr().String(), "", time.Now()))
 	open := func(self *member.Identity, network func(*exchange.Exchange) atlas.Network) Boat {
-		dir := t.TempDir()
-		book, store := got(member.OpenBook(dir, self.Atlas())), got(chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: true}))
+		dir, o := t.TempDir(), chunk.Options{Small: true}
+		if self != founder {
+			o.FS = disk
+		}
+		book, store := got(member.OpenBook(dir, self.Atlas())), got(chunk.Open(filepath.Join(dir, "store"), o))
 		got(book.Merge(roster))
 		x := exchange.New(self, book, link.New(self, book, log), store, log)
 		db := got(atlas.Open(ctx, atlas.Config{

@@ -18,14 +18,14 @@ func (r *Report) Include(earlier Report) {
 	r.addConflicts(earlier)
 }
 
-// count finds the conflicts that no station has named. It comes before the head moves, as after that no sync would look for them.
+// count finds the conflicts that no station has named. Once the head has moved, no later sync looks for them.
 func (b Boat) count(ctx context.Context, r *Report) error {
 	if !r.uncounted || b.Casual {
 		return nil
 	}
 	count, ids, err := b.DB.ConflictsOf(fetch.ForReading(ctx), r.Root.Hash, r.parts) // a full disk can count too
 	if err != nil {
-		return fmt.Errorf("the commits have settled, but whether they met conflicts could not be read; sync again, or run conflicts: %w", err)
+		return fmt.Errorf("the commits have settled, but whether they met conflicts could not be read; run conflicts to see: %w", err)
 	}
 	r.Conflicts, r.ConflictIDs, r.uncounted = count, ids, false
 	return nil

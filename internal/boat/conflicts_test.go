@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
@@ -50,5 +52,53 @@ func TestASyncThatCannotCountItsConflictsLeavesThemToTheNext(t *testing.T) {
 	cut.Store(false)
 	if r := got(b.Sync(ctx, station, true)); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{"a"}) {
 		t.Errorf("the next sync counts %d conflicts, and names %q", r.Conflicts, r.ConflictIDs)
+	}
+}
+
+// cutAtBorrowing is a link that fails when a full disk asks for what it only wants to read.
+type cutAtBorrowing struct {
+	atlas.Network
+	cut *atomic.Bool
+}
+
+func (n cutAtBorrowing) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	if n.cut.Load() && fetch.MayCarryOn(ctx, chunk.ErrDiskFull) {
+		return op.ErrUnreachable
+	}
+	return n.Network.Fetch(ctx, w, got)
+}
+
+// A brimmingDisk has less room than the reserve while it is full.
+type brimmingDisk struct {
+	vfs.FS
+	full atomic.Bool
+}
+
+func (d *brimmingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if !d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
+}
+
+func TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn(t *testing.T) {
+	ctx := op.WithTimeout(t.Context(), time.Minute)
+	disk := &brimmingDisk{FS: vfs.Default}
+	shore, join := newShoreOn(ctx, t, disk)
+	station := shore.X.Self.ID()
+	b := join(func(x *exchange.Exchange) atlas.Network { return cutAtBorrowing{x, &disk.full} })
+	for x, p := range []Boat{shore, b} {
+		got(p.DB.Commit(ctx, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","x":%d}}`, x)), nil, ""))
+	}
+	got(shore.Sync(ctx, station, false))
+	hasty := b
+	hasty.NoWait = true
+	got(hasty.Sync(ctx, station, false))
+	disk.full.Store(true)
+	if r, err := b.Sync(ctx, station, true); !errors.Is(err, op.ErrUnreachable) {
+		t.Errorf("with no way to count them, it reports %d conflicts: %v", r.Conflicts, err)
+	}
+	if !b.DB.Head().IsSettled() {
+		t.Error("its commit is still pending")
 	}
 }

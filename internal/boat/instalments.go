@@ -71,14 +71,22 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		bases = []chunk.Hash{report.Root.Hash}
 	}
 	// Only a failure that may pass keeps the commits pending, for the next sync to count.
-	countErr := b.count(ctx, &sum)
-	if errors.Is(countErr, op.ErrUnreachable) || countErr != nil && ctx.Err() != nil {
-		return sum, countErr
+	// A full disk keeps nothing that a count has read, so on a bad link every one might fail. It counts last.
+	full := b.X.Store.Room() != nil
+	var countErr error
+	if !full {
+		if countErr = b.count(ctx, &sum); errors.Is(countErr, op.ErrUnreachable) || countErr != nil && ctx.Err() != nil {
+			return sum, countErr
+		}
 	}
 	if err := b.disown(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	return sum, cmp.Or(b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) }), countErr)
+	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	if full && err == nil {
+		countErr = b.count(ctx, &sum)
+	}
+	return sum, cmp.Or(err, countErr)
 }
 
 // uncountLeftOut takes the parts that a call's root lacks off those that count as handed over.
