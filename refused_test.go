@@ -3,9 +3,12 @@ package tidewater
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater/internal/chunk"
 )
@@ -75,4 +78,26 @@ func TestAFullBoatKeepsNoFurtherQuery(t *testing.T) {
 		t.Errorf("keeping gives %v", err)
 	}
 	must(boat.Keep(patient, Filter{}))
+}
+
+func TestStatusNamesAHeadThatAFullDiskCannotList(t *testing.T) {
+	t.Parallel()
+	boat := newFleet(t, 1, 5).join("boat")
+	var full atomic.Bool
+	boat.reopen(Options{disk: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if full.Load() && (o.Kind == errorfs.OpFileWrite || o.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	base := boat.sync().Root
+	for n := range 2 { // side by side, so that the head is no commit
+		must(boat.Commit(patient, strings.NewReader(put(n)), CommitOptions{Parent: base}))
+	}
+	full.Store(true)
+	status, err := boat.Status(patient)
+	full.Store(false)
+	if check(t, err); len(boat.all(status.Root)) != 2 {
+		t.Errorf("it names root %s", status.Root)
+	}
 }

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 )
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
 	holdings, stranded := p.db.Stranded(ctx)
-	head, err := p.db.Name(ctx, holdings.Head)
+	head, err := p.db.Name(fetch.ForReading(ctx), holdings.Head)
 	if err != nil {
 		return Status{}, err
 	}

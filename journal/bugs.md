@@ -26,6 +26,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`tag --share` exited 1 on a full boat, and had shared the name](a-refused-tag-is-shared.md)
 - [The same `keep` again stopped all reads at sea](keeping-again-blinds-a-boat.md)
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
+- [`status` exited 1 on a full disk](status-fails-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
