@@ -22,11 +22,12 @@ A field that such a later patch has written is left out too. It used to be a con
 
 **Test.** `TestASetAsidePatchIsReplacedAgainWhileAnotherRecordIsOutOfReach`. **Cost.** A swap may make one small commit that the next sync would have made.
 
-## Still open
-**A patch before a delete.** Found by a reader of the fixes. Edits in a row that are set aside are folded into one line (`withOrphan`), so a patch and then a delete are listed as the delete.
-If another's edit brings the record back, it lacks the values that a sync would have kept: `TestKnownBugARescueDropsASetAsidePatchBeforeItsDelete`.
-It needs the [`after` of other rescues](rescue-drops-edits-before-a-delete.md), which was not tried here.
+## A patch before a delete
+Found by a tester of the fixes, by reading. Edits in a row that are set aside were folded into one line, so a patch and then a delete were listed as the delete.
+If another's edit brought the record back, it lacked the values that a sync would have kept. The patch now has its own line, and the delete comes [`after`](rescue-drops-edits-before-a-delete.md) it,
+unless some edit beside them has brought the record back already. That costs one more side. `TestARescueKeepsASetAsidePatchBeforeItsDelete` failed without it, as a known bug.
 
+## Still open
 **One more value in a listed conflict.** A rescue and a sync still differ in two ways.
 - If a swap has taken the patch back into the head while its record is out of reach, a rescue lists it beside its correction, which is shown (`TestKnownBugARescueListsASetAsidePatchBesideItsCorrection`).
 - After a put or patch, and then an import that disagrees with it on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict (`TestKnownBugASyncListsASetAsideValueInALaterConflict`).

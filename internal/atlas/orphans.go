@@ -186,6 +186,7 @@ type orphan struct {
 	edit   record.Edit
 	dot    record.Dot // of the last
 	parent history.Version
+	under  *orphan // what a delete has taken the place of. Its tombstone keeps those values
 }
 
 // withOrphan adds a record's next edit, as part of the one before if it had seen that.
@@ -193,6 +194,11 @@ func withOrphan(all []orphan, next orphan) []orphan {
 	if n := len(all) - 1; n >= 0 && slices.Equal(all[n].parent.Bases, next.parent.Bases) {
 		last := all[n]
 		if both, err := record.Fold(last.edit, next.edit); err == nil && (last.dot.Writer == next.dot.Writer || next.parent.Seq(last.dot.Writer) >= last.dot.Seq) {
+			if next.edit.Op == record.Delete {
+				if next.under = last.under; last.edit.Op != record.Delete {
+					next.under = &last
+				}
+			}
 			all, next.edit = all[:n], both
 		}
 	}
@@ -215,20 +221,28 @@ func (o *orphans) take(isPending bool, later PendingRecord) (r PendingRecord, er
 			imported = e.Clone()
 		} else {
 			r.Edits = append(r.Edits, e.AppendJSON(nil))
-			sides = withOrphan(sides, orphan{e.Clone(), r.Last, o.taken})
+			sides = withOrphan(sides, orphan{edit: e.Clone(), dot: r.Last, parent: o.taken})
 		}
 	}
 	// An import yields to edits by hand, whenever those were made. They need the record, so it must then be in their commit.
 	switch {
 	case imported.ID == nil && o.aside: // the base may lack their record, and they have seen nothing that is pending
 		r.Edits = nil
-		for i, s := range sides {
+		var under []orphan
+		for _, s := range sides {
+			if s.under != nil {
+				under = append(under, *s.under)
+			}
+		}
+		// If any edit is beside the deletes, the record is back, and they must not come after that.
+		gone := !later.State.Live() && !slices.ContainsFunc(sides, func(s orphan) bool { return s.edit.Op != record.Delete })
+		for i, s := range append(under, sides...) {
 			if s.edit.Op == record.Patch && len(s.edit.Fields) > 0 {
 				if s.edit.Fields = o.unpatched(s.edit.Fields, later.steps); len(s.edit.Fields) == 0 {
 					continue
 				}
 			}
-			how := Rescue{Side: len(later.Edits) + i}
+			how := Rescue{Side: len(later.Edits) + i, After: gone && len(under) > 0 && i >= len(under)}
 			if !slices.Equal(s.parent.Bases, o.bases) {
 				how.Root = s.parent.Bases[0].String()
 			}

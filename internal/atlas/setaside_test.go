@@ -72,30 +72,31 @@ func TestARescueShowsTheCorrectionOfASetAsidePatch(t *testing.T) {
 }
 
 // See journal/set-aside-patches-in-a-rescue.md, for this and the next two.
-func TestKnownBugARescueDropsASetAsidePatchBeforeItsDelete(t *testing.T) {
-	knownbug.Expect(t, "the rescue gives .*, and a sync .*\"x\":2", func(t *testing.T) {
-		l := newLedger(t)
-		station, twin, other := l.sea.peers[0], l.sea.add(), l.sea.add()
-		station.commit(put("old", ""))
-		check(t, l.Advance(ctx, station.settle()))
-		l.offline.Store(true)
-		lost := l.commit(put("h", `"x":1`))
-		check(t, l.sealInTurn(ctx))
-		l.commit(patch("h", `"x":2`))
-		l.commit(remove("h"))
-		l.lose(lost)
-		l.rescuedTo(station)
-		l.offline.Store(false)
-		twin.settle(l.Head().With(l.Holdings().Carried...))
-		other.commit(put("h", `"y":3`)) // which brings the record back
-		revived := func(p *peer) string {
-			p.settle(other.Head())
-			return p.all(p.Head())["h"]
-		}
-		if got, want := revived(station), revived(twin); got != want {
-			t.Errorf("the rescue gives %s, and a sync %s", got, want)
-		}
-	})
+func TestARescueKeepsASetAsidePatchBeforeItsDelete(t *testing.T) {
+	l := newLedger(t)
+	station, twin, other := l.sea.peers[0], l.sea.add(), l.sea.add()
+	station.commit(put("old", ""))
+	check(t, l.Advance(ctx, station.settle()))
+	l.offline.Store(true)
+	lost := l.commit(put("h", `"x":1`))
+	check(t, l.sealInTurn(ctx))
+	l.commit(patch("h", `"x":2`))
+	l.commit(remove("h"))
+	l.lose(lost)
+	l.rescuedTo(station)
+	if doc, back := station.all(station.Head())["h"]; back {
+		t.Errorf("the rescue has brought back %s", doc)
+	}
+	l.offline.Store(false)
+	twin.settle(l.Head().With(l.Holdings().Carried...))
+	other.commit(put("h", `"y":3`)) // which brings the record back
+	revived := func(p *peer) string {
+		p.settle(other.Head())
+		return p.all(p.Head())["h"]
+	}
+	if got, want := revived(station), revived(twin); got != want {
+		t.Errorf("the rescue gives %s, and a sync %s", got, want)
+	}
 }
 
 func TestKnownBugARescueListsASetAsidePatchBesideItsCorrection(t *testing.T) {
