@@ -22,21 +22,19 @@ func TestKnownBugARevertPassesOverTheRevertOfACommitThatNobodyKnows(t *testing.T
 	})
 }
 
-func TestKnownBugUndoingACreationDeletesARecordThatALaterCommitLeftAsItWas(t *testing.T) {
+func TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ first, later string }{
 		"an unset":       {putA(`"x":1`), `{"op":"patch","id":"a","unset":["y"]}`},
 		"a put of an id": {`{"op":"put","doc":{"occurrenceID":"a"}}`, `{"op":"put","doc":{"occurrenceID":"a"}}`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "the record is deleted", func(t *testing.T) {
-				d := newDesk(t)
-				made := d.on("", c.first)
-				d.on("", c.later)
-				if r := d.undo(made); len(sightOf(d.Peer).docs) == 0 {
-					t.Errorf("the record is deleted, and it lists %v", r.LeftAlone)
-				}
-			})
+			d := newDesk(t)
+			made := d.on("", c.first)
+			d.on("", c.later)
+			if r := d.undo(made); len(sightOf(d.Peer).docs) == 0 || len(r.LeftAlone) != 1 {
+				t.Errorf("the record is deleted, or it lists %v", r.LeftAlone)
+			}
 		})
 	}
 }

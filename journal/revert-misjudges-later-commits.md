@@ -15,9 +15,12 @@ The mark in the revert of an only station's import has that import's commit, not
 
 **A first try** took every revert for that of an earlier commit unless it named a later one. But a `repair` gives later commits new roots, and `TestNoRowIsLeftOutAfterARepair` failed. So the named commit is looked up. If no peer in reach knows it, that revert is passed, as before.
 
+## Undoing a creation
+It deleted a record that a later commit had left as it was. The same tester found that in random histories. Only the fields that the creation wrote were followed back, so the member's own unset of another was missed,
+and so was anybody's put of just the id. If nothing else is found, the mark that the record is live is now followed back too, and `_deleted` is listed.
+That costs a read for each later commit that was undone, and in doubt the record stays. `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas` failed without it, as a known bug.
+
 ## Still open
-Both exit 0 and list nothing. What they undo is in `history`, and a revert of that revert brings it back.
+This exits 0 and lists nothing. What it undoes is in `history`, and a revert of that revert brings it back.
 - **A revert of a commit that nobody in reach knows is passed,** as just told. To count it was the first try. `TestKnownBugARevertPassesOverTheRevertOfACommitThatNobodyKnows` writes that revert's message by hand,
   so it also shows that [such a message passes for a revert](revert-moved-the-members-message.md). A boat that had made the revert itself knew the commit, also at sea and after a collection.
-- **Undoing a creation deletes a record that a later commit left as it was.** The same tester found it in random histories. Only the fields that the creation wrote are followed back, so the member's own unset of another is missed.
-  Anybody's put of just the id leaves only the mark that the record is live, which doesn't count. Neither commit wrote a value that is lost. No fix was tried: `TestKnownBugUndoingACreationDeletesARecordThatALaterCommitLeftAsItWas`.
