@@ -78,7 +78,7 @@ func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 	must(boat.ShareTag(patient, "second", ""))
 }
 
-func TestALargeFleetSaysOfAnOldClaimThatNoStationKnowsItsRoot(t *testing.T) {
+func TestInALargeFleetAnOldClaimHearsThatNoStationKnowsItsRoot(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, member.SmallFleet+2, 5)
 	boat, at := f.join("boat"), f.stations[0].self.ID()

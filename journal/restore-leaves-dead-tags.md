@@ -18,7 +18,7 @@ Otherwise `tag --share` exits 3, and a tag is late only if it was so before. Roo
 
 The tester of that fix found that all stations were asked only when a claim was news, and after that only the witnesses. So if one was down at the first call, the tag was never called late.
 Now all are asked whenever none is down and the station doesn't know a claimed root, other than a merge. That costs such a member's syncs a message to every station, until it deletes the tag.
-`TestALargeFleetSaysOfAnOldClaimThatNoStationKnowsItsRoot`.
+`TestInALargeFleetAnOldClaimHearsThatNoStationKnowsItsRoot`.
 
 ## Still open
 
