@@ -86,6 +86,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A rescue lost the conflict of a field that was unset after a put](rescue-folds-an-unset-into-a-put.md)
 - [A restored folder's import brought back a field that a put had removed](restored-importer-brings-back-a-removed-field.md)
 - [An import brought back a record whose deletion a revert had put back](an-import-after-a-revert-brings-back-a-delete.md)
+- [Imports after unusual reverts kept a wrong value, or undid another's edit](imports-after-unusual-reverts.md)
 - [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -13,8 +14,11 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/op"
+	"tidewater/internal/prolly"
 	"tidewater/internal/record"
+	"tidewater/internal/sheet"
 )
 
 // A restored or copied folder's import log lacks what the member has imported or reverted elsewhere. Those commits come with
@@ -205,7 +209,9 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 	}
 	past, entries := history.NewPast(ctx, db.reader, run.Parent), m.entries.NewWriter()
 	unseen := func(w record.Writer) bool { return w != (record.Writer{}) && past.Seq(w) == 0 }
-	undoes := m.undoneBy(ctx, run, past)
+	undoes, stands := m.undoneBy(ctx, run, past), db.cfg.Space.NewSet()
+	defer stands.Close()
+	patched := stands.NewWriter()
 	_, err = db.readLogged(ctx, run, func(_ record.Dot, e record.Edit) error {
 		entry, err := m.log.get(ctx, e.ID)
 		if err != nil || unseen(entry.writer) || unseen(entry.undoer) {
@@ -219,6 +225,9 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing(), earlierVariant: entry.standingVariant()}
 		case entry.earlier != 0 && undoes(e.ID, entry): // the earlier row stands again
 			entry.flags, entry.restores = entry.flags&(entryRepeat|entryApart)|entryUndone, true
+			if e.Op != record.Delete { // a patch doesn't show what it left alone
+				return patched.Add(index.DocKey(nil, e.ID), entry.append(nil))
+			}
 		case entry.exists():
 			entry.flags = entry.flags&(entryRepeat|entryApart) | entryUndone
 			// That may be the undoing of a revert, so to undo it need not bring the row back. A delete over an earlier row may put back another's.
@@ -230,6 +239,9 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 		}
 		return entries.Add(e.ID, entry.append(nil))
 	})
+	if err = cmp.Or(err, patched.Close()); err == nil && stands.Rows() > 0 {
+		err = db.logPatched(ctx, stands, past, entries)
+	}
 	if err = cmp.Or(err, entries.Close(), past.Err()); err != nil {
 		return err
 	}
@@ -248,6 +260,47 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 		return err
 	}
 	return db.persist(&b)
+}
+
+// logPatched adds the entries of the records that a revert has patched. past is the revert's. The earlier row doesn't
+// stand if the head has a value of the undone import in conflict, as the revert may have left that, or if it is out of reach.
+func (db *DB) logPatched(ctx context.Context, patched *sheet.Set, past *history.Past, entries *sheet.Writer) error {
+	head, release := db.holdHead()
+	defer release()
+	v, unread := db.view(ctx, head)
+	if unread == nil {
+		defer v.close()
+		v.conflicts, v.piecemeal = true, true
+	}
+	it := patched.Read(nil, nil)
+	defer it.Close()
+	return eachKeys(patched, func(keys prolly.Keys) error {
+		var states []record.State
+		if unread == nil {
+			states, unread = v.states(ctx, keys)
+		}
+		if large, ok := errors.AsType[tooLarge](unread); ok && len(keys) > 1 {
+			unread = nil
+			return large
+		} else if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		for i, key := range keys {
+			if it.Seek(key, append(slices.Clip(key), 0)); !it.Next() {
+				return cmp.Or(it.Err(), io.ErrUnexpectedEOF)
+			}
+			entry := readImportEntry(it.Value())
+			undone := func(v record.Value) bool { return v.Dot.Writer == entry.writer && past.Has(v.Dot) }
+			left := func(c record.Conflict) bool { return slices.ContainsFunc(c.Values, undone) }
+			if unread != nil || states[i].HasConflict() && (states[i].Crowded() || slices.ContainsFunc(states[i].Conflicts(), left)) {
+				entry.digest, entry.earlier = 0, unknownRow
+			}
+			if err := entries.Add(index.ID(key), entry.append(nil)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // undoneBy returns a function that reports whether a run is known to revert the import that wrote an entry's row, and none before that.

@@ -1,6 +1,13 @@
 package atlas
 
-import "testing"
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tidewater/internal/knownbug"
+	"tidewater/internal/op"
+)
 
 func TestTheSameFileChangesNothingInAFolderThatWasRestoredFromBeforeARevert(t *testing.T) {
 	rows := func(n string) []string {
@@ -45,4 +52,78 @@ func TestNoRowStandsInARestoredFolderOnceTheFirstImportIsReverted(t *testing.T) 
 	h.afterABackup(func() { h.undo(h.a, root) })
 	h.bring(h.a, ImportOptions{}, second)
 	h.shows([]string{second})
+}
+
+func TestARestoredFolderImportsTheGoodRowOverWhatARevertHasLeft(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		good := doc("h", `"x":1,"y":1`)
+		h.bring(h.a, ImportOptions{}, good)
+		h.afterABackup(func() {
+			wrong := must(h.a.Import(ctx, lines(doc("h", `"x":999,"y":999`)), ImportOptions{})).Root
+			h.correct(patch("h", `"x":2`))
+			h.call(h.a)
+			h.undo(h.a, wrong)
+		})
+		h.bring(h.a, ImportOptions{}, good)
+		if got := h.station.all(h.station.Head())["h"]; got != good {
+			h.t.Errorf("the atlas shows %s", got)
+		}
+	})
+}
+
+func TestAnImportContestsADeleteThatWasReplacedAndPutBack(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		h.bring(h.a, ImportOptions{}, doc("h", `"n":1`))
+		h.correct(remove("h"))
+		h.undo(h.a, h.bring(h.a, ImportOptions{Replace: true}, doc("h", `"n":999`)).Root)
+		h.bring(h.a, ImportOptions{}, doc("h", `"n":2`))
+		if got := conflictsAt(h.station); len(got) == 0 || !strings.HasPrefix(got[0], "h._deleted") {
+			h.t.Errorf("the conflicts are %q", got)
+		}
+	})
+}
+
+func TestAnImportContestsADeleteThatTheRevertOfAPutHasPutBack(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"n":1`)).Root)
+		h.call(h.a)
+		h.correct(put("h", `"n":5`))
+		h.correct(remove("h"))
+		h.call(h.a)
+		h.undo(h.a, h.a.commit(put("h", `"n":6`)))
+		h.bring(h.a, ImportOptions{}, doc("h", `"n":2`))
+		if got := conflictsAt(h.station); len(got) == 0 || !strings.HasPrefix(got[0], "h._deleted") {
+			h.t.Errorf("the conflicts are %q", got)
+		}
+	})
+}
+
+func TestAnImportAfterAPartialRevertBringsBackNoFieldThatAPutHasRemoved(t *testing.T) {
+	station, boats := port(t, 1)
+	h, good := &harbour{t: t, station: station, a: boats[0]}, doc("h", `"note":1,"x":1,"y":1`)
+	h.bring(h.a, ImportOptions{}, good)
+	wrong := h.bring(h.a, ImportOptions{}, doc("h", `"note":1,"x":9,"y":9`)).Root
+	h.correct(patch("h", `"y":2`))
+	h.call(h.a)
+	h.undo(h.a, wrong)
+	h.call(h.a)
+	h.correct(`{"op":"put","doc":` + doc("h", `"x":1,"y":1`) + `}`)
+	if w, err := h.try(h.a, ImportOptions{}, good); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("it reports %+v, %v", w, err)
+	}
+}
+
+func TestKnownBugAnImportContestsItsMembersOwnReverts(t *testing.T) {
+	knownbug.Expect(t, "the atlas shows", func(t *testing.T) {
+		station, boats := port(t, 1)
+		h, first := &harbour{t: t, station: station, a: boats[0]}, doc("h", `"n":1`)
+		root := h.bring(h.a, ImportOptions{}, first).Root
+		h.afterABackup(func() {
+			h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"n":2`)).Root)
+			h.call(h.a)
+			h.undo(h.a, root)
+		})
+		h.bring(h.a, ImportOptions{}, first)
+		h.shows([]string{first})
+	})
 }

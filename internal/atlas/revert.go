@@ -451,25 +451,29 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 		did, digest, whole = record.Put, entry.digest, false
 	}
 	was, writer := entry, r.last.Dot.Writer
+	var forgotten uint64 // for earlier. A record that stays must still be checked for fields that a put removes
+	if entry.earlier != 0 && !deletes {
+		forgotten = unknownRow
+	}
 	// The earlier row's own import may be the one to undo, unless this one wrote that row again with --replace.
 	again := did == record.Put && u.before.Live() && entry.holds(digest) && u.remains()
 	if !whole && (writer == entry.writer || writer == entry.undoer) || did.Whole() && digest == entry.earlier && !again {
-		entry.earlier = 0
+		entry.earlier = forgotten
 	}
 	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
 		if entry.earlier == entry.digest { // an import that wrote nothing has taken the place of the one that was undone
-			entry.earlier = 0
+			entry.earlier = forgotten
 		}
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
 		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
-		entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
+		entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, u.after.HasConflict() || did != record.Import && len(u.before) > 0
 		if !u.remains() { // the entry may be that of a later import of the same row
-			entry.earlier = 0
+			entry.earlier = forgotten
 		}
 	case hasMark(writer, r.db.cfg.Signer.PublicKey()) || entry.writer == writer && entry.flags&entryApart != 0:
-		if entry.earlier = 0; deletes && entry.flags&entryHeld != 0 {
+		if entry.earlier = forgotten; deletes && entry.flags&entryHeld != 0 {
 			entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, false
 		}
 	case entry == was:
