@@ -117,11 +117,15 @@ func TestKnownBugAnImportContestsItsMembersOwnReverts(t *testing.T) {
 	knownbug.Expect(t, "the atlas shows", func(t *testing.T) {
 		station, boats := port(t, 1)
 		h, first := &harbour{t: t, station: station, a: boats[0]}, doc("h", `"n":1`)
+		h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
 		root := h.bring(h.a, ImportOptions{}, first).Root
 		h.afterABackup(func() {
-			h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"n":2`)).Root)
-			h.call(h.a)
-			h.undo(h.a, root)
+			var second Imported
+			h.a.online(func() { second = must(h.a.Import(ctx, lines(doc("h", `"n":2`)), ImportOptions{})) })
+			h.undo(h.a, second.Root)
+			if h.undo(h.a, root).IsZero() {
+				t.Fatal("the first import was not undone")
+			}
 		})
 		h.bring(h.a, ImportOptions{}, first)
 		h.shows([]string{first})
