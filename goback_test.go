@@ -131,6 +131,68 @@ func TestGoingBackKeepsTheImportsThatItsRootHolds(t *testing.T) {
 	}
 }
 
+// backFromAnImport returns an only station that has gone back to before an import of sighting 9, and a boat.
+func backFromAnImport(t *testing.T, before func(office *testPeer)) (office, boat *testPeer) {
+	f, s := witnesses(t, 1)
+	office, boat = s[0], f.join("boat")
+	before(office)
+	root := office.sync().Root
+	must(office.Import(patient, sightings(9, 10), ImportOptions{}))
+	office.sync()
+	stop(office)
+	must(office.goBack(root, false))
+	start(office)
+	office.sync()
+	return office, boat
+}
+
+func TestGoingBackKeepsWhichFileARowCameFrom(t *testing.T) {
+	t.Parallel()
+	importRow := func(p *testPeer, version, name string) error {
+		row := MadePrefix + `"occurrenceID":"c:1","scientificName":"` + name + `"}`
+		_, err := p.Import(patient, strings.NewReader(row), ImportOptions{NamedAfter: FileName{Version: version}})
+		return err
+	}
+	office, _ := backFromAnImport(t, func(office *testPeer) {
+		for _, name := range []string{"Gadus", "Gadus morua", "Gadus morhua"} {
+			must(0, importRow(office, "V01", name))
+		}
+	})
+	if err := importRow(office, "", "Solea solea"); !errors.Is(err, ErrBadInput) {
+		t.Errorf("another table was not refused: %v", err)
+	}
+	if err := importRow(office, "V01", "Gadus ogac"); err != nil {
+		t.Errorf("the file's own correction: %v", err)
+	}
+}
+
+func putSex(n int) string {
+	return `{"op":"put","doc":{"occurrenceID":"` + idOf(n) + `","sex":"male"}}`
+}
+
+func TestAnImportThatWasGivenUpIsRefusedOverAnothersRecord(t *testing.T) {
+	t.Parallel()
+	office, boat := backFromAnImport(t, func(office *testPeer) { office.settleFresh(1) })
+	boat.sync()
+	boat.commit(putSex(9))
+	boat.sync()
+	office.sync()
+	if _, err := office.Import(patient, sightings(9, 10), ImportOptions{}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("the import was not refused: %v", err)
+	}
+}
+
+func TestKnownBugAnImportThatWasGivenUpIsRefusedOverAnEarlierPut(t *testing.T) {
+	knownbug.Expect(t, "has been replaced", func(t *testing.T) {
+		office, _ := backFromAnImport(t, func(office *testPeer) {
+			office.commit(putSex(9))
+		})
+		if _, err := office.Import(patient, sightings(9, 10), ImportOptions{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAReaderIsToldOfARootThatTheStationsWentBackFrom(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 2)

@@ -99,3 +99,23 @@ func TestKnownBugStationsThatAreRestoredOnOtherMachinesTakeThemselvesForTheFleet
 		s[0].lacksNothingIfFresh(1)
 	})
 }
+
+func TestAnOnlyStationDeniesARootOnlyIfNoOtherWriterHasJoined(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	want := func(root string, kind error) {
+		t.Helper()
+		stop(s[0])
+		start(s[0]) // so that nobody is in touch
+		if _, err := s[0].Get(patient, idOf(1), root); !errors.Is(err, kind) {
+			t.Errorf("got %v, want %v", err, kind)
+		}
+	}
+	want("0123456789abcdef", ErrBadInput)
+	stop(f.join("reader"))
+	want("0123456789abcdef", ErrBadInput)
+	boat := f.join("boat")
+	root := boat.commit(put(1))
+	stop(boat)
+	want(root, ErrUnreachable)
+}

@@ -272,6 +272,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		HasVoucher: func(h chunk.Hash) bool { return boat.HasVoucher(p.x, h) },
 		Authorize:  func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
+	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.store, self.ID()) }
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.disk == nil {
 		return nil, err
 	}

@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [After a full restore, boats were told for ever that their commits were safe](restored-stations-strand-boats.md)
 - [Backups that were taken in turn had a head that could never be read](backups-taken-in-turn.md)
 - [After `repair --back-to`, a station's next import undid corrections](going-back-forgets-imports.md)
+- [After `repair --back-to`, two kinds of import were no longer refused](going-back-lets-imports-through.md)
 - [After a full restore, a tag could be shared for a root that no station had](restore-leaves-dead-tags.md)
 - [After a full restore, a reader was never told that its root was lost](restore-strands-readers.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
@@ -169,6 +170,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)
+- [An only station denied a root that a boat had made](an-only-station-denies-a-boats-root.md)
 - [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
 - [`log --writers` listed a writer twice](a-writer-is-listed-twice.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)

@@ -55,6 +55,8 @@ type Config struct {
 	Place string
 	// HasVoucher, unless it is nil, reports whether this peer holds a station's signed word on a settled root.
 	HasVoucher func(chunk.Hash) bool
+	// OthersWrite, unless it is nil, reports whether another member may have made roots. Only a peer that is alone asks.
+	OthersWrite func() bool
 	// Shared has the tags that all members know, or is nil.
 	Shared SharedTags
 	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.

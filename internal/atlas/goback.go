@@ -139,7 +139,11 @@ func (db *DB) takeImportLogBack(ctx context.Context, b *chunk.Batch, root histor
 	}
 	entries := m.entries.NewWriter()
 	err = log.each(ctx, anyEntry, func(id []byte, e importEntry) error {
-		return entries.Add(id, importEntry{flags: e.flags & entryRepeat, earlier: unknownRow, variant: e.variant, earlierVariant: e.standingVariant()}.append(nil))
+		left := importEntry{flags: e.flags & entryRepeat, earlier: unknownRow, variant: e.variant, earlierVariant: e.standingVariant()}
+		if e.writer == (record.Writer{}) || db.cfg.Signer != nil && hasMark(e.writer, db.cfg.Signer.PublicKey()) {
+			left.digest = unknownRow // see takenBack; an older build's import would not be found again
+		}
+		return entries.Add(id, left.append(nil))
 	})
 	if err = cmp.Or(err, entries.Close()); err != nil || m.entries.Rows() == 0 {
 		return err

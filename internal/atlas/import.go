@@ -472,7 +472,7 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 		r.unchecked = true
 		return nil
 	}
-	if err == nil && r.others && !r.before.exists() {
+	if err == nil && r.others && (!r.before.exists() || r.before.takenBack()) {
 		return op.BadInput("another member has written a record %q that differs from this one, so nothing was imported; "+
 			"if they are different records, give --id-prefix; to overwrite theirs, give --replace", index.ID(r.key))
 	}

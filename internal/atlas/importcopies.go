@@ -206,6 +206,7 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 	past, entries := history.NewPast(ctx, db.reader, run.Parent), m.entries.NewWriter()
 	unseen := func(w record.Writer) bool { return w != (record.Writer{}) && past.Seq(w) == 0 }
 	undoes := m.undoneBy(ctx, run, past)
+	_, caughtUp, _ := history.ReadNote[chunk.Hash](db.store, caughtUpKey)
 	_, err = db.readLogged(ctx, run, func(_ record.Dot, e record.Edit) error {
 		entry, err := m.log.get(ctx, e.ID)
 		if err != nil || unseen(entry.writer) || unseen(entry.undoer) {
@@ -217,6 +218,9 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten, earlier: unknownRow}
 		case e.Op.Whole():
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing(), earlierVariant: entry.standingVariant()}
+			if !caughtUp { // the folder has gone back, and reads its own imports again
+				entry.variant = entry.earlierVariant
+			}
 		case entry.earlier != 0 && undoes(e.ID, entry): // the earlier row stands again
 			entry.flags, entry.restores = entry.flags&(entryRepeat|entryApart)|entryUndone, true
 		case entry.exists():

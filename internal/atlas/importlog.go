@@ -90,6 +90,11 @@ const (
 
 func (e importEntry) exists() bool { return e != importEntry{} }
 
+// takenBack reports whether the folder has gone back to a root in which no import of the id has been found since.
+func (e importEntry) takenBack() bool {
+	return e.flags&entryHeld == 0 && e.digest == unknownRow && e.undoer == record.Writer{}
+}
+
 func (e importEntry) holds(digest uint64) bool { return e.flags&entryHeld != 0 && e.digest == digest }
 
 // standing returns the digest of the last row whose import has not been undone, or 0 if none is known.

@@ -307,7 +307,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, err
 	case len(found) > 1:
 		return head, op.BadInput("%q could be root %s or %s; give more digits", ref, found[0].Hash, found[1].Hash)
-	case len(found) == 0 && db.reader.Alone():
+	case len(found) == 0 && db.reader.Alone() && (db.cfg.OthersWrite == nil || !db.cfg.OthersWrite()):
 		return head, op.BadInput("there is no root %s", ref)
 	case len(found) == 0:
 		return head, op.Unreachable("no peer in reach knows a root %s", ref)

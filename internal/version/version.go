@@ -40,6 +40,7 @@
 //	                        Entries of the import log tell apart the files and sheets whose ids start alike.
 //	                        An entry of the import log lists the pending commits that showed its row.
 //	                        Aliases of other peers' unions and merges. A note of the head on which the import log last changed.
+//	                        An entry of that log may say that the folder has gone back since.
 //	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
 //	                        The list of members says whether the asker has the station's names and roster.
 //	                        A claim has aliases, and stations answer from them.

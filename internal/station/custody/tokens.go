@@ -147,6 +147,15 @@ func (cu *Custodian) Redemptions() (all []Redemption, err error) {
 	return all, err
 }
 
+// KnowsOtherWriter reports whether a station's store has noted the join of another member that may write, or can't tell.
+func KnowsOtherWriter(store *chunk.Store, self member.ID) (knows bool) {
+	err := history.ScanNotes(store, redemptionPrefix, func(_ string, r Redemption) error {
+		knows = knows || r.Member.ID != self && r.Member.Role >= member.Boat
+		return nil
+	})
+	return knows || err != nil
+}
+
 // listedHolders is the last answer to Holders, and the count of changes that it was read under.
 type listedHolders struct {
 	changes int64
