@@ -166,18 +166,14 @@ func TestGoingBackKeepsWhichFileARowCameFrom(t *testing.T) {
 	}
 }
 
-func putSex(n int) string {
-	return `{"op":"put","doc":{"occurrenceID":"` + idOf(n) + `","sex":"male"}}`
-}
-
 func TestAnImportThatWasGivenUpIsRefusedOverAnothersRecord(t *testing.T) {
 	t.Parallel()
 	office, boat := backFromAnImport(t, func(office *testPeer) { office.settleFresh(1) })
 	boat.sync()
-	boat.commit(putSex(9))
+	must(boat.Import(patient, strings.NewReader(`{"sex":"male",`+sighting(9)[1:]), ImportOptions{}))
 	boat.sync()
 	office.sync()
-	if _, err := office.Import(patient, sightings(9, 10), ImportOptions{}); !errors.Is(err, ErrBadInput) {
+	if _, err := office.Import(patient, sightings(9, 10), ImportOptions{}); err == nil || !strings.Contains(err.Error(), "another member has written") {
 		t.Errorf("the import was not refused: %v", err)
 	}
 }
@@ -185,7 +181,7 @@ func TestAnImportThatWasGivenUpIsRefusedOverAnothersRecord(t *testing.T) {
 func TestKnownBugAnImportThatWasGivenUpIsRefusedOverAnEarlierPut(t *testing.T) {
 	knownbug.Expect(t, "has been replaced", func(t *testing.T) {
 		office, _ := backFromAnImport(t, func(office *testPeer) {
-			office.commit(putSex(9))
+			office.commit(`{"op":"put","doc":{"occurrenceID":"` + idOf(9) + `","sex":"male"}}`)
 		})
 		if _, err := office.Import(patient, sightings(9, 10), ImportOptions{}); err != nil {
 			t.Error(err)
@@ -219,6 +215,21 @@ func TestASyncWithoutATimeoutIsToldThatItsRootIsLost(t *testing.T) {
 	reader.sync()
 	restoreAll()
 	reader.isToldWithoutATimeout()
+}
+
+func TestAnAutomaticSyncFindsThatALostRootIsBack(t *testing.T) {
+	t.Parallel()
+	f, _ := witnesses(t, 1)
+	reader := f.join("reader")
+	f.stations[0].settleFresh(1)
+	reader.sync()
+	check(t, reader.db.NoteLostBase([]history.Stretch{{From: 1, To: 1}}))
+	if !must(reader.Status(patient)).BaseLost {
+		t.Fatal("set-up: the root is not noted as lost")
+	}
+	if must(reader.Peer.sync(patient, SyncOptions{}, true)); must(reader.Status(patient)).BaseLost {
+		t.Error("the root still counts as lost")
+	}
 }
 
 func (p *testPeer) isToldWithoutATimeout() {

@@ -41,6 +41,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [After `repair --back-to`, two kinds of import were no longer refused](going-back-lets-imports-through.md)
 - [After a full restore, a tag could be shared for a root that no station had](restore-leaves-dead-tags.md)
 - [After a full restore, a reader was never told that its root was lost](restore-strands-readers.md)
+- [A serving peer went on calling its root lost](a-lost-root-stays-lost-in-status.md)
 - [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
 - [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
 - [A commit on a root with a clone's branch exited 1](commit-on-another-branch-exits-1.md)
