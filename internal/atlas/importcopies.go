@@ -212,6 +212,7 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 	undoes, stands := m.undoneBy(ctx, run, past), db.cfg.Space.NewSet()
 	defer stands.Close()
 	patched := stands.NewWriter()
+	_, caughtUp, _ := history.ReadNote[chunk.Hash](db.store, caughtUpKey)
 	_, err = db.readLogged(ctx, run, func(_ record.Dot, e record.Edit) error {
 		entry, err := m.log.get(ctx, e.ID)
 		if err != nil || unseen(entry.writer) || unseen(entry.undoer) {
@@ -223,6 +224,9 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten, earlier: unknownRow}
 		case e.Op.Whole():
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing(), earlierVariant: entry.standingVariant()}
+			if !caughtUp { // the folder has gone back, and reads its own imports again
+				entry.variant = entry.earlierVariant
+			}
 		case entry.earlier != 0 && undoes(e.ID, entry): // the earlier row stands again
 			entry.flags, entry.restores = entry.flags&(entryRepeat|entryApart)|entryUndone, true
 			if e.Op != record.Delete { // a patch doesn't show what it left alone
