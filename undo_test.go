@@ -1402,3 +1402,36 @@ func TestARevertLeavesWhatTheRevertOfAnEarlierCommitHasWritten(t *testing.T) {
 	must(d.Revert(patient, RevertOptions{Root: withdrawn, Anyway: true}))
 	holdsValues(t, d.Peer, "a.x=1")
 }
+
+func TestARevertBringsBackAFieldAfterManyPatchesOfOthers(t *testing.T) {
+	d := newDesk(t)
+	d.bring("", docA(`"x":1,"y":1`))
+	wrong := d.bring("", docA(`"y":1`))
+	for i := range 210 {
+		d.on("", setA(fmt.Sprintf(`"z":%d`, i)))
+	}
+	d.on("", `{"op":"put","doc":{"occurrenceID":"b","x":2}}`)
+	d.undo(wrong)
+	holdsValues(t, d.Peer, "a.x=1 a.y=1 a.z=209 b.x=2")
+}
+
+func TestKnownBugARevertAtSeaLeavesARemovedFieldBesideAnothersPatch(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it leaves \[\{a \[x\]\}\]`, func(t *testing.T) {
+		f := newFleet(t, 1, 4)
+		a, b := f.join("boat"), f.join("boat")
+		a.commit(putA(`"x":1,"y":1`))
+		a.sync()
+		must(a.Keep(patient, Filter{}))
+		wrong := a.commit(putA(`"y":1`))
+		a.sync()
+		b.sync()
+		b.commit(setA(`"z":1`))
+		b.sync()
+		a.sync()
+		f.cutOff(true)
+		if r := must(a.Revert(t.Context(), RevertOptions{Root: wrong, Anyway: true})); len(r.LeftAlone) > 0 {
+			t.Errorf("it leaves %v", r.LeftAlone)
+		}
+	})
+}

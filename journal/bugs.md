@@ -108,6 +108,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [Revert undid later deletes and removals, and refused a field whose later write was undone](revert-undoes-later-deletes-and-removals.md)
 - [Revert still misjudged five kinds of later commit](revert-misjudges-later-commits.md)
+- [Revert asked every later patch about a removed field](revert-asks-every-later-patch.md)
 - [After a short silence, revert undid the commit before an import that wrote nothing](revert-after-a-short-silence.md)
 - [A full station told no witness of an import that wrote nothing](a-full-station-swallows-an-idle-root.md)
 - [One row that was imported since let the oldest builds' rows be doubled](old-ids-doubled-after-one-new-row.md)
@@ -214,6 +215,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
 - [At sea, an import of rows with dates in their ids was refused late](a-dated-import-is-refused-late.md)
+- [Such an import waited for each 8 MB](a-dated-import-waits-for-each-batch.md)
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
 - [`history` waited for each half-collected root](history-waits-for-each-collected-root.md)
 - [Tries that kept failing renewed a call's timeout](halving-counts-as-progress.md)

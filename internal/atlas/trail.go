@@ -61,7 +61,11 @@ func (t *trail) isWritten(ctx context.Context, s record.State, all map[string][]
 	values := all[field]
 	absent := !slices.ContainsFunc(values, func(v record.Value) bool { return !v.Displaced || !t.past.Has(v.Dot) })
 	if absent {
-		values = t.mayHaveRemoved(all, field)
+		if values = t.mayHaveRemoved(all, field); len(values) > 0 {
+			if only, err := t.onlyPatched(ctx, t.keys[t.at]); only || err != nil {
+				return err != nil, err
+			}
+		}
 	}
 	for _, v := range values {
 		if t.past.Has(v.Dot) {

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
@@ -28,6 +30,9 @@ type laterReverts struct {
 	earlier map[string]bool // by what a revert names; see undoesEarlier
 	// settled is set if some commits were out of reach. Any of those may have undone a settled revert, but none a pending one.
 	settled *history.Past
+	// complete is set if parts has every later commit. whole has the records that those do more than patch; see onlyPatched.
+	complete, scanned bool
+	whole             map[uint64]bool // by the digest of a key; nil if they are unknown
 }
 
 // undoesEarlier reports whether a revert is that of a commit before the ones to undo, and so a write like any other.
@@ -92,11 +97,11 @@ func (r *reverter) inReach(ctx context.Context) context.Context {
 }
 
 // laterParts describes the head's commits that the ones to undo had not seen, as far as they are in reach.
-func (r *reverter) laterParts(ctx context.Context) (parts []history.Part, err error) {
+func (r *reverter) laterParts(ctx context.Context) (parts []history.Part, complete bool, err error) {
 	var tips [2][]history.Tip
 	for i, v := range []history.Version{r.first.parent.With(r.last.tip()), r.head} {
 		if tips[i], err = r.db.LogTips(r.inReach(ctx), v); r.unlessOutOfReach(err) != nil {
-			return nil, err
+			return nil, false, err
 		} else if err != nil {
 			tips[i] = v.Tips
 		}
@@ -113,10 +118,13 @@ func (r *reverter) laterParts(ctx context.Context) (parts []history.Part, err er
 	}
 	runs, err := r.db.FindRuns(r.inReach(ctx), want)
 	byWriter := history.ByWriter(runs)
+	complete = err == nil && !r.blind
 	for _, t := range tips[1] {
-		parts = append(parts, history.Tail(byWriter[t.Writer], seen[t.Writer], t)...)
+		tail := history.Tail(byWriter[t.Writer], seen[t.Writer], t)
+		complete = complete && (t.Seq <= seen[t.Writer] || len(tail) > 0 && tail[0].From == seen[t.Writer]+1)
+		parts = append(parts, tail...)
 	}
-	return parts, r.unlessOutOfReach(err)
+	return parts, complete, r.unlessOutOfReach(err)
 }
 
 // findReverts fills later with what is in reach, once.
@@ -124,11 +132,11 @@ func (r *reverter) findReverts(ctx context.Context) error {
 	if r.later.naming != nil {
 		return nil
 	}
-	parts, err := r.laterParts(ctx)
+	parts, complete, err := r.laterParts(ctx)
 	if err != nil {
 		return err
 	}
-	r.later = laterReverts{runs: history.ByWriter(history.RunsOf(parts)), naming: map[string][]record.Dot{}, undone: map[record.Dot]bool{}, parts: parts, earlier: map[string]bool{}}
+	r.later = laterReverts{runs: history.ByWriter(history.RunsOf(parts)), naming: map[string][]record.Dot{}, undone: map[record.Dot]bool{}, parts: parts, earlier: map[string]bool{}, complete: complete}
 	slices.SortFunc(parts, func(a, b history.Part) int { return cmp.Compare(b.Time, a.Time) })
 	for some := range slices.Chunk(parts[:min(len(parts), maxLaterRuns)], logFetches) {
 		var g errgroup.Group
@@ -153,6 +161,55 @@ func (r *reverter) findReverts(ctx context.Context) error {
 		r.later.settled = history.NewPast(Offline(ctx), r.db.reader, history.Version{Bases: r.head.Bases})
 	}
 	return nil
+}
+
+// maxLaterEdits bounds the edits that onlyPatched reads.
+const maxLaterEdits = 20_000
+
+// onlyPatched reports whether later commits are known to have done no more to a record than patch it. A patch leaves
+// a null for a field that it removes, so they need not be asked one by one about a field that has no trace of them.
+func (r *reverter) onlyPatched(ctx context.Context, key []byte) (bool, error) {
+	err := r.findReverts(ctx)
+	if err == nil && !r.later.scanned {
+		r.later.scanned = true
+		r.later.whole = r.readWholeEdits(ctx)
+	}
+	return r.later.whole != nil && !r.later.whole[xxh3.Hash(key)], err
+}
+
+// readWholeEdits returns the records that later commits put, import or delete, or nil if it can't read all of those commits.
+func (r *reverter) readWholeEdits(ctx context.Context) map[uint64]bool {
+	var edits uint64
+	for _, part := range r.later.parts {
+		edits += min(part.Edits, maxLaterEdits+1)
+	}
+	if !r.later.complete || len(r.later.parts) > maxLaterRuns || edits > maxLaterEdits {
+		return nil
+	}
+	whole := map[uint64]bool{}
+	for some := range slices.Chunk(r.later.parts, logFetches) {
+		var g errgroup.Group
+		keys := make([][]uint64, len(some))
+		for i, part := range some {
+			g.Go(func() error {
+				_, err := r.db.readLogged(r.inReach(ctx), part.Info, func(d record.Dot, e record.Edit) error {
+					if e.Op != record.Patch && part.From <= d.Seq && d.Seq <= part.To {
+						keys[i] = append(keys[i], xxh3.Hash(index.DocKey(nil, e.ID)))
+					}
+					return nil
+				})
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
+			_ = r.unlessOutOfReach(err) // the commits that matter are then asked one by one
+			return nil
+		}
+		for _, key := range slices.Concat(keys...) {
+			whole[key] = true
+		}
+	}
+	return whole
 }
 
 // commitNamed turns the start of a settled root that an import has returned into that of its last commit. Older builds' reverts name that.

@@ -262,3 +262,19 @@ func TestSuchRowsAreRefusedAtSeaWithoutAnotherWait(t *testing.T) {
 		t.Errorf("it gives %v after %v", err, db.waited)
 	}
 }
+
+func (s *aSilentShore) Import(ctx context.Context, _ io.Reader, _ tidewater.ImportOptions) (res tidewater.ImportResult, _ error) {
+	s.waited += op.Timeout(ctx)
+	res.Records, res.Unchecked = 1, 1
+	return res, nil
+}
+
+func TestLaterBatchesOfSuchRowsDoNotWaitForPeersAgain(t *testing.T) {
+	db, k := new(aSilentShore), renamed{rows: 1, later: true}
+	ctx := op.WithTimeout(t.Context(), time.Hour)
+	must(t, k.check(ctx, db))
+	db.waited = 0
+	if must(t, k.check(ctx, db)); db.waited == 0 || db.waited > 100*time.Millisecond {
+		t.Errorf("the next batch waits for %v", db.waited)
+	}
+}

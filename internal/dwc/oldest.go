@@ -29,6 +29,7 @@ type renamed struct {
 
 	checkRows func() error // calls check
 	later     bool         // other rows have been checked before these
+	blind     bool         // and some of them were out of reach
 	err       error
 }
 
@@ -80,6 +81,9 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 	if k.rows == 0 {
 		return nil
 	}
+	if k.blind { // peers have been waited for already
+		ctx = op.Within(ctx, 100*time.Millisecond)
+	}
 	try := func(rows []byte, replace bool) tidewater.ImportResult {
 		res, failed := db.Import(ctx, bytes.NewReader(rows), tidewater.ImportOptions{DryRun: true, Replace: replace})
 		if !errors.Is(failed, op.ErrBadInput) { // as of an id that is another member's
@@ -104,6 +108,7 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 		return now.ImportCounts != nil && now.New == k.rows && k.hasRecord(ctx, db)
 	}
 	was := try(k.was, false)
+	k.blind = k.blind || was.Unchecked > 0
 	if was.Unchecked == 0 && (was.ImportCounts == nil || was.New < k.rows) { // each row is judged by itself, as others may have been imported since
 		if rows := k.stranded(ctx, db); len(rows) > 0 { // the folder's log may leave them out all the same
 			if now := try(rows, false); now.Unchecked == 0 && (now.ImportCounts == nil || now.New > 0) {
