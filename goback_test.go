@@ -293,3 +293,27 @@ func TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead(t *testing.
 		}
 	})
 }
+
+func TestGoingBackPastARevertTakesNoFileForTheOneThatARowCameFrom(t *testing.T) {
+	t.Parallel()
+	_, s := witnesses(t, 1)
+	office := s[0]
+	importRow := func(version, name string, corrects bool) (ImportResult, error) {
+		row := MadePrefix + `"occurrenceID":"c:1","scientificName":"` + name + `"}`
+		return office.Import(patient, strings.NewReader(row), ImportOptions{NamedAfter: FileName{Version: version}, Corrects: corrects})
+	}
+	first := must(importRow("V01", "Gadus morhua", false)).Root
+	root := office.sync().Root
+	must(office.Revert(patient, RevertOptions{Root: first, Anyway: true}))
+	must(importRow("V02", "Solea solea", false))
+	office.sync()
+	stop(office)
+	must(office.goBack(root, false))
+	start(office)
+	office.sync()
+	if _, err := importRow("V02", "Solea solea", false); !errors.Is(err, ErrBadInput) {
+		t.Errorf("another table was not refused: %v", err)
+	}
+	must(importRow("V01", "Gadus morhua", false))
+	must(importRow("V01", "Gadus ogac", true))
+}

@@ -78,8 +78,8 @@ func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 	must(boat.ShareTag(patient, "second", ""))
 }
 
+// It runs by itself: beside the other large fleets, the process would have too many open files.
 func TestInALargeFleetAnOldClaimHearsThatNoStationKnowsItsRoot(t *testing.T) {
-	t.Parallel()
 	f := newFleet(t, member.SmallFleet+2, 5)
 	boat, at := f.join("boat"), f.stations[0].self.ID()
 	boat.sync()

@@ -15,3 +15,7 @@ A repeated sync also downloads the conflicts near its records: 12 MB in one case
 
 **Broken, and fixed.** A tester of this fix found that a full boat, on a link that lasted 8 s at a time, began its count anew in every sync, and never moved its head.
 A full boat now counts after its head has moved, and exits 3 if it can't (`TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn`).
+
+## Still open
+Only that error tells of it, so if the command is interrupted during the count, no sync names those conflicts. A tester of that change found it. To count first was the first try, and left such a boat stuck.
+`TestKnownBugNoLaterSyncCountsWhatAFullBoatCouldNot` shows it.

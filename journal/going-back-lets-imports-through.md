@@ -12,7 +12,10 @@ Found by the tester of [the fix before](going-back-forgets-imports.md).
 
 **Tests.** `TestGoingBackKeepsWhichFileARowCameFrom` and `TestAnImportThatWasGivenUpIsRefusedOverAnothersRecord`.
 
-**Cost.** A mark in entries, in folder 5. A row that the catch-up has yet to find, or can't as its import wrote nothing, is refused if another member's record differs. The variant is that of the last import, even if that was given up.
+**Cost.** A mark in entries, in folder 5. A row that the catch-up has yet to find, or can't as its import wrote nothing, is refused if another member's record differs.
+
+**Broken, and fixed.** The variant that was kept is the last import's, even if that was given up. A tester of this fix reverted `c_V01.csv` and imported `c_V02.csv` after the root. After going back, V02 replaced V01's records.
+If a whole writer is given up, as a revert's is, no file now fits such an entry, so a correction needs `--corrects` once. `TestGoingBackPastARevertTakesNoFileForTheOneThatARowCameFrom` fails without that.
 
 ## Still open
 Such an entry still guards the member's own put, so a row whose import was given up is refused as "replaced" if the put came before it. Nothing is written, and `--replace` takes it.

@@ -137,9 +137,14 @@ func (db *DB) takeImportLogBack(ctx context.Context, b *chunk.Batch, root histor
 	if err != nil || log.root.IsZero() {
 		return nil // to lose it is safe
 	}
+	// A writer of which root has nothing may be a revert's, after which another table may have taken the same ids.
+	doubted := slices.ContainsFunc(made, func(t history.Tip) bool { return inRoot.Seq(t.Writer) == 0 })
 	entries := m.entries.NewWriter()
 	err = log.each(ctx, anyEntry, func(id []byte, e importEntry) error {
 		left := importEntry{flags: e.flags & entryRepeat, earlier: unknownRow, variant: e.variant, earlierVariant: e.standingVariant()}
+		if doubted {
+			left.variant, left.earlierVariant = noFilesVariant, noFilesVariant
+		}
 		if e.writer == (record.Writer{}) || db.cfg.Signer != nil && hasMark(e.writer, db.cfg.Signer.PublicKey()) {
 			left.digest = unknownRow // see takenBack; an older build's import would not be found again
 		}

@@ -61,8 +61,8 @@ type importEntry struct {
 	variant, earlierVariant uint32
 }
 
-// Variants that are hashes are odd.
-const shortVariant, maxVariant = 2, 1<<24 - 1
+// Variants that are hashes are odd. No row has noFilesVariant, which stands for one that is in doubt.
+const shortVariant, noFilesVariant, maxVariant = 2, 4, 1<<24 - 1
 
 // unknownRow stands in earlier for a row that was let go of. No row is left out as it, but the record is treated as one that was imported before.
 const unknownRow = 1

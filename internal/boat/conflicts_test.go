@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/exchange"
 	"tidewater/internal/fetch"
 	"tidewater/internal/index"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -81,7 +82,18 @@ func (d *brimmingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
 }
 
-func TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn(t *testing.T) {
+func TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn(t *testing.T) { failToCount(t) }
+
+func TestKnownBugNoLaterSyncCountsWhatAFullBoatCouldNot(t *testing.T) {
+	knownbug.Expect(t, "counts 0 conflicts", func(t *testing.T) {
+		if r := got(failToCount(t)()); r.Conflicts != 1 {
+			t.Errorf("the next sync counts %d conflicts", r.Conflicts)
+		}
+	})
+}
+
+// failToCount returns a sync with room, and a link that works.
+func failToCount(t *testing.T) (next func() (Report, error)) {
 	ctx := op.WithTimeout(t.Context(), time.Minute)
 	disk := &brimmingDisk{FS: vfs.Default}
 	shore, join := newShoreOn(ctx, t, disk)
@@ -100,5 +112,9 @@ func TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn(t *testing.T) {
 	}
 	if !b.DB.Head().IsSettled() {
 		t.Error("its commit is still pending")
+	}
+	return func() (Report, error) {
+		disk.full.Store(false)
+		return b.Sync(ctx, station, true)
 	}
 }
