@@ -17,6 +17,9 @@ and `TestAnImportAfterAPartialRevertBringsBackNoFieldThatAPutHasRemoved`. Each f
 
 **Cost.** Those reads. If the records are out of reach then, the usual file's rows count again, and contest later edits. A row that would bring back a removed field is refused.
 
+**Broken, and fixed.** A tester of these fixes imported a file and a correction, undid both, and imported again. That made a false `_deleted` conflict, as the log names only the first revert.
+Only the delete of another revert than an import's is now contested (`TestAnImportAfterTwoWereUndoneMakesNoConflict`).
+
 ## Still open
 An import can contest a delete that stands only for its member's own: in a restored folder after two imports were reverted in turn, and on any folder after a reverted `--replace` or put of a deleted record.
 The log keeps one earlier row, and not whose delete lay under it. To take such a delete for the member's own is what brought back other members' deleted records unseen, which is worse.

@@ -27,7 +27,11 @@ Found by a tester of the fixes, by reading. Edits in a row that are set aside we
 If another's edit brought the record back, it lacked the values that a sync would have kept. The patch now has its own line, and the delete comes [`after`](rescue-drops-edits-before-a-delete.md) it,
 unless some edit beside them has brought the record back already. That costs one more side. `TestARescueKeepsASetAsidePatchBeforeItsDelete` failed without it, as a known bug.
 
+A tester of that fix found that such a delete then hid an edit ashore, if the head's base had moved since: it came after the other lines' newer root too. It is now folded as before in that case (`TestARescuedDeleteOnAnOlderBaseHidesNoLaterEdit`).
+
 ## Still open
+**On an older base,** the patch before a delete is therefore still dropped: `TestKnownBugARescueDropsASetAsidePatchBeforeItsDeleteOnAnOlderBase`.
+
 **One more value in a listed conflict.** A rescue and a sync still differ in two ways.
 - If a swap has taken the patch back into the head while its record is out of reach, a rescue lists it beside its correction, which is shown (`TestKnownBugARescueListsASetAsidePatchBesideItsCorrection`).
 - After a put or patch, and then an import that disagrees with it on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict (`TestKnownBugASyncListsASetAsideValueInALaterConflict`).

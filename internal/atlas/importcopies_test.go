@@ -131,3 +131,16 @@ func TestKnownBugAnImportContestsItsMembersOwnReverts(t *testing.T) {
 		h.shows([]string{first})
 	})
 }
+
+func TestAnImportAfterTwoWereUndoneMakesNoConflict(t *testing.T) {
+	station, boats := port(t, 1)
+	h, first := &harbour{t: t, station: station, a: boats[0]}, doc("h", `"n":1`)
+	h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
+	root := h.bring(h.a, ImportOptions{}, first).Root
+	h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"n":2`)).Root)
+	if h.undo(h.a, root).IsZero() {
+		t.Fatal("the first import was not undone")
+	}
+	h.bring(h.a, ImportOptions{}, first)
+	h.shows([]string{first})
+}

@@ -228,9 +228,11 @@ func (o *orphans) take(isPending bool, later PendingRecord) (r PendingRecord, er
 	switch {
 	case imported.ID == nil && o.aside: // the base may lack their record, and they have seen nothing that is pending
 		r.Edits = nil
+		// A delete that comes after other lines has seen their roots too, so one that was made on an older root can't.
+		older := slices.ContainsFunc(sides, func(s orphan) bool { return !slices.Equal(s.parent.Bases, o.bases) })
 		var under []orphan
 		for _, s := range sides {
-			if s.under != nil {
+			if s.under != nil && !older {
 				under = append(under, *s.under)
 			}
 		}

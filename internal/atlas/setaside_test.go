@@ -127,3 +127,36 @@ func TestKnownBugASyncListsASetAsideValueInALaterConflict(t *testing.T) {
 		}
 	})
 }
+
+// rescuesADeleteOnAnOlderBase returns record h once the shore has edited it, and a set-aside patch and delete of it are rescued.
+func rescuesADeleteOnAnOlderBase(t *testing.T) string {
+	l := newLedger(t)
+	station := l.sea.peers[0]
+	station.commit(put("old", ""))
+	check(t, l.Advance(ctx, station.settle()))
+	l.offline.Store(true)
+	lost := l.commit(put("h", `"x":1`))
+	check(t, l.sealInTurn(ctx))
+	l.commit(patch("h", `"x":2`))
+	l.commit(remove("h"))
+	l.lose(lost)
+	l.offline.Store(false)
+	station.commit(put("h", `"y":7`))
+	check(t, l.Advance(ctx, station.settle()))
+	l.commit(put("other", ""))
+	return l.rescuedTo(station)
+}
+
+func TestARescuedDeleteOnAnOlderBaseHidesNoLaterEdit(t *testing.T) {
+	if got := rescuesADeleteOnAnOlderBase(t); !strings.Contains(got, `"y":7`) {
+		t.Errorf("the rescue gives %q", got)
+	}
+}
+
+func TestKnownBugARescueDropsASetAsidePatchBeforeItsDeleteOnAnOlderBase(t *testing.T) {
+	knownbug.Expect(t, "the rescue gives", func(t *testing.T) {
+		if got := rescuesADeleteOnAnOlderBase(t); !strings.Contains(got, `"x":2`) {
+			t.Errorf("the rescue gives %q", got)
+		}
+	})
+}
