@@ -180,6 +180,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
 ## Waits and stalls
+- [Large calls waited for copies that were done](large-calls-wait-for-copies-that-are-done.md)
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
 - [`serve` did not start on a full XFS or btrfs](serve-needs-room-for-its-socket.md)
 - [Stations that started before their network listed themselves at loopback](a-station-that-starts-before-its-network.md)
