@@ -9,5 +9,9 @@ The published roots are forgotten once all stations but one have their shares, r
 So one tick set `behind` and forgot the last root. With no root listed, each later tick returned early, and `behind` stayed set.
 Only another published root, as from a small call, or another sequencer would have cleared it.
 
-## Still open
-`TestKnownBugLargeCallsWaitForCopiesThatAreDone` in `test/sim` runs the seed.
+**Fix.** A tick doesn't return early while `behind` is set. With no root listed there is no lag, so the next tick clears it.
+
+**Tests.** The sequencer's scenario `lag-of-the-last` sets that up directly, as a seed does something else after any change to the machines.
+`TestLargeCallsDoNotWaitForCopiesThatAreDone` in `test/sim` runs the seed. It has not been seen with real processes.
+
+**Cost.** None.

@@ -1,16 +1,11 @@
 package main
 
-import (
-	"testing"
+import "testing"
 
-	"tidewater/internal/knownbug"
-)
-
-func TestKnownBugLargeCallsWaitForCopiesThatAreDone(t *testing.T) {
+// In this seed the only station that was ready was the last to copy its share.
+func TestLargeCallsDoNotWaitForCopiesThatAreDone(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "stuck call: call 16 at station 3 has not ended", func(t *testing.T) {
-		if err := runSeeds(config{seed: 7009874}, 1)[0].err; err != nil {
-			t.Fatal(err)
-		}
-	})
+	if err := runSeeds(config{seed: 7009874}, 1)[0].err; err != nil {
+		t.Fatal(err)
+	}
 }

@@ -119,7 +119,7 @@ func (s *Sequencer) endPublished(f *flight) {
 
 // moveCheckpoint lets go of the epochs whose segments are copied, and works out how far the rest lag.
 func (s *Sequencer) moveCheckpoint() {
-	if !s.started || len(s.published) == 0 && s.toldLag == 0 {
+	if !s.started || len(s.published) == 0 && s.toldLag == 0 && !s.behind {
 		return
 	}
 	var up, ready []uint64

@@ -43,6 +43,7 @@ import (
 //	succeed b          has b begin to lead, with no streams yet
 //	firm               shows whether it would keep the lead
 //	progress           shows which stations have been told of which lanes' moves since the last such command
+//	refilling ab       says that these stations are not ready, as after the loss of their disks
 //	copying c          says that c has fetched more of its share
 //	conveying d        says that a long message to d, or from it, is getting on
 //	misses b cd        says that b can't reach c and d
@@ -168,6 +169,10 @@ func (w *world) Do(c scenario.Command) bool {
 		w.sequencer.SetRoster(w.Now, fleet)
 		w.sequencer.SetHeads(w.Now, w.heads)
 		w.sequencer.Lead(w.Now, true)
+	case "refilling":
+		for _, id := range scenario.IDs(c[1]) {
+			s.Got(w.Now, id, epoch.Up{Ready: new(false)})
+		}
 	case "copying":
 		s.Got(w.Now, c.Station(1), epoch.Up{Copying: true})
 	case "conveying":
