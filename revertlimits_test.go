@@ -38,3 +38,24 @@ func TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas(t *testing.T) 
 		})
 	}
 }
+
+func TestUndoingACreationNeedsNoRootOfACommitThatWasUndone(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(5)
+	station := f.stations[0]
+	must(station.Tag(patient, "before", ""))
+	made := station.commit(put(10))
+	between := station.sync().Root
+	later := station.commit(patch(10, `"note":1`))
+	station.sync()
+	must(station.Revert(patient, RevertOptions{Root: later}))
+	station.sync()
+	station.commit(put(11))
+	station.sync()
+	f.reopen(Options{Retention: brief})
+	f.awaitCollected(between)
+	if r := must(station.Revert(patient, RevertOptions{Root: made})); station.has(idOf(10)) {
+		t.Errorf("the record is still there, and it lists %v", r.LeftAlone)
+	}
+}

@@ -78,3 +78,27 @@ So a small call and the stations' CPU may be an eighth dearer. These runs can't 
 - A folder that has had to forget a list of conflicts refuses a `resolve` that has neither a list before it nor `--root`.
 - More doubtful files, conditions and taxa are refused with exit 2.
 - Folder 4, protocol 5, shore 5 and socket 6. Boats of protocols 2 to 4 are still served, and no root has changed.
+
+## The last fixes, and all together
+From `d609c87` to `b7e9cc9`, so with nearly all fixes, measured in the same way.
+
+| Median, and range | Before | After |
+|---|---|---|
+| The wave of calls, s | 19.9 (19.5 to 19.9) | 19.6 (19.4 to 20.0) |
+| Until all is replicated, s | 21.5 (20.7 to 21.9) | 22.2 (21.8 to 22.6) |
+| The middle small call's `sync`, s | 1.52 (1.48 to 1.89) | 1.60 (1.41 to 1.61) |
+| The stations' CPU, s | 68.9 (68.7 to 68.9) | 70.0 (68.1 to 71.3) |
+| An idle boat's memory, MiB | 27.8 (27.7 to 28.0) | 30.3 (30.1 to 30.3) |
+
+Only the last row's ranges are apart. The port call doesn't meet what follows.
+
+- A `sync` whose commits another call has settled counts their conflicts itself. That can download megabytes, and it exits 3 if they are out of reach ([counts](a-cut-count-passes-for-no-conflicts.md)).
+- `revert` reads later commits, so undoing large imports in turn takes up to three times as long. It leaves more fields alone, above all at sea. There, with `--timeout`, it first waits that long for a station ([reverts](revert-undoes-later-deletes-and-removals.md)).
+- A revert's message always names its commit, and the member's own text may have 22 bytes less.
+- Another version or sheet of a table needs `--corrects` or `--dataset` ([tables](a-table-replaces-another.md)). A first import with ids of a date can exit 3 at sea ([dates](joins-give-wrong-values.md#still-open)).
+- A download over HTTP that lacks a credit is 503. GDAL's pages fail if its schema did, or after a restart ([GDAL](gdal-pages-without-their-schema.md)).
+- A disk with under 8 MiB free takes no small commit, tag or new kept query. With no byte free, `members` can fail.
+- An only station that has had a boat exits 3 for an unknown root, where it exited 2. A station that can't reach most witnesses says `stale`.
+- Every station keeps a spare roster, and the aliases that others left as they retired. `retire` waits until the others have room for those.
+- Two fixes took a new option: `import --corrects`, and `repair --back-to` with `--drop-pending` ([backups](backups-taken-in-turn.md)).
+- Folder 5, protocol 6, shore 6 and socket 7. Boats of protocols 2 to 5 are still served, and no root has changed.

@@ -1276,3 +1276,39 @@ The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
 | 4ff28d2, with the fix | Seed 73002 in full, and 73005 with repeated repairs, both traced | Passed |
 | 1ee2baa | `make mutants` | All eleven were caught, by the same seeds |
 | 1ee2baa | Simulator seeds 6,010,300 to 6,013,299 | No violation in 172,050 faults |
+
+## Testers, and the last checks (2027-01-06)
+
+Three testers who had written none of the code took the core, the clients and the operator's tools at a9c04ce. Nineteen more each tried to break some fixes, and then the fixes to those.
+All worked on real processes. They filed 95 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs.md), or is a known issue.
+Three fixes were taken back, as what they caused was worse. **The search has not run dry**: the testers of the last fixes still found bugs, above all in `import`, `revert` and rescues.
+
+The recorder was built anew, with stations that join and retire, full disks, long voyages, and a second model for concurrent users and forks.
+A second reader found that most changes to its judge excused too much, and tightened them. It then caught all 19 falsified answers, where it had missed seven.
+One rule of that reader's, for a kept query whose own peer is paused, was found right by a third, but wider than it need be. It was left so.
+
+| Commit | Seeds | Recordings | Verdict |
+|---|---|---|---|
+| a9c04ce | 1000 to 1072 | 55, with 188,507 calls and 1,466 faults | 38 failed. Of the promises, 53 held, 18 broke and 15 were not checked. Eight bugs were new, and are fixed, one of them in part |
+| 39d7da3 | 2000 to 2025 | Two whole checks | One new bug: [an only station denied a boat's root](an-only-station-denies-a-boats-root.md). Once each, the known issues of an idle import's root and of a used-up reserve. 40 late exits |
+| f6780ed | 2026 to 2029 | Four | Three late exits. Three recordings also failed by a mistake in their set-up |
+| 5205a2c | 3000 to 3012 | One whole check, on a disk in memory | 29 parts held and 6 broke: `members` on a full disk twice, which is a known issue, 13 late exits, and one mistake of the judge |
+
+In none did a query give wrong records, or a saved commit go missing. A late exit is an exit 3 over 1.5 s after the timeout. A record can't show progress, so those were sorted and not proved:
+five of the last 13 fit known issues, and the other eight may have been making progress.
+Two small fixes came after the last check, in b7e9cc9 and 02889e8.
+
+### The long runs
+The load was 30 to 200 on 32 cores. No limit, workload or seed was changed.
+
+| Commit | Run | Verdict |
+|---|---|---|
+| a9c04ce, f6780ed, 7894134 | `.ci/run`, beside other work | **Failed**, in two, nine and one of the tests that [fail on a busy machine](tests-fail-on-a-busy-machine.md#at-the-end) |
+| 927b0d0 | `.ci/run` | Passed |
+| 5205a2c | `.ci/run` | **Failed**: a new test of a large fleet ran beside the others, and the process had too many open files. It now runs by itself |
+| 39d7da3 | The 26 drills | Passed |
+| 39d7da3 | 104 stations, all killed and later all rebooted, amid calls | Held: 89 commits, and 84 roots read whole. After the reboot, the first calls took 43 s |
+| 39d7da3 | The reproductions of the bugs that were known at d609c87 | 109 of 111 pass. `a-tenth-down-stops-work` fails, and `long-lists-make-notes-unreadable` is broken in its set-up |
+| f6780ed | Campaign seeds 73500 to 73505 | Passed. Three more were stopped, to free the machine |
+| 5205a2c | Campaign seeds 74000 to 74029, large seeds 74100 to 74102, and `make test` on two cores | **Void**: the machine's own disk filled up with Go's build cache. They were run again, below |
+| 5205a2c | Simulator seeds 7,000,000 to 7,009,999 | **One violation** in 545,764 faults: a stuck call, in seed 7009874 |

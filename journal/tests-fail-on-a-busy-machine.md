@@ -97,3 +97,8 @@ With stops of 5 to 6 s, about 3 s apart, `TestANewSequencerFinishes…` failed i
 
 **Cost.** A command whose process has stood still can end up to 0.5 s later than it would have on waking, for each wait that this happens to. That is also so on a machine too busy to run a timer within 0.25 s.
 A station that stands still takes over a lost station's runs that much later. No format changes.
+
+## At the end
+Three runs of `make test` beside other work failed, at loads of 60 to 200. `TestSegmentsThatAreLostWithTheSequencerAreReplayed` was in all three, `TestOldRootsGo…` in two, and seven more failed at the highest load, most as their stations missed pings.
+The first gives a `sync` a minute without progress, and its replay had not reached its second stage by then. With twelve copies on eight cores, that took 31 to over 40 s, as much with `fd2c534` as with `5205a2c`.
+With two cores to itself it passed with both. No test was changed.
