@@ -1279,9 +1279,9 @@ The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
 
 ## Testers, and the last checks (2027-01-06)
 
-Three testers who had written none of the code took the core, the clients and the operator's tools at a9c04ce. Nineteen more each tried to break some fixes, and then the fixes to those.
-All worked on real processes. They filed 95 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs.md), or is a known issue.
-Three fixes were taken back, as what they caused was worse. **The search has not run dry**: the testers of the last fixes still found bugs, above all in `import`, `revert` and rescues.
+Three testers who had written none of the code took the core, the clients and the operator's tools at a9c04ce. Seventeen more each tried to break some fixes, and then the fixes to those.
+All worked on real processes. They filed 95 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs.md): fixed, a known issue, or in a few cases shown to be no bug.
+Four fixes were taken back, as what they caused was worse. **The search has not run dry**: the testers of the last fixes still found bugs, above all in `import`, `revert` and rescues.
 
 The recorder was built anew, with stations that join and retire, full disks, long voyages, and a second model for concurrent users and forks.
 A second reader found that most changes to its judge excused too much, and tightened them. It then caught all 19 falsified answers, where it had missed seven.
@@ -1289,7 +1289,7 @@ One rule of that reader's, for a kept query whose own peer is paused, was found 
 
 | Commit | Seeds | Recordings | Verdict |
 |---|---|---|---|
-| a9c04ce | 1000 to 1072 | 55, with 188,507 calls and 1,466 faults | 38 failed. Of the promises, 53 held, 18 broke and 15 were not checked. Eight bugs were new, and are fixed, one of them in part |
+| a9c04ce | 1000 to 1072 | 55, with 188,507 calls and 1,466 faults | 38 failed. Of the promises, 53 held, 18 broke and 15 were not checked. Eight bugs were new, and are fixed, two of them in part |
 | 39d7da3 | 2000 to 2025 | Two whole checks | One new bug: [an only station denied a boat's root](an-only-station-denies-a-boats-root.md). Once each, the known issues of an idle import's root and of a used-up reserve. 40 late exits |
 | f6780ed | 2026 to 2029 | Four | Three late exits. Three recordings also failed by a mistake in their set-up |
 | 5205a2c | 3000 to 3012 | One whole check, on a disk in memory | 29 parts held and 6 broke: `members` on a full disk twice, which is a known issue, 13 late exits, and one mistake of the judge |
