@@ -90,11 +90,13 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A restored folder's import brought back a field that a put had removed](restored-importer-brings-back-a-removed-field.md)
 - [An import brought back a record whose deletion a revert had put back](an-import-after-a-revert-brings-back-a-delete.md)
 - [Imports after unusual reverts kept a wrong value, or undid another's edit](imports-after-unusual-reverts.md)
+- [A restored folder's import brings back a record that two members had deleted](an-import-revives-what-both-deleted.md)
 - [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
 - [A revert's message did not begin as it was given](revert-moved-the-members-message.md)
 - [A rescue dropped a patch that was set aside, or brought back one that was replaced](set-aside-patches-in-a-rescue.md)
+- [A sync shows a set-aside field again beside another member's delete](a-set-aside-field-beside-a-delete.md)
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
