@@ -317,3 +317,45 @@ func TestGoingBackPastARevertTakesNoFileForTheOneThatARowCameFrom(t *testing.T) 
 	must(importRow("V01", "Gadus morhua", false))
 	must(importRow("V01", "Gadus ogac", true))
 }
+
+// backPast returns an only station that has imported V01 of a table, done more, and gone back to before that.
+func backPast(t *testing.T, more func(office *testPeer, importRow func(id, version string, o ImportOptions) (ImportResult, error))) func(id, version string) error {
+	_, s := witnesses(t, 1)
+	office := s[0]
+	importRow := func(id, version string, o ImportOptions) (ImportResult, error) {
+		o.NamedAfter.Version = version
+		return office.Import(patient, strings.NewReader(MadePrefix+`"occurrenceID":"`+id+`","voyage":"`+version+`"}`), o)
+	}
+	must(importRow("c:1", "V01", ImportOptions{}))
+	root := office.sync().Root
+	more(office, importRow)
+	office.sync()
+	stop(office)
+	must(office.goBack(root, false))
+	start(office)
+	office.sync()
+	return func(id, version string) error { _, err := importRow(id, version, ImportOptions{}); return err }
+}
+
+func TestKnownBugGoingBackPastAReplaceLetsThatTableReplaceAgain(t *testing.T) {
+	knownbug.Expect(t, "was not refused", func(t *testing.T) {
+		again := backPast(t, func(_ *testPeer, importRow func(string, string, ImportOptions) (ImportResult, error)) {
+			must(importRow("c:1", "V02", ImportOptions{Replace: true}))
+		})
+		if err := again("c:1", "V02"); !errors.Is(err, ErrBadInput) {
+			t.Errorf("another table was not refused: %v", err)
+		}
+	})
+}
+
+func TestKnownBugGoingBackPastARevertRefusesAFileOfWhichNothingIsLeft(t *testing.T) {
+	knownbug.Expect(t, "may be from another file", func(t *testing.T) {
+		again := backPast(t, func(office *testPeer, importRow func(string, string, ImportOptions) (ImportResult, error)) {
+			must(importRow("d:1", "V01", ImportOptions{}))
+			must(office.Revert(patient, RevertOptions{Root: must(importRow("e:1", "V01", ImportOptions{})).Root, Anyway: true}))
+		})
+		if err := again("d:1", "V01"); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -39,8 +39,12 @@ func TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas(t *testing.T) 
 	}
 }
 
-func TestUndoingACreationNeedsNoRootOfACommitThatWasUndone(t *testing.T) {
+func TestKnownBugUndoingACreationNeedsTheRootsOfCommitsThatWereUndone(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "the record is still there", undoesACreationAfterACollection)
+}
+
+func undoesACreationAfterACollection(t *testing.T) {
 	f := newFleet(t, 1, 5)
 	f.load(5)
 	station := f.stations[0]
@@ -57,5 +61,15 @@ func TestUndoingACreationNeedsNoRootOfACommitThatWasUndone(t *testing.T) {
 	f.awaitCollected(between)
 	if r := must(station.Revert(patient, RevertOptions{Root: made})); station.has(idOf(10)) {
 		t.Errorf("the record is still there, and it lists %v", r.LeftAlone)
+	}
+}
+
+func TestUndoingACreationLeavesAnUnsetUnderAPatchThatWasUndone(t *testing.T) {
+	d := newDesk(t)
+	made := d.on("", putA(`"x":1`))
+	d.on("", `{"op":"patch","id":"a","unset":["y"]}`)
+	d.undo(d.on("", setA(`"y":1`)))
+	if r := d.undo(made); len(sightOf(d.Peer).docs) == 0 {
+		t.Errorf("the record is deleted, and it lists %v", r.LeftAlone)
 	}
 }

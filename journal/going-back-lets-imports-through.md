@@ -21,3 +21,7 @@ If a whole writer is given up, as a revert's is, no file now fits such an entry,
 Such an entry still guards the member's own put, so a row whose import was given up is refused as "replaced" if the put came before it. Nothing is written, and `--replace` takes it.
 The entry can't be told from one whose import wrote nothing, and without the guard that row would bring back fields that a later put had removed.
 `TestKnownBugAnImportThatWasGivenUpIsRefusedOverAnEarlierPut` shows it.
+
+A tester of the last change found two more, too late for a fix to be tried.
+- A table that replaced another with `--replace` since the root does so again without it. So it does if the folder goes back twice with no `sync` between. `TestKnownBugGoingBackPastAReplaceLetsThatTableReplaceAgain`.
+- After going back past any revert, a file whose import was given up needs `--corrects`, though none of its records is left. `TestKnownBugGoingBackPastARevertRefusesAFileOfWhichNothingIsLeft`.

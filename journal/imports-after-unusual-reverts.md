@@ -18,7 +18,8 @@ and `TestAnImportAfterAPartialRevertBringsBackNoFieldThatAPutHasRemoved`. Each f
 **Cost.** Those reads. If the records are out of reach then, the usual file's rows count again, and contest later edits. A row that would bring back a removed field is refused.
 
 **Broken, and fixed.** A tester of these fixes imported a file and a correction, undid both, and imported again. That made a false `_deleted` conflict, as the log names only the first revert.
-Only the delete of another revert than an import's is now contested (`TestAnImportAfterTwoWereUndoneMakesNoConflict`).
+A revert that deletes what its import had created now takes that place in the log (`TestAnImportAfterTwoWereUndoneMakesNoConflict`).
+The first try accepted the delete of any import's revert. Another tester found that it revived a record that another member had deleted (`TestAnImportAfterTwoWereUndoneContestsAnothersDelete`).
 
 ## Still open
 An import can contest a delete that stands only for its member's own: in a restored folder after two imports were reverted in turn, and on any folder after a reverted `--replace` or put of a deleted record.

@@ -17,10 +17,14 @@ The mark in the revert of an only station's import has that import's commit, not
 
 ## Undoing a creation
 It deleted a record that a later commit had left as it was. The same tester found that in random histories. Only the fields that the creation wrote were followed back, so the member's own unset of another was missed,
-and so was anybody's put of just the id. If nothing else is found, any trace in the record of a later commit that stands now keeps it, and `_deleted` is listed.
-The first try followed the record back through commits that were undone. Its tester found that it then stayed once their roots were collected (`TestUndoingACreationNeedsNoRootOfACommitThatWasUndone`). `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas` failed without it, as a known bug.
+and so was anybody's put of just the id. If nothing else is found, the mark that the record is live is now followed back too, and `_deleted` is listed.
+That costs a read for each later commit that was undone, and in doubt the record stays. `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas` failed without it, as a known bug.
 
 ## Still open
 This exits 0 and lists nothing. What it undoes is in `history`, and a revert of that revert brings it back.
 - **A revert of a commit that nobody in reach knows is passed,** as just told. To count it was the first try. `TestKnownBugARevertPassesOverTheRevertOfACommitThatNobodyKnows` writes that revert's message by hand,
   so it also shows that [such a message passes for a revert](revert-moved-the-members-message.md). A boat that had made the revert itself knew the commit, also at sea and after a collection.
+
+**Undoing a creation leaves the record, and lists it,** once the roots between it and a later commit that was undone are collected. A tester of that fix found it.
+Going only by the record's present dots was tried, and taken back: another tester found that it deleted a record over a write that an undone patch had hidden (`TestUndoingACreationLeavesAnUnsetUnderAPatchThatWasUndone`).
+`TestKnownBugUndoingACreationNeedsTheRootsOfCommitsThatWereUndone` shows it.

@@ -547,10 +547,8 @@ func (m *importer) isReverted(ctx context.Context, state record.State, undoer re
 		return false
 	}
 	d := marks[0].Dot
-	if d.Writer == undoer {
-		return true
-	} else if undoer != (record.Writer{}) && !hasMark(d.Writer, m.db.cfg.Signer.PublicKey()) {
-		return false // the revert of an edit by hand may have put back another member's delete
+	if undoer != (record.Writer{}) { // another revert may have put back another member's delete
+		return d.Writer == undoer
 	}
 	is, _ := m.isRevert(ctx, d)
 	return is

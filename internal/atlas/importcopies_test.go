@@ -144,3 +144,19 @@ func TestAnImportAfterTwoWereUndoneMakesNoConflict(t *testing.T) {
 	h.bring(h.a, ImportOptions{}, first)
 	h.shows([]string{first})
 }
+
+func TestAnImportAfterTwoWereUndoneContestsAnothersDelete(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
+	h.bring(h.a, ImportOptions{}, doc("h", `"n":0`))
+	h.correct(remove("h"))
+	root := h.bring(h.a, ImportOptions{Replace: true}, doc("h", `"n":1`)).Root
+	h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"n":2`)).Root)
+	if h.undo(h.a, root).IsZero() {
+		t.Fatal("the first import was not undone")
+	}
+	if h.bring(h.a, ImportOptions{}, doc("h", `"n":3`)); len(conflictsAt(station)) == 0 {
+		t.Error("the record is back with no conflict")
+	}
+}

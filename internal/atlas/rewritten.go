@@ -80,20 +80,10 @@ func (u undoing) rewritten(ctx context.Context, of *trails, at int) (fields []st
 	if u.before.Live() || !u.now.Live() || len(fields) > 0 || len(u.writtenSince(ctx)) > 0 {
 		return fields, nil
 	}
-	// To undo a creation deletes the record, and with it a later unset, or a put of only its id.
-	for _, values := range now {
-		for _, v := range values {
-			if u.past.Has(v.Dot) {
-				continue
-			}
-			passes, err := u.isRevert(ctx, v.Dot)
-			if err == nil && !passes {
-				passes, err = u.isUndone(ctx, v.Dot)
-			}
-			if err != nil || !passes {
-				return []string{record.DeletedField}, err
-			}
-		}
+	// To undo a creation deletes the record, and with it a later unset, or a put of only its id. Those have marked it as live.
+	t.steps, t.asked = 0, map[lack]bool{}
+	if is, err := t.isWritten(ctx, u.now, now, record.DeletedField, false); err != nil || !is {
+		return nil, err
 	}
-	return nil, nil
+	return []string{record.DeletedField}, nil
 }
