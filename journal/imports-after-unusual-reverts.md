@@ -17,11 +17,15 @@ and `TestAnImportAfterAPartialRevertBringsBackNoFieldThatAPutHasRemoved`. Each f
 
 **Cost.** Those reads. If the records are out of reach then, the usual file's rows count again, and contest later edits. A row that would bring back a removed field is refused.
 
-**Broken, and fixed.** A tester of these fixes imported a file and a correction, undid both, and imported again. That made a false `_deleted` conflict, as the log names only the first revert.
-A revert that deletes what its import had created now takes that place in the log (`TestAnImportAfterTwoWereUndoneMakesNoConflict`).
-The first try accepted the delete of any import's revert. Another tester found that it revived a record that another member had deleted (`TestAnImportAfterTwoWereUndoneContestsAnothersDelete`).
-
 ## Still open
 An import can contest a delete that stands only for its member's own: in a restored folder after two imports were reverted in turn, and on any folder after a reverted `--replace` or put of a deleted record.
 The log keeps one earlier row, and not whose delete lay under it. To take such a delete for the member's own is what brought back other members' deleted records unseen, which is worse.
 `TestKnownBugAnImportContestsItsMembersOwnReverts` shows the first.
+
+**Two reverts in turn.** A tester of these fixes imported a file and a correction, undid both, and imported again. That makes a false `_deleted` conflict on any folder, as the log names only the first revert.
+It is new with these fixes, and loses nothing (`TestKnownBugAnImportAfterTwoWereUndoneMakesAConflict`). Two fixes were tried and taken back, as further testers found that each undid another member's edit in silence:
+- To accept the delete of any import's revert revived a record that another had deleted (`TestAnImportAfterTwoWereUndoneContestsAnothersDelete`).
+- To have the second revert take the first one's place in the log forgot the row (`TestTheSameFileBringsBackNoFieldAfterTwoRevertsWereUndone`).
+
+**One of those reverts undone.** The last of those testers found that the log then doesn't know the first row, in `fd2c534` too. So that file brings back a field that another's put has removed since, with no conflict.
+It was too late for a fix to be tried (`TestKnownBugTheSameFileBringsBackAFieldAfterOneOfTwoRevertsWasUndone`).

@@ -1279,9 +1279,9 @@ The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
 
 ## Testers, and the last checks (2027-01-06)
 
-Three testers who had written none of the code took the core, the clients and the operator's tools at a9c04ce. Seventeen more each tried to break some fixes, and then the fixes to those.
-All worked on real processes. They filed 99 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs.md): fixed, a known issue, or in a few cases shown to be no bug.
-Six fixes were taken back, as what they caused was worse. **The search has not run dry**: the testers of the last fixes still found bugs, above all in `import`, `revert` and rescues.
+Three testers who had written none of the code took the core, the clients and the operator's tools at a9c04ce. Eighteen more each tried to break some fixes, and then the fixes to those.
+All worked on real processes. They filed 100 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs.md): fixed, a known issue, or in a few cases shown to be no bug.
+Seven fixes were taken back, as what they caused was worse. **The search has not run dry**: the testers of the last fixes still found bugs, above all in `import`, `revert` and rescues.
 
 The recorder was built anew, with stations that join and retire, full disks, long voyages, and a second model for concurrent users and forks.
 A second reader found that most changes to its judge excused too much, and tightened them. It then caught all 19 falsified answers, where it had missed seven.
@@ -1296,10 +1296,10 @@ One rule of that reader's, for a kept query whose own peer is paused, was found 
 
 In none did a query give wrong records, or a saved commit go missing. A late exit is an exit 3 over 1.5 s after the timeout. A record can't show progress, so those were sorted and not proved:
 five of the last 13 fit known issues, and the other eight may have been making progress.
-Four small changes to the product came after the last check: three to imports, reverts and rescues, and one line in the sequencer. The last two have had no tester.
+The product has changed by eleven lines since the last check: in `repair --back-to`, in rescues, and in the sequencer. Three other changes were made and taken back.
 
 ### The long runs
-The load was 30 to 200 on 32 cores. No limit, workload or seed was changed.
+The load was 30 to 250 on 32 cores. No limit, workload or seed was changed.
 
 | Commit | Run | Verdict |
 |---|---|---|
@@ -1310,5 +1310,5 @@ The load was 30 to 200 on 32 cores. No limit, workload or seed was changed.
 | 39d7da3 | 104 stations, all killed and later all rebooted, amid calls | Held: 89 commits, and 84 roots read whole. After the reboot, the first calls took 43 s |
 | 39d7da3 | The reproductions of the bugs that were known at d609c87 | 109 of 111 pass. `a-tenth-down-stops-work` fails, and `long-lists-make-notes-unreadable` is broken in its set-up |
 | f6780ed | Campaign seeds 73500 to 73505 | Passed. Three more were stopped, to free the machine |
-| 5205a2c | Campaign seeds 74000 to 74029, large seeds 74100 to 74102, and `make test` on two cores | **Void**: the machine's own disk filled up with Go's build cache. They were run again, below |
+| 5205a2c | Campaign seeds 74000 to 74029, large seeds 74100 to 74102, and `make test` on two cores | **Void**: the machine's own disk filled up with Go's build cache. Some were run again, below |
 | 5205a2c | Simulator seeds 7,000,000 to 7,009,999 | **One violation** in 545,764 faults: [a stuck call](large-calls-wait-for-copies-that-are-done.md), in seed 7009874. It is fixed |

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -132,7 +133,11 @@ func TestKnownBugAnImportContestsItsMembersOwnReverts(t *testing.T) {
 	})
 }
 
-func TestAnImportAfterTwoWereUndoneMakesNoConflict(t *testing.T) {
+func TestKnownBugAnImportAfterTwoWereUndoneMakesAConflict(t *testing.T) {
+	knownbug.Expect(t, "_deleted", importsAfterTwoWereUndone)
+}
+
+func importsAfterTwoWereUndone(t *testing.T) {
 	station, boats := port(t, 1)
 	h, first := &harbour{t: t, station: station, a: boats[0]}, doc("h", `"n":1`)
 	h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
@@ -159,4 +164,39 @@ func TestAnImportAfterTwoWereUndoneContestsAnothersDelete(t *testing.T) {
 	if h.bring(h.a, ImportOptions{}, doc("h", `"n":3`)); len(conflictsAt(station)) == 0 {
 		t.Error("the record is back with no conflict")
 	}
+}
+
+// redoes imports a row and a correction, undoes both, and undoes the last revert or both. Another member then removes
+// a field, and the row that stands is imported again. It returns whether that field is back with no conflict.
+func redoes(t *testing.T, both bool) (back bool) {
+	station, boats := port(t, 1)
+	h, row := &harbour{t: t, station: station, a: boats[0]}, doc("h", `"n":1,"y":1`)
+	h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
+	first := h.bring(h.a, ImportOptions{}, row).Root
+	second := h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"n":2,"y":1`)).Root)
+	if h.undo(h.a, h.undo(h.a, first)); both {
+		h.undo(h.a, second)
+		row = doc("h", `"n":2,"y":1`)
+	}
+	h.correct(put("h", `"n":5`))
+	if _, err := h.try(h.a, ImportOptions{}, row); err != nil {
+		return false
+	}
+	h.call(h.a)
+	isOfY := func(c string) bool { return strings.HasPrefix(c, "h.y") }
+	return strings.Contains(station.all(station.Head())["h"], `"y"`) && !slices.ContainsFunc(conflictsAt(station), isOfY)
+}
+
+func TestTheSameFileBringsBackNoFieldAfterTwoRevertsWereUndone(t *testing.T) {
+	if redoes(t, true) {
+		t.Error("the field is back")
+	}
+}
+
+func TestKnownBugTheSameFileBringsBackAFieldAfterOneOfTwoRevertsWasUndone(t *testing.T) {
+	knownbug.Expect(t, "the field is back", func(t *testing.T) {
+		if redoes(t, false) {
+			t.Error("the field is back")
+		}
+	})
 }

@@ -475,8 +475,6 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 	case hasMark(writer, r.db.cfg.Signer.PublicKey()) || entry.writer == writer && entry.flags&entryApart != 0:
 		if entry.earlier = forgotten; deletes && entry.flags&entryHeld != 0 {
 			entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, false
-		} else if deletes && len(u.before) == 0 { // this delete stands for nobody's edit. To undo it need not bring the entry's row back
-			entry.flags, entry.restores, entry.digest = entry.flags|entryUndone, false, 0
 		}
 	case entry == was:
 		return nil
