@@ -63,11 +63,11 @@ test-race:
 	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
 	CGO_ENABLED=1 $(TEST) -race -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' .
 
-# The tools' tests run the binary, so the race detector would see only the tool.
+# The tools' tests run the binary, so the race detector would see only the tool. The large tests, all at once, have some 19,000 files open.
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
 	$(TEST) $(FLEETS)
-	$(TEST) -run '$(TOO_LARGE_TO_RACE)' . ./internal/attack
+	$(TEST) -parallel 4 -run '$(TOO_LARGE_TO_RACE)' . ./internal/attack
 
 test-rest:
 	@nice -n 19 $(MAKE) --no-print-directory lint

@@ -307,5 +307,6 @@ A second reader has checked the first two rows: e678625's test is stricter, and 
 | `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` | Yes, also by a second reader. Its setup became `newShore`. No check changed |
 | `agreed.txtar` | It is again as it was before c6f76a7, which was [taken back](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit). That commit's four tests went with it, and `TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField` replaces its known bug's, without the later patch |
 | `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |
-| `TestARescueKeepsASetAsidePatchBeforeItsDelete` and `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas`, for their known bugs | The same steps and checks, and one more each |
+| `TestARescueKeepsASetAsidePatchBeforeItsDelete` and `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas`, for their known bugs | Yes, by a second reader: the same steps and checks, and one more each |
 | `newShore`, in the boat's tests | It now calls `newShoreOn`, which can give the boats another disk. No check changed |
+| The Makefile's run of the large tests | They now run four at a time, as all at once came near the limit of open files. No test has changed. It has had no second reader |

@@ -1312,3 +1312,11 @@ The load was 30 to 250 on 32 cores. No limit, workload or seed was changed.
 | f6780ed | Campaign seeds 73500 to 73505 | Passed. Three more were stopped, to free the machine |
 | 5205a2c | Campaign seeds 74000 to 74029, large seeds 74100 to 74102, and `make test` on two cores | **Void**: the machine's own disk filled up with Go's build cache. Some were run again, below |
 | 5205a2c | Simulator seeds 7,000,000 to 7,009,999 | **One violation** in 545,764 faults: [a stuck call](large-calls-wait-for-copies-that-are-done.md), in seed 7009874. It is fixed |
+| 0e72722, with that fix | The same 10,000 seeds | No violation in 545,765 faults |
+| 02889e8 | `make demo`; `make mutants` | Passed; all eleven were caught |
+| 02889e8 | Campaign seeds 74000, 74001 and 74003 to 74005, with d609c87 as the older build; large seed 74100 | Passed, with 19,001 and 2,412 commits merged. Each took over 15 minutes, so the other 25 and 2 were stopped or not begun, and have no verdict |
+| 02889e8 | `make test` on two cores | Stopped after 15 minutes, with no verdict |
+| 7488cf6 | The reproductions of the bugs that were known at d609c87 | 109 of 111 pass, with the same two |
+| 6d0ece3, the last change to the product | `.ci/run`, at first beside the simulator and the mutants | **Failed**: `TestAColdQueryTakesFewRequestsWhateverTheDepth` counted two requests for one, [as it has before](tests-fail-on-a-busy-machine.md). That was not traced |
+
+So the aim of 30 ordinary and 3 large seeds on the last change was **missed**, and none ran on that very commit.
