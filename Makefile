@@ -28,6 +28,8 @@ RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 NEVER_RACED = WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|MembersRequestsThatWait
 TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
 	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait|AChainOfManyWriters
+# Each raced test runs several peers, so a test for every core would starve them. With few cores, Go's default is low enough.
+AT_ONCE = $(shell [ $$(getconf _NPROCESSORS_ONLN) -gt 18 ] && [ $$(nproc 2>/dev/null || echo 32) -gt 18 ] && echo -parallel 18)
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
 TEST = go test -vet=off -timeout 30m
 # Compiles packages and their tests, and seldom stops to collect garbage.
@@ -59,7 +61,7 @@ test-compile:
 test-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
-	CGO_ENABLED=1 $(TEST) -race -skip '$(TOO_LARGE_TO_RACE)' $(RACED)
+	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED)
 	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
 	CGO_ENABLED=1 $(TEST) -race -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' .
 

@@ -309,4 +309,4 @@ A second reader has checked the first two rows: e678625's test is stricter, and 
 | `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |
 | `TestARescueKeepsASetAsidePatchBeforeItsDelete` and `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas`, for their known bugs | Yes, by a second reader: the same steps and checks, and one more each |
 | `newShore`, in the boat's tests | It now calls `newShoreOn`, which can give the boats another disk. No check changed |
-| The Makefile's run of the large tests | They now run four at a time, as all at once came near the limit of open files. No test has changed. It has had no second reader |
+| The Makefile's run of the large tests | They now run four at a time, as all at once came near the limit of open files. The raced ones run 18 at a time in place of 32. No test has changed, but each meets less load from the others. This has had no second reader |

@@ -1318,5 +1318,6 @@ The load was 30 to 250 on 32 cores. No limit, workload or seed was changed.
 | 02889e8 | `make test` on two cores | Stopped after 15 minutes, with no verdict |
 | 7488cf6 | The reproductions of the bugs that were known at d609c87 | 109 of 111 pass, with the same two |
 | 6d0ece3, the last change to the product | `.ci/run`, at first beside the simulator and the mutants | **Failed**: `TestAColdQueryTakesFewRequestsWhateverTheDepth` counted two requests for one, [as it has before](tests-fail-on-a-busy-machine.md). That was not traced |
+| 194b0d8 | `.ci/run`, alone on the machine | **Failed**: `TestOldRootsGo…`, which gives a read 1 s. The raced tests have grown enough to starve each other, so at most 18 now run at once |
 
 So the aim of 30 ordinary and 3 large seeds on the last change was **missed**, and none ran on that very commit.
