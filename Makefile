@@ -3,7 +3,7 @@
 # The web page's map comes from npm; without npm, everything else still builds.
 
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/version.build=$(VERSION)'
+BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/base/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
 .PHONY: build web test test-page test-tools lint golden demo sim capacity campaign mutants dist clean $(PLATFORMS)
@@ -17,9 +17,11 @@ web:
 # make test aims at ten minutes on two cores, much of which goes on compiling. So all but
 # the race detector share one build of everything, and work that only computes runs at a low
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
-RACED    = . ./cmd/... $(addprefix ./internal/,api attack chunk control directory exchange fetch link member nodebatch op sheet station) \
+RACED    = . ./cmd/... ./test/attack ./internal/station \
+           $(addprefix ./internal/,base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
+           $(addprefix ./internal/net/,directory exchange link member) \
            $(addprefix ./internal/station/,broadcast builder custody flight inbox)
-FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./internal/version
+FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./internal/base/version
 THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
@@ -54,7 +56,7 @@ test-set-up: test-tools
 
 # Most of what several later steps would each compile. It leaves out the web page, which is being set up.
 test-compile:
-	@$(COMPILE) . ./internal/dwc
+	@$(COMPILE) . ./internal/front/dwc
 
 # By default the detector has the kernel remap its shadow of each large allocation, which stops every core that the
 # process runs on. With many peers in one process that took half of all CPU, and stalled them. This has it write the shadow itself.
@@ -62,14 +64,14 @@ test-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
 	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED)
-	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
+	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/db/atlas
 	CGO_ENABLED=1 $(TEST) -race -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' .
 
 # The tools' tests run the binary, so the race detector would see only the tool. The large tests, all at once, have some 19,000 files open.
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
 	$(TEST) $(FLEETS)
-	$(TEST) -parallel 4 -run '$(TOO_LARGE_TO_RACE)' . ./internal/attack
+	$(TEST) -parallel 4 -run '$(TOO_LARGE_TO_RACE)' . ./test/attack
 
 test-rest:
 	@nice -n 19 $(MAKE) --no-print-directory lint
@@ -90,7 +92,7 @@ lint:
 
 # Writes the golden files of the versions that are dated today. See docs/versions.md.
 golden:
-	go test ./internal/version -count=1 -run Golden -update
+	go test ./internal/base/version -count=1 -run Golden -update
 
 demo: build
 	go run ./tools/demo --binary ./tidewater

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // unionAndMerge returns two roots that only p knows, and their records. The stations have settled neither set of commits by itself.

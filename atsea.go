@@ -9,13 +9,13 @@ import (
 	"reflect"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/directory"
-	"tidewater/internal/fetch"
-	"tidewater/internal/index"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/member"
 )
 
 // probeTimeout is how long a read without a timeout waits for a station's first sign of life before it answers from what is aboard.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/index"
-	"tidewater/internal/record"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
 func TestBoatsSwapCommitsServeChunksAndCarryThemAshore(t *testing.T) {

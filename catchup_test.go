@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/history"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/custody"
 )
 
@@ -91,7 +91,7 @@ func TestAStationWithAnEmptyDiskAnswersOnlyOnceItHasCaughtUp(t *testing.T) {
 func TestAStationAtRestCatchesUpToAnswer(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 3)
-	s[2].memoPath()
+	s[2].markerPath()
 	f.load(20)
 	f.awaitAllCopies()
 	stop(s[2])
@@ -104,14 +104,14 @@ func TestAStationAtRestCatchesUpToAnswer(t *testing.T) {
 	s[2].openAtRest()
 	s[2].holdsBackItsHead()
 	s[0].openAtRest()
-	must(s[0].Writers(patient, "")) // its memo vouches for it
+	must(s[0].Writers(patient, "")) // its restart marker vouches for it
 }
 
-// No root is settled after the backup, so the old disk has all the heads of the memo.
+// No root is settled after the backup, so the old disk has all the heads of the restart marker.
 func TestAnOldDiskGetsBackAllItsRecordsBeforeItCounts(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 3)
-	s[2].memoPath()
+	s[2].markerPath()
 	f.load(5)
 	f.awaitAllCopies()
 	stop(s[2])
@@ -164,7 +164,7 @@ func TestAnEmptyDiskGetsBackTheListOfRootsBeforeItCounts(t *testing.T) {
 func TestAStationWhoseWriterHasForkedCanSyncAfterCatchingUp(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 3)
-	s[2].memoPath()
+	s[2].markerPath()
 	s[2].commit(put(1))
 	stop(s[2])
 	restore := s[2].backUp()

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // Requests bound round trips from above. Segments of four entries make the deepest tree for the fewest records.
@@ -107,7 +107,7 @@ func TestAPeerThatSendsWrongOrTooFewChunksIsPassedOver(t *testing.T) {
 			asker.node.Alias(liar.self.ID(), liar.addr())
 			everything := fetch.Want{From: history.Tree(top), Hint: [][32]byte{liar.self.ID()}}
 			before := lies.Load()
-			check(t, asker.db.Shop().Reader.Ensure(patient, everything))
+			check(t, asker.db.Merger().Reader.Ensure(patient, everything))
 			if missing := must(fetch.Missing(patient, asker.store, everything.From, nil, fetch.Leaves)); len(missing) > 0 {
 				t.Errorf("%s: after %d lies, a station lacks %d subtrees", name, lies.Load()-before, len(missing))
 			}

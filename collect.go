@@ -5,11 +5,11 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -35,7 +35,7 @@ type limits struct {
 func (p *Peer) limits() limits {
 	var last limits
 	if !p.isServing() {
-		last, _, _ = history.ReadNote[limits](p.store, limitsKey)
+		last, _, _ = history.ReadMeta[limits](p.store, limitsKey)
 	}
 	return limits{
 		CacheBytes: cmp.Or(p.options.CacheBytes, last.CacheBytes, DefaultCacheBytes),
@@ -105,7 +105,7 @@ func (p *Peer) withStation(f func(*station.Station) error) error {
 		return f(s)
 	}
 	defer p.upkeep.idle.Unlock()
-	s, err := station.Open(p.x, p.db, p.directory, &p.memo)
+	s, err := station.Open(p.x, p.db, p.directory, &p.marker)
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (p *Peer) outgrown(l limits, size int64) bool {
 	if size <= l.CacheBytes {
 		return false
 	}
-	last, _, _ := history.ReadNote[int64](p.store, collectedKey)
+	last, _, _ := history.ReadMeta[int64](p.store, collectedKey)
 	slack := l.CacheBytes / 4
 	if p.isStation() {
 		slack = max(l.CacheBytes, last/4)
@@ -156,7 +156,7 @@ func (s *schedule) allowForCustody(p *Peer) {
 		return
 	}
 	if grown := station.Custody().Entrusted() - s.entrusted; grown > allowanceStep {
-		last, _, _ := history.ReadNote[int64](p.store, collectedKey)
+		last, _, _ := history.ReadMeta[int64](p.store, collectedKey)
 		p.note(collectedKey, min(last+grown, p.store.Stats().Bytes))
 		s.entrusted += grown
 	}

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
-	"tidewater/internal/testnet"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+	"tidewater/test/testnet"
 )
 
 func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {

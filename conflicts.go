@@ -11,14 +11,14 @@ import (
 	"io"
 	"slices"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/combine"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/combine"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // A ConflictQuery says which conflicts to explain.
@@ -188,7 +188,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 			return CommitResult{}, err
 		}
 	}
-	trees := fetch.OnALastChance(ctx, nil)
+	trees := fetch.AsBestEffort(ctx, nil)
 	named, release, err := p.db.ResolveToRead(trees, r.Root)
 	defer release()
 	if err != nil {

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/record"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // These tests are of what "all copies" promises: that any two stations may now be lost.
@@ -44,7 +44,7 @@ func (f *fleet) relay(holder, boat *testPeer, run history.Info) {
 	must(io.Copy(io.Discard, stream))
 }
 
-func (p *testPeer) holdsRun(run history.Info) bool { return history.Shelf{Store: p.store}.Has(run) }
+func (p *testPeer) holdsRun(run history.Info) bool { return history.RunIndex{Store: p.store}.Has(run) }
 
 func (f *fleet) copiesOf(run history.Info) int {
 	return len(slices.DeleteFunc(slices.Clone(f.stations), func(s *testPeer) bool { return !s.holdsRun(run) }))

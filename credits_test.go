@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/index"
-	"tidewater/internal/record"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
 func TestASyncBringsTheCreditsOfWhatIsKept(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A leaf that the head shares with the checkpoint is lost. A replay from there would wait for it for over 20 s, in each pass.

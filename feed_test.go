@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/link"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
 	"tidewater/internal/station/quorum"
 )
 
@@ -68,10 +68,10 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 	defer time.AfterFunc(time.Minute, func() { feed.Close() }).Stop()
 	for announced := ""; announced != root; {
 		var bulletin struct {
-			Frames   any              `cbor:"1,keyasint,omitempty"`
-			Root     history.Root     `cbor:"2,keyasint,omitzero"`
-			Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
-			Copies   any              `cbor:"4,keyasint,omitempty"`
+			Frames   any                     `cbor:"1,keyasint,omitempty"`
+			Root     history.Root            `cbor:"2,keyasint,omitzero"`
+			Pedigree history.AncestrySummary `cbor:"3,keyasint,omitzero"`
+			Copies   any                     `cbor:"4,keyasint,omitempty"`
 		}
 		if err := feed.Recv(&bulletin); err != nil {
 			t.Fatalf("the root was never announced: %v", err)
@@ -97,10 +97,10 @@ func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
 	announced := func() (root history.Root) {
 		for root.Hash.IsZero() {
 			var bulletin struct {
-				Frames   any              `cbor:"1,keyasint,omitempty"`
-				Root     history.Root     `cbor:"2,keyasint,omitzero"`
-				Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
-				Copies   any              `cbor:"4,keyasint,omitempty"`
+				Frames   any                     `cbor:"1,keyasint,omitempty"`
+				Root     history.Root            `cbor:"2,keyasint,omitzero"`
+				Pedigree history.AncestrySummary `cbor:"3,keyasint,omitzero"`
+				Copies   any                     `cbor:"4,keyasint,omitempty"`
 			}
 			check(t, feed.Recv(&bulletin))
 			root = bulletin.Root
@@ -109,7 +109,7 @@ func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
 	}
 	announced() // the head, with which every feed begins
 
-	late := map[string]any{"Root": old, "Pedigree": history.Pedigree{}, "Frames": nil, "Witnesses": witness.x.Book.Roster().Witnesses(), "Lives": nil}
+	late := map[string]any{"Root": old, "Pedigree": history.AncestrySummary{}, "Frames": nil, "Witnesses": witness.x.Rosters.Roster().Witnesses(), "Lives": nil}
 	must(link.Call[any, quorum.Ballot](patient, sequencer.node, to, link.Method{Name: "vote"}, late))
 	sequencer.commit(put(51))
 	for newest, root := sequencer.sync().Root, old; root.Hash.String() != newest; {

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 func plant(t *testing.T, dir, name string) (intact func() bool) {

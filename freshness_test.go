@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/atlas"
+	"tidewater/internal/db/atlas"
 )
 
 // In these tests a station is out of reach by being stopped, so that nothing depends on timing.
@@ -26,18 +26,18 @@ func start(stations ...*testPeer) {
 	}
 }
 
-func (p *testPeer) memoPath() string {
+func (p *testPeer) markerPath() string {
 	if atlas.VolatileDir() == "" {
 		p.t.Skip("this system has no volatile storage")
 	}
 	return filepath.Join(atlas.VolatileDir(), "witness-"+p.self.ID().Hex())
 }
 
-// reboot stops stations as a loss of power would, as far as their memos go.
+// reboot stops stations as a loss of power would, as far as their restart markers go.
 func reboot(stations ...*testPeer) {
 	for _, s := range stations {
 		stop(s)
-		if err := os.Remove(s.memoPath()); !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(s.markerPath()); !errors.Is(err, fs.ErrNotExist) {
 			check(s.t, err)
 		}
 	}
@@ -121,7 +121,7 @@ func TestTwoWitnessesOnOldDisksCallNoStaleRootFresh(t *testing.T) {
 func TestWitnessesThatOnlyRestartedVoteWhileTwoAreDown(t *testing.T) {
 	t.Parallel()
 	_, s := witnesses(t, 5)
-	s[0].memoPath()
+	s[0].markerPath()
 	stop(s[3:]...)
 	s[2].settleFresh(1) // reading it there leaves a copy, whichever two disks the round waited for
 	stop(s...)
@@ -147,12 +147,12 @@ func TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired(t *testing.T) {
 	s[1].syncsFresh(1)
 }
 
-// The station runs on another machine for a while. Then the first is switched back to, with its folder and its memo as they were.
+// The station runs on another machine for a while. Then the first is switched back to, with its folder and its restart marker as they were.
 func TestAMemoThatWasLeftBehindProvesNothing(t *testing.T) {
 	t.Parallel()
 	_, s := witnesses(t, 3)
 	stop(s[0])
-	restore, thawMemo := s[0].backUp(), s[0].freezeMemo()
+	restore, thawMarker := s[0].backUp(), s[0].freezeMarker()
 	reboot(s[0])
 	start(s[0])
 	awaitCaughtUp(s[0])
@@ -160,7 +160,7 @@ func TestAMemoThatWasLeftBehindProvesNothing(t *testing.T) {
 	s[1].settleFresh(1)
 	stop(s[1])
 	restore()
-	thawMemo()
+	thawMarker()
 	start(s[0], s[2])
 	s[2].doubts(s[0], s[1])
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
+	"tidewater/internal/model/history"
+	"tidewater/test/knownbug"
 )
 
 // Sightings that are made between two backups.
@@ -48,7 +48,7 @@ func restoredInTurn(t *testing.T) (f *fleet, s []*testPeer, boat *testPeer) {
 	f.awaitAllCopies()
 	eventually(t, "the last station had no copy of the boat's commit", func() bool {
 		last.collect()
-		return len(must(history.Shelf{Store: last.store}.Runs(history.StretchTo(0, tip)))) == 0
+		return len(must(history.RunIndex{Store: last.store}.Runs(history.StretchTo(0, tip)))) == 0
 	})
 	stop(last)
 	for _, restore := range append(restores, last.backUp()) {

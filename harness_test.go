@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testnet"
+	"tidewater/test/testnet"
 )
 
 // These tests run whole peers in one process, each with its own folder and real

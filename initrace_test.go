@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 func TestOfSeveralInitsAtOnceOneMakesAWholeFolder(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"io"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater/test/knownbug"
 )
 
 // lacksNothingIfFresh checks a sync against an earlier fresh one, which held sighting n.

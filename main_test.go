@@ -3,7 +3,7 @@ package tidewater
 import (
 	"testing"
 
-	"tidewater/internal/testnet"
+	"tidewater/test/testnet"
 )
 
 func TestMain(m *testing.M) { testnet.OwnCache{M: m}.Run() }

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // Member returns this peer's id and role. Unlike Status, it needs none of the peer's data.
@@ -82,7 +82,7 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 
 // hearOfStation asks for the stations' rosters if this peer's, which may be old, would refuse to retire id.
 func (p *Peer) hearOfStation(ctx context.Context, id member.ID) error {
-	if doubted := p.refuseLast(id) != nil || !p.book.Roster().Lists(id); doubted && p.spreadRoster(ctx) != nil {
+	if doubted := p.refuseLast(id) != nil || !p.rosters.Roster().Lists(id); doubted && p.spreadRoster(ctx) != nil {
 		return op.Unreachable("nothing is changed: by this peer's roster, which may be old, %s is no station or the last one, and none answers", id)
 	}
 	return nil
@@ -91,7 +91,7 @@ func (p *Peer) hearOfStation(ctx context.Context, id member.ID) error {
 // refuseLast fails if id is the last station. That stays on the roster even if it has been retired.
 func (p *Peer) refuseLast(id member.ID) error {
 	// PEER may be the short form of an id, which is what String gives.
-	if left := p.book.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
+	if left := p.rosters.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
 		return op.BadInput("%s is the last station, and has nobody to hand its data to; keep it running, and add another first", id)
 	}
 	return nil
@@ -129,7 +129,7 @@ func (p *Peer) tellStations(ctx context.Context, mayMiss int) error {
 	}
 	var told sync.Map
 	untold := func() (ids []member.ID) {
-		for _, s := range p.book.Roster().Stations() {
+		for _, s := range p.rosters.Roster().Stations() {
 			if _, ok := told.Load(s.ID); !ok && s.ID != p.self.ID() {
 				ids = append(ids, s.ID)
 			}

@@ -14,16 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+	"tidewater/test/knownbug"
 )
 
 func (p *testPeer) segmentsAt(root string) []prolly.Subtree {
-	reader := p.db.Shop().Reader
+	reader := p.db.Merger().Reader
 	return must(prolly.Segments(patient, reader, must(history.LoadRoot(patient, reader, must(chunk.ParseHash(root)))).Top, nil))
 }
 
@@ -54,7 +54,7 @@ func TestARepairThatCannotMendTheHeadStillMendsOlderRoots(t *testing.T) {
 	check(t, only.db.Unshelve([]history.Info{last}))
 	doomed := only.leavesAt(f.loaded, head)
 	doomed[last.Hash] = true
-	only.gate = nil // so that nothing but the repair mends
+	only.gate = nil // so that nothing but the repair repairs
 	only.reopen(only.options(), func() { only.corrupt(doomed) })
 	if r, err := only.Repair(patient); r.Whole || !errors.Is(err, ErrUnreachable) {
 		t.Fatalf("%+v: %v", r, err)
@@ -193,7 +193,7 @@ func TestABoatLeavesAStationWhoseDiskHangsDuringItsCall(t *testing.T) {
 func TestInALargeFleetAFullStationHoldsUpNoRetirementAndGetsTheRootsLater(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, member.SmallFleet+3, 5)
-	witnesses := f.stations[0].book.Roster().Witnesses()
+	witnesses := f.stations[0].rosters.Roster().Witnesses()
 	others := slices.DeleteFunc(slices.Clone(f.stations), func(s *testPeer) bool { return slices.Contains(witnesses, s.self.ID()) })
 	leaving, full := others[0], others[1]
 	disk, o := &brimmingDisk{FS: vfs.Default}, full.options()
@@ -215,7 +215,7 @@ func TestInALargeFleetAllCopiesWaitsUntilAStationThatWasNotToldOfARootIs(t *test
 	t.Parallel()
 	f := newFleet(t, member.SmallFleet+2, 5)
 	f.awaitAllCopies()
-	witnesses := f.stations[0].book.Roster().Witnesses()
+	witnesses := f.stations[0].rosters.Roster().Witnesses()
 	apart := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return !slices.Contains(witnesses, s.self.ID()) })]
 	root := f.passOnlyToWitnesses(apart)
 	if apart.workingStation().Custody().Safe() {
@@ -232,7 +232,7 @@ func TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake(t 
 	disk := &brimmingDisk{FS: vfs.Default}
 	var witnesses, others []*testPeer
 	for _, s := range f.stations {
-		if o := s.options(); slices.Contains(s.book.Roster().Witnesses(), s.self.ID()) {
+		if o := s.options(); slices.Contains(s.rosters.Roster().Witnesses(), s.self.ID()) {
 			o.disk, witnesses = disk, append(witnesses, s)
 			s.reopen(o)
 		} else {
@@ -278,7 +278,7 @@ func (p *testPeer) nameOldRoot() string {
 func (f *fleet) passOnlyToWitnesses(from *testPeer) string {
 	root := from.nameOldRoot()
 	for _, s := range f.stations {
-		if slices.Contains(from.book.Roster().Witnesses(), s.self.ID()) {
+		if slices.Contains(from.rosters.Roster().Witnesses(), s.self.ID()) {
 			eventually(f.t, "a witness caught up", func() bool { return s.workingStation().Custody().Pull(patient, from.self.ID()) == nil })
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/knownbug"
+	"tidewater/internal/db/atlas"
+	"tidewater/test/knownbug"
 )
 
 func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
@@ -37,7 +37,7 @@ func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
 // mergedFork returns a boat that was resumed from a snapshot, and its merge of both its histories, which the station has not settled.
 func mergedFork(t *testing.T) (f *fleet, boat *testPeer, merged string) {
 	f = newFleet(t, 1, 5)
-	f.stations[0].memoPath()
+	f.stations[0].markerPath()
 	f.load(200)
 	boat = f.join("boat")
 	boat.sync()

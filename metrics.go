@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 // Metrics returns the peer's Prometheus metrics, with those of the Go runtime

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/directory"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station"
 )
 
@@ -45,7 +45,7 @@ type MemberInfo struct {
 func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
 	ctx = op.Begin(ctx)
 	calls, err := p.members(ctx)
-	roster := p.book.Roster()
+	roster := p.rosters.Roster()
 	members := make([]MemberInfo, len(calls))
 	for i, c := range calls {
 		a := p.author(c.Member)

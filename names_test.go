@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
@@ -158,7 +158,7 @@ func TestNobodyJoinsInACutOffHarbour(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 3)
 	token := must(s[0].Invite(patient, "boat"))
-	s[0].memoPath()
+	s[0].markerPath()
 	stop(s[:2]...)
 	if boat, err := Join(aWhile, t.TempDir(), token, s[2].addr(), Options{}); err == nil {
 		t.Fatalf("a boat has joined where the others won't find it listed: %v", boat.Close())
@@ -218,7 +218,7 @@ func TestANameThatTwoMembersWereGivenRevokesNeither(t *testing.T) {
 	check(t, founder.Name(patient, tokens[1], "Tern"))
 	check(t, founder.Revoke(patient, "Skua"))
 	for i, token := range tokens {
-		if revoked := founder.book.Roster().Revoked(must(member.Redeem(token)).Member()); revoked != (i == 0) {
+		if revoked := founder.rosters.Roster().Revoked(must(member.Redeem(token)).Member()); revoked != (i == 0) {
 			t.Errorf("member %d is revoked: %t", i, revoked)
 		}
 	}
@@ -231,7 +231,7 @@ func TestARestoredStationRevokesNobodyByANameThatHasChangedHands(t *testing.T) {
 			t.Parallel()
 			f, s := witnesses(t, 2)
 			tokens := []string{must(s[0].Invite(patient, "boat")), must(s[0].Invite(patient, "boat"))}
-			revoked := func(i int) bool { return s[0].book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+			revoked := func(i int) bool { return s[0].rosters.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
 			check(t, s[0].Name(patient, tokens[0], "Skua"))
 			stop(s[0])
 			restore := s[0].backUp()
@@ -264,7 +264,7 @@ func TestAFolderThatHasNotHeardTheWitnessesRevokesNobodyByName(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(office.dir, "atlas.key"), must(os.ReadFile(filepath.Join(founder.dir, "atlas.key"))), 0o600))
 	office.openAtRest()
 	tokens := []string{must(founder.Invite(patient, "boat")), must(founder.Invite(patient, "boat"))}
-	revoked := func(i int) bool { return office.book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+	revoked := func(i int) bool { return office.rosters.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
 	check(t, founder.Name(patient, tokens[0], "Skua"))
 	check(t, office.directory.Refresh(patient, time.Minute))
 	check(t, founder.Name(patient, tokens[0], "Tern"))
@@ -287,7 +287,7 @@ func TestAStationThatWasAwayRevokesNobodyByANameThatAnotherFolderHasMoved(t *tes
 	_, s := witnesses(t, 3)
 	founder, office := s[0], s[2]
 	tokens := []string{must(founder.Invite(patient, "boat")), must(founder.Invite(patient, "boat"))}
-	revoked := func(i int) bool { return office.book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+	revoked := func(i int) bool { return office.rosters.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
 	check(t, founder.Name(patient, tokens[0], "Skua"))
 	check(t, office.directory.Pull(patient, founder.self.ID()))
 	stop(office)

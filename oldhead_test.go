@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 // oldHeadComesBack has a station return with a head that the others collected while it was away.

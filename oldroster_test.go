@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // aWhile is for a call that must get as far as a station's answer, and must then fail.
@@ -64,7 +64,7 @@ func TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone(t *testing.T) {
 func TestAMemoGivesARestoredFounderItsRosterBack(t *testing.T) {
 	t.Parallel()
 	s, _, restore := grownFleet(t)
-	s[0].memoPath()
+	s[0].markerPath()
 	restore()
 	s[0].loseSpareRoster()
 	s[0].openAtRest()
@@ -74,7 +74,7 @@ func TestAMemoGivesARestoredFounderItsRosterBack(t *testing.T) {
 func TestAMemoKnowsItsFolderThroughALink(t *testing.T) {
 	t.Parallel()
 	s, _, restore := grownFleet(t)
-	s[0].memoPath()
+	s[0].markerPath()
 	restore()
 	s[0].loseSpareRoster()
 	alias := filepath.Join(t.TempDir(), "link")
@@ -153,7 +153,7 @@ func TestARosterOnWhichAllHaveRetiredKeepsTheNewestStation(t *testing.T) {
 	}
 	start(s...)
 	eventually(t, "both knew that the newer stays", func() bool {
-		left := s[0].book.Roster().Stations()
+		left := s[0].rosters.Roster().Stations()
 		return len(left) == 1 && left[0].ID == s[1].self.ID() && s[1].isOnlyStation()
 	})
 	boat.commit(put(1))
@@ -235,7 +235,7 @@ func TestARestoredFounderThatHasTakenInAStationStillDoubtsItself(t *testing.T) {
 		if result, _ := s[2].Sync(aWhile, SyncOptions{}); result.Fresh {
 			t.Fatal("a root is called fresh without the commit of an earlier fresh sync")
 		}
-		return len(s[2].book.Roster().Stations()) == 4 && len(s[0].book.Roster().Stations()) == 4
+		return len(s[2].rosters.Roster().Stations()) == 4 && len(s[0].rosters.Roster().Stations()) == 4
 	})
 	for range 2 {
 		if result, _ := s[2].Sync(aWhile, SyncOptions{}); result.Fresh {
@@ -257,7 +257,7 @@ func TestAfterAPowerCutNobodyWaitsForAStationThatJoinsLater(t *testing.T) {
 	f.awaitAllCopies()
 	f.join("station").serve(ServeOptions{ManualSync: true, Advertise: "127.0.0.1:1"})
 	for _, p := range s {
-		eventually(t, "a station listed the new one", func() bool { return len(p.book.Roster().Stations()) == 4 })
+		eventually(t, "a station listed the new one", func() bool { return len(p.rosters.Roster().Stations()) == 4 })
 	}
 	for _, p := range s {
 		_, err := p.Writers(patient, "")
@@ -272,7 +272,7 @@ func (p *testPeer) callAsProtocol2(station *testPeer) (exchange.Result, error) {
 		return exchange.Result{}, err
 	}
 	defer stream.Close()
-	err = stream.Send(exchange.Hello{Roster: p.book.Roster().Digest(), Bases: p.db.Head().Bases})
+	err = stream.Send(exchange.Hello{Roster: p.rosters.Roster().Digest(), Bases: p.db.Head().Bases})
 	for err == nil {
 		var n exchange.Notice
 		if err = stream.Recv(&n); n.Result != nil {

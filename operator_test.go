@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater/test/knownbug"
 )
 
 func (p *testPeer) takeAtlasKey(from *testPeer) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // A packed record is the lengths of its id and of its fields, in 32 bits each, and then those as they are stored.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestACollectionWaitsForATopTreeAsLongAsItsCallerSays(t *testing.T) {

@@ -16,18 +16,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/boat"
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/sheet"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/boat"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 const (
@@ -58,15 +58,15 @@ type Peer struct {
 	options    Options
 	log        *slog.Logger
 	self       *member.Identity
-	book       *member.Book
+	rosters    *member.RosterStore
 	store      *chunk.Store
 	node       *link.Node
 	x          *exchange.Exchange
 	db         *atlas.DB
 	boat       boat.Boat
 	directory  *directory.Directory
-	memo       station.Memo // of a station
-	catchingUp op.Turn
+	marker     station.RestartMarker // of a station
+	catchingUp op.Lock
 	level      atomic.Pointer[member.Roster] // under which a station at rest last found its head fit to use
 
 	ctx        context.Context // ends with Close
@@ -100,8 +100,8 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	}
 	p, err := open(dir, self, o)
 	if err == nil {
-		p.memo.Level(p.store)
-		p.memo.Found(self.ID())
+		p.marker.Level(p.store)
+		p.marker.Found(self.ID())
 	}
 	return p, err
 }
@@ -159,7 +159,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		err = p.boat.Join(ctx, addr)
 	}
 	if err == nil {
-		p.memo.Level(p.store)
+		p.marker.Level(p.store)
 		p.noteVersions()
 		p.refreshDirectory(ctx, false)()
 		p.noteSynced(time.Now())
@@ -234,43 +234,43 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	}()
 	var changes uint64
 	if p.isStation() {
-		if changes, err = p.memo.CountChanges(p.store); err != nil {
+		if changes, err = p.marker.CountChanges(p.store); err != nil {
 			return nil, err
 		}
 	}
 	if err := p.upgrade(dir); err != nil {
 		return nil, err
 	}
-	if p.book, err = member.OpenBook(dir, self.Atlas()); err != nil {
+	if p.rosters, err = member.OpenRosterStore(dir, self.Atlas()); err != nil {
 		return nil, err
 	}
 	if !p.isStation() {
-		p.book.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
+		p.rosters.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
 	} else {
-		if err := p.memo.Open(dir, self.ID(), p.store, changes, p.book); err != nil {
+		if err := p.marker.Open(dir, self.ID(), p.store, changes, p.rosters); err != nil {
 			return nil, err
 		}
-		if err := station.ExpectOthers(p.store, p.book, self); err != nil {
+		if err := station.ExpectOthers(p.store, p.rosters, self); err != nil {
 			return nil, err
 		}
 	}
-	if roster := p.book.Roster(); self.HoldsAtlasKey() && p.isStation() && len(roster.Stations())+len(roster.Former()) == 0 {
+	if roster := p.rosters.Roster(); self.HoldsAtlasKey() && p.isStation() && len(roster.Stations())+len(roster.Former()) == 0 {
 		if err := p.enlist("", ""); err != nil {
 			return nil, err
 		}
 	}
-	p.node = link.New(self, p.book, o.Log)
-	p.x = exchange.New(self, p.book, p.node, p.store, o.Log)
+	p.node = link.New(self, p.rosters, o.Log)
+	p.x = exchange.New(self, p.rosters, p.node, p.store, o.Log)
 	if p.directory = directory.New(p.x); p.isStation() {
 		p.directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.store) })
 	}
-	space := sheet.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
+	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
 	space.Generous = p.isStation() // a boat holds its sorted edits until it next calls
 	cfg := atlas.Config{
 		Store: p.store, Space: space, Bits: self.SegmentBits(),
 		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.awaitHead,
-		HasVoucher: func(h chunk.Hash) bool { return boat.HasVoucher(p.x, h) },
-		Authorize:  func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.x, h) },
+		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.store, self.ID()) }
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.disk == nil {
@@ -300,7 +300,7 @@ func (s signer) PublicKey() [32]byte { return s.ID() }
 func (p *Peer) isStation() bool { return p.self.Role() == member.Station }
 
 // isOnlyStation reports whether this peer settles by itself.
-func (p *Peer) isOnlyStation() bool { return p.book.IsOnly(p.self.ID()) }
+func (p *Peer) isOnlyStation() bool { return p.rosters.IsOnly(p.self.ID()) }
 
 // enlist puts this station on the roster.
 func (p *Peer) enlist(addr, site string) error {
@@ -308,9 +308,9 @@ func (p *Peer) enlist(addr, site string) error {
 }
 
 func (p *Peer) amendRoster(amend func(*member.Roster) (*member.Roster, error)) error {
-	roster, err := amend(p.book.Roster())
+	roster, err := amend(p.rosters.Roster())
 	if err == nil {
-		_, err = p.book.Merge(roster)
+		_, err = p.rosters.Merge(roster)
 	}
 	return err
 }
@@ -322,7 +322,7 @@ func (p *Peer) startStation() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.ctx.Err() == nil {
-		p.station, err = station.Start(p.x, p.db, p.directory, &p.memo)
+		p.station, err = station.Start(p.x, p.db, p.directory, &p.marker)
 	}
 	return cmp.Or(err, p.ctx.Err())
 }
@@ -335,7 +335,7 @@ func (p *Peer) awaitHead(ctx context.Context) error {
 	if s := p.workingStation(); s != nil {
 		return s.AwaitHead(ctx)
 	}
-	if p.isOnlyStation() || p.level.Load() == p.book.Roster() {
+	if p.isOnlyStation() || p.level.Load() == p.rosters.Roster() {
 		return nil
 	}
 	ctx, err := p.catchingUp.Take(ctx)
@@ -344,7 +344,7 @@ func (p *Peer) awaitHead(ctx context.Context) error {
 	}
 	defer p.catchingUp.Unlock()
 	if err = p.withStation(func(s *station.Station) error { return s.AwaitHead(ctx) }); err == nil {
-		p.level.Store(p.book.Roster())
+		p.level.Store(p.rosters.Roster())
 	}
 	return err
 }
@@ -373,7 +373,7 @@ func (p *Peer) Close() (err error) {
 			err = errors.Join(err, p.db.Close())
 		}
 		if p.workingStation() == nil && p.store.Stats().MetaLost > 0 {
-			p.memo.Erase() // the next start may not find the loss again
+			p.marker.Erase() // the next start may not find the loss again
 		}
 		err = errors.Join(err, p.store.Close())
 	})

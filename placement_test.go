@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/credit"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // commitLargeAndSmall makes n large runs, each followed by a small one, and returns them all.
@@ -30,7 +30,7 @@ func (p *testPeer) commitLargeAndSmall(n int) (runs []history.Info) {
 }
 
 func (f *fleet) custodiansOf(key []byte) []*testPeer {
-	ids := f.stations[0].book.Roster().Custodians(key)
+	ids := f.stations[0].rosters.Roster().Custodians(key)
 	return slices.DeleteFunc(slices.Clone(f.stations), func(s *testPeer) bool { return !slices.Contains(ids, s.self.ID()) })
 }
 
@@ -109,7 +109,7 @@ func restartsWithoutARunsCustodians(t *testing.T) bool {
 		must(s.Repair(patient))
 	}
 	// Most witnesses must stay up, but the run's custodians may be any three stations.
-	ofWriter, witnesses := f.custodiansOf(runs[0].Writer[:]), f.stations[0].book.Roster().Witnesses()
+	ofWriter, witnesses := f.custodiansOf(runs[0].Writer[:]), f.stations[0].rosters.Roster().Witnesses()
 	for _, run := range runs {
 		down := f.custodiansOf(run.Key())
 		if slices.Equal(down, ofWriter) || !slices.ContainsFunc(down, func(s *testPeer) bool { return !slices.Contains(witnesses, s.self.ID()) }) {
@@ -176,7 +176,7 @@ func TestTheCreditOfALargeRunIsReadFromItsOwnCustodians(t *testing.T) {
 	for _, run := range runs {
 		tally[run.Writer][run.First] = 1
 	}
-	finder := credit.Finder{Reader: reader.db.Shop().Reader, FindRuns: reader.db.FindRuns}
+	finder := credit.Finder{Reader: reader.db.Merger().Reader, FindRuns: reader.db.FindRuns}
 	if credits, err := finder.Find(op.WithTimeout(t.Context(), 20*time.Second), tally); err != nil || credits.Incomplete {
 		t.Errorf("without a search of the fleet, the credits are %+v: %v", credits, err)
 	}

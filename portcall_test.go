@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/testnet"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/test/testnet"
 )
 
 func TestStationsSettleWhatOnePeerMerges(t *testing.T) {
@@ -324,7 +324,7 @@ func TestAHandOverResumesAtAHolderAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 7, 8)
 	boat := f.join("boat")
-	roster, self := boat.book.Roster(), boat.self.ID()
+	roster, self := boat.rosters.Roster(), boat.self.ID()
 	byID := map[member.ID]*testPeer{}
 	for _, s := range f.stations {
 		byID[s.self.ID()] = s

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // syncHolding makes two runs of commits and syncs, but holds the second back until meanwhile has returned.

@@ -12,14 +12,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/credit"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
 )
 
 // outputBytes is how much of an answer is written at once.
@@ -112,8 +112,8 @@ func (p *Peer) creditFinder(ctx context.Context, v history.Version) (context.Con
 	if !p.online() {
 		ctx = op.Within(ctx, creditTimeout)
 	}
-	ctx = fetch.OnALastChance(ctx, nil) // commits are never collected
-	reader := p.db.Shop().Reader
+	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
+	reader := p.db.Merger().Reader
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.db.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
@@ -251,7 +251,7 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 		return History{}, err
 	}
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
-	trees := fetch.OnALastChance(ctx, nil) // commits are never collected, so only the first read can be one
+	trees := fetch.AsBestEffort(ctx, nil) // commits are never collected, so only the first read can be one
 	named, release, err := p.db.ResolveToRead(trees, root)
 	defer release()
 	if err != nil {

@@ -6,18 +6,18 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // forge returns root with one entry set, or removed if value is nil, and stores it.
 func (p *testPeer) forge(root history.Root, key, value []byte) history.Root {
-	shop := p.db.Shop()
-	tasks := must(prolly.Plan(patient, shop.Reader, root.Top, nil, nil, prolly.Keys{key}))
-	built := must(prolly.BuildSegment(patient, shop.Reader, p.store, tasks[0].Span, tasks[0].Old, prolly.Changes([]prolly.Change{{Key: key, Value: value}})))
-	return must(shop.Assemble(patient, p.store, root, tasks, []prolly.Subtree{built}, root.Log))
+	merger := p.db.Merger()
+	tasks := must(prolly.Plan(patient, merger.Reader, root.Top, nil, nil, prolly.Keys{key}))
+	built := must(prolly.BuildSegment(patient, merger.Reader, p.store, tasks[0].Span, tasks[0].Old, prolly.Changes([]prolly.Change{{Key: key, Value: value}})))
+	return must(merger.Assemble(patient, p.store, root, tasks, []prolly.Subtree{built}, root.Log))
 }
 
 // withoutCells returns root without the entries of some sightings in the cell index.

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 )
 
 func TestARefusedCommitOnANewerRootLeavesTheHead(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestStationsThatAreWipedInTurnKeepOldRootsTagsAndCommits(t *testing.T) {
@@ -64,7 +64,7 @@ func TestDamageIsMendedOnStationsAndBoats(t *testing.T) {
 	if r := must(boat.Repair(patient)); boat.metric(t, "tidewater_store_damaged_total") == 0 || !r.Whole {
 		t.Fatalf("the boat's repair: %+v", r)
 	}
-	// The station isn't asked to repair: it mends what a scrub comes across.
+	// The station isn't asked to repair: it repairs what a scrub comes across.
 	station.reopen(Options{}, station.decay(5003))
 	damaged := func() (n int) {
 		check(t, station.store.Scrub(patient, func(chunk.Hash) { n++ }))
@@ -265,7 +265,7 @@ func TestATokenAdmitsOneMemberAtAnyStationAndIsBarredWithIt(t *testing.T) {
 	twin := must(member.Redeem(token)).Member()
 	check(t, f.stations[0].Revoke(patient, boat.self.ID().String()))
 	for _, s := range f.stations {
-		eventually(t, "the token was barred", func() bool { return s.book.Roster().Revoked(twin) })
+		eventually(t, "the token was barred", func() bool { return s.rosters.Roster().Revoked(twin) })
 	}
 }
 

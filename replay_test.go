@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func (f *fleet) total(metric string) (sum float64) {
@@ -39,8 +39,8 @@ func (p *testPeer) hoard() {
 // holdsAlone returns the segments of some roots that no other station has.
 func (f *fleet) holdsAlone(holder *testPeer, roots ...string) (segments []prolly.Subtree) {
 	for _, name := range roots {
-		root := must(history.LoadRoot(patient, holder.db.Shop().Reader, must(chunk.ParseHash(name))))
-		for _, seg := range must(prolly.Segments(patient, holder.db.Shop().Reader, root.Top, nil)) {
+		root := must(history.LoadRoot(patient, holder.db.Merger().Reader, must(chunk.ParseHash(name))))
+		for _, seg := range must(prolly.Segments(patient, holder.db.Merger().Reader, root.Top, nil)) {
 			if !slices.ContainsFunc(f.stations, func(s *testPeer) bool { return s.store.Has(seg.Hash) != (s == holder) }) {
 				segments = append(segments, seg)
 			}
@@ -372,7 +372,7 @@ func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testin
 	stop(boat)
 	if !slices.ContainsFunc(f.stations, func(s *testPeer) bool {
 		return slices.ContainsFunc(f.holdsAlone(s, root), func(seg prolly.Subtree) bool {
-			return slices.Index(s.x.Book.Roster().Rank(seg.Anchor), s.self.ID()) >= member.Copies+2
+			return slices.Index(s.x.Rosters.Roster().Rank(seg.Anchor), s.self.ID()) >= member.Copies+2
 		})
 	}) {
 		t.Fatal("every segment is on one of its likely holders")

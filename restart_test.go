@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/prolly"
+	"tidewater/internal/store/prolly"
 )
 
 // When all stations start together, each has just failed to dial those that were a moment later.
@@ -16,7 +16,7 @@ func TestAStationThatHasJustStartedIsAskedForItsSegments(t *testing.T) {
 	f.awaitAllCopies()
 	var segments []prolly.Subtree
 	for _, s := range slices.Repeat(f.stations, 5) { // a ping may clear the failure at any moment
-		segments = must(prolly.Segments(patient, s.db.Shop().Reader, s.workingStation().Head().Top, nil))
+		segments = must(prolly.Segments(patient, s.db.Merger().Reader, s.workingStation().Head().Top, nil))
 		for _, other := range f.stations {
 			s.x.Health.Failed(other.self.ID())
 		}

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 func removeIfThere(t testing.TB, path string) {
@@ -21,10 +21,10 @@ func removeIfThere(t testing.TB, path string) {
 	}
 }
 
-// losePower is a reboot that also loses the roster beside the memo.
+// losePower is a reboot that also loses the roster beside the restart marker.
 func (p *testPeer) losePower() {
 	reboot(p)
-	removeIfThere(p.t, p.memoPath()+".roster")
+	removeIfThere(p.t, p.markerPath()+".roster")
 }
 
 func (p *testPeer) loseSpareRoster() { removeIfThere(p.t, member.SparePath(p.self.ID())) }
@@ -78,7 +78,7 @@ func TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet(t *testing.T) {
 	} else if !strings.Contains(err.Error(), "CACHE_DIRECTORY") {
 		t.Errorf("it is not told how to go on: %v", err)
 	}
-	if stations := experiment.book.Roster().Stations(); len(stations) != 1 {
+	if stations := experiment.rosters.Roster().Stations(); len(stations) != 1 {
 		t.Errorf("the copy lists %v", stations)
 	}
 	if !bytes.Equal(spare, must(os.ReadFile(member.SparePath(s[0].self.ID())))) {
@@ -93,7 +93,7 @@ func TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet(t *testing.T) {
 // oneWitnessHasTheRoot returns three stations. The second is down, and alone has a fresh root with sighting 1, as the first has been restored.
 func oneWitnessHasTheRoot(t *testing.T, then func(restored *testPeer)) []*testPeer {
 	_, s := witnesses(t, 3)
-	s[0].memoPath()
+	s[0].markerPath()
 	stop(s[0], s[2])
 	restore := s[0].backUp()
 	start(s[0])
@@ -187,7 +187,7 @@ func TestAnExperimentWithACopyLeavesALoneFounderAsItWas(t *testing.T) {
 	stop(s...)
 	growACopy(s[0], boat.self.ID())
 	start(s...)
-	if roster := s[0].book.Roster(); len(roster.Stations()) != 1 || roster.Revoked(boat.self.Member()) {
+	if roster := s[0].rosters.Roster(); len(roster.Stations()) != 1 || roster.Revoked(boat.self.Member()) {
 		t.Fatalf("the original has the copy's roster, with %d stations", len(roster.Stations()))
 	}
 	if _, err := os.Stat(member.SparePath(s[0].self.ID())); err == nil {
@@ -206,7 +206,7 @@ func TestASpareRosterFromAnotherFolderRevokesNobody(t *testing.T) {
 	later := &testPeer{t: t, dir: filepath.Join(t.TempDir(), "later")}
 	check(t, os.CopyFS(later.dir, os.DirFS(s[0].dir)))
 	later.openAtRest()
-	if roster := later.book.Roster(); len(roster.Stations()) != 2 || roster.Revoked(boat.self.Member()) {
+	if roster := later.rosters.Roster(); len(roster.Stations()) != 2 || roster.Revoked(boat.self.Member()) {
 		t.Fatalf("it lists %d stations, and the boat is revoked: %v", len(roster.Stations()), roster.Revoked(boat.self.Member()))
 	}
 }
@@ -214,7 +214,7 @@ func TestASpareRosterFromAnotherFolderRevokesNobody(t *testing.T) {
 func TestARevokedBoatCannotWriteThroughARetiredStationAndOneThatMissedIt(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 4)
-	s[0].memoPath()
+	s[0].markerPath()
 	stolen, honest := f.join("boat"), f.join("boat")
 	check(t, s[3].Retire(patient, ""))
 	awaitCaughtUp(s...)

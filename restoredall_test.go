@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/knownbug"
-	"tidewater/internal/member"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // backUpAll copies all stations at one moment, and returns a function that restores and starts them.

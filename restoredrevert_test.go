@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 func TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 // In a busy fleet, the newest roots have always reached some stations and not others.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // RevertOptions say what to undo.

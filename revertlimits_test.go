@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater/test/knownbug"
 )
 
 // The tests of this file are told of in journal/revert-misjudges-later-commits.md.

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/boat"
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/sheet"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/boat"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 // A new method must be added here to be open to boats, and so be thought about.
@@ -48,7 +48,7 @@ func TestStationsRefuseCommitsThatNoWriterSigned(t *testing.T) {
 		"a boat as a station": impostor{signer{carrier.self}, station.self.Credential()},
 	} {
 		store := must(chunk.Open(t.TempDir(), chunk.Options{Small: true}))
-		db := must(atlas.Open(patient, atlas.Config{Store: store, Space: sheet.NewSpace(t.TempDir(), 1<<20), Bits: 6, Signer: forger}))
+		db := must(atlas.Open(patient, atlas.Config{Store: store, Space: extsort.NewSpace(t.TempDir(), 1<<20), Bits: 6, Signer: forger}))
 		must(db.Commit(patient, strings.NewReader(put(1)), nil, ""))
 		_, err := boat.Boat{DB: db, X: carrier.x}.Sync(patient, station.self.ID(), false)
 		if err == nil || !strings.Contains(err.Error(), "not signed by a boat or station") {

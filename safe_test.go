@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // These tests do what all_copies and retire permit, the moment that they permit it.
@@ -159,7 +159,7 @@ func TestRootsAndTagsOutliveEveryStationThatHadThem(t *testing.T) {
 	f.awaitAllCopies()
 	heir.serve(ServeOptions{ManualSync: true})
 	for _, s := range slices.Clone(f.stations) {
-		eventually(t, "the heir was listed", func() bool { _, ok := s.book.Roster().Station(heir.self.ID()); return ok })
+		eventually(t, "the heir was listed", func() bool { _, ok := s.rosters.Roster().Station(heir.self.ID()); return ok })
 		check(t, s.Retire(patient, ""))
 		f.drop(s)
 	}
@@ -506,7 +506,7 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
 	f.load(20)
 	f.stations[0].rewrite(20, 1)
 	f.awaitAllCopies()
-	witnesses := f.stations[0].book.Roster().Witnesses()
+	witnesses := f.stations[0].rosters.Roster().Witnesses()
 	apart := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return !slices.Contains(witnesses, s.self.ID()) })]
 	apart.all(f.loaded)
 	alone := apart.retainAlone(f.loaded, time.Now()) // as if it had settled that while it was cut off
@@ -525,7 +525,7 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatWitnessesGotByCatchingUp(t *test
 	f.load(20)
 	f.stations[0].rewrite(20, 1)
 	f.awaitAllCopies()
-	witnesses := f.stations[0].book.Roster().Witnesses()
+	witnesses := f.stations[0].rosters.Roster().Witnesses()
 	isWitness := func(s *testPeer) bool { return slices.Contains(witnesses, s.self.ID()) }
 	apart := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return !isWitness(s) })]
 	apart.all(f.loaded)

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 func TestALostPendingCommitCostsOnlyItself(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
 )
 
 // ServeOptions say how a peer appears to the others.
@@ -89,7 +89,7 @@ func (p *Peer) ownAddr(listening net.Addr) (addr string, later <-chan string) {
 			}
 		}
 	})
-	if listed, _ := p.book.Roster().Station(p.self.ID()); strings.HasSuffix(listed.Addr, ":"+port) {
+	if listed, _ := p.rosters.Roster().Station(p.self.ID()); strings.HasSuffix(listed.Addr, ":"+port) {
 		return listed.Addr, found
 	}
 	return net.JoinHostPort("127.0.0.1", port), found
@@ -111,7 +111,7 @@ func reachableHost() string {
 // stayListed renews this station's entry if a merge brings back an older one that it had forgotten, or it gets an address.
 func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 	for {
-		changed := p.book.Changed()
+		changed := p.rosters.Changed()
 		if err := p.enlist(o.Advertise, o.Site); err != nil {
 			p.log.Warn("can't list this station on the roster", "error", err)
 		}
@@ -119,7 +119,7 @@ func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
 		case <-changed:
 		case o.Advertise = <-addr:
 		case <-time.After(24 * time.Hour):
-			p.book.RenewSpare()
+			p.rosters.RenewSpare()
 		case <-p.ctx.Done():
 			return
 		}
@@ -209,7 +209,7 @@ func (p *Peer) awaitWrites(d time.Duration) bool {
 
 // online reports whether this peer is in touch with a station.
 func (p *Peer) online() bool {
-	for _, s := range p.book.Roster().Stations() {
+	for _, s := range p.rosters.Roster().Stations() {
 		if s.ID == p.self.ID() && p.isOnlyStation() || s.ID != p.self.ID() && p.node.Connected(s.ID) {
 			return true
 		}

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/testnet"
+	"tidewater/test/testnet"
 )
 
 // everywhere says that it listens on all interfaces.
@@ -19,7 +19,7 @@ func TestAStationThatStartsBeforeItsNetworkIsNotListedAtLoopback(t *testing.T) {
 	t.Cleanup(func() { interfaceAddrs = net.InterfaceAddrs })
 	s := &testPeer{t: t, dir: t.TempDir()}
 	s.adopt(Init(s.dir, 4, s.options()))
-	listed := func() string { return s.book.Roster().Stations()[0].Addr }
+	listed := func() string { return s.rosters.Roster().Stations()[0].Addr }
 	for _, atBoot := range []string{"192.0.2.1", "127.0.0.1"} {
 		s.restart()
 		host.Store(atBoot)

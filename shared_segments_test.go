@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func (p *testPeer) segmentsOf(root string) []prolly.Subtree {
-	reader := p.db.Shop().Reader
+	reader := p.db.Merger().Reader
 	return must(prolly.Segments(patient, reader, must(history.LoadRoot(patient, reader, must(chunk.ParseHash(root)))).Top, nil))
 }
 

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // silence has a station take in nothing more, as if it were paused, until the test ends.
@@ -232,7 +232,7 @@ func TestAClaimLingersForASilentStationOnlyAsLongAsItIsAskedTo(t *testing.T) {
 	// The station's own limit is above the one here. A busy machine can only fail a try, and not pass one.
 	tries := 0
 	eventually(t, "a claim was answered in time", func() bool {
-		ctx, cancel := context.WithTimeout(patient, exchange.ClaimPatience*3/8)
+		ctx, cancel := context.WithTimeout(patient, exchange.ClaimTimeout*3/8)
 		defer cancel()
 		tries++
 		claim := exchange.Claim{Tags: map[string][]chunk.Hash{strconv.Itoa(tries): {root}}, Linger: time.Millisecond}

@@ -8,10 +8,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // The head can move between listing a conflict and resolving it. So a peer
@@ -42,7 +42,7 @@ func noteOf(key, user string) string {
 
 // noteUser puts a user first in their list, and drops the last if there are too many. It reports whether that changes anything.
 func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
-	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
+	users, _, _ := history.ReadMeta[[]string](p.store, usersKey)
 	if user == "" || slices.Index(users, user) == 0 {
 		return false
 	}
@@ -57,8 +57,8 @@ func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
 
 // dropUser adds a user's notes to those of the earlier users, which have the values that all of them were shown.
 func (p *Peer) dropUser(b *chunk.Batch, user string) {
-	theirs, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
-	earlier, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, earlierUsers))
+	theirs, _, _ := history.ReadMeta[shownConflicts](p.store, noteOf(shownKey, user))
+	earlier, _, _ := history.ReadMeta[shownConflicts](p.store, noteOf(shownKey, earlierUsers))
 	all := slices.DeleteFunc(theirs, func(c shownConflict) bool { return len(c.Values) == 0 })
 	_, forgets, _ := p.store.Meta(noteOf(longListKey, user))
 	at := map[uint64]int{}
@@ -120,7 +120,7 @@ func (p *Peer) noteShown(user string, latest shownConflicts, root chunk.Hash, sh
 	}
 	p.shownMu.Lock()
 	defer p.shownMu.Unlock()
-	earlier, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
+	earlier, _, _ := history.ReadMeta[shownConflicts](p.store, noteOf(shownKey, user))
 	kept := map[uint64][]uint64{}
 	if shared {
 		for _, c := range earlier {
@@ -142,7 +142,7 @@ func (p *Peer) noteShown(user string, latest shownConflicts, root chunk.Hash, sh
 	}
 	var b chunk.Batch
 	moved := p.noteUser(&b, user)
-	last, some, _ := history.ReadNote[chunk.Hash](p.store, noteOf(longListKey, user))
+	last, some, _ := history.ReadMeta[chunk.Hash](p.store, noteOf(longListKey, user))
 	// Of two long lists, only one's root is kept.
 	if forgets = forgets || len(latest) == maxShown && some && last != root; forgets {
 		b.Set(forgottenKey, history.Marshal(true))
@@ -164,7 +164,7 @@ func (p *Peer) lastShown(ctx context.Context, id, field string) (values []uint64
 	} else if _, forgotten, _ := p.store.Meta(forgottenKey); forgotten {
 		return nil, true
 	}
-	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
+	users, _, _ := history.ReadMeta[[]string](p.store, usersKey)
 	for _, user := range append(users, "", earlierUsers) {
 		if theirs, ok := p.lastShownTo(ctx, user, id, field); ok && listed {
 			values = slices.DeleteFunc(values, func(v uint64) bool { return !slices.Contains(theirs, v) })
@@ -177,12 +177,12 @@ func (p *Peer) lastShown(ctx context.Context, id, field string) (values []uint64
 
 // lastShownTo returns the values that were listed of a conflict to one user, if it was. They are none if that can't be told any more.
 func (p *Peer) lastShownTo(ctx context.Context, user, id, field string) (values []uint64, listed bool) {
-	all, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
+	all, _, _ := history.ReadMeta[shownConflicts](p.store, noteOf(shownKey, user))
 	key := shownKeyOf(id, field)
 	if i := slices.IndexFunc(all, func(c shownConflict) bool { return c.Field == key }); i >= 0 {
 		return all[i].Values, true
 	}
-	root, some, _ := history.ReadNote[chunk.Hash](p.store, noteOf(longListKey, user))
+	root, some, _ := history.ReadMeta[chunk.Hash](p.store, noteOf(longListKey, user))
 	if !some {
 		return nil, false
 	}

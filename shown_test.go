@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 // crowdList gives record a as many conflicts as a note holds.

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestARequestThatIsNeverAnsweredEndsByTheTimeout(t *testing.T) {
@@ -56,7 +56,7 @@ func TestAStationsUpkeepEndsByTheTimeoutWhileTheWitnessesAreSilent(t *testing.T)
 	f := newFleet(t, 3, 5)
 	f.load(20)
 	f.awaitAllCopies()
-	// An answer after 4 s is in time for a station's own patience.
+	// An answer after 4 s is in time for a station's own timeout.
 	var late atomic.Bool
 	asker := f.stations[0]
 	asker.gate = nil // so that it asks nothing by itself

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // The station is always too slow for the first limit. It is asked again only because a busy machine may hold up even its signs of life.

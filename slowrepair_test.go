@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
+	"tidewater/internal/model/history"
+	"tidewater/test/knownbug"
 )
 
 func TestKnownBugAStationsRepairOfWhatIsLostForGoodTakesSeveralTimeouts(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/prolly"
 )
 
 var manySegments = flag.Int("segments", 23000, "the larger of the two atlases in which a small call is counted; the target is for 730000")
@@ -121,9 +121,9 @@ func (f *fleet) costs() (costs []cost) {
 
 // kinds says what part each station had in the call that followed a root.
 func (f *fleet) kinds(boatsStation *testPeer, old history.Root) (kinds []string) {
-	roster, now := boatsStation.book.Roster(), boatsStation.station.Head()
+	roster, now := boatsStation.rosters.Roster(), boatsStation.station.Head()
 	var owners, custodians []member.ID
-	check(f.t, prolly.Diff(patient, boatsStation.db.Shop().Reader, history.Tree(old.Top), history.Tree(now.Top), nil, func(key, _, _ []byte) error {
+	check(f.t, prolly.Diff(patient, boatsStation.db.Merger().Reader, history.Tree(old.Top), history.Tree(now.Top), nil, func(key, _, _ []byte) error {
 		ids := roster.Custodians(must(prolly.Segments(patient, boatsStation.store, now.Top, prolly.Keys{key}))[0].Anchor)
 		owners, custodians = append(owners, ids[0]), append(custodians, ids...) // all are equally near, so the first builds
 		return nil

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testnet"
+	"tidewater/test/testnet"
 )
 
 // The stall is longer than a sequencer may be silent.

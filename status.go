@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
 )
 
 // Status implements DB.
@@ -53,7 +53,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	station := p.station
 	st.Serving = p.serving
 	p.mu.Unlock()
-	roster, versions := p.book.Roster(), p.knownVersions()
+	roster, versions := p.rosters.Roster(), p.knownVersions()
 	for _, e := range roster.Stations() {
 		up := e.ID == p.self.ID() || p.node.Connected(e.ID)
 		if station != nil {

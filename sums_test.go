@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/link"
+	"tidewater/internal/net/link"
 )
 
 // loseRows makes a station end every stream of rows as if it had none, until it restarts. It counts those streams.

@@ -10,22 +10,22 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/boat"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/boat"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // A syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
 type syncer struct {
-	turn      op.Turn
+	turn      op.Lock
 	progress  atomic.Pointer[Progress]
 	broken    atomic.Bool                  // the last sync failed or didn't wait, so a station may hold part of the upload
 	periodic  atomic.Bool                  // the peer syncs by itself
@@ -83,7 +83,7 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 		result.Lost = p.lost()
 	} else if _, stranded := p.db.Stranded(p.ctx); stranded {
 		err = fmt.Errorf("%w; %v", err, atlas.ErrStranded)
-	} else if p.book.Lacks(p.book.Roster()) && p.workingStation() == nil {
+	} else if p.rosters.Lacks(p.rosters.Roster()) && p.workingStation() == nil {
 		err = fmt.Errorf("%w; %s", err, station.LacksRoster)
 	}
 	return result, err
@@ -256,7 +256,7 @@ func (p *Peer) noteSynced(began time.Time) {
 
 // lastSynced returns the zero time if it isn't known.
 func (p *Peer) lastSynced() time.Time {
-	if ms, ok, _ := history.ReadNote[int64](p.store, syncedKey); ok {
+	if ms, ok, _ := history.ReadMeta[int64](p.store, syncedKey); ok {
 		return time.UnixMilli(ms).UTC()
 	}
 	return time.Time{}

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -140,7 +140,7 @@ func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeoutCause(ctx, exchange.ClaimPatience, op.ErrUnreachable)
+		ctx, cancel := context.WithTimeoutCause(ctx, exchange.ClaimTimeout, op.ErrUnreachable)
 		defer cancel()
 		answer, err := claim(ctx, at, exchange.Claim{Tags: map[string][]chunk.Hash{id: {root}}, Linger: p.directory.LingerFor(ctx, at)})
 		switch unknown := slices.Contains(answer.Unknown, root); {
@@ -184,7 +184,7 @@ func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, diffe
 	if err != nil {
 		return claim, false, false
 	}
-	last, _, err := history.ReadNote[claimed](p.store, claimedKey)
+	last, _, err := history.ReadMeta[claimed](p.store, claimedKey)
 	if err != nil {
 		return claim, true, true // claiming again does no harm
 	}
@@ -249,7 +249,7 @@ func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 
 // lostAshore returns the roots of a claim that the shore once settled, and that every station has since denied knowing.
 func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
-	before, _, _ := history.ReadNote[[]chunk.Hash](p.store, lateKey)
+	before, _, _ := history.ReadMeta[[]chunk.Hash](p.store, lateKey)
 	return slices.DeleteFunc(answer.Unknown, func(h chunk.Hash) bool {
 		named, _, err := history.Names{Store: p.store}.Get(h)
 		return err != nil || named.MergedHere() || !answer.Everyone && !slices.Contains(before, h)
@@ -258,7 +258,7 @@ func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
 
 // lateTags returns, in order, the tags that reached the stations after they had collected their roots.
 func (p *Peer) lateTags() (names []string) {
-	late, _, _ := history.ReadNote[[]chunk.Hash](p.store, lateKey)
+	late, _, _ := history.ReadMeta[[]chunk.Hash](p.store, lateKey)
 	if len(late) == 0 {
 		return nil
 	}

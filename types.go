@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/credit"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/credit"
 )
 
 var (

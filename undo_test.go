@@ -15,14 +15,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/credit"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // A desk is the only peer of an atlas.

@@ -10,18 +10,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
 )
 
 const (
 	upkeepInterval   = time.Second
 	fullDiskInterval = 30 * time.Second
-	// mendInterval is how often a boat tries again to fetch what it has lost, or to claim its tags.
-	mendInterval = 10 * time.Second
+	// repairInterval is how often a boat tries again to fetch what it has lost, or to claim its tags.
+	repairInterval = 10 * time.Second
 
 	scrubKey = "upkeep/scrub"
 	// A scrub reads the whole store once in scrubPeriod, or sooner if it is small, a part every scrubInterval.
@@ -29,7 +29,7 @@ const (
 	scrubInterval = 10 * time.Second
 )
 
-// upkeep is the state of a peer's collection, scrubbing and mending.
+// upkeep is the state of a peer's collection, scrubbing and repairing.
 type upkeep struct {
 	idle     sync.Mutex // held while a station that isn't working is open, and to start one
 	claiming sync.Mutex
@@ -49,7 +49,7 @@ func (p *Peer) isServing() bool {
 // keepUp does a serving peer's upkeep, until it closes.
 func (p *Peer) keepUp() {
 	var wg sync.WaitGroup
-	for _, loop := range []func(){p.collectLoop, p.scrubLoop, p.mendLoop} {
+	for _, loop := range []func(){p.collectLoop, p.scrubLoop, p.repairLoop} {
 		wg.Go(loop)
 	}
 	wg.Wait()
@@ -100,11 +100,11 @@ func (p *Peer) lost() []string {
 	return lines
 }
 
-// mendLoop watches for damage, which any read may find, and has it mended.
-func (p *Peer) mendLoop() {
+// repairLoop watches for damage, which any read may find, and has it repaired.
+func (p *Peer) repairLoop() {
 	var seen chunk.Stats
 	var tried time.Time
-	lacking := true // it may have stopped between finding damage and mending it
+	lacking := true // it may have stopped between finding damage and repairing it
 	for op.Sleep(p.ctx, upkeepInterval) == nil {
 		now, s := p.store.Stats(), p.workingStation()
 		damaged := now.Damaged > seen.Damaged || now.MetaLost > seen.MetaLost
@@ -115,11 +115,11 @@ func (p *Peer) mendLoop() {
 		}
 		seen, lacking = now, lacking || damaged
 		p.trouble("writing", p.store.Room())
-		if !damaged && time.Since(tried) < mendInterval || !p.online() {
+		if !damaged && time.Since(tried) < repairInterval || !p.online() {
 			continue
 		}
 		if tried = time.Now(); lacking {
-			err := p.mendOwn(op.WithTimeout(p.ctx, upkeepInterval))
+			err := p.repairOwn(op.WithTimeout(p.ctx, upkeepInterval))
 			p.trouble("mending what is kept", err)
 			lacking = err != nil
 		}
@@ -127,12 +127,12 @@ func (p *Peer) mendLoop() {
 	}
 }
 
-// mendOwn fetches what is lost of the data that this peer holds for its own use.
-func (p *Peer) mendOwn(ctx context.Context) error {
+// repairOwn fetches what is lost of the data that this peer holds for its own use.
+func (p *Peer) repairOwn(ctx context.Context) error {
 	if p.isStation() {
-		return p.db.MendKept(ctx) // custody sees to the runs
+		return p.db.RepairKept(ctx) // custody sees to the runs
 	}
-	return errors.Join(p.db.MendRuns(ctx), p.db.MendKept(ctx))
+	return errors.Join(p.db.RepairRuns(ctx), p.db.RepairKept(ctx))
 }
 
 // A scrubPlace is how far the background scrub has come. It survives a restart.
@@ -141,9 +141,9 @@ type scrubPlace struct {
 	Began time.Time
 }
 
-// scrubLoop reads the store a little at a time. mendLoop sees the damage that it finds.
+// scrubLoop reads the store a little at a time. repairLoop sees the damage that it finds.
 func (p *Peer) scrubLoop() {
-	at, _, _ := history.ReadNote[scrubPlace](p.store, scrubKey)
+	at, _, _ := history.ReadMeta[scrubPlace](p.store, scrubKey)
 	for op.Sleep(p.ctx, scrubInterval) == nil {
 		if at.From == nil {
 			if time.Since(at.Began).Abs() < scrubPeriod {
@@ -178,7 +178,7 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 		err = p.withStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
 	}
 	if err == nil {
-		err = p.mendOwn(ctx)
+		err = p.repairOwn(ctx)
 	}
 	result.Whole = err == nil
 	return result, err

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 )
 
 // brief is a retention that has passed by the time that anybody looks.
@@ -36,7 +36,7 @@ func (p *testPeer) reopen(o Options, meddle ...func()) {
 
 func (p *testPeer) wipe() { check(p.t, os.RemoveAll(filepath.Join(p.dir, "store"))) }
 
-// decay flips two bits, which is too many to mend, in each of some records of the packs, at even steps.
+// decay flips two bits, which is too many to repair, in each of some records of the packs, at even steps.
 func (p *testPeer) decay(step int) func() {
 	return func() {
 		for _, path := range must(filepath.Glob(filepath.Join(p.dir, "store", "*.pack"))) {
@@ -179,7 +179,7 @@ func (p *testPeer) corrupt(chunks map[chunk.Hash]bool) {
 		for h, doomed := range chunks {
 			if at := frameIn(data, h); doomed && at >= 0 {
 				at += len(h) + 2
-				must(pack.WriteAt([]byte{data[at] ^ 6}, int64(at))) // one bit would be mended
+				must(pack.WriteAt([]byte{data[at] ^ 6}, int64(at))) // one bit would be repaired
 			}
 		}
 		check(p.t, pack.Close())

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/prolly"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // served returns how many requests of a method p has been asked.
@@ -82,7 +82,7 @@ func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	var nodes int64
 	check(t, prolly.Walk(patient, station.store, history.Tree(old.Top), nil, func(s prolly.Subtree) bool { return s.Anchor == nil },
 		func(prolly.Subtree, *prolly.Node) error { nodes++; return nil }))
-	reader := idler.db.Shop().Reader
+	reader := idler.db.Merger().Reader
 	check(t, reader.RefreshBeside(patient, nil, history.Tree(old.Top), fetch.Top))
 
 	boat.commit(put(5000))

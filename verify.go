@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
 )
 
 // Verify implements DB.

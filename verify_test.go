@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/index"
-	"tidewater/internal/link"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 var ashore = VerifyOptions{Ashore: true}
@@ -142,7 +142,7 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 	documents := []byte{byte(index.Documents)}
 	// The first custodian checks the tree, so only the pass over the other copies comes to this one.
 	other := f.stations[1+slices.IndexFunc(f.stations[1:], func(s *testPeer) bool {
-		return slices.Contains(leader.book.Roster().Custodians(documents)[1:], s.self.ID())
+		return slices.Contains(leader.rosters.Roster().Custodians(documents)[1:], s.self.ID())
 	})]
 	other.note(scrubKey, scrubPlace{Began: time.Now()}) // or the scrub could find the damage first
 	other.reopen(other.options())
@@ -157,7 +157,7 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 	}
 	leafOf := func(id string) chunk.Chunk { // of a record that is in no index
 		key := index.DocKey(nil, []byte(id))
-		return prolly.EncodeLeaf([][]byte{key}, [][]byte{must(prolly.Get(patient, leader.db.Shop().Reader, forge.root.Top, key))})
+		return prolly.EncodeLeaf([][]byte{key}, [][]byte{must(prolly.Get(patient, leader.db.Merger().Reader, forge.root.Top, key))})
 	}
 	// plant gives one custodian what a faulty builder might ship: a frame that is intact, of the wrong bytes.
 	plant := func(leaf chunk.Hash) string {

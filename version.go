@@ -7,11 +7,11 @@ import (
 	"io/fs"
 	"maps"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/version"
+	"tidewater/internal/base/version"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // A Version is a build's name, and the versions of its folders and protocols. docs/versions.md says which work together.
@@ -65,13 +65,13 @@ func giveTagsIDs(store *chunk.Store, b *chunk.Batch) error {
 	}
 	b.Delete("upkeep/claimed") // so the next sync claims every tag again
 	return errors.Join(
-		history.ScanNotes(store, "tag/", func(key string, t tag) error {
+		history.ScanMeta(store, "tag/", func(key string, t tag) error {
 			if t.ID == "" {
 				b.Set(key, history.Marshal(tag{t.Named, rand.Text()}))
 			}
 			return nil
 		}),
-		history.ScanNotes(store, "station/claim/", func(key string, c claim) error {
+		history.ScanMeta(store, "station/claim/", func(key string, c claim) error {
 			if c.Tags == nil {
 				c.Tags = map[string][]chunk.Hash{}
 			}
@@ -89,7 +89,7 @@ const versionsKey = "upkeep/versions"
 // knownVersions returns what this peer, and each member that it has met, was last known to run.
 func (p *Peer) knownVersions() map[member.ID]Version {
 	known := map[member.ID]Version{}
-	noted, _, _ := history.ReadNote[map[member.ID]Version](p.store, versionsKey) // it is only shown
+	noted, _, _ := history.ReadMeta[map[member.ID]Version](p.store, versionsKey) // it is only shown
 	maps.Copy(known, noted)
 	maps.Copy(known, p.node.Versions())
 	known[p.self.ID()] = ThisVersion()
@@ -97,9 +97,9 @@ func (p *Peer) knownVersions() map[member.ID]Version {
 }
 
 func (p *Peer) noteVersions() {
-	known, roster := p.knownVersions(), p.book.Roster()
+	known, roster := p.knownVersions(), p.rosters.Roster()
 	maps.DeleteFunc(known, func(id member.ID, _ Version) bool { _, listed := roster.Station(id); return !listed })
-	if noted, _, _ := history.ReadNote[map[member.ID]Version](p.store, versionsKey); !maps.Equal(noted, known) {
+	if noted, _, _ := history.ReadMeta[map[member.ID]Version](p.store, versionsKey); !maps.Equal(noted, known) {
 		p.note(versionsKey, known)
 	}
 }

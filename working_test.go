@@ -5,9 +5,9 @@ import (
 	"io"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
 )
 
 func TestAStationDoesNotSayWorkingWhileNothingMoves(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"io"
 	"slices"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 )
 
 // Commit implements DB.

@@ -24,7 +24,7 @@ Only the second row's ranges are apart. Not measured: a boat that keeps a large 
 - Some files that look shifted, split or cut are refused, though they may be sound ([rows](csv-shifted-rows.md)).
 
 ## Formats
-Folder 2, protocol 3, shore 3 and socket 4: see [the list of changes](../internal/version/version.go). Boats of protocol 1 are refused until they are upgraded. No root has changed.
+Folder 2, protocol 3, shore 3 and socket 4: see [the list of changes](../internal/base/version/version.go). Boats of protocol 1 are refused until they are upgraded. No root has changed.
 
 ## The later fixes
 From `3d70ca8` to `f6bf300`, measured in the same way.

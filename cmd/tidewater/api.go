@@ -4,8 +4,8 @@ import (
 	"os"
 	"strings"
 
-	"tidewater/internal/api"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/api"
 )
 
 // apiOptions finds the token for --api, and checks that the address is safe

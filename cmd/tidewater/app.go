@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/control"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/control"
 )
 
 // app holds what all commands share.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/dwc"
+	"tidewater/internal/front/dwc"
 )
 
 func (a *app) checklistCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 const (

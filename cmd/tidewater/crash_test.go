@@ -198,7 +198,7 @@ func largestFile(t *testing.T, dir string) (largest string) {
 	return largest
 }
 
-// flipBits flips two bits, which is too many to mend, in every stride bytes of a file.
+// flipBits flips two bits, which is too many to repair, in every stride bytes of a file.
 func flipBits(t *testing.T, path string, stride int) {
 	data, err := os.ReadFile(path)
 	if err != nil {

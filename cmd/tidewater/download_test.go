@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"tidewater"
-	"tidewater/internal/control"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/control"
 )
 
 // halfAnswers is a peer that loses its link in the middle of every answer.

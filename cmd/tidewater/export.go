@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/dwc"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
 )
 
 func (a *app) exportCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/index"
+	"tidewater/internal/model/index"
 )
 
 const filterHelp = `All filters that are given must hold, and no filter means every record. A record

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/dwc"
+	"tidewater/internal/front/dwc"
 )
 
 // text is a flag that may be left out, but not be empty. The library takes an

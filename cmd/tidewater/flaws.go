@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/dwc"
+	"tidewater/internal/front/dwc"
 )
 
 func (a *app) flawsCommand() *cobra.Command {

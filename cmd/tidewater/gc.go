@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/control"
+	"tidewater/internal/front/control"
 )
 
 func (a *app) gcCommand() *cobra.Command {

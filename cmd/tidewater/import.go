@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/dwc"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+	"tidewater/internal/net/member"
 )
 
 type importFlags struct {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"tidewater/internal/dwc"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
 )
 
 // input is a file named on the command line, or stdin.

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/credit"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/credit"
 )
 
 const atSeaHelp = `With no station in reach it answers at once from what is aboard. If that may not be

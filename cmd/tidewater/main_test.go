@@ -14,7 +14,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"tidewater/internal/testnet"
+	"tidewater/test/testnet"
 )
 
 // TestMain puts this binary on the PATH as tidewater, so tests run real processes.

@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 const (

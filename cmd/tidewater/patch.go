@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 func (a *app) patchCommand() *cobra.Command {

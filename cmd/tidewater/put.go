@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 // maxPutInput is far more than a record can take, however it is indented.

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/term"
 
 	"tidewater"
-	"tidewater/internal/dwc"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
 )
 
 type queryFlags struct {

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/control"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/control"
 )
 
 func (a *app) repairCommand() *cobra.Command {

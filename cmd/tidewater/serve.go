@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/api"
-	"tidewater/internal/control"
+	"tidewater/internal/front/api"
+	"tidewater/internal/front/control"
 )
 
 type serveFlags struct {

@@ -122,7 +122,7 @@ func TestADamagedPeerServesWhileNobodyIsInReach(t *testing.T) {
 	for _, path := range packs {
 		data, _ := os.ReadFile(path)
 		if at := bytes.Index(data, base); at >= 0 {
-			data[at+len(base)+2] ^= 6 // one bit would be mended
+			data[at+len(base)+2] ^= 6 // one bit would be repaired
 			os.WriteFile(path, data, 0o600)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tidewater"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 // noteStale says how old the root of an answer is, unless the peer keeps it new by itself.

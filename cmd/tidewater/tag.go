@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 func (a *app) tagCommand() *cobra.Command {

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // A boat sends none of the commits in its bases. They are nearly always ashore, but not if the
@@ -40,9 +40,9 @@ func (c *call) watchBases(ctx context.Context, taken, trusted bool) {
 	s, bases := c.s, slices.Clone(c.hello.Bases)
 	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))
 	isAshore := func(h chunk.Hash) bool {
-		base, err := history.LoadRoot(ctx, s.shop.Reader, h)
+		base, err := history.LoadRoot(ctx, s.merger.Reader, h)
 		return !s.isUnsettled(h) || err == nil && slices.ContainsFunc(s.heads.list(), func(head history.Root) bool {
-			held, _ := s.kin.Contains(ctx, head, base)
+			held, _ := s.ancestry.Contains(ctx, head, base)
 			return held
 		})
 	}
@@ -82,11 +82,11 @@ func (c *call) watchBases(ctx context.Context, taken, trusted bool) {
 // remainsOf reports whether a root has a commit that neither any station, nor any boat in reach,
 // can supply. It returns all its commits that the head lacks, and the runs that are to be had of them.
 func (s *Station) remainsOf(ctx context.Context, h chunk.Hash) (want []history.Stretch, remains []history.Info, lost bool) {
-	root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+	root, err := history.LoadRoot(ctx, s.merger.Reader, h)
 	if err != nil {
 		return nil, nil, false
 	}
-	err = history.DiffLogs(ctx, s.shop.Reader, s.Head(), root, func(ours, theirs history.Tip) error {
+	err = history.DiffLogs(ctx, s.merger.Reader, s.Head(), root, func(ours, theirs history.Tip) error {
 		if ours.Seq < theirs.Seq {
 			want = append(want, history.StretchTo(ours.Seq, theirs))
 		}
@@ -125,7 +125,7 @@ func (s *Station) settleRemains(ctx context.Context, runs []history.Info) error 
 		offered = append(offered, r.Whole())
 	}
 	head := s.Head()
-	plan, _, err := s.kin.Plan(ctx, head, offered)
+	plan, _, err := s.ancestry.Plan(ctx, head, offered)
 	if err != nil || len(plan.Parts) == 0 {
 		return err
 	}

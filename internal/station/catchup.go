@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 // behindKey notes the heads that a station had when it last caught up from a disk that may have been old.
@@ -26,20 +26,20 @@ const othersKey = "station/others"
 // caughtUp reports whether the station may vote, and count towards a majority.
 func (s *Station) caughtUp() bool {
 	if !s.witness.started.Load() { // it hears from nobody
-		text, held := s.recallMemo(s.ctx)
+		text, held := s.recallMarker(s.ctx)
 		return s.isAlone() || held && text.Standing.Current(s.self, s.quorumRoster(s.roster()))
 	}
 	return readWitness(s, (*quorum.Witness).CaughtUp)
 }
 
-func (s *Station) isAlone() bool { return s.x.Book.IsOnly(s.self) }
+func (s *Station) isAlone() bool { return s.x.Rosters.IsOnly(s.self) }
 
 // ExpectOthers keeps a station that has lost its roster from taking one that lists only itself for the fleet. It goes by the store or, if that
 // says nothing, by whether the folder has the atlas key. It notes what it finds, as the roster won't be empty again.
-func ExpectOthers(store *chunk.Store, book *member.Book, self *member.Identity) error {
+func ExpectOthers(store *chunk.Store, rosters *member.RosterStore, self *member.Identity) error {
 	_, others, _ := store.Meta(othersKey)
-	if !others && book.Roster().Listed() == 0 {
-		past, _, _ := history.ReadNote[quorum.Past](store, pastKey)
+	if !others && rosters.Roster().Listed() == 0 {
+		past, _, _ := history.ReadMeta[quorum.Past](store, pastKey)
 		witnesses := slices.Concat(past.InForce, slices.Concat(past.Since...))
 		others = slices.ContainsFunc(witnesses, func(id member.ID) bool { return id != self.ID() }) || len(witnesses) == 0 && !self.HoldsAtlasKey()
 		var b chunk.Batch
@@ -50,7 +50,7 @@ func ExpectOthers(store *chunk.Store, book *member.Book, self *member.Identity) 
 		}
 	}
 	if others {
-		book.ExpectOthers(self.ID())
+		rosters.ExpectOthers(self.ID())
 	}
 	return nil
 }
@@ -59,7 +59,7 @@ func ExpectOthers(store *chunk.Store, book *member.Book, self *member.Identity) 
 // It fails at the operation's timeout. A station that is only open catches up for the purpose, and must then be closed.
 func (s *Station) AwaitHead(ctx context.Context) error {
 	if !s.witness.started.Load() {
-		if text, held := s.recallMemo(ctx); held && text.Standing.Trusts(s.quorumRoster(s.roster())) && s.ownHeadIsLevel(ctx) {
+		if text, held := s.recallMarker(ctx); held && text.Standing.Trusts(s.quorumRoster(s.roster())) && s.ownHeadIsLevel(ctx) {
 			return nil
 		}
 		s.witness.atRest = true
@@ -80,8 +80,8 @@ func (s *Station) AwaitIntact(ctx context.Context) error {
 }
 
 func (s *Station) awaitIntactAnd(ctx context.Context, level func(context.Context) bool) error {
-	waitCtx, patience := op.Wait(ctx)
-	defer patience.End()
+	waitCtx, watchdog := op.Wait(ctx)
+	defer watchdog.End()
 	for {
 		heard, heads := s.witness.heard.Listen(), s.heads.changed.Listen()
 		intact := readWitness(s, (*quorum.Witness).Intact)
@@ -129,7 +129,7 @@ func (s *Station) headIsLevel(ctx context.Context) bool {
 	if !s.witness.behind.Load() || len(s.heads.list()) == 1 {
 		return true
 	}
-	behind, _, _ := history.ReadNote[[]history.Root](s.store, behindKey)
+	behind, _, _ := history.ReadMeta[[]history.Root](s.store, behindKey)
 	return !slices.ContainsFunc(behind, func(root history.Root) bool {
 		held, err := s.supersedes(ctx, s.Head(), root)
 		return !held || err != nil

@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/shore"
+	"tidewater/internal/store/chunk"
 )
 
 // A driver runs the shore's state machines on a real disk and network. It decides
@@ -49,7 +49,7 @@ func newDriver(s *Station) *driver {
 
 // start makes the machine, and keeps it told of the time, the roster and the heads.
 func (d *driver) start() {
-	roster, heads := d.x.Book.Changed(), d.heads.changed.Listen()
+	roster, heads := d.x.Rosters.Changed(), d.heads.changed.Listen()
 	d.mu.Lock()
 	d.machine = shore.New(d.self, d.roster(), d.heads.list())
 	d.mu.Unlock()
@@ -63,7 +63,7 @@ func (d *driver) start() {
 		for ready := false; ; {
 			select {
 			case <-roster:
-				roster = d.x.Book.Changed()
+				roster = d.x.Rosters.Changed()
 				d.step(epoch.RosterChanged{Roster: d.roster()})
 			case <-heads:
 				heads = d.heads.changed.Listen()

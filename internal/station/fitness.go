@@ -9,10 +9,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 )
 
 // A failingDisk can be made to have no room, or to give errors when a file is synced.

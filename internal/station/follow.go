@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -315,7 +315,7 @@ func (s *Station) findRuns(ctx context.Context, o epoch.Offer) error {
 		}
 	}
 	defer s.db.Work()()
-	lot, err := s.shop.Stage(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), runs)
+	lot, err := s.merger.Stage(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), runs)
 	if err != nil {
 		return fmt.Errorf("its station is passed over, and its commits can't be read elsewhere: %w", err)
 	}

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"testing"
 
-	"tidewater/internal/link"
+	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
 )
 

@@ -3,9 +3,9 @@ package station
 import (
 	"context"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
 )
 
 // GoBack makes a station that is only open forget the roots that root doesn't hold, and returns how many. It must then be closed.
@@ -26,6 +26,6 @@ func (s *Station) GoBack(ctx context.Context, root history.Root, dropPending boo
 			break
 		}
 	}
-	s.memo.Erase()
+	s.marker.Erase()
 	return s.db.GoBack(ctx, &b, root, dropPending)
 }

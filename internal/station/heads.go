@@ -9,15 +9,15 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 const headsKey = "station/heads"
@@ -40,7 +40,7 @@ func (h *heads) list() []history.Root {
 }
 
 func (s *Station) loadHeads() (err error) {
-	if s.heads.roots, _, err = history.ReadNote[[]history.Root](s.store, headsKey); len(s.heads.roots) == 0 {
+	if s.heads.roots, _, err = history.ReadMeta[[]history.Root](s.store, headsKey); len(s.heads.roots) == 0 {
 		s.heads.roots = []history.Root{s.db.Empty()}
 	}
 	return err
@@ -48,10 +48,10 @@ func (s *Station) loadHeads() (err error) {
 
 // holdLog makes the store hold a root's chunk and log.
 func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]byte) error {
-	if !root.Valid() || root.Bits != s.shop.Bits {
+	if !root.Valid() || root.Bits != s.merger.Bits {
 		return op.BadInput("root %s is not one of this atlas", root.Hash.Short())
 	}
-	if err := s.shop.Reader.Refresh(ctx, history.Tree(root.Log), nil, fetch.Leaves, from...); err != nil {
+	if err := s.merger.Reader.Refresh(ctx, history.Tree(root.Log), nil, fetch.Leaves, from...); err != nil {
 		return err
 	}
 	return s.store.Put(root.Chunk(), chunk.Chunk{})
@@ -62,7 +62,7 @@ func (s *Station) holdTop(ctx context.Context, root history.Root, from member.ID
 	if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil {
 		return err
 	}
-	return s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.sourcesOfRoots(from)...)
+	return s.merger.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.sourcesOfRoots(from)...)
 }
 
 // sourcesOfRoots says whom to ask for a root that a station has named. That is often the sequencer, which can't serve everyone.
@@ -76,7 +76,7 @@ func (s *Station) sourcesOfRoots(from member.ID) [][32]byte {
 // holdBase is holdLog for a root known only by its hash. A commit's base is
 // trusted for nothing: it is just a claim of which commits came before.
 func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) (history.Root, error) {
-	root, err := history.LoadRoot(ctx, s.shop.Reader.Source(nil, from...), h)
+	root, err := history.LoadRoot(ctx, s.merger.Reader.Source(nil, from...), h)
 	if err != nil {
 		return root, err
 	}
@@ -123,7 +123,7 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	if a == b {
 		return true, nil
 	}
-	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), []chunk.Hash{a.Hash, b.Hash})
+	maximal, err := s.ancestry.MaximalRoots(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), []chunk.Hash{a.Hash, b.Hash})
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
@@ -148,7 +148,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 		names.AddRoot(&b, old.Hash) // its retention starts when it is last a head
 	}
 	names.AddRoot(&b, root.Hash)
-	s.kin.Pedigrees.Save(&b, root.Hash)
+	s.ancestry.Pedigrees.Save(&b, root.Hash)
 	b.Set(headsKey, history.Marshal(roots))
 	if err := s.persist(&b); err != nil {
 		return err
@@ -208,8 +208,8 @@ type followed struct {
 	waiting func() bool // for a long write, or for other stations
 }
 
-// followPatience is how long a command waits for followLoop if that is itself waiting. A slow disk gets until it is taken to hang.
-const followPatience = time.Second
+// followTimeout is how long a command waits for followLoop if that is itself waiting. A slow disk gets until it is taken to hang.
+const followTimeout = time.Second
 
 // awaitFollowed gives this peer's own head a moment to follow the station's, so that it has what a boat has just been told is settled.
 func (s *Station) awaitFollowed(ctx context.Context) {
@@ -218,11 +218,11 @@ func (s *Station) awaitFollowed(ctx context.Context) {
 		if !f.began.IsZero() && f.began.Before(since) {
 			since = f.began
 		}
-		patience := followPatience
+		timeout := followTimeout
 		if f.waiting == nil || !f.waiting() {
-			patience = max(patience, op.AtMost(ctx, hungAfter))
+			timeout = max(timeout, op.AtMost(ctx, hungAfter))
 		}
-		if time.Since(since) > patience || op.Sleep(ctx, time.Millisecond) != nil {
+		if time.Since(since) > timeout || op.Sleep(ctx, time.Millisecond) != nil {
 			return
 		}
 	}
@@ -260,7 +260,7 @@ func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
 		e.Behind = cmp.Or(d.editsBeyond(ctx, a.Head, a.Tip), e.Ahead)
 	}
 	// A request to recompute costs as much as all edits together.
-	inTip, inHead, _ := history.RecomputedApart(ctx, d.shop.Reader, a.Tip, a.Head)
+	inTip, inHead, _ := history.RecomputedApart(ctx, d.merger.Reader, a.Tip, a.Head)
 	if inTip {
 		e.Behind = math.MaxUint64
 	} else if inHead {
@@ -272,7 +272,7 @@ func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
 // editsBeyond estimates the edits of root that base lacks, from the descriptions of their runs. It is 0 if they can't be had.
 func (s *Station) editsBeyond(ctx context.Context, base, root history.Root) (edits uint64) {
 	var lacked []history.Stretch
-	err := history.DiffLogs(ctx, s.shop.Reader, base, root, func(ours, theirs history.Tip) error {
+	err := history.DiffLogs(ctx, s.merger.Reader, base, root, func(ours, theirs history.Tip) error {
 		if ours.Seq < theirs.Seq {
 			lacked = append(lacked, history.Stretch{Writer: theirs.Writer, From: ours.Seq + 1, To: theirs.Seq})
 		}

@@ -4,14 +4,14 @@ import (
 	"context"
 	"sync"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
 )
 
 // host is the station as the packages beneath this one see it.

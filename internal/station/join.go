@@ -10,15 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
 )
 
 // A token admits one member: the first that the stations hear of, whether it joins, calls, or has a commit carried ashore.
@@ -31,9 +31,9 @@ var redeemMethod = link.Method{Name: "redeem"}
 var welcomeMethod = link.Method{Name: "welcome"}
 
 const (
-	redeemPatience = 2 * time.Second
-	notedPatience  = 500 * time.Millisecond // at first, for the member that this station has noted
-	doubtInterval  = 30 * time.Second
+	redeemTimeout = 2 * time.Second
+	notedTimeout  = 500 * time.Millisecond // at first, for the member that this station has noted
+	doubtInterval = 30 * time.Second
 )
 
 // A holder is the member that a token was found to have made.
@@ -81,7 +81,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	}
 	directory.NoteCall(s.store, r.Member)
 	head := s.Head()
-	result := exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()}
+	result := exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.ancestry.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()}
 	if r.Member.Role != member.Station && s.x.Node.Versions()[r.Member.ID].Protocol >= 5 {
 		result.Proof = s.x.ProveJoin(r.Member)
 	}
@@ -90,7 +90,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 
 // welcome tells the witnesses that a station is new, so that none will wait to hear what it knows.
 func (s *Station) welcome(ctx context.Context, id member.ID) {
-	ctx, cancel := context.WithTimeout(ctx, redeemPatience)
+	ctx, cancel := context.WithTimeout(ctx, redeemTimeout)
 	defer cancel()
 	_, _ = s.serveWelcome(ctx, member.Member{}, id)
 	peers.AskEach[member.ID, bool](ctx, s.x, peers.Up(s.x, peers.RecordKeepers(s.x)), welcomeMethod, id)
@@ -107,7 +107,7 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 		return nil
 	}
 	// A restored disk may have lost a revocation. Rosters still pass, also by way of a call, as they may be what it needs.
-	if caller.Role != member.Station && s.memo.restored.Load() && !slices.Contains([]string{"roster", "link.attend", exchange.SyncMethod.Name}, method) {
+	if caller.Role != member.Station && s.marker.restored.Load() && !slices.Contains([]string{"roster", "link.attend", exchange.SyncMethod.Name}, method) {
 		if err := s.admitOnceIntact(ctx, caller); err != nil {
 			return err
 		}
@@ -145,9 +145,9 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 	if err != nil {
 		return holder{}, err
 	}
-	patience := redeemPatience
+	timeout := redeemTimeout
 	if !asked && ours.Member == r.Member {
-		patience = notedPatience
+		timeout = notedTimeout
 	}
 
 	// Ask before telling, or a latecomer would win wherever the first member is not yet known.
@@ -155,7 +155,7 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 	if known || peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) { // otherwise it can't do without those that seem to be down
 		keepers = peers.Up(s.x, keepers)
 	}
-	answers, err := s.askRedeem(ctx, patience, keepers, custody.Redemption{Member: member.Member{Invite: invite}})
+	answers, err := s.askRedeem(ctx, timeout, keepers, custody.Redemption{Member: member.Member{Invite: invite}})
 	first, sure := s.mostName(answers)
 	if err == nil && !sure {
 		first = r
@@ -172,10 +172,10 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up; "+
 				"start them, or retire any that is lost for good", r.Member.ID)
 		} else if !heardOf {
-			first = s.redeemAtOne(ctx, patience, answers, r)
+			first = s.redeemAtOne(ctx, timeout, answers, r)
 		}
 		delete(answers, s.self)
-		if answers, err = s.askRedeem(ctx, patience, slices.Collect(maps.Keys(answers)), first); err == nil {
+		if answers, err = s.askRedeem(ctx, timeout, slices.Collect(maps.Keys(answers)), first); err == nil {
 			if first, sure = s.mostName(answers); !sure {
 				first = answers[s.self].First
 			}
@@ -202,7 +202,7 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 // may have left such a note, which the true member's calls at other stations don't reach.
 func (s *Station) checkTokens(ctx context.Context, invites []member.ID) {
 	decided := func(invite member.ID) bool {
-		answers, err := s.askRedeem(ctx, redeemPatience, peers.RecordKeepers(s.x), custody.Redemption{Member: member.Member{Invite: invite}})
+		answers, err := s.askRedeem(ctx, redeemTimeout, peers.RecordKeepers(s.x), custody.Redemption{Member: member.Member{Invite: invite}})
 		first, sure := s.mostName(answers)
 		return err == nil && sure && (first.Member == answers[s.self].First.Member || s.custody.CorrectRedemption(first) == nil)
 	}
@@ -215,13 +215,13 @@ func (s *Station) checkTokens(ctx context.Context, invites []member.ID) {
 
 // redeemAtOne tells a new token to the first witness that has answered, before any other, and returns the member that it names.
 // Joins that race then agree on one of them, where they could split the witnesses for good.
-func (s *Station) redeemAtOne(ctx context.Context, patience time.Duration, answers map[member.ID]redeemAnswer, r custody.Redemption) custody.Redemption {
+func (s *Station) redeemAtOne(ctx context.Context, timeout time.Duration, answers map[member.ID]redeemAnswer, r custody.Redemption) custody.Redemption {
 	witnesses := s.roster().Witnesses()
 	i := slices.IndexFunc(witnesses, func(id member.ID) bool { return answers[id].CaughtUp })
 	if i < 0 || witnesses[i] == s.self {
 		return r
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	a, err := s.callRedeem(ctx, witnesses[i], r)
 	if err != nil || a.First.Member.Invite != r.Member.Invite || a.First.Member.ID.IsZero() {
@@ -239,7 +239,7 @@ func (s *Station) callRedeem(ctx context.Context, id member.ID, r custody.Redemp
 }
 
 // askRedeem returns this station's answer with those that come in time. A question ends once most witnesses agree.
-func (s *Station) askRedeem(ctx context.Context, patience time.Duration, others []member.ID, r custody.Redemption) (map[member.ID]redeemAnswer, error) {
+func (s *Station) askRedeem(ctx context.Context, timeout time.Duration, others []member.ID, r custody.Redemption) (map[member.ID]redeemAnswer, error) {
 	own, err := s.serveRedeem(ctx, r.Member, r)
 	if err != nil {
 		return nil, err
@@ -248,7 +248,7 @@ func (s *Station) askRedeem(ctx context.Context, patience time.Duration, others 
 	if !question {
 		r = own.First // another request may have come first
 	}
-	askCtx, cancel := context.WithTimeout(ctx, patience)
+	askCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers := map[member.ID]redeemAnswer{s.self: own}
 	var mu sync.Mutex
@@ -323,7 +323,7 @@ func (s *Station) noteRefused(m member.Member, credential []byte) {
 // barLoop bars the tokens of revoked members, so that none comes back under a new key.
 func (s *Station) barLoop(ctx context.Context) {
 	for {
-		changed, pause := s.x.Book.Changed(), time.Hour
+		changed, pause := s.x.Rosters.Changed(), time.Hour
 		all, err := s.custody.Redemptions()
 		for _, r := range all {
 			if !s.bar(ctx, r) {
@@ -363,7 +363,7 @@ func (s *Station) bar(ctx context.Context, r custody.Redemption) (decided bool) 
 			return h.sure
 		}
 	}
-	_, err := s.x.Book.Merge(barred)
+	_, err := s.x.Rosters.Merge(barred)
 	if err != nil {
 		s.log.Warn("can't bar the token of a revoked member", "member", r.Member.ID, "error", err)
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 )
 
 // A boat reads the root that its call ended with for as long as its link takes.

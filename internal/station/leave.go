@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )

@@ -7,12 +7,12 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/record"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // A tightStream takes messages of up to a kilobyte.

@@ -8,19 +8,19 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 const (
@@ -28,8 +28,8 @@ const (
 	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
-	// attendPatience is how long a call waits for its boat to attend.
-	attendPatience = 5 * time.Second
+	// attendTimeout is how long a call waits for its boat to attend.
+	attendTimeout = 5 * time.Second
 	// largeUpload is the edits from which an upload gives way to small ones.
 	largeUpload = 16 << 10
 )
@@ -105,7 +105,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
-		result.Voucher = s.x.Vouch(result.Root.Hash, s.kin.Pedigrees.Of(result.Root.Hash))
+		result.Voucher = s.x.Vouch(result.Root.Hash, s.ancestry.Pedigrees.Of(result.Root.Hash))
 	}
 	if roster := s.roster(); roster.Digest() != c.hello.Roster {
 		result.Roster = roster.Encode()
@@ -159,7 +159,7 @@ func (c *call) compareRosters(ctx context.Context) error {
 // askForRoster gets the roster of a boat of protocol 2, which can be asked once it attends. It does when a call has taken two seconds.
 func (c *call) askForRoster(ctx context.Context) error {
 	x, boat := c.s.x, c.stream.Peer().ID
-	ctx, cancel := context.WithTimeout(ctx, attendPatience)
+	ctx, cancel := context.WithTimeout(ctx, attendTimeout)
 	defer cancel()
 	for !slices.Contains(x.Node.Attending(), boat) || x.ShareRoster(ctx, link.Target{ID: boat}) != nil {
 		if c.stream.Send(exchange.Notice{Working: true}) != nil || op.Sleep(ctx, noticeInterval/5) != nil {
@@ -192,7 +192,7 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 	for _, l := range c.hello.Runs {
 		tips = append(tips, l.Tip)
 	}
-	tips, _ = c.s.kin.Lacks(ctx, head, tips) // if in doubt, the runs are sent
+	tips, _ = c.s.ancestry.Lacks(ctx, head, tips) // if in doubt, the runs are sent
 	lacking := map[history.Tip]bool{}
 	for _, t := range tips {
 		lacking[t] = true
@@ -227,7 +227,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if c.contentWith(ctx, head) {
 		return exchange.Result{Root: head}, nil
 	}
-	lot := s.shop.NewLot()
+	lot := s.merger.NewLot()
 	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= largeUpload)
 	defer upload.Close()
 	release := lot.Rows.Close
@@ -252,7 +252,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	result.Refused, result.Deferred = v.Refused, v.Deferred
 	req := request{trusted: c.stream.Peer().Role >= member.Boat}
 	for _, h := range history.BasesOf(runs, held...) {
-		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+		root, err := history.LoadRoot(ctx, s.merger.Reader, h)
 		if err != nil {
 			return result, err
 		}
@@ -414,7 +414,7 @@ func (c *call) sendLog(ctx context.Context, root history.Root) error {
 	}
 	var nodes [][]byte
 	unsent := func(sub prolly.Subtree) bool { return !c.logSent[sub.Hash] }
-	err := prolly.Walk(ctx, s.shop.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
+	err := prolly.Walk(ctx, s.merger.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
 		c.logSent[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
 		c.logBytes += len(n.Chunk().Data)
 		return nil

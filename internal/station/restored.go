@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
-// A station without a memo has mostly just lost power. But often it can see that its store is not the one that it last
-// worked with: that is empty, or behind the memo, or a copy, whose directory the file system has made anew.
+// A station without a restart marker has mostly just lost power. But often it can see that its store is not the one that it last
+// worked with: that is empty, or behind the restart marker, or a copy, whose directory the file system has made anew.
 // Until it has caught up it then takes less on trust: see quorum.Config.Restored, and admitCaller.
 //
 // placeKey notes the directory that the store was in when it was last known to lack nothing. The zero place says that it has since been found out.
@@ -22,16 +22,16 @@ type place struct {
 	Born  int64
 }
 
-// checkPlace finds out whether the store has been restored. behind says that the memo has shown it.
+// checkPlace finds out whether the store has been restored. behind says that the restart marker has shown it.
 // It reports whether the store was last open in another directory.
-func (m *Memo) checkPlace(store *chunk.Store, folder string, behind bool) (copied bool, err error) {
+func (m *RestartMarker) checkPlace(store *chunk.Store, folder string, behind bool) (copied bool, err error) {
 	dir := filepath.Join(folder, "store")
 	info, err := os.Stat(dir)
 	if err != nil {
 		return false, err
 	}
 	m.place = place{inode(info), birthTime(dir)}
-	noted, found, _ := history.ReadNote[place](store, placeKey)
+	noted, found, _ := history.ReadMeta[place](store, placeKey)
 	now := m.place
 	if behind || found && noted != m.place && !m.saved || !found && isBlank(store) {
 		now = place{}
@@ -49,7 +49,7 @@ func isBlank(store *chunk.Store) bool {
 }
 
 // Level notes that the store lacks nothing that the station has ever had, as that is new or has caught up.
-func (m *Memo) Level(store *chunk.Store) {
+func (m *RestartMarker) Level(store *chunk.Store) {
 	if m.restored.Swap(false) {
 		_ = notePlace(store, m.place) // or it is only more careful after the next reboot
 	}

@@ -18,14 +18,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/settle"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
@@ -34,17 +33,18 @@ import (
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 // A Station is safe for concurrent use.
 type Station struct {
-	x     *exchange.Exchange
-	db    *atlas.DB
-	shop  settle.Shop
-	kin   history.Kin
-	store *chunk.Store
-	log   *slog.Logger
-	self  member.ID
+	x        *exchange.Exchange
+	db       *atlas.DB
+	merger   settle.Merger
+	ancestry history.Ancestry
+	store    *chunk.Store
+	log      *slog.Logger
+	self     member.ID
 
 	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
@@ -59,7 +59,7 @@ type Station struct {
 	flights   *flight.Runner
 	custody   *custody.Custodian
 	directory *directory.Directory
-	memo      *Memo
+	marker    *RestartMarker
 	driver    *driver
 	scheduler *task.Scheduler
 	leases    sync.Map                // member.ID → when its last call ended
@@ -73,21 +73,21 @@ type Station struct {
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
-func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *Memo) (*Station, error) {
-	s := &Station{x: x, db: db, directory: names, memo: memo, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID()}
+func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marker *RestartMarker) (*Station, error) {
+	s := &Station{x: x, db: db, directory: names, marker: marker, merger: db.Merger(), ancestry: db.Ancestry(), store: x.Store, log: x.Log, self: x.Self.ID()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
 	s.refused = make(chan custody.Redemption, 16)
 	// The entry of a revoked token lists nobody, and a boat that has it would find this roster too short for good.
-	x.Book.KnowTokens(func(m member.Member) bool {
+	x.Rosters.KnowTokens(func(m member.Member) bool {
 		return s.tokenTaken(m) && !s.roster().Revoked(member.Member{Invite: m.Invite})
 	})
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
-	s.broadcast = broadcast.New(x, s.kin, s.custody, host{s})
-	s.heartbeat = heartbeat.New(x, s.kin, s.broadcast, s.tasks, host{s})
+	s.broadcast = broadcast.New(x, s.ancestry, s.custody, host{s})
+	s.heartbeat = heartbeat.New(x, s.ancestry, s.broadcast, s.tasks, host{s})
 	s.opened = time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -98,8 +98,8 @@ func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *
 }
 
 // Start runs a station over a peer's database and links, until Close.
-func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *Memo) (*Station, error) {
-	s, err := Open(x, db, names, memo)
+func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marker *RestartMarker) (*Station, error) {
+	s, err := Open(x, db, names, marker)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (s *Station) Close() {
 // spawn runs f until the station closes. It reports false, having done nothing, if it has.
 func (s *Station) spawn(f func(ctx context.Context)) bool { return s.tasks.Spawn(f) }
 
-func (s *Station) roster() *member.Roster { return s.x.Book.Roster() }
+func (s *Station) roster() *member.Roster { return s.x.Rosters.Roster() }
 
 func (s *Station) persist(b *chunk.Batch) error {
 	if err := s.store.Apply(b); err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )
@@ -98,7 +98,7 @@ const LacksRoster = "this station has lost its roster, or is a copy from before 
 	"or stop it, and copy the roster file of any member into its folder. For an experiment, give it a CACHE_DIRECTORY of its own"
 
 func (s *Station) whyNotCaughtUp() string {
-	if s.x.Book.Lacks(s.roster()) {
+	if s.x.Rosters.Lacks(s.roster()) {
 		return LacksRoster
 	}
 	awaited := readWitness(s, (*quorum.Witness).Awaited)

@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
-	"tidewater/internal/settle"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -132,14 +132,14 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 // takeAnswer learns a root, and fails unless that holds all that the request asks for.
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
-	s.kin.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
+	s.ancestry.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
 	if f.Answer.Spreading {
 		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}
 	if err := s.learn(ctx, root, f.Sequencer); err != nil {
 		return false, err
 	}
-	if lacking, _ := s.kin.Lacks(ctx, root, history.LastTips(req.Runs)); len(lacking) > 0 {
+	if lacking, _ := s.ancestry.Lacks(ctx, root, history.LastTips(req.Runs)); len(lacking) > 0 {
 		return false, errors.New("it builds on commits that are not settled yet")
 	}
 	for _, need := range req.needs {
@@ -147,7 +147,7 @@ func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (
 		if slices.ContainsFunc(req.Runs, func(run history.Info) bool { return slices.Contains(run.Parent.Bases, need.Hash) }) {
 			continue
 		}
-		if held, _ := s.kin.Contains(ctx, root, need); !held {
+		if held, _ := s.ancestry.Contains(ctx, root, need); !held {
 			return true, errors.New("it builds on a root whose commits can't be reached")
 		}
 	}
@@ -161,7 +161,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 	for pause := needsDelay; len(needs) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxNeedsPause) {
 		needs = slices.DeleteFunc(needs, func(need history.Root) bool {
 			for _, head := range d.heads.list() {
-				if held, _ := d.kin.Contains(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), head, need); held {
+				if held, _ := d.ancestry.Contains(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), head, need); held {
 					return true
 				}
 			}
@@ -192,7 +192,7 @@ func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 
 // runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
 func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error) {
-	tips, err := s.kin.Beyond(ctx, base, root)
+	tips, err := s.ancestry.Beyond(ctx, base, root)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +203,7 @@ func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]hi
 // deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
 // Of more runs than one offer should have, it takes the first that can be applied to base. Its callers come back for the rest.
 func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
-	runs, err := firstRuns(ctx, d.shop.Reader, base, runs, history.InstalmentBytes)
+	runs, err := firstRuns(ctx, d.merger.Reader, base, runs, history.InstalmentBytes)
 	if err != nil {
 		return err
 	}
@@ -219,7 +219,7 @@ func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.
 		}
 		req.needs = append(req.needs, root)
 	}
-	lot, err := d.shop.Stage(ctx, runs)
+	lot, err := d.merger.Stage(ctx, runs)
 	if err != nil {
 		return err
 	}
@@ -254,7 +254,7 @@ func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []
 
 // newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.
 func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.Info) (o epoch.Offer, withdraw func(), err error) {
-	s.kin.Remember(runs)
+	s.ancestry.Remember(runs)
 	o, withdraw = epoch.Offer{Runs: runs, Anchors: lot.Anchors}, func() {}
 	if len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes {
 		o.Rows, withdraw, err = s.builder.HoldRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)

@@ -5,23 +5,23 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
 )
 
 var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
 
 type voteRequest struct {
 	Root      history.Root
-	Pedigree  history.Pedigree
+	Pedigree  history.AncestrySummary
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
@@ -35,7 +35,7 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
 	frames, proposal.Bytes = firstFrames(frames)
 	tally := quorum.NewTally(proposal)
-	req := voteRequest{root, s.kin.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
+	req := voteRequest{root, s.ancestry.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
 	type reply struct {
 		from   member.ID
 		ballot quorum.Ballot
@@ -125,11 +125,11 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 
 // publish puts a root to the vote.
 func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
-	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), a.Root)
+	ancestrySummary := d.ancestry.Publish(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), a.Root)
 	var copies *broadcast.CopyNews
 	if len(a.Locations) > 0 {
 		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
 	}
 	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
-	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
+	return epoch.Voted{Number: a.Number, Pedigree: ancestrySummary, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
 }

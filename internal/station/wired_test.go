@@ -9,18 +9,18 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/record"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 // These tests show that a working station keeps its messages within bounds. Those in oversized_test.go show how.
@@ -40,16 +40,16 @@ func (s keySigner) PublicKey() [32]byte { return s.ID() }
 func onlyStation(t *testing.T) *Station {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	self := got(member.Create(dir, 4))
-	book := got(member.OpenBook(dir, self.Atlas()))
-	got(book.Merge(got(book.Roster().WithStation(self, "", "", time.Now()))))
-	store, node := got(chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: true})), link.New(self, book, log)
-	x := exchange.New(self, book, node, store, log)
+	rosters := got(member.OpenRosterStore(dir, self.Atlas()))
+	got(rosters.Merge(got(rosters.Roster().WithStation(self, "", "", time.Now()))))
+	store, node := got(chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: true})), link.New(self, rosters, log)
+	x := exchange.New(self, rosters, node, store, log)
 	db := got(atlas.Open(t.Context(), atlas.Config{
-		Store: store, Space: sheet.NewSpace(t.TempDir(), 16<<20), Bits: 4, Network: x, Ashore: true,
+		Store: store, Space: extsort.NewSpace(t.TempDir(), 16<<20), Bits: 4, Network: x, Ashore: true,
 		Signer: keySigner{self}, Authorize: func(*history.Run) error { return nil },
 	}))
 	x.Serve(db)
-	s := got(Start(x, db, directory.New(x), new(Memo)))
+	s := got(Start(x, db, directory.New(x), new(RestartMarker)))
 	t.Cleanup(func() {
 		s.Close()
 		node.Close()
@@ -98,7 +98,7 @@ func TestASequencerAnswersWithoutIDsThatAreTooLarge(t *testing.T) {
 	l := got(net.Listen("tcp", "127.0.0.1:0"))
 	go s.x.Node.Serve(l)
 	other := got(member.Redeem(got(s.x.Self.Invite(member.Station))))
-	node := link.New(other, s.x.Book, s.log)
+	node := link.New(other, s.x.Rosters, s.log)
 	defer node.Close()
 	var stream *link.Stream
 	var m *mailbox

@@ -7,14 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 var recallMethod = link.Method{Name: "recall", MaxBytes: 1 << 20}
@@ -33,7 +33,7 @@ type witness struct {
 	mu         sync.Mutex // held for an event and its actions
 	machine    *quorum.Witness
 	roster     *member.Roster       // the last that the machine was told of
-	atRest     bool                 // it catches up for one command, and leaves no memo
+	atRest     bool                 // it catches up for one command, and leaves no restart marker
 	recoveries int                  // how often it has set behind
 	forgot     bool                 // a life has begun, and the station has yet to catch up in it
 	unsaved    *quorum.Past         // that the disk has failed to take
@@ -50,10 +50,10 @@ type recollection struct {
 }
 
 func (w *witness) init(s *Station) {
-	past, _, _ := history.ReadNote[quorum.Past](s.store, pastKey) // without it, the others' must do
+	past, _, _ := history.ReadMeta[quorum.Past](s.store, pastKey) // without it, the others' must do
 	_, behind, _ := s.store.Meta(behindKey)
 	w.behind.Store(behind)
-	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.memo.restored.Load}, quorum.Roster{})
+	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}, quorum.Roster{})
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 
@@ -67,27 +67,27 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 	if roster := s.roster(); roster != w.roster {
 		w.roster, actions = roster, w.machine.SetRoster(now, s.quorumRoster(roster))
 	}
-	if w.started.Load() && s.memo.checkClock() {
+	if w.started.Load() && s.marker.checkClock() {
 		s.log.Warn("the clock has jumped forward, as when a machine is resumed from a snapshot; catching up with the other stations")
 		actions = append(actions, w.machine.Forget(now)...)
 	}
 	for _, action := range append(actions, event(w.machine, now)...) {
 		switch a := action.(type) {
-		case quorum.SaveMemo:
+		case quorum.SaveMarker:
 			if w.forgot {
 				w.recoveries++
 				w.behind.Store(true)
-				w.forgot = s.saveNote(behindKey, a.Memo.Heads) != nil
+				w.forgot = s.saveNote(behindKey, a.Marker.Heads) != nil
 			}
 			if !w.forgot {
-				s.memo.Level(s.store)
+				s.marker.Level(s.store)
 			}
 			if !w.forgot && !w.atRest {
-				s.memo.write(a.Memo)
+				s.marker.write(a.Marker)
 			}
-		case quorum.EraseMemo:
+		case quorum.EraseMarker:
 			w.forgot = true
-			s.memo.Erase()
+			s.marker.Erase()
 		case quorum.SavePast:
 			w.unsaved = &a.Past
 			_ = s.savePast() // serveRecall tries again
@@ -113,7 +113,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 
 func (s *Station) quorumRoster(roster *member.Roster) quorum.Roster {
 	r := quorum.Roster{Witnesses: roster.Witnesses()}
-	if s.x.Book.Lacks(roster) {
+	if s.x.Rosters.Lacks(roster) {
 		r.Witnesses = nil // so that it waits
 	}
 	r.Others = slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
@@ -139,10 +139,10 @@ func (s *Station) savePast() (err error) {
 	return err
 }
 
-// resumeLife starts the witness with its memo.
+// resumeLife starts the witness with its restart marker.
 func (s *Station) resumeLife(ctx context.Context) {
 	s.witness.lost.Store(s.store.Stats().MetaLost)
-	text, held := s.recallMemo(ctx)
+	text, held := s.recallMarker(ctx)
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
 		return m.Start(now, time.Now().UnixNano(), text, held)
 	})
@@ -168,7 +168,7 @@ func (s *Station) startWitness() {
 
 func (s *Station) witnessLoop(ctx context.Context) {
 	for {
-		rosterChanged := s.x.Book.Changed()
+		rosterChanged := s.x.Rosters.Changed()
 		s.stepWitness((*quorum.Witness).Tick)
 		rescheduled := s.witness.rescheduled.Listen()
 		if !task.Await(ctx, readWitness(s, (*quorum.Witness).Deadline)-time.Since(s.opened), rosterChanged, rescheduled) {
@@ -186,7 +186,7 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	}
 	if err == nil {
 		known = answer.Recollection
-		s.heartbeat.TakePedigrees(answer.Ping)
+		s.heartbeat.TakeAncestrySummaries(answer.Ping)
 		err = s.hear(ctx, answer.Ping.Heads, call.To)
 	}
 	if err == nil && call.Records {
@@ -207,5 +207,5 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 	err := s.savePast() // the asker relies on this station to tell of the present witnesses from now on
 	s.witness.mu.Unlock()
 	// The heads and records are read last, so that they are no older than what is claimed for them.
-	return recollection{known, s.memo.changes(), s.heartbeat.OwnPing()}, err
+	return recollection{known, s.marker.changes(), s.heartbeat.OwnPing()}, err
 }

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 const (
-	// The copier lets roots gather for copyDelay, and then gives way to the station's work until a root is copyPatience old.
-	copyDelay    = time.Second
-	copyPatience = 30 * time.Second
+	// The copier lets roots gather for copyDelay, and then gives way to the station's work until a root is copyTimeout old.
+	copyDelay   = time.Second
+	copyTimeout = 30 * time.Second
 	// repairInterval is the time between two repair passes.
 	repairInterval = 5 * time.Second
 	// lagLife is how long the sequencer's word for the lag counts.
@@ -200,7 +200,7 @@ func (p *process) copyQueued() {
 	var giveWay func(replays bool)
 	giveWay = func(replays bool) {
 		switch {
-		case !p.working() || p.w.now-p.learnedAt[roots[0]] >= copyPatience:
+		case !p.working() || p.w.now-p.learnedAt[roots[0]] >= copyTimeout:
 			all := slices.Concat(p.bases, roots)
 			p.bases = nil
 			p.copyIn(all, p.among(member.Copies), func() {

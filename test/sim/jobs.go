@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 

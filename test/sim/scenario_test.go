@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/prolly"
 )
 
 // loaded returns a fleet at rest that holds some documents, in a quarter as many segments.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/prolly"
 )
 
 // A flight is what the I/O layer keeps for an epoch, from Plan to End.

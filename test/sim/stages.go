@@ -5,15 +5,15 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
-// These are the model's counterparts of history.Kin.Plan, prolly.Plan and
-// settle.Shop. Each goes only by what it is given, so a wrong input makes a wrong output.
+// These are the model's counterparts of history.Ancestry.Plan, prolly.Plan and
+// settle.Merger. Each goes only by what it is given, so a wrong input makes a wrong output.
 
 // plan takes the offered commits whose past is in the base or among them.
 func (m *model) plan(a epoch.Plan) epoch.Planned {

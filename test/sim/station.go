@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/shore"
@@ -28,12 +28,12 @@ type station struct {
 	heads  []history.Root
 	saved  []savedHeads // all that it has had, for going back to an old disk
 	roster *roster
-	memo   quorum.Memo // in volatile storage
-	calls  uint64      // numbered so far
+	marker quorum.RestartMarker // in volatile storage
+	calls  uint64               // numbered so far
 	busy   time.Duration
 
 	pasts       []savedPast
-	memoPasts   int          // how many of them the memo vouches for
+	markerPasts int          // how many of them the restart marker vouches for
 	checkpoints []savedHeads // of which it has found that it has its share
 }
 
@@ -99,7 +99,7 @@ func (st *station) start() {
 	p.after(st.w.between(0, time.Second), p.repair)
 }
 
-// stop kills the process. If the power fails, nobody is told, and the witness's memo is lost.
+// stop kills the process. If the power fails, nobody is told, and the witness's restart marker is lost.
 func (st *station) stop(power bool) {
 	p := st.process
 	p.dead, st.process, st.off, st.hung = true, nil, power, false
@@ -114,7 +114,7 @@ func (st *station) stop(power bool) {
 		}
 	}
 	if power {
-		st.memo = quorum.Memo{}
+		st.marker = quorum.RestartMarker{}
 	}
 }
 

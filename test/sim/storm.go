@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 // A storm is one seed's run: boats call while faults come and go, and then there is calm.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
+	"tidewater/test/knownbug"
 )
 
 // These are the limits that the other tests of losses leave out. Each case ends at its first breach, as any change

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
+	"tidewater/test/knownbug"
 )
 
 // Promise 15 says that calls go on with a tenth of the stations down. See journal/a-tenth-down-stops-work.md.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
 )
@@ -32,21 +32,21 @@ func (p *process) startWitness() {
 		return append(slices.DeleteFunc(slices.Clone(ids), p.seemsDown), ids...)
 	}
 	p.witness = quorum.NewWitness(quorum.Config{Self: p.id, Past: p.past(), Heads: func() []history.Root { return p.heads }, UpFirst: upFirst}, p.roster.forQuorum(p.id))
-	held := len(p.pasts) >= p.memoPasts && !slices.ContainsFunc(p.memo.Heads, func(root history.Root) bool { return !p.knows(root) })
-	p.witnessDoes(p.witness.Start(0, int64(p.w.now)+1, p.memo, held))
+	held := len(p.pasts) >= p.markerPasts && !slices.ContainsFunc(p.marker.Heads, func(root history.Root) bool { return !p.knows(root) })
+	p.witnessDoes(p.witness.Start(0, int64(p.w.now)+1, p.marker, held))
 }
 
 func (p *process) witnessDoes(actions []quorum.Action) {
 	for _, action := range actions {
 		p.w.record(p.station, ">", action)
 		switch a := action.(type) {
-		case quorum.SaveMemo:
-			p.memo, p.memoPasts = a.Memo, len(p.pasts)
-		case quorum.EraseMemo:
-			p.memo = quorum.Memo{}
+		case quorum.SaveMarker:
+			p.marker, p.markerPasts = a.Marker, len(p.pasts)
+		case quorum.EraseMarker:
+			p.marker = quorum.RestartMarker{}
 		case quorum.SavePast:
 			p.pasts = append(p.pasts, savedPast{p.w.now, a.Past})
-			p.memoPasts = len(p.pasts)
+			p.markerPasts = len(p.pasts)
 		case quorum.Recall:
 			p.recall(a)
 		case quorum.Cast:

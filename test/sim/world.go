@@ -8,7 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 

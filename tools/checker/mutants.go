@@ -32,28 +32,28 @@ const largeProfile = ""
 func mutants() []mutant {
 	lost := []judge.Promise{judge.Saved, judge.HeadGrows, judge.Fresh, judge.HandedOver}
 	// Without this, the product would refuse a wrong index before the checker could see it.
-	noSums := edit{"tidewater/internal/settle/sums.go", "case total.Indexed != total.Implied:", "case false:"}
+	noSums := edit{"tidewater/internal/merge/settle/sums.go", "case total.Indexed != total.Implied:", "case false:"}
 	return []mutant{
-		{"skip-journal-fsync", []edit{{"tidewater/internal/chunk/journal.go",
+		{"skip-journal-fsync", []edit{{"tidewater/internal/store/chunk/journal.go",
 			"err = j.file.SyncData()", "err = nil",
 		}}, "power-loss", lost},
-		{"skip-pack-fsync", []edit{{"tidewater/internal/chunk/appender.go",
+		{"skip-pack-fsync", []edit{{"tidewater/internal/store/chunk/appender.go",
 			"err := syncFile(a.file)", "var err error",
 		}}, "power-loss,blackout", lost},
 		// The value that is shown stays right: only the loser of a conflict vanishes.
-		{"drop-concurrent-value", []edit{{"tidewater/internal/record/merge.go",
+		{"drop-concurrent-value", []edit{{"tidewater/internal/model/record/merge.go",
 			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
 		}}, "pause", []judge.Promise{judge.Conflicts}},
 		// An index entry whose key stays the same keeps its old value.
-		{"skip-index-update", []edit{{"tidewater/internal/index/derive.go",
+		{"skip-index-update", []edit{{"tidewater/internal/model/index/derive.go",
 			"if err := f(d.oldKey, d.newKey); err != nil {", "if bytes.Equal(d.oldKey, d.newKey) { continue }; if err := f(d.oldKey, d.newKey); err != nil {",
 		}, noSums}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
 		// Indexes lose a few rows, and only in large commits.
-		{"incomplete-rows", []edit{{"tidewater/internal/settle/build.go",
+		{"incomplete-rows", []edit{{"tidewater/internal/merge/settle/build.go",
 			"return e.out.Add(key, value)", "if e.changes == 30_000 && !prolly.IsAnchor(key, e.bits) { return nil }; return e.out.Add(key, value)",
 		}, noSums}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
 		// The markers are spared, so the checker has to miss the records themselves.
-		{"cut-answer-short", []edit{{"tidewater/internal/atlas/query.go",
+		{"cut-answer-short", []edit{{"tidewater/internal/db/atlas/query.go",
 			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
 		}}, "pause", []judge.Promise{judge.Snapshot}},
 		{"stale-as-fresh", []edit{{"tidewater/internal/station/sequencer/vote.go",
@@ -73,7 +73,7 @@ func mutants() []mutant {
 		}, {"tidewater/internal/station/custody/repair.go",
 			"if p.InCustody(sub.Anchor) && !p.HoldsWhole(sub.Hash) {", "if false {",
 		}}, "window-full", []judge.Promise{judge.Available}},
-		{"skip-signature", []edit{{"tidewater/internal/history/run.go",
+		{"skip-signature", []edit{{"tidewater/internal/model/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
 		}}, "hostile", []judge.Promise{judge.Refuses}},
 	}

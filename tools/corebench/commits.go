@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/control"
+	"tidewater/internal/front/control"
 	"tidewater/tools/internal/survey"
 )
 

@@ -11,11 +11,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/sheet"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 type signer struct{ *member.Identity }
@@ -36,7 +36,7 @@ func (b *bench) merge(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	space := sheet.NewSpace(filepath.Join(b.peer.Dir, "scratch"), 160<<20)
+	space := extsort.NewSpace(filepath.Join(b.peer.Dir, "scratch"), 160<<20)
 	space.Generous = true // as on a station
 	db, err := atlas.Open(ctx, atlas.Config{Store: store, Space: space, Bits: self.SegmentBits(), Signer: signer{self}, Ashore: true})
 	if err != nil {

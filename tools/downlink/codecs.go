@@ -7,9 +7,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/nodebatch"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/nodebatch"
+	"tidewater/internal/store/chunk"
 )
 
 // A codec is both ends of one stream.

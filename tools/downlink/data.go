@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/dwc"
-	"tidewater/internal/index"
-	"tidewater/internal/prolly"
-	"tidewater/internal/record"
+	"tidewater/internal/front/dwc"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	"tidewater/tools/internal/survey"
 )
 

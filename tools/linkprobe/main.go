@@ -17,8 +17,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 // transfer takes the number of bytes wanted, then raw bytes to its end, and answers with those wanted.
@@ -48,7 +48,7 @@ func main() {
 }
 
 func newNode(dir string, id *member.Identity) (*link.Node, error) {
-	book, err := member.OpenBook(dir, id.Atlas())
+	book, err := member.OpenRosterStore(dir, id.Atlas())
 	if err != nil {
 		return nil, err
 	}

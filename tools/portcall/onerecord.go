@@ -8,7 +8,7 @@ import (
 	"fmt"
 
 	"tidewater"
-	"tidewater/internal/control"
+	"tidewater/internal/front/control"
 )
 
 // commitEachLine makes a commit of each line. It talks to the peer's socket as the command

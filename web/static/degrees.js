@@ -1,4 +1,4 @@
-// Positions as a chart gives them. internal/dwc/entry.go reads the same for files and commands.
+// Positions as a chart gives them. internal/front/dwc/entry.go reads the same for files and commands.
 
 const n = String.raw`(\d+(?:[.,]\d+)?)`;
 const syntax = new RegExp(String.raw`^([-+NSEW]?)\s*${n}(?:\s*[°º:]\s*|\s+|\b)(?:${n}(?:\s*['′’:]\s*|\s+|\b)(?:${n}\s*(?:["″”]|'')?\s*)?)?([NSEW]?)$`);

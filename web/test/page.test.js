@@ -26,7 +26,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     rmSync(dir, { recursive: true });
   });
   station.run(['init']);
-  station.run(['import', inRepository('internal/dwc/testdata/dwca-nsbs-v1.6.zip')]);
+  station.run(['import', inRepository('internal/front/dwc/testdata/dwca-nsbs-v1.6.zip')]);
   station.run(['commit', '-'], `{"op":"put","doc":{"occurrenceID":"odd","scientificName":"${hostile}","decimalLatitude":55.50,"decimalLongitude":3,
     "eventDate":"1986-05-01","individualCount":1,"tag":9007199254740993,"sex":"male"}}`.replace('\n', ''));
   await station.serve();
@@ -90,7 +90,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
 
   await t.test('at sea, filters by species and time within the kept area, and not beyond it', async () => {
     // The boat has cached all that it was shown, so give the atlas records far away that it has never seen.
-    station.run(['import', inRepository('internal/dwc/testdata/noaa_edna_occurrence.csv')]);
+    station.run(['import', inRepository('internal/front/dwc/testdata/noaa_edna_occurrence.csv')]);
     boat.run(['sync']);
     station.commit({ op: 'patch', id: 'odd', set: { individualCount: 7 } });
     await station.stop();

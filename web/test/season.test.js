@@ -25,7 +25,7 @@ async function shore(t) {
 
 test('a season', { skip }, async t => {
   const { station, open, boat } = await shore(t);
-  station.run(['import', inRepository('internal/dwc/testdata/dwca-nsbs-v1.6.zip')]);
+  station.run(['import', inRepository('internal/front/dwc/testdata/dwca-nsbs-v1.6.zip')]);
   station.commit({ op: 'put', doc: { occurrenceID: 'cod', ...cod, individualCount: 1, measurements: measured(41.5, 700) } },
     { op: 'put', doc: { occurrenceID: 'none', ...cod, scientificName: 'Molva molva', occurrenceStatus: 'absent' } });
   await station.serve();

@@ -47,12 +47,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A Fleet is the stations, as the sequencer sees them now.
@@ -87,7 +87,7 @@ type Fleet interface {
 	// replay, and otherwise such as may be of use to the epochs in flight.
 	Remade(forReplay bool) epoch.Time
 	// Mending reports whether a published epoch is making its own lost segments again, or has only just done so.
-	Mending() bool
+	Repairing() bool
 }
 
 // A Builder is the station that has made a segment, with about how many rows it changed.
@@ -108,7 +108,7 @@ type Epoch struct {
 	// Found lists the jobs that stations have kept from an earlier sequencer.
 	Found []Found
 	// Patient says that the epoch should wait for old segments that are being made again. Others would hold
-	// up small calls, so they wait only while the fleet is mending, which takes no longer than one share.
+	// up small calls, so they wait only while the fleet is repairing, which takes no longer than one share.
 	Patient bool
 	// Published says that an earlier sequencer has published the root, so that whatever is not among the found jobs is lost.
 	Published bool
@@ -478,29 +478,29 @@ func (a *Assembler) loseSource(st *stage, from epoch.Source, why string) (news b
 	return news
 }
 
-// stallPatience is how long a share may go without moving, beyond the time for which it had moved.
+// stallTimeout is how long a share may go without moving, beyond the time for which it had moved.
 // The long jobs of a busy fleet thus get more.
-const stallPatience = 10 * time.Second
+const stallTimeout = 10 * time.Second
 
-// busyPatience takes its place while other jobs of the same owner move, as the share may only be waiting for the core.
-const busyPatience = 3 * stallPatience
+// busyTimeout takes its place while other jobs of the same owner move, as the share may only be waiting for the core.
+const busyTimeout = 3 * stallTimeout
 
-// A share that does move gets movePatience, and rowPatience for each of its rows, or its owner could
+// A share that does move gets moveTimeout, and rowTimeout for each of its rows, or its owner could
 // hold up the lane for ever. Each later owner of the same work gets twice as long as the last.
 const (
-	movePatience = 30 * time.Second
-	rowPatience  = time.Millisecond
+	moveTimeout = 30 * time.Second
+	rowTimeout  = time.Millisecond
 )
 
 // overdue reports whether a share has stopped moving, or has moved for too long.
 func (a *Assembler) overdue(now epoch.Time, sh *share) bool {
-	patience := stallPatience
-	if moved := a.fleet.Moved(sh.owner); moved > sh.moved && now-moved <= stallPatience {
-		patience = busyPatience
+	timeout := stallTimeout
+	if moved := a.fleet.Moved(sh.owner); moved > sh.moved && now-moved <= stallTimeout {
+		timeout = busyTimeout
 	}
 	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
 	slack := member.Slack(a.fleet.Size())
-	return now-sh.moved > patience+slack+sh.moved-sh.sent || now-sh.began > (movePatience+slack+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
+	return now-sh.moved > timeout+slack+sh.moved-sh.sent || now-sh.began > (moveTimeout+slack+time.Duration(rows)*rowTimeout)<<len(sh.parent.owners())
 }
 
 // Tick gives up on shares that are overdue. The first time, one that is waiting
@@ -540,7 +540,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade(a.Remake != nil)) <= stallPatience+member.Slack(a.fleet.Size()):
+	case (a.Patient || a.rooted() || a.fleet.Repairing()) && now-max(sh.moved, a.fleet.Remade(a.Remake != nil)) <= stallTimeout+member.Slack(a.fleet.Size()):
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/prolly"
 )
 
 // Any station can build a segment, but one that lacks the old version must fetch that while

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // begin starts an epoch, and answers its orders to sort. It returns those, and its request for the tasks of documents.

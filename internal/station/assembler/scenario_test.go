@@ -10,14 +10,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // TestScenarios runs the files in testdata. The stations are a to j, and the earlier
@@ -53,10 +53,10 @@ type world struct {
 	scenario.Roster
 	down, spared, suspected, stalled []member.ID
 
-	builders map[chunk.Hash]assembler.Builder
-	remade   epoch.Time
-	mending  bool
-	busy     []member.ID // stations whose jobs in other epochs move
+	builders  map[chunk.Hash]assembler.Builder
+	remade    epoch.Time
+	repairing bool
+	busy      []member.ID // stations whose jobs in other epochs move
 
 	out       epoch.Outbox
 	assembler *assembler.Assembler
@@ -75,7 +75,7 @@ func (w *world) Down() []member.ID                   { return w.down }
 func (w *world) PassedOver(member.ID) bool { return false }
 func (w *world) Size() int                 { return len(w.Roster) }
 func (w *world) Stalled(id member.ID)      { w.stalled = append(w.stalled, id) }
-func (w *world) Mending() bool             { return w.mending }
+func (w *world) Repairing() bool           { return w.repairing }
 func (w *world) Remade(bool) epoch.Time    { return w.remade }
 
 func (w *world) Moved(id member.ID) epoch.Time {
@@ -119,7 +119,7 @@ func (w *world) Do(c scenario.Command) bool {
 	case "busy":
 		w.busy = scenario.IDs(c[1])
 	case "remaking":
-		w.remade, w.mending = w.Now, c.Has("published")
+		w.remade, w.repairing = w.Now, c.Has("published")
 	case "still":
 		w.Say("still: %v", w.assembler.Lacks() != "")
 	case "locations":

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A stage is the sorting, the documents or the indexes of an epoch.
@@ -181,7 +181,7 @@ func (st *stage) straggles(now epoch.Time, sh *share) bool {
 		return false
 	}
 	scale := max(1, float64(sh.weight)/float64(max(st.heaviest, 1)))
-	return now-sh.sent > stallPatience+epoch.Time(straggleFactor*scale*float64(st.longest))
+	return now-sh.sent > stallTimeout+epoch.Time(straggleFactor*scale*float64(st.longest))
 }
 
 func (st *stage) fits(sh *share, result *epoch.Result) bool {

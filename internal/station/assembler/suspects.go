@@ -3,9 +3,9 @@ package assembler
 import (
 	"slices"
 
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/prolly"
 )
 
 // Cleared returns the names of the offers' rows that can't have led to a segment whose custodians are all down.

@@ -15,15 +15,15 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 var method = link.Method{Name: "feed", MaxBytes: 1 << 10, Idle: link.Forever}
@@ -41,10 +41,10 @@ const (
 
 // A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
 type bulletin struct {
-	Frames   []chunk.Frame    `cbor:"1,keyasint,omitempty"`
-	Root     *history.Root    `cbor:"2,keyasint,omitempty"`
-	Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
-	Copies   *CopyNews        `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+	Frames   []chunk.Frame           `cbor:"1,keyasint,omitempty"`
+	Root     *history.Root           `cbor:"2,keyasint,omitempty"`
+	Pedigree history.AncestrySummary `cbor:"3,keyasint,omitzero"`
+	Copies   *CopyNews               `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
 }
 
 // CopyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
@@ -67,11 +67,11 @@ type Host interface {
 
 // A Relay is one station's place in the broadcast. It is safe for concurrent use.
 type Relay struct {
-	host    Host
-	x       *exchange.Exchange
-	kin     history.Kin
-	self    member.ID
-	custody *custody.Custodian
+	host     Host
+	x        *exchange.Exchange
+	ancestry history.Ancestry
+	self     member.ID
+	custody  *custody.Custodian
 
 	arrived task.Bell // of frames, from upstream or with a vote, and of new heads
 
@@ -81,8 +81,8 @@ type Relay struct {
 }
 
 // New returns a relay that follows nobody. A running station also calls Serve, and runs Loop.
-func New(x *exchange.Exchange, kin history.Kin, cu *custody.Custodian, host Host) *Relay {
-	return &Relay{host: host, x: x, kin: kin, self: x.Self.ID(), custody: cu}
+func New(x *exchange.Exchange, ancestry history.Ancestry, cu *custody.Custodian, host Host) *Relay {
+	return &Relay{host: host, x: x, ancestry: ancestry, self: x.Self.ID(), custody: cu}
 }
 
 // Serve lets other stations follow this one, until the node closes.
@@ -159,12 +159,12 @@ func (r *Relay) putFrames(frames []chunk.Frame, copies *CopyNews) {
 }
 
 // TakeRoot learns the root of a vote. A station that follows nobody starts its broadcast.
-func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.Root, pedigree history.Pedigree, frames []chunk.Frame, copies *CopyNews) error {
+func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.Root, ancestrySummary history.AncestrySummary, frames []chunk.Frame, copies *CopyNews) error {
 	if !r.Following() && len(frames) > 0 {
 		r.passFrames(frames, copies)
 	}
 	r.putFrames(frames, copies)
-	r.kin.Pedigrees.Add(root.Hash, pedigree)
+	r.ancestry.Pedigrees.Add(root.Hash, ancestrySummary)
 	return r.host.Learn(ctx, root, sequencer)
 }
 
@@ -176,12 +176,14 @@ func (r *Relay) Learned(root history.Root) {
 }
 
 func (r *Relay) bulletinOf(root history.Root) bulletin {
-	return bulletin{Root: &root, Pedigree: r.kin.Pedigrees.Of(root.Hash)}
+	return bulletin{Root: &root, Pedigree: r.ancestry.Pedigrees.Of(root.Hash)}
 }
 
 // AwaitFrames waits for a root that is on its way, or for a later one. A root's own chunk comes last.
 func (r *Relay) AwaitFrames(ctx context.Context, root history.Root, silence time.Duration) {
-	r.await(ctx, silence, r.x.Slack(), func() bool { return r.x.Store.Has(root.Hash) || r.kin.Pedigrees.Prove(r.host.Head().Hash, root.Hash) })
+	r.await(ctx, silence, r.x.Slack(), func() bool {
+		return r.x.Store.Has(root.Hash) || r.ancestry.Pedigrees.Prove(r.host.Head().Hash, root.Hash)
+	})
 }
 
 // await waits until done, or until no frames have come for a while. If hundreds
@@ -204,7 +206,7 @@ func (r *Relay) await(ctx context.Context, silence, slack time.Duration, done fu
 // up, in a tree laid over the order of succession. A witness follows nobody.
 // That ancestor always comes earlier in the order, so followers form no circle.
 func (r *Relay) source() (_ member.ID, ok bool) {
-	line, witnesses := peers.Succession(r.x), len(r.x.Book.Roster().Witnesses())
+	line, witnesses := peers.Succession(r.x), len(r.x.Rosters.Roster().Witnesses())
 	at := slices.Index(line, r.self)
 	for at >= witnesses && witnesses > 1 {
 		// The first in line has enough to do as the sequencer.
@@ -213,7 +215,7 @@ func (r *Relay) source() (_ member.ID, ok bool) {
 		}
 	}
 	sequencer := r.host.Sequencer()
-	return sequencer, sequencer != r.self && !slices.Contains(r.x.Book.Roster().Witnesses(), r.self)
+	return sequencer, sequencer != r.self && !slices.Contains(r.x.Rosters.Roster().Witnesses(), r.self)
 }
 
 func (r *Relay) serve(ctx context.Context, stream *link.Stream) error {
@@ -296,7 +298,7 @@ func (r *Relay) read(ctx context.Context, source member.ID, latest chan history.
 		r.passFrames(b.Frames, b.Copies)
 		r.putFrames(b.Frames, b.Copies)
 		if b.Root != nil {
-			r.kin.Pedigrees.Add(b.Root.Hash, b.Pedigree)
+			r.ancestry.Pedigrees.Add(b.Root.Hash, b.Pedigree)
 			select {
 			case <-latest:
 			default:

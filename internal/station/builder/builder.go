@@ -12,15 +12,15 @@ import (
 	"context"
 	"log/slog"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/settle"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 // A Host is the rest of the station.
@@ -38,7 +38,7 @@ type Builder struct {
 	host      Host
 	x         *exchange.Exchange
 	db        *atlas.DB
-	shop      settle.Shop
+	merger    settle.Merger
 	store     *chunk.Store
 	log       *slog.Logger
 	self      member.ID
@@ -53,7 +53,7 @@ type Builder struct {
 
 // New returns a builder that has no jobs.
 func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Builder {
-	return &Builder{host: host, x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(),
+	return &Builder{host: host, x: x, db: db, merger: db.Merger(), store: x.Store, log: x.Log, self: x.Self.ID(),
 		custody: cu, tasks: tasks, scheduler: scheduler, jobs: map[epoch.Attempt]*job{}}
 }
 

@@ -5,16 +5,16 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/editblock"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/record"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/editblock"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // unsigned signs runs that are only ever applied.
@@ -32,7 +32,7 @@ func TestAJobListsNoMoreIDsOfConflictsThanFit(t *testing.T) {
 	const writers = 15
 	ctx, store, empty := t.Context(), must(chunk.Open(t.TempDir(), chunk.Options{Small: true})), history.NewRoot(16, chunk.Hash{}, chunk.Hash{})
 	defer store.Close()
-	shop := settle.Shop{Reader: fetch.Reader{Store: store}, Space: sheet.NewSpace(t.TempDir(), 64<<20), Bits: 16}
+	merger := settle.Merger{Reader: fetch.Reader{Store: store}, Space: extsort.NewSpace(t.TempDir(), 64<<20), Bits: 16}
 	put := func(c chunk.Chunk) chunk.Hash { return must(c.Hash, store.Put(c, chunk.Chunk{})) }
 	put(empty.Chunk())
 	var plan history.Plan
@@ -50,16 +50,16 @@ func TestAJobListsNoMoreIDsOfConflictsThanFit(t *testing.T) {
 		run.Tip = run.CommitHash(run.Writer(), 0, chunk.Hash{}, digest.Sum())
 		plan.Parts = append(plan.Parts, history.NewInfo(put(run.Sign(unsigned{})), &run, []chunk.Hash{run.Tip}).Whole())
 	}
-	lot := must(shop.Stage(ctx, history.RunsOf(plan.Parts)))
+	lot := must(merger.Stage(ctx, history.RunsOf(plan.Parts)))
 	defer lot.Rows.Close()
 	work := settle.Job{
 		Tasks: must(prolly.Plan(ctx, store, empty.Top, settle.NewBatch(ctx, store, empty, plan).Anchors(lot.Anchors), nil, settle.DocumentKeys)),
-		Rows:  []*sheet.Set{lot.Rows},
+		Rows:  []*extsort.Set{lot.Rows},
 		Build: func(ctx context.Context, t prolly.Task, e prolly.Edits) (prolly.Subtree, error) {
-			return prolly.BuildSegment(ctx, shop.Source(t), store, t.Span, t.Old, e)
+			return prolly.BuildSegment(ctx, merger.Source(t), store, t.Span, t.Old, e)
 		},
 	}
-	j := &job{Builder: &Builder{host: leaderlessHost{}, shop: shop}}
+	j := &job{Builder: &Builder{host: leaderlessHost{}, merger: merger}}
 	result := must(j.makeDocuments(ctx, &epoch.Order{InlineShare: InlineBytes, Commits: &epoch.Commits{Plan: plan, Base: empty}}, work))
 	j.free[0]()
 	counted, listed := 0, 0

@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync"
 
-	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/prolly"
 )
 
 // An inflow is how far the rows of a job's first order have arrived. It only lets the

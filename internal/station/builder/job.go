@@ -10,17 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // A job is an owner's reading and writing for one order.
@@ -34,11 +34,11 @@ type job struct {
 	tried    bool          // to fetch them
 	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
 
-	pulled    *sheet.Set
+	pulled    *extsort.Set
 	pulls     sync.WaitGroup
 	pullCtx   context.Context
 	stopPulls context.CancelFunc
-	local     map[epoch.Name]*sheet.Set // rows that this station holds itself, and so needn't pull
+	local     map[epoch.Name]*extsort.Set // rows that this station holds itself, and so needn't pull
 	arrivals  inflow
 
 	building sync.Once
@@ -49,10 +49,10 @@ type job struct {
 }
 
 func (b *Builder) beginJob(a epoch.Fetch) *job {
-	j := &job{Builder: b, attempt: a.Attempt, spans: SpansOf(a.Order.Tasks), began: time.Now(), pulled: b.shop.Space.NewSet()}
+	j := &job{Builder: b, attempt: a.Attempt, spans: SpansOf(a.Order.Tasks), began: time.Now(), pulled: b.merger.Space.NewSet()}
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
-	j.local, j.made = map[epoch.Name]*sheet.Set{}, make(chan made, 1)
+	j.local, j.made = map[epoch.Name]*extsort.Set{}, make(chan made, 1)
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {
 			if sets, _ := b.held.find([]epoch.Name{from.Name}); from.Holder == b.self && sets != nil {
@@ -202,7 +202,7 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 			j.scheduler.Pause(ctx)
 		}
 	}}
-	return prolly.BuildSegment(ctx, j.shop.Source(t), sink, t.Span, t.Old, edits)
+	return prolly.BuildSegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
 }
 
 // A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
@@ -239,7 +239,7 @@ func failureOf(err error) *epoch.Failure {
 
 func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, error) {
 	if order.Stage == epoch.Sort {
-		lot, err := j.shop.Stage(ctx, order.Runs)
+		lot, err := j.merger.Stage(ctx, order.Runs)
 		if err != nil {
 			return nil, err
 		}
@@ -256,26 +256,26 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
 		work.Consume = len(peers.Others(j.x)) == 0 // else they may be pulling the same rows
-		outcome, err := j.shop.Indexes(ctx, work)
+		outcome, err := j.merger.Indexes(ctx, work)
 		return &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total()}, err
 	}
 	return j.makeDocuments(ctx, order, work)
 }
 
 func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle.Job) (*epoch.Result, error) {
-	c, derived := order.Commits, j.shop.Space.NewSet()
+	c, derived := order.Commits, j.merger.Space.NewSet()
 	j.free = append(j.free, derived.Close)
 	// The base is seldom published yet, so reading its log would cost round trips. Only forks need it.
 	var forks history.Root
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	src := j.shop.Reader.Source(nil, j.host.Sequencer())
+	src := j.merger.Reader.Source(nil, j.host.Sequencer())
 	plan, err := planOf(ctx, src, c)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, src, forks, plan), derived)
+	outcome, err := j.merger.Documents(ctx, work, settle.NewBatch(ctx, src, forks, plan), derived)
 	if err != nil {
 		return nil, err
 	}
@@ -290,7 +290,7 @@ func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle
 }
 
 // hold lets other jobs pull from a set until this one is dropped.
-func (j *job) hold(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (epoch.Rows, error) {
+func (j *job) hold(ctx context.Context, name epoch.Name, set *extsort.Set, sample [][]byte) (epoch.Rows, error) {
 	rows, withdraw, err := j.HoldRows(ctx, name, set, sample)
 	if err == nil {
 		j.free = append(j.free, withdraw)

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/sheet"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 func must[T any](v T, err error) T {
@@ -35,19 +35,19 @@ func (deafHost) Step(epoch.Event) {}
 func TestACutPullResumesAtItsLastKey(t *testing.T) {
 	dir := t.TempDir()
 	founder := must(member.Create(dir, 8))
-	book := must(member.OpenBook(dir, founder.Atlas()))
+	rosters := must(member.OpenRosterStore(dir, founder.Atlas()))
 	station := func() (member.ID, *link.Node) {
 		self, l := must(member.Redeem(must(founder.Invite(member.Station)))), must(net.Listen("tcp", "127.0.0.1:0"))
-		node := link.New(self, book, slog.New(slog.DiscardHandler))
+		node := link.New(self, rosters, slog.New(slog.DiscardHandler))
 		t.Cleanup(func() { node.Close() })
 		go node.Serve(l)
-		must(book.Merge(must(book.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
+		must(rosters.Merge(must(rosters.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
 		return self.ID(), node
 	}
 	holder, holderNode := station()
 	_, node := station()
 
-	space, spans := sheet.NewSpace(t.TempDir(), 16<<20), prolly.Spans{{Lo: []byte("010"), Hi: []byte("060")}, {Lo: []byte("080")}}
+	space, spans := extsort.NewSpace(t.TempDir(), 16<<20), prolly.Spans{{Lo: []byte("010"), Hi: []byte("060")}, {Lo: []byte("080")}}
 	held, want := space.NewSet(), map[string]bool{}
 	defer held.Close()
 	w := held.NewWriter()
@@ -63,7 +63,7 @@ func TestACutPullResumesAtItsLastKey(t *testing.T) {
 		if err := stream.Recv(&req); err != nil {
 			return err
 		}
-		p := packer{sets: []*sheet.Set{held}, spans: req.Spans}
+		p := packer{sets: []*extsort.Set{held}, spans: req.Spans}
 		defer p.close()
 		block := slices.Clone(must(p.next()))
 		if err := stream.Send(rowsMessage{Block: block}); err != nil || must(p.next()) == nil {

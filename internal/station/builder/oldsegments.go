@@ -9,16 +9,16 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/index"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A job starts from old segments, which its station may lack: as a stand-in, when its copy is
@@ -92,7 +92,7 @@ func (b *Builder) lacks(ctx context.Context, seg prolly.Subtree, spans index.Sel
 
 // hopeless returns why a segment is not worth waiting for, if it isn't, and has it searched for.
 func (b *Builder) hopeless(ctx context.Context, seg prolly.Subtree, spans index.Selection, down []member.ID) *epoch.Failure {
-	custodians, up := b.x.Book.Roster().Custodians(seg.Anchor), func(id member.ID) bool { return !slices.Contains(down, id) }
+	custodians, up := b.x.Rosters.Roster().Custodians(seg.Anchor), func(id member.ID) bool { return !slices.Contains(down, id) }
 	if slices.ContainsFunc(custodians, up) || !b.lacks(ctx, seg, spans) {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (fail
 		b.tasks.Spawn(func(ctx context.Context) {
 			defer b.db.Work()()
 			b.custody.Locate(ctx, segments) // which is far quicker than a search, and lets the job's own next try succeed
-			err := b.fetchOld(op.WithTimeout(ctx, peers.FetchTimeout(b.x)), b.shop.Reader, segments, spans)
+			err := b.fetchOld(op.WithTimeout(ctx, peers.FetchTimeout(b.x)), b.merger.Reader, segments, spans)
 			b.missing.update(first, func(s *search) {
 				if *s = (search{}); err != nil {
 					s.failed = time.Now()

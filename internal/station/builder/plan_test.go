@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 func TestALongPlanIsStoredInPiecesAndReadBack(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/rowpack"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/store/rowpack"
 )
 
 // A block of rows is a byte for its form, compressed rowpack streams, and a checksum. Before it is

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/link"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // Sorted rows are what moves between the stages of an epoch: edits to the jobs of
@@ -33,12 +33,12 @@ type heldRows struct {
 	pullers atomic.Int32
 
 	mu     sync.Mutex
-	byName map[epoch.Name][]*sheet.Set // any of which will do
+	byName map[epoch.Name][]*extsort.Set // any of which will do
 }
 
 // HoldRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
-func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
-	cover, err := settle.NewGrid(b.shop.Reader, b.host.Head().Top).Cover(ctx, set)
+func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *extsort.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
+	cover, err := settle.NewGrid(b.merger.Reader, b.host.Head().Top).Cover(ctx, set)
 	if err != nil {
 		return epoch.Rows{}, nil, err
 	}
@@ -46,20 +46,20 @@ func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *sheet.Set,
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.byName == nil {
-		h.byName = map[epoch.Name][]*sheet.Set{}
+		h.byName = map[epoch.Name][]*extsort.Set{}
 	}
 	h.byName[name] = append(h.byName[name], set)
 	return epoch.Rows{Name: name, Cover: cover, Sample: sample}, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.byName[name] = slices.DeleteFunc(h.byName[name], func(other *sheet.Set) bool { return other == set }); len(h.byName[name]) == 0 {
+		if h.byName[name] = slices.DeleteFunc(h.byName[name], func(other *extsort.Set) bool { return other == set }); len(h.byName[name]) == 0 {
 			delete(h.byName, name)
 		}
 	}, nil
 }
 
 // find returns the sets with the given names, or the first name that has none.
-func (h *heldRows) find(names []epoch.Name) (sets []*sheet.Set, gone epoch.Name) {
+func (h *heldRows) find(names []epoch.Name) (sets []*extsort.Set, gone epoch.Name) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, name := range names {
@@ -76,9 +76,9 @@ func (h *heldRows) find(names []epoch.Name) (sets []*sheet.Set, gone epoch.Name)
 
 // A packer reads the rows in some spans of some sets, a block at a time. It must be closed.
 type packer struct {
-	sets  []*sheet.Set
+	sets  []*extsort.Set
 	spans prolly.Spans // that are left; the first is being read, unless rows is nil
-	rows  *sheet.Iter
+	rows  *extsort.Iter
 	block []byte
 	last  []byte // key that was packed
 	held  bool   // rows is at a row that has not been packed
@@ -87,7 +87,7 @@ type packer struct {
 // next returns a block that is valid until the next call, or nil after the last.
 func (p *packer) next() ([]byte, error) {
 	if p.rows == nil && len(p.spans) > 0 {
-		p.rows = sheet.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
+		p.rows = extsort.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
 	}
 	d := newDraftBlock()
 	defer d.release()
@@ -130,8 +130,8 @@ func (p *packer) close() {
 var Everything = prolly.Spans{{}}
 
 // InlineRows returns the blocks of the rows in the given spans.
-func InlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
-	p := packer{sets: []*sheet.Set{set}, spans: spans}
+func InlineRows(set *extsort.Set, spans prolly.Spans) (blocks [][]byte, err error) {
+	p := packer{sets: []*extsort.Set{set}, spans: spans}
 	defer p.close()
 	for {
 		block, err := p.next()
@@ -143,7 +143,7 @@ func InlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error)
 }
 
 // KeysOf returns the keys of a set that is small enough to travel inline.
-func KeysOf(set *sheet.Set) (prolly.Keys, error) {
+func KeysOf(set *extsort.Set) (prolly.Keys, error) {
 	keys := make(prolly.Keys, 0, set.Rows())
 	it := set.Read(nil, nil)
 	defer it.Close()
@@ -155,7 +155,7 @@ func KeysOf(set *sheet.Set) (prolly.Keys, error) {
 
 // A rowReader adds the rows of blocks to a set.
 type rowReader struct {
-	w    *sheet.Writer
+	w    *extsort.Writer
 	last []byte // key of the last block; empty if it had none
 }
 
@@ -168,7 +168,7 @@ func (r *rowReader) add(block []byte) error {
 }
 
 // AddBlocks adds the rows of some blocks to a set.
-func AddBlocks(set *sheet.Set, blocks [][]byte) (err error) {
+func AddBlocks(set *extsort.Set, blocks [][]byte) (err error) {
 	r := rowReader{w: set.NewWriter()}
 	for _, block := range blocks {
 		if err == nil {

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/prolly"
-	"tidewater/internal/sheet"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
-	space, r := sheet.NewSpace(t.TempDir(), 256<<10), rand.New(rand.NewPCG(1, 2))
+	space, r := extsort.NewSpace(t.TempDir(), 256<<10), rand.New(rand.NewPCG(1, 2))
 	spans := prolly.Spans{{Lo: []byte("1"), Hi: []byte("3")}, {Lo: []byte("4"), Hi: []byte("41")}, {Lo: []byte("7")}}
 	p := packer{spans: slices.Clone(spans)}
 	defer p.close()

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // handedOnPrefix starts the sources of the aliases that stations have left as they retired.

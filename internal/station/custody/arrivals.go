@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 const (

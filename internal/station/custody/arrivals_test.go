@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 )
 
 func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/audit"
-	"tidewater/internal/chunk"
-	"tidewater/internal/fetch"
-	"tidewater/internal/link"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/audit"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // auditMethod has a custodian read its share of a root that is being verified. It fetches none of it.

@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // Tags are named on each peer, but the trees under them lie ashore. So a member
@@ -78,7 +78,7 @@ func (c claim) equal(o claim) bool {
 func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
 
 func (cu *Custodian) claimOf(id member.ID) (claim, error) {
-	c, _, err := history.ReadNote[claim](cu.store, claimPrefix+id.Hex())
+	c, _, err := history.ReadMeta[claim](cu.store, claimPrefix+id.Hex())
 	return c, err
 }
 
@@ -139,7 +139,7 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 	if err != nil {
 		return answer, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
+	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimTimeout/2)
 	defer cancel()
 	to := peers.RecordKeepers(cu.x)
 	if news || own.missesARootOf(c) && !slices.ContainsFunc(peers.Others(cu.x), cu.x.Health.Down) { // it takes all to say that a root is lost
@@ -148,7 +148,7 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 		to = up // every sync repeats the claim, and must not wait for a silent station
 	}
 	slices.SortFunc(to, member.ID.Compare)
-	answers, accepted := cu.spreadClaim(ctx, slices.Compact(to), c, own, cmp.Or(asked.Linger, exchange.ClaimPatience))
+	answers, accepted := cu.spreadClaim(ctx, slices.Compact(to), c, own, cmp.Or(asked.Linger, exchange.ClaimTimeout))
 	if !accepted {
 		return answer, op.Unreachable("most witnesses are down or still catching up")
 	}
@@ -283,7 +283,7 @@ func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
 
 func (cu *Custodian) claims() (claims []claim, err error) {
 	roster := cu.roster()
-	err = history.ScanNotes(cu.store, claimPrefix, func(_ string, c claim) error {
+	err = history.ScanMeta(cu.store, claimPrefix, func(_ string, c claim) error {
 		claims = append(claims, c)
 		return nil
 	})

@@ -11,14 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // maxGrace is how long a station keeps what nothing names: the start of an
@@ -33,7 +33,7 @@ type collector struct {
 
 	began atomic.Pointer[int64] // takenBack when the running collection began, if one is running
 
-	running op.Turn         // guards what follows
+	running op.Lock         // guards what follows
 	times   *chunk.Expiries // see dater
 	roster  chunk.Hash      // under which they were given
 
@@ -85,12 +85,12 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		return stats, err
 	}
 	defer cu.collector.running.Unlock()
-	patience := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
+	timeout := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
 	ctx = op.Within(ctx, peers.FetchTimeout(cu.x))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
 	everyone = slices.Compact(everyone)
 	var inv inventory
-	err = whileSlow(ctx, patience, func(ctx context.Context) (err error) {
+	err = whileSlow(ctx, timeout, func(ctx context.Context) (err error) {
 		inv, err = cu.takeInventory(ctx, everyone)
 		return err
 	})
@@ -122,7 +122,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		return stats, err
 	}
 	cu.giveUpOutdated(ctx, true)
-	ctx = op.WithTimeout(ctx, patience)
+	ctx = op.WithTimeout(ctx, timeout)
 	pause := cu.collectionPacer(ctx)
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {
 		pause = func() {} // a full disk would cost calls more
@@ -344,18 +344,18 @@ func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
 	return segments
 }
 
-// whileSlow runs try again while witnesses don't answer, unless they refuse the first try at once. The last try has what is left of patience.
-func whileSlow(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
+// whileSlow runs try again while witnesses don't answer, unless they refuse the first try at once. The last try has what is left of timeout.
+func whileSlow(ctx context.Context, timeout time.Duration, try func(context.Context) error) error {
 	began := time.Now()
 	err := try(ctx)
 	ctx, done := op.Repeating(ctx) // those who did answer do so again
 	defer done()
 	for {
-		if spent := time.Since(began); !errors.Is(err, op.ErrUnreachable) || spent < inventoryTimeout/2 || spent >= patience ||
-			op.Sleep(ctx, min(patience-spent, inventoryTimeout/10)) != nil {
+		if spent := time.Since(began); !errors.Is(err, op.ErrUnreachable) || spent < inventoryTimeout/2 || spent >= timeout ||
+			op.Sleep(ctx, min(timeout-spent, inventoryTimeout/10)) != nil {
 			return err
 		}
-		ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(patience-time.Since(began), 1)))
+		ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(timeout-time.Since(began), 1)))
 		err = try(ctx)
 	}
 }

@@ -49,15 +49,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/directory"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // A Host is the rest of the station.
@@ -112,7 +112,7 @@ type Custodian struct {
 
 	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
 	copier    copier
-	replaying op.Turn
+	replaying op.Lock
 	state     repairState
 	woken     chan struct{} // of capacity one: a repair pass is wanted
 	inventory inventoryState
@@ -130,10 +130,10 @@ type Custodian struct {
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
 // A running station also calls Serve, and runs CopyLoop, RepairLoop, RecordsLoop and CheckLoop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
-	held, _, _ := history.ReadNote[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
+	held, _, _ := history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
 	return &Custodian{
 		copier: copier{woken: make(chan struct{}, 1), held: held},
-		host:   host, x: x, db: db, store: x.Store, reader: db.Shop().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
+		host:   host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
 		woken:    make(chan struct{}, 1),
 		arrivals: arrivals{added: make(chan struct{}, 1)},
 		auditors: make(chan struct{}, op.Workers()),
@@ -155,7 +155,7 @@ func (cu *Custodian) Serve() {
 	node.Handle(inventoryMethod, cu.serveInventory)
 }
 
-func (cu *Custodian) roster() *member.Roster { return cu.x.Book.Roster() }
+func (cu *Custodian) roster() *member.Roster { return cu.x.Rosters.Roster() }
 
 // newest returns the station's head.
 func (cu *Custodian) newest() history.Root { return cu.host.Heads()[0] }

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A station may retain millions of roots, and a collection must not walk them all again. So it

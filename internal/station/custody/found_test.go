@@ -7,14 +7,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // bareHost is a station that has one empty head, and gives up no root.
@@ -42,19 +42,19 @@ func TestARepairPassGivesUpARebuildOfWhatIsNotLost(t *testing.T) {
 	}
 	self, err := member.Create(t.TempDir(), 4)
 	check(err)
-	book, err := member.OpenBook(t.TempDir(), self.Atlas())
+	rosters, err := member.OpenRosterStore(t.TempDir(), self.Atlas())
 	check(err)
-	roster, err := book.Roster().WithStation(self, "", "", time.Now())
+	roster, err := rosters.Roster().WithStation(self, "", "", time.Now())
 	check(err)
-	_, err = book.Merge(roster)
+	_, err = rosters.Merge(roster)
 	check(err)
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
 	defer store.Close()
 	log := slog.New(slog.DiscardHandler)
-	node := link.New(self, book, log)
+	node := link.New(self, rosters, log)
 	defer node.Close()
-	cu := &Custodian{host: bareHost{}, x: exchange.New(self, book, node, store, log), db: new(atlas.DB), store: store,
+	cu := &Custodian{host: bareHost{}, x: exchange.New(self, rosters, node, store, log), db: new(atlas.DB), store: store,
 		reader: fetch.Reader{Store: store, Remote: hourLongSearch{}}, log: log, self: self.ID()}
 	synctest.Test(t, func(t *testing.T) {
 		if _, err := cu.fillGaps(t.Context(), []gap{{}}, new(attempts)); err != errFound {

@@ -3,7 +3,7 @@ package custody
 import (
 	"sync"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 )
 
 // A hashSet is safe for concurrent use. The zero value is empty.

@@ -7,13 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 func TestARepairQueuesOnlyForItsTimeoutBehindAReplay(t *testing.T) {
@@ -60,7 +60,7 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 	}
 	self, err := member.Create(t.TempDir(), 4)
 	check(err)
-	book, err := member.OpenBook(t.TempDir(), self.Atlas())
+	rosters, err := member.OpenRosterStore(t.TempDir(), self.Atlas())
 	check(err)
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
@@ -69,7 +69,7 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 	check(err)
 	t.Cleanup(func() { db.Close() })
 	log := slog.New(slog.DiscardHandler)
-	node := link.New(self, book, log)
+	node := link.New(self, rosters, log)
 	t.Cleanup(func() { node.Close() })
 	checkpoint, head := history.NewRoot(4, chunk.Hash{1}, chunk.Hash{}), history.NewRoot(4, chunk.Hash{2}, chunk.Hash{})
 	var b chunk.Batch
@@ -78,7 +78,7 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 		history.Names{Store: store}.AddRoot(&b, root.Hash)
 	}
 	check(store.Apply(&b))
-	cu := &Custodian{x: exchange.New(self, book, node, store, log), db: db, store: store, log: log, self: self.ID()}
+	cu := &Custodian{x: exchange.New(self, rosters, node, store, log), db: db, store: store, log: log, self: self.ID()}
 	cu.copier.held, cu.state.seen = []chunk.Hash{checkpoint.Hash}, new(hashSet)
 	return cu, head
 }

@@ -12,13 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
 )
 
 // Pings spread only the heads. Before a station collects, and when it may have
@@ -372,7 +372,7 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 				inv.outdated.watch(known.Hash, lead)
 			}
 		}
-		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
+		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Merger().Bits {
 			continue
 		}
 		named := history.Named{Hash: r.Root.Hash, Version: history.Settled(r.Root.Hash), Time: time.Now().Unix() - r.Age, Collected: r.Collected}

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A store may hold any part of a tree, so a segment that it holds whole is

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 const (

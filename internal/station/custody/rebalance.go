@@ -8,14 +8,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // Custodians fetch their shares by themselves. A station that holds more than
@@ -75,7 +75,7 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		if req.InInbox && !inInbox[c.Tip] {
 			continue
 		}
-		runs, err := history.Shelf{Store: cu.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
+		runs, err := history.RunIndex{Store: cu.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
 		if err != nil {
 			return a, err
 		}
@@ -193,7 +193,7 @@ func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, e
 		return sur, err
 	}
 	ledger := history.NewLedger(ctx, cu.reader, base)
-	err = history.Shelf{Store: cu.store}.Each(func(info history.Info) error {
+	err = history.RunIndex{Store: cu.store}.Each(func(info history.Info) error {
 		if cu.InCustody(info.Key()) {
 			return nil
 		}

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // Rebuilding sorts every edit of a root on one station, so it needs better evidence
@@ -177,11 +177,11 @@ func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRe
 	defer cancel()
 	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
 	for _, id := range ids {
-		patience := lostAnywayAfter
+		timeout := lostAnywayAfter
 		if cu.x.Health.Down(id) {
-			patience = lostIfDownAfter
+			timeout = lostIfDownAfter
 		}
-		if _, answered := answers[id]; !answered && missing < patience+4*cu.x.Slack() {
+		if _, answered := answers[id]; !answered && missing < timeout+4*cu.x.Slack() {
 			return false
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 func TestARebuildStopsOnlyIfWhatIsLostTurnsUp(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 // recentSpan is how far back a station can list roots without reading all their names.

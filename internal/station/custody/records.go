@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // Records sums up what a station keeps beside trees and commits. Stations put it in their pings, and ask each other when theirs differ.

@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 const (
@@ -122,7 +122,7 @@ func (p *pass) run(ctx context.Context) error {
 			return nil
 		}))
 		if p.depth == thorough {
-			err = cmp.Or(p.db.MendRuns(ctx), err)
+			err = cmp.Or(p.db.RepairRuns(ctx), err)
 		}
 		if failure = cmp.Or(failure, err); err != nil {
 			c.needs(p.depth)
@@ -138,7 +138,7 @@ func (p *pass) run(ctx context.Context) error {
 func (p *pass) whileRepairingHeads(ctx context.Context, work func(context.Context) error) error {
 	done := make(chan error, 1)
 	go func() { done <- work(ctx) }()
-	if p.urgent { // heads that can't be mended would cost its caller all their waits twice
+	if p.urgent { // heads that can't be repaired would cost its caller all their waits twice
 		select {
 		case err := <-done:
 			return err
@@ -454,7 +454,7 @@ func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) er
 	// What is lost must not keep the rest from being copied.
 	runs, failure := cu.db.FindRuns(ctx, want)
 	failure = cmp.Or(failure, cu.noteElsewhere(want, runs))
-	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) || history.Shelf{Store: cu.store}.Has(r) })
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) || history.RunIndex{Store: cu.store}.Has(r) })
 	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
 	for batch := range slices.Chunk(runs, runsAtOnce) {
 		if cu.keepRuns(ctx, batch) == nil {

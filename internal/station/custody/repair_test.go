@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 func TestAPassLeavesOlderRootsToARepairThatQueuesBehindIt(t *testing.T) {

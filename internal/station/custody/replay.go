@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A root depends only on its commits. So a segment that no station has can be made again from any older root
@@ -160,7 +160,7 @@ func (cu *Custodian) containedIn(ctx context.Context, root history.Root, names [
 	slices.SortFunc(dated, byAge)
 	for _, d := range dated {
 		if older, err := history.LoadRoot(ctx, cu.store, d.Hash); err == nil {
-			if contained, _ := cu.db.Kin().Contains(ctx, root, older); contained {
+			if contained, _ := cu.db.Ancestry().Contains(ctx, root, older); contained {
 				roots = append(roots, older)
 			}
 		}
@@ -209,7 +209,7 @@ type datedRoot struct {
 }
 
 func (cu *Custodian) dated(named history.Named) datedRoot {
-	return datedRoot{named, cu.db.Kin().Pedigrees.Of(named.Hash).Own}
+	return datedRoot{named, cu.db.Ancestry().Pedigrees.Of(named.Hash).Own}
 }
 
 // byAge orders roots as they were published, as far as that is known. Their times are in whole seconds.
@@ -319,7 +319,7 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 	}
 	base := bases[len(bases)-1]
 	for _, other := range bases { // roots of the same second may be in any order
-		if newer, _ := cu.db.Kin().AtHand().Contains(ctx, other, base); newer {
+		if newer, _ := cu.db.Ancestry().AtHand().Contains(ctx, other, base); newer {
 			base = other
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 // A log gives only the numbers of a writer's commits. Whether a commit is in this station's share also depends
@@ -33,12 +33,12 @@ func (cu *Custodian) mayBeShare(s history.Stretch, known []history.Info) (histor
 
 // accountedFor returns, in order, the runs before any fork of a chain that this station holds or knows to be others'.
 func (cu *Custodian) accountedFor(chain history.Chain, end history.Tip) ([]history.Info, error) {
-	runs, err := history.Shelf{Store: cu.store}.Runs(history.StretchTo(0, end))
+	runs, err := history.RunIndex{Store: cu.store}.Runs(history.StretchTo(0, end))
 	if err != nil {
 		return nil, err
 	}
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !r.Agrees(chain.Trunk) })
-	err = history.ScanNotes(cu.store, fmt.Sprintf("%s%s/", elsewherePrefix, end.Writer), func(_ string, size runSize) error {
+	err = history.ScanMeta(cu.store, fmt.Sprintf("%s%s/", elsewherePrefix, end.Writer), func(_ string, size runSize) error {
 		if run := (history.Info{Writer: end.Writer, First: size.First, Last: size.Last, Edits: size.Edits}); !cu.InCustody(run.Key()) {
 			runs = append(runs, run)
 		}

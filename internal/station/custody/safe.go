@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // The shore is safe when all that it must keep is everywhere that it should be:
@@ -110,7 +110,7 @@ func (cu *Custodian) holdsCommitsOf(ctx context.Context, root history.Root) bool
 	if !current {
 		return false
 	}
-	contained, _ := cu.db.Kin().Contains(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)), held, root)
+	contained, _ := cu.db.Ancestry().Contains(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)), held, root)
 	return contained
 }
 
@@ -311,7 +311,7 @@ func (cu *Custodian) ownHeadHas(ctx context.Context, root history.Root) bool {
 	if err != nil {
 		return false
 	}
-	contained, _ := cu.db.Kin().Contains(ctx, base, root)
+	contained, _ := cu.db.Ancestry().Contains(ctx, base, root)
 	return contained
 }
 

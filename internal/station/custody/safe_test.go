@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 func TestHandingOnManyRunsIsProgressButAskingAgainIsNot(t *testing.T) {

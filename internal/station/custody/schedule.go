@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -38,7 +38,7 @@ const (
 type repairState struct {
 	repairs atomic.Int32 // under way, or waiting for their turn
 
-	running  op.Turn      // guards what follows
+	running  op.Lock      // guards what follows
 	seen     *hashSet     // nodes of top trees and logs under which all of its share is held
 	runsOf   history.Root // its share of this root's runs is held
 	lastFull time.Time
@@ -126,8 +126,8 @@ func (cu *Custodian) Learned(root history.Root) {
 	cu.inventory.recent.add(append(slices.Clip(cu.host.Heads()), root)...)
 	cu.copier.add(root)
 	cu.state.enqueue(root.Hash)
-	pedigrees := cu.db.Kin().Pedigrees
-	if was, now := pedigrees.Of(cu.newest().Hash).Own, pedigrees.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
+	ancestrySummaries := cu.db.Ancestry().Pedigrees
+	if was, now := ancestrySummaries.Of(cu.newest().Hash).Own, ancestrySummaries.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
 		cu.state.wantInventory(whenQuiet) // the roots between the two are retained too
 	}
 }
@@ -170,7 +170,7 @@ func (cu *Custodian) RepairLoop(ctx context.Context) {
 		case <-cu.woken: // this pass sees to it
 		default:
 		}
-		heads, roster := cu.host.HeadsChanged(), cu.x.Book.Changed()
+		heads, roster := cu.host.HeadsChanged(), cu.x.Rosters.Changed()
 		pause := inventoryInterval + rand.N(inventoryInterval/2) // so that stations fall out of step
 		if err := cu.repairUntil(ctx, roster); errors.Is(err, errRosterChanged) {
 			pause = 0
@@ -278,16 +278,16 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 		if err == nil || ctx.Err() != nil || p.inTheWay() {
 			return err
 		}
-		if again, lossErr := cu.fillGaps(ctx, p.gaps, a); !again && !(urgent && len(p.gaps) > 0 && p.mendTheRest(ctx, a)) {
+		if again, lossErr := cu.fillGaps(ctx, p.gaps, a); !again && !(urgent && len(p.gaps) > 0 && p.repairTheRest(ctx, a)) {
 			return errors.Join(err, lossErr)
 		}
 	}
 }
 
-// mendTheRest does what it can for the other roots, once a repair has met one that it can't mend. The caller is waiting to be told of
+// repairTheRest does what it can for the other roots, once a repair has met one that it can't repair. The caller is waiting to be told of
 // that, so nothing more is searched for, and making roots again has one timeout in all: there may be thousands, each made from all its commits.
 // It reports whether all are whole after all.
-func (p *pass) mendTheRest(ctx context.Context, a *attempts) bool {
+func (p *pass) repairTheRest(ctx context.Context, a *attempts) bool {
 	p.vain.Store(maxVainSearches)
 	for ctx.Err() == nil && !a.overdue() {
 		began, failures := time.Now(), len(a.failed)
@@ -301,7 +301,7 @@ func (p *pass) mendTheRest(ctx context.Context, a *attempts) bool {
 		if a.timeout > 0 && a.until.IsZero() {
 			a.until = time.Now().Add(a.timeout)
 		}
-		if mended, _ := p.fillGaps(ctx, p.gaps, a); mended {
+		if repaired, _ := p.fillGaps(ctx, p.gaps, a); repaired {
 			continue
 		}
 		if a.vain += time.Since(began); len(a.failed) == failures || a.vain >= cmp.Or(a.timeout, op.FirstContactTimeout) {

@@ -6,21 +6,21 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 func TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore(t *testing.T) {
 	// A link may die before a try's time is up, and the next may join a dial that is about to fail.
 	for _, tries := range [][2]time.Duration{{inventoryTimeout, inventoryTimeout}, {3 * time.Second, inventoryTimeout}, {inventoryTimeout, 0}} {
 		synctest.Test(t, func(t *testing.T) {
-			const patience = 6500 * time.Millisecond
+			const timeout = 6500 * time.Millisecond
 			began, limit := time.Now(), tries[0]
-			_ = whileSlow(op.WithTimeout(t.Context(), inventoryTimeout), patience, func(ctx context.Context) error {
+			_ = whileSlow(op.WithTimeout(t.Context(), inventoryTimeout), timeout, func(ctx context.Context) error {
 				time.Sleep(op.AtMost(ctx, limit))
 				limit = tries[1]
 				return op.ErrUnreachable
 			})
-			if took := time.Since(began); (took - patience).Abs() > time.Millisecond {
+			if took := time.Since(began); (took - timeout).Abs() > time.Millisecond {
 				t.Errorf("with tries of %v it gave up at %v", tries, took)
 			}
 		})
@@ -29,7 +29,7 @@ func TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore(t *testing.T) {
 
 func TestACollectionThatAsksTheSameWitnessesAgainDoesNotKeepAnotherInItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var turn op.Turn
+		var turn op.Lock
 		first, _ := turn.Take(op.WithTimeout(t.Context(), time.Minute))
 		go func() {
 			defer turn.Unlock()

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // In a large fleet, a station takes it that all will hear of a root which the witnesses know. That isn't so if they

@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 const redemptionPrefix = "station/token/"
@@ -36,7 +36,7 @@ func (cu *Custodian) Redeem(r Redemption) (Redemption, error) {
 
 // Redeemed returns the member that this station knows a token to have made, if any.
 func (cu *Custodian) Redeemed(invite member.ID) (Redemption, bool, error) {
-	return history.ReadNote[Redemption](cu.store, redemptionPrefix+invite.Hex())
+	return history.ReadMeta[Redemption](cu.store, redemptionPrefix+invite.Hex())
 }
 
 // CorrectRedemption replaces the member that is noted for a token.
@@ -140,7 +140,7 @@ func (cu *Custodian) sumHolders() chunk.Hash {
 
 // Redemptions returns every redemption that this station knows of.
 func (cu *Custodian) Redemptions() (all []Redemption, err error) {
-	err = history.ScanNotes(cu.store, redemptionPrefix, func(_ string, r Redemption) error {
+	err = history.ScanMeta(cu.store, redemptionPrefix, func(_ string, r Redemption) error {
 		all = append(all, r)
 		return nil
 	})
@@ -149,7 +149,7 @@ func (cu *Custodian) Redemptions() (all []Redemption, err error) {
 
 // KnowsOtherWriter reports whether a station's store has noted the join of another member that may write, or can't tell.
 func KnowsOtherWriter(store *chunk.Store, self member.ID) (knows bool) {
-	err := history.ScanNotes(store, redemptionPrefix, func(_ string, r Redemption) error {
+	err := history.ScanMeta(store, redemptionPrefix, func(_ string, r Redemption) error {
 		knows = knows || r.Member.ID != self && r.Member.Role >= member.Boat
 		return nil
 	})
@@ -188,7 +188,7 @@ func (cu *Custodian) listHolders() (*listedHolders, error) {
 
 // Joined lists the members that a station's store knows to have redeemed a token.
 func Joined(store *chunk.Store) (all []member.Member, err error) {
-	err = history.ScanNotes(store, redemptionPrefix, func(_ string, r Redemption) error {
+	err = history.ScanMeta(store, redemptionPrefix, func(_ string, r Redemption) error {
 		all = append(all, r.Member)
 		return nil
 	})

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 func TestAStationOfALargeFleetAsksOneWitnessForNewTokens(t *testing.T) {
@@ -28,17 +28,17 @@ func TestAStationOfALargeFleetAsksOneWitnessForNewTokens(t *testing.T) {
 		roster, err = roster.WithStation(self, "", "", time.Unix(int64(i), 0))
 		check(err)
 	}
-	book, err := member.OpenBook(t.TempDir(), founder.Atlas())
+	rosters, err := member.OpenRosterStore(t.TempDir(), founder.Atlas())
 	check(err)
-	_, err = book.Merge(roster)
+	_, err = rosters.Merge(roster)
 	check(err)
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
 	defer store.Close()
 	log := slog.New(slog.DiscardHandler)
-	node := link.New(self, book, log)
+	node := link.New(self, rosters, log)
 	defer node.Close()
-	cu, asked := &Custodian{x: exchange.New(self, book, node, store, log), store: store, self: self.ID()}, 0
+	cu, asked := &Custodian{x: exchange.New(self, rosters, node, store, log), store: store, self: self.ID()}, 0
 	for _, id := range roster.Witnesses() {
 		if cu.comparesTokensWith(id) {
 			asked++

@@ -1,11 +1,11 @@
 package epoch
 
 import (
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // An Action is something that a machine wants done. It is one of the types in this
@@ -126,7 +126,7 @@ type Warn struct {
 	Why   string
 }
 
-// A Check is all that an epoch did, for [settle.Shop.Check].
+// A Check is all that an epoch did, for [settle.Merger.Check].
 type Check struct {
 	Base     history.Root
 	Plan     history.Plan

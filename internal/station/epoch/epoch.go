@@ -22,12 +22,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // Time is how long a station has been running.

@@ -3,10 +3,10 @@ package epoch
 import (
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // An Event is something that has happened to a station. It is one of the types in this file.
@@ -127,7 +127,7 @@ type (
 	// Voted answers Vote.
 	Voted struct {
 		Number   Flight
-		Pedigree history.Pedigree
+		Pedigree history.AncestrySummary
 		Safe     bool // the root's top tree and log are on two stations
 		Fresh    bool
 		Hopeful  bool // most witnesses answered, so another vote may find a root fresh

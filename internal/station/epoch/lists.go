@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // The long lists of orders and reports travel as byte strings of their own making. All of them pass

@@ -8,10 +8,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"pgregory.net/rapid"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // some draws a short list, which is nil if it is empty.

@@ -3,10 +3,10 @@ package epoch
 import (
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // Each station has one stream to the sequencer, and one to each station that might
@@ -142,7 +142,7 @@ type Returned struct {
 // the calls' offers. Their station must check that it holds all that they need.
 type Answer struct {
 	Root     history.Root
-	Pedigree history.Pedigree
+	Pedigree history.AncestrySummary
 	Fresh    bool
 	// Spreading says that the root is new, and its nodes are on their way to every station.
 	Spreading bool

@@ -3,7 +3,7 @@ package epoch
 import (
 	"slices"
 
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
 )
 
 // MaxDiskText bounds what a station says of its disk, as that is passed on in pings.

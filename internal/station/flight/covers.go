@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // scatteredRuns is how many stretches of segments, for each station, some rows must lie in for nearly every job to need them.

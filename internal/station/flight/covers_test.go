@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestHeldRowsAreGivenToEveryTaskThatMayNeedThem(t *testing.T) {

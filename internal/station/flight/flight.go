@@ -10,23 +10,23 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // A flight is the sequencer's reading and writing for one epoch.
 type flight struct {
 	*Runner
 	*task.Scope
-	inline [3]*sheet.Set // by stage, the rows that travel with its orders
+	inline [3]*extsort.Set // by stage, the rows that travel with its orders
 
 	documents []prolly.Task
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
@@ -41,7 +41,7 @@ type flight struct {
 func (r *Runner) beginFlight(number epoch.Flight) *flight {
 	f := &flight{Runner: r, began: time.Now()}
 	for i := range f.inline {
-		f.inline[i] = r.shop.Space.NewSet()
+		f.inline[i] = r.merger.Space.NewSet()
 	}
 	f.Scope = r.tasks.NewScope(r.host.Step, r.db.Work()) // collections spare all that the flight writes
 	f.Ctx, r.flights[number] = op.WithTimeout(f.Ctx, peers.FetchTimeout(r.x)), f
@@ -136,13 +136,13 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		}
 	}
 	var putOff []history.Info
-	if p.Plan, putOff, err = f.kin.AtHand().Plan(ctx, a.Base, offered); err != nil {
+	if p.Plan, putOff, err = f.ancestry.AtHand().Plan(ctx, a.Base, offered); err != nil {
 		return p, err
 	}
-	kin, why := f.kin.AtHand(), "it builds on commits that are not settled yet"
+	ancestry, why := f.ancestry.AtHand(), "it builds on commits that are not settled yet"
 	if len(putOff) > 0 && a.Thorough {
-		if plan, _, err := f.kin.Plan(ctx, a.Base, offered); err == nil {
-			kin, p.Plan = f.kin, plan
+		if plan, _, err := f.ancestry.Plan(ctx, a.Base, offered); err == nil {
+			ancestry, p.Plan = f.ancestry, plan
 		} else {
 			why = err.Error()
 		}
@@ -151,23 +151,23 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	if p.Plan.Recomputes() && !base.Log.IsZero() && !a.Thorough {
 		requests := slices.DeleteFunc(slices.Clone(offered), func(part history.Part) bool { return !history.Recomputes(part.Writer) })
 		others := slices.DeleteFunc(slices.Clone(offered), func(part history.Part) bool { return history.Recomputes(part.Writer) })
-		p.Plan, putOff, err = kin.Plan(ctx, base, others)
+		p.Plan, putOff, err = ancestry.Plan(ctx, base, others)
 		putOff = append(putOff, history.RunsOf(requests)...)
 	} else if p.Plan.Recomputes() && !base.Log.IsZero() {
-		kin, base, p.From = f.kin, f.db.Empty(), new(f.db.Empty())
+		ancestry, base, p.From = f.ancestry, f.db.Empty(), new(f.db.Empty())
 		p.Plan, err = f.planAfresh(ctx, a.Base, offered)
 	}
 	if err != nil {
 		return p, err
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), base); err != nil {
+	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f.sink(), base); err != nil {
 		return p, err
 	}
 	next := history.Root{Log: p.Log}
-	if p.Forked, err = next.Forked(ctx, f.shop.Reader); err != nil {
+	if p.Forked, err = next.Forked(ctx, f.merger.Reader); err != nil {
 		return p, err
 	}
-	lacking, _ := kin.Lacks(ctx, next, history.EndsOf(offered)) // what can't be proved is lacking
+	lacking, _ := ancestry.Lacks(ctx, next, history.EndsOf(offered)) // what can't be proved is lacking
 	lacks := map[history.Tip]bool{}
 	for _, t := range lacking {
 		lacks[t] = true
@@ -220,7 +220,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 			return p, err
 		}
 	}
-	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
+	if _, recomputed, err := history.RecomputedApart(ctx, f.merger.Reader, a.Base, root); err != nil {
 		return p, err
 	} else if recomputed { // the base may be the wrong root that it replaced
 		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
@@ -229,10 +229,10 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if err != nil {
 		return p, err
 	}
-	if p.Plan, _, err = f.kin.Plan(ctx, a.Base, parts); err != nil {
+	if p.Plan, _, err = f.ancestry.Plan(ctx, a.Base, parts); err != nil {
 		return p, err
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), a.Base); err != nil {
+	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f.sink(), a.Base); err != nil {
 		return p, err
 	} else if p.Log != root.Log {
 		return p, fmt.Errorf("the commits in reach don't lead from root %s to root %s", a.Base.Hash.Short(), root.Hash.Short())
@@ -242,7 +242,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 		p.Plan.Parts[i].Marks = nil
 	}
 	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted)}
-	p.Forked, err = root.Forked(ctx, f.shop.Reader)
+	p.Forked, err = root.Forked(ctx, f.merger.Reader)
 	return p, err
 }
 
@@ -251,14 +251,14 @@ func (r *Runner) partsBeyond(ctx context.Context, base, root history.Root) (part
 	var lacked []history.Stretch
 	var tips []history.Tip
 	forked := false
-	err = history.DiffChains(ctx, r.shop.Reader, base, root, func(old, now history.Chain) error {
+	err = history.DiffChains(ctx, r.merger.Reader, base, root, func(old, now history.Chain) error {
 		if forked = forked || now.Forked(); old.Trunk.Seq < now.Trunk.Seq {
 			lacked, tips = append(lacked, history.StretchTo(old.Trunk.Seq, now.Trunk)), append(tips, now.Trunk)
 		}
 		return nil
 	})
 	if err == nil && forked {
-		if tips, err = r.kin.Beyond(ctx, base, root); err == nil {
+		if tips, err = r.ancestry.Beyond(ctx, base, root); err == nil {
 			return r.db.Gather(ctx, base, tips)
 		}
 	}
@@ -304,7 +304,7 @@ func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks []prolly.Tas
 		return func() { f.readAhead(ctx, a.Base.Top) }
 	}
 	f.expected = sync.OnceValues(func() (settle.Sums, error) {
-		return f.cachingShop().SumTasks(ctx, a.Base, slices.Concat(f.documents, tasks))
+		return f.cachingMerger().SumTasks(ctx, a.Base, slices.Concat(f.documents, tasks))
 	})
 	return func() {
 		f.readAhead(ctx, a.Base.Top) // which takes until the orders have left, as it gives way to them
@@ -317,14 +317,14 @@ func (f *flight) check(ctx context.Context, c *epoch.Check) error {
 	if err != nil {
 		return err
 	}
-	return f.shop.CheckAgainst(ctx, c.Base, c.Plan, expected, c.Segments, c.Sums)
+	return f.merger.CheckAgainst(ctx, c.Base, c.Plan, expected, c.Segments, c.Sums)
 }
 
 // findTasks works out the segments that a stage's rows touch, and which rows each needs.
 func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided, err error) {
 	var anchors []settle.Anchor
 	var added, removed, blocks, sample [][]byte
-	tops := f.cachingShop().Tops
+	tops := f.cachingMerger().Tops
 	covers := covers{src: tops, byTop: map[chunk.Hash]*covered{}}
 	for _, in := range a.Inputs {
 		anchors, added, removed = append(anchors, in.Anchors...), append(added, in.Added...), append(removed, in.Removed...)
@@ -333,7 +333,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	}
 	within := settle.DerivedKeys
 	if a.Stage == epoch.Documents {
-		within, added, removed = settle.DocumentKeys, settle.NewBatch(ctx, f.shop.Reader, a.Base, a.Plan).Anchors(anchors), nil
+		within, added, removed = settle.DocumentKeys, settle.NewBatch(ctx, f.merger.Reader, a.Base, a.Plan).Anchors(anchors), nil
 	}
 	if err := builder.AddBlocks(f.inline[a.Stage], blocks); err != nil {
 		return e, err
@@ -346,7 +346,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 		return e, err
 	}
 	e.Weights = weigh(e.Tasks, sample)
-	most := scatteredRuns * (len(f.x.Book.Roster().Succession()) + 1)
+	most := scatteredRuns * (len(f.x.Rosters.Roster().Succession()) + 1)
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
 	}
@@ -388,12 +388,12 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		err = f.check(ctx, a.Check)
 	}
 	if err == nil {
-		e.Root, err = f.cachingShop().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
+		e.Root, err = f.cachingMerger().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
 	}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
-	f.kin.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)
+	f.ancestry.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)
 	if a.Check == nil {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()

@@ -12,21 +12,21 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/sequencer"
 	"tidewater/internal/station/task"
-	"tidewater/internal/wire"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 func sure[T any](v T, err error) T {
@@ -68,16 +68,16 @@ func BenchmarkALargeEpoch(b *testing.B) {
 
 func newLargeFleet(b *testing.B) *largeFleet {
 	founder := sure(member.Create(b.TempDir(), 7))
-	roster, book := member.NewRoster(founder.Atlas()), sure(member.OpenBook(b.TempDir(), founder.Atlas()))
+	roster, rosters := member.NewRoster(founder.Atlas()), sure(member.OpenRosterStore(b.TempDir(), founder.Atlas()))
 	for i := range fleetStations {
 		roster = sure(roster.WithStation(sure(member.Redeem(sure(founder.Invite(member.Station)))), "host:1", "", time.Unix(int64(i), 0)))
 	}
-	sure(book.Merge(roster))
+	sure(rosters.Merge(roster))
 	l := &largeFleet{B: b, dice: rand.New(rand.NewPCG(1, 2)), costs: map[string]float64{}, follower: sure(chunk.Open(b.TempDir(), chunk.Options{}))}
 	store := sure(chunk.Open(b.TempDir(), chunk.Options{}))
 	b.Cleanup(func() { store.Close(); l.follower.Close() })
-	l.Runner = &Runner{self: roster.Succession()[0], x: &exchange.Exchange{Book: book}, custody: new(custody.Custodian), store: store,
-		shop: settle.Shop{Reader: fetch.Reader{Store: store}, Space: sheet.NewSpace(b.TempDir(), 16<<20)}, log: slog.New(slog.DiscardHandler)}
+	l.Runner = &Runner{self: roster.Succession()[0], x: &exchange.Exchange{Rosters: rosters}, custody: new(custody.Custodian), store: store,
+		merger: settle.Merger{Reader: fetch.Reader{Store: store}, Space: extsort.NewSpace(b.TempDir(), 16<<20)}, log: slog.New(slog.DiscardHandler)}
 	l.scheduler = task.NewScheduler()
 	for i := range fleetSegments {
 		anchor := fmt.Appendf(nil, "%c%016x:urn:catalog:%012d", "cdst"[i%4], l.dice.Uint64(), l.dice.IntN(1e12))
@@ -117,7 +117,7 @@ func (l *largeFleet) keys(documents bool, n int) (keys [][]byte) {
 }
 
 func (l *largeFleet) rows(name epoch.Name, top chunk.Hash, documents bool, keys, samples int) epoch.Rows {
-	rows, set := epoch.Rows{Name: name, Sample: l.keys(documents, samples)}, l.shop.Space.NewSet()
+	rows, set := epoch.Rows{Name: name, Sample: l.keys(documents, samples)}, l.merger.Space.NewSet()
 	defer set.Close()
 	w := set.NewWriter()
 	for _, key := range l.keys(documents, keys) {
@@ -149,7 +149,7 @@ func (l *largeFleet) settle() {
 	base, ctx := l.machine.Roots()[0], l.Context()
 	l.flight = &flight{Runner: l.Runner}
 	for i := range l.flight.inline {
-		l.flight.inline[i] = l.shop.Space.NewSet()
+		l.flight.inline[i] = l.merger.Space.NewSet()
 	}
 	// One offer stands for all the calls, as the sequencer would start on the first alone.
 	l.calls, l.derived = l.calls+1, nil
@@ -159,7 +159,7 @@ func (l *largeFleet) settle() {
 		run := history.Info{Hash: l.hash(), First: 1, Last: 1, Tip: l.hash(), Parent: history.Settled(base.Hash), Edits: 100_000}
 		offer.Runs, plan.Parts = append(offer.Runs, run), append(plan.Parts, run.Whole())
 	}
-	l.machine.Got(0, l.x.Book.Roster().Succession()[9], epoch.Up{Offer: &offer})
+	l.machine.Got(0, l.x.Rosters.Roster().Succession()[9], epoch.Up{Offer: &offer})
 	for actions := l.out.Take(); len(actions) > 0; actions = append(actions[1:], l.out.Take()...) {
 		switch a := actions[0].(type) {
 		case epoch.Plan:
@@ -189,7 +189,7 @@ func (l *largeFleet) settle() {
 				})
 			}
 			l.time("assemble", func() {
-				e.Root = sure(l.flight.cachingShop().Assemble(ctx, l.flight.sink(), a.From, a.Tasks, a.Segments, a.Log))
+				e.Root = sure(l.flight.cachingMerger().Assemble(ctx, l.flight.sink(), a.From, a.Tasks, a.Segments, a.Log))
 			})
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
@@ -235,7 +235,7 @@ func (l *largeFleet) learn(vote voteRequest, base history.Root) {
 		sure(0, fetch.Reader{Store: l.follower}.RefreshBeside(l.Context(), history.Tree(base.Top), history.Tree(vote.Root.Top), fetch.Top))
 	})
 	l.time("learn-share", func() {
-		ours := func(anchor []byte) bool { return slices.Contains(l.x.Book.Roster().Custodians(anchor), l.self) }
+		ours := func(anchor []byte) bool { return slices.Contains(l.x.Rosters.Roster().Custodians(anchor), l.self) }
 		sure(prolly.AddedSegments(l.Context(), l.follower, vote.Root.Top, base.Top, ours))
 	})
 }

@@ -6,13 +6,13 @@ import (
 	"log/slog"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/fetch"
-	"tidewater/internal/history"
-	"tidewater/internal/record"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // emptyLibrary is that of an atlas in which nothing is settled.
@@ -48,8 +48,8 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err := store.PutFrame(chunk.Raw(base.Chunk())); err != nil {
 		t.Fatal(err)
 	}
-	f := &flight{Runner: &Runner{custody: new(custody.Custodian), store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
-		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}
+	f := &flight{Runner: &Runner{custody: new(custody.Custodian), store: store, merger: settle.Merger{Reader: fetch.Reader{Store: store}},
+		ancestry: history.NewAncestry(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}
 	empty := history.Settled(base.Hash)
 	branch := firstRun(1, "clone", empty)
 	onBranch := empty.With(branch.LastTip())

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 // planAfresh plans offered commits that bring base a recompute request. They are
@@ -24,14 +24,14 @@ func (r *Runner) planAfresh(ctx context.Context, base history.Root, offered []hi
 	for _, run := range history.Distinct(append(history.RunsOf(offered), past...)) {
 		parts = append(parts, run.Whole())
 	}
-	if plan, _, err = r.kin.Plan(ctx, empty, parts); err != nil {
+	if plan, _, err = r.ancestry.Plan(ctx, empty, parts); err != nil {
 		return plan, err
 	}
-	log, err := plan.Log(ctx, r.shop.Reader, r.store, empty)
+	log, err := plan.Log(ctx, r.merger.Reader, r.store, empty)
 	if err != nil {
 		return plan, err
 	}
-	if held, err := r.kin.Contains(ctx, history.NewRoot(empty.Bits, chunk.Hash{}, log), base); err != nil || held {
+	if held, err := r.ancestry.Contains(ctx, history.NewRoot(empty.Bits, chunk.Hash{}, log), base); err != nil || held {
 		return plan, err
 	}
 	return plan, fmt.Errorf("some commits of root %s can't be settled again, as their past is not in reach", base.Hash.Short())

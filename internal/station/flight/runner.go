@@ -11,16 +11,16 @@ import (
 	"context"
 	"log/slog"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/settle"
-	"tidewater/internal/sheet"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 // A Host is the rest of the station.
@@ -40,8 +40,8 @@ type Runner struct {
 	host      Host
 	x         *exchange.Exchange
 	db        *atlas.DB
-	shop      settle.Shop
-	kin       history.Kin
+	merger    settle.Merger
+	ancestry  history.Ancestry
 	store     *chunk.Store
 	log       *slog.Logger
 	self      member.ID
@@ -56,7 +56,7 @@ type Runner struct {
 
 // New returns a runner that has no flights.
 func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Runner {
-	return &Runner{host: host, x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(),
+	return &Runner{host: host, x: x, db: db, merger: db.Merger(), ancestry: db.Ancestry(), store: x.Store, log: x.Log, self: x.Self.ID(),
 		custody: cu, tasks: tasks, scheduler: scheduler, flights: map[epoch.Flight]*flight{}, metrics: newMetrics()}
 }
 
@@ -78,7 +78,7 @@ func (r *Runner) Perform(action epoch.Action) {
 }
 
 // Inline returns the rows that travel with a stage's orders.
-func (r *Runner) Inline(number epoch.Flight, stage epoch.Stage) *sheet.Set {
+func (r *Runner) Inline(number epoch.Flight, stage epoch.Stage) *extsort.Set {
 	return r.flights[number].inline[stage]
 }
 

@@ -6,17 +6,17 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
-	"tidewater/internal/sheet"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 // A starvedHost passes on its events, and waits for a top tree until the flight ends.
@@ -44,17 +44,17 @@ func firstEventOf[E epoch.Event](t *testing.T, plan func(empty history.Root) epo
 	dir := t.TempDir()
 	self, err := member.Create(dir, 8)
 	check(err)
-	book, err := member.OpenBook(dir, self.Atlas())
+	rosters, err := member.OpenRosterStore(dir, self.Atlas())
 	check(err)
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
 	defer store.Close()
-	db, err := atlas.Open(t.Context(), atlas.Config{Store: store, Space: sheet.NewSpace(t.TempDir(), 1<<20), Bits: 8})
+	db, err := atlas.Open(t.Context(), atlas.Config{Store: store, Space: extsort.NewSpace(t.TempDir(), 1<<20), Bits: 8})
 	check(err)
 	defer db.Close()
 
 	ctx, cancel := context.WithCancel(t.Context())
-	x, tasks := exchange.New(self, book, nil, store, slog.New(slog.DiscardHandler)), &task.Group{Ctx: ctx}
+	x, tasks := exchange.New(self, rosters, nil, store, slog.New(slog.DiscardHandler)), &task.Group{Ctx: ctx}
 	host := starvedHost{events: make(chan epoch.Event, 100)}
 	r := New(x, db, custody.New(x, db, nil), tasks, task.NewScheduler(), host)
 	defer func() { cancel(); tasks.Wait(); r.Stop() }()

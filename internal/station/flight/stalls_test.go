@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 	"tidewater/internal/station/epoch"
 )
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // topCacheBytes is one generation of a topCache. A top tree of 100,000 segments fits in it.
@@ -72,11 +72,11 @@ func (c cachedSource) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chu
 	return chunks, nil
 }
 
-// cachingShop returns the station's shop, which reads top trees through the cache.
-func (r *Runner) cachingShop() settle.Shop {
-	shop := r.shop
-	shop.Tops = cachedSource{&r.tops, shop.Reader}
-	return shop
+// cachingMerger returns the station's shop, which reads top trees through the cache.
+func (r *Runner) cachingMerger() settle.Merger {
+	merger := r.merger
+	merger.Tops = cachedSource{&r.tops, merger.Reader}
+	return merger
 }
 
 // readAhead brings a top tree into the cache, and gives way to all other work.

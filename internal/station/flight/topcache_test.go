@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/store/chunk"
 )
 
 type countingSource struct {

@@ -15,18 +15,18 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 var pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
@@ -40,13 +40,13 @@ const (
 
 // A Ping is both question and answer.
 type Ping struct {
-	Roster    chunk.Hash         `cbor:"1,keyasint"`
-	Heads     []history.Root     `cbor:"2,keyasint"`
-	Pedigrees []history.Pedigree `cbor:"15,keyasint"` // of the heads
-	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
-	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
-	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
-	Records   custody.Records    `cbor:"8,keyasint,omitzero"`
+	Roster    chunk.Hash                `cbor:"1,keyasint"`
+	Heads     []history.Root            `cbor:"2,keyasint"`
+	Pedigrees []history.AncestrySummary `cbor:"15,keyasint"` // of the heads
+	CaughtUp  bool                      `cbor:"3,keyasint,omitempty"`
+	Whole     bool                      `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
+	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
+	Records   custody.Records           `cbor:"8,keyasint,omitzero"`
 	// From any sequencer:
 	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
@@ -78,7 +78,7 @@ type Host interface {
 type Monitor struct {
 	host      Host
 	x         *exchange.Exchange
-	kin       history.Kin
+	ancestry  history.Ancestry
 	self      member.ID
 	life      uint64 // tells this start of the station from any other
 	broadcast *broadcast.Relay
@@ -93,8 +93,8 @@ type Monitor struct {
 }
 
 // New returns a monitor that has heard from nobody. A running station also calls Serve, and runs Loop and WarmLoop.
-func New(x *exchange.Exchange, kin history.Kin, relay *broadcast.Relay, tasks *task.Group, host Host) *Monitor {
-	return &Monitor{host: host, x: x, kin: kin, self: x.Self.ID(), life: rand.Uint64(), broadcast: relay, tasks: tasks}
+func New(x *exchange.Exchange, ancestry history.Ancestry, relay *broadcast.Relay, tasks *task.Group, host Host) *Monitor {
+	return &Monitor{host: host, x: x, ancestry: ancestry, self: x.Self.ID(), life: rand.Uint64(), broadcast: relay, tasks: tasks}
 }
 
 // Serve answers other stations, until the node closes.
@@ -104,7 +104,7 @@ func (m *Monitor) Serve() {
 	link.HandleCall(m.x.Node, warmMethod(true), m.serveWarm)
 }
 
-func (m *Monitor) roster() *member.Roster { return m.x.Book.Roster() }
+func (m *Monitor) roster() *member.Roster { return m.x.Rosters.Roster() }
 
 // claim sets id in one of the monitor's sets, and returns how to clear it: nil if it was set already.
 func (m *Monitor) claim(set *map[member.ID]bool, id member.ID) (release func()) {
@@ -164,7 +164,7 @@ func (m *Monitor) Loop(ctx context.Context) {
 			down := m.LastFrom(sequencer).Down
 			targets = append(targets, slices.DeleteFunc(m.Unreached(), func(id member.ID) bool { return slices.Contains(down, id) })...)
 		}
-		rosterChanged := m.x.Book.Changed()
+		rosterChanged := m.x.Rosters.Changed()
 		if large {
 			rosterChanged = nil // when hundreds join, the sequencer would ping them all ten times a second
 		}
@@ -192,7 +192,7 @@ func (m *Monitor) OwnPing() Ping {
 	records := m.host.Custody().Records() // before Whole, as a change in them may give it more to fetch
 	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
 	for _, head := range p.Heads {
-		p.Pedigrees = append(p.Pedigrees, m.kin.Pedigrees.Of(head.Hash))
+		p.Pedigrees = append(p.Pedigrees, m.ancestry.Pedigrees.Of(head.Hash))
 	}
 	p.PassedOver = m.host.PassedOver()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
@@ -210,7 +210,7 @@ func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
 	if err != nil {
 		return answer, err
 	}
-	m.TakePedigrees(answer)
+	m.TakeAncestrySummaries(answer)
 	return answer, m.MatchRoster(ctx, id, answer.Roster)
 }
 
@@ -225,7 +225,7 @@ func (m *Monitor) MatchRoster(ctx context.Context, id member.ID, digest chunk.Ha
 }
 
 func (m *Monitor) servePing(_ context.Context, from member.Member, p Ping) (Ping, error) {
-	m.TakePedigrees(p)
+	m.TakeAncestrySummaries(p)
 	m.heed(from.ID, p)
 	return m.OwnPing(), nil
 }
@@ -244,10 +244,10 @@ func (m *Monitor) expectsFrames(from member.ID) bool {
 	return m.broadcast.Following() || from == m.host.Sequencer() && slices.Contains(m.roster().Witnesses(), m.self)
 }
 
-// TakePedigrees notes the pedigrees of a ping's heads.
-func (m *Monitor) TakePedigrees(p Ping) {
-	for i, pedigree := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
-		m.kin.Pedigrees.Add(p.Heads[i].Hash, pedigree)
+// TakeAncestrySummaries notes the ancestry summaries of a ping's heads.
+func (m *Monitor) TakeAncestrySummaries(p Ping) {
+	for i, ancestrySummary := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
+		m.ancestry.Pedigrees.Add(p.Heads[i].Hash, ancestrySummary)
 	}
 }
 

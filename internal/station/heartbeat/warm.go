@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
@@ -43,7 +43,7 @@ func (m *Monitor) serveWarm(_ context.Context, _ member.Member, padding []byte) 
 func (m *Monitor) WarmLoop(ctx context.Context) {
 	var warmed sync.Map // station → the life in which it was
 	for {
-		rosterChanged, others := m.x.Book.Changed(), peers.Others(m.x)
+		rosterChanged, others := m.x.Rosters.Changed(), peers.Others(m.x)
 		for _, id := range others {
 			m.tasks.Spawn(func(ctx context.Context) { m.warm(ctx, id, min(warmBudget/len(others), mostWarm), &warmed) })
 			if op.Sleep(ctx, 50*time.Millisecond) != nil {

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // Custodians fetch the runs that the head's log names. A run that is handed over

@@ -9,15 +9,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/editblock"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
-	"tidewater/internal/settle"
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/editblock"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // An Upload takes a boat's runs. Each block is stored, relayed to its run's
@@ -178,7 +178,7 @@ func (u *Upload) relayed() {
 
 // check validates a run's edits and adds them to the lot, as its blocks reach the store.
 func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
-	w := u.ib.shop.NewLotWriter(u.lot)
+	w := u.ib.merger.NewLotWriter(u.lot)
 	w.Start(h)
 	defer func() { err = cmp.Or(err, w.Close()) }()
 	var writeErr error

@@ -24,19 +24,19 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
-	"tidewater/internal/settle"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -95,8 +95,8 @@ type Inbox struct {
 	host      Host
 	x         *exchange.Exchange
 	db        *atlas.DB
-	shop      settle.Shop
-	kin       history.Kin
+	merger    settle.Merger
+	ancestry  history.Ancestry
 	store     *chunk.Store
 	log       *slog.Logger
 	self      member.ID
@@ -117,7 +117,7 @@ type Inbox struct {
 
 // New returns an inbox that answers nobody. A running station also calls Serve, and runs Loop and CopyLoop.
 func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Inbox {
-	return &Inbox{host: host, x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(),
+	return &Inbox{host: host, x: x, db: db, merger: db.Merger(), ancestry: db.Ancestry(), store: x.Store, log: x.Log, self: x.Self.ID(),
 		custody: cu, tasks: tasks, scheduler: scheduler,
 		decoded: semaphore.NewWeighted(int64(op.Workers()/2 + 1)), spareRoom: semaphore.NewWeighted(spareBytes)}
 }
@@ -129,7 +129,7 @@ func (ib *Inbox) Serve() {
 	ib.x.Node.Handle(relayMethod(true), ib.serveRelay)
 }
 
-func (ib *Inbox) roster() *member.Roster { return ib.x.Book.Roster() }
+func (ib *Inbox) roster() *member.Roster { return ib.x.Rosters.Roster() }
 
 // admit shelves checked runs, and lists them in the inbox, durably.
 func (ib *Inbox) admit(runs []history.Info) error {
@@ -143,15 +143,15 @@ func (ib *Inbox) admit(runs []history.Info) error {
 func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 	defer ib.db.Work()()
 	var runs []history.Info
-	pulsed := time.Now()
-	pulse := func() {
-		if time.Since(pulsed) >= epoch.MovedInterval {
-			pulsed = time.Now()
+	heardHeartbeat := time.Now()
+	heartbeat := func() {
+		if time.Since(heardHeartbeat) >= epoch.MovedInterval {
+			heardHeartbeat = time.Now()
 			_, _ = stream.Write([]byte{0}) // if the stream has broken, Recv says so
 			_ = stream.Flush()
 		}
 	}
-	stream.Watch(0, pulse)
+	stream.Watch(0, heartbeat)
 	for {
 		var m relayed
 		if err := stream.Recv(&m); err == io.EOF {
@@ -159,7 +159,7 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 		} else if err != nil {
 			return err
 		}
-		pulse()
+		heartbeat()
 		if m.Run != nil && !m.Run.WellFormed() {
 			return op.BadInput("a relayed run is malformed")
 		} else if m.Run != nil {
@@ -188,15 +188,15 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 
 // Unsettled returns the inbox's runs that the head lacks, and unlists the others.
 func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error) {
-	err = history.ScanNotes(ib.store, inboxPrefix, func(_ string, r history.Info) error {
+	err = history.ScanMeta(ib.store, inboxPrefix, func(_ string, r history.Info) error {
 		runs = append(runs, r)
 		return nil
 	})
 	if history.SkipUnreadable(err) != nil { // the others are returned with the error
 		return nil, err
 	}
-	ib.kin.Remember(runs)
-	lacking, _ := ib.kin.Lacks(ctx, ib.host.Head(), history.LastTips(runs)) // if in doubt, a run stays
+	ib.ancestry.Remember(runs)
+	lacking, _ := ib.ancestry.Lacks(ctx, ib.host.Head(), history.LastTips(runs)) // if in doubt, a run stays
 	stays := map[history.Tip]bool{}
 	for _, t := range lacking {
 		stays[t] = true
@@ -458,7 +458,7 @@ func (ib *Inbox) holdsBases(ctx context.Context, runs []history.Info) bool {
 	return !slices.ContainsFunc(history.BasesOf(runs), func(h chunk.Hash) bool {
 		held := false
 		if base, err := history.LoadRoot(ctx, ib.store, h); err == nil {
-			held, _ = ib.kin.AtHand().Contains(ctx, ib.host.Head(), base)
+			held, _ = ib.ancestry.AtHand().Contains(ctx, ib.host.Head(), base)
 		}
 		return !held
 	})

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/record"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 func runOf(writer byte) history.Info {

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
-	"tidewater/internal/testnet"
+	"tidewater/test/testnet"
 )
 
 func must[T any](v T, err error) T {
@@ -27,13 +27,13 @@ func must[T any](v T, err error) T {
 func TestAStationThatStoodStillLeavesARunInAnothersHand(t *testing.T) {
 	dir := t.TempDir()
 	founder := must(member.Create(dir, 8))
-	book := must(member.OpenBook(dir, founder.Atlas()))
+	rosters := must(member.OpenRosterStore(dir, founder.Atlas()))
 	station := func() *exchange.Exchange {
 		self, l := must(member.Redeem(must(founder.Invite(member.Station)))), testnet.Listen()
-		x := exchange.New(self, book, link.New(self, book, nil), nil, slog.New(slog.DiscardHandler))
+		x := exchange.New(self, rosters, link.New(self, rosters, nil), nil, slog.New(slog.DiscardHandler))
 		go x.Node.Serve(l)
 		t.Cleanup(func() { x.Node.Close() })
-		must(book.Merge(must(book.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
+		must(rosters.Merge(must(rosters.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
 		return x
 	}
 	asker, other := station(), station()

@@ -7,15 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/atlas"
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 // An idleHost has only its head, and settles nothing.
@@ -50,7 +50,7 @@ func TestRunsThatSeemToWaitForEachOtherGetATurnBesideStrandedOnes(t *testing.T) 
 	}
 	self, err := member.Create(t.TempDir(), 4)
 	check(err)
-	book, err := member.OpenBook(t.TempDir(), self.Atlas())
+	rosters, err := member.OpenRosterStore(t.TempDir(), self.Atlas())
 	check(err)
 	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
 	check(err)
@@ -59,7 +59,7 @@ func TestRunsThatSeemToWaitForEachOtherGetATurnBesideStrandedOnes(t *testing.T) 
 	check(err)
 	defer db.Close()
 	log := slog.New(slog.DiscardHandler)
-	node := link.New(self, book, log)
+	node := link.New(self, rosters, log)
 	defer node.Close()
 
 	var b chunk.Batch
@@ -85,7 +85,7 @@ func TestRunsThatSeemToWaitForEachOtherGetATurnBesideStrandedOnes(t *testing.T) 
 	defer offered()
 	tasks := &task.Group{Ctx: ctx}
 	defer tasks.Wait()
-	ib := New(exchange.New(self, book, node, store, log), db, nil, tasks, nil, idleHost{head: db.Empty(), offered: func(w record.Writer) {
+	ib := New(exchange.New(self, rosters, node, store, log), db, nil, tasks, nil, idleHost{head: db.Empty(), offered: func(w record.Writer) {
 		if w[0] == forked || w[0] == other {
 			offered()
 		}

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
@@ -25,14 +25,14 @@ const (
 	spareBytes  = 96 << 20
 	// messageBytes is the least that a message counts as.
 	messageBytes = 1 << 10
-	// A stream may have a pulse for each messageBytes, and sparePulses more before they are taken for garbage.
-	sparePulses = 1 << 12
+	// A stream may have a heartbeat for each messageBytes, and spareHeartbeats more before they are taken for garbage.
+	spareHeartbeats = 1 << 12
 	// stallTimeout is how long a sender waits for a station that takes nothing.
 	stallTimeout = 4 * time.Second
 )
 
 // A replicaStream sends messages to one station, which answers by ending the stream
-// once they are on its disk, and until then with a zero byte, a pulse, now and then while they arrive. It carries
+// once they are on its disk, and until then with a zero byte, a heartbeat, now and then while they arrive. It carries
 // on after the work that it copies has been confirmed by others, so the slowest copy holds nobody up.
 type replicaStream struct {
 	station     member.ID
@@ -61,7 +61,7 @@ type replication struct {
 	taking map[member.ID]*replicaStream // those of them that can be given more
 	moved  func()                       // is called, perhaps concurrently, when a station says that more has arrived
 
-	pulsed, ended task.Bell
+	heardHeartbeat, ended task.Bell
 }
 
 func (ib *Inbox) newReplication(m link.Method, moved func()) *replication {
@@ -78,7 +78,7 @@ func (rep *replication) to(id member.ID) *replicaStream {
 	rep.all, rep.taking[id] = append(rep.all, c), c
 	context.AfterFunc(c.ctx, rep.ended.Ring)
 	rep.ib.tasks.Spawn(func(context.Context) {
-		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method, func() { rep.pulsed.Ring(); rep.moved() }))
+		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method, func() { rep.heardHeartbeat.Ring(); rep.moved() }))
 		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
 			p.room.Release(p.size)
 		}
@@ -97,7 +97,7 @@ func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method, mo
 	defer stream.Close()
 	var credit atomic.Int64
 	answered := make(chan error, 1)
-	go func() { answered <- readPulses(stream, &credit, moved) }()
+	go func() { answered <- readHeartbeats(stream, &credit, moved) }()
 	for {
 		posted := c.posted.Listen()
 		p, ok, closed := c.take()
@@ -118,15 +118,15 @@ func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method, mo
 	}
 }
 
-// readPulses returns io.EOF for a receipt. Pulses count only as far as what was sent can explain them, or they could keep a call waiting for ever.
-func readPulses(stream *link.Stream, credit *atomic.Int64, moved func()) error {
+// readHeartbeats returns io.EOF for a receipt. Pulses count only as far as what was sent can explain them, or they could keep a call waiting for ever.
+func readHeartbeats(stream *link.Stream, credit *atomic.Int64, moved func()) error {
 	for {
 		if b, err := stream.ReadByte(); err != nil || b != 0 {
 			return err
 		}
 		if left := credit.Add(-1); left >= 0 {
 			moved()
-		} else if left < -sparePulses {
+		} else if left < -spareHeartbeats {
 			return nil
 		}
 	}
@@ -200,11 +200,11 @@ func (rep *replication) confirm(ctx context.Context, groups [][]*replicaStream) 
 	for _, c := range rep.all {
 		c.close()
 	}
-	patience := peers.FetchTimeout(rep.ib.x)
-	stalled := time.NewTimer(patience)
+	timeout := peers.FetchTimeout(rep.ib.x)
+	stalled := time.NewTimer(timeout)
 	defer stalled.Stop()
 	for {
-		ended, pulsed := rep.ended.Listen(), rep.pulsed.Listen()
+		ended, heardHeartbeat := rep.ended.Listen(), rep.heardHeartbeat.Listen()
 		open, waiting := []int(nil), false
 		for i, group := range groups {
 			if !slices.ContainsFunc(group, (*replicaStream).delivered) {
@@ -223,8 +223,8 @@ func (rep *replication) confirm(ctx context.Context, groups [][]*replicaStream) 
 		}
 		select {
 		case <-ended:
-		case <-pulsed:
-			stalled.Reset(patience)
+		case <-heardHeartbeat:
+			stalled.Reset(timeout)
 		case <-stalled.C:
 			return open, nil
 		case <-ctx.Done():

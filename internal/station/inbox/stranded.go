@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 const basesAtOnce = 16
@@ -43,7 +43,7 @@ func (ib *Inbox) stranded(ctx context.Context, head history.Root, held []chunk.H
 		for _, r := range runs {
 			stranded[r.Hash] = true
 		}
-		ready, waiting, err := history.Order(ctx, ib.shop.Reader, head, founded, held...)
+		ready, waiting, err := history.Order(ctx, ib.merger.Reader, head, founded, held...)
 		for _, p := range ready {
 			stranded[p.Hash] = false
 		}
@@ -69,7 +69,7 @@ func (ib *Inbox) needsOf(ctx context.Context, head history.Root, held []chunk.Ha
 			claims, known := ofBase[h]
 			if !known {
 				var err error
-				if claims, err = ib.kin.Claims(ctx, head, h); err != nil {
+				if claims, err = ib.ancestry.Claims(ctx, head, h); err != nil {
 					return nil, err
 				}
 			}
@@ -118,7 +118,7 @@ func (ib *Inbox) brought(ctx context.Context, runs []history.Info, wanted map[hi
 			if len(ending[t]) > 0 {
 				break
 			}
-			if r.First <= t.Seq && t.Seq < r.Last && r.Agrees(t) && ib.shop.CheckEnd(ctx, history.Part{Info: r, From: r.First, To: t.Seq, End: t.Hash}) == nil {
+			if r.First <= t.Seq && t.Seq < r.Last && r.Agrees(t) && ib.merger.CheckEnd(ctx, history.Part{Info: r, From: r.First, To: t.Seq, End: t.Hash}) == nil {
 				holders = append(holders, r.Hash)
 			}
 		}
@@ -136,11 +136,11 @@ func (ib *Inbox) brought(ctx context.Context, runs []history.Info, wanted map[hi
 func (ib *Inbox) settledIn(ctx context.Context, roots []chunk.Hash, tips []history.Tip) ([]history.Tip, error) {
 	lacking := tips
 	for _, h := range roots {
-		root, err := history.LoadRoot(ctx, ib.shop.Reader, h)
+		root, err := history.LoadRoot(ctx, ib.merger.Reader, h)
 		if err != nil {
 			return nil, err
 		}
-		lacking, _ = ib.kin.Lacks(ctx, root, lacking) // what can't be proved is lacking
+		lacking, _ = ib.ancestry.Lacks(ctx, root, lacking) // what can't be proved is lacking
 	}
 	return history.WithoutTips(tips, lacking), nil
 }

@@ -10,15 +10,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	"tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
 
 // A boat brings whatever other boats gave it at sea, and may have written on top
@@ -203,7 +203,7 @@ func (u *Upload) builtOn(ctx context.Context, outcasts map[member.Member]string,
 			}
 		}
 	}
-	lacking, err := u.ib.kin.Lacks(ctx, head, claims)
+	lacking, err := u.ib.ancestry.Lacks(ctx, head, claims)
 	needed := map[record.Writer]uint64{}
 	for _, t := range lacking {
 		needed[t.Writer] = max(needed[t.Writer], t.Seq)

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 )
 
@@ -26,12 +26,12 @@ func (h cutOffHost) TokenHolder(context.Context, custody.Redemption) (member.ID,
 
 // One after another, the waits for a dozen would outlast the call.
 func TestTheWitnessesAreAskedAboutAllAuthorsAtOnce(t *testing.T) {
-	book, err := member.OpenBook(t.TempDir(), member.ID{1})
+	rosters, err := member.OpenRosterStore(t.TempDir(), member.ID{1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	host := cutOffHost{unasked: new(sync.WaitGroup)}
-	u := &Upload{ib: &Inbox{host: host, x: &exchange.Exchange{Book: book}}}
+	u := &Upload{ib: &Inbox{host: host, x: &exchange.Exchange{Rosters: rosters}}}
 	for i := range byte(12) {
 		host.unasked.Add(1)
 		u.runs = append(u.runs, &takenRun{author: member.Member{ID: member.ID{2, i}, Invite: member.ID{3, i}, Role: member.Boat}})

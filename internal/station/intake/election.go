@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 

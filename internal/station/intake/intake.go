@@ -32,7 +32,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -46,9 +46,9 @@ const (
 	// A small epoch takes less than that, so a small call that is kept longer is only waiting behind others that fail.
 	hopeAfter = 3 * time.Second
 	// Calls are told that they are getting nowhere when there has been no sequencer for
-	// vacancyPatience, or no word from it for silencePatience.
-	vacancyPatience = 6 * time.Second
-	silencePatience = 45 * time.Second
+	// vacancyTimeout, or no word from it for silenceTimeout.
+	vacancyTimeout = 6 * time.Second
+	silenceTimeout = 45 * time.Second
 )
 
 // An Intake is one station's calls.
@@ -250,11 +250,11 @@ func (c *call) lane() int {
 
 // trouble says why no call is getting anywhere, if that is so.
 func (in *Intake) trouble(now epoch.Time) string {
-	if in.Stalled() && now-in.heard > vacancyPatience {
+	if in.Stalled() && now-in.heard > vacancyTimeout {
 		return "this station's disk does not respond"
-	} else if in.leader.IsZero() && now-in.heard > vacancyPatience {
+	} else if in.leader.IsZero() && now-in.heard > vacancyTimeout {
 		return "this station can't reach the one that orders the settling"
-	} else if now-in.heard > silencePatience {
+	} else if now-in.heard > silenceTimeout {
 		return "station " + in.sequencer.String() + ", which orders the settling, is getting nowhere"
 	}
 	return ""

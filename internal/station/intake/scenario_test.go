@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
 	"tidewater/internal/station/shore"

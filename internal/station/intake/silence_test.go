@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -38,7 +38,7 @@ func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 	advance(0)
 	in.Submit(0, epoch.Offer{Call: 1})
 	now := epoch.Time(0)
-	for ; now <= silencePatience; now += time.Second {
+	for ; now <= silenceTimeout; now += time.Second {
 		if advance(now); waiting != "" {
 			t.Fatalf("after %v, the call is told that %s", now, waiting)
 		}
@@ -58,7 +58,7 @@ func (s manyStations) Succession() []member.ID          { return s }
 func (s manyStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(s) }
 
 func TestALargeFleetWaitsLongerForItsSequencer(t *testing.T) {
-	for size, patience := range map[int]time.Duration{member.LargeFleet - 1: 8 * time.Second, member.LargeFleet: 23 * time.Second} {
+	for size, timeout := range map[int]time.Duration{member.LargeFleet - 1: 8 * time.Second, member.LargeFleet: 23 * time.Second} {
 		var fleet manyStations
 		for i := range size {
 			fleet = append(fleet, member.ID{byte(i + 1)})
@@ -71,7 +71,7 @@ func TestALargeFleetWaitsLongerForItsSequencer(t *testing.T) {
 		for in.Elect(now, idle{}); in.Sequencer() == fleet[0]; in.Elect(now, idle{}) {
 			now += time.Second
 		}
-		if now != patience+time.Second {
+		if now != timeout+time.Second {
 			t.Errorf("a fleet of %d gave up on its sequencer after %v", size, now)
 		}
 	}

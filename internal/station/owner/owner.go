@@ -31,7 +31,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 

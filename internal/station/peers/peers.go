@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/quorum"
 )
 
@@ -30,7 +30,7 @@ func FetchTimeout(x *exchange.Exchange) time.Duration { return 5*time.Second + x
 
 // Others returns the stations apart from this one.
 func Others(x *exchange.Exchange) []member.ID {
-	stations := x.Book.Roster().Stations()
+	stations := x.Rosters.Roster().Stations()
 	ids := make([]member.ID, 0, len(stations))
 	for _, e := range stations {
 		if e.ID != x.Self.ID() {
@@ -54,9 +54,9 @@ func Up(x *exchange.Exchange, ids []member.ID) (up []member.ID) {
 func RecordKeepers(x *exchange.Exchange) []member.ID {
 	ids := Others(x)
 	if len(ids) > member.SmallFleet {
-		ids = slices.DeleteFunc(x.Book.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
+		ids = slices.DeleteFunc(x.Rosters.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
 	}
-	for _, e := range x.Book.Roster().Former() {
+	for _, e := range x.Rosters.Roster().Former() {
 		if e.ID != x.Self.ID() && x.Node.Connected(e.ID) { // it is still handing its data on
 			ids = append(ids, e.ID)
 		}
@@ -66,7 +66,7 @@ func RecordKeepers(x *exchange.Exchange) []member.ID {
 
 // IsMajority reports whether this station and those that answered are most of the witnesses.
 func IsMajority(x *exchange.Exchange, answered func(member.ID) bool) bool {
-	witnesses := x.Book.Roster().Witnesses()
+	witnesses := x.Rosters.Roster().Witnesses()
 	needed := quorum.Majority(len(witnesses))
 	return len(slices.DeleteFunc(witnesses, func(id member.ID) bool { return id != x.Self.ID() && !answered(id) })) >= needed
 }
@@ -105,7 +105,7 @@ func Serving(x *exchange.Exchange, methods ...string) bool {
 
 // Succession lists the stations in the order in which they take over as sequencer. A retired one comes last in its own list.
 func Succession(x *exchange.Exchange) []member.ID {
-	return append(x.Book.Roster().Succession(), x.Self.ID())
+	return append(x.Rosters.Roster().Succession(), x.Self.ID())
 }
 
 // Probe makes a call that a station answers at once if it is up, and notes whether it is.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/exchange"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
-	"tidewater/internal/testnet"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/test/testnet"
 )
 
 func must[T any](v T, err error) T {
@@ -25,14 +25,14 @@ func must[T any](v T, err error) T {
 func probeOne(t *testing.T, answer func(context.Context) error) (down bool, err error) {
 	dir, method := t.TempDir(), link.Method{Name: "ping"}
 	founder := must(member.Create(dir, 8))
-	book := must(member.OpenBook(dir, founder.Atlas()))
+	rosters := must(member.OpenRosterStore(dir, founder.Atlas()))
 	station := func() *exchange.Exchange {
 		self, l := must(member.Redeem(must(founder.Invite(member.Station)))), testnet.Listen()
-		x := exchange.New(self, book, link.New(self, book, nil), nil, slog.New(slog.DiscardHandler))
+		x := exchange.New(self, rosters, link.New(self, rosters, nil), nil, slog.New(slog.DiscardHandler))
 		link.HandleCall(x.Node, method, func(ctx context.Context, _ member.Member, _ bool) (bool, error) { return true, answer(ctx) })
 		go x.Node.Serve(l)
 		t.Cleanup(func() { x.Node.Close() })
-		must(book.Merge(must(book.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
+		must(rosters.Merge(must(rosters.Roster().WithStation(self, l.Addr().String(), "", time.Now()))))
 		return x
 	}
 	asker, other := station(), station().Self.ID()

@@ -21,7 +21,7 @@
 //     the list of witnesses and the [Witness.Lives] that its own station knows.
 //  2. Each receiver saves the root durably, and only then calls [Witness.Vote].
 //  3. A witness that has not caught up holds the vote back for up to [VoteWait].
-//     Then it saves its memo and casts a ballot, which counts only if it has caught
+//     Then it saves its restart marker and casts a ballot, which counts only if it has caught
 //     up under the same list of witnesses.
 //  4. The receiver's driver reads its heads after that, lists in [Ballot.Beyond]
 //     those that the root doesn't hold, and replies.
@@ -65,13 +65,13 @@
 // A roster may be old too. So a station that needed every station's answer, or caught up from such
 // stations, must also hear any witness that it comes to know of later, unless it saw that one join: see [Standing.Heard].
 //
-// # The memo
+// # The restart marker
 //
 // If every restart counted as forgetting, a witness could not restart while two
 // others are down. So before each ballot it writes its heads to a [Memo] in volatile
 // storage, which no backup reaches. If its disk holds those heads after a restart,
 // and all else that the driver has acknowledged, the restart was only a pause.
-// A reboot loses the memo, and with it the proof.
+// A reboot loses the restart marker, and with it the proof.
 //
 // # Lives
 //
@@ -83,7 +83,7 @@
 // A witness may vote, lose its disk, and catch up from others that the same vote
 // has yet to reach. One of those is in the vote's majority, and its ballot names
 // the new life, so the tally strikes out the old ballot. And a station may come
-// back to an old disk with a memo that fits it. Those who helped it to catch up
+// back to an old disk with a restart marker that fits it. Those who helped it to catch up
 // in between know of a later life, so its claim to remember is not believed, and
 // it begins a new life as soon as it hears of that one.
 //
@@ -98,7 +98,7 @@
 //   - A root is saved before the ballot on it is cast, and heads are read after the
 //     standing that is claimed for them. So a station that catches up from a voter
 //     either gets the root, or has its new life and witnesses known to that ballot.
-//   - The memo lists a root before any ballot that counts for it leaves the station,
+//   - The restart marker lists a root before any ballot that counts for it leaves the station,
 //     and is erased when a life begins. The driver keeps this true by carrying out
 //     actions in order, and all of one event's before the next event.
 //   - The number of a life, as any running station knows it, never goes down.

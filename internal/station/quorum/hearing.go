@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 const (
@@ -127,7 +127,7 @@ func (w *Witness) endHearing(now time.Duration) {
 	}
 	w.standing.Intact, w.intact = true, true
 	w.retryAt = min(w.retryAt, now+idleRetryInterval)
-	w.saveMemo()
+	w.saveMarker()
 	w.do(EndHearing{CaughtUp: true})
 }
 

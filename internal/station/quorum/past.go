@@ -3,7 +3,7 @@ package quorum
 import (
 	"slices"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 // A Past is what a station knows of the sets of witnesses under which roots may have been fresh.

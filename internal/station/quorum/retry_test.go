@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 )
 
 func TestRetryBeginsTheNextHearingAtOnce(t *testing.T) {
@@ -14,7 +14,7 @@ func TestRetryBeginsTheNextHearingAtOnce(t *testing.T) {
 	asks := func(actions []Action) bool {
 		return slices.ContainsFunc(actions, func(a Action) bool { _, ok := a.(Recall); return ok })
 	}
-	w.Start(0, 1, Memo{}, false)
+	w.Start(0, 1, RestartMarker{}, false)
 	if !asks(w.Tick(0)) || asks(w.Retry(0)) {
 		t.Fatal("there is not exactly one hearing at first")
 	}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/quorum"
 )
 
@@ -110,19 +110,19 @@ func (d *disk) save(roots ...history.Root) {
 	}
 }
 
-// A memo vouches for no disk that has lost a note.
-type memo struct {
-	quorum.Memo
+// A restart marker vouches for no disk that has lost a note.
+type marker struct {
+	quorum.RestartMarker
 	past quorum.Past
 }
 
 type station struct {
 	id member.ID
 	disk
-	memo       memo
-	backupDisk disk
-	backupMemo memo
-	foundOut   bool
+	marker       marker
+	backupDisk   disk
+	backupMarker marker
+	foundOut     bool
 
 	witness *quorum.Witness // nil while it is stopped
 	casts   map[uint64]func(quorum.Ballot)
@@ -197,18 +197,18 @@ func (f *fleet) stationCommand(verb string, s *station, arg string) {
 		config.Restored = func() bool { return s.foundOut }
 		s.witness, s.casts, s.said = quorum.NewWitness(config, f.rosterOf(s)), map[uint64]func(quorum.Ballot){}, ""
 		f.clock += int64(time.Hour)
-		held := reflect.DeepEqual(s.past, s.memo.past) && !slices.ContainsFunc(s.memo.Heads, func(root history.Root) bool { return !s.holds(root) })
-		f.do(s, s.witness.Start(f.now, f.clock, s.memo.Memo, held))
+		held := reflect.DeepEqual(s.past, s.marker.past) && !slices.ContainsFunc(s.marker.Heads, func(root history.Root) bool { return !s.holds(root) })
+		f.do(s, s.witness.Start(f.now, f.clock, s.marker.RestartMarker, held))
 	case "stop":
 		s.witness = nil
 	case "reboot":
-		s.witness, s.memo = nil, memo{}
+		s.witness, s.marker = nil, marker{}
 	case "backup":
-		s.backupDisk, s.backupMemo = s.disk, s.memo
+		s.backupDisk, s.backupMarker = s.disk, s.marker
 	case "restore":
 		s.witness, s.disk = nil, s.backupDisk
 	case "switch-back":
-		s.witness, s.disk, s.memo = nil, s.backupDisk, s.backupMemo
+		s.witness, s.disk, s.marker = nil, s.backupDisk, s.backupMarker
 	case "wipe":
 		s.witness, s.heads, s.past = nil, nil, quorum.Past{}
 	case "find-out":
@@ -305,14 +305,14 @@ func (f *fleet) call(from, to *station, fail func(), serve func(reply func(func(
 func (f *fleet) do(s *station, actions []quorum.Action) {
 	for _, action := range actions {
 		switch a := action.(type) {
-		case quorum.SaveMemo:
-			f.trace(s, "saves a memo of {%s}", digits(a.Memo.Heads...))
-			s.memo, s.foundOut = memo{a.Memo, s.past}, false
-		case quorum.EraseMemo:
+		case quorum.SaveMarker:
+			f.trace(s, "saves a memo of {%s}", digits(a.Marker.Heads...))
+			s.marker, s.foundOut = marker{a.Marker, s.past}, false
+		case quorum.EraseMarker:
 			f.trace(s, "erases its memo")
-			s.memo = memo{}
+			s.marker = marker{}
 		case quorum.SavePast:
-			s.past, s.memo.past = a.Past, a.Past
+			s.past, s.marker.past = a.Past, a.Past
 		case quorum.Recall:
 			f.trace(s, "asks %s", names(a.To))
 			f.recall(s, f.station(a.To), a)

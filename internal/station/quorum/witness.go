@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 )
 
 const (
@@ -60,20 +60,20 @@ func (s Standing) Current(self member.ID, r Roster) bool {
 	return s.Trusts(r) && (slices.Equal(s.Served, r.Witnesses) || !slices.Contains(r.Witnesses, self))
 }
 
-// A Memo is what a station keeps in volatile storage, to prove after a restart that its disk is not an old one.
-type Memo struct {
+// A RestartMarker is what a station keeps in volatile storage, to prove after a restart that its disk is not an old one.
+type RestartMarker struct {
 	Standing Standing
 	Heads    []history.Root
 }
 
-// An Action is something that the driver must do: [SaveMemo], [EraseMemo], [SavePast], [Recall], [EndHearing] or [Cast].
+// An Action is something that the driver must do: [SaveMarker], [EraseMarker], [SavePast], [Recall], [EndHearing] or [Cast].
 type Action interface{ action() }
 
-// SaveMemo replaces the memo. If that fails, the driver must erase the old one.
-type SaveMemo struct{ Memo Memo }
+// SaveMarker replaces the restart marker. If that fails, the driver must erase the old one.
+type SaveMarker struct{ Marker RestartMarker }
 
-// EraseMemo removes the memo.
-type EraseMemo struct{}
+// EraseMarker removes the restart marker.
+type EraseMarker struct{}
 
 // SavePast replaces the past on the disk, durably.
 type SavePast struct{ Past Past }
@@ -96,12 +96,12 @@ type Cast struct {
 	Ballot Ballot
 }
 
-func (SaveMemo) action()   {}
-func (EraseMemo) action()  {}
-func (SavePast) action()   {}
-func (Recall) action()     {}
-func (EndHearing) action() {}
-func (Cast) action()       {}
+func (SaveMarker) action()  {}
+func (EraseMarker) action() {}
+func (SavePast) action()    {}
+func (Recall) action()      {}
+func (EndHearing) action()  {}
+func (Cast) action()        {}
 
 // Config ties a witness to its station. Its functions only read memory.
 type Config struct {
@@ -112,7 +112,7 @@ type Config struct {
 	Heads func() []history.Root
 	// UpFirst returns ids with those that seem to be down or slow moved to the end.
 	UpFirst func(ids []member.ID) []member.ID
-	// Restored, unless it is nil, reports whether the disk is known to be old or empty, where a missing memo only says that it may be.
+	// Restored, unless it is nil, reports whether the disk is known to be old or empty, where a missing restart marker only says that it may be.
 	Restored func() bool
 }
 
@@ -153,15 +153,15 @@ func NewWitness(config Config, roster Roster) *Witness {
 	return &Witness{config: config, roster: roster, past: config.Past, standing: Standing{Lives: Lives{}}}
 }
 
-// Start goes on with the life in the memo if the disk bears it out, and otherwise begins a new life.
-// The memo is zero if there is none, and held says that some head holds each of its heads.
+// Start goes on with the life in the restart marker if the disk bears it out, and otherwise begins a new life.
+// The restart marker is zero if there is none, and held says that some head holds each of its heads.
 //
 // The wall clock, in nanoseconds, numbers new lives. It may be wrong, which costs
 // a hearing, but two starts of a station must not read the very same value.
-func (w *Witness) Start(now time.Duration, clock int64, memo Memo, held bool) []Action {
+func (w *Witness) Start(now time.Duration, clock int64, marker RestartMarker, held bool) []Action {
 	w.clock, w.since, w.retryAt, w.renewAt = clock-int64(now), now, now, now+renewInterval
-	if life := memo.Standing.Lives[w.config.Self]; life != 0 && held {
-		w.standing = memo.Standing.clone()
+	if life := marker.Standing.Lives[w.config.Self]; life != 0 && held {
+		w.standing = marker.Standing.clone()
 	} else {
 		w.beginLife(now, life)
 	}
@@ -199,7 +199,7 @@ func (w *Witness) Meet(now time.Duration, known Lives) []Action {
 func (w *Witness) Welcome(id member.ID) []Action {
 	if w.standing.Heard != nil {
 		w.standing.Heard = sorted(w.standing.Heard, []member.ID{id})
-		w.saveMemo()
+		w.saveMarker()
 	}
 	return w.flush()
 }
@@ -279,7 +279,7 @@ func (w *Witness) beginLife(now time.Duration, after int64) {
 	w.standing.Lives[w.config.Self] = max(w.clock+int64(now), after+lifeGap)
 	w.standing, w.intact, w.since, w.retryAt = Standing{Lives: w.standing.Lives}, false, now, now
 	w.doubt()
-	w.do(EraseMemo{})
+	w.do(EraseMarker{})
 }
 
 // doubt makes the witness catch up again, by a hearing that has yet to begin.
@@ -301,7 +301,7 @@ func (w *Witness) meet(now time.Duration, known Lives) {
 		}
 	}
 	if news {
-		w.saveMemo()
+		w.saveMarker()
 	}
 }
 
@@ -314,7 +314,7 @@ func (w *Witness) castVotes(now time.Duration) {
 			w.standing.Lives[w.config.Self]++
 			w.renewAt = now + renewInterval
 		}
-		w.saveMemo()
+		w.saveMarker()
 		w.do(Cast{vote.id, Ballot{
 			Counts: w.caughtUp && !w.owes() && slices.Equal(vote.witnesses, w.roster.Witnesses),
 			Stuck:  !w.caughtUp && now-w.since > StuckAfter || w.owes(),
@@ -323,10 +323,10 @@ func (w *Witness) castVotes(now time.Duration) {
 	}
 }
 
-// saveMemo does nothing for a station that may have forgotten, as it has nothing to prove.
-func (w *Witness) saveMemo() {
+// saveMarker does nothing for a station that may have forgotten, as it has nothing to prove.
+func (w *Witness) saveMarker() {
 	if w.standing.Intact {
-		w.do(SaveMemo{Memo{w.standing.clone(), w.config.Heads()}})
+		w.do(SaveMarker{RestartMarker{w.standing.clone(), w.config.Heads()}})
 	}
 }
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -17,8 +17,8 @@ const (
 	maxLag = time.Minute
 	// longestCopy is how long a published epoch stays in flight at most. Its rows take up the stations' disks.
 	longestCopy = 3 * time.Minute
-	// mendedPatience is how long a job may take to find a segment that has been made again.
-	mendedPatience = 3 * time.Second
+	// repairedTimeout is how long a job may take to find a segment that has been made again.
+	repairedTimeout = 3 * time.Second
 	// maxPublished bounds the roots that are remembered while some station doesn't catch up.
 	maxPublished = 1024
 	// lagInterval is how often the stations hear of a lag that is longer than this.
@@ -35,10 +35,10 @@ type checkpoint struct {
 	behind     bool       // most stations lag by more than maxLag
 	caughtUpAt epoch.Time // when one of those that do last got somewhere
 
-	uncopied []*flight          // the epochs that made those roots, oldest first
-	names    map[epoch.Name]int // how many of them have each name
-	mending  []*flight          // those of them that are making lost segments again
-	mendedBy epoch.Time         // when the jobs that waited for those should have them
+	uncopied   []*flight          // the epochs that made those roots, oldest first
+	names      map[epoch.Name]int // how many of them have each name
+	repairing  []*flight          // those of them that are making lost segments again
+	repairedBy epoch.Time         // when the jobs that waited for those should have them
 
 	toldLag   epoch.Time
 	toldLagAt epoch.Time
@@ -63,7 +63,7 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 		s.names[f.name]++
 		s.backUpPublished(f)
 	}
-	s.noteMending(flights)
+	s.noteRepairing(flights)
 	for _, st := range s.listed() {
 		s.noteHolds(st, st.holds)
 	}
@@ -77,11 +77,11 @@ func (s *Sequencer) noteHolds(st *station, roots []chunk.Hash) {
 	}
 }
 
-// noteMending looks among some published epochs for those that have lost segments.
-func (s *Sequencer) noteMending(flights []*flight) {
+// noteRepairing looks among some published epochs for those that have lost segments.
+func (s *Sequencer) noteRepairing(flights []*flight) {
 	for _, f := range flights {
-		if (f.remaking() || f.failed() != nil) && !slices.Contains(s.mending, f) {
-			s.mending = append(s.mending, f)
+		if (f.remaking() || f.failed() != nil) && !slices.Contains(s.repairing, f) {
+			s.repairing = append(s.repairing, f)
 		}
 	}
 }
@@ -91,12 +91,12 @@ func (s *Sequencer) tellAll(tell func(*assembler.Assembler)) {
 	for a := range assemblersOf(s.allFlights()) {
 		tell(a)
 	}
-	s.noteMending(s.uncopied)
+	s.noteRepairing(s.uncopied)
 }
 
-// checkMending gives up the published epochs that can't make their segments again. Those are then replayed.
-func (s *Sequencer) checkMending() {
-	for _, f := range slices.Clone(s.mending) {
+// checkRepairing gives up the published epochs that can't make their segments again. Those are then replayed.
+func (s *Sequencer) checkRepairing() {
+	for _, f := range slices.Clone(s.repairing) {
 		if failure := f.failed(); failure != nil {
 			s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
 			s.inquire(f)
@@ -106,11 +106,11 @@ func (s *Sequencer) checkMending() {
 			s.remadeRoot = f.root().Hash
 		}
 	}
-	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.remaking() })
+	s.repairing = slices.DeleteFunc(s.repairing, func(f *flight) bool { return !f.remaking() })
 }
 
 func (s *Sequencer) endPublished(f *flight) {
-	s.mending = slices.DeleteFunc(s.mending, func(other *flight) bool { return other == f })
+	s.repairing = slices.DeleteFunc(s.repairing, func(other *flight) bool { return other == f })
 	if s.names[f.name]--; s.names[f.name] == 0 {
 		delete(s.names, f.name)
 	}

@@ -5,19 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 const (
-	// attachPatience is how long a new sequencer waits for the stations before it cuts an epoch without them.
-	attachPatience = 1500 * time.Millisecond
-	// A station whose stream has broken keeps its jobs for reattachPatience. If most
-	// streams have, the trouble is more likely here, and they keep them for crowdPatience.
-	reattachPatience = time.Second
-	crowdPatience    = 5 * time.Second
+	// attachTimeout is how long a new sequencer waits for the stations before it cuts an epoch without them.
+	attachTimeout = 1500 * time.Millisecond
+	// A station whose stream has broken keeps its jobs for reattachTimeout. If most
+	// streams have, the trouble is more likely here, and they keep them for crowdTimeout.
+	reattachTimeout = time.Second
+	crowdTimeout    = 5 * time.Second
 	// suspectTime is how long a station that has held up a job gets another only if no other custodian can.
 	suspectTime = 2 * time.Minute
 )
@@ -94,7 +94,7 @@ func (f *fleet) Remade(forReplay bool) epoch.Time {
 	return f.wantedRemaking.moved
 }
 
-func (f *fleet) Mending() bool { return f.mends }
+func (f *fleet) Repairing() bool { return f.mends }
 
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
@@ -144,7 +144,7 @@ func (s *Sequencer) Closed(now epoch.Time, id member.ID, silent bool) {
 	if st := s.stations[id]; st != nil && st.attached {
 		st.open, st.attached, st.left = false, false, now
 		if s.attached--; silent {
-			st.left -= reattachPatience
+			st.left -= reattachTimeout
 		}
 	} else if st != nil {
 		st.open = false
@@ -175,7 +175,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 // Those of higher rank are not waited for, as this one leads only because they don't answer.
 func (s *Sequencer) start() bool {
 	below := s.succession[max(slices.Index(s.succession, s.self), 0):]
-	if s.now-s.began < attachPatience && slices.ContainsFunc(below, func(id member.ID) bool { return !s.Up(id) }) {
+	if s.now-s.began < attachTimeout && slices.ContainsFunc(below, func(id member.ID) bool { return !s.Up(id) }) {
 		return false
 	}
 	s.started, s.tip, s.down = true, s.heads[0], nil
@@ -205,11 +205,11 @@ func (s *Sequencer) noteLosses() {
 			up++
 		}
 	}
-	patience := reattachPatience
+	timeout := reattachTimeout
 	if len(missing) > up {
-		patience = crowdPatience
+		timeout = crowdTimeout
 	}
-	missing = slices.DeleteFunc(missing, func(st *station) bool { return s.now-st.left < patience })
+	missing = slices.DeleteFunc(missing, func(st *station) bool { return s.now-st.left < timeout })
 	for _, st := range missing {
 		st.up, s.down = false, nil
 	}

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 func TestTheLargerTheFleetTheMoreStationsAreSpared(t *testing.T) {

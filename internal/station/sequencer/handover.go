@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
@@ -102,7 +102,7 @@ func (s *Sequencer) revive() (revived bool) {
 	for _, f := range s.uncopied {
 		if f.number == 0 {
 			s.flights++
-			f.number, s.mending, revived = s.flights, append(s.mending, f), true
+			f.number, s.repairing, revived = s.flights, append(s.repairing, f), true
 			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.carried, Thorough: true})
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
@@ -111,7 +111,9 @@ func (s *Sequencer) inLanes() []*flight { return slices.Concat(s.small.flights, 
 func (s *Sequencer) inFlight() []*flight { return slices.Concat(s.inVote, s.landed, s.inLanes()) }
 
 // atWork adds the replays, and the published epochs that are making lost segments again.
-func (s *Sequencer) atWork() []*flight { return slices.Concat(s.inFlight(), s.replaying(), s.mending) }
+func (s *Sequencer) atWork() []*flight {
+	return slices.Concat(s.inFlight(), s.replaying(), s.repairing)
+}
 
 // allFlights has all the published epochs that are not yet copied. They may be hundreds.
 func (s *Sequencer) allFlights() []*flight {
@@ -475,14 +477,14 @@ func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	}
 }
 
-// cloggedPatience is how long a small call is kept while epochs fail.
-const cloggedPatience = 20 * time.Second
+// cloggedTimeout is how long a small call is kept while epochs fail.
+const cloggedTimeout = 20 * time.Second
 
 // thinSmallQueue gives back the small calls that have waited too long. If failing calls come faster than halving
 // singles them out, the queue grows without end, and its callers would never hear that they are getting nowhere.
 func (s *Sequencer) thinSmallQueue(failure epoch.Failure) {
 	s.small.queue = slices.DeleteFunc(s.small.queue, func(c *call) bool {
-		late := s.now-c.came > cloggedPatience
+		late := s.now-c.came > cloggedTimeout
 		if late {
 			s.giveBack(c, epoch.Failure{Why: "calls keep failing: " + failure.Why})
 		}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // A station may follow the sequencer and still be unable to do its part: its disk refuses writes, the others
@@ -21,8 +21,8 @@ import (
 // never decides whether a root is right: each is checked as before.
 
 const (
-	// reachPatience is time enough for a station that has just come back, or has missed one ping, to answer the next.
-	reachPatience = 3 * time.Second
+	// reachTimeout is time enough for a station that has just come back, or has missed one ping, to answer the next.
+	reachTimeout = 3 * time.Second
 	// Of up to fewSuspects, one is left out at a time, so that the try which succeeds names the station. Of more, half are.
 	fewSuspects = 6
 	// When nothing has gone wrong for groupTime, half of a group that is left out comes back. The last one does after culpritTime.
@@ -84,7 +84,7 @@ func (s *Sequencer) relent() {
 	}
 }
 
-// pardon gives a station that has a new stream another chance, as it may have been mended. It stays the first suspect.
+// pardon gives a station that has a new stream another chance, as it may have been repaired. It stays the first suspect.
 // The others' work that it may have spoiled goes first, or one that kept opening streams would spoil every try.
 func (s *Sequencer) pardon(id member.ID) {
 	if slices.Equal(s.leftOut, []member.ID{id}) {
@@ -120,7 +120,7 @@ func (s *Sequencer) countMisses() map[member.ID]int {
 // hidden lists the stations that are passed over because they can't be reached.
 func (s *Sequencer) hidden() (ids []member.ID) {
 	for _, st := range s.listed() {
-		if st.unreached > reachPatience {
+		if st.unreached > reachTimeout {
 			ids = append(ids, st.id)
 		}
 	}
@@ -147,9 +147,9 @@ func (f *fleet) whyPassedOver(id member.ID) string {
 		return ""
 	case st.disk != "":
 		return "it can't write: " + st.disk
-	case st.unreached > reachPatience && slices.Contains(f.unreached, id):
+	case st.unreached > reachTimeout && slices.Contains(f.unreached, id):
 		return "the sequencer can't reach it at its address; check its --advertise and its firewall"
-	case st.unreached > reachPatience:
+	case st.unreached > reachTimeout:
 		return "some stations can't reach it at its address; check its --advertise and its firewall"
 	case slices.Contains(f.leftOut, id) && len(f.leftOut) > 1:
 		return fmt.Sprintf("the sums did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // A caller's timeout is renewed only when its lane has moved: a job of one of its epochs has, the sequencer is computing
@@ -122,7 +122,7 @@ func (s *Sequencer) remakings(r *replay) []*remaking {
 // wants reports whether a replay may be of use to the epochs in flight. It is if one of them, or a replay that is, starts from its root or
 // lacks one of its segments. So it is if its root is too new to have been copied, as later versions of its segments are made from those.
 func (s *Sequencer) wants(r *replay) bool {
-	waiting := slices.Concat(s.inLanes(), s.mending)
+	waiting := slices.Concat(s.inLanes(), s.repairing)
 	for _, other := range s.replays {
 		if other.wanted && other.flight != nil {
 			waiting = append(waiting, other.flight)
@@ -159,7 +159,7 @@ func (s *Sequencer) noteReplayed(r *replay) {
 		*k = remaking{moved: s.now}
 	}
 	if r.wanted { // a small epoch's job may be in the middle of a search that began before
-		s.mendedBy, s.mends = s.now+mendedPatience, true
+		s.repairedBy, s.mends = s.now+repairedTimeout, true
 	}
 }
 

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A replay needs nothing that a sequencer remembers: only a root, an older one, and the commits between them.
@@ -75,7 +75,7 @@ func (s *Sequencer) yields(r *replay) bool {
 // holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
 // A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
 func (s *Sequencer) holdsBack(r *replay) bool {
-	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted }) || r.large && !s.hasTurn(r)
+	return slices.ContainsFunc(s.repairing, func(f *flight) bool { return r.large || !f.adopted }) || r.large && !s.hasTurn(r)
 }
 
 // hasTurn reports whether no large replay is running, or is waiting ahead of this one. Without that order, those that

@@ -8,14 +8,14 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
 	"tidewater/internal/station/sequencer"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // TestScenarios runs the files in testdata. Station a leads a fleet of five, and the head is {}.

@@ -64,11 +64,11 @@ package sequencer
 import (
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // A Sequencer is on every station, and does next to nothing unless it leads.
@@ -242,10 +242,10 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	if s.now = now; s.term == nil {
 		return
 	}
-	if s.noteLosses(); len(s.mending) > 0 {
-		s.mendedBy = now + mendedPatience
+	if s.noteLosses(); len(s.repairing) > 0 {
+		s.repairedBy = now + repairedTimeout
 	}
-	s.mends = now < s.mendedBy
+	s.mends = now < s.repairedBy
 	s.noteUnreached()
 	s.relent()
 	s.noteProgress()
@@ -257,7 +257,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.tellAll(func(a *assembler.Assembler) { a.Stalled(now, id) })
 	}
 	s.stalled = nil
-	s.checkMending()
+	s.checkRepairing()
 	s.moveCheckpoint()
 	if s.moved && now-s.told >= progressInterval {
 		s.tellProgress()

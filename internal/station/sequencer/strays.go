@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
 )
 

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
-// stuckPatience is how long the large lane may wait for lost segments before its calls are told. It is long enough
+// stuckTimeout is how long the large lane may wait for lost segments before its calls are told. It is long enough
 // for the loss of a builder to be noticed, because a boat that is told soon takes its call to another station.
-const stuckPatience = 10 * time.Second
+const stuckTimeout = 10 * time.Second
 
 // stuck is whether the large lane is only waiting for segments that nobody is making again, or for copies that nobody is making.
 type stuck struct {
@@ -21,16 +21,16 @@ type stuck struct {
 // noteStuck is called at each tick, and tells the stations of any change.
 func (s *Sequencer) noteStuck() {
 	why := s.large.lacks()
-	if s.awaitsCopies() && s.now-s.caughtUpAt > stuckPatience {
+	if s.awaitsCopies() && s.now-s.caughtUpAt > stuckTimeout {
 		why = "most stations have not copied their shares of the last roots, and are not getting on with it"
 	}
-	if k := s.wantedRemaking; s.now-k.moved <= stuckPatience && k.moved > 0 && !k.void {
+	if k := s.wantedRemaking; s.now-k.moved <= stuckTimeout && k.moved > 0 && !k.void {
 		why = "" // they are being made again
 	}
 	if why != "" {
 		s.stuck.waited += epoch.TickInterval
 	}
-	if s.stuck.waited <= stuckPatience+member.Slack(s.Size()) {
+	if s.stuck.waited <= stuckTimeout+member.Slack(s.Size()) {
 		why = ""
 	}
 	if (why == "") != (s.stuck.why == "") {

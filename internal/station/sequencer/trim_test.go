@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/prolly"
-	"tidewater/internal/settle"
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
+	"tidewater/internal/store/prolly"
 )
 
 func TestAnAnswerListsNoMoreIDsOfConflictsThanFit(t *testing.T) {

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"slices"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 )
 
 // takeTurns reorders the large calls that wait, so that each station's first comes before any station's second.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
+	"tidewater/test/knownbug"
 )
 
 // Each try moves once, just within the calls' timeout, and then fails for a segment that is lost.

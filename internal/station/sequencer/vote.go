@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
 const (
-	// freshPatience is how long a call is held back for a root that the witnesses
+	// freshTimeout is how long a call is held back for a root that the witnesses
 	// will call fresh, when they can be reached but aren't satisfied yet.
-	freshPatience = 10 * time.Second
+	freshTimeout = 10 * time.Second
 	// votePause is the time between two votes on one root for the same calls.
 	votePause = 250 * time.Millisecond
 )
@@ -72,7 +72,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {
-			c.staleAt = now + freshPatience
+			c.staleAt = now + freshTimeout
 		}
 		switch {
 		case !e.Safe:

@@ -3,7 +3,7 @@ package shore
 import (
 	"slices"
 
-	"tidewater/internal/member"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 

@@ -24,13 +24,13 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/intake"
 	"tidewater/internal/station/owner"
 	"tidewater/internal/station/sequencer"
+	"tidewater/internal/store/chunk"
 )
 
 // A Machine is one station's part in settling. It is not safe for concurrent use.
@@ -155,14 +155,14 @@ func (m *Machine) tell(up epoch.Up) {
 // askReplay passes the station's request on, if it has a stream of its own to the sequencer.
 func (m *Machine) askReplay() { m.tell(epoch.Up{Replay: m.replay}) }
 
-// relayPatience outlasts the moment in which a station relays to a lost sequencer, through one that has yet to notice the loss.
-const relayPatience = 2 * time.Second
+// relayTimeout outlasts the moment in which a station relays to a lost sequencer, through one that has yet to notice the loss.
+const relayTimeout = 2 * time.Second
 
 // giveUpReplay ends the request of a station that goes on using a relay. That carries only offers, and other custodians will ask too.
 func (m *Machine) giveUpReplay(now epoch.Time) {
 	if direct, _ := m.intake.Following(); direct == m.Sequencer() {
 		m.directAt = now
-	} else if m.replay != nil && now-m.directAt > relayPatience {
+	} else if m.replay != nil && now-m.directAt > relayTimeout {
 		m.out.Do(epoch.Replayed{Root: m.replay.Root.Hash, Err: "this station has no stream of its own to the sequencer"})
 		m.replay = nil
 	}

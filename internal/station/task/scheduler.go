@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/op"
+	"tidewater/internal/base/op"
 )
 
 // longestPause bounds how long a step of large work waits for small work, so that it goes on under any load.

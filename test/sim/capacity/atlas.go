@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // An atlas is only the sizes of its segments, which never change. A quarter of them are

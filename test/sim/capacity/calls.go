@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"tidewater/internal/history"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
 )
 

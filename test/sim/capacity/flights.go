@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/prolly"
 )
 
 // A flight is the counts of one epoch.

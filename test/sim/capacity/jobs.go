@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/prolly"
 )
 
 // A job fetches, pulls and builds as one of package station does, but only counts.

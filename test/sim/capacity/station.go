@@ -3,11 +3,11 @@ package main
 import (
 	"fmt"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
-	"tidewater/internal/member"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/shore"
+	"tidewater/internal/store/chunk"
 )
 
 // A station carries out the actions of the product's state machines, and charges its machine for them.

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/editblock"
-	"tidewater/internal/exchange"
-	commits "tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/record"
+	"tidewater/internal/model/editblock"
+	commits "tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 	"tidewater/tools/checker/history"
 )
 
@@ -214,7 +214,7 @@ func (t *thief) swap(ctx context.Context, to link.Target, chain []draft) {
 		return
 	}
 	defer s.Close()
-	s.Queue(map[string]any{"Holdings": map[string]any{"Head": t.empty(), "Carried": nil}, "Roster": t.book.Roster().Encode()})
+	s.Queue(map[string]any{"Holdings": map[string]any{"Head": t.empty(), "Carried": nil}, "Roster": t.rosters.Roster().Encode()})
 	var runs []commits.Info
 	for _, d := range chain {
 		runs = append(runs, d.info())

@@ -10,11 +10,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
-	commits "tidewater/internal/history"
-	"tidewater/internal/link"
+	commits "tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/store/chunk"
 )
 
 // This file attacks the copies that custodians fetch in the background, and the replays that stand in for them.
@@ -169,7 +169,7 @@ func (t *thief) mislead(ctx context.Context, built []exchange.Built) {
 		hints = append(hints, exchange.Built{Station: t.self.ID(), Anchors: b.Anchors})
 	}
 	nowhere := chunk.Sum(noise(8))
-	vote := map[string]any{"Root": commits.Root{}, "Pedigree": commits.Pedigree{}, "Frames": nil, "Witnesses": nil, "Lives": nil,
+	vote := map[string]any{"Root": commits.Root{}, "Pedigree": commits.AncestrySummary{}, "Frames": nil, "Witnesses": nil, "Lives": nil,
 		"Copies": copyNews{hints, []commits.Root{commits.NewRoot(t.self.SegmentBits(), nowhere, nowhere)}}}
 	var wg sync.WaitGroup
 	for _, station := range t.stations() {

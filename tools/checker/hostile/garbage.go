@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 

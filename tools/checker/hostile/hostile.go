@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
-	commits "tidewater/internal/history"
-	"tidewater/internal/link"
-	"tidewater/internal/member"
+	commits "tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/tools/checker/history"
 )
 
@@ -40,9 +40,9 @@ type Tally map[string]int
 
 type thief struct {
 	Options
-	self *member.Identity
-	book *member.Book
-	node *link.Node
+	self    *member.Identity
+	rosters *member.RosterStore
+	node    *link.Node
 
 	mu      sync.Mutex
 	tally   Tally
@@ -58,7 +58,7 @@ func Run(ctx context.Context, o Options, ready func()) (Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	book, err := member.OpenBook(o.Dir, self.Atlas())
+	rosters, err := member.OpenRosterStore(o.Dir, self.Atlas())
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func Run(ctx context.Context, o Options, ready func()) (Tally, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &thief{Options: o, self: self, book: book, node: link.New(self, book, slog.New(slog.DiscardHandler)), tally: Tally{}}
+	t := &thief{Options: o, self: self, rosters: rosters, node: link.New(self, rosters, slog.New(slog.DiscardHandler)), tally: Tally{}}
 	t.answerAll()
 	var wg sync.WaitGroup
 	var served error
@@ -117,7 +117,7 @@ func (t *thief) count(what string) {
 }
 
 func (t *thief) stations() (others []link.Target) {
-	for _, s := range t.book.Roster().Stations() {
+	for _, s := range t.rosters.Roster().Stations() {
 		if s.ID != t.self.ID() {
 			others = append(others, link.Target{ID: s.ID, Addr: s.Addr})
 		}

@@ -1,0 +1,9 @@
+package version_test
+
+import (
+	"testing"
+
+	"tidewater/test/testnet"
+)
+
+func TestMain(m *testing.M) { testnet.OwnCache{M: m}.Run() }

@@ -1,0 +1,144 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// maxTraced bounds the commits that are read to find the value before one conflict.
+const maxTraced = 256
+
+var errNoAncestor = errors.New("the values don't come from one value")
+
+// ValueBefore returns, as JSON, the one value from which all of a conflict's values were made: null if the field had
+// none. It returns nil if that can't be reached, or there is no such value, as when one side is an import over the other.
+func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (before []byte) {
+	if len(c.Values) > maxTraced || slices.ContainsFunc(c.Values, func(v record.Value) bool { return v.Displaced }) {
+		return nil
+	}
+	ctx = fetch.AsBestEffort(ctx, nil) // that a parent is collected says nothing of the caller's root
+	if spare := op.Spare(ctx, importTimeout); spare > 0 {
+		ctx = op.WithTimeout(ctx, spare)
+	} else {
+		ctx = Offline(ctx)
+	}
+	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
+	pasts := make([]*history.Past, len(c.Values))
+	for i, v := range c.Values {
+		parent, _, err := t.parent(ctx, v.Dot)
+		if err != nil {
+			return nil
+		}
+		pasts[i] = history.NewPast(ctx, db.reader, parent)
+	}
+	// Each side is followed back to the first values that another had seen. Those must all be the same.
+	for side, v := range c.Values {
+		others, seen := slices.Delete(slices.Clone(pasts), side, side+1), map[record.Dot]bool{}
+		for todo := []record.Dot{v.Dot}; len(todo) > 0; todo = todo[1:] {
+			replaced, err := t.replaced(ctx, todo[0])
+			if err != nil {
+				return nil
+			}
+			for _, old := range replaced {
+				switch shared := slices.ContainsFunc(others, func(p *history.Past) bool { return p.Has(old.Dot) }); {
+				case shared && before != nil && !bytes.Equal(before, old.JSON):
+					return nil
+				case shared:
+					before = old.JSON
+				case !seen[old.Dot]:
+					seen[old.Dot], todo = true, append(todo, old.Dot)
+				}
+			}
+		}
+	}
+	if slices.ContainsFunc(pasts, func(p *history.Past) bool { return p.Err() != nil }) {
+		return nil
+	}
+	return before
+}
+
+// A fieldTracer follows one field of one record back.
+type fieldTracer struct {
+	db     *DB
+	key    []byte
+	field  string
+	traced int
+}
+
+// parent returns the parent of a dot's commit, and the run that has that commit.
+func (t *fieldTracer) parent(ctx context.Context, d record.Dot) (history.Version, history.Info, error) {
+	run, info, err := runOf(ctx, t.db, d)
+	switch {
+	case err != nil:
+		return history.Version{}, info, err
+	case run.Commits[d.Seq-run.First].Time != d.Time:
+		return history.Version{}, info, errOtherBranch
+	case d.Seq == run.First:
+		return run.Parent, info, nil
+	}
+	before, err := t.tip(ctx, info, d.Seq-1)
+	return run.Parent.With(before), info, err
+}
+
+func (t *fieldTracer) tip(ctx context.Context, info history.Info, seq uint64) (history.Tip, error) {
+	run, hashes, err := t.db.merger.Commits(ctx, info)
+	if err != nil {
+		return history.Tip{}, err
+	}
+	return history.Tip{Writer: run.Writer(), Seq: seq, Hash: hashes[seq-run.First]}, nil
+}
+
+// replaced returns the values that a dot's commit wrote over. If there were none it returns a null, with the zero dot, which every past has.
+func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Value, error) {
+	if t.traced++; t.traced > maxTraced {
+		return nil, errNoAncestor
+	}
+	parent, run, err := t.parent(ctx, d)
+	if err == nil {
+		parent, err = t.db.Trusted(ctx, parent)
+	}
+	if err != nil {
+		return nil, err
+	}
+	before, err := t.values(ctx, parent)
+	if err != nil || len(before) == 0 {
+		return []record.Value{{JSON: []byte("null")}}, err
+	}
+	// An import that leaves values standing was not made from them. To tell takes the commit's edits, so only lists, which may be combined, pay for it.
+	if !slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' }) {
+		return before, nil
+	}
+	tip, err := t.tip(ctx, run, d.Seq)
+	if err != nil {
+		return nil, err
+	}
+	after, err := t.values(ctx, parent.With(tip))
+	if err == nil && slices.ContainsFunc(after, func(v record.Value) bool { return v.Displaced }) {
+		err = errNoAncestor
+	}
+	return before, err
+}
+
+func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {
+	states, err := t.db.wholeStates(ctx, version, prolly.Keys{t.key})
+	if err != nil {
+		return nil, err
+	} else if states[0].Crowded() {
+		return nil, errNoAncestor
+	}
+	for _, field := range states[0].Values() {
+		if field.Field == t.field && (states[0].Live() || t.field == record.DeletedField) {
+			return field.Values, nil
+		}
+	}
+	return nil, nil
+}

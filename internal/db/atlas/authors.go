@@ -1,0 +1,191 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
+const authorPrefix = "author/"
+
+// Authors says which member each writer is, for the length of one operation. A root doesn't
+// tell, but every run of the writer does. It is safe for concurrent use.
+type Authors struct {
+	db    *DB
+	known sync.Map    // record.Writer → func() member.Member
+	blind atomic.Bool // a lookup has waited in vain, so no other will wait
+}
+
+// NewAuthors returns the authors of db's writers.
+func NewAuthors(db *DB) *Authors { return &Authors{db: db} }
+
+// Of returns the member who made a dot, or the zero Member if that can't be found out.
+func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
+	answer, ok := a.known.Load(d.Writer)
+	if !ok {
+		answer, _ = a.known.LoadOrStore(d.Writer, sync.OnceValue(func() member.Member {
+			if a.blind.Load() {
+				ctx = Offline(ctx)
+			}
+			credential, err := a.credential(op.Within(ctx, importTimeout), d)
+			if err != nil {
+				a.blind.Store(true)
+			}
+			return member.Claimed(credential)
+		}))
+	}
+	return answer.(func() member.Member)()
+}
+
+func (a *Authors) credential(ctx context.Context, d record.Dot) ([]byte, error) {
+	db := a.db
+	if s, open := db.snapshot(); db.cfg.Signer != nil && (d.Writer == s.Own.Tip.Writer || open != nil && d.Writer == open.info.Writer) {
+		return db.cfg.Signer.Credential(), nil
+	}
+	if credential, ok, _ := history.ReadMeta[[]byte](db.store, authorPrefix+d.Writer.String()); ok {
+		return credential, nil
+	}
+	run, _, err := runOf(ctx, db, d)
+	if err != nil {
+		return nil, err
+	}
+	var b chunk.Batch
+	b.Set(authorPrefix+d.Writer.String(), history.Marshal(run.Credential))
+	_ = db.store.Apply(&b) // it can be looked up again
+	return run.Credential, nil
+}
+
+// runOf returns the run that has the commit of a dot, without its edits.
+func runOf(ctx context.Context, db *DB, d record.Dot) (*history.Run, history.Info, error) {
+	runs, err := db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+	if err != nil || len(runs) == 0 {
+		return nil, history.Info{}, cmp.Or(err, op.ErrUnreachable)
+	}
+	run, err := db.loadRun(ctx, runs[0])
+	if err == nil && (run.Writer() != d.Writer || d.Seq < run.First || d.Seq > run.Last()) {
+		err = op.Unreachable("no peer in reach has commit %d of writer %s", d.Seq, d.Writer)
+	}
+	if err == nil {
+		err = db.cfg.Authorize(run)
+	}
+	return run, runs[0], err
+}
+
+// IsOwn reports whether this peer is known to have made a dot.
+func (a *Authors) IsOwn(ctx context.Context, d record.Dot) bool {
+	return a.db.cfg.Signer != nil && a.Of(ctx, d).ID == a.db.cfg.Signer.PublicKey()
+}
+
+// learnedAtOnce bounds what Learn adds to a port call.
+const learnedAtOnce = 64
+
+// Learn looks up the newest of the head's writers whose members this peer doesn't know yet.
+func (a *Authors) Learn(ctx context.Context) {
+	tips, _ := a.db.LogTips(ctx, a.db.Head())
+	slices.SortFunc(tips, func(a, b history.Tip) int { return bytes.Compare(b.Writer[:], a.Writer[:]) }) // a writer starts with its day
+	tips = slices.DeleteFunc(tips, func(t history.Tip) bool {
+		_, known, _ := a.db.store.Meta(authorPrefix + t.Writer.String())
+		return known
+	})
+	var wg sync.WaitGroup
+	for _, t := range tips[:min(len(tips), learnedAtOnce)] {
+		wg.Go(func() { a.Of(ctx, record.Dot{Writer: t.Writer, Seq: t.Seq}) })
+	}
+	wg.Wait()
+}
+
+// manyRecords is how many records of other members a commit that asks first may not delete or replace.
+const manyRecords = 10
+
+// ErrUnconfirmed matches the refusal of such a commit.
+var ErrUnconfirmed = errors.New("nothing was written")
+
+type askKey struct{}
+
+// AskFirst returns a context under which a commit or an import fails with ErrUnconfirmed
+// if it would delete or replace many records that other members have written to.
+func AskFirst(ctx context.Context) context.Context { return context.WithValue(ctx, askKey{}, true) }
+
+type unconfirmed struct{ error }
+
+func (u unconfirmed) Unwrap() []error { return []error{u.error, ErrUnconfirmed} }
+
+// askFirst does what AskFirst says. Records that are out of reach aren't counted.
+func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) error {
+	if ctx.Value(askKey{}) == nil || in.edits < manyRecords {
+		return nil
+	}
+	ctx = op.Within(ctx, importTimeout)
+	v, err := db.view(ctx, parent)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	v.piecemeal = true
+	var batch []record.Edit
+	var size int
+	authors, counts := NewAuthors(db), map[record.Op]int{}
+	countSome := func(batch []record.Edit) error {
+		slices.SortFunc(batch, func(a, b record.Edit) int { return bytes.Compare(a.ID, b.ID) })
+		keys := make(prolly.Keys, len(batch))
+		for i, e := range batch {
+			keys[i] = index.DocKey(nil, e.ID)
+		}
+		states, err := v.states(ctx, keys)
+		if errors.Is(err, op.ErrUnreachable) {
+			ctx = Offline(ctx)
+			states, _, err = v.heldStates(ctx, keys)
+		}
+		for i, state := range states {
+			others := false
+			if state.Live() && (batch[i].Op == record.Delete || !bytes.Equal(state.AppendShown(nil), batch[i].Fields)) {
+				state.Dots(func(d record.Dot) { others = others || !authors.IsOwn(ctx, d) })
+			}
+			if others {
+				counts[batch[i].Op]++
+			}
+		}
+		return err
+	}
+	count := func() error {
+		full := batch
+		batch, size = nil, 0
+		return inPieces(full, countSome)
+	}
+	err = in.each(func(e record.Edit) error {
+		if e.Op == record.Put || e.Op == record.Delete {
+			batch, size = append(batch, e.Clone()), size+e.Size()
+		}
+		if len(batch) < lookupKeys && size < lookupBytes {
+			return nil
+		}
+		return count()
+	})
+	deleted, replaced := 0, 0
+	if err == nil {
+		err = count()
+		deleted, replaced = counts[record.Delete], counts[record.Put]
+	}
+	switch {
+	case err != nil || deleted+replaced < manyRecords:
+		return err
+	case replaced == 0:
+		return unconfirmed{op.BadInput("this deletes %d records that other members have written", deleted)}
+	case deleted == 0:
+		return unconfirmed{op.BadInput("this replaces %d records that other members have written", replaced)}
+	}
+	return unconfirmed{op.BadInput("this deletes %d and replaces %d records that other members have written", deleted, replaced)}
+}

@@ -1,0 +1,166 @@
+package atlas
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+)
+
+// A season is one random history of honest boats, some of which go on as one writer, and of two
+// stations that seldom meet. Each commit puts a record of its own, so a root shows which it holds.
+type season struct {
+	t        *testing.T
+	seed     uint64
+	rng      *rand.Rand
+	stations []*peer
+	boats    []*peer
+	past     map[string][]string // of each commit
+	shown    map[*peer][]string  // by its head
+	roots    []history.Version
+	tally    map[string]int
+}
+
+func (v *season) fail(format string, args ...any) {
+	v.t.Helper()
+	v.t.Fatalf("seed %d: %s", v.seed, fmt.Sprintf(format, args...))
+}
+
+// holds returns the commits of a version, and checks that it has their ancestors and all the wanted ones.
+func (v *season) holds(p *peer, version history.Version, want []string) []string {
+	v.t.Helper()
+	held := slices.Sorted(maps.Keys(p.all(version)))
+	for _, id := range held {
+		want = slices.Concat(want, v.past[id])
+	}
+	for _, id := range want {
+		if !slices.Contains(held, id) {
+			v.fail("a root has %q without %s", held, id)
+		}
+	}
+	return held
+}
+
+func (v *season) look(p *peer, more ...string) {
+	v.t.Helper()
+	v.shown[p] = v.holds(p, p.Head(), slices.Concat(v.shown[p], more))
+	v.roots = append(v.roots, p.Head())
+}
+
+// refused reports whether a call was put off until a later sync. Any other failure ends the test.
+func (v *season) refused(err error) bool {
+	v.t.Helper()
+	if err != nil && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, ErrDiverged) && !errors.Is(err, ErrForked) {
+		v.fail("%v", err)
+	}
+	return err != nil
+}
+
+func (v *season) commit(p *peer, on *history.Version) {
+	id, past := fmt.Sprint("c", len(v.past)), v.shown[p]
+	if on != nil {
+		past = v.holds(p, *on, nil)
+	}
+	if _, err := p.Commit(ctx, lines(put(id, "")), on, ""); v.refused(err) {
+		v.tally["refused commits"]++
+		return
+	}
+	if v.past[id] = past; len(p.Head().Bases) > 1 {
+		v.tally["heads with two bases"]++
+	}
+	check(v.t, p.Seal())
+	v.look(p, id)
+}
+
+// call settles all that a boat has at a station.
+func (v *season) call(boat, station *peer) {
+	h := boat.Holdings()
+	versions := []history.Version{station.Head(), h.Head, {Tips: h.Carried}}
+	_, parts, err := boat.Outgoing(ctx)
+	check(v.t, err)
+	for _, p := range parts {
+		versions = append(versions, history.Version{Bases: p.Parent.Bases})
+	}
+	root, err := station.Merge(ctx, versions...)
+	if err != nil && len(h.Carried) > 0 { // they may build on what only the other station has
+		root, err = station.Merge(ctx, append(versions, v.stations[0].Head(), v.stations[1].Head())...)
+	}
+	if err != nil {
+		v.fail("settle: %v", err)
+	}
+	check(v.t, errors.Join(station.Advance(ctx, root), boat.Advance(ctx, root)))
+	v.look(boat)
+}
+
+func (v *season) step() {
+	boat, other := pick(v.rng, v.boats), pick(v.rng, v.boats)
+	switch n := v.rng.IntN(20); {
+	case n < 7:
+		v.commit(boat, nil)
+	case n < 10 && boat != other: // as a clone would, the other goes on as this boat's writer
+		if on := boat.Head(); boat.state.Own.Tip.Seq > 0 {
+			other.state.Own, other.continuity.last = boat.state.Own, boat.state.Own.Tip
+			v.commit(other, &on)
+		}
+	case n < 13:
+		v.commit(boat, new(pick(v.rng, v.roots)))
+	case n < 16 && boat != other:
+		other.offline.Store(v.rng.IntN(2) == 0)
+		swap(boat, other)
+		other.offline.Store(false)
+		v.tally["carried"] += len(other.Holdings().Carried)
+		v.look(other)
+		// What it was given reaches the shore, even if the giver never does.
+		if v.rng.IntN(3) == 0 {
+			v.call(other, pick(v.rng, v.stations))
+			v.look(other, v.pending(boat)...)
+		}
+	case n < 19:
+		v.call(boat, v.stations[slices.Index(v.boats, boat)%2])
+	default:
+		boat.restart()
+		v.look(boat)
+	}
+}
+
+// pending returns the commits of a boat's head that its bases lack.
+func (v *season) pending(p *peer) []string {
+	settled := p.all(history.Version{Bases: p.Head().Bases})
+	return slices.DeleteFunc(slices.Clone(v.shown[p]), func(id string) bool { return settled[id] != "" })
+}
+
+func TestRandomClones(t *testing.T) {
+	sea, tally := newSea(t, 2), map[string]int{}
+	for n := range uint64(max(sample(60), 6)) {
+		v := &season{t: t, seed: *firstSeed + n, past: map[string][]string{}, shown: map[*peer][]string{}, tally: tally}
+		v.rng, v.stations = rand.New(rand.NewPCG(v.seed, 0)), []*peer{sea.add(), sea.add()}
+		for range 4 {
+			boat := sea.unstarted(vfs.NewMem())
+			boat.cfg.Signer = newSigner(0)
+			check(t, boat.start())
+			v.boats = append(v.boats, boat)
+		}
+		v.look(v.boats[0])
+		for range 60 {
+			v.step()
+		}
+		for _, boat := range v.boats {
+			v.call(boat, v.stations[0])
+		}
+		v.holds(v.stations[0], v.stations[0].Head(), slices.Collect(maps.Keys(v.past)))
+		sea.close()
+	}
+	t.Log(tally)
+	for _, what := range []string{"refused commits", "heads with two bases", "carried"} {
+		if tally[what] == 0 {
+			t.Errorf("the histories had no %s, so they show little", what)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package atlas
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater/internal/model/history"
+)
+
+// continuity decides whether a writer may be continued. A folder can't tell by
+// itself that it is a copy or a restored backup, and reusing a commit number
+// would lose edits. So the writer's last commit is also noted outside the
+// folder, in storage that no backup holds. Only one folder can claim the note;
+// any other, and every folder after a reboot, starts a new writer.
+//
+// A note is an empty file, named by the writer and the commit. To claim it is
+// to remove it, which succeeds for one process only and waits for none.
+//
+// Any failure here just costs a new writer, so none is reported.
+type continuity struct {
+	dir  string
+	last history.Tip // stands in for the note where there is no dir
+}
+
+// VolatileDir returns this user's folder for notes, or "" if the system has no volatile storage.
+func VolatileDir() string {
+	const memory = "/dev/shm"
+	if info, err := os.Stat(memory); err != nil || !info.IsDir() {
+		return ""
+	}
+	return filepath.Join(memory, fmt.Sprint("tidewater-", os.Getuid()))
+}
+
+func (c *continuity) path(t history.Tip) string {
+	return filepath.Join(c.dir, t.Writer.String()+"-"+t.Hash.String())
+}
+
+// claim reports whether t is its writer's last commit anywhere. Until note is
+// called, no later claim succeeds.
+func (c *continuity) claim(t history.Tip) bool {
+	if c.dir == "" {
+		last := c.last
+		c.last = history.Tip{}
+		return last == t
+	}
+	return os.Remove(c.path(t)) == nil
+}
+
+// holds reports whether a claim of t would succeed, where that can be told without making it.
+func (c *continuity) holds(t history.Tip) bool {
+	if c.dir == "" {
+		return false
+	}
+	_, err := os.Stat(c.path(t))
+	return err == nil
+}
+
+// note records t, which is on disk, as its writer's last commit.
+func (c *continuity) note(t history.Tip) {
+	c.last = t
+	c.create(c.path(t))
+}
+
+func (c *continuity) create(path string) {
+	if c.dir != "" && os.WriteFile(path, nil, 0o600) != nil && os.MkdirAll(c.dir, 0o700) == nil {
+		_ = os.WriteFile(path, nil, 0o600)
+	}
+}
+
+const failedSuffix = ".failed"
+
+// noteFailed records that t was not saved, where a disk that takes no more writes may have it all the same.
+func (c *continuity) noteFailed(t history.Tip) { c.create(c.path(t) + failedSuffix) }
+
+func (c *continuity) hasFailed(t history.Tip) bool {
+	if c.dir == "" {
+		return false
+	}
+	_, err := os.Stat(c.path(t) + failedSuffix)
+	return err == nil
+}
+
+const (
+	noteLife     = 21 * 24 * time.Hour
+	tidyInterval = 24 * time.Hour
+)
+
+// tidy removes the notes of folders that were deleted, or haven't written for
+// weeks. Every command calls it, so it mostly just sees when that was last done.
+func (c *continuity) tidy(now time.Time) {
+	if c.dir == "" {
+		return
+	}
+	stamp := filepath.Join(c.dir, "tidied")
+	if info, err := os.Stat(stamp); err == nil && now.Sub(info.ModTime()).Abs() < tidyInterval {
+		return
+	}
+	notes, _ := os.ReadDir(c.dir)
+	for _, note := range notes {
+		if info, err := note.Info(); err == nil && now.Sub(info.ModTime()) > noteLife {
+			_ = os.Remove(filepath.Join(c.dir, note.Name()))
+		}
+	}
+	_ = os.WriteFile(stamp, nil, 0o600)
+}

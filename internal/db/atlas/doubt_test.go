@@ -1,0 +1,182 @@
+package atlas
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/store/chunk"
+)
+
+// A crampedDisk takes all but the last byte of the first write that would make one kind of file longer, and then no more.
+type crampedDisk struct {
+	vfs.FS
+	suffix       string
+	copyOnWrite  bool // so that not even an overwrite fits
+	doomed, full atomic.Bool
+}
+
+type crampedFile struct {
+	vfs.File
+	disk *crampedDisk
+	name string
+}
+
+func (d *crampedDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.full.Load() {
+		return nil, syscall.ENOSPC
+	}
+	f, err := d.FS.Create(name, c)
+	return crampedFile{f, d, name}, err
+}
+
+func (d *crampedDisk) OpenReadWrite(name string, c vfs.DiskWriteCategory, o ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, c, o...)
+	return crampedFile{f, d, name}, err
+}
+
+func (f crampedFile) WriteAt(b []byte, at int64) (int, error) {
+	fits := int(must(f.Stat()).Size() - at)
+	switch {
+	case f.disk.full.Load() && f.disk.copyOnWrite:
+		return 0, syscall.ENOSPC
+	case len(b) <= fits:
+		return f.File.WriteAt(b, at)
+	case strings.HasSuffix(f.name, f.disk.suffix) && f.disk.doomed.CompareAndSwap(true, false):
+		f.disk.full.Store(true)
+		fits = len(b) - 1
+	case !f.disk.full.Load():
+		return f.File.WriteAt(b, at)
+	}
+	n, _ := f.File.WriteAt(b[:max(fits, 0)], at)
+	return n, syscall.ENOSPC
+}
+
+func TestACommitThatAFullDiskRefusedIsGoneOrSaysSo(t *testing.T) {
+	for suffix, fields := range map[string]string{".journal": "", ".pack": `"x":"` + strings.Repeat("x", smallCommitBytes) + `"`} {
+		for _, copyOnWrite := range []bool{false, true} {
+			disk := &crampedDisk{FS: vfs.NewMem(), suffix: suffix, copyOnWrite: copyOnWrite}
+			s := newSea(t, 4)
+			s.add()
+			boat := s.unstarted(disk)
+			check(t, boat.start())
+			disk.doomed.Store(true)
+			_, err := boat.Commit(ctx, lines(put("a", fields)), nil, "")
+			if !errors.Is(err, chunk.ErrDiskFull) {
+				t.Fatalf("the %s file gave %v", suffix, err)
+			}
+			boat.stop()
+			disk.full.Store(false)
+			boat.restart()
+			if says := strings.Contains(err.Error(), "could not be taken back"); says != copyOnWrite || !says && len(boat.all(boat.Head())) > 0 {
+				t.Errorf("the commit gave %q, and the head has %d records", err, len(boat.all(boat.Head())))
+			}
+		}
+	}
+}
+
+func TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
+	for earlier := range 2 {
+		var doomed, dead atomic.Bool
+		s := newSea(t, 4)
+		s.add()
+		boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if doomed.Load() && o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, ".journal") {
+				dead.Store(true)
+			}
+			if dead.Load() && o.Kind != errorfs.OpFileClose {
+				return &fs.PathError{Op: "use", Path: o.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		boat.cfg.NoteDir = t.TempDir()
+		check(t, boat.start())
+		for range earlier {
+			boat.commit(put("saved", ""))
+		}
+		head := boat.Head()
+		doomed.Store(true)
+		if _, err := boat.Commit(ctx, lines(put("a", "")), nil, ""); err == nil {
+			t.Fatal("the disk did not fail")
+		}
+		boat.stop()
+		doomed.Store(false)
+		dead.Store(false)
+		for _, notes := range []string{boat.cfg.NoteDir, t.TempDir()} { // a restart, and then a reboot
+			boat.cfg.NoteDir = notes
+			if boat.restart(); !boat.Head().Equal(head) || len(boat.all(head)) != earlier || len(boat.store.Lost()) > 0 {
+				t.Errorf("the head has %v, and the losses are %q", boat.all(boat.Head()), boat.store.Lost())
+			}
+		}
+	}
+}
+
+// A fillingDisk has only its reserve left once it is full.
+type fillingDisk struct {
+	vfs.FS
+	full atomic.Bool
+}
+
+func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
+}
+
+func TestAnotherBoatsIdleRootsTakeNoneOfTheReserve(t *testing.T) {
+	disk := &fillingDisk{FS: vfs.NewMem()}
+	p := newSea(t, 4).unstarted(disk)
+	check(t, p.start())
+	disk.full.Store(true)
+	if err := p.HearIdleRoots([]chunk.Hash{{1}}); !errors.Is(err, chunk.ErrDiskFull) || len(p.UntoldRoots()) > 0 {
+		t.Errorf("it gives %v, and carries %d roots", err, len(p.UntoldRoots()))
+	}
+}
+
+func TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
+	for _, first := range []string{"its user", "another user"} { // to open the folder again
+		var doomed, dead atomic.Bool
+		s := newSea(t, 4)
+		s.add()
+		boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if doomed.Load() && o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, ".pack") {
+				dead.Store(true)
+			}
+			if dead.Load() && o.Kind != errorfs.OpFileClose {
+				return &fs.PathError{Op: "use", Path: o.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		notes, large := t.TempDir(), `"x":"`+strings.Repeat("x", smallCommitBytes)+`"`
+		boat.cfg.NoteDir = notes
+		check(t, boat.start())
+		boat.commit(put("saved", large))
+		doomed.Store(true)
+		if _, err := boat.Commit(ctx, lines(put("failed", large)), nil, ""); err == nil {
+			t.Fatal("the disk did not fail")
+		}
+		boat.stop()
+		doomed.Store(false)
+		dead.Store(false)
+		want := 1
+		if first == "another user" { // who sees the commit, and builds on it
+			boat.cfg.NoteDir, want = t.TempDir(), 3
+			boat.restart()
+			boat.commit(put("later", ""))
+		}
+		for i, notes := range []string{notes, t.TempDir()} { // a restart, and then a reboot
+			boat.cfg.NoteDir = notes
+			if boat.restart(); len(boat.all(boat.Head())) != want+i || len(boat.store.Lost()) > 0 {
+				t.Errorf("opened by %s, the head has %d records, and the losses are %q", first, len(boat.all(boat.Head())), boat.store.Lost())
+			}
+			boat.commit(put("next", large))
+		}
+	}
+}

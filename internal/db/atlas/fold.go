@@ -1,0 +1,280 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
+)
+
+// maxCheckers bounds the memory of the lookups that are under way.
+const maxCheckers = 8
+
+// A folder amends an input to one edit for each id, on the last of its lines,
+// and checks the edits against the parent.
+type editFolder struct {
+	db     *DB
+	in     *input
+	parent history.Version
+	// trusted, unless it is nil, is read in the place of a parent that the caller has named.
+	trusted *history.Version
+	// later says that the parent is collected, and that trusted comes after it.
+	later bool
+	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
+	reviving bool
+	// rescue, unless it is nil, has more edits, which are committed beside these.
+	rescue *rescue
+
+	folded, read bool // on parent; and that took reading it
+
+	view   func() (*view, error) // of the parent
+	bad    firstBadLine
+	unsure []unsureEdit
+	size   int // of unsure
+
+	mu     sync.Mutex // guards what follows, and the input's counts
+	amends *extsort.Writer
+	absent map[string]bool // what is known of a collected parent's records
+}
+
+// An unsureEdit waits for the parent's state of its record.
+type unsureEdit struct {
+	key []byte
+	lineEdit
+	firstLine uint64
+	firstOp   record.Op
+}
+
+// foldOn folds the input afresh, unless what it did before still stands. A boat
+// always reads again, as it counts on the records being aboard, and may have collected them.
+func (f *editFolder) foldOn(ctx context.Context, parent history.Version) error {
+	stands := f.folded && (!f.read || f.db.cfg.Ashore && f.parent.Equal(parent))
+	if f.parent = parent; stands {
+		return nil
+	}
+	f.in.amends.Close()
+	f.in.amends, f.in.edits, f.in.bytes = f.db.cfg.Space.NewSet(), 0, 0
+	f.unsure, f.size, f.bad = nil, 0, firstBadLine{}
+	err := f.fold(ctx)
+	f.folded = err == nil
+	return err
+}
+
+func (f *editFolder) fold(ctx context.Context) error {
+	var opened *view
+	f.view = sync.OnceValues(func() (_ *view, err error) {
+		opened, err = f.db.view(ctx, *cmp.Or(f.trusted, &f.parent))
+		return opened, err
+	})
+	f.amends = f.in.amends.NewWriter()
+	checks, checkCtx := errgroup.WithContext(ctx)
+	checks.SetLimit(min(op.Workers(), maxCheckers))
+	err := f.eachBatch(checkCtx, func(batch []unsureEdit) {
+		checks.Go(func() error { return f.check(checkCtx, batch) })
+	})
+	if err == nil {
+		err = f.check(checkCtx, f.unsure)
+	}
+	err = cmp.Or(checks.Wait(), err, f.amends.Close())
+	if f.read = opened != nil; f.read {
+		opened.close()
+	}
+	if notAboard(ctx, err) {
+		return err // an earlier line may turn out bad
+	}
+	return cmp.Or(f.bad.get(), err)
+}
+
+// eachBatch folds every id's lines, and passes on the unsure edits whenever there are enough.
+func (f *editFolder) eachBatch(ctx context.Context, check func([]unsureEdit)) error {
+	it := f.in.byID.Read(nil, nil)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	for done := int64(1); ; done++ {
+		if _, ok := groups.Peek(); !ok {
+			return it.Err()
+		}
+		if err := f.group(groups.Take()); err != nil {
+			return err
+		}
+		if len(f.unsure) == lookupKeys || f.size >= lookupBytes {
+			check(f.unsure)
+			f.unsure, f.size = nil, 0
+		}
+		if done%lookupKeys == 0 {
+			op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: f.in.byID.Rows()})
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+		}
+	}
+}
+
+func (f *editFolder) group(key []byte, rows [][]byte) (err error) {
+	slices.SortFunc(rows, bytes.Compare)
+	id := index.ID(key)
+	e := unsureEdit{lineEdit: readLineEdit(id, rows[0])}
+	e.firstLine, e.firstOp = e.line, e.Op
+	patched := false
+	for _, row := range rows[1:] {
+		if err := f.amend(e.line, nil); err != nil {
+			return err
+		}
+		then := readLineEdit(id, row)
+		if patched = then.Op == record.Patch; e.Op == record.Delete && then.Op != record.Put {
+			err = noSuchRecord(id)
+		} else if patched {
+			then.Edit, err = record.Fold(e.Edit, then.Edit)
+			then.size = then.Size()
+		}
+		if err != nil {
+			f.bad.note(then.line, err)
+			return nil
+		}
+		e.lineEdit = then
+	}
+	if patched {
+		err = f.amend(e.line, e.Append(nil))
+	}
+	if e.firstOp == record.Put {
+		f.keep(e.lineEdit)
+	} else {
+		e.key, e.Edit = bytes.Clone(key), e.Clone()
+		f.unsure, f.size = append(f.unsure, e), f.size+e.size
+	}
+	return err
+}
+
+func noSuchRecord(id []byte) error {
+	return op.BadInput("there is no record %q to patch or delete", id)
+}
+
+func (f *editFolder) keep(e lineEdit) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.in.edits, f.in.bytes = f.in.edits+1, f.in.bytes+int64(e.size)
+}
+
+// amend puts an edit in place of a line's own, or drops the line if edit is nil.
+func (f *editFolder) amend(line uint64, edit []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.amends.Add(lineKey(line), edit)
+}
+
+// check looks up the records of edits, and keeps or refuses each.
+func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	v, err := f.view()
+	if err != nil {
+		return err
+	}
+	keys := make([][]byte, len(edits))
+	for i, e := range edits {
+		keys[i] = e.key
+	}
+	// No state is kept, as it may be far larger than its edit.
+	priors := make([]struct{ live, doubted, outgrown, crowded, deleted bool }, len(edits))
+	past, ledger := history.NewPast(ctx, f.db.reader, f.parent), history.NewLedger(ctx, f.db.reader, v.base)
+	err = v.visit(ctx, keys, func(i int, state record.State) {
+		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
+		doubted := f.later && !tellsOfPast(state, past)
+		if f.later {
+			state.Dots(func(d record.Dot) { doubted = doubted || mayBeTwig(ledger, d) })
+		}
+		if doubted {
+			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
+		}
+		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
+	})
+	doubted := map[string]bool{}
+	for i, prior := range priors {
+		if err == nil && prior.crowded && prior.deleted {
+			prior.doubted, err = v.crowdChangedSince(ctx, keys[i], past, ledger)
+			priors[i].live = prior.doubted
+		}
+		if prior.doubted {
+			doubted[string(edits[i].ID)] = true
+		}
+	}
+	var absent map[string]bool
+	if err = cmp.Or(err, past.Err()); err == nil && len(doubted) > 0 {
+		absent, err = f.absentFromParent(ctx, doubted)
+	}
+	if err != nil {
+		return err
+	}
+	for i, e := range edits {
+		switch prior := priors[i]; {
+		case e.firstOp != record.Put && (!prior.live || absent[string(e.ID)]) && !(f.reviving && e.Op == record.Patch):
+			f.bad.note(e.firstLine, noSuchRecord(e.ID))
+		case prior.outgrown:
+			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))
+		case e.Op == record.Patch && prior.crowded:
+			if err := f.holdShares(ctx, e.key); err != nil {
+				return err
+			}
+			f.keep(e.lineEdit)
+		default:
+			f.keep(e.lineEdit)
+		}
+	}
+	return nil
+}
+
+// absentFromParent is absentFrom, but asks only once about each id. Only other peers can
+// list a boat's settled commits, so it could not find out again while it holds writeMu.
+func (f *editFolder) absentFromParent(ctx context.Context, ids map[string]bool) (map[string]bool, error) {
+	absent, unknown := map[string]bool{}, map[string]bool{}
+	f.mu.Lock()
+	for id := range ids {
+		var known bool
+		if absent[id], known = f.absent[id]; !known {
+			unknown[id] = true
+		}
+	}
+	f.mu.Unlock()
+	if len(unknown) == 0 {
+		return absent, nil
+	}
+	found, err := f.db.absentFrom(ctx, f.parent, unknown, maxSearched)
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id := range unknown {
+		absent[id], f.absent[id] = found[id], found[id]
+	}
+	return absent, nil
+}
+
+// holdShares fetches a crowded record's shares, without which the root of a patch to it could not be read.
+func (f *editFolder) holdShares(ctx context.Context, key []byte) error {
+	v, err := f.view()
+	if err != nil {
+		return err
+	}
+	return v.withCrowd(ctx, key, func(*settle.Crowd) error { return nil })
+}
+
+// outgrows reports whether a patch would take a record past the size limit, or further past it.
+func outgrows(state record.State, patch record.Edit) bool {
+	if len(state)+len(patch.Fields) < record.MaxSize/8 {
+		return false
+	}
+	patched, err := record.Apply(nil, state, patch, record.Dot{Seq: 1}, func(record.Dot) bool { return true })
+	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > max(record.MaxSize, len(state.AppendJSON(nil, patch.ID)))
+}

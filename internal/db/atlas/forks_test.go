@@ -1,0 +1,428 @@
+package atlas
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/editblock"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/record/model"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A commitSet has a bit for each commit of a saga.
+type commitSet uint64
+
+func (s commitSet) has(n int) bool { return s&(1<<n) != 0 }
+
+// neverMade stands for the commit that a false claim names.
+const neverMade commitSet = 1 << 63
+
+// A sagaCommit is a commit, with the truth about it kept as sets and not as numbers.
+type sagaCommit struct {
+	history.Tip
+	time   int64
+	edits  map[string]model.Edit
+	line   commitSet // itself and its writer's commits before it
+	claims commitSet // what its parent names
+}
+
+type sagaRun struct {
+	history.Info
+	run     history.Run
+	commits []int
+	claims  commitSet
+}
+
+// A saga is one random history in which writers sign whatever they like: forks of
+// forks, several at one number, forks inside a run, equal times, and false claims.
+type saga struct {
+	t       *testing.T
+	seed    uint64
+	rng     *rand.Rand
+	peers   [2]*peer // the first has every run
+	commits []sagaCommit
+	runs    []sagaRun
+	roots   map[commitSet]history.Root
+	sets    []commitSet
+	tally   map[string]int
+}
+
+func (s *saga) fail(format string, args ...any) {
+	s.t.Helper()
+	s.t.Fatalf("seed %d: %s", s.seed, fmt.Sprintf(format, args...))
+}
+
+func (s *saga) each(set commitSet) (ns []int) {
+	for ; set != 0; set &= set - 1 {
+		ns = append(ns, bits.TrailingZeros64(uint64(set)))
+	}
+	return ns
+}
+
+// twins returns the commits of a set that have the writer and number of commit n.
+func (s *saga) twins(set commitSet, n int) []int {
+	return slices.DeleteFunc(s.each(set), func(m int) bool {
+		return s.commits[m].Writer != s.commits[n].Writer || s.commits[m].Seq != s.commits[n].Seq
+	})
+}
+
+// named returns the commits that the log of a set lists: each writer's last, or all from its first fork on.
+func (s *saga) named(set commitSet) (named commitSet) {
+	for _, n := range s.each(set) {
+		last := !slices.ContainsFunc(s.each(set), func(m int) bool { return m != n && s.commits[m].line.has(n) })
+		if last || slices.ContainsFunc(s.each(s.commits[n].line), func(m int) bool { return len(s.twins(set, m)) > 1 }) {
+			named |= 1 << n
+		}
+	}
+	return named
+}
+
+func (s *saga) edits() map[string]model.Edit {
+	edits := map[string]model.Edit{}
+	for range 1 + s.rng.IntN(2) {
+		e := model.Edit{Op: pick(s.rng, []record.Op{record.Put, record.Patch, record.Patch, record.Delete, record.Import}), Values: map[string]string{}}
+		if e.Op == record.Import && len(s.commits) > 0 && s.rng.IntN(2) == 0 {
+			e.Own = []record.Writer{pick(s.rng, s.commits).Writer}
+		}
+		for i := 0; e.Op != record.Delete && i <= s.rng.IntN(2); i++ {
+			field := pick(s.rng, storyFields)
+			e.Values[field] = pick(s.rng, storyValues[field])
+		}
+		edits[pick(s.rng, storyIDs)] = e
+	}
+	return edits
+}
+
+// start returns a run without commits, after any commit of its writer and on any parent.
+func (s *saga) start() (r sagaRun, line commitSet) {
+	base := pick(s.rng, s.sets)
+	r.run = history.Run{Author: newSigner(0).PublicKey(), Nonce: history.Nonce{byte(s.rng.IntN(3))}, First: 1, Parent: history.Settled(s.roots[base].Hash)}
+	r.claims = s.named(base)
+	for _, n := range s.rng.Perm(len(s.commits)) {
+		c := s.commits[n]
+		switch own := c.Writer == r.run.Writer(); {
+		case own && c.Seq >= r.run.First && s.rng.IntN(4) > 0:
+			r.run.First, r.run.Prev, line = c.Seq+1, c.Hash, c.line
+		case own || r.run.Parent.Seq(c.Writer) > 0 || s.rng.IntN(3) > 0:
+		case s.rng.IntN(48) == 0:
+			r.run.Parent, r.claims = r.run.Parent.With(history.Tip{Writer: c.Writer, Seq: c.Seq, Hash: chunk.Hash{1}}), r.claims|neverMade
+		default:
+			r.run.Parent, r.claims = r.run.Parent.With(c.Tip), r.claims|1<<n
+		}
+	}
+	return r, line
+}
+
+// sign makes a run, which may start with the commits of an earlier one.
+func (s *saga) sign() {
+	r, line := s.start()
+	more := 1 + s.rng.IntN(3)
+	if len(s.runs) > 0 && s.rng.IntN(5) == 0 {
+		r = pick(s.rng, s.runs)
+		r.commits = slices.Clone(r.commits[:1+s.rng.IntN(len(r.commits))])
+		line, more = s.commits[r.commits[len(r.commits)-1]].line, more-1
+	}
+	var all []record.Edit
+	var hashes []chunk.Hash
+	r.run.Commits, r.run.Tip = nil, r.run.Prev
+	for i := range len(r.commits) + more {
+		c := sagaCommit{time: s.rng.Int64N(2), edits: s.edits(), claims: r.claims}
+		if i < len(r.commits) {
+			c = s.commits[r.commits[i]]
+		}
+		var digest history.EditDigest
+		for _, id := range storyIDs {
+			if e, ok := c.edits[id]; ok {
+				all = append(all, must(e.Edit(id)))
+				digest.Add(all[len(all)-1])
+			}
+		}
+		// The message keeps two commits from being the same by chance.
+		n := len(s.commits)
+		if i < len(r.commits) {
+			n = r.commits[i]
+		}
+		r.run.Commits = append(r.run.Commits, history.Commit{Time: c.time, Message: fmt.Sprint(n), Edits: uint64(len(c.edits))})
+		r.run.Tip = r.run.CommitHash(r.run.Writer(), i, r.run.Tip, digest.Sum())
+		if hashes = append(hashes, r.run.Tip); i == len(r.commits) {
+			line |= 1 << n
+			c.Tip, c.line = history.Tip{Writer: r.run.Writer(), Seq: r.run.First + uint64(i), Hash: r.run.Tip}, line
+			s.commits, r.commits = append(s.commits, c), append(r.commits, n)
+		}
+	}
+	p := s.peers[0]
+	r.run.Blocks = []chunk.Hash{must(p.putBlock(editblock.EncodeFast(all)))}
+	c := r.run.Sign(newSigner(0))
+	check(s.t, p.store.Put(c, chunk.Chunk{}))
+	r.Info = history.NewInfo(c.Hash, &r.run, hashes)
+	check(s.t, p.ShelveChecked(new(chunk.Batch), []history.Info{r.Info}))
+	s.runs = append(s.runs, r)
+}
+
+// records is the merge rule over ancestry: a value stands unless a commit that had seen it wrote over it.
+func (s *saga) records(set commitSet) map[string]model.Record {
+	past := map[int]commitSet{}
+	for _, m := range s.each(set) {
+		past[m] = s.commits[m].line &^ (1 << m)
+		for _, claim := range s.each(s.commits[m].claims) {
+			if s.commits[claim].Writer != s.commits[m].Writer {
+				past[m] |= s.commits[claim].line
+			}
+		}
+	}
+	records := map[string]model.Record{}
+	for _, n := range s.each(set) {
+		c := s.commits[n]
+		before := slices.DeleteFunc(s.twins(set, n), func(m int) bool { return s.commits[m].Hash.Compare(c.Hash) >= 0 })
+		dot := record.Dot{Time: c.time, Writer: c.Writer, Seq: c.Seq, Twin: uint32(len(before))}
+		for id, e := range c.edits {
+			if records[id] == nil {
+				records[id] = model.Record{}
+			}
+			for field, value := range e.Written() {
+				replaced, displaced := false, false
+				for _, m := range s.each(set) {
+					if later, ok := s.commits[m].edits[id]; ok && past[m].has(n) {
+						r, d := fate(later, s.commits[m].Writer, c.Writer, field, value)
+						replaced, displaced = replaced || r, displaced || d
+					}
+				}
+				if replaced {
+					continue
+				} else if displaced {
+					value = model.Displaced + value
+				}
+				if records[id][field] == nil {
+					records[id][field] = model.Values{}
+				}
+				records[id][field][dot] = value
+			}
+		}
+	}
+	return records
+}
+
+// founded returns those of the commits whose whole past is among them.
+func (s *saga) founded(set commitSet) commitSet {
+	for _, n := range s.each(set) { // a commit's past was made before it
+		if (s.commits[n].line|s.commits[n].claims)&^set != 0 {
+			set &^= 1 << n
+		}
+	}
+	return set
+}
+
+// note checks that root is the one root of its set, lacks no ancestor, and has the model's records.
+func (s *saga) note(p *peer, set commitSet, root history.Root, how string) {
+	if orphans := set &^ s.founded(set); orphans != 0 {
+		s.fail("commits %b, by %s, have %b without their ancestors", set, how, orphans)
+	}
+	if known, ok := s.roots[set]; ok {
+		if known != root {
+			s.fail("commits %b gave root %s before, and %s by %s", set, known.Hash.Short(), root.Hash.Short(), how)
+		}
+		return
+	}
+	s.roots[set], s.sets = root, append(s.sets, set)
+	got := map[string]model.Record{}
+	check(s.t, prolly.Scan(ctx, p.reader, history.Tree(root.Top), nil, func(key, state []byte) error {
+		if index.Range(key[0]) == index.Documents {
+			got[string(index.ID(key))] = model.From(record.State(state).Values())
+		}
+		return nil
+	}))
+	if want := s.records(set); !reflect.DeepEqual(got, want) {
+		s.fail("commits %b, by %s, gave\n%v, want\n%v", set, how, got, want)
+	}
+}
+
+// offer does what a coordinator does with some runs, and returns the set that results.
+func (s *saga) offer(set commitSet, runs []sagaRun) commitSet {
+	var offered []history.Part
+	for _, i := range s.rng.Perm(len(runs)) {
+		offered = append(offered, runs[i].Whole())
+	}
+	p, base := pick(s.rng, s.peers[:]), s.roots[set]
+	ancestry := p.ancestry
+	if s.rng.IntN(3) == 0 {
+		ancestry = history.NewAncestry(p.reader, p.store, library{p.DB}) // one that remembers no runs
+	}
+	plan, putOff, err := ancestry.AtHand().Plan(ctx, base, offered)
+	if err == nil && len(putOff) > 0 && (len(plan.Parts) == 0 || len(runs) == len(s.runs) || s.rng.IntN(2) == 0) {
+		plan, _, err = ancestry.Plan(ctx, base, offered)
+	}
+	if err != nil {
+		s.fail("plan: %v", err)
+	}
+	for _, part := range plan.Parts {
+		set |= s.commits[slices.IndexFunc(s.commits, func(c sagaCommit) bool { return c.Tip == part.EndTip() })].line
+	}
+	if r := plan.Repair; r != nil {
+		s.tally["forks"] += len(r.Chains)
+	}
+	for _, r := range runs {
+		if awaited := r.claims &^ set; awaited != 0 && awaited&neverMade == 0 && len(s.twins(set, s.each(awaited)[0])) > 0 {
+			s.tally["claims on another branch"]++
+		}
+	}
+	s.note(p, set, must(p.merger.Apply(ctx, base, plan)), "applying")
+	return set
+}
+
+func (s *saga) merge(a, b commitSet) {
+	p, how := pick(s.rng, s.peers[:]), "merges by applying"
+	if must(p.ancestry.Diffable(ctx, s.roots[a], s.roots[b])) {
+		how = "merges by diffing"
+	}
+	if contains := must(p.ancestry.Contains(ctx, s.roots[a], s.roots[b])); contains != (b&^a == 0) {
+		s.fail("%b is said to contain %b: %v", a, b, contains)
+	} else if !contains && a&^b != 0 {
+		s.tally[how]++
+	}
+	s.note(p, a|b, must(p.mergeRoots(ctx, s.roots[a], s.roots[b])), how)
+}
+
+func (s *saga) play() {
+	s.roots, s.sets = map[commitSet]history.Root{0: s.peers[0].Empty()}, []commitSet{0}
+	for range 8 {
+		s.sign()
+		s.offer(pick(s.rng, s.sets), slices.DeleteFunc(slices.Clone(s.runs), func(sagaRun) bool { return s.rng.IntN(2) == 0 }))
+		s.offer(pick(s.rng, s.sets), s.runs[len(s.runs)-1:])
+		s.merge(pick(s.rng, s.sets), pick(s.rng, s.sets))
+	}
+	all := s.founded(commitSet(1)<<len(s.commits) - 1)
+	for _, from := range []commitSet{0, pick(s.rng, s.sets), pick(s.rng, s.sets)} {
+		if got := s.offer(from, s.runs); got != all {
+			s.fail("of commits %b, only %b settled on %b", all, got, from)
+		}
+	}
+	// The log alone leads back to the root, by either way of rebuilding.
+	p, set := s.peers[1], pick(s.rng, s.sets)
+	for _, root := range []history.Root{s.roots[set], s.roots[all]} {
+		check(s.t, p.Rebuild(ctx, root, nil))
+		check(s.t, p.Rebuild(ctx, root, must(p.merger.Segments(ctx, root))))
+	}
+	if log := must(p.Log(ctx, history.Settled(s.roots[set].Hash), 0)); len(log) != len(s.each(set)) {
+		s.fail("the log of %b lists %d commits", set, len(log))
+	}
+	p.verify(history.Settled(s.roots[all].Hash))
+}
+
+func TestRandomForks(t *testing.T) {
+	sea, tally := newSea(t, 2), map[string]int{}
+	for n := range uint64(max(sample(300), 30)) {
+		s := &saga{t: t, seed: *firstSeed + n, peers: [2]*peer{sea.add(), sea.add()}, tally: tally}
+		s.rng = rand.New(rand.NewPCG(s.seed, 0))
+		s.play()
+		sea.close()
+	}
+	t.Log(tally)
+	for _, what := range []string{"forks", "claims on another branch", "merges by applying", "merges by diffing"} {
+		if tally[what] == 0 {
+			t.Errorf("the histories had no %s, so they show little", what)
+		}
+	}
+}
+
+func TestACommitOnARootWithAnotherBranchWaitsForASync(t *testing.T) {
+	sea := newSea(t, 2)
+	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
+	twin.cfg.Signer = boat.cfg.Signer
+	check(t, twin.start())
+	boat.commit(put("a", ""))
+	check(t, twin.Advance(ctx, boat.settle()))
+	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
+	twin.commit(put("b", ""))
+	boat.commit(put("c", ""))
+	station.settle(twin.Head())
+	parent := station.Head()
+	if _, err := boat.Commit(ctx, lines(put("d", "")), &parent, ""); !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("it says %v", err)
+	}
+	check(t, boat.Advance(ctx, station.settle(boat.Head())))
+	must(boat.Commit(ctx, lines(put("d", "")), &parent, ""))
+}
+
+// A commit may be made while a call is under way, and be the first of its branch.
+func TestAHeadDoesNotMoveToARootWithAnotherBranch(t *testing.T) {
+	sea := newSea(t, 2)
+	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
+	twin.cfg.Signer = boat.cfg.Signer
+	check(t, twin.start())
+	boat.commit(put("a", `"n":0`))
+	check(t, twin.Advance(ctx, boat.settle()))
+	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
+	twin.commit(put("b", ""))
+	twin.commit(put("c", ""))
+	boat.commit(put("d", ""))
+	forked, short := boat.state.Own.Tip.Writer, boat.Head()
+	if err := boat.Advance(ctx, station.settle(twin.Head())); !errors.Is(err, ErrForked) {
+		t.Fatalf("the head moved to %v: %v", boat.Head(), err)
+	}
+	if boat.commit(put("e", "")); boat.state.Own.Tip.Writer == forked {
+		t.Error("the forked writer was continued")
+	}
+	check(t, boat.Advance(ctx, station.settle(boat.Head())))
+	if got := boat.all(boat.Head()); len(got) != 5 || !boat.Head().IsSettled() {
+		t.Errorf("the head %v has %v", boat.Head(), got)
+	}
+
+	// Nor does it give up a settled branch for a longer one.
+	reader := sea.add()
+	check(t, reader.Advance(ctx, must(station.Merge(ctx, short))))
+	longer := must(station.Merge(ctx, twin.Head()))
+	if err := reader.Advance(ctx, longer); !errors.Is(err, ErrDiverged) {
+		t.Errorf("the head moved to %v: %v", reader.Head(), err)
+	}
+	if _, err := reader.Commit(ctx, lines(put("f", "")), new(history.Settled(longer.Hash)), ""); !errors.Is(err, ErrDiverged) {
+		t.Errorf("a commit moved the head to %v: %v", reader.Head(), err)
+	}
+}
+
+// BenchmarkFork brings in a branch of 10,000 edits, and counts what that reads and writes.
+func BenchmarkFork(b *testing.B) {
+	lines := func(from, n int) (edits []string) {
+		for i := range n {
+			edits = append(edits, put(fmt.Sprintf("r%08d", from+i), fmt.Sprintf(`"scientificName":"S%d","eventDate":"%d"`, (from+i)/500, 1000+from/1000)))
+		}
+		return edits
+	}
+	for _, records := range []int{50_000, 500_000} {
+		for _, forks := range []bool{false, true} {
+			b.Run(fmt.Sprintf("records=%d/fork=%v", records, forks), func(b *testing.B) {
+				sea := newSea(b, 14)
+				p := sea.add()
+				p.commit(lines(0, records)...)
+				base, own, last := p.settle(), p.state.Own, p.continuity.last
+				var branches []history.Version
+				for i := range 2 {
+					if p.state.Head, p.state.Own = history.Settled(base.Hash), own; forks {
+						p.continuity.last = last
+					}
+					p.commit(lines(records+i*10_000, 10_000)...)
+					branches = append(branches, p.Head())
+				}
+				// The worse case: the settled branch is the one that is renumbered.
+				slices.SortFunc(branches, func(x, y history.Version) int { return y.Tips[0].Hash.Compare(x.Tips[0].Hash) })
+				settled := history.Settled(must(p.Merge(ctx, branches[0])).Hash)
+				before := p.store.Stats().ChunksRead
+				for b.Loop() {
+					must(p.Merge(ctx, settled, branches[1]))
+				}
+				b.ReportMetric(float64(p.store.Stats().ChunksRead-before)/float64(b.N), "reads/op")
+			})
+		}
+	}
+}

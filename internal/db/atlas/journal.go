@@ -1,0 +1,301 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/model/editblock"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// Small commits go to a journal, at one write and one fsync each, and are
+// sealed into a signed run only when there are many or they must travel. A
+// script of one-record commits thus costs as little to store and send as one
+// large commit.
+const (
+	smallCommitBytes = 128 << 10
+	blockBytes       = 4 << 20
+)
+
+// An openRun is the journal's commits. It is never changed: adding a commit
+// makes a new one, which shares the old one's slices.
+type openRun struct {
+	run    history.Run
+	info   history.Info
+	hashes []chunk.Hash
+	edits  []record.Edit
+	dots   []record.Dot // of each edit
+	bytes  int
+}
+
+// A journalEntry is one commit. The journal's first entry starts the run.
+type journalEntry struct {
+	_       struct{} `cbor:",toarray"`
+	Start   *history.Run
+	Time    int64
+	Message string
+	Edits   [][]byte
+}
+
+func (o *openRun) version() history.Version { return o.run.Parent.With(o.info.LastTip()) }
+
+// with returns o, or a new run if the entry starts one, with the entry's commit added.
+func (o *openRun) with(entry journalEntry) (*openRun, error) {
+	var next openRun
+	if entry.Start != nil {
+		r := *entry.Start
+		next = openRun{run: r, info: history.Info{Writer: r.Writer(), First: r.First, Last: r.First - 1, Prev: r.Prev, Tip: r.Prev, Parent: r.Parent}}
+	} else if o == nil {
+		return nil, fmt.Errorf("a commit belongs to no run")
+	} else {
+		next = *o
+	}
+	dot := record.Dot{Time: entry.Time, Writer: next.info.Writer, Seq: next.info.Last + 1}
+	var digest history.EditDigest
+	for _, b := range entry.Edits {
+		e, err := record.DecodeEdit(b)
+		if err != nil {
+			return nil, err
+		}
+		digest.Add(e)
+		next.edits, next.dots, next.bytes = append(next.edits, e), append(next.dots, dot), next.bytes+len(b)
+	}
+	next.run.Commits = append(next.run.Commits, history.Commit{Time: entry.Time, Message: entry.Message, Edits: uint64(len(entry.Edits))})
+	next.run.Tip = next.run.CommitHash(dot.Writer, len(next.hashes), next.info.Tip, digest.Sum())
+	next.hashes = append(next.hashes, next.run.Tip)
+	next.info.Append(next.run.Commits[len(next.hashes)-1], next.run.Tip)
+	return &next, nil
+}
+
+// replayJournal opens the journal, and adds its commits to the head.
+func (db *DB) replayJournal(ctx context.Context) error {
+	journal, entries, err := db.store.Journal("commits")
+	if err != nil {
+		return err
+	}
+	db.journal = journal
+	var open *openRun
+	failed := false
+	for ; len(entries) > 0; entries = entries[1:] {
+		var entry journalEntry
+		if history.Unmarshal(entries[0], &entry) != nil {
+			break
+		}
+		next, err := open.with(entry)
+		if err != nil {
+			break
+		}
+		if failed = len(entries) == 1 && db.continuity.hasFailed(next.info.LastTip()); !failed {
+			open = next
+		}
+	}
+	if open != nil {
+		err = db.reopenRun(ctx, open)
+	}
+	if err == nil && len(entries) > 0 {
+		err = db.salvageJournal(ctx, entries)
+	}
+	if err == nil && failed {
+		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
+	}
+	return err
+}
+
+// reopenRun makes the journal's run the open one again.
+func (db *DB) reopenRun(ctx context.Context, open *openRun) error {
+	tip := open.info.LastTip()
+	// Only the store is asked: a boat must open without a link.
+	head, err := history.Join(ctx, db.store, db.state.Head, open.version())
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+		// A base is damaged, and only a peer that is open can fetch it again.
+		head = history.Union(db.state.Head, open.version())
+	} else if err != nil {
+		return fmt.Errorf("add the commit journal to the head: %w", err)
+	}
+	db.state.Head = head
+	// The run may be sealed already, if the process ended before it cleared the
+	// journal. Sealing it again gives the same chunks.
+	db.open, db.state.Own = open, own{Nonce: open.run.Nonce, Tip: tip}
+	return nil
+}
+
+// startRun returns an empty run on parent: of this folder's writer if that is
+// safe, and otherwise of a new one. The caller holds writeMu, and has sealed.
+func (db *DB) startRun(ctx context.Context, parent history.Version) (history.Run, error) {
+	return db.startRunAfter(ctx, parent, db.state.Own)
+}
+
+// startRunAfter is startRun for the writer of any last commit. If there is none, the writer is new.
+func (db *DB) startRunAfter(ctx context.Context, parent history.Version, last own) (history.Run, error) {
+	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
+	// The note is claimed even for a writer that ends here, so that notes don't pile up.
+	continues := last.Tip.Seq > 0 && db.continuity.claim(last.Tip)
+	for _, v := range []history.Version{parent, db.state.Head} {
+		if continues {
+			var err error
+			if continues, err = db.endsIn(ctx, v, last.Tip); err != nil {
+				return run, err
+			}
+		}
+	}
+	if continues {
+		run.Nonce, run.First, run.Prev = last.Nonce, last.Tip.Seq+1, last.Tip.Hash
+	} else {
+		run.Nonce = history.NewNonce(db.cfg.Now())
+	}
+	return run, nil
+}
+
+// endsIn reports whether tip is the one last commit of its writer in v.
+func (db *DB) endsIn(ctx context.Context, v history.Version, tip history.Tip) (bool, error) {
+	last := v.Tip(tip.Writer)
+	for _, h := range v.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return false, err
+		}
+		chain, err := history.NewLedger(ctx, db.reader, base).Chain(tip.Writer)
+		if err != nil || chain.Forked() {
+			return false, err
+		}
+		if chain.Trunk.Seq >= last.Seq {
+			last = chain.Trunk
+		}
+	}
+	return last == tip, nil
+}
+
+// commitSmall appends a commit to the journal. The caller holds writeMu.
+func (db *DB) commitSmall(ctx context.Context, parent history.Version, message string, edits [][]byte) (chunk.Hash, error) {
+	if err := db.keepNames(); err != nil {
+		return chunk.Hash{}, err
+	}
+	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits}
+	size := len(message)
+	for _, e := range edits {
+		size += len(e)
+	}
+	if o := db.open; o == nil || db.journal.Room(size) != nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
+		!o.version().Equal(parent) || db.state.Head.Tip(o.info.Writer) != o.info.LastTip() || !db.continuity.claim(o.info.LastTip()) {
+		if err := db.seal(); err != nil {
+			return chunk.Hash{}, err
+		}
+		if err := db.journal.Room(size); err != nil { // although sealing has emptied it
+			return chunk.Hash{}, err
+		}
+		run, err := db.startRun(ctx, parent)
+		if err != nil {
+			return chunk.Hash{}, err
+		}
+		entry.Start = &run
+	}
+	open, err := db.open.with(entry)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	next, err := db.withCommit(ctx, parent, open.run.Nonce, open.info.LastTip())
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	// The parent's chunks may have been fetched, and so may the leaves of the edited
+	// records, which a boat can't fetch again at sea. They must not be lost before the commit is.
+	if entry.Start != nil || !db.cfg.Ashore {
+		if err := db.store.Sync(); err != nil {
+			return chunk.Hash{}, err
+		}
+	}
+	if err := db.journal.Append(history.Marshal(entry)); err != nil {
+		// If it can be helped, the entry must not come back after a restart.
+		if db.seal() != nil && db.journal.MayComeBack() {
+			db.continuity.noteFailed(open.info.LastTip())
+			err = chunk.InDoubt(err)
+		}
+		return chunk.Hash{}, err
+	}
+	db.mu.Lock()
+	db.state, db.open = next, open
+	db.mu.Unlock()
+	db.continuity.note(next.Own.Tip)
+	if !db.cfg.Ashore {
+		db.journal.HoldRoom()
+	}
+	return open.run.Tip, nil
+}
+
+// withCommit returns the state once this folder has written tip on parent.
+func (db *DB) withCommit(ctx context.Context, parent history.Version, nonce history.Nonce, tip history.Tip) (state, error) {
+	next := db.state
+	next.Own = own{Nonce: nonce, Tip: tip}
+	var err error
+	// The head holds the journal's commits. Any other parent's are on the shelf, as the journal has been sealed.
+	if !parent.Equal(next.Head) && db.open == nil {
+		next.Head, err = db.join(ctx, next.Head, parent)
+	}
+	next.Head = next.Head.With(tip)
+	return next, err
+}
+
+// Seal turns the journal's commits into a run, so that other peers can have them.
+func (db *DB) Seal() error { return db.sealInTurn(context.Background()) }
+
+func (db *DB) sealInTurn(ctx context.Context) error {
+	if _, open := db.snapshot(); open == nil {
+		return nil
+	}
+	if _, err := db.writeMu.Take(ctx); err != nil {
+		return err
+	}
+	defer db.writeMu.Unlock()
+	return db.seal()
+}
+
+// seal leaves the journal empty, even of an entry whose write had failed.
+func (db *DB) seal() error {
+	defer db.Work()()
+	if db.open != nil {
+		var b chunk.Batch
+		if err := db.putOpen(&b, db.open); err != nil {
+			return err
+		}
+		if err := db.save(&b, db.state); err != nil {
+			return err
+		}
+		db.mu.Lock()
+		db.open = nil
+		db.mu.Unlock()
+	}
+	return db.journal.Reset()
+}
+
+// putOpen stores a journal's commits as a run, and shelves it as part of b.
+func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
+	run := open.run
+	if len(open.edits) > 0 {
+		block := chunk.New(editblock.Encode(open.edits))
+		if run.Blocks = []chunk.Hash{block.Hash}; len(open.hashes) > 1 && !db.cfg.Ashore {
+			if err := db.putSpare(b, run.Sign(db.cfg.Signer), block); err != nil {
+				return err
+			}
+		}
+		if err := db.store.PutInReserve(block); err != nil {
+			return err
+		}
+	}
+	return db.putRun(b, &run, open.hashes)
+}
+
+func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
+	block := chunk.New(encoded)
+	return block.Hash, db.store.PutFrame(chunk.Raw(block))
+}
+
+// putRun signs and stores a run whose blocks are stored, and shelves it as part of b.
+func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
+	c := run.Sign(db.cfg.Signer)
+	db.runIndex.Add(b, history.NewInfo(c.Hash, run, commits))
+	noteMade(b, run.Writer(), run.Last())
+	return db.store.PutInReserve(c)
+}

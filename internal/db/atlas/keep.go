@@ -1,0 +1,289 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+const (
+	keepPrefix   = "keep/"
+	earlierBases = 4
+)
+
+func keepKey(f index.Filter) string { return keepPrefix + chunk.Sum(history.Marshal(f)).String() }
+
+// Kept returns the queries that are held for offline use, each with the range that holds it.
+// One that can't be read is left out, as reads are right without it; see everyKept.
+func (db *DB) Kept() ([]index.Selection, error) {
+	kept, err := db.everyKept()
+	return kept, history.SkipUnreadable(err)
+}
+
+// everyKept is Kept for those who let go of whatever is not kept.
+func (db *DB) everyKept() (kept []index.Selection, err error) {
+	err = history.ScanMeta(db.store, keepPrefix, func(_ string, s index.Selection) error {
+		kept = append(kept, s)
+		return nil
+	})
+	if errors.Is(err, history.ErrUnreadableMeta) {
+		err = fmt.Errorf("%w; release all kept queries, and keep them again", err)
+	}
+	return kept, err
+}
+
+// Measure returns at most how many records keeping a filter would fetch, and whether the store holds them all.
+func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64, held bool, err error) {
+	m, err := index.Compile(filter)
+	if err != nil {
+		return 0, false, err
+	}
+	base, err := db.base(ctx, db.Head())
+	if err != nil {
+		return 0, false, err
+	}
+	candidates, err := db.candidates(filter, m)
+	if err != nil {
+		return 0, false, err
+	}
+	if r, entries, err := db.smallestHeld(ctx, base, m, candidates); r != 0 || err != nil {
+		return entries, err == nil, err
+	}
+	_, entries, err = db.smallest(ctx, base, filter, worthwhileRanges(filter, m))
+	return entries, false, err
+}
+
+// Keep fetches a filter's data and holds it from now on. It returns the version
+// that it read, and how many records match there. It passes each to any observers.
+func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(record.State)) (history.Version, int64, error) {
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return history.Version{}, 0, err
+	}
+	defer db.keepMu.Unlock()
+	head := db.Head()
+	var records int64
+	crowded := false
+	reading, err := db.Query(ctx, head, Query{Filter: filter}, func(_ []byte, s record.State) error {
+		records, crowded = records+1, crowded || s.Crowded()
+		for _, observe := range observers {
+			observe(s)
+		}
+		return nil
+	})
+	if err != nil {
+		return head, 0, err
+	}
+	selection := index.Selection{Range: reading.Range, Filter: filter}
+	if crowded {
+		base, err := db.base(ctx, head)
+		if err == nil {
+			err = db.fetchShares(ctx, base, selection)
+		}
+		if err != nil {
+			return head, 0, err
+		}
+	}
+	var b chunk.Batch
+	b.Set(keepKey(filter), history.Marshal(selection))
+	was, kept, err := history.ReadMeta[index.Selection](db.store, keepKey(filter))
+	if err == nil && kept && was.Range != reading.Range {
+		return head, records, db.giveUpRanges(ctx, &b)
+	} else if err == nil && !kept {
+		if err := db.RoomForNote(); err != nil {
+			return head, 0, err
+		}
+	}
+	return head, records, db.persist(&b)
+}
+
+// Release stops keeping a filter, or all of them if it is nil, and returns how
+// many. Records with pending edits stay pinned.
+func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer db.keepMu.Unlock()
+	var kept []string // by key, so that a note that can't be read can be released too
+	if err := db.store.ScanMeta(keepPrefix, func(key string, _ []byte) error { kept = append(kept, key); return nil }); err != nil {
+		return 0, err
+	}
+	if filter != nil {
+		if kept = slices.DeleteFunc(kept, func(key string) bool { return key != keepKey(*filter) }); len(kept) == 0 {
+			return 0, op.BadInput("that query is not kept; status lists those that are")
+		}
+	}
+	if len(kept) == 0 {
+		return 0, nil
+	}
+	var b chunk.Batch
+	for _, key := range kept {
+		b.Delete(key)
+	}
+	return len(kept), db.giveUpRanges(ctx, &b)
+}
+
+// giveUpRanges saves a batch that ends the keeping of some ranges. The records under
+// pending edits may be found only through those, so it pins them. The caller holds keepMu.
+func (db *DB) giveUpRanges(ctx context.Context, b *chunk.Batch) error {
+	defer db.Work()()
+	return db.inWriteTurn(ctx, func(ctx context.Context) error {
+		if err := db.store.Steadily(func() error { return db.pin(ctx, b) }); err != nil {
+			return err
+		}
+		return db.persist(b)
+	}, func(ctx context.Context) error { return db.fetchPriors(ctx, db.Head()) })
+}
+
+// ErrDiverged matches an Advance to a root that lacks some of the head's settled commits.
+var ErrDiverged = errors.New("does not hold this peer's settled root")
+
+// Advance makes root the head's base, unless the head has it already. Whatever
+// is kept is fetched first, so a peer never gives up a root that it can read
+// for one that it can't. Commits that root lacks stay pending.
+func (db *DB) Advance(ctx context.Context, root history.Root) error {
+	return db.AdvanceOnWord(ctx, root, nil, nil)
+}
+
+// AdvanceOnWord is Advance for a root that a station has said holds some roots and commits, which saves proving that.
+func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []chunk.Hash, held []history.Tip) error {
+	if !root.Valid() || root.Bits != db.cfg.Bits {
+		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
+	}
+	defer db.Hold(root.Hash)() // or it could expire just as it becomes the head
+	if slices.Contains(db.Head().Bases, root.Hash) {
+		return nil // without queueing behind a refresh
+	}
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.keepMu.Unlock()
+	old := db.Head()
+	if slices.Contains(old.Bases, root.Hash) {
+		return nil
+	}
+	if err := db.reader.Refresh(ctx, history.Tree(root.Log), nil, fetch.Leaves); err != nil {
+		return err
+	}
+	if err := db.store.Put(root.Chunk(), chunk.Chunk{}); err != nil {
+		return err
+	}
+	maximal := db.ancestry.MaximalRoots
+	if slices.Equal(old.Bases, heldBases) {
+		maximal = func(ctx context.Context, hashes []chunk.Hash) ([]history.Root, error) {
+			return history.MaximalRoots(ctx, db.reader, hashes)
+		}
+	}
+	bases, err := maximal(ctx, append(slices.Clip(old.Bases), root.Hash))
+	if err != nil || !slices.Contains(bases, root) {
+		return err
+	}
+	if len(bases) > 1 {
+		return fmt.Errorf("root %s %w", root.Hash.Short(), ErrDiverged)
+	}
+	prove := func(ctx context.Context) error {
+		s, open := db.snapshot()
+		_, err := db.astray(ctx, root, history.WithoutTips(s.Head.Tips, held), open)
+		return err
+	}
+	if err := db.inWriteTurn(ctx, func(ctx context.Context) error { return db.checkBranches(ctx, root, held) }, prove); err != nil {
+		return err
+	}
+	if err := db.refreshKept(ctx, old, root); err != nil {
+		return err
+	}
+	return db.inWriteTurn(ctx, func(ctx context.Context) error { return db.moveBase(ctx, old, root, held) }, func(ctx context.Context) error {
+		if err := prove(ctx); err != nil {
+			return err
+		}
+		head, err := db.headOn(ctx, db.Head(), old, root)
+		if err != nil || db.cfg.Ashore {
+			return err
+		}
+		return db.fetchPriors(ctx, head)
+	})
+}
+
+// headOn returns head with root under it. root holds the bases of was, an earlier head.
+func (db *DB) headOn(ctx context.Context, head, was history.Version, root history.Root) (history.Version, error) {
+	if slices.Equal(head.Bases, was.Bases) {
+		return history.Join(ctx, db.reader, head, history.Settled(root.Hash))
+	}
+	return db.join(ctx, head, history.Settled(root.Hash)) // a commit has brought another base meanwhile
+}
+
+// moveBase saves the head with root under it. The caller holds writeMu.
+func (db *DB) moveBase(ctx context.Context, old history.Version, root history.Root, held []history.Tip) error {
+	next, err := db.advanced(ctx, old, root, held)
+	if err != nil {
+		return err
+	}
+	var b chunk.Batch
+	if named, ok, err := db.names.Get(root.Hash); err != nil {
+		return err
+	} else if !ok || named.MergedHere() || named.Collected {
+		db.names.AddRoot(&b, root.Hash)
+	}
+	if err := db.names.Renew(&b, old.Bases...); err != nil {
+		return err
+	}
+	noteOutgrown(&b, old.Bases...)
+	if len(next.Head.Tips) == 0 {
+		b.Delete(pinsKey)
+	}
+	if len(next.Head.Tips)+len(next.Carried) == 0 && !db.cfg.Ashore {
+		if err := db.dropSpares(&b); err != nil {
+			return err
+		}
+	}
+	return db.save(&b, next)
+}
+
+// advanced returns the state with root as its base. root holds the bases of was, an earlier head. The caller holds writeMu.
+func (db *DB) advanced(ctx context.Context, was history.Version, root history.Root, held []history.Tip) (state, error) {
+	next := db.state
+	if err := db.checkBranches(ctx, root, held); err != nil {
+		return next, err
+	}
+	old, err := history.LoadRoot(ctx, db.reader, next.Head.Bases[0])
+	if err != nil {
+		return next, err
+	}
+	next.Earlier = append([]chunk.Hash{old.Top}, next.Earlier[:min(len(next.Earlier), earlierBases-1)]...)
+	if !slices.Equal(next.Head.Bases, was.Bases) {
+		err = db.seal()
+	}
+	if err == nil {
+		next.Head, err = db.headOn(ctx, next.Head, was, root)
+	}
+	if err != nil {
+		return next, err
+	}
+	next.Carried, _ = db.ancestry.AtHand().Lacks(ctx, root, history.WithoutTips(next.Carried, held)) // if in doubt, they are carried on
+	if db.cfg.Ashore {
+		return next, nil
+	}
+	return next, db.fetchPriors(ctx, next.Head)
+}
+
+// fetchPriors makes sure that the store holds the base's state of every record
+// that a version's pending edits depend on.
+func (db *DB) fetchPriors(ctx context.Context, version history.Version) error {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	return v.eachPrior(ctx, func(prolly.Keys) error { return nil })
+}

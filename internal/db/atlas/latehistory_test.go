@@ -1,0 +1,326 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// A fadingLink falls silent for good when it is first asked about a root. It adds up the time that
+// each request is then allowed, and not the time that passes, so a busy machine makes no difference.
+type fadingLink struct {
+	link
+	silent atomic.Bool
+	waited atomic.Int64
+}
+
+func (l *fadingLink) sitOut(ctx context.Context) error {
+	l.waited.Add(int64(op.Timeout(ctx)))
+	ctx, watchdog := op.Wait(ctx)
+	defer watchdog.End()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (l *fadingLink) Locate(ctx context.Context, _ string) ([]history.Named, error) {
+	l.silent.Store(true)
+	return nil, l.sitOut(ctx)
+}
+
+func (l *fadingLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	if l.silent.Load() {
+		return l.sitOut(ctx)
+	}
+	return l.link.Fetch(ctx, w, got)
+}
+
+func (l *fadingLink) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
+	if l.silent.Load() {
+		return nil, l.sitOut(ctx)
+	}
+	return l.link.Runs(ctx, want)
+}
+
+func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
+	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	fading := &fadingLink{link: link{reader}}
+	reader.cfg.Network = fading
+	reader.restart()
+	station.commit(put("a", `"n":1`))
+	station.settle()
+	station.commit(patch("a", `"n":2`))
+	root := station.settle()
+
+	_, _, err := reader.History(op.WithTimeout(ctx, timeout), history.Settled(root.Hash), "a")
+	if !fading.silent.Load() || !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("the link was to fall silent, but history ended with: %v", err)
+	}
+	if waited := time.Duration(fading.waited.Load()); waited > timeout+slack {
+		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
+	}
+}
+
+// A deadLink counts the time that each request is allowed, and doesn't let it pass.
+type deadLink struct {
+	link
+	waited *atomic.Int64
+}
+
+func (l deadLink) sitOut(ctx context.Context) error {
+	l.waited.Add(int64(op.Timeout(ctx)))
+	op.Charge(ctx, op.Timeout(ctx))
+	return op.ErrUnreachable
+}
+
+func (l deadLink) Locate(ctx context.Context, _ string) ([]history.Named, error) {
+	return nil, l.sitOut(ctx)
+}
+
+func (l deadLink) Fetch(ctx context.Context, _ fetch.Want, _ func(chunk.Chunk)) error {
+	return l.sitOut(ctx)
+}
+
+func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
+	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	station.commit(put("a", ""))
+	for i := range 6 {
+		station.settle()
+		station.commit(patch("a", fmt.Sprintf(`"f%d":1`, i)))
+	}
+	check(t, reader.Advance(ctx, station.settle()))
+	set := `"n":2`
+	for i := range 6 { // each hides one more of the station's edits, whose parents are not aboard
+		set += fmt.Sprintf(`,"f%d":2`, i)
+		reader.commit(patch("a", set))
+	}
+	check(t, reader.Seal())
+	check(t, reader.fetchLogged(ctx, history.RunsOf(must(reader.allParts(ctx, reader.Head()))), 0))
+	dead := deadLink{link{reader}, new(atomic.Int64)}
+	reader.cfg.Network = dead
+	reader.restart()
+	_, _, _ = reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
+	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack {
+		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
+	}
+}
+
+// A longLink waits in vain for what nobody has, and answers other requests only if they allow for its round trip.
+// It counts that time, and doesn't let it pass.
+type longLink struct{ link }
+
+const longRoundTrip = 900 * time.Millisecond
+
+func (l longLink) inTime(ctx context.Context) bool {
+	return op.AtMost(ctx, longRoundTrip) == longRoundTrip
+}
+
+func (l longLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	if l.inTime(ctx) && l.link.Fetch(ctx, w, got) == nil {
+		op.Moved(ctx)
+		return nil
+	}
+	op.Charge(ctx, op.Timeout(ctx))
+	return op.ErrUnreachable
+}
+
+func (l longLink) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
+	defer op.Charge(ctx, longRoundTrip)
+	return l.inTime(ctx) && l.link.AnyHasCollected(ctx, root)
+}
+
+// afterACollection returns a reader on a long link, and a root at which record a has a conflict. All earlier roots are collected.
+func afterACollection(t *testing.T) (*peer, history.Version) {
+	sea := newSea(t, 4)
+	station, boat, reader := sea.add(), sea.add(), sea.add()
+	station.commit(put("a", `"n":1`))
+	first := station.settle()
+	check(t, boat.Advance(ctx, first))
+	boat.commit(patch("a", `"n":2`))
+	station.commit(patch("a", `"n":3`))
+	root := station.settle(boat.Head())
+	sea.peers = []*peer{station, reader}
+	boat.stop()
+	must(station.Expire(ctx, -time.Hour, nil))
+	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	if station.store.Has(first.Top) {
+		t.Fatal("the old root is still there")
+	}
+	reader.cfg.Network = longLink{link{reader}}
+	reader.restart()
+	return reader, history.Settled(root.Hash)
+}
+
+func TestAHistoryPassesACollectedRootOnALongLink(t *testing.T) {
+	for _, timeout := range []time.Duration{0, 3 * time.Second, time.Minute} {
+		reader, root := afterACollection(t)
+		if changes, whole, err := reader.History(op.WithTimeout(ctx, timeout), root, "a"); err != nil || !whole || len(changes) != 3 {
+			t.Errorf("with a timeout of %v, history has %d of 3 edits: %v", timeout, len(changes), err)
+		}
+	}
+}
+
+func TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts(t *testing.T) {
+	const timeout = 10 * time.Second
+	reader, root := afterACollection(t)
+	conflict := must(reader.Get(ctx, root, "a")).Conflicts()[0]
+	listing := op.Begin(op.WithTimeout(ctx, timeout))
+	for range 20 {
+		if before := ValueBefore(listing, reader.DB, "a", conflict); before != nil {
+			t.Fatalf("it found %s", before)
+		}
+	}
+	if left := op.Timeout(listing); left < timeout/2 {
+		t.Errorf("%v are left for the next conflict", left)
+	}
+}
+
+// On a lateWord, the first question about a collection ends before the station that knows is reached. The next is quick.
+type lateWord struct {
+	longLink
+	asked *atomic.Bool
+}
+
+func (l lateWord) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
+	defer op.Charge(ctx, op.AtMost(ctx, time.Second))
+	return l.asked.Swap(true) && l.link.AnyHasCollected(ctx, root)
+}
+
+func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
+	reader, root := afterACollection(t)
+	reader.cfg.Network = lateWord{longLink{link{reader}}, new(atomic.Bool)}
+	reader.restart()
+	if changes, whole, err := reader.History(op.WithTimeout(ctx, 10*time.Second), root, "a"); err != nil || !whole || len(changes) != 3 {
+		t.Errorf("history has %d of 3 edits: %v", len(changes), err)
+	}
+}
+
+// A splitLink is a station's in the smaller half of a split. Word that a root is collected doesn't end its search, nor prove it.
+type splitLink struct {
+	link
+	search, waited time.Duration
+}
+
+func (l *splitLink) Locate(ctx context.Context, prefix string) ([]history.Named, error) {
+	wait := op.AtMost(ctx, l.search)
+	if l.waited == 0 {
+		time.Sleep(wait)
+	}
+	l.waited += wait
+	op.Charge(ctx, wait)
+	found, err := l.link.Locate(ctx, prefix)
+	for i := range found {
+		found[i].Hearsay = found[i].Version.IsSettled()
+	}
+	return found, err
+}
+
+func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
+	const timeout = 3 * time.Second
+	sea := newSea(t, 4)
+	station, other := sea.add(), sea.add()
+	split := &splitLink{link: link{other}, search: timeout - 200*time.Millisecond}
+	other.cfg.Network = split
+	other.restart()
+	station.commit(put("a", ""))
+	station.settle()
+	root := station.commit(put("b", ""))
+	station.settle()
+	must(station.Expire(ctx, -time.Hour, nil))
+	_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
+	if !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("it ended with: %v", err)
+	} else if split.waited > timeout+1500*time.Millisecond {
+		t.Errorf("it waited %v for silent stations", split.waited)
+	}
+}
+
+func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
+	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	station.commit(put("a", ""))
+	var parents []history.Root
+	for i := range 6 {
+		parents = append(parents, station.settle())
+		station.commit(patch("a", fmt.Sprintf(`"n":%d`, i)))
+	}
+	check(t, reader.Advance(ctx, station.settle()))
+	must(reader.Get(ctx, reader.Head(), "a"))
+	for _, parent := range parents { // each can then be worked out aboard
+		must(reader.Get(ctx, must(reader.standIn(ctx, parent.Hash)), "a"))
+	}
+	check(t, reader.fetchLogged(ctx, history.RunsOf(must(reader.allParts(ctx, reader.Head()))), 0))
+	dead := deadLink{link{reader}, new(atomic.Int64)}
+	reader.cfg.Network = dead
+	reader.restart()
+	changes, _, err := reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
+	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack || len(changes) != 7 {
+		t.Errorf("history waited %v with no progress, on a timeout of %v, and has %d edits of 7: %v", waited, timeout, len(changes), err)
+	}
+}
+
+func TestAVerifyMakesNoMoreChecksOnceOneHasRunOutOfTime(t *testing.T) {
+	p := newSea(t, 4).add()
+	_, err := p.Verify(ctx, p.Head(),
+		func(context.Context, history.Root, *Report) error { return op.Unreachable("the timeout is spent") },
+		func(context.Context, history.Root, *Report) error { return errors.New("the next check has another") })
+	if err == nil || err.Error() != "the timeout is spent" {
+		t.Errorf("it ended with: %v", err)
+	}
+}
+
+// A wait never counts for more than its limit, so a busy machine doesn't change what is left.
+func TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere(t *testing.T) {
+	sea := newSea(t, 4)
+	_, boat := sea.add(), sea.add()
+	held := must(boat.keepMu.Take(ctx))
+	defer boat.keepMu.Unlock()
+	defer op.Waiting(held)()
+	command := op.Begin(op.WithTimeout(ctx, time.Second))
+	_, err := boat.Collect(command, Policy{})
+	if want := op.Timeout(op.Charge(op.WithTimeout(ctx, time.Second), time.Second)); !errors.Is(err, op.ErrUnreachable) || op.Timeout(command) < want {
+		t.Errorf("it has %v left, where one vain wait leaves %v: %v", op.Timeout(command), want, err)
+	}
+}
+
+// A lastCopyLink finds every root collected ashore, and retained by a boat if there is one.
+type lastCopyLink struct {
+	link
+	boat bool
+}
+
+func (l *lastCopyLink) Locate(_ context.Context, prefix string) ([]history.Named, error) {
+	h := must(chunk.ParseHash(prefix))
+	found := []history.Named{{Hash: h, Version: history.Settled(h), Collected: true}}
+	if l.boat {
+		found = append(found, history.Named{Hash: h, Version: history.Settled(h), Hearsay: true})
+	}
+	return found, nil
+}
+
+func TestAReadThatRunsOutOfTimeDoesNotCallARootCollectedThatABoatRetains(t *testing.T) {
+	sea := newSea(t, 4)
+	_, reader := sea.add(), sea.add()
+	network := &lastCopyLink{link: link{reader}}
+	reader.cfg.Network = network
+	reader.restart()
+	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: ErrCollected} {
+		network.boat = boat
+		err := reader.Explain(fetch.AsBestEffort(ctx, ErrCollected), op.Unreachable("a station is silent"), history.Settled(chunk.Hash{1}))
+		if !errors.Is(err, want) {
+			t.Errorf("it ended with %q, and not %q", err, want)
+		}
+	}
+}

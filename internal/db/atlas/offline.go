@@ -1,0 +1,279 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A query is whole or it fails. But at sea a crew still wants to see its own work, so the
+// reads in this file give what the store holds, and report whether that was everything.
+
+// ErrPartial comes with an answer that has only what is aboard.
+var ErrPartial = errors.New("the answer has only what is aboard")
+
+var errNotAboard = op.Unreachable("it is not aboard")
+
+type offlineKey struct{}
+
+// Offline returns a context under which no other peer is asked for anything.
+// Log and History then return what is aboard, with ErrPartial if there is more.
+func Offline(ctx context.Context) context.Context { return context.WithValue(ctx, offlineKey{}, true) }
+
+// IsOffline reports whether ctx comes from Offline.
+func IsOffline(ctx context.Context) bool { return ctx.Value(offlineKey{}) != nil }
+
+// notAboard reports whether an offline read failed only for what the store lacks.
+func notAboard(ctx context.Context, err error) bool {
+	return IsOffline(ctx) && errors.Is(err, op.ErrUnreachable)
+}
+
+// unlessOffline is a Network that respects Offline.
+type unlessOffline struct{ Network }
+
+func (n unlessOffline) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	return askPeers(ctx, func() error { return n.Network.Fetch(ctx, w, got) })
+}
+
+func (n unlessOffline) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
+	err = askPeers(ctx, func() (err error) { runs, err = n.Network.Runs(ctx, want); return err })
+	return runs, err
+}
+
+func (n unlessOffline) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	err = askPeers(ctx, func() (err error) { found, err = n.Network.Locate(ctx, prefix); return err })
+	return found, err
+}
+
+// heldStates is states for a store that may lack some of the records. It fetches nothing, and says which it could read.
+func (v *view) heldStates(ctx context.Context, keys prolly.Keys) (states []record.State, held []bool, err error) {
+	ctx = Offline(ctx)
+	readable, lacked, err := v.db.heldKeys(ctx, v.base, keys)
+	if err == nil && len(lacked) > 0 {
+		err = v.eachEdited(lacked, func(batch []edited) error {
+			for _, e := range batch {
+				if !e.needsBase {
+					readable = append(readable, e.key)
+				}
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	readable = settle.SortKeys(readable)
+	found, err := v.states(ctx, readable)
+	if err != nil {
+		return nil, nil, err
+	}
+	states, held = make([]record.State, len(keys)), make([]bool, len(keys))
+	for i, key := range keys {
+		var at int
+		if at, held[i] = slices.BinarySearchFunc(readable, key, bytes.Compare); held[i] {
+			states[i] = found[at]
+		}
+	}
+	return states, held, nil
+}
+
+// addEdited adds to w the keys of the documents that have pending edits.
+func (v *view) addEdited(w *extsort.Writer) error {
+	return v.eachEdited(nil, func(batch []edited) (err error) {
+		for _, e := range batch {
+			err = cmp.Or(err, w.Add(e.key, nil))
+		}
+		return err
+	})
+}
+
+// eachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes; see inPieces.
+func eachKeys(set *extsort.Set, f func(prolly.Keys) error) error {
+	it := set.Read(nil, nil)
+	defer it.Close()
+	for groups := settle.NewGroups(it); ; {
+		var keys prolly.Keys
+		for key, ok := groups.Peek(); ok && len(keys) < lookupKeys; key, ok = groups.Peek() {
+			keys = append(keys, bytes.Clone(key))
+			groups.Take()
+		}
+		if it.Err() != nil || len(keys) == 0 {
+			return it.Err()
+		}
+		if err := inPieces(keys, f); err != nil {
+			return err
+		}
+	}
+}
+
+// HeldConflicts passes f, in order of id, the records aboard that have a conflict.
+// It returns ErrPartial if there may be others.
+func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(key []byte, state record.State) error) error {
+	ctx = Offline(ctx)
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	v.conflicts, v.piecemeal = true, true
+	listed := prolly.Spans{prolly.RangeSpan(byte(index.Conflicts))}
+	missing, err := fetch.Missing(ctx, db.store, history.Tree(v.base.Top), listed, fetch.Leaves)
+	if err != nil {
+		return err
+	}
+	whole, places := len(missing) == 0, []index.Selection{{Spans: listed}}
+	if !whole {
+		kept, err := db.Kept()
+		if places = append(places, kept...); err != nil {
+			return err
+		}
+	}
+	suspects := db.cfg.Space.NewSet()
+	defer suspects.Close()
+	w := suspects.NewWriter()
+	for _, place := range places {
+		err = cmp.Or(err, db.scanHeld(ctx, v.base, place, func(key, state []byte) error {
+			if !record.State(state).HasConflict() {
+				return nil
+			}
+			return w.Add(index.DocKey(nil, index.ID(key)), state)
+		}))
+	}
+	if err := cmp.Or(err, v.addEdited(w), w.Close()); err != nil {
+		return err
+	}
+	settled := suspects.Read(nil, nil)
+	defer settled.Close()
+	err = eachKeys(suspects, func(keys prolly.Keys) error {
+		states, held, err := v.heldStates(ctx, keys)
+		for i := 0; i < len(keys) && err == nil; i++ {
+			if !held[i] {
+				states[i], held[i] = onlyState(settled, keys[i])
+			}
+			if whole = whole && held[i]; states[i].HasConflict() {
+				err = f(keys[i], states[i])
+			}
+		}
+		return cmp.Or(err, settled.Err())
+	})
+	if err == nil && !whole {
+		return ErrPartial
+	}
+	return err
+}
+
+// onlyState returns the settled state that was found for a suspect, unless it has pending edits too.
+func onlyState(suspects *extsort.Iter, key []byte) (state record.State, ok bool) {
+	for suspects.Seek(key, append(slices.Clip(key), 0)); suspects.Next(); {
+		if state = bytes.Clone(suspects.Value()); len(state) == 0 {
+			return nil, false
+		}
+	}
+	return state, true
+}
+
+// HeldDiff is Diff for the records of which at least one side is aboard. unseen is "before" or
+// "after" if the other is not. It returns ErrPartial unless it has given all of the difference.
+func HeldDiff(ctx context.Context, db *DB, a, b history.Version, f func(id, before, after []byte, unseen string) error) error {
+	ctx = Offline(ctx)
+	views, release, err := openViews(ctx, db, a, b)
+	if err != nil {
+		return err
+	}
+	defer release()
+	suspects := db.cfg.Space.NewSet()
+	defer suspects.Close()
+	err = db.suspects(ctx, views, suspects)
+	whole := err == nil
+	if notAboard(ctx, err) {
+		err = keptSuspects(ctx, db, views, suspects)
+	}
+	if err != nil {
+		return err
+	}
+	err = eachKeys(suspects, func(keys prolly.Keys) error {
+		before, heldBefore, errBefore := views[0].heldStates(ctx, keys)
+		after, heldAfter, err := views[1].heldStates(ctx, keys)
+		err = cmp.Or(errBefore, err)
+		for i := 0; i < len(keys) && err == nil; i++ {
+			id := index.ID(keys[i])
+			was, is := shown(before[i], id), shown(after[i], id)
+			switch whole = whole && heldBefore[i] && heldAfter[i]; {
+			case heldAfter[i] && !heldBefore[i]:
+				err = f(id, nil, is, "before")
+			case heldBefore[i] && !heldAfter[i]:
+				err = f(id, was, nil, "after")
+			case !bytes.Equal(was, is):
+				err = f(id, was, is, "")
+			}
+		}
+		return err
+	})
+	if err == nil && !whole {
+		return ErrPartial
+	}
+	return err
+}
+
+// shown returns a record as JSON, or nil if there is none.
+func shown(s record.State, id []byte) []byte {
+	if !s.Live() {
+		return nil
+	}
+	return s.AppendJSON(nil, id)
+}
+
+// keptSuspects is suspects for the kept areas, as far as the store still has them at both bases.
+func keptSuspects(ctx context.Context, db *DB, views []*view, out *extsort.Set) error {
+	kept, err := db.Kept()
+	w := out.NewWriter()
+	for _, k := range kept {
+		sel, diffErr := k.Selector()
+		if diffErr == nil {
+			diffErr = prolly.Diff(ctx, db.reader, history.Tree(views[0].base.Top), history.Tree(views[1].base.Top), sel, func(key, _, _ []byte) error {
+				return w.Add(index.DocKey(nil, index.ID(key)), nil)
+			})
+		}
+		if !notAboard(ctx, diffErr) {
+			err = cmp.Or(err, diffErr)
+		}
+	}
+	return cmp.Or(err, views[0].addEdited(w), views[1].addEdited(w), w.Close())
+}
+
+// withRemains adds what a state still holds of a commit that is not aboard, as a patch, unless an earlier state held more.
+func withRemains(changes []Change, state record.State, id string, dot record.Dot) []Change {
+	change := Change{Logged: Logged{Dot: dot}, Edit: record.Edit{Op: record.Patch, ID: []byte(id)}}
+	for _, field := range state.Values() {
+		for _, v := range field.Values {
+			switch {
+			case v.Dot != dot:
+			case field.Field == record.DeletedField && string(v.JSON) == "true":
+				change.Edit.Op = record.Delete
+			case string(v.JSON) == "null":
+				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{})
+			case field.Field != record.DeletedField:
+				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{Bytes: v.JSON})
+			}
+		}
+	}
+	i := slices.IndexFunc(changes, func(c Change) bool { return c.Dot == dot })
+	if i < 0 {
+		return append(changes, change)
+	} else if len(change.Edit.Fields) > len(changes[i].Edit.Fields) {
+		changes[i] = change
+	}
+	return changes
+}

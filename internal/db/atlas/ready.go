@@ -1,0 +1,182 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// takeTurn takes writeMu once the edits are folded on parent, or on the head if
+// that is nil, and the store holds all that committing them and reading them takes.
+func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unlock func(), err error) {
+	db := f.db
+	ready := func(ctx context.Context, seal sealer) error {
+		if err := f.ready(ctx, parent, seal); err != nil || f.rescue == nil {
+			return err
+		}
+		return f.rescue.ready(ctx, f.parent, seal)
+	}
+	fetch := func(ctx context.Context) error {
+		return ready(ctx, func() (history.Version, error) {
+			h, err := db.sealedHoldings(ctx)
+			return h.Head, err
+		})
+	}
+	if !f.folded && ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords {
+		if err := fetch(ctx); err != nil {
+			return nil, err
+		}
+		if err := askFirst(ctx, db, *cmp.Or(f.trusted, &f.parent), f.in); err != nil {
+			return nil, err
+		}
+	}
+	err = db.takeWriteTurn(ctx, func(ctx context.Context) error {
+		return ready(ctx, func() (history.Version, error) {
+			if db.open == nil {
+				return db.state.Head, nil
+			}
+			return db.state.Head, db.seal()
+		})
+	}, fetch)
+	f.in.byID.Close()
+	return db.writeMu.Unlock, err
+}
+
+// A sealer returns the head, all of whose commits are on the shelf.
+type sealer func() (history.Version, error)
+
+// ready does all the reading that a commit takes. It can be repeated.
+func (f *editFolder) ready(ctx context.Context, parent *history.Version, seal sealer) error {
+	s, open := f.db.snapshot()
+	on := s.Head
+	if parent != nil {
+		on = *parent
+	}
+	if err := f.foldOn(ctx, on); err != nil || on.Equal(s.Head) {
+		return err
+	}
+	if open != nil && open.version().Equal(on) {
+		return f.holdPriors(ctx, s.Head, s.Head)
+	}
+	head, err := seal()
+	if err != nil {
+		return err
+	}
+	joined, err := f.db.join(ctx, head, on)
+	if err != nil {
+		return err
+	}
+	return f.holdPriors(ctx, head, joined)
+}
+
+// ready is folder.ready for the sides of a rescue. Those without a parent of their own are made on parent.
+func (r *rescue) ready(ctx context.Context, parent history.Version, seal sealer) error {
+	if len(r.sides) == 0 {
+		return nil
+	}
+	head, err := seal()
+	if err != nil {
+		return err
+	}
+	for s, at := range r.sides {
+		f := editFolder{db: r.db, in: newInput(r.db.cfg.Space), parent: parent}
+		if on, ok := r.parents[s.root]; ok {
+			f.parent = on
+		}
+		joined, err := r.db.join(ctx, head, f.parent)
+		if err == nil {
+			err = r.fill(f.in, at)
+		}
+		if err == nil {
+			err = f.holdPriors(ctx, head, joined)
+		}
+		if f.in.close(); err != nil {
+			return err
+		}
+		head = joined
+	}
+	return nil
+}
+
+// holdPriors makes sure that a boat can read joined, which is head with the
+// parent added, once the edits are in it. Every query reads all pending edits.
+func (f *editFolder) holdPriors(ctx context.Context, head, joined history.Version) (err error) {
+	if f.db.cfg.Ashore {
+		return nil
+	}
+	defer func() {
+		if errors.Is(err, op.ErrUnreachable) {
+			err = op.Unreachable("a commit on that root needs its records as they are at this peer's head, and they are not aboard; "+
+				"commit on the head, or try again in port: %w", err)
+		}
+	}()
+	v, err := f.db.view(ctx, joined)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	if !slices.Equal(joined.Bases, head.Bases) {
+		kept, err := f.db.Kept()
+		for _, k := range kept {
+			if err == nil {
+				err = f.db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
+			}
+		}
+		if f.db.refreshes.Add(1); err != nil {
+			return err
+		}
+	}
+	if !joined.Equal(head) {
+		if err := v.eachPrior(ctx, func(prolly.Keys) error { return nil }); err != nil {
+			return err
+		}
+	}
+	holding, err := history.NewPast(ctx, f.db.reader, f.parent).HasRoot(v.base.Hash)
+	if err != nil {
+		return err
+	}
+	var keys prolly.Keys
+	err = f.in.each(func(e record.Edit) error {
+		if !holding || e.Op == record.Patch {
+			keys = append(keys, index.DocKey(nil, e.ID))
+		}
+		if len(keys) < lookupKeys {
+			return nil
+		}
+		batch := keys
+		keys = nil
+		return v.holdBaseOf(ctx, batch)
+	})
+	if err != nil {
+		return err
+	}
+	return v.holdBaseOf(ctx, keys)
+}
+
+// holdBaseOf fetches the base's state of those of the documents that no pending edit has replaced.
+func (v *view) holdBaseOf(ctx context.Context, keys prolly.Keys) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	keys = settle.SortKeys(keys)
+	replaced := map[string]bool{}
+	err := v.eachEdited(keys, func(batch []edited) error {
+		for _, e := range batch {
+			replaced[string(e.key)] = e.replaced
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = v.priorPlaces(ctx, slices.DeleteFunc(keys, func(key []byte) bool { return replaced[string(key)] }))
+	}
+	return err
+}

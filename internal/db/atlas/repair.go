@@ -1,0 +1,121 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// runChunks lists a run's chunk and its blocks.
+func (db *DB) runChunks(ctx context.Context, src chunk.Source, info history.Info) ([]chunk.Hash, error) {
+	c, err := chunk.GetOne(ctx, src, info.Hash)
+	if err != nil {
+		return nil, err
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return nil, err
+	}
+	return append(run.Blocks, info.Hash), nil
+}
+
+// secureRun makes the store hold all of a run, and saves it from a collection under way.
+func (db *DB) secureRun(ctx context.Context, info history.Info) error {
+	src := db.reader.Source(info.Key())
+	chunks, err := db.runChunks(ctx, src, info)
+	for _, h := range chunks {
+		for held := false; err == nil && !held; {
+			if held, err = db.store.Renew(h); err == nil && !held {
+				_, err = chunk.GetOne(ctx, src, h)
+			}
+		}
+	}
+	return err
+}
+
+// RepairRuns fetches whatever is damaged or missing of the shelved runs.
+func (db *DB) RepairRuns(ctx context.Context) error {
+	var failure error
+	err := db.runIndex.Each(func(info history.Info) error {
+		chunks, err := db.runChunks(ctx, db.store, info)
+		if err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) }) {
+			return nil
+		}
+		if err := errors.Join(db.useSpare(ctx, info.Hash), db.secureRun(ctx, info)); err != nil {
+			failure = fmt.Errorf("commits %d to %d of writer %s: %w", info.First, info.Last, info.Writer, err)
+		}
+		return context.Cause(ctx)
+	})
+	return errors.Join(err, failure, db.store.Sync())
+}
+
+// Unshelve forgets runs that are safe elsewhere, so that the next collection drops them.
+// While missing runs are being fetched to join those that are here, it leaves them all for a later call.
+func (db *DB) Unshelve(runs []history.Info) error {
+	if !db.shelfMu.TryLock() {
+		return nil
+	}
+	defer db.shelfMu.Unlock()
+	for batch := range slices.Chunk(runs, 1024) {
+		var b chunk.Batch
+		for _, info := range batch {
+			db.runIndex.Remove(&b, info)
+		}
+		if err := db.ShelveChecked(&b, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RepairKept fetches whatever is damaged or missing of what this peer needs offline.
+func (db *DB) RepairKept(ctx context.Context) error {
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.keepMu.Unlock()
+	head := db.Head()
+	base, err := db.base(ctx, head)
+	if err == nil {
+		err = db.reader.Refresh(ctx, history.Tree(base.Log), nil, fetch.Leaves)
+	}
+	kept, keptErr := db.Kept()
+	for _, k := range kept {
+		if err == nil {
+			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(base.Top), Select: k})
+		}
+	}
+	if err == nil && db.mayBeCrowded(ctx, base) {
+		err = db.fetchShares(ctx, base, kept...)
+	}
+	db.refreshes.Add(1)
+	if err == nil && !db.cfg.Ashore {
+		err = db.fetchPriors(ctx, head)
+	}
+	return errors.Join(err, keptErr, db.store.Sync())
+}
+
+// Rebuild makes some segments of a root again, from all its commits. If none
+// are named, it settles the whole root, which also brings back the top tree.
+func (db *DB) Rebuild(ctx context.Context, root history.Root, segments []prolly.Subtree) error {
+	empty := db.Empty()
+	plan, err := db.between(ctx, empty, root)
+	if err != nil {
+		return err
+	}
+	if len(segments) > 0 {
+		return db.merger.Salvage(ctx, plan, segments)
+	}
+	rebuilt, err := db.merger.Apply(ctx, empty, plan)
+	if err == nil && rebuilt != root {
+		err = fmt.Errorf("the commits of root %s settle to %s", root.Hash.Short(), rebuilt.Hash.Short())
+	}
+	return err
+}

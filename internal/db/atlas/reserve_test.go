@@ -1,0 +1,177 @@
+package atlas
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
+)
+
+// A meteredDisk has 16 MiB, and so a reserve of one. It takes no write once its files have used up its room.
+type meteredDisk struct {
+	vfs.FS
+	mem  *vfs.MemFS
+	room atomic.Int64
+}
+
+func newMeteredDisk() *meteredDisk {
+	d := &meteredDisk{mem: vfs.NewMem()}
+	d.room.Store(16 << 20)
+	d.FS = errorfs.Wrap(d.mem, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if (o.Kind == errorfs.OpFileWrite || o.Kind == errorfs.OpFileWriteAt) && d.used("/") >= d.room.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *meteredDisk) used(path string) (total int64) {
+	info, err := d.mem.Stat(path)
+	if err != nil {
+		return 0
+	} else if !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := d.mem.List(path)
+	for _, name := range names {
+		total += d.used(d.mem.PathJoin(path, name))
+	}
+	return total
+}
+
+func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: uint64(max(d.room.Load()-d.used("/"), 0))}, nil
+}
+
+func TestABoatsOwnCommitsLeaveItRoomToHandThemOver(t *testing.T) {
+	for _, size := range []int{4 << 10, 50 << 10} {
+		disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
+		station, boat := boatWithAPatch(t, disk)
+		disk.room.Store(disk.used("/") + 1500<<10)
+		var saved []string
+		for refusals := 0; refusals < 3; {
+			id, x := fmt.Sprint("haul", len(saved)), make([]byte, size)
+			must(noise.Read(x))
+			if _, err := boat.Commit(ctx, lines(put(id, `"x":"`+hex.EncodeToString(x)+`"`)), nil, ""); errors.Is(err, chunk.ErrDiskFull) {
+				refusals++
+			} else {
+				check(t, err)
+				saved = append(saved, id)
+			}
+		}
+		if len(saved)*size < 150<<10 {
+			t.Errorf("only %d commits of %d bytes were taken", len(saved), size)
+		}
+		boat.restart()
+		must(boat.Release(ctx, nil))
+		must(boat.Collect(ctx, Policy{}))
+		h, _, err := boat.Outgoing(ctx)
+		check(t, err)
+		station.settle(h.Head)
+		ashore := station.all(station.Head())
+		for _, id := range saved {
+			if ashore[id] == "" {
+				t.Fatalf("%s is not ashore", id)
+			}
+		}
+	}
+}
+
+// An allottingDisk, once it is full, takes only writes to room that a file has already.
+type allottingDisk struct {
+	vfs.FS
+	full atomic.Bool
+	held sync.Map // by path, up to where
+}
+
+type allottedFile struct {
+	vfs.File
+	disk *allottingDisk
+	path string
+}
+
+func (d *allottingDisk) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(path, c)
+	return allottedFile{f, d, path}, err
+}
+
+func (d *allottingDisk) OpenReadWrite(path string, c vfs.DiskWriteCategory, o ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(path, c, o...)
+	return allottedFile{f, d, path}, err
+}
+
+func (f allottedFile) Preallocate(offset, n int64) error {
+	f.disk.held.Store(f.path, offset+n)
+	return nil
+}
+
+func (f allottedFile) WriteAt(b []byte, offset int64) (int, error) {
+	held, _ := f.disk.held.LoadOrStore(f.path, int64(0))
+	if f.disk.full.Load() && offset+int64(len(b)) > max(held.(int64), must(f.Stat()).Size()) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
+	disk := &allottingDisk{FS: vfs.NewMem()}
+	station, boat := boatWithAPatch(t, disk)
+	boat.commit(put("a", ""))
+	disk.full.Store(true)
+	boat.restart()
+	h, _, err := boat.Outgoing(ctx)
+	check(t, err)
+	if station.settle(h.Head); station.all(station.Head())["a"] == "" {
+		t.Error("the commit is not ashore")
+	}
+}
+
+// This disk can set no room aside. See journal/a-full-station-cannot-collect.md.
+func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
+	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
+		disk := newMeteredDisk()
+		_, boat := boatWithAPatch(t, disk)
+		boat.commit(put("a", ""))
+		disk.room.Store(0) // as if another program had taken the rest
+		defer disk.room.Store(16 << 20)
+		_, _, err := boat.Outgoing(ctx)
+		check(t, err)
+	})
+}
+
+func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
+	disk := newMeteredDisk()
+	station, boat := boatWithAPatch(t, disk)
+	boat.commit(put("a", ""))
+	head := must(boat.Resolve(ctx, ""))
+	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
+	tags := 0
+	for ; ; tags++ {
+		if err := boat.Tag(fmt.Sprint("leg", tags), head); errors.Is(err, chunk.ErrDiskFull) {
+			break
+		} else {
+			check(t, err)
+		}
+	}
+	if tags < 20 {
+		t.Errorf("only %d tags were taken", tags)
+	}
+	check(t, boat.Untag("leg0"))
+	must(boat.Collect(ctx, Policy{}))
+	h, _, err := boat.Outgoing(ctx)
+	check(t, err)
+	if station.settle(h.Head); station.all(station.Head())["a"] == "" {
+		t.Error("the commit is not ashore")
+	}
+}

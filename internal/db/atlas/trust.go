@@ -1,0 +1,284 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// Anyone can make up a settled root: a true log over a false tree. The hash of a
+// root proves what it contains, but not that its commits lead there. So a root
+// that a boat has named is read for its log alone, as a claim of which commits
+// came before. Its tree counts only on a station's word.
+
+// CheckBase fails unless the root that some commit builds on has a log that any peer can read.
+func (db *DB) CheckBase(ctx context.Context, h chunk.Hash) error {
+	if named, known, err := db.names.Get(h); err != nil || known && named.Version.IsSettled() {
+		return err
+	}
+	root, err := history.LoadRoot(ctx, db.reader, h)
+	if err != nil {
+		return err
+	}
+	if root.Bits != db.cfg.Bits {
+		return op.BadInput("root %s is not one of this atlas", h.Short())
+	}
+	return root.CheckLog(ctx, db.reader)
+}
+
+// checkBases is CheckBase for the parents of some parts. It skips those in checked, and adds to them.
+func (db *DB) checkBases(ctx context.Context, parts []history.Part, checked map[chunk.Hash]error) error {
+	for _, p := range parts {
+		for _, h := range p.Parent.Bases {
+			if _, ok := checked[h]; !ok {
+				checked[h] = db.CheckBase(ctx, h)
+			}
+			if checked[h] != nil {
+				return checked[h]
+			}
+		}
+	}
+	return nil
+}
+
+// vouch fails unless this peer knows a settled root, or a station does.
+func (db *DB) vouch(ctx context.Context, h chunk.Hash) error {
+	if _, known, err := db.names.Get(h); err != nil || known {
+		return err
+	}
+	if !db.reader.Alone() {
+		claims, err := db.cfg.Network.Locate(ctx, h.String())
+		if err != nil || slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && !c.Hearsay }) {
+			return err
+		}
+	}
+	return op.Unreachable("no station in reach has settled root %s, so its records can't be trusted", h.Short())
+}
+
+// vouchBase is vouch for a root that is to be a base of the head. The head then lets go of the
+// commits that it holds, and no sync hands them over, so it isn't enough that this peer merged it.
+func (db *DB) vouchBase(ctx context.Context, root history.Root) error {
+	named, known, err := db.names.Get(root.Hash)
+	if err != nil || !known {
+		return cmp.Or(err, db.vouch(ctx, root.Hash))
+	}
+	doubted := named.Hearsay
+	for _, t := range db.Holdings().Tips() { // an earlier build listed its merges without that mark
+		if held, err := root.Tip(ctx, db.reader, t.Writer); err != nil {
+			return err
+		} else if held.Seq >= t.Seq && !db.cfg.Ashore && named.MadeOf == nil {
+			doubted = true
+		}
+	}
+	if !doubted || slices.Contains(db.Head().Bases, root.Hash) || db.SettledAshore(ctx, root.Hash) {
+		return nil
+	}
+	return op.Unreachable("root %s was merged on this peer, and no station in reach has settled it; sync, and try again", root.Hash.Short())
+}
+
+// SettledAshore reports whether a station in reach says that the shore has settled a root. It may have the same hash as a peer's merge.
+func (db *DB) SettledAshore(ctx context.Context, root chunk.Hash) bool {
+	if db.reader.Alone() {
+		return false
+	}
+	claims, _ := db.cfg.Network.Locate(op.Within(ctx, askTimeout), root.String())
+	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root && !c.MergedHere() })
+}
+
+// vouchTimeout bounds the wait for a station's word on a root that can't be done without. Nobody ever says that a root is made up.
+const vouchTimeout = 20 * time.Second
+
+// Trusted returns a version of the same commits whose records can be believed. Whatever
+// reads the records of a commit's parent, or of the commit's own root, must go through it.
+func (db *DB) Trusted(ctx context.Context, v history.Version) (history.Version, error) {
+	if slices.Equal(v.Bases, db.Head().Bases) {
+		return v, nil
+	}
+	pieces := []history.Version{{Tips: v.Tips}}
+	for _, h := range v.Bases {
+		base, err := db.trustedBase(ctx, h)
+		if err != nil {
+			return v, err
+		}
+		pieces = append(pieces, base)
+	}
+	return history.Union(pieces...), nil
+}
+
+// ResolveToMerge returns a version of a root's commits whose records can be believed. What
+// this peer merges it also vouches for, so a settled root that only a boat has named won't do as it is.
+func (db *DB) ResolveToMerge(ctx context.Context, ref string) (history.Version, error) {
+	named, release, err := db.ResolveToRead(ctx, ref)
+	if release(); err != nil || !named.Version.IsSettled() {
+		return named.Version, err
+	}
+	if named.Collected && named.MadeOf != nil { // its own nodes are gone from here, and no station keeps them
+		return db.Trusted(ctx, *named.MadeOf)
+	}
+	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || db.hasAttestation(named.Hash) {
+		return named.Version, err
+	}
+	if named.Hearsay && named.MadeOf != nil {
+		named.Version = *named.MadeOf
+	} else if sound, err := db.isSoundFork(ctx, named); sound || err != nil {
+		return named.Version, err
+	}
+	if !slices.ContainsFunc(named.Version.Bases, func(h chunk.Hash) bool { return !db.hasAttestation(h) }) {
+		return named.Version, nil
+	}
+	return db.Trusted(ctx, named.Version)
+}
+
+func (db *DB) hasAttestation(h chunk.Hash) bool {
+	return db.cfg.HasAttestation != nil && db.cfg.HasAttestation(h)
+}
+
+// isSoundFork reports whether a root that a boat has named joins two branches of a writer, and is what its commits settle to. No other version can stand in for such a root.
+func (db *DB) isSoundFork(ctx context.Context, named history.Named) (bool, error) {
+	if !named.Hearsay {
+		return false, nil
+	}
+	root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+	if err != nil {
+		return false, err
+	}
+	if forked, err := root.Forked(ctx, db.reader); err != nil || !forked {
+		return false, err
+	}
+	var report Report
+	err = db.CheckOrigin(named)(ctx, root, &report)
+	return err == nil && len(report.Problems) == 0, err
+}
+
+// CheckKnown fails if nobody but a boat has named a settled root.
+func (db *DB) CheckKnown(ctx context.Context, named history.Named) error {
+	if !named.Hearsay {
+		return nil
+	}
+	return db.vouch(ctx, named.Hash)
+}
+
+func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	if known, ok := db.trusted.Load(h); ok && db.uncollected(ctx, known.(history.Version)) == nil {
+		return known.(history.Version), nil
+	}
+	v := history.Settled(h)
+	err := db.vouch(op.Within(ctx, askTimeout), h)
+	if errors.Is(err, op.ErrUnreachable) {
+		if v, err = db.standIn(ctx, h); errors.Is(err, errTooFar) {
+			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchTimeout), h)
+		}
+	}
+	if _, listed, _ := db.names.Get(h); err == nil && !listed {
+		db.trusted.Store(h, v)
+	}
+	return v, err
+}
+
+var errTooFar = errors.New("no known root is near it")
+
+// newestUnder returns the newest known root that a root's log holds.
+func (db *DB) newestUnder(ctx context.Context, claimed history.Root) (history.Root, error) {
+	base := db.Empty()
+	known, err := db.Retained()
+	if err != nil {
+		return base, err
+	}
+	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	for i, named := range known {
+		if base != db.Empty() && named.Time < known[i-1].Time {
+			break // times are in seconds, so several roots may be the newest
+		}
+		root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+		var held, later bool
+		if err == nil {
+			held, err = claimed.Contains(ctx, db.reader, root)
+		}
+		if held {
+			later, err = root.Contains(ctx, db.reader, base)
+		}
+		if err != nil {
+			return base, err
+		} else if later {
+			base = root
+		}
+	}
+	return base, nil
+}
+
+// standIn returns the commits of a root's log, as pending ones over the newest known root that the log holds.
+func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	claimed, err := history.LoadRoot(ctx, db.reader, h)
+	if err != nil {
+		return history.Version{}, err
+	}
+	base, err := db.newestUnder(ctx, claimed)
+	if err != nil {
+		return history.Version{}, err
+	}
+	var want []history.Stretch
+	v := history.Settled(base.Hash)
+	err = history.DiffLogs(ctx, db.reader, base, claimed, func(ours, theirs history.Tip) error {
+		if ours.Seq < theirs.Seq {
+			v.Tips, want = append(v.Tips, theirs), append(want, history.StretchTo(ours.Seq, theirs))
+		}
+		return nil
+	})
+	if err != nil {
+		return v, err
+	}
+	runs, err := db.FindRuns(ctx, want)
+	var edits uint64
+	for _, run := range runs {
+		edits += min(run.Edits, maxSearched+1)
+	}
+	// Tips can't stand for both branches of a fork.
+	forked, forkErr := claimed.Forked(ctx, db.reader)
+	if err = cmp.Or(err, forkErr); err == nil && (edits > maxSearched || forked && claimed.Log != base.Log) {
+		err = errTooFar
+	}
+	return v, err
+}
+
+// confirm checks what a claim's hash leaves open, and returns the claim as far as it is true.
+func (db *DB) confirm(ctx context.Context, claim history.Named) (history.Named, error) {
+	if claim.Version.IsSettled() {
+		return claim, db.checkMadeOf(ctx, claim)
+	}
+	// A commit says itself what it was made on. Working out the hash has shelved its run.
+	if known, err := db.Known(ctx, claim.Hash.String()); err != nil {
+		return claim, err
+	} else if len(known) > 0 {
+		return known[0], nil
+	}
+	// The name of several commits covers their log, and not the tree under them.
+	claim.MadeOf = nil
+	for _, h := range claim.Version.Bases {
+		if err := db.vouch(ctx, h); err != nil {
+			return claim, err
+		}
+	}
+	return claim, nil
+}
+
+func (db *DB) checkMadeOf(ctx context.Context, claim history.Named) error {
+	if claim.MadeOf == nil {
+		return nil
+	}
+	root, err := history.LoadRoot(ctx, db.reader, claim.Hash)
+	if err != nil {
+		return err
+	}
+	log, err := history.LogOf(ctx, db.reader, *claim.MadeOf)
+	if err == nil && log != root.Log {
+		err = fmt.Errorf("root %s is not made of the commits that a peer claims", claim.Hash.Short())
+	}
+	return err
+}

@@ -1,0 +1,359 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A view reads one version: a settled base, and pending edits laid over it.
+// It is safe for concurrent use until it is closed.
+type view struct {
+	db   *DB
+	base history.Root
+
+	parts    []history.Part
+	batch    *settle.Batch
+	holding  []bool         // for each part, whether its parent holds all of base
+	sealed   []*extsort.Set // the edits of the parts' runs, by id
+	open     *openRun       // nil unless one of the parts is in it
+	releases []func()
+	// tombstones selects the documents whose fields are wanted even if they are deleted.
+	tombstones []prolly.Selector
+	// conflicts is set if conflicts are wanted. Otherwise a state may lack what a pending import displaces.
+	conflicts bool
+	// heldOnly has an offline eachPrior leave out the records that the store lacks.
+	heldOnly bool
+	// piecemeal has states fail with a tooLarge, for a caller that reads through inPieces.
+	piecemeal bool
+}
+
+func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
+	v := &view{db: db, releases: []func(){db.Hold(version.Bases...)}}
+	defer func() {
+		if err != nil {
+			v.close()
+		}
+	}()
+	_, open := db.snapshot()
+	if v.base, err = db.base(ctx, version); err != nil {
+		return nil, err
+	}
+	if v.parts, err = db.parts(ctx, v.base, version.Tips, open); err != nil {
+		return nil, err
+	} else if len(v.parts) == 0 {
+		return v, nil
+	}
+	v.batch = settle.NewBatch(ctx, db.reader, v.base, history.Plan{Parts: v.parts})
+	if v.holding, err = v.batch.Holding(v.base.Hash); err != nil {
+		return nil, err
+	}
+	for _, p := range v.parts {
+		if p.Hash.IsZero() {
+			v.open = open
+			continue
+		}
+		set, release, err := db.overlays.acquire(p.Hash, func() (*extsort.Set, error) {
+			lot, err := db.merger.Stage(ctx, []history.Info{p.Info})
+			if err != nil {
+				return nil, err
+			}
+			return lot.Rows, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		v.sealed, v.releases = append(v.sealed, set), append(v.releases, release)
+	}
+	return v, nil
+}
+
+func (v *view) close() {
+	for _, release := range v.releases {
+		release()
+	}
+}
+
+// An edited is a document with pending edits.
+type edited struct {
+	key  []byte
+	rows [][]byte       // nil if they are too many to hold
+	sets []*extsort.Set // where they came from
+	// needsBase is false if what the document shows doesn't depend on its state
+	// in the base, which is why a put or an import can be made and read offline.
+	needsBase bool
+	replaced  bool // so that no further edit can make it need the base
+}
+
+// eachEdited passes f the documents with pending edits, in order, in batches.
+// If only is not nil, it leaves out all other documents.
+func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
+	if len(v.parts) == 0 {
+		return nil
+	}
+	recent, err := v.openRows(only)
+	if err != nil {
+		return err
+	}
+	defer recent.Close()
+	sets := append(v.sealedWith(only), recent)
+	spans := []prolly.Span{{}}
+	if only != nil {
+		spans = spans[:0]
+		for _, key := range only {
+			spans = append(spans, prolly.Span{Lo: key, Hi: append(slices.Clip(key), 0)})
+		}
+	}
+	it := extsort.Merge(sets, spans[0].Lo, spans[0].Hi)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	var batch []edited
+	var size int
+	for i, span := range spans {
+		if i > 0 {
+			groups.Seek(span)
+		}
+		for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
+			e, n, err := v.edited(groups, sets)
+			if err != nil {
+				return err
+			} else if n == 0 {
+				continue
+			}
+			if batch, size = append(batch, e), size+n; len(batch) == lookupKeys || size >= lookupBytes {
+				if err := f(batch); err != nil {
+					return err
+				}
+				batch, size = nil, 0
+			}
+		}
+		if err := it.Err(); err != nil {
+			return err
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return f(batch)
+}
+
+// fewKeys is the most for which it pays to ask each run's sieve.
+const fewKeys = 32
+
+// sealedWith lists the sealed edits, less some that have none of the given
+// documents. A long script of commits leaves many runs, and few edit any one record.
+func (v *view) sealedWith(only prolly.Keys) []*extsort.Set {
+	if only == nil || len(only) > fewKeys {
+		return slices.Clip(v.sealed)
+	}
+	return slices.DeleteFunc(slices.Clone(v.sealed), func(s *extsort.Set) bool { return !slices.ContainsFunc(only, s.MayHave) })
+}
+
+// openRows sorts the journal's edits, or just those of the given documents.
+func (v *view) openRows(only prolly.Keys) (*extsort.Set, error) {
+	lot := v.db.merger.NewLot()
+	if v.open == nil {
+		return lot.Rows, nil
+	}
+	w := v.db.merger.NewLotWriter(lot)
+	var err error
+	for i, e := range v.open.edits {
+		_, wanted := slices.BinarySearchFunc(only, e.ID, func(key, id []byte) int { return bytes.Compare(key[1:], id) })
+		if err == nil && (wanted || only == nil) {
+			err = w.Add(v.open.dots[i], e)
+		}
+	}
+	if err = errors.Join(err, w.Close()); err != nil {
+		lot.Rows.Close()
+		return nil, err
+	}
+	return lot.Rows, nil
+}
+
+// edited takes the next document's rows, and returns their size: 0 if none belongs to this version.
+func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, size int, err error) {
+	var key []byte
+	var rows [][]byte
+	var few [2]settle.Step
+	some, replaced, onlyDeleted, pieces := false, false, true, 0
+	for more := true; more; pieces++ {
+		key, rows, more = groups.TakeEdits()
+		steps, err := v.batch.Steps(few[:0], index.ID(key), rows)
+		if err != nil {
+			return e, 0, err
+		}
+		for _, s := range steps {
+			whole := s.Edit.Op == record.Put || s.Edit.Op == record.Import && !v.conflicts
+			some, replaced = true, replaced || whole && v.holding[s.Part]
+			onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
+		}
+	}
+	if !some {
+		return e, 0, nil
+	}
+	if onlyDeleted && len(v.tombstones) > 0 {
+		next := append(slices.Clip(key), 0)
+		onlyDeleted = !slices.ContainsFunc(v.tombstones, func(sel prolly.Selector) bool { return sel.Overlaps(key, next) })
+	}
+	e = edited{key: bytes.Clone(key), sets: sets, needsBase: !replaced && !onlyDeleted, replaced: replaced}
+	if pieces > 1 {
+		return e, lookupBytes, nil
+	}
+	for _, row := range rows {
+		e.rows, size = append(e.rows, bytes.Clone(row)), size+len(row)
+	}
+	return e, size, nil
+}
+
+func keysNeedingBase(batch []edited) (keys prolly.Keys) {
+	for _, e := range batch {
+		if e.needsBase {
+			keys = append(keys, e.key)
+		}
+	}
+	return keys
+}
+
+// overlay passes f the state of each document with pending edits, in order. The
+// state is valid during the call. A deleted one may lack its fields.
+func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
+	return v.eachState(ctx, only, func(e edited, state record.State) error { return f(e.key, state) })
+}
+
+// eachState is overlay for a caller that wants the edits too.
+func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, record.State) error) error {
+	if len(v.parts) == 0 {
+		return nil
+	}
+	update := v.batch.NewUpdater()
+	err := v.eachEdited(only, func(batch []edited) error {
+		priors, err := v.db.queueStates(ctx, v.base, keysNeedingBase(batch))
+		defer priors.close()
+		if err != nil {
+			return err
+		}
+		for _, e := range batch {
+			var prior record.State
+			if e.needsBase {
+				if prior, err = priors.take(); err != nil {
+					return err
+				}
+			}
+			state, err := v.apply(ctx, update, e, prior)
+			if err == nil {
+				err = f(e, state)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.batch.Err()
+}
+
+// apply returns a document's state after its pending edits.
+func (v *view) apply(ctx context.Context, update settle.Updater, e edited, prior record.State) (record.State, error) {
+	if e.rows != nil {
+		if state, err := update(index.ID(e.key), prior, e.rows); !errors.Is(err, record.ErrCrowded) {
+			return state, err
+		}
+	}
+	crowd, err := v.db.merger.Gather(ctx, v.batch, v.base, e.key, prior, e.sets)
+	if err != nil {
+		return nil, err
+	}
+	defer crowd.Close()
+	return crowd.State()
+}
+
+// states returns the states of the documents with the given keys, which must ascend.
+func (v *view) states(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
+	states := make([]record.State, len(keys))
+	size, bounded := 0, v.piecemeal && len(keys) > 1
+	err := v.visit(ctx, keys, func(i int, state record.State) {
+		if size += len(state); size <= maxHeldStates || !bounded {
+			states[i] = bytes.Clone(state)
+		}
+	})
+	if err == nil && size > maxHeldStates && bounded {
+		err = tooLarge(size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return states, nil
+}
+
+// A tooLarge is the bytes of some states, which are too many to hold at once.
+type tooLarge int
+
+func (tooLarge) Error() string { return "the records are too large to read at once" }
+
+// inPieces passes f a batch, and pieces of it if f fails with a tooLarge. By then f must have done nothing else.
+func inPieces[S ~[]E, E any](batch S, f func(S) error) error {
+	err := f(batch)
+	size, ok := errors.AsType[tooLarge](err)
+	if !ok || len(batch) < 2 {
+		return err
+	}
+	for piece := range slices.Chunk(batch, max(len(batch)/(int(size)/(maxHeldStates/2)+1), 1)) {
+		if err := inPieces(piece, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visit passes f, in no order, the state of each keys[i] that was ever written. It is valid during the call.
+func (v *view) visit(ctx context.Context, keys prolly.Keys, f func(i int, state record.State)) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	pending := make([]bool, len(keys))
+	err := v.overlay(ctx, keys, func(key []byte, state record.State) error {
+		if i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare); state != nil {
+			pending[i] = true
+			f(i, state)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var rest prolly.Keys
+	var places []int
+	for i, key := range keys {
+		if !pending[i] {
+			rest, places = append(rest, key), append(places, i)
+		}
+	}
+	_, err = v.db.find(ctx, v.base, rest, func(i int, state []byte) { f(places[i], state) })
+	return err
+}
+
+// Get returns a record's state at a version: nil if it was never written.
+// It may lack the conflicts of a pending import.
+func (db *DB) Get(ctx context.Context, version history.Version, id string) (record.State, error) {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	states, err := v.states(ctx, prolly.Keys{index.DocKey(nil, []byte(id))})
+	if err != nil {
+		return nil, err
+	}
+	return states[0], nil
+}

@@ -1,0 +1,213 @@
+package api
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+)
+
+// The endpoints in this file tell who changed what, and undo it.
+
+// A part is an answer that says what it lacks. Only a request that asks for one gets it.
+type part string
+
+func (p part) Error() string { return string(p) }
+func (part) Unwrap() []error { return []error{tidewater.ErrPartial, tidewater.ErrUnreachable} }
+
+// takesPart reports whether err comes with a part of an answer, and the request has asked for that.
+func takesPart(request *http.Request, err error) bool {
+	// With partial=true a client gets what is in reach, in place of 503. Off, as a part could pass for the whole. Turn it on if the
+	// client shows the answer's warning, as the page does. The gain was not measured. See journal/partial-answer-exits-0.md.
+	return errors.Is(err, tidewater.ErrPartial) && request.URL.Query().Get("partial") == "true"
+}
+
+// stale says how old the head is, if the request reads from it and the peer isn't following the stations.
+func (s *server) stale(r *http.Request, rootParam string) *tidewater.Stale {
+	if r.URL.Query().Has(rootParam) {
+		return nil
+	}
+	status, _ := s.db.Status(r.Context()) // the read itself will say what is wrong
+	return status.Stale
+}
+
+// readAt names in headers the root of an answer, and says if that is an old head.
+func (r *reply) readAt(root string, stale *tidewater.Stale) {
+	r.header.Set("Tidewater-Root", root)
+	if stale != nil {
+		text, _ := json.Marshal(stale) // its time is this peer's own
+		r.header.Set("Tidewater-Stale", string(text))
+	}
+}
+
+// get reads one record. If an old head lacks it, the error says so.
+func (s *server) get(r *http.Request, id, root string) (tidewater.Record, error) {
+	record, err := s.db.Get(r.Context(), id, root)
+	if err != nil && record.Stale != nil {
+		err = fmt.Errorf("%w; that root may be stale, as this peer isn't following the stations", err)
+	}
+	return record, err
+}
+
+// withStale adds to an answer how old its root is, if stale isn't nil.
+func withStale(answer map[string]any, stale *tidewater.Stale) map[string]any {
+	if stale != nil {
+		answer["stale"] = stale
+	}
+	return answer
+}
+
+// perhapsPartial replies with an answer that may be only a part, and then says so.
+func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err error) error {
+	if takesPart(request, err) {
+		answer["unseen"], err = err.Error(), nil
+	}
+	return r.result(answer, err)
+}
+
+// lines replies with the NDJSON that write gives, as a list up to the request's limit, and its count.
+func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, write func(io.Writer) error) error {
+	limit, err := limitOf(request.URL.Query(), 1<<62)
+	if err != nil {
+		return err
+	}
+	var held dwc.Spool
+	defer held.Close()
+	var notes []byte
+	if err := write(&held); takesPart(request, err) {
+		unseen, _ := json.Marshal(err.Error())
+		notes = append([]byte(`,"unseen":`), unseen...)
+	} else if err != nil {
+		return err
+	}
+	if stale != nil {
+		text, _ := json.Marshal(stale) // its time is this peer's own
+		notes = append(append(notes, `,"stale":`...), text...)
+	}
+	all, err := held.Reader()
+	if err != nil {
+		return err
+	}
+	r.header.Set("Content-Type", "application/json")
+	fmt.Fprintf(r, `{%q:[`, name) // a spool's failure sticks
+	lines := bufio.NewReader(all)
+	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
+		line, err := lines.ReadBytes('\n')
+		if err == io.EOF {
+			_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, notes)
+			return err
+		} else if err != nil {
+			return err
+		}
+		if count < limit {
+			fmt.Fprintf(r, "%s%s", separator, line)
+		}
+	}
+}
+
+func (s *server) history(out *reply, r *http.Request) error {
+	id, root, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	stale := s.stale(r, "root")
+	h, err := s.db.History(r.Context(), id, root)
+	return out.perhapsPartial(r, withStale(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, stale), err)
+}
+
+// anyClient is the user to whom conflicts are listed. The server can't tell its clients apart.
+const anyClient = "http"
+
+func (s *server) conflicts(out *reply, r *http.Request) error {
+	q := tidewater.ConflictQuery{Root: r.URL.Query().Get("root"), ID: r.URL.Query().Get("id"), Shared: true}
+	if q.ID != "" {
+		q.Before = 100
+	}
+	return out.lines(r, "conflicts", s.stale(r, "root"), func(w io.Writer) error { return s.db.ExplainConflicts(op.WithUser(r.Context(), anyClient), q, w) })
+}
+
+func (s *server) pending(out *reply, r *http.Request) error {
+	return out.lines(r, "pending", nil, func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(r.URL.Query()), w) })
+}
+
+func (s *server) commits(out *reply, r *http.Request) error {
+	limit, err := limitOf(r.URL.Query(), 50)
+	if err != nil {
+		return err
+	}
+	stale := s.stale(r, "root")
+	commits, err := s.db.Log(r.Context(), r.URL.Query().Get("root"), int(limit))
+	return out.perhapsPartial(r, withStale(map[string]any{"commits": list(commits)}, stale), err)
+}
+
+func (s *server) diff(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	if !p.Has("from") {
+		return op.BadInput("%s needs the parameter from, a root", r.URL.Path)
+	}
+	return out.lines(r, "changes", s.stale(r, "to"), func(w io.Writer) error { return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w) })
+}
+
+func (s *server) revert(out *reply, r *http.Request) error {
+	var o tidewater.RevertOptions
+	if err := readBody(r, &o); err != nil {
+		return err
+	}
+	return out.result(s.db.Revert(r.Context(), o))
+}
+
+func (s *server) tag(out *reply, r *http.Request) error {
+	var body struct {
+		Name, Root string
+		Share      bool
+	}
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	tag := s.db.Tag
+	if body.Share {
+		tag = s.db.ShareTag
+	}
+	root, err := tag(r.Context(), body.Name, body.Root)
+	return out.result(map[string]string{"root": root}, err)
+}
+
+func (s *server) members(out *reply, r *http.Request) error {
+	members, err := s.db.Members(r.Context())
+	return out.perhapsPartial(r, map[string]any{"members": list(members)}, err)
+}
+
+// Without a token any program on the computer may call the API. That must not lend it the atlas key.
+var errNeedsToken = errors.New("only an API that has a token can invite and revoke; use the command line, or serve with --api-token-file")
+
+func (s *server) invite(out *reply, r *http.Request) error {
+	if s.Token == "" {
+		return errNeedsToken
+	}
+	var body struct{ Role, Name string }
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	token, err := s.db.Invite(r.Context(), body.Role)
+	if err == nil && body.Name != "" {
+		err = s.db.Name(r.Context(), token, body.Name)
+	}
+	return out.result(map[string]string{"token": token}, err)
+}
+
+func (s *server) revoke(out *reply, r *http.Request) error {
+	if s.Token == "" {
+		return errNeedsToken
+	}
+	var body struct{ Member string }
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	return out.result(map[string]string{"revoked": body.Member}, s.db.Revoke(r.Context(), body.Member))
+}

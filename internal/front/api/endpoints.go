@@ -1,0 +1,256 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/tidwall/gjson"
+	"go.yaml.in/yaml/v3"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+)
+
+const (
+	ndjsonType  = "application/x-ndjson"
+	geoJSONType = "application/geo+json"
+	openAPIType = "application/vnd.oai.openapi+json;version=3.0"
+)
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func (s *server) openAPI(out *reply, _ *http.Request) error {
+	var doc map[string]any
+	err := yaml.Unmarshal(openAPIDocument, &doc)
+	return out.result(doc, err)
+}
+
+func (s *server) status(out *reply, r *http.Request) error {
+	status, err := s.db.Status(r.Context())
+	status.Kept, status.Stations = list(status.Kept), list(status.Stations)
+	if status.Tags == nil {
+		status.Tags = map[string]string{}
+	}
+	return out.result(status, err)
+}
+
+// list makes an empty slice [] in JSON, and not null.
+func list[T any](s []T) []T {
+	if s == nil {
+		return []T{}
+	}
+	return s
+}
+
+func (s *server) query(out *reply, r *http.Request) error {
+	q, err := queryOf(r.URL.Query(), 0)
+	if err != nil {
+		return err
+	}
+	if r.URL.Query().Has("sort") {
+		return s.sorted(out, r, q)
+	}
+	name, format := cmp.Or(r.URL.Query().Get("format"), "json"), dwc.NDJSON
+	if name != "json" {
+		if format, err = dwc.ParseFormat(name); err != nil {
+			return err
+		}
+	}
+	a, err := dwc.Ask(r.Context(), s.db, q, format)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	if a.Credits != nil && a.Credits.Incomplete && r.URL.Query().Get("partial") != "true" {
+		return part("Some commits are out of reach, so a data set's credit may be missing.")
+	}
+	out.readAt(a.Root, a.Stale)
+	out.header.Set("Tidewater-Records", strconv.FormatInt(a.Records, 10))
+	if a.Next != "" {
+		out.header.Set("Tidewater-Next", a.Next)
+	}
+	if name == "json" {
+		return writeRecords(out, a)
+	}
+	out.header.Set("Content-Type", mediaType(format))
+	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
+	return a.Write(out, dwc.Layout{RootColumn: true})
+}
+
+func mediaType(f dwc.Format) string {
+	return map[dwc.Format]string{
+		dwc.NDJSON: ndjsonType, dwc.Table: "text/plain; charset=utf-8", dwc.CSV: "text/csv; charset=utf-8",
+		dwc.GeoJSON: geoJSONType, dwc.GeoParquet: "application/vnd.apache.parquet", dwc.Archive: "application/zip",
+	}[f]
+}
+
+func writeRecords(out *reply, a *dwc.Answer) error {
+	head := struct {
+		Root  string           `json:"root"`
+		Count int64            `json:"count"`
+		Next  string           `json:"next,omitempty"`
+		Stale *tidewater.Stale `json:"stale,omitempty"`
+	}{a.Root, a.Records, a.Next, a.Stale}
+	return out.object("application/json", head, "records", func() error {
+		_, err := io.WriteString(out, "[")
+		separator := "\n"
+		err = cmp.Or(err, a.Each(func(record string) error {
+			_, err := io.WriteString(out, separator+record)
+			separator = ",\n"
+			return err
+		}))
+		_, end := io.WriteString(out, "\n]")
+		return cmp.Or(err, end)
+	})
+}
+
+// object replies with the members of head, and one more whose value is too
+// large to hold in memory, which write adds.
+func (r *reply) object(contentType string, head any, name string, write func() error) error {
+	text, err := json.Marshal(head)
+	if err != nil {
+		return err
+	}
+	r.header.Set("Content-Type", contentType)
+	fmt.Fprintf(r, "%s,%q:", text[:len(text)-1], name) // a spool's failure sticks
+	err = write()
+	_, end := io.WriteString(r, "}\n")
+	return cmp.Or(err, end)
+}
+
+func (s *server) checklist(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	byYear, err := boolOf(p, "by_year")
+	if err != nil {
+		return err
+	}
+	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"), byYear)
+	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
+	if c.Stale != nil {
+		answer["stale"] = c.Stale
+	}
+	return out.result(answer, err)
+}
+
+func idOf(r *http.Request) (id, root string, err error) {
+	p := r.URL.Query()
+	if p.Get("id") == "" {
+		err = op.BadInput("%s needs the parameter id", r.URL.Path)
+	}
+	return p.Get("id"), p.Get("root"), err
+}
+
+func (s *server) record(out *reply, r *http.Request) error {
+	id, root, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	return out.result(s.get(r, id, root))
+}
+
+func (s *server) measure(out *reply, r *http.Request) error {
+	return out.result(s.db.Measure(r.Context(), filterOf(r.URL.Query())))
+}
+
+func (s *server) commit(out *reply, r *http.Request) error {
+	if contentType(r) == ndjsonType {
+		return out.result(s.db.Commit(r.Context(), r.Body, tidewater.CommitOptions{}))
+	}
+	var body struct {
+		Edits []json.RawMessage `json:"edits"`
+		tidewater.CommitOptions
+	}
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	if len(body.Edits) == 0 {
+		return op.BadInput(`a commit needs edits: {"edits":[{"op":"put","doc":{"occurrenceID":"a"}}]}`)
+	}
+	var lines bytes.Buffer
+	for _, edit := range body.Edits {
+		if err := json.Compact(&lines, edit); err != nil {
+			return err
+		}
+		lines.WriteByte('\n')
+	}
+	return out.result(s.db.Commit(r.Context(), &lines, body.CommitOptions))
+}
+
+func (s *server) resolve(out *reply, r *http.Request) error {
+	var res tidewater.Resolution
+	if err := readBody(r, &res); err != nil {
+		return err
+	}
+	if res.ID == "" || res.Field == "" || res.Value == nil {
+		return op.BadInput("a resolution needs id, field and value; a value of null unsets the field")
+	}
+	return out.result(s.db.Resolve(op.WithUser(r.Context(), anyClient), res))
+}
+
+func (s *server) sync(out *reply, r *http.Request) error {
+	var body struct {
+		tidewater.SyncOptions
+		Filter json.RawMessage `json:"filter"`
+	}
+	err := readBody(r, &body)
+	o := body.SyncOptions
+	if err == nil && body.Filter != nil {
+		o.Filter, err = parseFilter(body.Filter, "the filter of a sync must be an object")
+	}
+	if err != nil {
+		return err
+	}
+	if o.Recompute {
+		return op.BadInput("the API can't have the root recomputed; run `tidewater recompute` on a station")
+	}
+	return out.result(s.db.Sync(r.Context(), o))
+}
+
+// readFilter insists on a body, as keeping everything is no default.
+func readFilter(r *http.Request) (*tidewater.Filter, error) {
+	var body json.RawMessage
+	if err := readBody(r, &body); err != nil {
+		return nil, err
+	}
+	return parseFilter(body, r.URL.Path+" needs a filter as its body")
+}
+
+// parseFilter insists on a value for each part. need is the complaint if body is no object.
+func parseFilter(body json.RawMessage, need string) (f *tidewater.Filter, err error) {
+	parts := gjson.ParseBytes(body)
+	if !parts.IsObject() {
+		return nil, op.BadInput(`%s, such as {"bbox":"0,50,10,60"}`, need)
+	}
+	for name, value := range parts.Map() {
+		if value.String() == "" || len(value.Array()) == 0 {
+			return nil, errEmpty(name)
+		}
+	}
+	err = decode(bytes.NewReader(body), &f)
+	return f, err
+}
+
+func (s *server) keep(out *reply, r *http.Request) error {
+	f, err := readFilter(r)
+	if err != nil {
+		return err
+	}
+	return out.result(s.db.Keep(r.Context(), *f))
+}
+
+func (s *server) release(out *reply, r *http.Request) error {
+	f, err := readFilter(r)
+	if err != nil {
+		return err
+	}
+	n, err := s.db.Release(r.Context(), f)
+	return out.result(map[string]int{"released": n}, err)
+}

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+)
+
+// fileType is that of a file to import. Like JSON's, no other site can send it without asking first.
+const fileType = "application/octet-stream"
+
+var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation"}
+
+func (s *server) importFile(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	how := tidewater.ImportOptions{Message: p.Get("message")}
+	o := dwc.Options{
+		Stdin: r.Body, Name: p.Get("name"), Sheet: p.Get("sheet"), Dataset: p.Get("dataset"), IDPrefix: p.Get("id_prefix"),
+		Credit: tidewater.Credit{Title: p.Get("title"), Licence: p.Get("licence"), Citation: p.Get("citation")},
+	}
+	if strings.ContainsAny(o.Name, `/\`) {
+		return op.BadInput("name must be a file's name without its folder, not %q", o.Name)
+	}
+	var err error
+	for name, flag := range map[string]*bool{"dry_run": &how.DryRun, "replace": &how.Replace, "corrects": &how.Corrects, "ask": &how.Ask} {
+		if *flag, err = boolOf(p, name); err != nil {
+			return err
+		}
+	}
+	if o.Map, err = dwc.ParseMap(p["map"]); err != nil {
+		return err
+	}
+	return out.result(dwc.Import(r.Context(), s.db, "-", how, o))
+}
+
+// check lists the flaws that edits would write.
+func (s *server) check(out *reply, r *http.Request) error {
+	var body struct {
+		Edits []json.RawMessage `json:"edits"`
+	}
+	err := readBody(r, &body)
+	return out.result(map[string]any{"flaws": list(flawsOf(body.Edits))}, err)
+}
+
+// maxWarnings bounds the flaws that are listed for a commit.
+const maxWarnings = 100
+
+func flawsOf(edits []json.RawMessage) (flaws []dwc.Flaw) {
+	for _, edit := range edits {
+		if flaws = append(flaws, dwc.EditFlaws(string(edit))...); len(flaws) >= maxWarnings {
+			return flaws[:maxWarnings]
+		}
+	}
+	return flaws
+}
+
+func (s *server) flaws(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	limit, err := limitOf(p, 1000)
+	if err != nil {
+		return err
+	}
+	flaws, count := []dwc.Flaw{}, int64(0)
+	res, err := dwc.EachFlaw(r.Context(), s.db, filterOf(p), p.Get("root"), func(f dwc.Flaw) error {
+		if count++; count <= limit {
+			flaws = append(flaws, f)
+		}
+		return nil
+	})
+	return out.result(withStale(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, res.Stale), err)
+}
+
+func (s *server) credits(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	res, err := s.db.Query(r.Context(), tidewater.Query{Filter: filterOf(p), Root: p.Get("root"), Count: true, Credits: true}, out)
+	if err == nil && res.Credits.Incomplete && p.Get("partial") != "true" {
+		err = part("Some commits are out of reach, so a data set may be missing.")
+	}
+	return out.result(struct {
+		*tidewater.Credits
+		Stale *tidewater.Stale `json:"stale,omitempty"`
+	}{res.Credits, res.Stale}, err)
+}

@@ -1,0 +1,356 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+)
+
+// OGC API - Features, part 1: https://docs.ogc.org/is/17-069r4/17-069r4.html.
+const (
+	collectionPath = "/ogc/collections/occurrences"
+	crs84          = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
+	schemaType     = "application/schema+json"
+
+	defaultPage = 1000
+	maxPage     = 10000
+)
+
+type link struct {
+	Href string `json:"href"`
+	Rel  string `json:"rel"`
+	Type string `json:"type"`
+}
+
+// linkTo links to a path with the request's parameters, so that a root or a
+// filter in the address that a GIS was given holds wherever it goes from there.
+func linkTo(r *http.Request, path, rel, mediaType string) link {
+	return link{address(r, path, paramsWithout(r, "limit", "after", "view")...), rel, mediaType}
+}
+
+// paramsWithout returns the request's other parameters, each once, and spelled as
+// they came. GDAL appends those of its first address to every link in which it
+// doesn't find the same text, so links that respelled them would grow with each page.
+func paramsWithout(r *http.Request, names ...string) (params []string) {
+	seen := map[string]bool{}
+	for _, param := range slices.Backward(strings.Split(r.URL.RawQuery, "&")) { // GDAL's spelling is the last
+		meaning, _ := url.QueryUnescape(param) // checkParams has parsed it
+		if name, _, _ := strings.Cut(meaning, "="); param != "" && !seen[meaning] && !slices.Contains(names, name) {
+			seen[meaning], params = true, append(params, param)
+		}
+	}
+	slices.Reverse(params)
+	return params
+}
+
+func address(r *http.Request, path string, params ...string) string {
+	u := url.URL{Scheme: "http", Host: r.Host, Path: path, RawQuery: strings.Join(params, "&")}
+	if path == r.URL.Path {
+		u.RawPath = r.URL.RawPath // an id may have slashes, and a path with two together is redirected
+	}
+	if r.Header.Get("X-Forwarded-Proto") == "https" {
+		u.Scheme = "https"
+	}
+	return u.String()
+}
+
+func (s *server) landing(out *reply, r *http.Request) error {
+	return out.json(map[string]any{
+		"title":       "Tidewater",
+		"description": "Marine occurrence records",
+		"links": []link{
+			linkTo(r, "/ogc", "self", "application/json"),
+			linkTo(r, "/ogc/api", "service-desc", openAPIType),
+			linkTo(r, "/ogc/conformance", "conformance", "application/json"),
+			linkTo(r, "/ogc/collections", "data", "application/json"),
+		},
+	})
+}
+
+func (s *server) ogcAPI(out *reply, r *http.Request) error {
+	err := s.openAPI(out, r)
+	out.header.Set("Content-Type", openAPIType)
+	return err
+}
+
+func (s *server) conformance(out *reply, _ *http.Request) error {
+	const class = "http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/"
+	return out.json(map[string]any{"conformsTo": []string{class + "core", class + "oas30", class + "geojson"}})
+}
+
+func (s *server) collections(out *reply, r *http.Request) error {
+	return out.json(map[string]any{
+		"collections": []any{s.describeCollection(r)},
+		"links":       []link{linkTo(r, "/ogc/collections", "self", "application/json")},
+	})
+}
+
+func (s *server) collection(out *reply, r *http.Request) error {
+	return out.json(s.describeCollection(r))
+}
+
+func (s *server) describeCollection(r *http.Request) map[string]any {
+	params := append(paramsWithout(r, "limit", "after", "view"), "view="+s.views.newName()) // last, for moveID
+	schema := address(r, collectionPath+"/schema", params...)
+	return map[string]any{
+		"id":          "occurrences",
+		"title":       "Occurrences",
+		"description": "Records with Darwin Core fields. Those without a usable place have no geometry.",
+		"itemType":    "feature",
+		"crs":         []string{crs84},
+		"extent":      map[string]any{"spatial": map[string]any{"bbox": [][]int{{-180, -90, 180, 90}}, "crs": crs84}},
+		"links": []link{
+			linkTo(r, collectionPath, "self", "application/json"),
+			{address(r, collectionPath+"/items", params...), "items", geoJSONType},
+			{schema, "describedby", schemaType},
+			{schema, "describedBy", schemaType}, // as GDAL 3.6 spells it
+		},
+	}
+}
+
+// featureQuery adds the standard's parameters to our own.
+func featureQuery(p url.Values) (tidewater.Query, error) {
+	if root, after, ok := strings.Cut(p.Get("after"), "."); ok { // as items wrote it
+		p.Set("root", root)
+		p.Set("after", after)
+	}
+	q, err := queryOf(p, defaultPage)
+	if err != nil {
+		return q, err
+	}
+	q.Limit = min(q.Limit, maxPage)
+	for _, name := range p["scientificName"] {
+		if len(p["species"]) == 0 {
+			q.Species = append(q.Species, name)
+		} else {
+			q.Where = append(q.Where, `scientificName="`+name+`"`)
+		}
+	}
+	q.BBox = standardBox(q.BBox)
+	if p.Has("datetime") {
+		if q.From != "" || q.To != "" {
+			return q, op.BadInput("give datetime, or from and to, but not both")
+		}
+		q.From, q.To, err = parseDatetime(p.Get("datetime"))
+	}
+	return q, err
+}
+
+// standardBox drops a box's heights, and respells its edges as the doubles that
+// a GIS means by them. GDAL sends 0.1 as 0.100000000000000006, which our exact
+// comparison would put east of a record at 0.1.
+func standardBox(text string) string {
+	box := strings.Split(text, ",")
+	if len(box) == 6 {
+		box = []string{box[0], box[1], box[3], box[4]}
+	}
+	for i, edge := range box {
+		if f, err := strconv.ParseFloat(edge, 64); err == nil {
+			box[i] = strconv.FormatFloat(f, 'f', -1, 64)
+		}
+	}
+	return strings.Join(box, ",")
+}
+
+// parseDatetime turns the standard's instant or closed interval into our
+// half-open one. A date stands for its whole day.
+func parseDatetime(text string) (from, to string, err error) {
+	first, last, interval := strings.Cut(text, "/")
+	if !interval {
+		last = first
+	}
+	bound := func(text string, after bool) string {
+		if interval && (text == "" || text == "..") {
+			return ""
+		}
+		for layout, length := range map[string]time.Duration{time.RFC3339Nano: 1, "2006-01-02T15:04:05.999999999": 1, time.DateOnly: 24 * time.Hour} {
+			if t, err := time.Parse(layout, text); err == nil {
+				if after {
+					t = t.Add(length)
+				}
+				if t.UTC().Year() > 9999 {
+					return "" // "9999-12-31" is a common way to say "no end"
+				}
+				return t.UTC().Format(time.RFC3339Nano)
+			}
+		}
+		err = op.BadInput("datetime must be a time such as 2020-01-31T12:00:00Z, or two joined by /, with .. for an open end; not %q", text)
+		return ""
+	}
+	from, to = bound(first, false), bound(last, true)
+	return from, to, err
+}
+
+// items answers one page. Its next link names the root that this page was read
+// at, so commits that arrive meanwhile can't repeat or drop a record. That root
+// is part of after, as GDAL puts back the parameter root, and a tag can move.
+func (s *server) items(out *reply, r *http.Request) error {
+	q, err := featureQuery(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	v, err := s.views.get(r.URL.Query().Get("view"))
+	if q.Total = q.After == ""; q.Total { // later pages name their root
+		if q.Root = cmp.Or(v.root, q.Root); err != nil {
+			return err
+		}
+	}
+	if id, ok := r.Context().Value(wantedID{}).(string); ok {
+		if q, err = s.aroundID(r, q, id); err != nil {
+			return err
+		}
+	}
+	a, err := dwc.Ask(r.Context(), s.db, q, dwc.GeoJSON)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	links := []link{{address(r, r.URL.Path, append(paramsWithout(r, "root"), "root="+a.Root)...), "self", geoJSONType}}
+	if a.Next != "" {
+		next := address(r, r.URL.Path, append(paramsWithout(r, "after"), "after="+a.Root+"."+a.Next)...)
+		links = append(links, link{next, "next", geoJSONType})
+	}
+	head := struct {
+		Type     string `json:"type"`
+		Root     string `json:"root"`
+		Matched  *int64 `json:"numberMatched,omitempty"`
+		Returned int64  `json:"numberReturned"`
+	}{"FeatureCollection", a.Root, a.Total, a.Records}
+	out.readAt(a.Root, cmp.Or(a.Stale, v.stale))
+	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
+	return out.object(geoJSONType, head, "features", func() error {
+		err := a.WriteFeatures(out)
+		fmt.Fprint(out, `,"links":`) // a spool's failure sticks
+		return cmp.Or(err, json.NewEncoder(out).Encode(links))
+	})
+}
+
+// withinIDs narrows a query to the ids from one up to another.
+func withinIDs(q tidewater.Query, from, to string) tidewater.Query {
+	if q.IDTo != "" {
+		to = min(to, q.IDTo)
+	}
+	q.IDFrom, q.IDTo = min(max(from, q.IDFrom), to), to
+	return q
+}
+
+// matches reports whether a query finds any record.
+func (s *server) matches(r *http.Request, q tidewater.Query) (bool, error) {
+	q.Count, q.Total = true, false
+	found, err := s.db.Query(r.Context(), q, io.Discard)
+	return found.Records > 0, err
+}
+
+// aroundID narrows a query to what GDAL may mean by an id. It escapes none, so "a#2" arrives as "a".
+// It picks the right record from the page, and reads no second one.
+func (s *server) aroundID(r *http.Request, q tidewater.Query, id string) (tidewater.Query, error) {
+	const afterHash = "$"
+	q.Limit = 0
+	if unescaped, err := url.PathUnescape(id); err == nil && unescaped != id { // as its HTTP library may have done
+		if asItIs, err := s.matches(r, withinIDs(q, id, id+afterHash)); err != nil {
+			return q, err
+		} else if !asItIs {
+			id = unescaped
+		}
+	}
+	return withinIDs(q, id, id+afterHash), nil
+}
+
+func (s *server) item(out *reply, r *http.Request) error {
+	q, err := featureQuery(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	v, err := s.views.get(r.URL.Query().Get("view"))
+	if err != nil {
+		return err
+	}
+	id := r.PathValue("featureId")
+	record, err := s.get(r, id, cmp.Or(v.root, q.Root))
+	if err != nil {
+		return err
+	}
+	if q.Root = record.Root; !reflect.ValueOf(q.Filter).IsZero() {
+		if found, err := s.matches(r, withinIDs(q, id, id+"\x00")); err != nil || !found {
+			return cmp.Or(err, fmt.Errorf("%q with this filter: %w", id, tidewater.ErrNotFound))
+		}
+	}
+	var feature map[string]json.RawMessage
+	if err := json.Unmarshal(dwc.Feature(string(record.Doc)), &feature); err != nil {
+		return err
+	}
+	feature["links"], err = json.Marshal([]link{
+		{address(r, r.URL.Path, "root="+record.Root), "self", geoJSONType},
+		linkTo(r, collectionPath, "collection", "application/json"),
+	})
+	if err != nil {
+		return err
+	}
+	out.readAt(record.Root, cmp.Or(record.Stale, v.stale))
+	return out.jsonAs(geoJSONType, feature)
+}
+
+// schemaOf remembers one schema, as a GIS asks for it every time it opens the layer.
+type schemaOf struct {
+	key  string
+	text []byte
+}
+
+// schema describes the features' properties. Without it GDAL guesses them from
+// the first ten records, and silently drops or rounds whatever differs later.
+// So it is drawn from all of them: one data set follows another, and each has fields of its own.
+func (s *server) schema(out *reply, r *http.Request) (err error) {
+	var q tidewater.Query
+	var head tidewater.QueryResult
+	name := r.URL.Query().Get("view")
+	s.views.set(name, view{err: op.Unreachable("they are still being read")})
+	defer func() { s.views.set(name, view{q.Root, head.Stale, err}) }()
+	q, err = featureQuery(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	q.Limit, q.Count = 1, true
+	head, err = s.db.Query(r.Context(), q, new(bytes.Buffer))
+	if err != nil {
+		return err
+	}
+	q.Root, q.Limit, q.Count = head.Root, 0, false
+	out.readAt(head.Root, head.Stale)
+	key := fmt.Sprintf("%#v", q)
+	known := s.lastSchema.Load()
+	if known == nil || known.key != key {
+		names, types, err := dwc.AskTypes(r.Context(), s.db, q)
+		if err != nil {
+			return err
+		}
+		known = &schemaOf{key, featureSchema(names, types)}
+		s.lastSchema.Store(known)
+	}
+	out.header.Set("Content-Type", schemaType)
+	_, err = out.Write(known.text)
+	return err
+}
+
+func featureSchema(names, types []string) []byte {
+	properties := make([]string, len(names)) // in order, which a map wouldn't keep
+	for i, name := range names {
+		quoted, _ := json.Marshal(name) // a string can't fail
+		properties[i] = fmt.Sprintf(`%s:{"type":%q}`, quoted, types[i])
+	}
+	return fmt.Appendf(nil, `{"$schema":"https://json-schema.org/draft/2019-09/schema","type":"object","properties":{`+
+		`"type":{"type":"string","enum":["Feature"]},"properties":{"type":"object","properties":{%s}}}}`+"\n",
+		strings.Join(properties, ","))
+}

@@ -1,0 +1,254 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+func TestPagingIsPinnedToOneRoot(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 25), Options{})
+	var ids []string
+	for page, next := 0, collectionPath+"/items?limit=10&bbox=-1,49,1,51"; next != ""; page++ {
+		answer := s.get(next)
+		for _, id := range answer.Get("features.#.id").Array() {
+			ids = append(ids, id.Str)
+		}
+		next = answer.Get(`links.#(rel=="next").href`).Str
+		s.post("/api/commit", fmt.Sprintf(`{"edits":[{"op":"delete","id":"r002%d"},
+			{"op":"put","doc":{"occurrenceID":"s%[1]d","decimalLatitude":50,"decimalLongitude":0.24,"eventDate":"2021"}}]}`, page))
+	}
+	if slices.Sort(ids); len(slices.Compact(slices.Clone(ids))) != 25 || len(ids) != 25 || ids[24] != "r0024" {
+		t.Errorf("the pages held %q", ids)
+	}
+}
+
+func TestStandardParameters(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 28), Options{})
+	for params, n := range map[string]string{
+		"datetime=2020-05-02T00:00:00Z":                      "1",
+		"datetime=2020-05-02T02:00:00%2B02:00":               "1",
+		"datetime=2020-05-02T00:00:01Z":                      "0",
+		"datetime=2020-05-02T00:00:00Z/2020-05-04T00:00:00Z": "3",
+		"datetime=../2020-05-04":                             "4",
+		"datetime=2020-05-27/9999-12-31":                     "2",
+		"bbox=0,49,-100,0.05,51,100":                         "6",
+		"bbox=0.26,49,-170,51":                               "2",
+		"scientificName=Molva+molva":                         "14",
+		"scientificName=Molva+molva&species=Gadus+morhua":    "0",
+	} {
+		want(t, s.get(collectionPath+"/items?"+params), "numberMatched", n)
+	}
+	for _, params := range []string{"datetime=May", "datetime=", "datetime=2020-05-02&from=2020", "limit=x", "unknown=1",
+		"bbox=", "bbox=0,0,9,9&bbox=1,1,2,2", "datetime=2020-05-04/2020-05-02"} {
+		s.do(400, "GET", collectionPath+"/items?"+params, "")
+	}
+	s.do(404, "GET", collectionPath+"/items/nobody", "")
+}
+
+func FuzzDatetime(f *testing.F) {
+	f.Add("2020-05-02T02:00:00.5+02:00/..")
+	f.Fuzz(func(t *testing.T, text string) {
+		if from, to, err := parseDatetime(text); err == nil && !strings.Contains(text, "/") && from == to && from != "" {
+			t.Errorf("%q became an empty interval at %s", text, from)
+		}
+	})
+}
+
+// features has ogr2ogr read a source, and returns each feature's fields by its occurrenceID.
+func features(t *testing.T, args ...string) map[string]map[string]string {
+	t.Helper()
+	out := run(t, nil, "ogr2ogr", append([]string{"-f", "CSV", "-lco", "GEOMETRY=AS_XY", "/vsistdout/"}, args...)...)
+	rows, err := csv.NewReader(strings.NewReader(out)).ReadAll()
+	must(t, err)
+	byID := map[string]map[string]string{}
+	for _, row := range rows[1:] {
+		f := map[string]string{}
+		for i, name := range rows[0] {
+			f[name] = row[i]
+		}
+		if byID[f["occurrenceID"]] != nil {
+			t.Errorf("%s came twice", f["occurrenceID"])
+		}
+		byID[f["occurrenceID"]] = f
+	}
+	return byID
+}
+
+func TestGDAL(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 60)
+	s := newSite(t, station, Options{})
+	before := s.get("/api/status").Get("root").Str
+	// Unlike any record on the first page, which GDAL would otherwise take the fields and types from.
+	s.post("/api/commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"z","decimalLatitude":-60.25,"decimalLongitude":179.5,
+		"eventDate":"1986-04-01/1986-04-30","locality":"Tromsø"}}]}`)
+	source := "OAPIF:" + s.URL + "/ogc"
+	export := filepath.Join(t.TempDir(), "a.geojson")
+	must(t, os.WriteFile(export, []byte(s.get("/api/query?format=geojson").Raw), 0o600))
+	for _, from := range []string{source, export} {
+		all := features(t, from)
+		if z := all["z"]; len(all) != 61 || z["X"] != "179.5" || z["Y"] != "-60.25" || z["decimalLatitude"] != "-60.25" || z["locality"] != "Tromsø" ||
+			from == source && z["eventDate"] != "1986-04-01/1986-04-30" {
+			t.Errorf("%s: %d features, and z is %v", from, len(all), z)
+		}
+	}
+	for n, args := range map[int][]string{
+		11: {source, "occurrences", "-spat", "0.1", "49", "0.2", "51"},
+		30: {source, "-where", "scientificName = 'Molva molva'"},
+		60: {source + "?root=" + before},
+		61: {"OAPIF:" + newSite(t, station, Options{Token: testToken}).URL + "/ogc", "--config", "GDAL_HTTP_USERPWD", "me:" + testToken},
+	} {
+		if got := features(t, args...); len(got) != n {
+			t.Errorf("%q gave %d features, want %d", args, len(got), n)
+		}
+	}
+}
+
+// newSurvey returns a station with 400 records at 55°N, tagged cod-paper-2025, and one later cod. Record i
+// is at i/50°E, is cod if i is even, counts i individuals, and is of 1984 if i < 100 and otherwise of 1986.
+func newSurvey(t *testing.T) *tidewater.Peer {
+	station := newStation(t, 0)
+	var records bytes.Buffer
+	for i := range 400 {
+		fmt.Fprintf(&records, `{"occurrenceID":"r%03d","scientificName":%q,"decimalLatitude":55,"decimalLongitude":%v,"eventDate":%q,"individualCount":%[1]d}`+"\n",
+			i, []string{"Gadus morhua", "Molva molva"}[i%2], float64(i)/50, []string{"1984-04-25", "1986-04-25"}[min(i/100, 1)])
+	}
+	_, err := station.Import(t.Context(), &records, tidewater.ImportOptions{})
+	must(t, err)
+	servePeer(t, station)
+	_, err = station.Sync(t.Context(), tidewater.SyncOptions{})
+	must(t, err)
+	_, err = station.Tag(t.Context(), "cod-paper-2025", "")
+	must(t, err)
+	_, err = station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"later","scientificName":"Gadus morhua"}}`), tidewater.CommitOptions{})
+	must(t, err)
+	return station
+}
+
+// Each address is read two records at a time, which makes at least a hundred pages.
+func TestGDALReadsEveryDocumentedAddressToItsEnd(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newSurvey(t), Options{})
+	text, err := os.ReadFile("../../../docs/http.md")
+	must(t, err)
+	records := map[string]int{
+		"/ogc": 401,
+		"/ogc?root=cod-paper-2025&species=Gadus+morhua": 200,
+		"/ogc?from=1985-01-01T00:00:00Z":                300,
+		"/ogc?wkt=POLYGON((2+54,6+54,6+57,2+57,2+54))":  201,
+	}
+	documented := regexp.MustCompile("/ogc(\\?[^\\s`]+)?").FindAllString(string(text), -1)
+	if slices.Sort(documented); !slices.Equal(slices.Compact(documented), slices.Sorted(maps.Keys(records))) {
+		t.Fatalf("the documented addresses are %q", slices.Compact(documented))
+	}
+	records["/ogc?wkt=POLYGON(("+strings.Repeat("2+54,", 1000)+"6+54,6+57,2+57,2+54))"] = 201 // as long as a coastline's
+	for address, n := range records {
+		if got := features(t, "OAPIF:"+s.URL+address, "-oo", "PAGE_SIZE=2"); len(got) != n {
+			t.Errorf("%.60s gave %d features, want %d", address, len(got), n)
+		}
+	}
+	if got := features(t, "OAPIF:"+s.URL+"/ogc?wkt=POLYGON((2+54,6+54,6+57,2+57,2+54))", "-spat", "4", "50", "9", "60"); len(got) != 101 {
+		t.Errorf("a polygon and a box gave %d features", len(got))
+	}
+
+	command := strings.Fields(strings.Replace(regexp.MustCompile(`ogr2ogr .*`).FindString(string(text)), "http://127.0.0.1:8080", s.URL, 1))
+	file := filepath.Join(t.TempDir(), command[1])
+	run(t, nil, command[0], append([]string{file}, command[2:]...)...)
+	if got := features(t, file); len(got) != 400 || got["r000"]["eventDate"] != "1984-04-25" {
+		t.Errorf("the documented command saved %d features, and the first is %v", len(got), got["r000"])
+	}
+}
+
+// GDAL adds the parameters of its first address to each link, unless it finds them there.
+func TestNextLinksNeitherGrowNorFollowATagThatMoves(t *testing.T) {
+	t.Parallel()
+	station := newSurvey(t)
+	s := newSite(t, station, Options{})
+	const params = "root=cod-paper-2025&species=Gadus%20morhua&from=1985-01-01T00:00:00Z"
+	page := s.get(collectionPath + "/items?limit=50&" + params)
+	want(t, page, "numberMatched", "150", "numberReturned", "50")
+	s.post("/api/commit", `{"edits":[{"op":"delete","id":"r398"}]}`)
+	_, err := station.Tag(t.Context(), "cod-paper-2025", "")
+	must(t, err)
+	root := page.Get("root").Raw
+	for range 2 {
+		next := page.Get(`links.#(rel=="next").href`).Str
+		if strings.Count(next, "species") != 1 || !strings.Contains(next, params) {
+			t.Errorf("the next link is %s", next)
+		}
+		page = s.get(next + "&" + params)
+		want(t, page, "root", root, "numberReturned", "50")
+	}
+	want(t, page, `links.#(rel=="next")`, "")
+}
+
+func TestNumberMatchedFetchesNothing(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 3000)
+	s := newSite(t, newBoat(t, station), Options{})
+	s.post("/api/keep", `{"id_to":"r0500"}`)
+	s.post("/api/commit", `{"edits":[{"op":"delete","id":"r0400"}]}`)
+	must(t, station.Close())
+	want(t, s.get(collectionPath+"/items?limit=10&id_to=r0500"), "numberReturned", "10", "numberMatched", "499")
+	want(t, s.get(collectionPath+"/items?limit=10"), "numberReturned", "10", "numberMatched", "")
+}
+
+func TestExamples(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ program, file, want string }{
+		{"sh", "curl.sh", `"individualCount":4`},
+		{"python3", "query.py", "Gadus morhua: 600"},
+		{"Rscript", "query.R", "Gadus morhua: 600"},
+		{"/usr/bin/python3", "qgis_layer.py", "1200 features"}, // the system's, which is where QGIS installs its modules
+	} {
+		t.Run(c.file, func(t *testing.T) {
+			if c.file == "qgis_layer.py" && exec.Command(c.program, "-c", "import qgis").Run() != nil {
+				t.Skip("SKIPPED: QGIS is not installed (Debian: python3-qgis qgis-providers)")
+			}
+			script, err := filepath.Abs("../../../examples/" + c.file)
+			must(t, err)
+			s := newSite(t, newStation(t, 1200), Options{Token: testToken})
+			env := []string{"TIDEWATER_URL=" + s.URL, "TIDEWATER_API_TOKEN=" + testToken, "QT_QPA_PLATFORM=offscreen", "HOME=" + t.TempDir()}
+			if out := run(t, env, c.program, script); !strings.Contains(out, c.want) {
+				t.Errorf("no %q in:\n%.2000s", c.want, out)
+			}
+		})
+	}
+}
+
+// longLayer answers every query with many records, of which only the last has a status.
+type longLayer struct{ tidewater.DB }
+
+func (l longLayer) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	if q.Count {
+		return l.DB.Query(ctx, q, w)
+	}
+	const plain = 100_000
+	lines := strings.Repeat(`{"occurrenceID":"a"}`+"\n", plain)
+	if q.Limit == 0 || q.Limit > plain {
+		lines += `{"occurrenceID":"b","occurrenceStatus":"absent"}` + "\n"
+	}
+	_, err := io.Copy(w, struct{ io.Reader }{strings.NewReader(lines)}) // in pieces that end within lines
+	return tidewater.QueryResult{}, err
+}
+
+func TestTheSchemaHasFieldsThatComeLate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, longLayer{newStation(t, 1)}, Options{})
+	want(t, s.get(collectionPath+"/schema"), "properties.properties.properties.occurrenceStatus.type", `"string"`)
+}

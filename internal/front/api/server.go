@@ -1,0 +1,237 @@
+// Package api serves a peer over HTTP: JSON endpoints under /api, OGC API -
+// Features under /ogc, and the web page. openapi.yaml describes them, and the
+// tests hold every request and answer against it. The package reaches the
+// database only through [tidewater.DB].
+//
+// No handler writes to the client. Each fills a reply, which is sent with its
+// length once the handler has succeeded. So a failure is an error status, or a
+// body that is visibly short, and never something that looks like an answer.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+	"tidewater/web"
+)
+
+// Options configure a server.
+type Options struct {
+	// Token, if set, must come with every request for data. Without one, the
+	// server answers only to the names of loopback.
+	Token string
+	Log   *slog.Logger
+}
+
+const minToken = 16
+
+// CheckAddress refuses an address that other machines could reach, unless there is a token.
+func (o Options) CheckAddress(addr string) error {
+	if o.Token != "" && len(o.Token) < minToken {
+		return op.BadInput("the API token has %d characters, and needs at least %d", len(o.Token), minToken)
+	}
+	at, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return op.BadInput("--api: %w", err)
+	}
+	if o.Token == "" && !at.IP.IsLoopback() {
+		return op.BadInput("--api %s can be reached from other machines, so it needs a token: "+
+			"give --api-token-file FILE or set TIDEWATER_API_TOKEN, or listen on 127.0.0.1", addr)
+	}
+	return nil
+}
+
+// Handler serves db. Serve it only at an address that CheckAddress accepts.
+func Handler(db tidewater.DB, o Options) http.Handler {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &server{db: db, Options: o}
+	mux := http.NewServeMux()
+	for _, r := range s.routes() {
+		mux.Handle(r.pattern, s.guard(s.handle(r)))
+	}
+	mux.Handle("GET /{$}", web.Handler())
+	mux.Handle("GET /static/", web.Handler())
+	return s.checkHost(moveID(mux))
+}
+
+type server struct {
+	db tidewater.DB
+	Options
+	lastSchema atomic.Pointer[schemaOf]
+	views      views
+}
+
+// A route is one operation of openapi.yaml.
+type route struct {
+	pattern string
+	params  []string // of the query string, besides timeout; any other is refused
+	handler func(*reply, *http.Request) error
+}
+
+func (s *server) routes() []route {
+	with := func(more ...string) []string { return append(filterParams(), more...) }
+	// GIS programs repeat the parameters of the address they were given on every request.
+	ogc := func(more ...string) []string {
+		return append(with("root", "f", "scientificName", "datetime", "view"), more...)
+	}
+	return []route{
+		{"GET /api/openapi.json", nil, s.openAPI},
+		{"GET /api/status", nil, s.status},
+		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort", "partial"), s.query},
+		{"GET /api/map", with("root", "cell"), s.overview},
+		{"GET /api/checklist", with("root", "by_year"), s.checklist},
+		{"GET /api/credits", with("root", "partial"), s.credits},
+		{"GET /api/flaws", with("root", "limit"), s.flaws},
+		{"POST /api/check", nil, s.check},
+		{"POST /api/import", importParams, s.importFile},
+		{"GET /api/record", []string{"id", "root"}, s.record},
+		{"GET /api/history", []string{"id", "root", "partial"}, s.history},
+		{"GET /api/conflicts", []string{"root", "limit", "id", "partial"}, s.conflicts},
+		{"GET /api/pending", with("limit"), s.pending},
+		{"GET /api/log", []string{"root", "limit", "partial"}, s.commits},
+		{"GET /api/diff", []string{"from", "to", "limit", "partial"}, s.diff},
+		{"GET /api/members", []string{"partial"}, s.members},
+		{"GET /api/measure", with(), s.measure},
+		{"POST /api/commit", nil, s.commit},
+		{"POST /api/resolve", nil, s.resolve},
+		{"POST /api/revert", nil, s.revert},
+		{"POST /api/tag", nil, s.tag},
+		{"POST /api/invite", nil, s.invite},
+		{"POST /api/revoke", nil, s.revoke},
+		{"POST /api/sync", nil, s.sync},
+		{"POST /api/keep", nil, s.keep},
+		{"POST /api/release", nil, s.release},
+
+		{"GET /ogc", ogc(), s.landing},
+		{"GET /ogc/{$}", ogc(), s.landing},
+		{"GET /ogc/api", ogc(), s.ogcAPI},
+		{"GET /ogc/conformance", ogc(), s.conformance},
+		{"GET /ogc/collections", ogc(), s.collections},
+		{"GET " + collectionPath, ogc(), s.collection},
+		{"GET " + collectionPath + "/schema", ogc(), s.schema},
+		{"GET " + collectionPath + "/items", ogc("limit", "after"), s.items},
+		{"GET " + collectionPath + "/items/{featureId...}", ogc(), s.item},
+	}
+}
+
+// A reply is an answer that hasn't been sent yet.
+type reply struct {
+	dwc.Spool
+	header http.Header
+}
+
+func (r *reply) json(v any) error { return r.jsonAs("application/json", v) }
+
+func (r *reply) jsonAs(contentType string, v any) error {
+	r.header.Set("Content-Type", contentType)
+	e := json.NewEncoder(r)
+	e.SetEscapeHTML(false) // values go back as they came in
+	return e.Encode(v)
+}
+
+// result replies with what a call of the database returned.
+func (r *reply) result(v any, err error) error {
+	if err != nil {
+		return err
+	}
+	return r.json(v)
+}
+
+func (s *server) handle(rt route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		out := &reply{header: http.Header{}}
+		defer out.Close()
+		ctx, err := checkParams(r, rt.params)
+		if err == nil {
+			err = rt.handler(out, r.WithContext(ctx))
+		}
+		var body *io.SectionReader
+		if err == nil {
+			body, err = out.Reader()
+		}
+		if err != nil {
+			s.fail(w, r, err)
+			return
+		}
+		for name, values := range out.header {
+			w.Header()[name] = values
+		}
+		w.Header().Set("Content-Length", strconv.FormatInt(body.Size(), 10))
+		if _, err := io.Copy(w, body); err != nil {
+			s.Log.Debug("an HTTP answer was cut short", "path", r.URL.Path, "error", err)
+		}
+	})
+}
+
+// checkParams refuses unknown parameters, as a misspelt filter would otherwise
+// match everything. It returns the request's context with its timeout.
+func checkParams(r *http.Request, known []string) (context.Context, error) {
+	params, err := parseQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	for name := range params {
+		if name != "timeout" && !slices.Contains(known, name) {
+			return nil, op.BadInput("%s has no parameter %q; see /api/openapi.json", r.URL.Path, name)
+		}
+	}
+	if !params.Has("timeout") {
+		return r.Context(), nil
+	}
+	d, err := time.ParseDuration(params.Get("timeout"))
+	if err != nil || d <= 0 {
+		return nil, op.BadInput("timeout must be a duration such as 30s, not %q", params.Get("timeout"))
+	}
+	return tidewater.WithTimeout(r.Context(), d), nil
+}
+
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	var tooLarge *http.MaxBytesError
+	var headings *dwc.HeadingError
+	switch {
+	case errors.As(err, &headings):
+		writeError(w, http.StatusBadRequest, map[string]any{"code": "bad_input", "description": err.Error(), "suggested_map": headings.SuggestedMap})
+	case errors.As(err, &tooLarge):
+		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
+	case errors.Is(err, tidewater.ErrNotFound):
+		refuse(w, http.StatusNotFound, "not_found", err.Error())
+	case errors.Is(err, tidewater.ErrUnconfirmed):
+		refuse(w, http.StatusConflict, "confirm", err.Error())
+	case errors.Is(err, errNeedsToken):
+		refuse(w, http.StatusForbidden, "forbidden", err.Error())
+	case errors.Is(err, tidewater.ErrBadInput):
+		refuse(w, http.StatusBadRequest, "bad_input", err.Error())
+	case errors.Is(err, tidewater.ErrUnreachable):
+		refuse(w, http.StatusServiceUnavailable, "unreachable", err.Error())
+	default:
+		if r.Context().Err() == nil {
+			s.Log.Error("an HTTP request failed", "path", r.URL.Path, "error", err)
+		}
+		refuse(w, http.StatusInternalServerError, "failed", err.Error())
+	}
+}
+
+// refuse sends an error in the form that OGC API prescribes.
+func refuse(w http.ResponseWriter, status int, code, description string) {
+	writeError(w, status, map[string]any{"code": code, "description": description})
+}
+
+func writeError(w http.ResponseWriter, status int, body map[string]any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the client has gone
+}

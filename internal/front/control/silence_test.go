@@ -1,0 +1,129 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/test/knownbug"
+)
+
+// bounded has a short timeout, and ends a call that outlives it by far.
+func bounded(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	return op.WithTimeout(ctx, time.Millisecond)
+}
+
+func TestACommandEndsWhileItsPeerIsStopped(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := listen(dir) // the kernel takes connections, and nobody reads them
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if _, err := Connect(bounded(t), dir, tidewater.Options{}); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("connecting: %v", err)
+	}
+	client := &Client{dir: dir} // as if the peer had stopped just afterwards
+	if _, err := client.Status(bounded(t)); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("a read: %v", err)
+	}
+	_, err = client.Commit(bounded(t), strings.NewReader("{}"), tidewater.CommitOptions{})
+	if err == nil || errors.Is(err, tidewater.ErrUnreachable) || !strings.Contains(err.Error(), "may yet make this commit") {
+		t.Errorf("a write: %v", err)
+	}
+}
+
+func TestAPeerThatIsWorkingSendsSignsOfLife(t *testing.T) {
+	t.Parallel()
+	_, client := start(t, t.TempDir(), scriptedDB{query: func(ctx context.Context, _ tidewater.Query, _ io.Writer) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}})
+	conn := client.takeSpare()
+	context.AfterFunc(bounded(t), func() { conn.Close() })
+	request, err := newRequest("query", arguments[tidewater.Query]{}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go request.Write(conn)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	for i := 0; i < 3 && err == nil; i++ {
+		_, _, err = readHeader(response.Body)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWriteWhoseInputAStoppedPeerHasNotTakenIsUnreachable(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := listen(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	client, input := &Client{dir: dir}, strings.NewReader(strings.Repeat("{}\n", 8<<20))
+	if _, err = client.Commit(bounded(t), input, tidewater.CommitOptions{}); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("it ended with: %v", err)
+	}
+	late := &withheldEnd{source: strings.NewReader("{}")}
+	if withheld := late.withhold(); !withheld {
+		t.Error("an input that had not been read was not withheld")
+	} else if _, err := io.ReadAll(late); err == nil {
+		t.Error("an input that was withheld has ended")
+	}
+}
+
+// The promise asks for exit 3 here, but that would say that the commit wasn't made, which nobody knows.
+func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
+	knownbug.Expect(t, "it is not taken for unreachable", func(t *testing.T) {
+		dir := t.TempDir()
+		l, err := listen(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		client := &Client{dir: dir}
+		if _, err = client.Commit(bounded(t), strings.NewReader("{}"), tidewater.CommitOptions{}); !errors.Is(err, tidewater.ErrUnreachable) {
+			t.Errorf("it is not taken for unreachable: %v", err)
+		}
+	})
+}
+
+func TestKnownBugAPeerThatIsStoppedDuringACallGetsASecondTimeout(t *testing.T) {
+	knownbug.Expect(t, "without progress", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const timeout = 3 * time.Second
+			conn, peer := net.Pipe()
+			defer peer.Close()
+			go io.Copy(io.Discard, peer)
+			go func() { // it waits in vain for most of the timeout, and is then stopped
+				io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
+				for range (timeout - time.Second) / flushInterval {
+					time.Sleep(flushInterval)
+					peer.Write(appendHeader(nil, frameAlive, 0))
+				}
+			}()
+			began := time.Now()
+			_, err := (&Client{spare: conn}).Status(op.WithTimeout(t.Context(), timeout))
+			if took := time.Since(began); !errors.Is(err, tidewater.ErrUnreachable) {
+				t.Errorf("it ended with: %v", err)
+			} else if took > timeout+1500*time.Millisecond {
+				t.Errorf("it took %v without progress", took)
+			}
+		})
+	})
+}

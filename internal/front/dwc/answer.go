@@ -1,0 +1,330 @@
+package dwc
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+)
+
+// A Format is a way to write an answer.
+type Format string
+
+// The formats that can be written.
+const (
+	NDJSON     Format = "ndjson"
+	Table      Format = "table"
+	CSV        Format = "csv"
+	GeoJSON    Format = "geojson"
+	GeoParquet Format = "geoparquet"
+	Archive    Format = "dwca"
+)
+
+// ParseFormat returns the format with a name.
+func ParseFormat(name string) (Format, error) {
+	switch f := Format(strings.ToLower(name)); f {
+	case NDJSON, Table, CSV, GeoJSON, GeoParquet, Archive:
+		return f, nil
+	case "parquet":
+		return GeoParquet, nil
+	}
+	return "", op.BadInput("no format %q: choose ndjson, table, csv, geojson, geoparquet or dwca", name)
+}
+
+// FormatOf returns the format that a file's name asks for.
+func FormatOf(path string) (Format, error) {
+	ext := strings.ToLower(filepath.Ext(path))
+	for _, f := range []Format{NDJSON, CSV, GeoJSON, GeoParquet, Archive} {
+		if ext == f.Extension() || ext == "."+string(f) {
+			return f, nil
+		}
+	}
+	return "", op.BadInput("%s: end the name in .csv, .geojson, .parquet, .zip or .ndjson, or give --format", path)
+}
+
+// Extension is the usual ending of a file's name, with its dot.
+func (f Format) Extension() string {
+	switch f {
+	case GeoParquet:
+		return ".parquet"
+	case Archive:
+		return ".zip"
+	case Table:
+		return ".txt"
+	}
+	return "." + string(f)
+}
+
+// ParseFields reads a list of names, written as one line of CSV.
+func ParseFields(list string) ([]string, error) {
+	r := csv.NewReader(strings.NewReader(list))
+	r.TrimLeadingSpace = true
+	names, err := r.Read()
+	if err != nil || slices.Contains(names, "") {
+		return nil, op.BadInput("fields %q: give names with commas between them, such as scientificName,eventDate", list)
+	}
+	return names, nil
+}
+
+// An Answer is the whole answer to a query, held until it is closed. Holding it
+// first means that a failed query writes nothing, and that a format can know
+// the root and every column before its first row.
+type Answer struct {
+	tidewater.QueryResult
+	format Format
+	query  tidewater.Query
+	lines  Spool
+}
+
+// Ask runs a query whose answer is to be written in a format.
+func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format) (*Answer, error) {
+	if len(q.Fields) > 0 {
+		q.Fields = slices.Clone(q.Fields)
+		for _, name := range format.needs() {
+			if !slices.Contains(q.Fields, name) {
+				q.Fields = append(q.Fields, name)
+			}
+		}
+	}
+	q.Credits = q.Credits || format != NDJSON && format != Table
+	a := &Answer{format: format, query: q}
+	var err error
+	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// needs lists the fields that the format can't do without.
+func (f Format) needs() []string {
+	switch f {
+	case GeoJSON, GeoParquet:
+		return []string{idField, "decimalLatitude", "decimalLongitude"}
+	case Archive:
+		return []string{idField}
+	}
+	return nil
+}
+
+// Close frees the answer.
+func (a *Answer) Close() error { return a.lines.Close() }
+
+// Layout adjusts the formats that have a choice.
+type Layout struct {
+	Width      int  // of the terminal, for a table; 0 for no limit
+	RootColumn bool // name the root and the credits in the last columns of a CSV file, which has nowhere else for them
+}
+
+// Write writes the answer in its format.
+func (a *Answer) Write(w io.Writer, l Layout) error {
+	out := bufio.NewWriterSize(w, 64<<10) // keeps its first error for Flush
+	var err error
+	switch a.format {
+	case NDJSON:
+		var lines io.Reader
+		if lines, err = a.lines.Reader(); err == nil {
+			_, err = out.ReadFrom(lines)
+		}
+	case Table:
+		err = a.writeTable(out, l.Width)
+	case CSV:
+		err = a.writeCSV(out, l.RootColumn)
+	case GeoJSON:
+		err = a.writeGeoJSON(out)
+	case GeoParquet:
+		err = a.writeGeoParquet(out)
+	case Archive:
+		err = a.writeArchive(out)
+	}
+	return cmp.Or(err, out.Flush())
+}
+
+// Each calls f with every record, as JSON.
+func (a *Answer) Each(f func(record string) error) error {
+	r, err := a.lines.Reader()
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(r)
+	lines.Buffer(make([]byte, 64<<10), int(r.Size())+1) // merged edits can take a record past its usual limit
+	for lines.Scan() {
+		if err := f(lines.Text()); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+// objects calls f with every record, which is valid until f returns.
+func (a *Answer) objects(f func(object) error) error {
+	var o object
+	return a.Each(func(record string) error {
+		o = parseObject(o, record)
+		return f(o)
+	})
+}
+
+// A shape is the set of JSON types that a column holds.
+type shape byte
+
+const (
+	hasInteger shape = 1 << iota
+	hasDecimal
+	hasBool
+	hasString
+	hasOther // lists, objects, and numbers that no machine type holds
+)
+
+func shapeOf(value string) shape {
+	switch value[0] {
+	case '"':
+		return hasString
+	case 't', 'f':
+		return hasBool
+	case '[', '{':
+		return hasOther
+	}
+	if strings.ContainsAny(value, ".eE") {
+		if _, err := strconv.ParseFloat(value, 64); err == nil {
+			return hasDecimal
+		}
+	} else if _, err := strconv.ParseInt(value, 10, 64); err == nil {
+		return hasInteger
+	}
+	return hasOther
+}
+
+// A schema is the columns that some objects need.
+type schema map[string]shape
+
+func (s schema) add(o object) {
+	for _, f := range o {
+		if old, now := s[f.name], shapeOf(f.value); old|now != old {
+			s[strings.Clone(f.name)] = old | now
+		}
+	}
+}
+
+// leadingFields are those that people look for first.
+func leadingFields() []string {
+	return []string{idField, "scientificName", "eventDate", "decimalLatitude", "decimalLongitude"}
+}
+
+// ordered lists the columns: first those of lead that exist, then the rest by name.
+func (s schema) ordered(lead []string) []string {
+	var first, rest []string
+	for _, name := range lead {
+		if _, ok := s[name]; ok && !slices.Contains(first, name) {
+			first = append(first, name)
+		}
+	}
+	for name := range s {
+		if !slices.Contains(first, name) {
+			rest = append(rest, name)
+		}
+	}
+	// A name that an import would respell goes after the one that is spelled so, which then keeps its name.
+	places := make(map[string]string, len(rest))
+	for _, name := range rest {
+		if places[name] = standardName(strings.TrimSpace(name)); places[name] != name {
+			places[name] += "\x00" + name
+		}
+	}
+	slices.SortFunc(rest, func(a, b string) int { return cmp.Or(cmp.Compare(places[a], places[b]), cmp.Compare(a, b)) })
+	return append(first, rest...)
+}
+
+// columns reads the answer through to find its columns.
+func (a *Answer) columns() ([]string, schema, error) {
+	s := schema{}
+	err := a.objects(func(o object) error { s.add(o); return nil })
+	return s.columns(a.query.Fields), s, err
+}
+
+// columns adds the wanted columns even if they are empty, so that a script never meets a file without them, and lists all.
+func (s schema) columns(wanted []string) []string {
+	if len(wanted) == 0 && len(s) == 0 {
+		wanted = leadingFields()
+	}
+	for _, name := range wanted {
+		s[name] |= 0
+	}
+	return s.ordered(append(slices.Clone(wanted), leadingFields()...))
+}
+
+// AskTypes returns the JSON Schema type that holds all of each field's values in a query's answer:
+// "number", "boolean", or "string" for anything else. None is "integer", which
+// GDAL takes for 32 bits, and which the next record's depth may not be. It doesn't hold the answer.
+func AskTypes(ctx context.Context, db tidewater.DB, q tidewater.Query) (names []string, types []string, err error) {
+	w := &schemaWriter{schema: schema{}}
+	if _, err := db.Query(ctx, q, w); err != nil {
+		return nil, nil, err
+	}
+	names = w.schema.columns(q.Fields)
+	words := map[shape]string{hasInteger: "number", hasDecimal: "number", hasBool: "boolean"}
+	for _, name := range names {
+		types = append(types, cmp.Or(words[columnType(w.schema[name])], "string"))
+	}
+	return names, types, nil
+}
+
+// A schemaWriter adds each line of NDJSON to a schema.
+type schemaWriter struct {
+	schema schema
+	line   []byte // so far
+	fields object
+}
+
+func (w *schemaWriter) Write(b []byte) (int, error) {
+	for part := range bytes.Lines(b) {
+		if w.line = append(w.line, part...); part[len(part)-1] == '\n' {
+			w.fields = parseObject(w.fields, string(w.line[:len(w.line)-1]))
+			w.schema.add(w.fields)
+			w.line = w.line[:0]
+		}
+	}
+	return len(b), nil
+}
+
+// A grid lays objects out under fixed columns.
+type grid struct {
+	index map[string]int
+	cells []string
+}
+
+func newGrid(columns []string) *grid {
+	g := &grid{index: map[string]int{}, cells: make([]string, len(columns))}
+	for i, name := range columns {
+		g.index[name] = i
+	}
+	return g
+}
+
+// values returns each column's JSON text, or "". It is valid until the next call.
+func (g *grid) values(o object) []string {
+	clear(g.cells)
+	for _, f := range o {
+		if i, ok := g.index[f.name]; ok {
+			g.cells[i] = f.value
+		}
+	}
+	return g.cells
+}
+
+// text is like values, with strings unquoted.
+func (g *grid) text(o object) []string {
+	for i, value := range g.values(o) {
+		g.cells[i] = plain(value)
+	}
+	return g.cells
+}

@@ -1,0 +1,144 @@
+package dwc
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+)
+
+// An identifier gives every row an id of its own, the same at every import of the file.
+type identifier struct {
+	options  Options
+	metadata string // the data set's name in its metadata, if any
+	fileName string // the data set's name of last resort
+	scratch  *scratch
+	sum      *Summary
+	found    map[string]bool // for each of the options' IDColumns that was looked for, whether any row had it
+}
+
+// identify returns the row's id, and whether that had to be numbered. key is the publisher's own key for the row, if any.
+func (d *identifier) identify(r row, key string) (id string, repeat bool, err error) {
+	id = r.fields.text(idField)
+	made := id == ""
+	if made {
+		if id, err = d.make(r, key); err != nil {
+			return "", false, err
+		}
+	}
+	unique := d.unique(id)
+	if unique != id && !made {
+		d.sum.noteAt(repeatedID, r.at, idField, unique)
+	}
+	return d.options.IDPrefix + unique, unique != id, d.scratch.err
+}
+
+// unique numbers the second and later uses of an id: "a", "a#2", "a#3".
+func (d *identifier) unique(id string) string {
+	for {
+		uses, _ := strconv.Atoi(d.scratch.get(seenKey + id))
+		d.scratch.set(seenKey+id, strconv.Itoa(uses+1))
+		if uses == 0 {
+			return id
+		}
+		id += "#" + strconv.Itoa(uses+1) // which the file may also have used
+	}
+}
+
+// make builds an id from the data set's name and the steadiest thing that the
+// row has. Row numbers are never used: one inserted row would shift them all.
+func (d *identifier) make(r row, key string) (string, error) {
+	o := r.joinedAsBefore()
+	if len(r.misread) > 0 {
+		o = slices.Concat(r.misread, o) // the first of a name counts
+	}
+	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
+	if scope == "" {
+		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+
+			" (if the file was imported before, give the part of its ids before the colon)", r.at)
+	}
+	if len(d.options.IDColumns) > 0 {
+		parts := make([]string, len(d.options.IDColumns))
+		for i, name := range d.options.IDColumns {
+			parts[i] = cmp.Or(o.text(name), o.text(standardName(name)))
+			d.found[name] = d.found[name] || o.has(name) || o.has(standardName(name))
+		}
+		if strings.Join(parts, "") == "" {
+			return "", op.BadInput("%v: nothing in %s to make an id from", r.at, strings.Join(d.options.IDColumns, ", "))
+		}
+		key = strings.Join(parts, ":")
+	}
+	if key = cmp.Or(key, o.text("id"), o.text("gbifID"), o.text("catalogNumber")); key != "" {
+		d.sum.noteAt(madeID, r.at, idField, scope+":"+key)
+		return scope + ":" + key, nil
+	}
+	id := scope + ":" + fingerprint(o, r.idDate)
+	d.sum.noteAt(hashedID, r.at, idField, id)
+	return id, nil
+}
+
+// checkColumns refuses ids that were made of a field which no row has, and no heading names.
+// It is probably misspelt, and rows that it was to tell apart would replace each other.
+func (d *identifier) checkColumns(file string, named map[string]bool) error {
+	for _, name := range d.options.IDColumns {
+		if found, sought := d.found[name]; sought && !found && name != "" && !named[name] && !named[standardName(name)] {
+			return op.BadInput("--id-columns: %s has no column %q; if it was imported like this before, "+
+				"leave out that name but keep its comma, so that the ids stay the same", file, name)
+		}
+	}
+	return nil
+}
+
+// fingerprint hashes what was seen and on which occasion, and nothing else, so
+// that a correction to any other field finds the same record.
+func fingerprint(o object, date string) string {
+	occasion := o.text("eventID")
+	if occasion == "" {
+		occasion = cmp.Or(date, o.text("eventDate")) + "\x00" + o.text("decimalLatitude") + "\x00" + o.text("decimalLongitude")
+	}
+	sum := sha256.Sum256([]byte(o.text("scientificName") + "\x00" + occasion))
+	return hex.EncodeToString(sum[:8])
+}
+
+// nameFromPath names a data set after its file, less extensions and version.
+// Half the world's files are called occurrence.csv, so those take their
+// folder's name too. An upload's name is no path on this machine, so without a folder of its own it then gives none.
+// Nor does a pipe's number.
+func nameFromPath(path string, upload bool) (name, version string) {
+	if path == "-" {
+		return "", ""
+	}
+	if abs, err := filepath.Abs(path); err == nil && !upload {
+		path = abs
+	}
+	if regexp.MustCompile(`^/(dev/stdin|(dev|proc/[^/]+)/fd/\d+)$`).MatchString(path) {
+		return "", ""
+	}
+	suffixes := regexp.MustCompile(`(?i)([-_]v[\d.]+?)?(\.(csv|tsv|txt|zip|parquet|ndjson|jsonl|json|geojson|xlsx))?(\.gz)?$`)
+	name, version = suffixes.ReplaceAllString(filepath.Base(path), ""), suffixes.FindStringSubmatch(filepath.Base(path))[1]
+	switch strings.ToLower(name) {
+	case "occurrence", "occurrences", "data", "dwca", "":
+		folder := filepath.Base(filepath.Dir(path))
+		if folder == "." || folder == ".." {
+			return "", ""
+		}
+		name = folder + "/" + name
+	}
+	return toUTF8(name), version
+}
+
+// namedAfter returns what made ids leave out of the table's name.
+func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
+	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
+	if t, ok := in.data.occurrences.(workbookTable); ok {
+		name.Sheet, name.Chosen = toUTF8(t.sheetName()), o.Sheet != ""
+	}
+	return name
+}

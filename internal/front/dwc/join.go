@@ -1,0 +1,476 @@
+package dwc
+
+import (
+	"cmp"
+	"hash/crc32"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+)
+
+// A dataset is a table of occurrences with the tables that add to it.
+type dataset struct {
+	name        string           // from its metadata, if it has any
+	credit      tidewater.Credit // likewise
+	unreadable  error            // why its metadata gave neither
+	occurrences table
+	events      table // may be nil
+	extensions  []extension
+	// occurrenceCore says that a row's link names an occurrence, not an event.
+	occurrenceCore bool
+}
+
+// An extension's rows become a list in one field of the records they belong to.
+type extension struct {
+	field string
+	table table
+}
+
+// The prefixes of keys in an import's scratch.
+const (
+	eventKey      = "e" // + link: the event's fields
+	eventLinkKey  = "l" // + eventID: its link, where they differ
+	ownedByEvent  = "v" // + link
+	ownedByRecord = "o" // + occurrenceID, or link in an occurrence core
+	listKey       = "x" // + extension's number + owner: its rows, each followed by a comma
+	usedKey       = "u" // + owner: present once a record has taken the owner's rows
+	orphanKey     = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
+	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
+	eventOfKey    = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
+	shortKey      = "t" // + a record's key: present if a row that names it is left out as another event's
+	seenKey       = "s" // + id: how often it has come up
+)
+
+// A join streams a data set's occurrences in file order, each completed by
+// lookups in its other tables, which are loaded into scratch first.
+type join struct {
+	dataset
+	scratch *scratch
+	sum     *Summary
+	oldest  bool // rows are to have their oldest form too
+
+	lineage   []event // of the last occurrence, which the next usually shares
+	lineageOf string
+	added     [1 << 12]int // to the lists whose keys hash alike, since one of them was measured
+}
+
+type event struct {
+	link   string
+	fields object
+}
+
+// run calls emit with every occurrence, and orphan, unless it is nil, with
+// every event that has no occurrence under it.
+func (j *join) run(emit, orphan func(row) error) error {
+	if err := j.load(); err != nil {
+		return err
+	}
+	err := j.occurrences.each(j.sum, func(r row) error {
+		owner, event := j.keyOf(r)
+		r.short = len(j.extensions) > 0 && j.scratch.get(shortKey+owner) != ""
+		if len(j.extensions) > 0 && j.times(owner) > 1 {
+			owner = inEvent(owner, event)
+		}
+		link := ""
+		if !j.occurrenceCore {
+			link = event
+		}
+		if j.events == nil && r.fields.has("eventID") && !r.fields.has("eventDate") && !r.fields.has("decimalLatitude") {
+			j.sum.noteAt(eventsElsewhere, r.at, "", "")
+		}
+		if err := j.complete(&r, ownedByRecord+owner, link); err != nil {
+			return err
+		}
+		return emit(r)
+	})
+	if err != nil {
+		return err
+	}
+	return j.sweep(orphan)
+}
+
+func eventLink(r row) string { return cmp.Or(r.link, r.fields.text("eventID")) }
+
+// keyOf returns what names the record that a row is or is about, and the row's event. Either may be empty.
+func (j *join) keyOf(r row) (key, event string) {
+	if j.occurrenceCore {
+		return cmp.Or(r.link, r.fields.text(idField)), r.fields.text("eventID")
+	}
+	return r.fields.text(idField), eventLink(r)
+}
+
+// inEvent makes a key for one of several occurrences with the same id, as when each haul numbers its own.
+func inEvent(key, event string) string { return key + "\x00" + event }
+
+func (j *join) times(key string) int { return len(j.scratch.get(timesKey + key)) }
+
+// countKeys finds the ids that repeat.
+func (j *join) countKeys(r row) error {
+	if key, event := j.keyOf(r); key != "" {
+		if event != "" && j.times(key) == 0 {
+			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
+		}
+		for _, key := range []string{key, inEvent(key, event)} {
+			if j.times(key) < 2 {
+				j.scratch.append(timesKey+key, "1")
+			}
+		}
+	}
+	return j.scratch.err
+}
+
+func (j *join) load() error {
+	if len(j.extensions) > 0 {
+		if err := j.occurrences.each(new(Summary), j.countKeys); err != nil {
+			return err
+		}
+	}
+	if j.events != nil {
+		if err := j.events.each(j.sum, j.loadEvent); err != nil {
+			return err
+		}
+	}
+	for i, x := range j.extensions {
+		err := x.table.each(j.sum, func(r row) error {
+			owner, err := j.ownerOf(r)
+			if owner == "" {
+				if key, _ := j.keyOf(r); key != "" {
+					j.scratch.set(shortKey+key, "1")
+				}
+				return err // or else for sweep to report
+			}
+			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
+				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
+			}
+			return j.addToList(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",", r.at)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
+func (j *join) addToList(key, item string, at place) error {
+	j.scratch.append(key, item)
+	added := &j.added[crc32.ChecksumIEEE([]byte(key))%uint32(len(j.added))]
+	if *added += len(item); *added > maxCell {
+		if *added = 0; len(j.scratch.get(key)) > maxCell {
+			return tooLarge(at)
+		}
+	}
+	return j.scratch.err
+}
+
+func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
+
+func (j *join) loadEvent(r row) error {
+	link := eventLink(r)
+	if link == "" {
+		return nil // for sweep to report
+	}
+	if j.scratch.get(eventKey+link) != "" {
+		j.sum.noteAt(repeatedEvent, r.at, "eventID", link)
+		return nil
+	}
+	j.scratch.append(eventKey+link, string(r.fields.appendJSON(nil)))
+	if id := r.fields.text("eventID"); id != "" && id != link && j.scratch.get(eventLinkKey+id) == "" {
+		j.scratch.append(eventLinkKey+id, link)
+	}
+	return j.scratch.err
+}
+
+// ownerOf says whom an extension's row belongs to, or "" if to nobody.
+func (j *join) ownerOf(r row) (string, error) {
+	switch key, event := j.keyOf(r); {
+	case key != "" && j.times(key) < 2:
+		if linked := j.occurrenceCore && r.link != ""; !linked && !j.mayBeOf(key, event) {
+			return "", nil
+		}
+		return ownedByRecord + key, nil
+	case key != "" && j.times(inEvent(key, event)) == 1:
+		return ownedByRecord + inEvent(key, event), nil
+	case key != "":
+		return "", op.BadInput("%v: several occurrences have the id %q, and no eventID says which this row is about; give each an id of its own", r.at, clip(key, 80))
+	case event != "":
+		return ownedByEvent + event, nil
+	}
+	return "", nil
+}
+
+// mayBeOf reports whether the only occurrence with a key can be the one that a row of an event means.
+// If neither's event lies under the other's, the row is about another with that key, which the file lacks.
+func (j *join) mayBeOf(key, event string) bool {
+	if event == "" || j.times(inEvent(key, event)) > 0 {
+		return true
+	}
+	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
+	return own == "" || sameEvent(own, event) || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
+}
+
+// sameEvent reports whether two ids differ only by space around them, or as "1" and "1.0" do.
+func sameEvent(a, b string) bool {
+	a, b = strings.TrimSpace(a), strings.TrimSpace(b)
+	m, errA := wholeNumber(a)
+	n, errB := wholeNumber(b)
+	return a == b || errA == nil && errB == nil && m == n
+}
+
+// liesUnder reports whether an event is another, or one of its descendants.
+func (j *join) liesUnder(link, ancestor string) bool {
+	for n := 0; n < maxGenerations && link != "" && link != ancestor; n++ {
+		text := j.scratch.get(eventKey + link)
+		if text == "" {
+			break
+		}
+		parent := j.linkOf(parseObject(object{}, text).text("parentEventID"))
+		if parent == link {
+			break
+		}
+		link = parent
+	}
+	return link == ancestor
+}
+
+func (j *join) linkOf(eventID string) string {
+	return cmp.Or(j.scratch.get(eventLinkKey+eventID), eventID)
+}
+
+// complete adds what the row inherits from the event at link and its
+// ancestors, and the extensions' rows that belong to owner or to any of those.
+func (j *join) complete(r *row, owner, link string) error {
+	if j.events == nil && len(j.extensions) == 0 {
+		return nil
+	}
+	if err := j.trace(link, r.at); err != nil {
+		return err
+	}
+	if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
+		j.sum.noteAt(unknownEvent, r.at, "eventID", link)
+	}
+	if hasDecimalPart(r.fields) || slices.ContainsFunc(j.lineage, func(e event) bool { return hasDecimalPart(e.fields) }) {
+		r.inherited = slices.Clone(r.fields)
+		for generation, e := range j.lineage {
+			r.inherited = inherit(r.inherited, e.fields, generation > 0, strconv.Atoi)
+		}
+	}
+	if j.oldest {
+		r.oldest = slices.Clone(r.fields)
+	}
+	owners := []string{owner}
+	for generation, e := range j.lineage {
+		if j.oldest {
+			r.oldest = inherit(r.oldest, e.fields, generation > 0, readsNoPart)
+		}
+		if r.idDate == "" && !r.fields.has("eventDate") {
+			r.idDate = e.fields.text("eventDate")
+		}
+		r.fields = inherit(r.fields, e.fields, generation > 0, wholeNumber)
+		owners = append(owners, ownedByEvent+e.link)
+	}
+	size := 0
+	for i, x := range j.extensions {
+		var rows strings.Builder
+		for _, o := range owners {
+			n, _ := rows.WriteString(j.scratch.get(list(i, o)))
+			if size += n; size > maxRow {
+				return tooLarge(r.at)
+			}
+		}
+		if rows.Len() > 0 {
+			r.fields = extend(r.fields, x.field, strings.TrimSuffix(rows.String(), ","))
+			if j.oldest {
+				r.oldest = r.oldest.set(x.field, r.fields.get(x.field))
+			}
+		}
+	}
+	if len(j.extensions) > 0 {
+		j.use(owner)
+	}
+	return j.scratch.err
+}
+
+// extend adds items to the list in a field. A value there that isn't a list
+// becomes its first item.
+func extend(o object, name, items string) object {
+	old := o.get(name)
+	if strings.HasPrefix(old, "[") {
+		old = old[1 : len(old)-1]
+	}
+	if old != "" {
+		old += ","
+	}
+	return o.set(name, "["+old+items+"]")
+}
+
+func (j *join) use(owner string) {
+	if !j.used(owner) {
+		j.scratch.append(usedKey+owner, "1")
+	}
+}
+
+func (j *join) used(owner string) bool { return j.scratch.get(usedKey+owner) != "" }
+
+const maxGenerations = 100
+
+// trace sets the lineage: the event at link, then its ancestors.
+func (j *join) trace(link string, at place) error {
+	if link == j.lineageOf {
+		return nil
+	}
+	j.lineage, j.lineageOf = j.lineage[:0], link
+	for size := 0; link != ""; {
+		if len(j.lineage) == maxGenerations {
+			return op.BadInput("%v: the parentEventID of event %q leads round in a circle", at, link)
+		}
+		e := event{link: link}
+		if text := j.scratch.get(eventKey + link); text != "" {
+			if size += len(text); size > maxRow {
+				return tooLarge(at)
+			}
+			e.fields = parseObject(object{}, text)
+		}
+		j.lineage = append(j.lineage, e)
+		j.use(ownedByEvent + link)
+		if link = j.linkOf(e.fields.text("parentEventID")); link == e.link {
+			break // some publishers mark the top event as its own parent
+		}
+	}
+	return nil
+}
+
+// inherit gives o the fields of an event that it lacks. A place, a date or a
+// depth is taken whole or not at all: a sample's latitude with its cruise's
+// longitude would be a place that nobody visited.
+func inherit(o, from object, ancestor bool, read func(string) (int, error)) object {
+	var has [groups]bool
+	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
+	has[dateGroup] = o.has("eventDate") || !sameDate(o, from, read)
+	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
+	taken := o.names()
+	for _, f := range from {
+		identifies := slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, f.name)
+		if f.name != idField && f.name != "id" && !(ancestor && identifies) && !has[groupOf(f.name)] && !taken(f.name) {
+			o = append(o, f)
+		}
+	}
+	return o
+}
+
+// sameDate reports whether an event's date agrees with as much of year, month and day as o has.
+func sameDate(o, event object, read func(string) (int, error)) bool {
+	date := event.text("eventDate")
+	start, end, interval := strings.Cut(date, "/")
+	for i, name := range []string{"year", "month", "day"} {
+		own, err := read(o.text(name))
+		if err != nil {
+			continue
+		}
+		if n, err := read(event.text(name)); err == nil && n != own {
+			return false
+		}
+		// A day is never traded for a date that is vaguer, such as a cruise's weeks.
+		n, known := datePart(start, i)
+		if known && n != own || date != "" && name == "day" && (!known || interval && !endsOnItsDay(start, end)) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasDecimalPart(o object) bool {
+	return strings.Contains(o.get("year")+o.get("month")+o.get("day"), ".")
+}
+
+var calendarDate = regexp.MustCompile(`^(\d{4})(?:-?(\d\d)(?:-?(\d\d))?)?(?:\D|$)`)
+
+// datePart returns the year (0), month (1) or day (2) that a date is written with.
+func datePart(date string, i int) (n int, known bool) {
+	parts := calendarDate.FindStringSubmatch(date)
+	if parts == nil {
+		return 0, false
+	}
+	n, err := strconv.Atoi(parts[1+i])
+	return n, err == nil
+}
+
+// endsOnItsDay reports whether an interval that starts on a whole day ends on the same one.
+func endsOnItsDay(start, end string) bool {
+	day, _, _ := strings.Cut(strings.Replace(start, " ", "T", 1), "T")
+	return strings.HasPrefix(end, day) || strings.Index(end, ":") == len("15")
+}
+
+const (
+	noGroup = iota
+	placeGroup
+	dateGroup
+	depthGroup
+	groups
+)
+
+func groupOf(name string) int {
+	switch name {
+	case "decimalLatitude", "decimalLongitude", "coordinateUncertaintyInMeters", "coordinatePrecision", "footprintWKT",
+		"verbatimCoordinates", "verbatimLatitude", "verbatimLongitude":
+		return placeGroup
+	case "eventDate", "eventTime", "year", "month", "day", "startDayOfYear", "endDayOfYear", "verbatimEventDate":
+		return dateGroup
+	case "minimumDepthInMeters", "maximumDepthInMeters", "verbatimDepth":
+		return depthGroup
+	}
+	return noGroup
+}
+
+// sweep reads the other tables again, to account for the rows that no record took.
+func (j *join) sweep(orphan func(row) error) error {
+	noted := new(Summary)                 // their oddities were noted while loading
+	if j.events != nil && orphan != nil { // first, as an event that becomes a record uses its ancestors
+		err := j.events.each(noted, func(r row) error {
+			if link := eventLink(r); !j.used(ownedByEvent + link) {
+				j.scratch.set(orphanKey+link, "1")
+			}
+			return j.scratch.err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if j.events != nil {
+		err := j.events.each(noted, func(r row) error {
+			link := eventLink(r)
+			if link != "" && j.used(ownedByEvent+link) && j.scratch.get(orphanKey+link) != "1" {
+				return nil
+			}
+			if orphan == nil || link == "" {
+				j.sum.noteAt(unusedEvent, r.at, "eventID", link)
+				return nil
+			}
+			r.link = link
+			j.scratch.set(orphanKey+link, "0")
+			if err := j.complete(&r, ownedByRecord, link); err != nil {
+				return err
+			}
+			return orphan(r)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, x := range j.extensions {
+		err := x.table.each(noted, func(r row) error {
+			if owner, _ := j.ownerOf(r); owner == "" || !j.used(owner) {
+				j.sum.noteAt(unusedRow, r.at, "", "")
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return j.scratch.err
+}

@@ -1,0 +1,122 @@
+package dwc
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"regexp"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
+)
+
+// A jsonTable is a JSON array of records, or a GeoJSON FeatureCollection. Values are never touched.
+type jsonTable struct{ ndjsonTable }
+
+// startsJSONTable says whether a file that starts so is a jsonTable, and not NDJSON.
+func startsJSONTable(head string) bool {
+	has := func(path string) bool { return gjson.Get(head, path).Exists() }
+	featuresFirst := !has(idField) && (has("features.0.geometry") || has("features.0.properties")) // as when keys are sorted
+	return strings.HasPrefix(head, "[") || strings.HasPrefix(head, "{") && (gjson.Get(head, "type").Str == "FeatureCollection" || featuresFirst)
+}
+
+func (t jsonTable) each(_ *Summary, f func(row) error) error {
+	in, err := t.open()
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	limited := &io.LimitedReader{R: decodeBOM(bufio.NewReader(in)), N: maxRow}
+	d := json.NewDecoder(limited)
+	features, err := t.findArray(d)
+	if err != nil {
+		return op.BadInput("%s is neither a JSON array of records nor a GeoJSON FeatureCollection: %w", t.file, err)
+	}
+	r := row{at: place{file: t.file, unit: "record"}}
+	for ; d.More(); limited.N = maxRow {
+		r.at.n++
+		var raw json.RawMessage
+		if err := d.Decode(&raw); err != nil {
+			return op.BadInput("%v: %w", r.at, err)
+		}
+		text := compact(string(raw))
+		properties := text
+		if features {
+			if gjson.Get(text, "type").Str != "Feature" && !gjson.Get(text, "properties").Exists() {
+				return op.BadInput("%v: not a GeoJSON feature, which has its fields in \"properties\"", r.at)
+			}
+			properties = strings.TrimPrefix(gjson.Get(text, "properties").Raw, "null")
+		}
+		if err := t.parse(&r, cmp.Or(properties, "{}")); err != nil {
+			return err
+		}
+		if features {
+			r.fields = addFeature(r.fields, text)
+		}
+		if err := f(r); err != nil {
+			return err
+		}
+	}
+	_, err = d.Token() // the end of the array
+	if features && err == nil {
+		var again bool
+		if again, err = skipTo(d, "features"); again {
+			return op.BadInput("%s has two lists of features; make them one", t.file)
+		} else if err == nil {
+			_, err = d.Token()
+		}
+	}
+	if _, end := d.Token(); err != nil || end != io.EOF {
+		return op.BadInput("%s, after record %d: the JSON is cut short, or more follows its end", t.file, r.at.n)
+	}
+	return nil
+}
+
+// findArray moves into the array of records, and says whether they are features.
+func (t jsonTable) findArray(d *json.Decoder) (features bool, err error) {
+	token, err := d.Token()
+	if token == json.Delim('{') {
+		if features, err = skipTo(d, "features"); features {
+			token, err = d.Token()
+		}
+	}
+	if err == nil && token != json.Delim('[') {
+		err = errors.New("it has no list of records")
+	}
+	return features, err
+}
+
+// skipTo passes over an object's members up to the value of the one with a name, or else to its end.
+func skipTo(d *json.Decoder, name string) (found bool, err error) {
+	for d.More() {
+		key, err := d.Token()
+		if err != nil || key == name {
+			return err == nil, err
+		}
+		var value json.RawMessage
+		if err := d.Decode(&value); err != nil {
+			return false, err
+		}
+		if key == "crs" && !regexp.MustCompile(`^null$|CRS84|\b4326\b`).Match(value) {
+			return false, errors.New("its coordinates are not longitudes and latitudes; save it in WGS 84 (EPSG:4326)")
+		}
+	}
+	return false, nil
+}
+
+// addFeature fills in what a feature says beside its properties.
+func addFeature(o object, feature string) object {
+	if id := gjson.Get(feature, "id"); id.Type != gjson.Null && !o.has(idField) && !o.has("id") {
+		o = o.set("id", id.Raw)
+	}
+	geometry := gjson.Get(feature, "geometry")
+	at := geometry.Get("coordinates").Array()
+	if geometry.Get("type").Str == "Point" && len(at) >= 2 && !o.has("decimalLongitude") && !o.has("decimalLatitude") {
+		o = o.set("decimalLongitude", at[0].Raw).set("decimalLatitude", at[1].Raw)
+	}
+	return o
+}

@@ -1,0 +1,163 @@
+package dwc
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
+)
+
+// surveyed is how many records of plain NDJSON the summary covers. The rest
+// pass through unread: the database parses them anyway, and a second parser in
+// front of it would slow the largest imports.
+const surveyed = 10_000
+
+// A passThrough hands NDJSON on byte for byte, except that it gives a date to a
+// record that has only a year, month and day. It summarises the start.
+type passThrough struct {
+	in     *bufio.Reader
+	at     place
+	how    Options
+	sum    *Summary
+	seen   map[string]struct{} // ids; nil once the survey is over
+	line   []byte              // what is left of the current one
+	long   []byte              // holds a line that the reader's buffer can't
+	err    error
+	fields object
+}
+
+func newPassThrough(in io.Reader, file string, o Options, sum *Summary) *passThrough {
+	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, how: o, sum: sum, seen: map[string]struct{}{}}
+}
+
+func (p *passThrough) Read(b []byte) (n int, _ error) {
+	for n < len(b) && (len(p.line) > 0 || p.err == nil) {
+		if len(p.line) == 0 {
+			p.next()
+		}
+		copied := copy(b[n:], p.line)
+		n, p.line = n+copied, p.line[copied:]
+	}
+	if n > 0 || p.err == nil {
+		return n, nil
+	} else if p.err == io.EOF {
+		return 0, io.EOF
+	}
+	return 0, op.BadInput("%s: %w", p.at.file, p.err)
+}
+
+func (p *passThrough) next() {
+	p.line, p.err = p.in.ReadSlice('\n')
+	for p.long = p.long[:0]; p.err == bufio.ErrBufferFull && len(p.long) < maxRow; p.line = p.long {
+		if len(p.long) == 0 {
+			p.long = append(p.long, p.line...)
+		}
+		p.line, p.err = p.in.ReadSlice('\n')
+		p.long = append(p.long, p.line...)
+	}
+	if p.err == bufio.ErrBufferFull { // the database will refuse so long a line
+		p.err, p.seen = nil, nil
+		return
+	}
+	p.at.n++
+	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && gjson.ValidBytes(p.line) {
+		p.fields = parseObject(p.fields, string(p.line))
+		if date := p.how.madeDate(p.fields, formatNDJSON, wholeNumber); date != "" {
+			p.line = append(p.fields.set("eventDate", quoted(date)).appendJSON(nil), '\n')
+			p.sum.noteAt(madeDate, p.at, "eventDate", date)
+		}
+	}
+	if p.seen != nil && len(bytes.TrimSpace(p.line)) > 0 {
+		p.survey(string(p.line))
+	}
+}
+
+func (p *passThrough) survey(line string) {
+	p.fields = parseObject(p.fields, line)
+	p.sum.check(p.fields, p.at)
+	id := p.fields.text(idField)
+	if _, ok := p.seen[id]; ok {
+		p.sum.noteAt(replacedID, p.at, idField, id)
+	}
+	if p.seen[strings.Clone(id)] = struct{}{}; p.sum.Checked == surveyed {
+		p.seen = nil
+	}
+}
+
+// An ndjsonTable is NDJSON that has to be read: to check it, or to change its
+// names or ids. Values are never touched.
+type ndjsonTable struct {
+	file   string
+	open   func() (io.ReadCloser, error)
+	rename *renamer
+}
+
+func (t ndjsonTable) each(_ *Summary, f func(row) error) error {
+	in, err := t.open()
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	lines := bufio.NewScanner(decodeBOM(bufio.NewReader(in)))
+	lines.Buffer(make([]byte, 64<<10), maxRow)
+	r := row{at: place{file: t.file, unit: "line"}}
+	for lines.Scan() && lines.Err() == nil {
+		r.at.n++
+		line := strings.TrimSpace(lines.Text())
+		if line == "" {
+			continue
+		}
+		if err := t.parse(&r, line); err != nil {
+			return err
+		}
+		if err := f(r); err != nil {
+			return err
+		}
+	}
+	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return op.BadInput("%s, line %d: a record may have at most 1 MiB", t.file, r.at.n+1)
+	} else if err != nil {
+		return op.BadInput("%s, after line %d: %w", t.file, r.at.n, err)
+	}
+	return nil
+}
+
+func (t ndjsonTable) parse(r *row, line string) error {
+	if line[0] != '{' || !gjson.Valid(line) || !utf8.ValidString(line) {
+		return op.BadInput("%v: not a JSON object in UTF-8; NDJSON has one whole record on each line", r.at)
+	}
+	all := parseObject(r.fields, line)
+	if r.fields = all[:0]; len(all) > maxFields {
+		return tooLarge(r.at)
+	}
+	seen := make(map[string]bool, len(all))
+	for _, f := range all {
+		if to, ok := t.rename.lookup(f.name); ok {
+			if f.name = to; to == "" {
+				continue
+			}
+		}
+		if strings.HasPrefix(f.name, "_") {
+			return op.BadInput("%v: the name %q is reserved; rename it with --map %[2]s=NAME", r.at, f.name)
+		}
+		if lostCharacter(f.name, line) || f.name == idField && lostCharacter(plain(f.value), f.value) {
+			return op.BadInput("%v: the id or a name holds half a surrogate pair, which is no character", r.at)
+		}
+		if seen[f.name] {
+			return op.BadInput("%v: the field %q comes twice", r.at, f.name)
+		}
+		r.fields, seen[f.name] = append(r.fields, f), true
+	}
+	return nil
+}
+
+// lostCharacter reports whether text has a replacement character that the JSON it was read from has not.
+func lostCharacter(text, json string) bool {
+	return strings.Contains(text, "\ufffd") && !strings.Contains(json, "\ufffd") && !strings.Contains(strings.ToLower(json), `\ufffd`)
+}

@@ -1,0 +1,142 @@
+package dwc
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+)
+
+// An object is a JSON object whose values stay JSON text, so that no number is
+// ever rounded on its way through.
+type object []field
+
+type field struct{ name, value string }
+
+// parseObject splits a JSON object into its fields, reusing dst. Null fields
+// are absent ones.
+func parseObject(dst object, text string) object {
+	dst = dst[:0]
+	gjson.Parse(text).ForEach(func(name, value gjson.Result) bool {
+		if value.Type != gjson.Null {
+			dst = append(dst, field{name.Str, value.Raw})
+		}
+		return true
+	})
+	return dst
+}
+
+// get returns a field's JSON text, or "" if it is absent.
+func (o object) get(name string) string {
+	for i := range o {
+		if o[i].name == name {
+			return o[i].value
+		}
+	}
+	return ""
+}
+
+func (o object) has(name string) bool { return o.get(name) != "" }
+
+// text returns a field as a table's cell would show it.
+func (o object) text(name string) string { return plain(o.get(name)) }
+
+func (o object) set(name, value string) object {
+	for i := range o {
+		if o[i].name == name {
+			o[i].value = value
+			return o
+		}
+	}
+	return append(o, field{name, value})
+}
+
+func (o object) without(name string) object {
+	return slices.DeleteFunc(o, func(f field) bool { return f.name == name })
+}
+
+func (o object) appendJSON(dst []byte) []byte {
+	dst = append(dst, '{')
+	for i, f := range o {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = append(appendQuoted(dst, f.name), ':')
+		dst = append(dst, f.value...)
+	}
+	return append(dst, '}')
+}
+
+// position returns the record's coordinates, if a bounding box could match them.
+func (o object) position() (lon, lat float64, ok bool) {
+	lon, hasLon := o.number("decimalLongitude")
+	lat, hasLat := o.number("decimalLatitude")
+	return lon, lat, hasLon && hasLat && lon >= -180 && lon <= 180 && lat >= -90 && lat <= 90
+}
+
+// number returns a field that is a number, or a string that holds one.
+func (o object) number(name string) (float64, bool) {
+	text := o.text(name)
+	n, err := strconv.ParseFloat(number(text, false), 64)
+	return n, err == nil && !strings.HasPrefix(text, "−") // a table's cell may have a typesetter's minus, but no filter reads one
+}
+
+// usableDate says whether a search by time could match this JSON value. It
+// asks the database's own reader, so that a summary can't disagree with a query.
+func usableDate(value string) bool { return index.IsDate(dateText(value)) }
+
+func dateText(value string) record.Text {
+	return record.Text{Bytes: []byte(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)), Quoted: strings.HasPrefix(value, `"`)}
+}
+
+// plain returns a JSON string's content, and any other value as it is.
+func plain(value string) string {
+	if !strings.HasPrefix(value, `"`) {
+		return value
+	}
+	return gjson.Parse(value).Str
+}
+
+// quoted returns valid UTF-8 as a JSON string.
+func quoted(s string) string {
+	var small [128]byte
+	return string(appendQuoted(small[:0], s))
+}
+
+// appendQuoted escapes only what JSON demands. Values compare as bytes, so the
+// "\u0026" of encoding/json would differ from the "&" that other writers send.
+func appendQuoted(dst []byte, s string) []byte {
+	const hex = "0123456789abcdef"
+	dst = append(dst, '"')
+	start := 0
+	for i := 0; i < len(s); i++ {
+		c := s[i]
+		if c >= ' ' && c != '"' && c != '\\' {
+			continue
+		}
+		dst = append(dst, s[start:i]...)
+		start = i + 1
+		if k := strings.IndexByte("\"\\\n\r\t", c); k >= 0 {
+			dst = append(dst, '\\', `"\nrt`[k])
+		} else {
+			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		}
+	}
+	return append(append(dst, s[start:]...), '"')
+}
+
+// names returns o.has, for asking about many names: it doesn't go through a long object each time.
+func (o object) names() func(name string) bool {
+	if len(o) < 256 {
+		return o.has
+	}
+	set := make(map[string]bool, len(o))
+	for _, f := range o {
+		set[f.name] = true
+	}
+	return func(name string) bool { return set[name] }
+}

@@ -1,0 +1,259 @@
+package credit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// Credits are those of the records of an answer.
+type Credits struct {
+	Datasets []Dataset `json:"datasets"`
+	// Incomplete says that some records' commits were out of reach, so that a data set may be missing.
+	Incomplete bool `json:"incomplete,omitempty"`
+}
+
+// A Dataset is a credit, and how many of an answer's records it is for.
+type Dataset struct {
+	Credit
+	Records int64 `json:"records"`
+}
+
+// Lines returns the credits for people to read. c may be nil.
+func (c *Credits) Lines() (lines []string) {
+	if c == nil {
+		return nil
+	}
+	for _, d := range c.Datasets {
+		lines = append(lines, d.String())
+	}
+	if c.Incomplete {
+		lines = append(lines, "Some records may be of data sets whose credits were out of reach. Export again with a station in reach before you pass them on.")
+	}
+	return lines
+}
+
+// FromLines is the inverse of Lines, but for the numbers of records and a full stop at the end of a part.
+func FromLines(lines []string) *Credits {
+	c := new(Credits)
+	for _, line := range lines {
+		var d Dataset
+		rest := ". " + strings.TrimSuffix(strings.TrimSpace(line), ".")
+		rest, d.Citation, _ = strings.Cut(rest, ". Cite as: ")
+		rest, d.Licence, _ = strings.Cut(rest, ". Licence: ")
+		d.Title = strings.TrimPrefix(rest, ". ")
+		c.Datasets = append(c.Datasets, d)
+	}
+	return c
+}
+
+// Joined returns one credit that names all the data sets.
+func (c *Credits) Joined() (all Credit) {
+	join := func(to *string, part string) {
+		if part != "" && !strings.Contains("; "+*to+"; ", "; "+part+"; ") {
+			*to = strings.TrimPrefix(*to+"; "+part, "; ")
+		}
+	}
+	for _, d := range c.Datasets {
+		join(&all.Title, d.Title)
+		join(&all.Licence, d.Licence)
+		join(&all.Citation, d.Citation)
+	}
+	return all
+}
+
+// A Tally counts records by the commits that wrote them.
+type Tally map[record.Writer]map[uint64]int64
+
+// Add counts one record.
+func (t Tally) Add(s record.State) {
+	s.Dots(func(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) })
+}
+
+// AddReplaced counts the commits of an earlier state of a record that its state now no longer has.
+func (t Tally) AddReplaced(earlier, now record.State) {
+	earlier.Dots(func(d record.Dot) {
+		gone := true
+		now.Dots(func(still record.Dot) { gone = gone && still != d })
+		if gone {
+			t.add(source{d.Writer, d.Seq}, 1)
+		}
+	})
+}
+
+func (t Tally) add(s source, records int64) {
+	if t[s.Writer] == nil {
+		t[s.Writer] = map[uint64]int64{}
+	}
+	t[s.Writer][s.Seq] += records
+}
+
+// A Finder looks credits up. It notes what it learns in the store, so that it can answer again at sea.
+type Finder struct {
+	Reader   fetch.Reader
+	FindRuns func(context.Context, []history.Stretch) ([]history.Info, error)
+	// Past, unless it is nil, is that of the records. A message may name any commit, but only one in there has a credit to give.
+	Past *history.Past
+}
+
+const (
+	notePrefix = "credit/"
+	runsAtOnce = 32
+)
+
+// A note says what credit the commits of one run have.
+type note struct {
+	First, Last uint64
+	Credit      Credit
+	Sources     []source `cbor:",omitempty"` // whose credits they have instead
+}
+
+// Find returns the credits of the tallied records, the largest data set first.
+func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
+	found, err := f.find(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	records := found.records
+	c := &Credits{Datasets: []Dataset{}, Incomplete: len(found.unknown) > 0}
+	for credit, n := range records {
+		if n > 0 && credit != (Credit{}) {
+			c.Datasets = append(c.Datasets, Dataset{credit, n})
+		}
+	}
+	slices.SortFunc(c.Datasets, func(a, b Dataset) int {
+		return cmp.Or(cmp.Compare(b.Records, a.Records), cmp.Compare(a.String(), b.String()))
+	})
+	return c, nil
+}
+
+// Note has the credits of the tallied records at hand for later. It fails if
+// some are out of reach, but not for those that an older revert has left unnamed.
+func (f Finder) Note(ctx context.Context, t Tally) error {
+	found, err := f.find(ctx, t)
+	if err == nil && slices.ContainsFunc(found.unknown, func(s source) bool { return s != source{} }) {
+		err = op.Unreachable("some of their data sets' credits are out of reach")
+	}
+	return err
+}
+
+// madeUp reports whether a message's source is known to be no commit.
+func (f Finder) madeUp(s source) bool {
+	return f.Past != nil && s != source{} && (s.Seq == 0 || f.Past.Seq(s.Writer) < s.Seq && f.Past.Err() == nil)
+}
+
+type finding struct {
+	records map[Credit]int64
+	sources map[Credit]source // a commit that has each
+	unknown []source          // those that were out of reach
+}
+
+// find looks up the tallied commits, and then those whose credits they have taken over.
+func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
+	found := finding{records: map[Credit]int64{}, sources: map[Credit]source{}}
+	for followed := map[source]bool{}; len(t) > 0; {
+		next := Tally{}
+		take := func(w record.Writer, n note) {
+			for seq := n.First; seq <= n.Last; seq++ {
+				at, records := source{w, seq}, t[w][seq]
+				if delete(t[w], seq); records == 0 {
+					continue
+				}
+				if len(n.Sources) == 0 {
+					found.records[n.Credit], found.sources[n.Credit] = found.records[n.Credit]+records, at
+				} else if !followed[at] {
+					followed[at] = true
+					for _, s := range n.Sources {
+						next.add(s, records)
+					}
+				}
+			}
+		}
+		var want []history.Stretch
+		for w := range t {
+			if w == (record.Writer{}) {
+				continue
+			}
+			err := history.ScanMeta(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil })
+			if history.SkipUnreadable(err) != nil { // what is not noted is looked up again
+				return found, err
+			}
+			if seqs := slices.Sorted(maps.Keys(t[w])); len(seqs) > 0 {
+				want = append(want, history.Stretch{Writer: w, From: seqs[0], To: seqs[len(seqs)-1]})
+			}
+		}
+		if len(want) > 0 {
+			if err := f.learn(ctx, t, want, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
+				return found, fmt.Errorf("look up the credits: %w", err)
+			}
+		}
+		for w, left := range t {
+			for seq := range left {
+				found.unknown = append(found.unknown, source{w, seq})
+			}
+		}
+		for w, seqs := range next {
+			maps.DeleteFunc(seqs, func(seq uint64, _ int64) bool { return f.madeUp(source{w, seq}) })
+		}
+		t = next
+	}
+	return found, nil
+}
+
+// learn notes the credits of as many of the stretches' runs as can be reached, and passes each to take.
+func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take func(record.Writer, note)) error {
+	runs, err := f.FindRuns(ctx, want)
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return r.First == r.Last && t[r.Writer][r.First] == 0 })
+	var b chunk.Batch
+	var mu sync.Mutex
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(runsAtOnce)
+	for _, info := range runs {
+		g.Go(func() (err error) {
+			n := note{First: info.First, Last: info.Last}
+			if info.First == info.Last { // a commit with a credit has a run to itself
+				var message string
+				message, err = f.read(ctx, info)
+				n.Credit, n.Sources = parseWithSources(message)
+			}
+			if mu.Lock(); err == nil {
+				take(info.Writer, n)
+				b.Set(fmt.Sprintf("%s%s/%d", notePrefix, info.Writer, n.First), history.Marshal(n))
+			}
+			mu.Unlock()
+			return err
+		})
+	}
+	if err = cmp.Or(g.Wait(), err); f.Reader.Store.Apply(&b) == nil {
+		_ = f.Reader.Store.Sync() // the notes are only a cache, and a full disk is no reason to fail an export
+	}
+	return err
+}
+
+func (f Finder) read(ctx context.Context, info history.Info) (message string, err error) {
+	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Key()), info.Hash)
+	if err != nil {
+		return "", err
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return "", err
+	}
+	if run.Writer() != info.Writer || run.First != info.First {
+		return "", op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
+	}
+	return run.Commits[0].Message, nil
+}

@@ -1,0 +1,263 @@
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A Rule says what a document's rows do to it.
+type Rule interface {
+	// NewUpdater returns an Updater for one goroutine.
+	NewUpdater() Updater
+	// ApplyToCrowd does an Updater's work for a document that it gave up on, or that has too many rows.
+	ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *extsort.Iter) (*Crowd, error)
+	// Name tells apart the edits in one document's rows. It reports false for a row that the rule ignores.
+	Name(row []byte) (EditName, bool)
+	// Err must return nil before anything that the updaters computed is used.
+	Err() error
+}
+
+// An EditName is a run's tag, a commit's number, and an edit's place in that commit.
+type EditName [len(RunTag{}) + 8 + 8]byte
+
+// An Updater returns a document's new state, which is valid until its next call.
+// It gives up with record.ErrCrowded if that is, or would be, too large or too slow,
+// or if it must be worked out a share at a time.
+type Updater func(id []byte, old record.State, rows [][]byte) (record.State, error)
+
+// A Batch is the Rule that applies commits. It ignores the rows of any other commit.
+type Batch struct {
+	parts  []history.Part
+	fresh  int // how many of them are new to the base
+	repair bool
+	sight  *history.Sight
+	byRun  map[RunTag][]int
+}
+
+// NewBatch returns the batch that carries out a plan on base. It reads logs from src.
+func NewBatch(ctx context.Context, src chunk.Source, base history.Root, plan history.Plan) *Batch {
+	b := &Batch{parts: plan.All(), fresh: len(plan.Parts), repair: plan.Repair != nil, sight: history.NewSight(ctx, src, base, plan)}
+	b.byRun = make(map[RunTag][]int, len(b.parts))
+	for i, p := range b.parts {
+		b.byRun[tagOf(p.Hash)] = append(b.byRun[tagOf(p.Hash)], i)
+	}
+	return b
+}
+
+// Err implements Rule.
+func (b *Batch) Err() error { return b.sight.Err() }
+
+// A RunTag is the start of a run's hash. A row names its run and not its writer,
+// who may have signed two commits with one number.
+type RunTag [12]byte
+
+func tagOf(run chunk.Hash) RunTag { return RunTag(run[:len(RunTag{})]) }
+
+// part returns the index of the part that holds a run's commit seq, or -1.
+func (b *Batch) part(run RunTag, seq uint64) int {
+	for _, i := range b.byRun[run] {
+		if b.parts[i].From <= seq && seq <= b.parts[i].To {
+			return i
+		}
+	}
+	return -1
+}
+
+// Anchors returns, in order, the keys of those anchors that the batch brings.
+func (b *Batch) Anchors(anchors []Anchor) (keys [][]byte) {
+	for _, a := range anchors {
+		if b.part(a.Run, a.Seq) >= 0 {
+			keys = append(keys, a.Key)
+		}
+	}
+	return SortKeys(keys)
+}
+
+// Holding reports, for each part, whether its parent holds all of base.
+func (b *Batch) Holding(base chunk.Hash) ([]bool, error) {
+	holding := make([]bool, len(b.parts))
+	for i := range b.parts {
+		var err error
+		if holding[i], err = b.sight.HasRoot(i, base); err != nil {
+			return nil, err
+		}
+	}
+	return holding, nil
+}
+
+// A Step is one commit's edit of one document.
+type Step struct {
+	Part int // index in the batch
+	Dot  record.Dot
+	Edit record.Edit
+}
+
+// appendRow gives a row the outline of a state, a head and then fields, by which it is packed for a link.
+// The edit's place in its commit tells a row that came twice from a commit that has one edit twice.
+func appendRow(dst []byte, run RunTag, dot record.Dot, place uint64, e record.Edit) []byte {
+	start := len(dst)
+	dst = binary.AppendVarint(binary.AppendUvarint(append(append(dst, 0), run[:]...), dot.Seq), dot.Time)
+	dst = binary.AppendUvarint(dst, place)
+	if n := len(dst) - start - 1; n < 0x20 { // else the row is merely packed less well
+		dst[start] = byte(n << 2)
+	}
+	dst[start] |= e.Op.Code()
+	return append(dst, e.Fields...)
+}
+
+// Name implements Rule.
+func (b *Batch) Name(row []byte) (name EditName, ok bool) {
+	in := wire.NewReader(row)
+	var run RunTag
+	in.Byte()
+	in.Fill(run[:])
+	seq, _, place := in.Uvarint(), in.Varint(), in.Uvarint()
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(name[:0], run[:]...), seq), place)
+	return name, in.Err() == nil && b.part(run, seq) >= 0
+}
+
+// Steps appends the batch's edits among a document's rows, in causal order. Of
+// several rows with one dot, which honest writers never make, all peers keep the same.
+func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
+	for _, row := range rows {
+		in, s := wire.NewReader(row), Step{}
+		var run RunTag
+		op := record.OpOf(in.Byte())
+		in.Fill(run[:])
+		s.Dot.Seq, s.Dot.Time, _ = in.Uvarint(), in.Varint(), in.Uvarint()
+		s.Edit = record.Edit{Op: op, ID: id, Fields: in.Rest()}
+		if err := in.Close(); err != nil {
+			return nil, fmt.Errorf("an edit of %q: %w", id, err)
+		}
+		if s.Part = b.part(run, s.Dot.Seq); s.Part >= 0 {
+			s.Dot.Writer, s.Dot.Twin = b.parts[s.Part].Writer, b.sight.Twin(s.Part, s.Dot.Seq)
+			steps = append(steps, s)
+		}
+	}
+	if len(steps) > 1 {
+		slices.SortFunc(steps, func(x, y Step) int {
+			return cmp.Or(cmp.Compare(x.Part, y.Part), cmp.Compare(x.Dot.Seq, y.Dot.Seq),
+				cmp.Compare(x.Edit.Op, y.Edit.Op), bytes.Compare(x.Edit.Fields, y.Edit.Fields))
+		})
+		steps = slices.CompactFunc(steps, func(x, y Step) bool { return x.Part == y.Part && x.Dot.Seq == y.Dot.Seq })
+	}
+	return steps, nil
+}
+
+// NewUpdater implements Rule.
+func (b *Batch) NewUpdater() Updater {
+	var steps []Step
+	var bufs [2]record.State
+	var step *Step
+	past := func(d record.Dot) bool { return b.sight.Saw(step.Part, step.Dot.Seq, d) }
+	return func(id []byte, state record.State, rows [][]byte) (_ record.State, err error) {
+		if steps, err = b.Steps(steps[:0], id, rows); err != nil {
+			return nil, err
+		}
+		if b.repair && len(steps) > 0 {
+			return nil, record.ErrCrowded // here a commit may come before one that it had seen
+		}
+		work := 0 // each step copies the state, which a long series of them may grow
+		for i := range steps {
+			step = &steps[i]
+			if state, err = record.Apply(bufs[i%2], state, step.Edit, step.Dot, past); err != nil {
+				return nil, fmt.Errorf("record %q: %w", id, err)
+			}
+			if bufs[i%2], work = state, work+len(state); len(state) > record.MaxState || work > maxEditBytes {
+				return nil, record.ErrCrowded
+			}
+		}
+		return state, nil
+	}
+}
+
+// Groups reads sorted rows a key at a time.
+type Groups struct {
+	it      *extsort.Iter
+	started bool
+	more    bool // it stands on the first row of the next group
+	key     []byte
+	arena   []byte
+	rows    [][]byte
+}
+
+// NewGroups reads from it, which the caller still closes.
+func NewGroups(it *extsort.Iter) *Groups { return &Groups{it: it} }
+
+// Peek returns the key of the next group, valid until Take.
+func (g *Groups) Peek() ([]byte, bool) {
+	if !g.started {
+		g.started, g.more = true, g.it.Next()
+	}
+	if !g.more {
+		return nil, false
+	}
+	g.key = append(g.key[:0], g.it.Key()...)
+	return g.key, true
+}
+
+// Take consumes the group that Peek announced. The results are valid until the next Peek.
+func (g *Groups) Take() (key []byte, rows [][]byte) {
+	key, rows, _ = g.take(math.MaxInt)
+	return key, rows
+}
+
+// maxEditBytes bounds the memory for one document's edits in one batch. They
+// compress so well that a small upload could otherwise exhaust every owner.
+const (
+	maxEditBytes = 16 << 20
+	rowOverhead  = 128 // for a row's slice and its Step
+)
+
+// TakeEdits is Take for edits that may be another member's. If they are too
+// many it takes only some, and more is true: the next call goes on with the rest.
+func (g *Groups) TakeEdits() (key []byte, rows [][]byte, more bool) { return g.take(maxEditBytes) }
+
+func (g *Groups) take(most int) (key []byte, rows [][]byte, more bool) {
+	g.arena, g.rows = g.arena[:0], g.rows[:0]
+	for size := 0; g.more && bytes.Equal(g.it.Key(), g.key); g.more = g.it.Next() {
+		row := g.it.Value()
+		if size += len(row) + rowOverhead; size > most && len(g.rows) > 0 {
+			return g.key, g.rows, true
+		}
+		if len(row) > cap(g.arena)-len(g.arena) {
+			g.arena = make([]byte, 0, max(len(row), min(2*cap(g.arena), 1<<20))) // earlier rows keep the old one
+		}
+		g.arena = append(g.arena, row...)
+		g.rows = append(g.rows, g.arena[len(g.arena)-len(row):])
+	}
+	return g.key, g.rows, false
+}
+
+// update consumes the group that Peek announced, and returns its document's new state, or record.ErrCrowded.
+// The rows are nil if they were too many to hold.
+func (g *Groups) update(update Updater, old record.State) (key []byte, rows [][]byte, state record.State, err error) {
+	key, rows, more := g.TakeEdits()
+	if !more {
+		state, err = update(index.ID(key), old, rows)
+		return key, rows, state, err
+	}
+	for more {
+		_, _, more = g.TakeEdits()
+	}
+	return key, nil, nil, record.ErrCrowded
+}
+
+// Seek moves on to a later span.
+func (g *Groups) Seek(span prolly.Span) {
+	g.it.Seek(span.Lo, span.Hi)
+	g.started = false
+}

@@ -1,0 +1,277 @@
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// Sums say what building some segments did, in a few bytes that can be added up
+// in any order and grouping. The total of both stages, with each task counted
+// once, lets [Merger.Check] notice rows that were lost, altered or applied to the wrong segment.
+//
+// They are of effects and not of messages: a row that removes a key from a leaf
+// that lacks it was delivered faithfully, and is still wrong. They guard against
+// faults, and not against a station that lies.
+type Sums struct {
+	// Edits counts those that were applied to documents. A row that comes twice counts once.
+	Edits uint64 `cbor:"1,keyasint,omitempty"`
+	// Implied is the entries that the documents' new states imply in the other ranges, less those that their old states did.
+	Implied Digest `cbor:"2,keyasint,omitzero"`
+	// Indexed is the entries that were written to those ranges, less those that were found in their place.
+	Indexed Digest `cbor:"3,keyasint,omitzero"`
+	// Anchors is the anchors among the keys that were inserted, less those among the keys that were removed.
+	Anchors Digest `cbor:"4,keyasint,omitzero"`
+	// Segments is each task's span, the segments that it started from, and the one that it made.
+	Segments Digest `cbor:"5,keyasint,omitzero"`
+}
+
+// Add adds the sums of other tasks.
+func (s *Sums) Add(others ...Sums) {
+	for _, o := range others {
+		s.Edits += o.Edits
+		s.Implied.add(o.Implied)
+		s.Indexed.add(o.Indexed)
+		s.Anchors.add(o.Anchors)
+		s.Segments.add(o.Segments)
+	}
+}
+
+// A Digest is a sum of 128-bit hashes. Each half wraps around on its own.
+type Digest [2]uint64
+
+func (d *Digest) add(o Digest)      { d[0], d[1] = d[0]+o[0], d[1]+o[1] }
+func (d *Digest) subtract(o Digest) { d[0], d[1] = d[0]-o[0], d[1]-o[1] }
+
+func digestOf(b []byte) Digest {
+	h := xxh3.Hash128(b)
+	return Digest{h.Hi, h.Lo}
+}
+
+// entryDigest takes the digest of the value, which a record's entries in all indexes share.
+func entryDigest(key []byte, value Digest) Digest {
+	var buf [256]byte
+	return digestOf(append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buf[:0], value[0]), value[1]), key...))
+}
+
+// replace notes that the value of key went from was to is. Either is empty if the key was absent.
+func (d *Digest) replace(key, was, is []byte) {
+	if len(was) > 0 {
+		d.subtract(entryDigest(key, digestOf(was)))
+	}
+	if len(is) > 0 {
+		d.add(entryDigest(key, digestOf(is)))
+	}
+}
+
+// noteAnchor is replace for Anchors, where only a key's presence matters.
+func (s *Sums) noteAnchor(key, was, is []byte, bits int) {
+	switch {
+	case (len(was) == 0) == (len(is) == 0) || !prolly.IsAnchor(key, bits):
+	case len(is) > 0:
+		s.Anchors.add(digestOf(key))
+	default:
+		s.Anchors.subtract(digestOf(key))
+	}
+}
+
+func (s *Sums) noteTask(span prolly.Span, old []prolly.Subtree) {
+	var buf [256]byte
+	b := wire.AppendBytes(wire.AppendBytes(append(buf[:0], 't'), span.Lo), span.Hi)
+	for _, seg := range old {
+		b = append(b, seg.Hash[:]...)
+	}
+	s.Segments.add(digestOf(b))
+}
+
+func (s *Sums) noteBuilt(seg prolly.Subtree) {
+	var buf [256]byte
+	b := binary.AppendUvarint(append(append(buf[:0], 'b', byte(seg.Kind)), seg.Hash[:]...), seg.Count)
+	s.Segments.add(digestOf(append(b, seg.Anchor...)))
+}
+
+// countEdits returns how many different edits the rule takes from one document's rows.
+func countEdits(rule Rule, rows [][]byte) uint64 {
+	var few [8]EditName
+	names := few[:0]
+	for _, row := range rows {
+		if name, ok := rule.Name(row); ok {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b EditName) int { return bytes.Compare(a[:], b[:]) })
+	return uint64(len(slices.Compact(names)))
+}
+
+// countManyEdits is countEdits for a document whose rows may not fit in memory.
+func (s Merger) countManyEdits(rule Rule, key []byte, sets []*extsort.Set) (n uint64, err error) {
+	names := s.Space.NewSet()
+	defer names.Close()
+	rows, w := extsort.Merge(sets, key, append(bytes.Clone(key), 0)), names.NewWriter()
+	defer rows.Close()
+	for err == nil && rows.Next() {
+		if name, ok := rule.Name(rows.Value()); ok {
+			err = w.Add(name[:], nil)
+		}
+	}
+	if err = cmp.Or(err, rows.Err(), w.Close()); err != nil {
+		return 0, err
+	}
+	it := names.Read(nil, nil)
+	defer it.Close()
+	for last := (EditName{}); it.Next(); last = EditName(it.Key()) {
+		if n == 0 || last != EditName(it.Key()) {
+			n++
+		}
+	}
+	return n, it.Err()
+}
+
+// ErrSums marks segments that must not be made into a root.
+var ErrSums = errors.New("the sums do not agree")
+
+// Check fails with ErrSums unless total shows that the built segments are what the
+// plan makes of base. It takes the tasks and segments that go to [Merger.Assemble], in
+// any order, and takes nothing from a task's Old on trust. It reads the top nodes
+// above the tasks, and the first chunk of any run that the plan has only a part of.
+func (s Merger) Check(ctx context.Context, base history.Root, plan history.Plan, tasks []prolly.Task, built []prolly.Subtree, total Sums) error {
+	want, err := s.SumTasks(ctx, base, tasks)
+	if err != nil {
+		return err
+	}
+	return s.CheckAgainst(ctx, base, plan, want, built, total)
+}
+
+// CheckAgainst is the rest of Check, given what [Merger.SumTasks] has returned.
+func (s Merger) CheckAgainst(ctx context.Context, base history.Root, plan history.Plan, want Sums, built []prolly.Subtree, total Sums) error {
+	edits, err := s.editsIn(ctx, plan)
+	if err != nil {
+		return err
+	}
+	return compareSums(base, edits, want, built, total)
+}
+
+func (s Merger) check(ctx context.Context, base history.Root, edits uint64, tasks []prolly.Task, built []prolly.Subtree, total Sums) error {
+	want, err := s.SumTasks(ctx, base, tasks)
+	if err != nil {
+		return err
+	}
+	return compareSums(base, edits, want, built, total)
+}
+
+func compareSums(base history.Root, edits uint64, want Sums, built []prolly.Subtree, total Sums) error {
+	for _, seg := range built {
+		want.noteBuilt(seg)
+	}
+	switch {
+	case total.Segments != want.Segments:
+		return fmt.Errorf("%w: the new segments were not each built once, from those of root %s", ErrSums, base.Hash.Short())
+	case total.Edits != edits:
+		return fmt.Errorf("%w: the documents took %d edits, where the commits have %d", ErrSums, total.Edits, edits)
+	case total.Indexed != total.Implied:
+		return fmt.Errorf("%w: the indexes did not change as the documents imply; if that recurs, run `tidewater verify --root %s`", ErrSums, base.Hash.Short())
+	case total.Anchors != want.Anchors:
+		return fmt.Errorf("%w: the new segments do not start at the anchors among their keys", ErrSums)
+	}
+	return nil
+}
+
+// SumTasks is the part of Check that needn't wait for the segments. It returns the sums that follow from the tasks' spans alone, and fails
+// unless the tasks replace whole segments of base, each key in one task.
+func (s Merger) SumTasks(ctx context.Context, base history.Root, tasks []prolly.Task) (want Sums, err error) {
+	tasks = slices.Clone(tasks)
+	slices.SortStableFunc(tasks, func(a, b prolly.Task) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) }) // quick for a few sorted lists
+	spans := prolly.Spans{}
+	for i, t := range tasks {
+		if i > 0 && t.Span.Overlaps(tasks[i-1].Span) {
+			return want, fmt.Errorf("%w: two segments hold key %q", ErrSums, t.Span.Lo)
+		}
+		spans = spans.Append(t.Span)
+	}
+	segments, err := prolly.Segments(ctx, s.tops(), base.Top, spans)
+	if err != nil {
+		return want, err
+	}
+	rest := segments
+	for _, span := range spans {
+		for _, old := range overlapping(&rest, span) {
+			if !span.Covers(old.Span) {
+				return want, fmt.Errorf("%w: only a part of segment %s was built again", ErrSums, old.Hash.Short())
+			}
+		}
+	}
+	for _, t := range tasks {
+		old := overlapping(&segments, t.Span)
+		want.noteTask(t.Span, old)
+		if len(t.Span.Lo) > 1 { // else it is the start of a range, which is no key
+			want.Anchors.add(digestOf(t.Span.Lo))
+		}
+		var drops [][]byte
+		for _, seg := range old {
+			if len(seg.Anchor) > 1 && t.Span.Contains(seg.Anchor) {
+				want.Anchors.subtract(digestOf(seg.Anchor))
+			}
+			if bytes.Compare(seg.Anchor, t.Span.Lo) > 0 {
+				drops = append(drops, seg.Anchor)
+			}
+		}
+		if !slices.EqualFunc(drops, t.Drops, bytes.Equal) {
+			return want, fmt.Errorf("%w: the segment at key %q does not replace just those that it covers", ErrSums, t.Span.Lo)
+		}
+	}
+	return want, nil
+}
+
+// overlapping returns those of the sorted segments that reach into span, and drops those that end before it.
+func overlapping(segments *[]prolly.Subtree, span prolly.Span) []prolly.Subtree {
+	rest, end := *segments, 0
+	for len(rest) > 0 && !rest[0].Span.Overlaps(prolly.Span{Lo: span.Lo}) {
+		rest = rest[1:]
+	}
+	for end < len(rest) && rest[end].Span.Overlaps(span) {
+		end++
+	}
+	*segments = rest
+	return rest[:end]
+}
+
+// editsIn counts the edits of a plan, with those that its repair goes over. A commit in two parts of one run counts once.
+func (s Merger) editsIn(ctx context.Context, plan history.Plan) (n uint64, err error) {
+	byRun := map[chunk.Hash][]history.Part{}
+	for _, p := range plan.All() {
+		byRun[p.Hash] = append(byRun[p.Hash], p)
+	}
+	for h, parts := range byRun {
+		if p := parts[0]; p.From == p.First && p.To == p.Last {
+			n += p.Edits
+			continue
+		}
+		c, err := chunk.GetOne(ctx, s.Reader.Source(parts[0].Key()), h)
+		if err != nil {
+			return 0, err
+		}
+		run, err := history.ParseRun(c)
+		if err != nil {
+			return 0, err
+		}
+		for i, commit := range run.Commits {
+			seq := run.First + uint64(i)
+			if slices.ContainsFunc(parts, func(p history.Part) bool { return p.From <= seq && seq <= p.To }) {
+				n += commit.Edits
+			}
+		}
+	}
+	return n, nil
+}

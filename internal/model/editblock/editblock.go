@@ -1,0 +1,99 @@
+package editblock
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/record"
+)
+
+// MaxRaw is the most that the canonical bytes of one block's edits may add up to.
+const MaxRaw = 8 << 20
+
+// A block's first byte.
+const (
+	codecPlain = iota // canonical edits, one after another
+	codecZstd         // the same, as a zstd frame
+	codecTable        // columns
+)
+
+// minTableRows is the fewest edits for which planning columns, which takes
+// about a millisecond, saves enough bytes.
+const minTableRows = 16
+
+// Encode packs edits whose sizes add up to at most MaxRaw, keeping their
+// order. The block is never larger than zstd makes their canonical bytes.
+func Encode(edits []record.Edit) []byte {
+	rows := squeeze(appendRows(edits))
+	if len(edits) < minTableRows {
+		return rows
+	}
+	block, ok := encodeTable(edits)
+	if !ok || len(block) >= len(rows) {
+		return rows
+	}
+	// A block may be the only copy of a commit, so prove that it reads back.
+	if back, err := Decode(block); err != nil || !slices.EqualFunc(edits, back, equal) {
+		return rows
+	}
+	return block
+}
+
+// EncodeFast is Encode in a fraction of the time and up to twice the bytes, for
+// edits that will never cross a slow link.
+func EncodeFast(edits []record.Edit) []byte { return squeezeWith(&fastWriters, appendRows(edits)) }
+
+func equal(a, b record.Edit) bool {
+	return a.Op == b.Op && bytes.Equal(a.ID, b.ID) && bytes.Equal(a.Fields, b.Fields)
+}
+
+// Decode unpacks a block, in time and memory bounded by MaxRaw whatever its
+// bytes. The edits don't alias b. Blocks carry no checksum, and edits from
+// other peers still need Edit.Validate.
+func Decode(b []byte) ([]record.Edit, error) {
+	decode := decodeRows
+	if len(b) > 0 && b[0] == codecTable {
+		decode = decodeTable
+	}
+	edits, err := decode(b)
+	if err != nil {
+		return nil, fmt.Errorf("decoding a block of edits: %w", err)
+	}
+	return edits, nil
+}
+
+func appendRows(edits []record.Edit) []byte {
+	size := 0
+	for _, e := range edits {
+		size += e.Size()
+	}
+	rows := make([]byte, 0, size)
+	for _, e := range edits {
+		rows = e.Append(rows)
+	}
+	return rows
+}
+
+func decodeRows(b []byte) ([]record.Edit, error) {
+	rows, err := unsqueeze(b)
+	if err != nil {
+		return nil, err
+	}
+	count, r := 0, wire.NewReader(rows)
+	for ; r.Len() > 0; count++ {
+		if len(record.ReadEdit(&r).ID) == 0 {
+			r.Fail()
+		}
+	}
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	edits := make([]record.Edit, count)
+	r = wire.NewReader(rows)
+	for i := range edits {
+		edits[i] = record.ReadEdit(&r)
+	}
+	return edits, nil
+}

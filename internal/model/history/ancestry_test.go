@@ -1,0 +1,90 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/store/chunk"
+)
+
+// Stations compare roots at every vote, and must not need runs for that.
+func TestPedigreesProveWhatLogsOnlyPresume(t *testing.T) {
+	newAncestry := func(logs chunk.Source) (Ancestry, *chunk.Store) {
+		store := must(chunk.Open("/store", chunk.Options{FS: vfs.NewMem(), Small: true}))
+		t.Cleanup(func() { store.Close() })
+		return NewAncestry(logs, store, nil), store
+	}
+	var logs chunk.Memory
+	var roots []Root
+	for seq := range uint64(4) {
+		roots = append(roots, NewRoot(16, chunk.Hash{}, must(emptyRoot.AdvanceLog(ctx, &logs, &logs, []Tip{tip(1, seq+1)}))))
+	}
+	first, _ := newAncestry(&logs)
+	second, _ := newAncestry(&logs)
+	bystander, store := newAncestry(&logs)
+
+	var b chunk.Batch
+	bystander.Pedigrees.Add(roots[0].Hash, first.Publish(ctx, roots[0]))
+	bystander.Pedigrees.Save(&b, roots[0].Hash)
+	must(0, store.Apply(&b))
+	// It restarts, and misses a root and a change of coordinator.
+	bystander = NewAncestry(&logs, store, nil)
+	first.Pedigrees.Inherit(roots[1].Hash, roots[0].Hash)
+	second.Pedigrees.Add(roots[1].Hash, first.Publish(ctx, roots[1]))
+	second.Pedigrees.Inherit(roots[2].Hash, roots[1].Hash)
+	bystander.Pedigrees.Add(roots[2].Hash, second.Publish(ctx, roots[2]))
+	if held, err := bystander.Contains(ctx, roots[2], roots[0]); !held {
+		t.Errorf("a later root of another coordinator was not proved to hold an earlier one: %v", err)
+	}
+	// The first coordinator has gone on by itself.
+	first.Pedigrees.Inherit(roots[3].Hash, roots[1].Hash)
+	bystander.Pedigrees.Add(roots[3].Hash, first.Publish(ctx, roots[3]))
+	if held, err := bystander.Contains(ctx, roots[3], roots[2]); held || err == nil {
+		t.Errorf("numbers were taken for proof: %v, %v", held, err)
+	}
+	if bystander.Pedigrees.Prove(roots[0].Hash, roots[3].Hash) || !bystander.Pedigrees.Prove(roots[3].Hash, roots[0].Hash) {
+		t.Error("of two roots in one line, it is not just the later that holds the other")
+	}
+	// It adopts a root that lacks its last one.
+	if again := first.Publish(ctx, roots[2]); again.holds(first.Pedigrees.Of(roots[3].Hash).Own) {
+		t.Errorf("a root is said to hold all that was published before it: %v", again)
+	}
+}
+
+func TestACommitWithTheMarkOfAnotherIsNotTakenForIt(t *testing.T) {
+	var logs chunk.Memory
+	run := stretch(1, 1, 3, 0, Settled(emptyRoot.Hash))
+	root := NewRoot(16, chunk.Hash{}, must(emptyRoot.AdvanceLog(ctx, &logs, &logs, []Tip{run.LastTip()})))
+	lookalike := tip(1, 2)
+	lookalike.Hash[markSize]++
+	lacking := must(NewAncestry(&logs, nil, oneRun{run}).Lacks(ctx, root, []Tip{tip(1, 1), tip(1, 2), lookalike}))
+	if !run.Agrees(lookalike) || len(lacking) != 1 || lacking[0] != lookalike {
+		t.Errorf("it lacks %v", lacking)
+	}
+}
+
+// oneRun is the Library of a run that stretch made.
+type oneRun struct{ run Info }
+
+func (l oneRun) Describe(context.Context, []Stretch) ([]Info, error) { return []Info{l.run}, nil }
+func (l oneRun) Shelve(context.Context, []Info) error                { return nil }
+func (l oneRun) Hashes(context.Context, Info) (hashes []chunk.Hash, _ error) {
+	for seq := l.run.First; seq <= l.run.Last; seq++ {
+		hashes = append(hashes, tip(1, seq).Hash)
+	}
+	return hashes, nil
+}
+
+func FuzzAnnexEntry(f *testing.F) {
+	twig := Twig{Tip: tip(1, 2)}.change()
+	f.Add(twig.Key[len(twigPrefix):], twig.Value)
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		twig, err := decodeTwig(append([]byte(twigPrefix), key...), value)
+		if c := twig.change(); err == nil && (!bytes.Equal(c.Key[len(twigPrefix):], key) || !bytes.Equal(c.Value, value)) {
+			t.Fatalf("%x: %x is written back as %x", key, value, c)
+		}
+	})
+}

@@ -1,0 +1,57 @@
+package index
+
+import (
+	"bytes"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
+)
+
+// These conditions select the records of something that was found, and those of something that was looked for and was not.
+// They are conditions, and no field of Filter, so that stations of every version take a filter that has one.
+const (
+	OnlyPresences = "_absent=false"
+	OnlyAbsences  = "_absent=true"
+)
+
+var statusField, countField = record.NameOf("occurrenceStatus"), record.NameOf("individualCount")
+
+// IsAbsence reports whether a record with this occurrenceStatus and individualCount is an absence.
+// As at GBIF, a count of 0 makes it one if it has no status.
+func IsAbsence(status, count []byte) bool {
+	if status = bytes.TrimSpace(status); len(status) > 0 {
+		return bytes.EqualFold(status, []byte("absent")) || bytes.EqualFold(status, []byte("notDetected"))
+	}
+	n, ok := parseDecimal(count)
+	return ok && n.sign == 0
+}
+
+func (m *Matcher) matchAbsence(s record.State) bool {
+	if !m.onlyAbsences && !m.onlyPresences {
+		return true
+	}
+	var status []byte
+	var scratch textBuffer
+	if value := s.Lookup(statusField); !value.IsNull() {
+		if status = value.Bytes; value.Quoted {
+			status = value.Unescaped(scratch[:])
+		}
+	}
+	if IsAbsence(status, s.Lookup(countField).Bytes) {
+		return !m.onlyPresences
+	}
+	return !m.onlyAbsences
+}
+
+// Absences returns the conditions for "include", "exclude" or "only".
+func Absences(choice string) ([]string, error) {
+	switch choice {
+	case "include":
+		return nil, nil
+	case "exclude":
+		return []string{OnlyPresences}, nil
+	case "only":
+		return []string{OnlyAbsences}, nil
+	}
+	return nil, op.BadInput("absences must be include, exclude or only, not %q", choice)
+}

@@ -1,0 +1,136 @@
+package index
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
+)
+
+// "Solea Quensel" is a genus and its author, and "Gadus Morhua" a species. No rule on the words can
+// tell which, so the records do. What they show doesn't depend on their order, nor on any limit or page.
+
+// A doubt is a taxon whose last words may be an author's name, and what the records have shown of them.
+type doubt struct {
+	taxon *taxon
+	sure  int // how many of its words can't be an author's
+
+	isName   bool // a record has them all as its name
+	authorAt int  // where a record's authorship starts with one of them, if it does
+	matters  bool // a record is in the taxon only if they are an author's
+}
+
+// sureWords counts the words of t that are known to be a name. "Gadus morhua" shows by its case that both are.
+func (t taxon) sureWords() int {
+	for i := 1; i < len(t); i++ {
+		if placeholder.MatchString(t[i]) {
+			break
+		}
+		if !isCapitalised(t[0]) || t[i] != strings.ToLower(t[i]) {
+			return i
+		}
+	}
+	return len(t)
+}
+
+// SettleTaxa decides whether the doubtful words of m's taxa are names or authors, and must come before any use of Match.
+// If there are any, it calls scan, which passes see the records that m's selectors select until see returns true.
+// It fails with op.ErrBadInput if the records don't tell, the word's form points to an author, and the answer would depend on it.
+// Any other such word stays a name: most are species that nobody has recorded there.
+func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enough bool)) error) error {
+	var doubts []doubt
+	for i, t := range m.taxa {
+		if sure := t.sureWords(); sure < len(t) {
+			doubts = append(doubts, doubt{taxon: &m.taxa[i], sure: sure})
+		}
+	}
+	if len(doubts) == 0 {
+		return nil
+	}
+	others := *m
+	others.taxa = nil
+	err := scan(func(id []byte, s record.State) bool {
+		if others.Match(id, s) {
+			for i := range doubts {
+				doubts[i].see(s)
+			}
+			doubts = slices.DeleteFunc(doubts, func(d doubt) bool { return d.isName })
+		}
+		return len(doubts) == 0
+	})
+	if err != nil {
+		return err
+	}
+	for _, d := range doubts {
+		if t := *d.taxon; d.authorAt > 0 {
+			*d.taxon = t[:d.authorAt]
+		} else if d.matters && slices.ContainsFunc(t[d.sure:], looksLikeAuthor) {
+			name := strings.Join(t, " ")
+			lower := []rune(strings.ToLower(name))
+			return op.BadInput("taxon %q: its end may be an author or part of the name, and no record in this search shows which; "+
+				"leave an author out or add the year, and write a species as %q", name, strings.ToUpper(string(lower[0]))+string(lower[1:]))
+		}
+	}
+	return nil
+}
+
+var (
+	// epithet has the endings of Latin and Greek, which all but 3 of the sample data's 708 epithets have, and some common ones without.
+	epithet = regexp.MustCompile(`(?i)([aeiox]|[aeiouy]s|[aeo]ns|[eo]ps|[ao]rs|um|[aeou]r|on)$|^(ogac|mykiss|kisutch|namaycush|thazard)$`)
+	surname = regexp.MustCompile(`^\pL[\pL'-]+$`)
+
+	authorshipField = record.NameOf("scientificNameAuthorship")
+)
+
+func looksLikeAuthor(word string) bool {
+	return isCapitalised(word) || surname.MatchString(word) && !epithet.MatchString(word)
+}
+
+// hasAuthor reports whether a record's field for its authorship starts with a word.
+func hasAuthor(s record.State, word string) bool {
+	value := s.Lookup(authorshipField)
+	if !value.Quoted {
+		return false
+	}
+	words := strings.FieldsFunc(string(value.Unescaped(nil)), func(r rune) bool { return strings.ContainsRune("(), ", r) })
+	return len(words) > 0 && sameWord(words[0], word)
+}
+
+func (d *doubt) see(s record.State) {
+	t, near, within := *d.taxon, false, false
+	var scratch textBuffer
+	for _, field := range taxonFields {
+		value := s.Lookup(field)
+		if !value.Quoted {
+			continue
+		}
+		text := bytes.TrimSpace(value.Unescaped(scratch[:]))
+		if !t[:d.sure].begins(text) {
+			continue
+		}
+		name, _ := parseTaxon(string(text)) // it has a word
+		whole := t.begins(text)
+		near, within = true, within || whole
+		switch n := len(name); {
+		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || beginsWithAuthor(nameWords(string(text))[n:])):
+			d.isName = true
+		case n >= d.sure && n < len(t) && t[:n+1].begins(text) && isCapitalised(nameWords(string(text))[n]):
+			d.authorAt = max(d.authorAt, n)
+		case n >= d.sure && n < len(t) && t[:n].begins(text) && hasAuthor(s, t[n]) && field.String() == "scientificName":
+			d.authorAt = max(d.authorAt, n)
+		}
+	}
+	d.matters = d.matters || near && !within
+}
+
+// beginsWithAuthor reports whether the words after a name surely start an authorship, and are not the rest of one such as "Milne Edwards, 1834".
+func beginsWithAuthor(words []string) bool {
+	if len(words) == 0 {
+		return false
+	}
+	word, bracketed := strings.CutPrefix(strings.TrimSuffix(words[0], ","), "(")
+	return bracketed && isCapitalised(word) || word == "L." || isWellKnownAuthor(word, false)
+}

@@ -1,0 +1,203 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
+)
+
+// A Filter is a query's conditions, as they were typed. All that are given must hold.
+type Filter struct {
+	// Species are scientific names, of which a record must have one.
+	Species []string `json:"species,omitempty" cbor:"1,keyasint,omitempty"`
+	// BBox is west,south,east,north in degrees, edges included.
+	BBox string `json:"bbox,omitempty" cbor:"2,keyasint,omitempty"`
+	// From (inclusive) and To (exclusive) bound the first instant of eventDate.
+	From string `json:"from,omitempty" cbor:"3,keyasint,omitempty"`
+	To   string `json:"to,omitempty" cbor:"4,keyasint,omitempty"`
+	// IDFrom (inclusive) and IDTo (exclusive) bound the id, as bytes.
+	IDFrom string `json:"id_from,omitempty" cbor:"5,keyasint,omitempty"`
+	IDTo   string `json:"id_to,omitempty" cbor:"6,keyasint,omitempty"`
+	// WKT is a POLYGON or MULTIPOLYGON of longitude latitude pairs.
+	WKT string `json:"wkt,omitempty" cbor:"7,keyasint,omitempty"`
+	// MinDepth to MaxDepth, in metres, ends included, must overlap the record's depths.
+	MinDepth string `json:"min_depth,omitempty" cbor:"8,keyasint,omitempty"`
+	MaxDepth string `json:"max_depth,omitempty" cbor:"9,keyasint,omitempty"`
+	// Where holds conditions such as sex=female or individualCount>=10.
+	Where []string `json:"where,omitempty" cbor:"10,keyasint,omitempty"`
+	// Taxon holds names of any rank, in one of which a record must be.
+	Taxon []string `json:"taxon,omitempty" cbor:"11,keyasint,omitempty"`
+}
+
+// Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
+func Compile(f Filter) (*Matcher, error) {
+	m, err := compileScope(f)
+	switch {
+	case err != nil:
+		return nil, err
+	case m.from != nil && m.to != nil && m.from.compare(*m.to) > 0:
+		return nil, op.BadInput("from, %s, is later than to, %s; swap them", f.From, f.To)
+	case f.IDTo != "" && f.IDFrom > f.IDTo:
+		return nil, op.BadInput("the first id, %q, comes after the last, %q, as bytes; swap them", f.IDFrom, f.IDTo)
+	}
+	for _, text := range f.Where {
+		if text == OnlyPresences || text == OnlyAbsences {
+			m.onlyPresences, m.onlyAbsences = m.onlyPresences || text == OnlyPresences, m.onlyAbsences || text == OnlyAbsences
+			continue
+		}
+		c, err := parseCondition(text)
+		if err != nil {
+			return nil, err
+		}
+		m.conditions = append(m.conditions, c)
+	}
+	for _, name := range f.Taxon {
+		t, err := parseTaxon(name)
+		if err != nil {
+			return nil, err
+		}
+		m.taxa = append(m.taxa, t)
+	}
+	return m, m.compileDepth(f)
+}
+
+// Doubts lists what may be a slip in a valid filter, for when it has matched nothing.
+func Doubts(f Filter) (doubts []string) {
+	m, err := Compile(f)
+	if err != nil {
+		return nil
+	}
+	if m.from != nil && m.to != nil && m.from.compare(*m.to) == 0 {
+		doubts = append(doubts, "from and to are the same instant, and to is left out; for a whole day or year, give the next one as to")
+	}
+	for _, c := range m.conditions {
+		if !c.ofID && !record.IsTerm(c.field.String()) {
+			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.field))
+		}
+	}
+	for _, t := range m.taxa {
+		if len(t) > 2 && t.sureWords() < len(t) {
+			doubts = append(doubts, fmt.Sprintf("%q may have been read as part of the name; if it is the author, leave it out or add the year", t[len(t)-1]))
+		}
+	}
+	return doubts
+}
+
+// maxScopeText has room for some 200,000 corners. Any member can have a station parse it, which takes 30 times its size.
+const maxScopeText = 4 << 20
+
+// compileScope reads only the parts of a filter that select keys. Filters are stored with
+// kept queries, and both ends of a walk must select alike, whatever their builds. So what
+// this accepts and selects must not change: new conditions and checks belong in Compile.
+func compileScope(f Filter) (*Matcher, error) {
+	if len(f.WKT)+len(f.BBox)+len(f.From)+len(f.To) > maxScopeText {
+		return nil, op.BadInput("the area and dates may have %d MiB of text at most; give a simpler area", maxScopeText>>20)
+	}
+	m := &Matcher{scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
+	if f.IDTo != "" {
+		m.scope.idTo = []byte(f.IDTo)
+	}
+	for _, text := range f.Where {
+		if id, ok := strings.CutPrefix(text, record.IDField+"="); ok {
+			m.scope.narrowToID(id)
+		}
+	}
+	m.compileSpecies(f.Species)
+	return m, cmp.Or(m.compileArea(f), m.compileTime(f))
+}
+
+func (m *Matcher) compileSpecies(names []string) {
+	m.species = make(map[string]bool, len(names))
+	for _, name := range names {
+		m.species[name] = true
+		m.scope.names = append(m.scope.names, appendName(nil, []byte(name)))
+	}
+	slices.SortFunc(m.scope.names, bytes.Compare)
+	m.scope.names = slices.CompactFunc(m.scope.names, bytes.Equal)
+}
+
+func (m *Matcher) compileArea(f Filter) (err error) {
+	area := region{world()}
+	if f.BBox != "" {
+		if m.box, err = parseBox(f.BBox); err != nil {
+			return err
+		}
+		area = area.clip(m.box.region())
+		m.scope.region = area
+	}
+	if f.WKT != "" {
+		if m.shape, err = parseShape(f.WKT); err != nil {
+			return err
+		}
+		m.scope.region = area.clip(m.shape.region())
+	}
+	return nil
+}
+
+func (m *Matcher) compileTime(f Filter) (err error) {
+	if f.From == "" && f.To == "" {
+		return nil
+	}
+	if m.from, err = filterInstant("from", f.From); err != nil {
+		return err
+	}
+	if m.to, err = filterInstant("to", f.To); err != nil {
+		return err
+	}
+	m.scope.window = &window{last: lastTick}
+	if m.from != nil {
+		m.scope.window.first = m.from.tick()
+	}
+	if m.to != nil {
+		m.scope.window.last = m.to.tickBefore()
+	}
+	return nil
+}
+
+func filterInstant(name, text string) (*instant, error) {
+	if text == "" {
+		return nil, nil
+	}
+	t, ok := parseInstant([]byte(text))
+	if !ok {
+		return nil, op.BadInput("%s %q is not a date; write it like 2024, 2024-03-09 or 2024-03-09T14:30:00Z", name, text)
+	}
+	return &t, nil
+}
+
+func (m *Matcher) compileDepth(f Filter) (err error) {
+	for i, term := range []string{"minimumDepthInMeters", "maximumDepthInMeters", "depth"} {
+		m.depthFields[i] = record.NameOf(term)
+	}
+	if m.minDepth, err = filterDepth(f.MinDepth); err != nil {
+		return err
+	}
+	if m.maxDepth, err = filterDepth(f.MaxDepth); err != nil {
+		return err
+	}
+	if m.minDepth != nil && m.maxDepth != nil && m.minDepth.compare(m.maxDepth) > 0 {
+		return op.BadInput("the least depth, %s, is more than the greatest, %s; swap them", f.MinDepth, f.MaxDepth)
+	}
+	return nil
+}
+
+func filterDepth(text string) (*decimal, error) {
+	if text == "" {
+		return nil, nil
+	}
+	d, ok := filterDecimal(text)
+	if !ok {
+		return nil, op.BadInput("depth %q is not a number; give it in metres, without a unit", text)
+	}
+	return &d, nil
+}
+
+func filterDecimal(text string) (decimal, bool) {
+	d, ok := parseDecimal([]byte(strings.TrimSpace(text)))
+	return d, ok && max(d.exponent, -d.exponent) <= maxFilterExponent
+}

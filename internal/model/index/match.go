@@ -1,0 +1,124 @@
+package index
+
+import (
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// A Matcher is a compiled Filter. It is safe for concurrent use.
+type Matcher struct {
+	scope scope
+
+	// The exact conditions. Each is nil or empty if it was not given.
+	species            map[string]bool
+	box                *box
+	shape              *shape
+	from, to           *instant
+	minDepth, maxDepth *decimal
+	conditions         []condition
+	taxa               []taxon
+
+	onlyPresences, onlyAbsences bool
+
+	depthFields [3]record.Name // the minimum, the maximum, and a single depth
+}
+
+// Match reports whether a record is live and meets every condition.
+func (m *Matcher) Match(id []byte, s record.State) bool {
+	if !s.Live() || !m.scope.hasID(id) {
+		return false
+	}
+	name, longitude, latitude, date := s.Indexed()
+	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
+		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s) && m.matchAbsence(s)
+}
+
+func (m *Matcher) matchSpecies(name record.Text) bool {
+	if len(m.species) == 0 {
+		return true
+	}
+	var scratch textBuffer
+	return name.Quoted && m.species[string(name.Unescaped(scratch[:]))]
+}
+
+func (m *Matcher) matchTime(date record.Text) bool {
+	if m.from == nil && m.to == nil {
+		return true
+	}
+	var scratch textBuffer
+	t, ok := readInstant(date, &scratch)
+	return ok && (m.from == nil || t.compare(*m.from) >= 0) && (m.to == nil || t.compare(*m.to) < 0)
+}
+
+func (m *Matcher) matchArea(longitude, latitude record.Text) bool {
+	if m.box == nil && m.shape == nil {
+		return true
+	}
+	p, ok := readPosition(longitude, latitude)
+	return ok && (m.box == nil || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p))
+}
+
+func (m *Matcher) matchDepth(s record.State) bool {
+	if m.minDepth == nil && m.maxDepth == nil {
+		return true
+	}
+	top, bottom, ok := m.readDepths(s)
+	return ok && (m.minDepth == nil || bottom.compare(m.minDepth) >= 0) && (m.maxDepth == nil || top.compare(m.maxDepth) <= 0)
+}
+
+// readDepths returns a record's depths in order. One readable end stands for
+// both, and with neither, the field depth does.
+func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
+	top, hasTop := readDecimal(s.Lookup(m.depthFields[0]))
+	bottom, hasBottom := readDecimal(s.Lookup(m.depthFields[1]))
+	switch {
+	case hasTop && hasBottom && top.compare(&bottom) > 0:
+		return bottom, top, true
+	case hasTop && hasBottom:
+		return top, bottom, true
+	case hasTop:
+		return top, top, true
+	case hasBottom:
+		return bottom, bottom, true
+	}
+	top, ok = readDecimal(s.Lookup(m.depthFields[2]))
+	return top, top, ok
+}
+
+func (m *Matcher) matchConditions(id []byte, s record.State) bool {
+	for i := range m.conditions {
+		if !m.conditions[i].holds(id, s) {
+			return false
+		}
+	}
+	return true
+}
+
+// shortWindow is the number of days up to which the time index usually reads
+// less than the cell index, when a filter gives both a box and a window.
+const shortWindow = 7
+
+// Ranges lists the ranges that hold every match, the likeliest to be cheapest
+// first. Documents is always last.
+func (m *Matcher) Ranges() []Range {
+	var ranges []Range
+	w := m.scope.window
+	short := w != nil && w.last < w.first+shortWindow<<tickBits
+	if short {
+		ranges = append(ranges, Time)
+	}
+	if len(m.species) > 0 {
+		ranges = append(ranges, Species)
+	}
+	if m.scope.region != nil {
+		ranges = append(ranges, Cell)
+	}
+	if w != nil && !short {
+		ranges = append(ranges, Time)
+	}
+	return append(ranges, Documents)
+}
+
+// Selector selects the keys of r that a matching record could have, and nothing
+// in other ranges. Narrowing a condition or adding one never selects more.
+func (m *Matcher) Selector(r Range) prolly.Selector { return &selector{r.layout(), &m.scope} }

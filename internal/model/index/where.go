@@ -1,0 +1,145 @@
+package index
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
+)
+
+// A condition compares a field with a value. A record that lacks the field meets none, not even !=.
+//
+// For = and !=, a string must equal the text, a number must have its value, and
+// anything else must be written exactly like it: so the catalogue number "007" is
+// not 7. The other operators order numbers, dates, or quoted text, as the value is.
+type condition struct {
+	field    record.Name
+	ofID     bool // the field is the id, which a state doesn't hold
+	operator string
+	text     []byte
+	number   *decimal // if the text is one, and wasn't quoted
+	date     *instant // likewise; a year is both
+}
+
+// dateFields are the standard's fields that hold dates.
+var dateFields = []string{"eventDate", "dateIdentified", "georeferencedDate", "measurementDeterminedDate", "relationshipEstablishedDate", "modified"}
+
+var (
+	conditionSyntax = regexp.MustCompile(`(?s)^\s*("[^"]+"|'[^']+'|[^=<>]*?)(\s*)(!=|<=|>=|=|<|>)(.*)$`)
+	joinedCondition = regexp.MustCompile(`(?i)(\s(and|or)\s|&&|\|\|)\s*\w+\s*(!=|[=<>])`)
+)
+
+// parseCondition refuses what would match nothing, and is more likely a slip than meant.
+func parseCondition(text string) (c condition, err error) {
+	refuse := func(advice string) (condition, error) { return c, op.BadInput("where %q: %s", text, advice) }
+	parts := conditionSyntax.FindStringSubmatch(text)
+	if parts == nil || parts[1] == "" {
+		return refuse("write a field, then one of = != < <= > >=, then a value, such as individualCount>=10")
+	}
+	field, fieldQuoted := unquote(parts[1])
+	value := parts[4]
+	if c.operator = parts[3]; parts[2] != "" || c.orders() {
+		value = strings.TrimSpace(value)
+	}
+	value, quoted := unquote(value)
+	c.field, c.ofID, c.text = record.NameOf(field), field == record.IDField, []byte(value)
+	if term := record.TermLike(field); term != field && !fieldQuoted {
+		return refuse("the standard field is spelled " + term + "; if you mean another, put its name in quotes")
+	}
+	if term := record.TermMistyped(field); term != "" && !fieldQuoted {
+		return refuse("that is one letter from the standard field " + term + "; if you mean another, put its name in quotes")
+	}
+	if strings.HasPrefix(field, "_") {
+		return refuse("no record has a field whose name starts with _")
+	}
+	if quoted && strings.HasPrefix(text, record.IDField+"=") { // compileScope takes the quotes for part of the id
+		return refuse("write the id without quotes, or with a space on each side of the =")
+	}
+	if quoted {
+		return c, nil
+	}
+	if d, ok := filterDecimal(value); ok {
+		c.number = &d
+	}
+	if t, ok := parseInstant(c.text); ok {
+		if c.date = &t; c.orders() && slices.Contains(dateFields, field) {
+			c.number = nil // or 20200304 would be later than 2025
+		}
+	}
+	switch {
+	case strings.IndexAny(value, "=<>") == 0:
+		return refuse("the operators are = != < <= > >=; if the value itself starts with such a sign, put it in quotes")
+	case strings.HasPrefix(value, " ") && c.number == nil && !c.ofID:
+		return refuse("write a space on both sides of the " + c.operator + " or on neither; if the value itself starts with one, put it in quotes")
+	case joinedCondition.MatchString(value):
+		return refuse("give each condition by itself, and all must hold; if this is one value, put it in quotes")
+	case value == "null" && c.operator == "=":
+		return refuse(`a null field is an absent one, and no condition matches it; for the text, write "null" in quotes`)
+	case c.orders() && c.number == nil && c.date == nil:
+		return refuse(c.operator + " needs a number such as 2.5, a date such as 2024-03-09, or text in quotes")
+	}
+	return c, nil
+}
+
+func unquote(s string) (_ string, quoted bool) {
+	if len(s) >= 2 && s[0] == s[len(s)-1] && (s[0] == '"' || s[0] == '\'') {
+		return s[1 : len(s)-1], true
+	}
+	return s, false
+}
+
+func (c *condition) orders() bool { return c.operator != "=" && c.operator != "!=" }
+
+func (c *condition) holds(id []byte, s record.State) bool {
+	text, isString := id, true
+	var scratch textBuffer
+	if !c.ofID {
+		value := s.Lookup(c.field)
+		if value.IsNull() {
+			return false
+		}
+		if text, isString = value.Bytes, value.Quoted; isString {
+			text = value.Unescaped(scratch[:])
+		}
+	}
+	if !c.orders() {
+		return c.equals(text, isString) == (c.operator == "=")
+	}
+	order, ok := c.compare(text, isString)
+	return ok && (order < 0 && c.operator[0] == '<' || order > 0 && c.operator[0] == '>' || order == 0 && len(c.operator) == 2)
+}
+
+func (c *condition) equals(text []byte, isString bool) bool {
+	if c.number != nil && !isString {
+		d, ok := parseDecimal(text)
+		return ok && d.compare(c.number) == 0
+	}
+	return bytes.Equal(text, c.text)
+}
+
+// compare orders a record's value against the condition's, if they are of one kind.
+// As for the other filters, a string may hold a number, and a number may be a year.
+func (c *condition) compare(text []byte, isString bool) (order int, ok bool) {
+	if d, ok := parseDecimal(text); ok && c.number != nil {
+		return d.compare(c.number), true
+	}
+	if c.date != nil && (isString || len(text) == len("2006")) {
+		t, ok := parseInstant(text)
+		return t.compare(*c.date), ok
+	}
+	return bytes.Compare(text, c.text), isString && c.number == nil && c.date == nil
+}
+
+// Magnitude returns a number that orders a field's value as conditions do, to 15 digits:
+// the first instant in a field of dates, and in any other the number that it is or holds.
+func Magnitude(field string, text []byte) (float64, bool) {
+	if slices.Contains(dateFields, field) {
+		t, ok := parseInstant(text)
+		return float64(t.second) + (&decimal{sign: 1, tail: t.fraction}).float(), ok
+	}
+	d, ok := parseDecimal(text)
+	return d.float(), ok
+}

@@ -1,0 +1,60 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+
+	"tidewater/internal/base/wire"
+)
+
+// A Writer names one unbroken sequence of commits.
+type Writer [12]byte
+
+func (w Writer) String() string { return hex.EncodeToString(w[:]) }
+
+// A Dot names the commit that wrote a value.
+type Dot struct {
+	Time   int64 // Unix milliseconds by the writer's clock, which may be wrong
+	Writer Writer
+	// Twin tells apart the commits of a writer that has signed several with one
+	// number: it counts those in the root that have a lower hash.
+	Twin uint32
+	Seq  uint64
+}
+
+// MaxSeq is the highest number of a commit. A dot's bytes have its twin above that.
+const (
+	MaxSeq   = 1<<seqBits - 1
+	seqBits  = 40
+	twinBits = 64 - seqBits
+)
+
+// Compare orders dots by time, writer, sequence number and twin. Of concurrent
+// values, the one with the greatest dot is shown.
+func (d Dot) Compare(o Dot) int {
+	if d.Time != o.Time {
+		return cmp.Compare(d.Time, o.Time)
+	}
+	return cmp.Or(bytes.Compare(d.Writer[:], o.Writer[:]), cmp.Compare(d.Seq, o.Seq), cmp.Compare(d.Twin, o.Twin))
+}
+
+const (
+	minDotSize = len(Writer{}) + 2
+	maxDotSize = len(Writer{}) + 2*binary.MaxVarintLen64
+)
+
+func (d Dot) append(dst []byte) []byte {
+	dst = binary.AppendVarint(dst, d.Time)
+	dst = append(dst, d.Writer[:]...)
+	return binary.AppendUvarint(dst, uint64(d.Twin)<<seqBits|d.Seq)
+}
+
+func readDot(r *wire.Reader) (d Dot) {
+	d.Time = r.Varint()
+	r.Fill(d.Writer[:])
+	number := r.Uvarint()
+	d.Seq, d.Twin = number&MaxSeq, uint32(number>>seqBits)
+	return d
+}

@@ -1,0 +1,154 @@
+package boat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// A station takes only so many runs in one call. A boat with more makes several calls, each on
+// the root of the one before, and moves its head after the last. Pending commits go before carried ones.
+
+// handOver makes the calls that it takes to bring everything aboard ashore.
+func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum Report, err error) {
+	holdings, parts, err := b.DB.Outgoing(ctx)
+	if err != nil {
+		return sum, err
+	}
+	carriedRuns, err := b.DB.CarriedRuns(ctx, holdings)
+	if err != nil {
+		return sum, err
+	}
+	if b.NoWait = b.NoWait && len(parts) > 0; !b.NoWait {
+		defer b.DB.PrepareRefresh(ctx, holdings.Head)()
+	}
+	var commits, edits int64
+	var pending, others []history.Part
+	carried := setOf(carriedRuns)
+	for _, p := range parts {
+		if commits, edits = commits+int64(p.To-p.From+1), edits+int64(p.Edits); carried[p.Hash] {
+			others = append(others, p)
+		} else {
+			pending = append(pending, p)
+		}
+	}
+	sum.Commits, sum.Edits, sum.parts = commits, edits, slices.Clip(parts)
+	// Another call may settle them just before this one, and after the station has said what it holds.
+	sum.uncounted = b.DB.MayBeElsewhere(ctx, parts) || resuming && b.X.Self.Role() == member.Station
+	rest, bases := history.PastFirst(append(pending, others...)), holdings.Head.Bases
+	var held []history.Tip
+	for _, instalment := range history.Instalments(rest, b.instalmentBytes()) {
+		rest = rest[len(instalment):]
+		c := b.newCall(bases, instalment, carried, nil)
+		// Refused commits are given up only once the head moves.
+		c.more, c.NoWait = len(rest) > 0, b.NoWait && len(rest) == 0 && len(sum.Refused) == 0
+		report, err := c.run(ctx, first, resuming)
+		if heirs := b.heirs(ctx, report.Refused, rest); err == nil && len(heirs) > 0 {
+			sum.addConflicts(report)
+			c = b.newCall(bases, instalment, carried, heirs)
+			c.more = true
+			report, err = c.run(ctx, report.Station, true)
+		}
+		if sum.Station, sum.Left = report.Station, report.Left; err != nil || report.Left {
+			return sum, err
+		}
+		settled, err := c.settled(ctx, report)
+		if err != nil {
+			return sum, err
+		}
+		sum.addConflicts(report)
+		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
+		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
+		held, first = append(held, settled...), report.Station
+		bases = []chunk.Hash{report.Root.Hash}
+	}
+	// Only a failure that may pass keeps the commits pending, for the next sync to count.
+	// A full disk keeps nothing that a count has read, so on a bad link every one might fail. It counts last.
+	full := b.X.Store.Room() != nil
+	var countErr error
+	if !full {
+		if countErr = b.count(ctx, &sum); errors.Is(countErr, op.ErrUnreachable) || countErr != nil && ctx.Err() != nil {
+			return sum, countErr
+		}
+	}
+	if err := b.disown(ctx, sum.Refused); err != nil {
+		return sum, err
+	}
+	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	if full && err == nil {
+		countErr = b.count(ctx, &sum)
+	}
+	return sum, cmp.Or(err, countErr)
+}
+
+// uncountLeftOut takes the parts that a call's root lacks off those that count as handed over.
+func (b Boat) uncountLeftOut(ctx context.Context, sum *Report, call exchange.Result, parts []history.Part) {
+	left := call.LeftOut()
+	for _, p := range parts {
+		if !left[p.Writer] {
+			continue
+		}
+		if tip, err := call.Root.Tip(ctx, b.DB.Merger().Reader, p.Writer); err != nil || tip.Seq < p.To {
+			sum.Commits, sum.Edits = sum.Commits-int64(p.To-p.From+1), sum.Edits-int64(p.Edits)
+		}
+	}
+}
+
+func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }
+
+func (r *Report) addConflicts(call Report) {
+	r.uncounted = r.uncounted || call.uncounted
+	for _, id := range call.ConflictIDs {
+		if at, listed := slices.BinarySearch(r.ConflictIDs, id); listed {
+			r.Conflicts--
+		} else {
+			r.ConflictIDs = slices.Insert(r.ConflictIDs, at, id)
+		}
+	}
+	r.Conflicts += call.Conflicts
+}
+
+// heirs returns runs of current members, among those of later calls, that build on refused commits. A station
+// takes a revoked member's commits only along with such a run, and without them that run could never settle.
+func (b Boat) heirs(ctx context.Context, refused []exchange.Refusal, later []history.Part) (heirs []history.Part) {
+	if len(refused) == 0 {
+		return nil
+	}
+	claimed := map[record.Writer]uint64{}
+	for _, r := range refused {
+		claimed[r.Writer] = 0
+	}
+	claimsMore := func(t history.Tip) bool {
+		seq, isRefused := claimed[t.Writer]
+		return isRefused && t.Seq > seq
+	}
+	// The last pending run builds on all the others. So few are needed, and those of the head come first.
+	head, roster := b.DB.Head(), b.X.Rosters.Roster()
+	for _, inHead := range []bool{true, false} {
+		for _, p := range slices.Backward(later) {
+			if (head.Seq(p.Writer) >= p.To) != inHead || !slices.ContainsFunc(p.Parent.Tips, claimsMore) {
+				continue
+			}
+			if run, err := b.DB.Run(ctx, p.Info); err == nil {
+				if author, err := exchange.Author(b.X.Self.Atlas(), run); err != nil || roster.Revoked(author) {
+					continue
+				}
+			}
+			for _, t := range p.Parent.Tips {
+				if claimsMore(t) {
+					claimed[t.Writer] = t.Seq
+				}
+			}
+			heirs = append(heirs, p)
+		}
+	}
+	return history.Instalments(heirs, 2*history.InstalmentBytes)[0]
+}

@@ -1,0 +1,262 @@
+package boat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// In a swap both boats do the same at once: say what they hold, send what the
+// other lacks, take in what came, and say that it is on disk and whether it was
+// all. If a fork hid some commits from either, they do it once more.
+var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2, MaxBytes: 64 << 30}
+
+type swapHello struct {
+	Holdings atlas.Holdings
+	Roster   []byte
+	Stations []exchange.StationList `cbor:",omitempty"` // from protocol 4
+	Idle     []chunk.Hash           `cbor:",omitempty"` // from protocol 5: see atlas.DB.UntoldRoots
+}
+
+// maxIdle bounds the roots of a swapHello.
+const maxIdle = 1024
+
+// A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
+type swapItem struct {
+	Hash    chunk.Hash            `cbor:"1,keyasint,omitzero"`
+	Frame   []byte                `cbor:"2,keyasint,omitempty"`
+	Parcel  *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
+	Voucher *exchange.Attestation `cbor:"4,keyasint,omitempty"`
+	Runs    []history.Info        `cbor:"5,keyasint,omitempty"`
+}
+
+// Serve starts answering other boats.
+func (b Boat) Serve() {
+	b.X.Node.Handle(swapMethod, func(ctx context.Context, stream *link.Stream) error {
+		return b.swap(ctx, stream, new(Given))
+	})
+}
+
+// Given counts what the other boat lacked, and was sent.
+type Given struct{ Commits, Edits int64 }
+
+// Swap leaves this boat and another with each other's commits.
+func (b Boat) Swap(ctx context.Context, with link.Target) (given Given, err error) {
+	stream, err := b.X.Node.Open(ctx, with, swapMethod)
+	if err != nil {
+		return given, err
+	}
+	defer stream.Close()
+	if err := b.swap(ctx, stream, &given); errors.Is(err, op.ErrBadInput) {
+		return given, fmt.Errorf("swap commits with %s: %v", with, err) // what was bad came from the other boat, and not from the user
+	} else if err != nil {
+		return given, fmt.Errorf("swap commits with %s: %w", with, err)
+	}
+	b.X.Meet(link.Target{ID: stream.Peer().ID, Addr: with.Addr})
+	return given, nil
+}
+
+func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error {
+	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
+		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
+	}
+	if err := b.X.CheckHolder(stream.Peer()); err != nil {
+		return err
+	}
+	var missed []record.Writer
+	for range 2 {
+		theirs, err := b.greet(stream, b.DB.Holdings().Without(missed))
+		if err != nil {
+			return err
+		}
+		if missed, err = b.trade(ctx, stream, theirs, given); err != nil {
+			return err
+		}
+		if err := stream.Send(len(missed) == 0); err != nil {
+			return err
+		}
+		if whole, err := awaitWord(ctx, stream); err != nil || whole && len(missed) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitWord returns whether the other boat got all that it lacked. Until it knows, it may say how far it has come.
+func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error) {
+	for {
+		var word any
+		if err := stream.Recv(&word); err != nil {
+			return false, err
+		}
+		switch word := word.(type) {
+		case bool:
+			return word, nil
+		case uint64:
+			op.Report(ctx, op.Progress{Stage: "waiting for the other boat", Done: int64(word)})
+		default:
+			return false, op.BadInput("the other boat did not say whether it took the commits")
+		}
+	}
+}
+
+// takesInstalments reports whether the other boat knows swapItem.Runs, and words of progress.
+func (b Boat) takesInstalments(stream *link.Stream) bool {
+	return b.X.Node.Versions()[stream.Peer().ID].Protocol >= 3
+}
+
+// greet tells the other boat what not to send, and returns what it holds.
+func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
+	var theirs swapHello
+	hello := swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode()}
+	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 4 {
+		hello.Stations = b.X.StationLists()
+	}
+	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 5 {
+		hello.Idle = b.DB.UntoldRoots()
+		hello.Idle = hello.Idle[:min(len(hello.Idle), maxIdle)]
+	}
+	if err := stream.Send(hello); err != nil {
+		return theirs.Holdings, err
+	}
+	if err := stream.Recv(&theirs); err != nil {
+		return theirs.Holdings, err
+	}
+	if !theirs.Holdings.Head.WellFormed() {
+		return theirs.Holdings, op.BadInput("the other boat's head is malformed")
+	}
+	if _, err := b.X.Rosters.MergeFrom(stream.Peer().ID, theirs.Roster); err != nil {
+		return theirs.Holdings, err
+	}
+	if err := b.X.LearnStations(theirs.Roster, theirs.Stations); err != nil { // after the revocations, which may be of a signer
+		return theirs.Holdings, err
+	}
+	if err := b.X.Rosters.Roster().Admit(stream.Peer()); err != nil {
+		return theirs.Holdings, errors.Join(err, link.ErrDenied)
+	}
+	_ = b.DB.HearIdleRoots(theirs.Idle[:min(len(theirs.Idle), maxIdle)]) // a full boat must still be able to give its commits
+	return theirs.Holdings, nil
+}
+
+// trade sends a parcel and takes one in.
+func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) (missed []record.Writer, err error) {
+	defer b.DB.Work()()
+	var parcel atlas.Parcel
+	var g errgroup.Group
+	abandon := func(err error) error {
+		if err != nil {
+			stream.Close()
+		}
+		return err
+	}
+	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs, given)) })
+	g.Go(func() (err error) {
+		parcel, err = b.receiveParcel(ctx, stream)
+		return abandon(err)
+	})
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	var steps atomic.Uint64
+	tells := b.takesInstalments(stream)
+	unpacking := op.WithProgress(ctx, func(p op.Progress) {
+		if op.Report(ctx, p); tells {
+			_ = stream.Send(steps.Add(1)) // the next Send meets any failure again
+		}
+	})
+	if err := b.DB.Unpack(unpacking, parcel); err != nil {
+		return nil, err
+	}
+	b.DB.ReconcileAtSea(unpacking)
+	return b.DB.Missed(ctx, parcel)
+}
+
+func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) error {
+	var sent int64
+	parcel, err := b.DB.Pack(ctx, theirs, func(c chunk.Chunk) error {
+		sent += int64(len(c.Data))
+		op.Report(ctx, op.Progress{Stage: "giving commits", Unit: "bytes", Done: sent})
+		return stream.Queue(swapItem{Hash: c.Hash, Frame: chunk.Pack(c, chunk.Chunk{}).Body})
+	})
+	if err != nil {
+		return err
+	}
+	for _, run := range parcel.Runs {
+		given.Commits += int64(run.Last - run.First + 1)
+		given.Edits += int64(run.Edits)
+	}
+	attestations, err := b.attestationsUnder(parcel.Runs)
+	if err != nil {
+		return err
+	}
+	for _, v := range attestations {
+		if err := stream.Queue(swapItem{Voucher: &v}); err != nil {
+			return err
+		}
+	}
+	if b.takesInstalments(stream) {
+		instalments := history.Instalments(parcel.Runs, b.instalmentBytes())
+		for i, runs := range instalments[1:] {
+			if err := stream.Send(swapItem{Runs: runs}); err != nil {
+				return err
+			}
+			op.Report(ctx, op.Progress{Stage: "listing commits", Done: int64(i + 1), Total: int64(len(instalments))})
+		}
+		parcel.Runs = instalments[0]
+	}
+	return stream.Send(swapItem{Parcel: &parcel})
+}
+
+func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Parcel, error) {
+	for received, checked := int64(0), int64(0); ; {
+		var item swapItem
+		if err := stream.Recv(&item); err != nil {
+			return atlas.Parcel{}, err
+		}
+		if item.Parcel != nil {
+			item.Runs = item.Parcel.Runs
+		}
+		if slices.ContainsFunc(item.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
+			return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
+		}
+		if item.Parcel != nil {
+			return *item.Parcel, nil
+		}
+		if len(item.Runs) > 0 {
+			if err := b.DB.TakeRuns(ctx, item.Runs); err != nil {
+				return atlas.Parcel{}, err
+			}
+			checked += int64(len(item.Runs))
+			op.Report(ctx, op.Progress{Stage: "checking commits", Done: checked})
+			continue
+		}
+		if item.Voucher != nil {
+			if err := b.keepAttestation(item.Voucher); err != nil {
+				return atlas.Parcel{}, err
+			}
+			continue
+		}
+		frame := chunk.Frame{Hash: item.Hash, Body: item.Frame}
+		if _, err := chunk.Unpack(frame); err != nil {
+			return atlas.Parcel{}, err
+		}
+		if err := b.X.Store.PutFrame(frame); err != nil {
+			return atlas.Parcel{}, err
+		}
+		received += int64(len(item.Frame))
+		op.Report(ctx, op.Progress{Stage: "swapping commits", Unit: "bytes", Done: received})
+	}
+}

@@ -1,0 +1,482 @@
+// Package boat is the calling end of a port call, and what boats do among
+// themselves at sea. Every member uses it, a station for its own commits too.
+package boat
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// A Boat makes one peer's calls.
+type Boat struct {
+	DB *atlas.DB
+	X  *exchange.Exchange
+	// Casual calls that bring no commits don't ask for a fresh root, and so spare the sequencer.
+	Casual bool
+	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
+	NoWait bool
+	// Prefetcher, unless it is nil, is told where to fetch during the call.
+	Prefetcher *Prefetcher
+	// InstalmentBytes, unless it is zero, takes the place of history.InstalmentBytes.
+	InstalmentBytes int
+}
+
+// Report describes a port call.
+type Report struct {
+	exchange.Result
+	Station        member.ID
+	Commits, Edits int64 // handed over
+	Left           bool  // the call ended at the hand-over, so there is no Result
+
+	parts []history.Part // handed over
+	// uncounted says that some of the parts may have settled by another call, so that no station has named their conflicts.
+	uncounted bool
+}
+
+// A call is one port call, over as many attempts as it takes.
+type call struct {
+	Boat
+	parts      []history.Part
+	heirs      []history.Part // those of the parts that are only shown, and need not settle
+	more       bool           // other runs are left for later calls
+	hello      exchange.Hello
+	uploaded   atomic.Bool // to some station
+	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
+	last       member.ID   // the station of the last attempt
+	handedOver bool
+	early      bool              // a station has said that some parts had settled before
+	lost       bool              // no station has some commits of the bases
+	lacks      []history.Stretch // then, all of theirs that are not settled ashore
+	toldLost   int               // how often a station has said so
+	endless    bool              // it has no timeout
+	furthest   op.Furthest[uploadTo]
+	hopeful    bool   // it has got somewhere since its last setback
+	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
+	ignored    int    // attempts that a station never began
+	waiting    string // what the station last said the call was waiting for
+}
+
+// An uploadTo is the attempts whose steps can be compared: those at one station, with the same runs left to take.
+type uploadTo struct {
+	station member.ID
+	settled int
+}
+
+var errBaseLost = errors.New("this peer's root holds commits that no station has, as when the stations have been restored from a backup, " +
+	"so nothing that builds on it can settle. If another boat made those commits, sync again while that boat is in port and serving. " +
+	"Otherwise save this peer's edits with pending --edits, join in a new folder, and commit them there")
+
+var errReadersBaseLost = errors.New("this reader's root holds commits that no station's root has, as when the stations have been restored from a backup, " +
+	"so it can't move on. Sync again once the boats that made those commits have synced, or join in a new folder")
+
+// lostNotices is how often a call without a timeout hears that its base is lost before it ends. A boat with the commits may be about to attend.
+const lostNotices = 3
+
+var errStaysLost = op.Unreachable("the base stays lost")
+
+// Sync hands over the pending and carried commits, waits for a root that holds
+// them, and moves the head there. first, unless it is zero, is the station to
+// try first. An attempt that breaks off is resumed, at any station.
+func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report, error) {
+	defer b.DB.Work()()
+	var sum Report
+	for {
+		before := b.DB.Head()
+		report, err := b.handOver(ctx, first, resuming)
+		if sum.Commits > 0 { // an earlier call handed them over
+			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
+			report.parts, report.uncounted = sum.parts, report.uncounted || sum.uncounted
+		}
+		// A station's head follows the shore by itself. As a split heals, it may have
+		// moved to another sequencer's root meanwhile; the next root will hold both.
+		// Or a commit that was made during the call is on a branch that the root lacks.
+		moved := errors.Is(err, atlas.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
+		if grown := errors.Is(err, atlas.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {
+			return report, err
+		}
+		sum = report
+	}
+}
+
+// newCall returns a call that brings parts, and whose root must hold bases.
+func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
+	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
+	c.hello = exchange.Hello{Bases: bases, Roster: b.X.Rosters.Roster().Digest(), Casual: b.Casual, Prefetch: b.Prefetcher != nil}
+	c.hello.Prefetch = c.hello.Prefetch || b.DB.HasUncheckedRows() // which has the station name its head
+	for i, p := range c.parts {
+		c.hello.Runs, c.hello.Edits = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()}), c.hello.Edits+int64(p.Edits)
+		if carried[p.Hash] || i >= len(parts) {
+			c.hello.Carried = append(c.hello.Carried, p.Hash)
+		}
+	}
+	c.NoWait = c.NoWait && len(heirs) == 0
+	return c
+}
+
+// run makes attempts until one ends the call, and takes in the roster that comes with the result.
+func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
+	c.endless = op.Timeout(ctx) == 0
+	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
+		var err error
+		if report.Station = first; first.IsZero() {
+			if report.Station, err = c.pick(ctx); err != nil {
+				return exchange.IsRefusal(err), fmt.Errorf("no station answers: %w", err)
+			}
+		}
+		c.last = report.Station
+		repeated := c.uploaded.Load()
+		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
+		report.uncounted = report.uncounted || c.early || err != nil
+		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
+			return true, err
+		}
+		// A link that broke says nothing against the station, which has what was sent so far.
+		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errIgnored) || errors.Is(err, errGarbled) {
+			c.X.Health.Failed(report.Station)
+			c.setBack()
+		} else if !repeated && c.uploaded.Load() {
+			c.cutAt = report.Station
+		}
+		if resuming = true; first != c.X.Self.ID() {
+			first = member.ID{}
+		}
+		return false, err
+	})
+	answered := err == nil && !report.Root.Hash.IsZero() // a casual call may get a root with no notice
+	if lacks, _ := c.DB.LostBase(c.DB.Head()); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
+		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
+	}
+	switch {
+	case errors.Is(err, op.ErrUnreachable) && c.lost && c.X.Self.Role() < member.Boat:
+		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errReadersBaseLost)
+	case errors.Is(err, op.ErrUnreachable) && c.lost:
+		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errBaseLost)
+	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(c.parts) > 0 && !c.more:
+		return report, op.Unreachable("the commits are handed over and safe ashore, but not settled yet; sync again later (%v)", c.why(err))
+	case errors.Is(err, op.ErrBadInput):
+		return report, fmt.Errorf("station %s refused the call: %v", report.Station, err)
+	case err != nil:
+		return report, err
+	case c.NoWait && c.handedOver && report.Root.Hash.IsZero():
+		report.Left = true
+		return report, nil
+	}
+	return report, c.shareRosters(ctx, report)
+}
+
+// resumeTimeout is how long a boat tries for a station that has its upload so far.
+const resumeTimeout = 4 * time.Second
+
+// pick chooses the station for an attempt. After one has broken off, it
+// prefers that station and the custodians to whom it was relaying the upload.
+func (c *call) pick(ctx context.Context) (member.ID, error) {
+	if c.last.IsZero() || len(c.parts) == 0 {
+		return c.X.Nearest(ctx)
+	}
+	holders := append(c.relayedTo(), c.last)
+	isOther := func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }
+	holder := func() (member.ID, error) {
+		briefly, cancel := context.WithTimeout(ctx, resumeTimeout)
+		defer cancel()
+		return c.X.Node.Nearest(briefly, isOther)
+	}
+	if id, err := holder(); err == nil {
+		return id, nil
+	}
+	// If it is the boat's link that is down, any station may be the first to answer when it returns.
+	id, err := c.X.Nearest(ctx)
+	if err == nil && isOther(id) {
+		if better, err := holder(); err == nil {
+			return better, nil
+		}
+	}
+	return id, err
+}
+
+// relayedTo returns the stations to which most of the upload is passed on as it arrives.
+func (c *call) relayedTo() []member.ID {
+	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
+	return slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+}
+
+// suspectAfter is how long a station may leave a ping unanswered, beyond two round
+// trips, before the boat looks whether others can be reached.
+const suspectAfter = time.Second
+
+var errDeserted = errors.New("the station has gone silent, while others answer")
+
+// awaitDesertion returns errDeserted once the station is silent and another
+// answers, or nil when ctx ends. Silence alone is more often the boat's own link,
+// so the connection is otherwise given many seconds.
+func (c *call) awaitDesertion(ctx context.Context, station member.ID) error {
+	node := c.X.Node
+	silent := func() bool { return node.Silence(station) > suspectAfter+2*node.RTT(station) }
+	for len(c.parts) > 0 && op.Sleep(ctx, suspectAfter/4) == nil {
+		if !silent() {
+			continue
+		}
+		asked, holders := time.Now(), c.relayedTo()
+		other, err := node.Nearest(ctx, func(id member.ID) bool { return id == station || !slices.Contains(holders, id) })
+		// If the link has just come back, the station needs a moment to show that it is there.
+		if err == nil && op.Sleep(ctx, 2*node.RTT(other)) == nil && node.HeardSince(other, asked) && silent() {
+			return errDeserted
+		}
+	}
+	return nil
+}
+
+const (
+	// ignoredAfter is how long a station that answers pings may leave a call unanswered, the first time.
+	ignoredAfter = 5 * time.Second
+	// It can't answer before it has the whole list of runs. The slowest links take timePerRun for each.
+	timePerRun = 500 * time.Millisecond
+	// pingBytes is more than pings bring between two looks. The answer may be among anything more, or behind it.
+	pingBytes = 128
+)
+
+var errIgnored = errors.New("the station took the call, and does not answer it")
+
+// awaitNeglect returns errIgnored if the station doesn't begin the call although its connection is alive, or nil once it
+// has, or ctx ends. Each time is twice as patient as the last, in case the station is only slow.
+func (c *call) awaitNeglect(ctx context.Context, station member.ID, begun <-chan struct{}, heard *atomic.Bool) error {
+	node := c.X.Node
+	listing, received := time.Duration(len(c.parts))*timePerRun, node.ReceivedFrom(station)
+	for quiet := time.Duration(0); quiet < listing+(ignoredAfter+4*node.RTT(station))<<c.ignored; quiet += suspectAfter / 4 {
+		select {
+		case <-begun:
+			return nil
+		case <-ctx.Done():
+			return nil
+		case <-time.After(suspectAfter / 4):
+		}
+		before := received
+		if received = node.ReceivedFrom(station); heard.Swap(false) || received-before > pingBytes || node.Silence(station) > suspectAfter+2*node.RTT(station) {
+			quiet = 0
+		}
+	}
+	c.ignored++
+	return errIgnored
+}
+
+func (c *call) why(err error) any {
+	if c.waiting != "" {
+		return c.waiting
+	}
+	return err
+}
+
+func (c *call) shareRosters(ctx context.Context, report Report) error {
+	if len(report.Roster) > 0 {
+		if _, err := c.X.Rosters.MergeEncoded(report.Roster); err != nil {
+			return err
+		}
+		if c.X.Self.Role() != member.Station { // a boat may have been told of a station's rival at sea
+			if err := c.X.Rosters.Defer(map[member.ID][]byte{report.Station: report.Roster}, 1); err != nil {
+				return err
+			}
+		}
+	}
+	if len(report.Roster) > 0 && !bytes.Equal(c.X.Rosters.Roster().Encode(), report.Roster) {
+		// This boat knows something that the station doesn't, such as a revocation.
+		_ = c.X.ShareRoster(ctx, link.Target{ID: report.Station})
+	}
+	return nil
+}
+
+// settled checks the station's root as far as a boat can, and returns the commits that it is said to hold.
+func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, err error) {
+	root := report.Root
+	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
+		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
+	}
+	if err := c.keepAttestation(report.Voucher); err != nil {
+		return nil, err
+	}
+	left := report.LeftOut()
+	for _, p := range c.parts[:len(c.parts)-len(c.heirs)] {
+		if left[p.Writer] {
+			continue
+		}
+		tip, err := root.Tip(ctx, c.DB.Merger().Reader, p.Writer)
+		if err != nil {
+			return nil, err
+		}
+		if tip.Seq < p.To {
+			return nil, fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
+		}
+		held = append(held, p.EndTip())
+	}
+	// The next call builds on it, and may come to a station that must ask the boat for it.
+	return held, c.X.Store.PutInReserve(root.Chunk())
+}
+
+// disown gives up the commits that stations refuse. It fails if this peer wrote some of them.
+func (b Boat) disown(ctx context.Context, refused []exchange.Refusal) error {
+	if len(refused) == 0 {
+		return nil
+	}
+	writers := make([]record.Writer, len(refused))
+	for i, r := range refused {
+		writers[i] = r.Writer
+	}
+	b.X.Log.Warn("a station refused commits", "writer", refused[0].Writer, "reason", refused[0].Reason, "runs", len(refused))
+	own, err := b.DB.Disown(ctx, writers...)
+	if err == nil && len(own) > 0 {
+		err = fmt.Errorf("the commits of writer %s can't be settled: %s", own[0], refused[slices.Index(writers, own[0])].Reason)
+	}
+	return err
+}
+
+// stuckNotices is how many times in a row, a second apart, a station may say
+// that the call is waiting before another is tried.
+const stuckNotices = 8
+
+// MaxSetbacks is how often a sync's work may come to nothing before more of it
+// no longer counts as progress. The sync then has one more timeout in which to succeed.
+const MaxSetbacks = 3
+
+func (c *call) setBack() {
+	if c.hopeful {
+		c.hopeful, c.setbacks = false, c.setbacks+1
+	}
+}
+
+var (
+	errStuck   = errors.New("the station can't get the call settled")
+	errGarbled = errors.New("the station's answer makes no sense")
+)
+
+// attempt makes the call to one station. Unless it is resuming, it doesn't wait
+// to hear what the station holds before it starts to send.
+func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, advanced func()) (exchange.Result, error) {
+	var uploading sync.WaitGroup
+	defer uploading.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := c.X.Node.Open(ctx, link.Target{ID: station}, exchange.SyncMethod)
+	if err != nil {
+		return exchange.Result{}, err
+	}
+	defer stream.Close()
+	hello, err := c.helloTo(ctx, station)
+	if err != nil {
+		return exchange.Result{}, err
+	}
+	up := newUpload(c.DB, stream, c.parts)
+	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver
+	uploading.Go(func() {
+		switch err := up.run(ctx, hello, resuming || station == c.X.Self.ID()); {
+		case err == nil:
+			c.uploaded.Store(true)
+		case !errors.Is(err, errStreamEnded):
+			cancel(err)
+		}
+	})
+	var heard atomic.Bool
+	var long time.Time // since when a long notice has been arriving; news of the call waits behind it
+	stream.Watch(0, func() {
+		if heard.Store(true); long.IsZero() {
+			long = time.Now()
+		} else if time.Since(long) > time.Second {
+			op.Arriving(ctx, "notices", stream.Arrived())
+		}
+	})
+	if c.X.Self.Role() != member.Station {
+		uploading.Go(func() {
+			if err := c.awaitDesertion(ctx, station); err != nil {
+				cancel(err)
+			}
+		})
+		uploading.Go(func() {
+			if err := c.awaitNeglect(ctx, station, up.heard, &heard); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	for stuck, settling := 0, false; stuck < stuckNotices; {
+		var n exchange.Notice
+		long = time.Time{}
+		if err := stream.Recv(&n); err != nil {
+			if cause := context.Cause(ctx); cause != nil {
+				err = cause
+			} else if _, refused := errors.AsType[*link.RemoteError](err); !refused && errors.Is(err, op.ErrBadInput) {
+				err = fmt.Errorf("%w: %v", errGarbled, err)
+			}
+			return exchange.Result{}, err
+		}
+		if heard.Store(true); len(n.Roster) > 0 {
+			if err := c.meetRoster(ctx, station, n.Roster); err != nil {
+				return exchange.Result{}, err
+			}
+		}
+		if n.Result != nil {
+			return *n.Result, nil
+		}
+		if n.Held != nil {
+			up.hear(n.Held)
+			c.early = c.early || len(n.Held.Settled) > 0
+		}
+		if n.Head != nil && n.Held != nil && len(c.parts) > 0 && slices.Equal(c.hello.Bases, c.DB.Head().Bases) {
+			c.DB.NoteShoreRoot(n.Head.Hash, len(n.Held.Settled) == 0)
+		}
+		if n.Head != nil && c.Prefetcher != nil {
+			c.prefetch(ctx, *n.Head)
+		}
+		if n.HandedOver && c.NoWait {
+			c.handedOver = true
+			return exchange.Result{}, nil
+		}
+		for _, node := range n.Log {
+			if err := c.X.Store.PutInReserve(chunk.New(node)); err != nil {
+				return exchange.Result{}, err
+			}
+		}
+		// Sending the same commits again is no progress, and neither is yet another try
+		// that has not failed so far, or a call that can't settle would never end.
+		// Steps are those of the upload, so news of them that comes after the hand-over is old.
+		further := n.Steps == 0 || c.furthest.Passes(uploadTo{station, len(up.heldSoFar().settledRuns)}, n.Steps)
+		if n.Working && further && (settling && n.Steps == 0 || !settling && (!repeated || resumed && n.Steps > 0)) && c.setbacks < MaxSetbacks {
+			advanced()
+			c.hopeful = true
+		}
+		if n.Waiting != "" {
+			c.waiting, stuck = n.Waiting, stuck+1
+			c.setBack()
+		} else if n.Working {
+			stuck = 0
+		}
+		if n.HandedOver {
+			c.handedOver, c.lost, settling = true, false, true
+		}
+		if n.Lost {
+			c.lost, c.lacks, c.toldLost = true, n.Lacks, c.toldLost+1
+			if c.endless && c.toldLost >= lostNotices {
+				return exchange.Result{}, errStaysLost
+			} else if c.endless {
+				_ = c.DB.NoteLostBase(c.lacks) // for status meanwhile; the call's end notes it again
+			}
+		}
+		if n.Place > 0 {
+			op.Report(ctx, op.Progress{Stage: fmt.Sprintf("waiting ashore, number %d in the queue", n.Place)})
+		} else if settling && n.Working {
+			op.Report(ctx, op.Progress{Stage: "settling"})
+		}
+	}
+	return exchange.Result{}, fmt.Errorf("%w: %s", errStuck, c.waiting)
+}

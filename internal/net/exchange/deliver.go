@@ -1,0 +1,195 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A boat's query is a walk in which each segment comes as a parcel. Its station
+// passes them on, unless that would crowd its link for no other boat's benefit:
+// then it sends only the top nodes, and refers the boat to the custodians.
+
+var deliverMethod = link.Method{Name: "deliver", Least: member.Reader, MaxBytes: maxWalkRequest}
+
+const (
+	// A query has parcelsAhead on their way at once, or as many more as are likely to fit in bytesAhead.
+	parcelsAhead, mostAhead = 32, 512
+	bytesAhead              = 16 << 20
+	// A query of fewer segments than this is small, and is never referred.
+	manySegments = 5
+	// Nor is one of more than this, for which the boat would have to dial most stations.
+	mostReferred = 128
+	// mostRelayed is how many large queries a station passes on before it refers the next.
+	mostRelayed = 1
+	// mostDeliveries is how many it passes on at once, those that repeat each other included,
+	// before it turns boats away. They pick stations at random, and the unluckiest would get twice the mean.
+	mostDeliveries = 16
+)
+
+type deliverRequest struct {
+	From     []prolly.Subtree `cbor:"1,keyasint"` // top nodes and whole segments
+	Select   index.Selection  `cbor:"2,keyasint"`
+	Patience time.Duration    `cbor:"3,keyasint"` // for top nodes that the station lacks
+	NoRefer  bool             `cbor:"4,keyasint,omitempty"`
+	Stay     bool             `cbor:"5,keyasint,omitempty"` // the boat will try no other station
+}
+
+func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
+	var req deliverRequest
+	if err := s.Recv(&req); err != nil {
+		return err
+	}
+	sel, err := req.Select.Selector()
+	if err != nil {
+		return err
+	}
+	if !disjoint(req.From) {
+		return op.BadInput("the subtrees of a walk overlap")
+	}
+	top := fetch.Want{From: req.From, Select: req.Select, Depth: fetch.Top}
+	if err := x.reader().Ensure(op.WithTimeout(ctx, min(req.Patience, gatherTimeout)), top); err != nil {
+		return err
+	}
+	segments, err := selectedSegments(ctx, x.Store, req.From, sel)
+	if err != nil {
+		return err
+	}
+	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments}
+	defer d.close()
+	if !d.small {
+		req.NoRefer = req.NoRefer || len(segments) > mostReferred ||
+			slices.ContainsFunc(segments, func(seg prolly.Subtree) bool { return x.Builders.uncopied(seg.Anchor) }) // a boat knows only the custodians
+		instead, done := x.traffic.admit(d.keys(), req)
+		defer done()
+		if instead == endCrowded {
+			return sendFrame(s, []byte{endCrowded})
+		}
+		d.refer = instead == endReferred
+	}
+	_, err = traverse(req.From, sel, fetch.Leaves, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
+		if sub.Anchor != nil {
+			return chunk.Chunk{}, false, d.sendSegment(ctx)
+		}
+		frame, c, err := x.Store.Frame(sub.Hash)
+		if err != nil {
+			return c, false, err
+		}
+		piece := bytes.NewBuffer([]byte{pieceStored})
+		_ = sendFrame(piece, frame.Body) // a buffer takes everything
+		return c, true, sendFrame(s, piece.Bytes())
+	})
+	return err
+}
+
+// A delivery sends one query's segments in order.
+type delivery struct {
+	x            *Exchange
+	stream       *link.Stream
+	selection    index.Selection
+	sel          prolly.Selector
+	small, refer bool
+
+	coming      []*parcel
+	waiting     []prolly.Subtree // come after those
+	sent, bytes int              // parcels so far, and their size
+}
+
+// keys identifies the first parcels, which is enough to tell one query from another.
+func (d *delivery) keys() (keys []chunk.Hash) {
+	for _, segment := range d.waiting[:min(len(d.waiting), parcelsAhead)] {
+		keys = append(keys, label{segment, d.selection}.key())
+	}
+	return keys
+}
+
+func (d *delivery) sendSegment(ctx context.Context) error {
+	if d.refer {
+		return sendFrame(d.stream, []byte{endReferred})
+	}
+	for ; len(d.waiting) > 0 && len(d.coming) < d.window(); d.waiting = d.waiting[1:] {
+		d.coming = append(d.coming, d.order(ctx, d.waiting[0]))
+	}
+	p := d.coming[0]
+	d.coming = d.coming[1:]
+	defer p.release()
+	d.sent++
+	return p.read(ctx, func(piece []byte) error {
+		d.bytes += len(piece)
+		return sendPiece(d.stream, piece)
+	})
+}
+
+// window keeps a query that takes a little from each of many segments to few round trips.
+func (d *delivery) window() int {
+	const usual = bytesAhead / parcelsAhead // counts as one more parcel, so that the first few don't decide alone
+	return min(max(bytesAhead*(d.sent+1)/(d.bytes+usual), parcelsAhead), mostAhead)
+}
+
+// order returns a segment's parcel: off the shelf, out of the store, or from other stations.
+func (d *delivery) order(ctx context.Context, segment prolly.Subtree) *parcel {
+	x, req := d.x, parcelRequest{Label: label{segment, d.selection}, Small: d.small}
+	key := req.Label.key()
+	if p := x.parcels.find(key); p != nil {
+		return p
+	}
+	if p := x.packHeld(ctx, req, d.sel); p != nil {
+		return p
+	}
+	return x.parcels.open(key, false, func(ctx context.Context, p *parcel) error { return x.fetchParcel(ctx, req, p) })
+}
+
+func (d *delivery) close() {
+	for _, p := range d.coming {
+		p.release()
+	}
+}
+
+// rememberedParcels is how many of the parcels that its boats have asked for a station recognises.
+const rememberedParcels = 64 * parcelsAhead
+
+// traffic is what a station knows of its boats' large queries. The zero value knows of none.
+type traffic struct {
+	mu         sync.Mutex
+	all, novel int          // being passed on
+	recent     []chunk.Hash // keys, oldest first
+}
+
+// admit returns endWhole if the station is to pass a query's parcels on, or else
+// what it sends instead. A query that mostly repeats another is never referred:
+// the custodians would see it from every boat, and the shelf may have it.
+func (t *traffic) admit(keys []chunk.Hash, req deliverRequest) (instead byte, done func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	unknown := slices.DeleteFunc(slices.Clone(keys), func(key chunk.Hash) bool { return slices.Contains(t.recent, key) })
+	t.recent = append(t.recent, unknown...)
+	t.recent = t.recent[max(len(t.recent)-rememberedParcels, 0):]
+	novel := 2*len(unknown) > len(keys)
+	switch {
+	case novel && !req.NoRefer && t.novel >= mostRelayed:
+		return endReferred, func() {}
+	case !req.Stay && t.all >= mostDeliveries:
+		return endCrowded, func() {}
+	}
+	count := func(step int) {
+		if t.all += step; novel {
+			t.novel += step
+		}
+	}
+	count(1)
+	return endWhole, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		count(-1)
+	}
+}

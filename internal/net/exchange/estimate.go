@@ -1,0 +1,181 @@
+package exchange
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+var (
+	estimateMethod = link.Method{Name: "estimate", Least: member.Reader, MaxConcurrent: 8}
+	countMethod    = link.Method{Name: "count", MaxBytes: maxWalkRequest}
+)
+
+const (
+	maxSelections = 8
+	// countTimeout is how long a plan waits for a custodian. A segment that
+	// isn't counted in time counts whole, which can only make the plan worse.
+	countTimeout = 2 * time.Second
+)
+
+type estimateRequest struct {
+	Top        chunk.Hash
+	Selections []index.Selection
+	Patience   time.Duration `cbor:",omitempty"` // for the custodians' counts, if it is less than countPatience
+	LastChance bool          `cbor:",omitempty"` // as in a walk
+}
+
+// Estimate implements fetch.Remote.
+func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) (extents []fetch.Extent, err error) {
+	req := estimateRequest{Top: top, Selections: sels}
+	if timeout := op.Share(ctx, countTimeout); timeout < countTimeout {
+		req.Patience = timeout
+	}
+	if x.isStation() {
+		return x.serveEstimate(ctx, x.Self.Member(), req)
+	}
+	err = Retry(ctx, "plan the query", func(ctx context.Context, _ func()) (bool, error) {
+		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
+			var err error
+			req := req
+			if !x.isCurrent(to.ID) {
+				req.Patience = 0
+			}
+			req.LastChance = x.bestEffortFor(ctx, to.ID)
+			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
+			if _, said := errors.AsType[*link.RemoteError](err); req.LastChance && isDenial(err) {
+				return true, fetch.BestEffort(ctx)
+			} else if said {
+				fetch.SettleDoubts(ctx)
+			} else if err == nil && len(extents) != len(sels) {
+				err = errors.New("its estimate is cut short")
+			}
+			return err == nil, err
+		})
+	})
+	return extents, err
+}
+
+// serveEstimate counts from the inner nodes. A station has the custodians count
+// in the segments that it lacks. A boat can only point to what it holds whole.
+func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estimateRequest) ([]fetch.Extent, error) {
+	if len(req.Selections) > maxSelections {
+		return nil, op.BadInput("too many selections to estimate")
+	}
+	if req.LastChance {
+		ctx = fetch.AsBestEffort(ctx, errDenied)
+	}
+	return x.estimates.do(ctx, chunk.Sum(history.Marshal(req)), func() ([]fetch.Extent, error) {
+		extents, errs := make([]fetch.Extent, len(req.Selections)), make([]error, len(req.Selections))
+		var wg sync.WaitGroup
+		for i, s := range req.Selections {
+			wg.Go(func() {
+				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Patience, countTimeout), countTimeout))
+			})
+		}
+		wg.Wait()
+		return extents, errors.Join(append(errs, context.Cause(ctx))...)
+	})
+}
+
+func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection, timeout time.Duration) (fetch.Extent, error) {
+	const unknown = 1 << 62
+	sel, err := s.Selector()
+	if err != nil {
+		return fetch.Extent{}, err
+	}
+	if !x.isStation() {
+		entries, whole, err := fetch.Whole(ctx, x.Store, top, sel, unknown)
+		if !whole {
+			entries = unknown
+		}
+		return fetch.Extent{Entries: entries}, err
+	}
+	if err := x.reader().Ensure(ctx, fetch.Want{From: top, Select: s, Depth: fetch.Top}); err != nil {
+		return fetch.Extent{}, err
+	}
+	segments, err := selectedSegments(ctx, x.Store, top, sel)
+	if err != nil {
+		return fetch.Extent{}, err
+	}
+	sample := sampleOf(segments)
+	entries, lacked, err := fetch.Count(ctx, x.Store, sample, sel)
+	if err != nil {
+		return fetch.Extent{}, err
+	}
+	entries += x.countAshore(ctx, lacked, s, timeout)
+	if len(sample) < len(segments) {
+		entries = uint64(float64(entries) * float64(entriesIn(segments)) / float64(entriesIn(sample)))
+	}
+	return fetch.Extent{Entries: entries, Segments: uint64(len(segments))}, nil
+}
+
+// sampleOf picks evenly from many segments. Counting in them all would put a
+// question to every station for each plan, most of all for the worst plans.
+func sampleOf(segments []prolly.Subtree) (sample []prolly.Subtree) {
+	const mostSegments, mostEntries = 32, 1 << 18
+	if len(segments) <= mostSegments || entriesIn(segments) <= mostEntries {
+		return segments
+	}
+	for i := range mostSegments {
+		sample = append(sample, segments[(2*i+1)*len(segments)/(2*mostSegments)])
+	}
+	return sample
+}
+
+// countAshore has custodians count the selected entries under some subtrees.
+func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s index.Selection, timeout time.Duration) (total uint64) {
+	shares := map[member.ID][]prolly.Subtree{}
+	j := job{x: x}
+	for _, sub := range subtrees {
+		if holders := j.holders(sub.Anchor); len(holders) > 0 {
+			shares[holders[0]] = append(shares[holders[0]], sub)
+		} else {
+			total += sub.Count
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	for id, share := range shares {
+		wg.Go(func() {
+			n, err := link.Call[walkRequest, uint64](ctx, x.Node, link.Target{ID: id}, countMethod, newWalkRequest(s, share, fetch.Inner))
+			if err != nil {
+				n = entriesIn(share)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			total += n
+		})
+	}
+	wg.Wait()
+	return total
+}
+
+func (x *Exchange) serveCount(ctx context.Context, _ member.Member, req walkRequest) (uint64, error) {
+	sel, err := req.Select.Selector()
+	if err != nil {
+		return 0, err
+	}
+	n, lacked, err := fetch.Count(ctx, x.Store, req.From, sel)
+	return n + entriesIn(lacked), err
+}
+
+func entriesIn(subtrees []prolly.Subtree) (n uint64) {
+	for _, s := range subtrees {
+		n += s.Count
+	}
+	return n
+}

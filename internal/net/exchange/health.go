@@ -1,0 +1,81 @@
+package exchange
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+)
+
+// suspicion is how long a failure counts against a peer that nobody hears from again.
+const suspicion = 8 * time.Second
+
+// Health is this peer's guess at who is down. It only decides whom to ask
+// first: nothing that must be right depends on it.
+type Health struct {
+	mu      sync.Mutex
+	failed  map[member.ID]time.Time
+	stalled map[member.ID]time.Time
+}
+
+func newHealth() *Health {
+	return &Health{failed: map[member.ID]time.Time{}, stalled: map[member.ID]time.Time{}}
+}
+
+// noteStall notes that id was slow to send what it was asked for. It may only be busy, so
+// it is asked last for a while, but it still coordinates, builds and is given its copies.
+func (h *Health) noteStall(id member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stalled[id] = time.Now()
+}
+
+// doubtful reports whether id has failed or stalled lately.
+func (h *Health) doubtful(id member.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
+}
+
+// Failed notes that id could not be reached, or answered wrongly.
+func (h *Health) Failed(id member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failed[id] = time.Now()
+}
+
+// Answered notes that id is up.
+func (h *Health) Answered(id member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.failed, id)
+}
+
+// Down reports whether id has failed lately.
+func (h *Health) Down(id member.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at, ok := h.failed[id]
+	return ok && time.Since(at) < suspicion
+}
+
+// UpFirst moves the peers that are down or slow to the end of ids, and keeps the order otherwise.
+func (h *Health) UpFirst(ids []member.ID) []member.ID {
+	var down []member.ID
+	up := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool {
+		if !h.doubtful(id) {
+			return false
+		}
+		down = append(down, id)
+		return true
+	})
+	return append(up, down...)
+}
+
+// IsRefusal reports an error that asking again won't change.
+func IsRefusal(err error) bool {
+	return errors.Is(err, link.ErrDenied) || errors.Is(err, link.ErrClosed)
+}

@@ -1,0 +1,165 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// A used token can certify any key, and at sea there is no station to ask which was the first.
+// So boats and readers take along a short list of the members that tokens have made.
+
+// HoldersMethod takes a HolderRequest, and returns a HolderPage.
+var HoldersMethod = link.Method{Name: "holders", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
+
+const (
+	holdersKey = "holders"
+	// The list is fetched in parts, so that a new member costs a boat only its part.
+	listParts = 32
+	// holderPageBytes ends the first page, and all on a slow link. A call then waits behind little, and keeps what has come.
+	holderPageBytes = 2 << 10
+	// maxPartBytes is enough for half a million members.
+	maxPartBytes = 256 << 10
+)
+
+// Holders has, for each used token, the start of its invite key and of its member's id. Only the latter can be chosen by a thief.
+type Holders []byte
+
+const invitePart, holderPart = 6, 10
+
+func holderRow(m member.Member) []byte {
+	return slices.Concat(m.Invite[:invitePart], m.ID[:holderPart])
+}
+
+// A HolderList is Holders, divided by their first byte.
+type HolderList [listParts]Holders
+
+// HolderSums has the start of the hash of each part of a HolderList.
+type HolderSums []byte
+
+const sumBytes = 4
+
+// A HolderRequest sums up the caller's list, and says after how many bytes a page is to end.
+type HolderRequest struct {
+	Sums  HolderSums
+	Bytes int
+}
+
+// A HolderPage has parts that differ from the caller's, by their numbers.
+type HolderPage struct {
+	Parts map[uint8]Holders `cbor:",omitempty"`
+	More  bool              `cbor:",omitempty"`
+}
+
+// ListHolders lists members in the order given.
+func ListHolders(members []member.Member) *HolderList {
+	l := new(HolderList)
+	for _, m := range members {
+		l.add(holderRow(m))
+	}
+	return l
+}
+
+func (l *HolderList) add(rows Holders) {
+	for row := range slices.Chunk(rows, invitePart+holderPart) {
+		i := int(row[0]) * listParts / 256
+		l[i] = append(l[i], row...)
+	}
+}
+
+// Sums sums up each part.
+func (l *HolderList) Sums() (sums HolderSums) {
+	for _, part := range l {
+		sum := chunk.Sum(part)
+		sums = append(sums, sum[:sumBytes]...)
+	}
+	return sums
+}
+
+// Page returns the first parts in which the caller's list differs from this one, whose sums are ours.
+func (l *HolderList) Page(ours HolderSums, q HolderRequest) HolderPage {
+	page, size, theirs := HolderPage{Parts: map[uint8]Holders{}}, 0, q.Sums
+	for i, part := range l {
+		if at := i * sumBytes; len(theirs) == len(ours) && bytes.Equal(ours[at:at+sumBytes], theirs[at:at+sumBytes]) {
+			continue
+		}
+		if page.More = size >= q.Bytes; page.More {
+			break
+		}
+		page.Parts[uint8(i)], size = part, size+len(part)
+	}
+	return page
+}
+
+// RefreshHolders fetches what has changed in the nearest station's list.
+func (x *Exchange) RefreshHolders(ctx context.Context) error {
+	id, err := x.Nearest(ctx)
+	if err != nil || x.Node.Versions()[id].Protocol < 4 {
+		return err
+	}
+	var list HolderList
+	ours, _, _ := x.Store.Meta(holdersKey) // if it can't be read, it is fetched again
+	list.add(ours)
+	size := holderPageBytes
+	for range listParts {
+		began := time.Now()
+		page, err := link.Call[HolderRequest, HolderPage](ctx, x.Node, link.Target{ID: id}, HoldersMethod, HolderRequest{list.Sums(), size})
+		if err != nil || len(page.Parts) == 0 {
+			return err
+		}
+		if time.Since(began) < time.Second {
+			size = min(4*size, maxPartBytes)
+		}
+		for i, part := range page.Parts {
+			list[i%listParts] = part[:min(len(part), maxPartBytes)]
+		}
+		var b chunk.Batch
+		b.Set(holdersKey, slices.Concat(list[:]...))
+		if err := x.Store.Apply(&b); err != nil || !page.More {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckHolder refuses a boat or reader whose token, as this peer last heard ashore, has made another member.
+func (x *Exchange) CheckHolder(m member.Member) (err error) {
+	if m.Role == member.Station || m.ID == x.Self.ID() {
+		return nil
+	}
+	list, _, _ := x.Store.Meta(holdersKey)
+	own := holderRow(m)
+	for row := range slices.Chunk(list, len(own)) {
+		if bytes.Equal(row, own) {
+			return nil
+		} else if bytes.HasPrefix(row, own[:invitePart]) {
+			err = fmt.Errorf("%w: the token of %s has been used by another member; join with a new one", link.ErrDenied, m.ID)
+		}
+	}
+	return err
+}
+
+func joinMessage(m member.Member) []byte {
+	return slices.Concat([]byte("joined\x00"), m.Invite[:], m.ID[:])
+}
+
+// ProveJoin returns this station's id, and its signed word that most witnesses have noted m for its token.
+// The member shows that to stations, as one that was away could not otherwise tell it from a thief.
+func (x *Exchange) ProveJoin(m member.Member) []byte {
+	self := x.Self.ID()
+	return slices.Concat(self[:], x.Self.Sign(joinMessage(m)))
+}
+
+// ProvesJoin reports whether a station of the roster has made a proof for m.
+func (x *Exchange) ProvesJoin(proof []byte, m member.Member) bool {
+	var signer member.ID
+	signature := proof[copy(signer[:], proof):]
+	_, listed := x.Rosters.Roster().Station(signer)
+	return listed && signer.Verify(joinMessage(m), signature)
+}

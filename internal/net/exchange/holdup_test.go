@@ -1,0 +1,32 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+func TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	station := sh.stations[0]
+	var requests atomic.Int32
+	station.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
+		requests.Add(1)
+		return station.serveWalk(ctx, s)
+	})
+	want := fetch.Want{From: []prolly.Subtree{{Hash: chunk.Hash{1}}, {Hash: sh.top}}, Depth: fetch.Single}
+	soonEnough(t, "the boat asked again", func() bool {
+		requests.Store(0)
+		boat := sh.boatAt(station)
+		err := boat.Fetch(op.WithTimeout(t.Context(), 3*time.Second), want, nil)
+		return errors.Is(err, op.ErrUnreachable) && boat.Store.Has(sh.top) && requests.Load() == 1
+	})
+}

@@ -1,0 +1,510 @@
+package exchange
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+var (
+	runsMethod   = link.Method{Name: "runs", Least: member.Reader, MaxConcurrent: 8}
+	locateMethod = link.Method{Name: "locate", Least: member.Reader, MaxConcurrent: 8}
+	rosterMethod = link.Method{Name: "roster", Least: member.Reader, MaxConcurrent: 4, MaxBytes: 4 << 20}
+)
+
+// reach says how far a station looks for an answer that it doesn't have.
+type reach byte
+
+const (
+	itself reach = iota
+	itsBoats
+	everyone
+)
+
+// limit bounds a search of this reach on another's behalf. Only a station that is asking many asks for itsBoats.
+func (r reach) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r == itsBoats {
+		return context.WithTimeout(ctx, relayTimeout)
+	}
+	return context.WithCancel(ctx)
+}
+
+type runsRequest struct {
+	Want    []history.Stretch
+	Reach   reach
+	Timeout time.Duration `cbor:",omitempty"` // the asker's, if it searches on a boat's word
+}
+
+// Runs implements atlas.Network.
+func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
+	err = Retry(ctx, "find the commits", func(ctx context.Context, _ func()) (bool, error) {
+		covered := func(found []history.Info, late []string) (bool, error) {
+			runs = history.Distinct(append(runs, wellFormed(found)...))
+			if want = history.Uncovered(want, runs); len(want) == 0 {
+				return true, nil
+			}
+			what := fmt.Sprintf("commits %d to %d of writer %s", want[0].From, want[0].To, want[0].Writer)
+			if len(late) > 0 {
+				return false, notAnswered(what, late)
+			}
+			return false, x.noneHas(what, want[0].Writer[:])
+		}
+		if x.isStation() {
+			return covered(x.findRuns(ctx, want, everyone))
+		}
+		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+			req := runsRequest{Want: want, Reach: everyone}
+			if station && fetch.IsOnABoatsWord(ctx) && x.isCurrent(to.ID) {
+				req.Timeout = op.Timeout(ctx)
+			}
+			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, req)
+			if err != nil {
+				return false, err
+			}
+			return covered(describedBy(station, found), nil)
+		})
+	})
+	return runs, err
+}
+
+// NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat
+// in reach has them. It also returns the runs that it found of the others, unchecked.
+func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found []history.Info, lost bool) {
+	held, err := x.heldRuns(ctx, want)
+	if want = history.Uncovered(want, held); err != nil || len(want) == 0 {
+		return held, false
+	}
+	found, _ = x.findRuns(ctx, want, everyone)
+	found = append(found, held...)
+	if want = history.Uncovered(want, found); len(want) == 0 {
+		return found, false
+	}
+	described, all := x.askEveryStation(ctx, want) // that search passes over one that fails
+	found = append(found, described...)
+	return history.Distinct(found), all && len(history.Uncovered(want, found)) > 0
+}
+
+// NoStationHas reports whether every other station has answered, and none of the stretches is whole among them.
+func (x *Exchange) NoStationHas(ctx context.Context, want []history.Stretch) bool {
+	found, all := x.askEveryStation(ctx, want)
+	return all && len(history.Uncovered(want, found)) == len(want)
+}
+
+// askEveryStation returns what the other stations hold of the stretches, and whether they have all answered.
+func (x *Exchange) askEveryStation(ctx context.Context, want []history.Stretch) (found []history.Info, all bool) {
+	var others []link.Target
+	for _, s := range x.Rosters.Roster().Stations() {
+		if s.ID != x.Self.ID() {
+			others = append(others, link.Target{ID: s.ID})
+		}
+	}
+	answers := 0
+	askAll(ctx, x, others, runsMethod, runsRequest{Want: want, Reach: itself}, askAllTimeout, func(_ link.Target, runs []history.Info) bool {
+		found, answers = append(found, wellFormed(runs)...), answers+1
+		return false
+	})
+	return found, answers == len(others)
+}
+
+func wellFormed(runs []history.Info) []history.Info {
+	return slices.DeleteFunc(runs, func(r history.Info) bool { return !r.WellFormed() })
+}
+
+// describedBy marks runs as hearsay unless a station described them.
+func describedBy(station bool, runs []history.Info) []history.Info {
+	for i := range runs {
+		runs[i].Hearsay = runs[i].Hearsay || !station
+	}
+	return runs
+}
+
+func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsRequest) ([]history.Info, error) {
+	held, err := x.heldRuns(ctx, req.Want)
+	if err != nil || req.Reach == itself || !x.isStation() {
+		return held, err
+	}
+	ctx, cancel := req.Reach.limit(ctx)
+	defer cancel()
+	if req.Timeout > 0 {
+		ctx = fetch.OnABoatsWord(op.WithTimeout(ctx, min(req.Timeout, maxGather)))
+	}
+	found, late := x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)
+	if held = append(held, found...); len(held) == 0 && len(late) > 0 && req.Reach == everyone {
+		return nil, notAnswered("them", late)
+	}
+	return held, nil
+}
+
+// heldRuns reads a writer's runs at a time, and stops once they can't fit in an answer.
+func (x *Exchange) heldRuns(ctx context.Context, want []history.Stretch) (held []history.Info, err error) {
+	size := 0
+	for _, stretches := range history.JoinByWriter(want) {
+		runs, err := x.library.HeldRuns(stretches)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return nil, err
+		}
+		if size += len(history.Marshal(runs)); size > link.MaxMessage {
+			return nil, errors.New("the runs of so many commits don't fit in one answer; ask for fewer")
+		}
+		held = append(held, runs...)
+	}
+	return held, nil
+}
+
+// maxLargeRuns bounds the commits that one search seeks one by one. Everyone is asked for any more.
+const maxLargeRuns = 1024
+
+// findRuns asks the writers' custodians, then those of each commit that may be a large run, and then whoever else is within reach.
+// It also returns the stations that were still to answer when it gave up.
+func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info, late []string) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	var mu sync.Mutex
+	ask := func(to []member.ID, part []history.Stretch, r reach, limit time.Duration) []link.Target {
+		mu.Lock()
+		part = history.Uncovered(part, runs)
+		mu.Unlock()
+		if len(part) == 0 {
+			return nil
+		}
+		return askAllAndSlowBoats(ctx, x, targets(to), runsMethod, runsRequest{Want: part, Reach: r}, limit, func(from link.Target, described []history.Info) bool {
+			_, station := x.Rosters.Roster().Station(from.ID)
+			mu.Lock()
+			defer mu.Unlock()
+			runs = append(runs, describedBy(station, wellFormed(described))...)
+			enough := len(history.Uncovered(part, runs)) == 0
+			if enough && len(history.Uncovered(want, runs)) == 0 {
+				found()
+			}
+			return enough
+		})
+	}
+	var custodians, ofLarge, stations, boats sync.WaitGroup
+	if r == everyone {
+		askCustodians := func(wg *sync.WaitGroup, stretches []history.Stretch, key func(history.Stretch) []byte) {
+			shares, j := map[member.ID][]history.Stretch{}, job{x: x}
+			for _, stretch := range stretches {
+				if holders := j.holders(key(stretch)); len(holders) > 0 {
+					shares[holders[0]] = append(shares[holders[0]], stretch)
+				}
+			}
+			for id, share := range shares {
+				wg.Go(func() { ask([]member.ID{id}, share, itself, askAllTimeout) })
+			}
+			awaitFor(beforeBoats(ctx, custodianStall), wg)
+		}
+		askCustodians(&custodians, want, func(s history.Stretch) []byte { return s.Writer[:] })
+		mu.Lock()
+		commits := eachMissing(want, runs)
+		mu.Unlock()
+		askCustodians(&ofLarge, commits, func(s history.Stretch) []byte { return history.LargeRunKey(s.Writer, s.From) })
+		// A station that is slow has as long as the caller allows, while the search goes on.
+		stations.Go(func() {
+			for _, station := range ask(x.others(), want, itself, max(askAllTimeout, op.Timeout(ctx))) {
+				late = append(late, station.String())
+			}
+		})
+		// The first answer counts, so no boat is heard at once while a station may have the truth.
+		awaitFor(beforeBoats(ctx, askAllTimeout), &stations)
+		boats.Go(func() { ask(x.others(), want, itsBoats, askAllTimeout) })
+		awaitFor(beforeBoats(ctx, askAllTimeout), &boats)
+	}
+	ask(x.Node.Attending(), want, itself, askAllTimeout)
+	custodians.Wait()
+	ofLarge.Wait()
+	stations.Wait()
+	boats.Wait()
+	return history.Distinct(runs), late
+}
+
+// eachMissing returns a stretch for each of the wanted commits that none of the runs has.
+func eachMissing(want []history.Stretch, runs []history.Info) (commits []history.Stretch) {
+	byWriter := history.ByWriter(runs)
+	for _, s := range want {
+		for seq := range s.Missing(byWriter[s.Writer]) {
+			if commits = append(commits, history.Stretch{Writer: s.Writer, From: seq, To: seq}); len(commits) == maxLargeRuns {
+				return commits
+			}
+		}
+	}
+	return commits
+}
+
+// beforeBoats returns how much of d a search gives a station before it goes on. On a boat's word,
+// the four waits that may come before that boat is asked take half of the timeout at most.
+func beforeBoats(ctx context.Context, d time.Duration) time.Duration {
+	if timeout := op.Timeout(ctx); timeout > 0 && fetch.IsOnABoatsWord(ctx) {
+		return min(d, timeout/8)
+	}
+	return d
+}
+
+// awaitFor waits for wg, but no longer than d.
+func awaitFor(d time.Duration, wg *sync.WaitGroup) {
+	ended := make(chan struct{})
+	go func() { wg.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(d):
+	}
+}
+
+type locateRequest struct {
+	Prefix  string
+	Reach   reach
+	Timeout time.Duration `cbor:",omitempty"` // the asker's
+}
+
+// Locate implements atlas.Network. It goes on asking until somebody knows such a
+// root, as the only boat that does may be between two stations.
+func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	began, lost := time.Now(), time.Duration(0)
+	s := &search{memory: op.Memory(ctx), moved: began}
+	defer func() {
+		if err == nil { // a boat's answer doesn't make up for the vain wait for a station
+			op.Charge(ctx, lost)
+		}
+	}()
+	err = retry(ctx, "find root "+prefix, func(ctx context.Context, watchdog *op.Watchdog) (bool, error) {
+		if s.watchdog = watchdog; x.isStation() {
+			var own []history.Named
+			if x.library != nil {
+				own, _ = x.known(ctx, prefix) // the caller has read it, and knows if that fails
+				own = x.withAliases(ctx, prefix, own)
+			}
+			if found = x.locate(ctx, prefix, everyone, own, s); !slices.ContainsFunc(found, saysWhatItIs) {
+				return false, errors.New("no peer in reach knows it")
+			}
+			s.end(found, 0)
+			return true, nil
+		}
+		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+			var err error
+			if lost = 0; !station {
+				lost = time.Since(began)
+			}
+			req := locateRequest{Prefix: prefix, Reach: everyone}
+			if station && x.isCurrent(to.ID) {
+				req.Timeout = op.Timeout(ctx)
+			}
+			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, req)
+			markHearsay(found, station)
+			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
+				err = fmt.Errorf("%s knows of no such root", to)
+			} else if err == nil {
+				s.hear(ctx, to.ID, found)
+				if charged := s.end(found, lost+2*x.rtt(to.ID)); charged {
+					lost = 0
+				}
+			}
+			return err == nil, err
+		})
+	})
+	return found, err
+}
+
+// AnyHasCollected implements atlas.Network. In a large fleet only the witnesses are asked.
+func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found bool) {
+	ids := x.others()
+	if len(ids) > member.SmallFleet {
+		ids = x.Rosters.Roster().Witnesses()
+	}
+	began, limit := time.Now(), custodianStall
+	defer func() { op.Charge(ctx, time.Since(began)) }()
+	for _, id := range ids {
+		if !x.isStation() { // it has yet to dial most of them, over the same link
+			limit = max(limit, min(custodianStall+4*x.rtt(id), askAllTimeout))
+		}
+	}
+	askAll(ctx, x, targets(slices.DeleteFunc(ids, x.Health.Down)), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, op.AtMost(ctx, limit), func(_ link.Target, known []history.Named) bool {
+		found = slices.ContainsFunc(known, isCollected)
+		return found
+	})
+	return found
+}
+
+func isPending(n history.Named) bool {
+	return saysWhatItIs(n) && !n.Collected && len(n.Version.Tips) > 0
+}
+
+// known returns this peer's own answer. An old disk may lack that a root was taken back, so until
+// a station has caught up, its word that one is collected is hearsay.
+func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, error) {
+	caughtUp := x.CaughtUp.Load()
+	doubted := caughtUp != nil && !(*caughtUp)()
+	found, err := x.library.Known(ctx, prefix)
+	found = slices.Clone(found) // the list is the library's
+	for i, n := range found {
+		found[i].Hearsay = n.Hearsay || n.Collected && doubted
+	}
+	return found, err
+}
+
+// withAliases adds to a station's own answer what it has been told of other peers' unions and merges.
+func (x *Exchange) withAliases(ctx context.Context, prefix string, own []history.Named) []history.Named {
+	if !x.isStation() {
+		return own
+	}
+	aliases, _ := history.Aliases{Store: x.Store}.Find(ctx, prefix) // the other stations have them too
+	return append(own, slices.DeleteFunc(aliases, func(alias history.Named) bool {
+		return slices.ContainsFunc(own, func(n history.Named) bool {
+			return n.Hash == alias.Hash && (!n.Collected || n.Version.IsSettled() && n.MadeOf == nil)
+		})
+	})...)
+}
+
+func isCollected(n history.Named) bool  { return n.Collected }
+func saysWhatItIs(n history.Named) bool { return !n.Cached() }
+
+// MostHaveCollected reports whether more than half of the other witnesses say that they have collected a root.
+// It takes two at least, as one may have a wrong clock.
+func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool {
+	witnesses := slices.DeleteFunc(x.Rosters.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
+	needed, ayes, against := max(len(witnesses)/2+1, 2), 0, 0
+	askAll(ctx, x, targets(witnesses), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, custodianStall, func(_ link.Target, known []history.Named) bool {
+		if len(known) == 1 && known[0].Collected && !known[0].Hearsay {
+			ayes++
+		} else {
+			against++
+		}
+		return ayes >= needed || against > len(witnesses)-needed
+	})
+	return ayes >= needed
+}
+
+func (x *Exchange) serveLocate(ctx context.Context, from member.Member, req locateRequest) ([]history.Named, error) {
+	found, err := x.known(ctx, req.Prefix)
+	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
+		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
+	}
+	if err != nil || len(found) > 0 && !slices.ContainsFunc(found, isCollected) || req.Reach == itself || !x.isStation() {
+		return found, err
+	}
+	ctx, cancel := req.Reach.limit(ctx)
+	defer cancel()
+	found = x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, x.withAliases(ctx, req.Prefix, found), new(search))
+	if x.Node.Versions()[from.ID].Protocol < aliasProtocol { // it can't use those, and would stop asking for the merger
+		found = slices.DeleteFunc(found, history.Named.ToMerge)
+	}
+	return found, nil
+}
+
+// distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
+const distinctPrefix = 8
+
+// retainerTimeout bounds the search for a peer that retains a root, once most witnesses have said that they collected it.
+const retainerTimeout = time.Second
+
+// locate adds other peers' answers to this station's own. Each station collects in its own time and by its own
+// clock, so the word that a root was collected doesn't end the search, and is hearsay unless most witnesses give it.
+func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named, s *search) (found []history.Named) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limit := time.AfterFunc(x.locateLimit, cancel)
+	defer limit.Stop()
+	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Rosters.Roster().Witnesses()
+	collected := map[chunk.Hash]int{} // by how many witnesses
+	// A pending root is checked against its commits, so once half the stations have answered, a boat's word will do.
+	// Nor does a prefix wait for the rest, unless it is so short that one of their boats may well have another such root.
+	willDo := func(n history.Named) bool {
+		return len(prefix) >= distinctPrefix && (isPending(n) || !whole && !n.Hearsay && !n.Collected)
+	}
+	began, unheard := time.Now(), len(x.others())+1
+	half, share := unheard/2, op.Share(ctx, x.locateLimit)
+	// Half of the stations can't say that a commit's base is gone, and the next search asks who retains it. So while
+	// no more have answered, this one leaves the time to that.
+	stations, hurried := unheard, false
+	undecided := func(n history.Named) bool {
+		return n.Collected && !n.Hearsay && collected[n.Hash] <= len(witnesses)/2 && len(prefix) >= distinctPrefix &&
+			slices.ContainsFunc(n.Version.Tips, func(t history.Tip) bool { return t.Hash == n.Hash })
+	}
+	take := func(from member.ID, named []history.Named) (enough bool) {
+		found = append(found, named...)
+		if from != x.Self.ID() {
+			s.hear(ctx, from, named)
+		}
+		if _, station := x.Rosters.Roster().Station(from); station {
+			unheard--
+		}
+		if r == everyone && share < x.locateLimit && slices.ContainsFunc(found, undecided) {
+			if 2*unheard >= stations {
+				hurried = true
+				limit.Reset(max(share, retainerTimeout) - time.Since(began))
+			} else if hurried {
+				hurried = false
+				limit.Reset(x.locateLimit - time.Since(began))
+			}
+		}
+		if r == everyone && share < x.locateLimit && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, willDo) {
+			limit.Reset(share - time.Since(began))
+		}
+		for _, n := range named {
+			if n.Hearsay {
+				continue
+			}
+			if enough = enough || whole && !n.Collected; n.Collected && slices.Contains(witnesses, from) {
+				if collected[n.Hash]++; r == everyone && collected[n.Hash] == len(witnesses)/2+1 {
+					if s.note(ctx, word{root: n.Hash, collected: true}) {
+						s.watchdog.Advanced() // a retainer must have its time, or the root would be called collected too soon
+					}
+					limit.Reset(retainerTimeout)
+				}
+			}
+		}
+		return enough
+	}
+	to := x.Node.Attending()
+	if r == everyone {
+		to = append(to, x.others()...)
+	} else if len(own) > 0 {
+		limit.Reset(retainerTimeout / 2) // a silent boat must not keep this station's own answer from the asker
+	}
+	if take(x.Self.ID(), own) {
+		return found
+	}
+	askAllAndSlowBoats(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, x.locateLimit, func(from link.Target, named []history.Named) bool {
+		_, station := x.Rosters.Roster().Station(from.ID)
+		markHearsay(named, station)
+		return take(from.ID, named)
+	})
+	for i, n := range found {
+		if r == everyone && n.Collected && n.Version.IsSettled() && collected[n.Hash] <= len(witnesses)/2 {
+			found[i].Hearsay = true
+		}
+	}
+	return found
+}
+
+func markHearsay(answers []history.Named, fromStation bool) {
+	for i := range answers {
+		answers[i].Hearsay = answers[i].Hearsay || !fromStation
+		if !fromStation && answers[i].ToMerge() { // or any boat could have the asker merge what it likes
+			answers[i].MadeOf = nil
+		}
+	}
+}
+
+// ShareRoster leaves this peer and another with all that either knows of the roster.
+func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
+	theirs, err := link.Call[[]byte, []byte](ctx, x.Node, with, rosterMethod, x.Rosters.Roster().Encode())
+	if err == nil {
+		_, err = x.Rosters.MergeFrom(with.ID, theirs)
+	}
+	return err
+}
+
+func (x *Exchange) serveRoster(_ context.Context, from member.Member, theirs []byte) ([]byte, error) {
+	_, err := x.Rosters.MergeFrom(from.ID, theirs)
+	return x.Rosters.Roster().Encode(), err
+}

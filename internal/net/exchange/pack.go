@@ -1,0 +1,214 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"time"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/nodebatch"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// Columns take half the link that stored frames do, and most of a core to fill
+// it. So parcels queue for the cores. One that has waited long may instead go as
+// it is stored, in a lane that moves only as fast as its readers' links: between
+// them, the two lanes keep both the cores and the link busy. One that several want
+// is worth its coding many times over, and takes an express lane.
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	// storedAfter is the wait for a core after which a parcel may go as stored.
+	storedAfter               = time.Second
+	storedLanes, expressLanes = 16, 8
+	// storedPieceBytes is about what a batch of maxBatchBytes comes to.
+	storedPieceBytes = 64 << 10
+	// A small query's parcels may use the express lane, up to this many entries each.
+	smallParcel = 8192
+	// So may any that takes less than a millisecond.
+	tinyParcel = 64
+)
+
+// packers bounds the parcels that are being packed. Each channel has an element for each.
+type packers struct{ columns, express, stored chan struct{} }
+
+func newPackers() packers {
+	return packers{make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, expressLanes), make(chan struct{}, storedLanes)}
+}
+
+// packHeld starts to pack a parcel, or returns nil if the store lacks any of it.
+func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.Selector) *parcel {
+	entries, whole, _ := fetch.Whole(ctx, x.Store, []prolly.Subtree{req.Label.Segment}, sel, math.MaxUint64)
+	if !whole {
+		return nil // whatever failed, a plain walk will meet it again and report it
+	}
+	return x.parcels.open(req.Label.key(), true, func(ctx context.Context, p *parcel) error {
+		k := packing{x.Store, req.Label.Segment, sel, p}
+		defer heartbeatUntilDone(p)()
+		return k.inTurn(ctx, x.packers, entries <= tinyParcel || req.Small && entries <= smallParcel)
+	})
+}
+
+func heartbeatUntilDone(p *parcel) (done func()) {
+	ticker, stop := time.NewTicker(heartbeatInterval), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				p.heartbeat()
+			case <-stop:
+				return
+			}
+		}
+	}()
+	return func() { close(stop) }
+}
+
+// A packing fills one parcel from the store.
+type packing struct {
+	store   *chunk.Store
+	segment prolly.Subtree
+	sel     prolly.Selector
+	*parcel
+}
+
+func (k packing) inTurn(ctx context.Context, lanes packers, small bool) error {
+	var stored, express chan struct{} // nil while the parcel may not use them
+	if small {
+		express = lanes.express
+	}
+	for late := time.After(storedAfter); ; {
+		select {
+		case lanes.columns <- struct{}{}:
+			defer func() { <-lanes.columns }()
+			return k.inColumns(ctx)
+		case <-late:
+			stored = lanes.stored
+		case <-k.popular:
+			express, late, stored = lanes.express, nil, nil
+		case express <- struct{}{}:
+			defer func() { <-lanes.express }()
+			return k.inColumns(ctx)
+		case stored <- struct{}{}:
+			if k.storedIsNearlyAsSmall(ctx) {
+				defer func() { <-lanes.stored }()
+				return k.asStored(ctx)
+			}
+			<-stored
+			stored = nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// walk passes read each node in turn. It must return the node, unless that is a leaf.
+func (k packing) walk(ctx context.Context, read func(prolly.Subtree) (chunk.Chunk, error)) error {
+	_, err := traverse([]prolly.Subtree{k.segment}, k.sel, fetch.Leaves, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
+		if ctx.Err() != nil {
+			return chunk.Chunk{}, false, context.Cause(ctx)
+		}
+		c, err := read(s)
+		return c, true, err
+	})
+	return err
+}
+
+func (k packing) inColumns(ctx context.Context) error {
+	var encoder nodebatch.Encoder
+	var nodes [][]byte
+	size, limit := 0, firstBatchBytes
+	flush := func() error {
+		if len(nodes) == 0 {
+			return nil
+		}
+		piece := append([]byte{pieceColumns}, encoder.Encode(nodes)...)
+		nodes, size, limit = nodes[:0], 0, min(2*limit, maxBatchBytes)
+		return k.add(piece)
+	}
+	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
+		c, err := chunk.GetOne(ctx, k.store, s.Hash)
+		if err != nil {
+			return c, err
+		}
+		if nodes, size = append(nodes, c.Data), size+len(c.Data)+len(c.Hash); size >= limit {
+			err = flush()
+		}
+		return c, err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (k packing) asStored(ctx context.Context) error {
+	piece := bytes.NewBuffer([]byte{pieceStored})
+	flush := func() error {
+		if piece.Len() == 1 {
+			return nil
+		}
+		err := k.add(bytes.Clone(piece.Bytes()))
+		if piece.Truncate(1); err != nil {
+			return err
+		}
+		return k.await(ctx, func() bool { return k.sent >= len(k.pieces)-1 })
+	}
+	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
+		body, c, err := k.storedForm(s)
+		if err != nil {
+			return c, err
+		}
+		if _ = sendFrame(piece, body); piece.Len() >= storedPieceBytes { // a buffer takes everything
+			err = flush()
+		}
+		return c, err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// storedForm returns a node's self-contained frame. It leaves a leaf that is stored whole unread.
+func (k packing) storedForm(s prolly.Subtree) ([]byte, chunk.Chunk, error) {
+	if s.Kind == prolly.Leaf {
+		if frames, err := k.store.Stored(s.Hash); err == nil && len(frames) == 1 && frames[0].Hash == s.Hash {
+			return frames[0].Body, chunk.Chunk{}, nil
+		}
+	}
+	frame, c, err := k.store.Frame(s.Hash)
+	return frame.Body, c, err
+}
+
+var errSampled = errors.New("the sample is large enough")
+
+// storedIsNearlyAsSmall compares the two forms on the parcel's second batch of
+// leaves, as the first mostly teaches the model. Small and repetitive records
+// take many times more as stored, which no boat should pay for.
+func (k packing) storedIsNearlyAsSmall(ctx context.Context) (nearly bool) {
+	const mostRatio = 2
+	var encoder nodebatch.Encoder
+	var leaves [][]byte
+	size, stored, taught := 0, 0, false
+	_ = k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) { // the packing will meet any failure again
+		frame, c, err := k.store.Frame(s.Hash)
+		if err != nil || s.Kind != prolly.Leaf {
+			return c, err
+		}
+		if leaves, size, stored = append(leaves, c.Data), size+len(c.Data), stored+len(frame.Body); size < firstBatchBytes {
+			return c, nil
+		}
+		if coded := len(encoder.Encode(leaves)); taught {
+			nearly = stored <= mostRatio*coded
+			return c, errSampled
+		}
+		leaves, size, stored, taught = nil, 0, 0, true
+		return c, nil
+	})
+	return nearly
+}

@@ -1,0 +1,319 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/nodebatch"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+func sent(x *Exchange) int64 {
+	n, _ := x.Node.Traffic()
+	return n
+}
+
+func TestACrowdIsServedByATreeAndEachStationAsksOnce(t *testing.T) {
+	const entries, valueBytes = 200, 1000
+	sh := newShore(t, 3+2*fanOut, 1, entries, valueBytes)
+	var boats []*Exchange
+	for _, station := range sh.strangers() {
+		boats = append(boats, sh.boatAt(station))
+	}
+	boats = append(boats, sh.boatAt(sh.strangers()[0]), sh.boatAt(sh.strangers()[1]))
+	var wg sync.WaitGroup
+	for _, boat := range boats {
+		wg.Go(func() { sh.query(boat) })
+	}
+	wg.Wait()
+	packer := sh.packer()
+	if copies := sent(packer) / (entries * valueBytes); copies != fanOut {
+		t.Errorf("the custodian sent %d copies", copies)
+	}
+	if asked, relayed := sh.served([]*Exchange{packer}, parcelMethod), sh.served(sh.strangers(), parcelMethod); asked != 2*fanOut || relayed != fanOut || sh.plainWalks() > 0 {
+		t.Errorf("the custodian was asked %d times, and relays %d; there were %d plain walks", asked, relayed, sh.plainWalks())
+	}
+}
+
+// referTo has the packer refer each station that doesn't insist, as relayFor says.
+func (sh *shore) referTo(relayFor func(asker member.ID) member.ID) {
+	packer := sh.packer()
+	packer.Node.Handle(parcelMethod, func(ctx context.Context, s *link.Stream) error {
+		var req parcelRequest
+		if err := s.Recv(&req); err != nil {
+			return err
+		}
+		if !req.Insist {
+			return s.Queue(referral{To: new(relayFor(s.Peer().ID))})
+		}
+		p := packer.packHeld(ctx, req, nil)
+		defer p.release()
+		_ = s.Send(referral{})
+		return p.read(ctx, func(piece []byte) error { return sendPiece(s, piece) })
+	})
+}
+
+// piecesOf returns the first segment's parcel.
+func (sh *shore) piecesOf() (pieces [][]byte) {
+	p := sh.packer().packHeld(patient, parcelRequest{Label: label{sh.segments[0], documents}}, nil)
+	defer p.release()
+	_ = p.read(patient, func(piece []byte) error {
+		if piece[0] != pieceHeartbeat {
+			pieces = append(pieces, slices.Clone(piece))
+		}
+		return nil
+	})
+	return pieces
+}
+
+func TestABadRelayCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		alter       func(pieces [][]byte) [][]byte
+		dies, hangs bool
+	}{
+		"dies at once":   {alter: func([][]byte) [][]byte { return nil }, dies: true},
+		"dies half way":  {alter: func(p [][]byte) [][]byte { return p[:1] }, dies: true},
+		"hangs at once":  {alter: func([][]byte) [][]byte { return nil }, hangs: true},
+		"hangs half way": {alter: func(p [][]byte) [][]byte { return p[:1] }, hangs: true},
+		"flips a bit":    {alter: func(p [][]byte) [][]byte { p[1][len(p[1])/2] ^= 1; return p }},
+		"ends early":     {alter: func(p [][]byte) [][]byte { return [][]byte{p[0], {endWhole}} }},
+		"repeats itself": {alter: func(p [][]byte) [][]byte { return slices.Insert(p, 1, p[0]) }},
+		"says too large": {alter: func([][]byte) [][]byte { return [][]byte{{endTooLarge}} }},
+		"says crowded":   {alter: func([][]byte) [][]byte { return [][]byte{{endCrowded}} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sh := newShore(t, 5, 1, 150, 1000)
+			station, relay, pieces := sh.strangers()[0], sh.strangers()[1], c.alter(sh.piecesOf())
+			var asked atomic.Bool
+			relay.Node.Handle(parcelMethod, func(ctx context.Context, s *link.Stream) error {
+				asked.Store(true)
+				_ = s.Send(referral{})
+				for _, piece := range pieces {
+					_ = sendPiece(s, piece)
+				}
+				if c.dies {
+					go relay.Node.Close()
+				}
+				if c.dies || c.hangs {
+					<-ctx.Done()
+				}
+				return nil
+			})
+			sh.referTo(func(member.ID) member.ID { return relay.Self.ID() })
+			if sh.query(sh.boatAt(station)); !asked.Load() {
+				t.Error("the relay was never asked")
+			}
+		})
+	}
+}
+
+func TestACircleOfReferralsIsBroken(t *testing.T) {
+	sh := newShore(t, 5, 1, 50, 100)
+	a, b := sh.strangers()[0], sh.strangers()[1]
+	var bothAsked sync.WaitGroup
+	bothAsked.Add(2)
+	var asks atomic.Int64
+	sh.referTo(func(asker member.ID) member.ID {
+		if asks.Add(1) <= 2 {
+			bothAsked.Done()
+			bothAsked.Wait()
+		}
+		if asker == a.Self.ID() {
+			return b.Self.ID()
+		}
+		return a.Self.ID()
+	})
+	var wg sync.WaitGroup
+	for _, boat := range []*Exchange{sh.boatAt(a), sh.boatAt(b)} {
+		wg.Go(func() { sh.query(boat) })
+	}
+	if wg.Wait(); sh.served(sh.strangers(), parcelMethod) < 2 || sh.plainWalks() > 0 {
+		t.Errorf("relays were asked %d times; there were %d plain walks", sh.served(sh.strangers(), parcelMethod), sh.plainWalks())
+	}
+}
+
+// occupy takes every place in a lane, and returns a function that frees them.
+func occupy(lane chan struct{}) (free func()) {
+	for range cap(lane) {
+		lane <- struct{}{}
+	}
+	return func() {
+		for range cap(lane) {
+			<-lane
+		}
+	}
+}
+
+func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
+	sh := newShore(t, 4, 1, smallParcel+1, 1)
+	packer := sh.packer()
+	occupy(packer.packers.stored)
+	free := occupy(packer.packers.columns)
+	go func() {
+		_ = op.Sleep(patient, gatherStall+2*heartbeatInterval)
+		free()
+	}()
+	sh.query(sh.boatAt(sh.strangers()[0]))
+	if n := sh.served(sh.stations, parcelMethod, deliverMethod, walkMethod, bulkWalkMethod); n != 2 {
+		t.Errorf("it took %d requests", n)
+	}
+}
+
+func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
+	sh := newShore(t, 4, manySegments, 4*tinyParcel, 1000)
+	for _, x := range sh.stations {
+		occupy(x.packers.columns)
+	}
+	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() > 0 {
+		t.Errorf("there were %d plain walks", sh.plainWalks())
+	}
+}
+
+func TestAParcelThatSeveralWantGoesExpress(t *testing.T) {
+	sh := newShore(t, 5, 1, smallParcel+1, 1)
+	occupy(sh.packer().packers.stored)
+	occupy(sh.packer().packers.columns)
+	var wg sync.WaitGroup
+	for _, boat := range []*Exchange{sh.boatAt(sh.strangers()[0]), sh.boatAt(sh.strangers()[1])} {
+		wg.Go(func() { sh.query(boat) })
+	}
+	if wg.Wait(); sh.served(sh.stations, parcelMethod) != 2 {
+		t.Errorf("it took %d requests", sh.served(sh.stations, parcelMethod))
+	}
+}
+
+func TestASegmentTooLargeForAParcelIsFinishedByAWalk(t *testing.T) {
+	const valueBytes = 30 << 10
+	sh := newShore(t, 1, 1, maxParcelBytes*9/8/valueBytes, valueBytes)
+	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() == 0 || sent(sh.stations[0]) > maxParcelBytes*5/4 {
+		t.Errorf("%d plain walks, and %d bytes", sh.plainWalks(), sent(sh.stations[0]))
+	}
+}
+
+func TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes(t *testing.T) {
+	const entries, valueBytes = 50, 400
+	sh := newShore(t, 5, 2*manySegments, entries, valueBytes)
+	station := sh.stations[0]
+	station.traffic.novel = mostRelayed
+	sh.stations[1].Node.Close() // a custodian that the boat can't reach
+	fetchedAshore := func() int64 {
+		before := station.Node.Requests()
+		sh.query(sh.boatAt(station))
+		return station.Node.Requests() - before
+	}
+	lacked := len(slices.DeleteFunc(slices.Clone(sh.segments), func(s prolly.Subtree) bool { return station.Store.Has(s.Hash) }))
+	if first, second, third := fetchedAshore(), fetchedAshore(), fetchedAshore(); first != 0 || second != int64(lacked) || third != 0 {
+		t.Errorf("for %d segments that it lacks, the station made %d, %d and %d requests", lacked, first, second, third)
+	}
+}
+
+func TestACrowdedStationSendsBoatsOnUnlessAllAre(t *testing.T) {
+	sh := newShore(t, 2, manySegments, 50, 400)
+	crowded, other := sh.stations[0], sh.stations[1]
+	crowded.traffic.all = mostDeliveries
+	if sh.query(sh.boatAt(crowded)); sent(crowded) > sent(other)/4 {
+		t.Errorf("the crowded station sent %d bytes, and the other %d", sent(crowded), sent(other))
+	}
+	eventually(t, "the other station was idle", func() bool {
+		other.traffic.mu.Lock()
+		defer other.traffic.mu.Unlock()
+		idle := other.traffic.all == 0
+		if idle {
+			other.traffic.all = mostDeliveries
+		}
+		return idle
+	})
+	if sh.query(sh.boatAt(crowded)); sh.plainWalks() > 0 {
+		t.Errorf("there were %d plain walks", sh.plainWalks())
+	}
+}
+
+func TestAnEstimateCountsInASampleOfManySegments(t *testing.T) {
+	segments := make([]prolly.Subtree, 1000)
+	for i := range segments {
+		segments[i].Count = uint64(1000 + 10*i)
+	}
+	sample := sampleOf(segments)
+	if mean, whole := entriesIn(sample)/uint64(len(sample)), entriesIn(segments)/1000; len(sample) > 32 || mean < whole*99/100 || mean > whole*101/100 {
+		t.Errorf("a sample of %d has a mean of %d entries, against %d", len(sample), mean, whole)
+	}
+}
+
+func TestBoatsThatWantTheSameLeavesShareOneGather(t *testing.T) {
+	sh := newShore(t, 4, 1, 200, 10)
+	station, packer := sh.strangers()[0], sh.station(sh.rosters.Roster().Custodians(sh.segments[0].Anchor)[0])
+	const boats = 3
+	packer.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
+		_ = op.Sleep(ctx, custodianStall/2) // while the other boats' requests arrive
+		return packer.serveWalk(ctx, s)
+	})
+	var asking []*Exchange
+	for range boats {
+		asking = append(asking, sh.boatAt(station))
+	}
+	var wg sync.WaitGroup
+	for _, boat := range asking {
+		wg.Go(func() {
+			if err := boat.reader().Ensure(patient, fetch.Chunks(sh.segments[0].Anchor, sh.segments[0].Hash)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if wg.Wait(); sh.served([]*Exchange{packer}, walkMethod) != 1 {
+		t.Errorf("the custodian was asked %d times", sh.served([]*Exchange{packer}, walkMethod))
+	}
+}
+
+func TestTheShelfIsBounded(t *testing.T) {
+	var sh parcelCache
+	piece := make([]byte, maxParcelBytes)
+	open := func(n int) (p *parcel, end byte) {
+		p = sh.open(chunk.Hash{byte(n)}, true, func(_ context.Context, p *parcel) error { return p.add(piece) })
+		_ = p.read(patient, func(piece []byte) error { end = piece[0]; return nil })
+		return p, end
+	}
+	var held []*parcel
+	for n := range maxParcelCacheBytes/maxParcelBytes + 1 {
+		p, end := open(n)
+		if held = append(held, p); (end == endWhole) != (n < maxParcelCacheBytes/maxParcelBytes) {
+			t.Errorf("parcel %d ended with %d", n, end)
+		}
+	}
+	for _, p := range held {
+		p.release()
+	}
+	if _, end := open(255); end != endWhole || sh.bytes > parcelCacheBytes {
+		t.Errorf("with room, a parcel ended with %d, and the shelf has %d bytes", end, sh.bytes)
+	}
+}
+
+// Whatever a parcel holds, a boat keeps only the segment's nodes, and knows whether it has them all.
+func FuzzParcel(f *testing.F) {
+	a, b := sampleLeaf("da"), sampleLeaf("db")
+	root := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("da"), Hash: a.Hash, Count: 1}, {Key: []byte("db"), Hash: b.Hash, Count: 1}})
+	columns := framed(append([]byte{pieceColumns}, new(nodebatch.Encoder).Encode([][]byte{root.Data, a.Data})...))
+	stored := framed(append([]byte{pieceStored}, framed(chunk.Raw(b).Body)...))
+	f.Add(slices.Concat(columns, framed([]byte{pieceHeartbeat}), stored, framed([]byte{endWhole})))
+	f.Add(slices.Concat(columns, framed([]byte{endWhole})))
+	f.Fuzz(func(t *testing.T, answer []byte) {
+		var kept []chunk.Hash
+		u := unpacker{in: bytes.NewReader(answer), heardHeartbeat: func() {}}
+		end, _ := u.parcel(prolly.Subtree{Hash: root.Hash, Count: 2}, nil, func(_ chunk.Frame, c chunk.Chunk) error {
+			kept = append(kept, chunk.Sum(c.Data))
+			return nil
+		})
+		if all := []chunk.Hash{root.Hash, a.Hash, b.Hash}; !slices.Equal(kept, all[:len(kept)]) || end == endWhole && len(kept) < len(all) {
+			t.Errorf("kept %d nodes of a parcel that ended with %d", len(kept), end)
+		}
+	})
+}

@@ -1,0 +1,119 @@
+package exchange
+
+import (
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// The messages of a port call. Package boat has the caller, and package station the callee.
+//
+// The boat sends a Hello and, without waiting, a Piece for each chunk of each
+// run. The station sends Notices: first what it holds already, last the Result.
+var (
+	SyncMethod = link.Method{Name: "sync", Least: member.Reader, MaxConcurrent: 4, MaxBytes: 1 << 40}
+	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
+)
+
+// Hello opens a port call.
+type Hello struct {
+	Bases   []chunk.Hash // settled roots that the result must contain
+	Runs    []Listed     // in the order in which they follow
+	Carried []chunk.Hash `cbor:",omitempty"` // those of the runs that are not in its head
+	Edits   int64        // in those runs
+	Roster  chunk.Hash   // digest
+	// Casual says that, if there are no runs, any recent root will do.
+	Casual bool `cbor:",omitempty"`
+	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call,
+	// or has imports to check against what the shore held before them.
+	Prefetch bool `cbor:",omitempty"`
+	// Stations is how many stations the boat's roster has ever listed. It asks for the station's roster in the first Notice, if that differs. Since protocol 3.
+	Stations int `cbor:",omitempty"`
+}
+
+// Listed names a run, and its last commit.
+type Listed struct {
+	_    struct{} `cbor:",toarray"`
+	Hash chunk.Hash
+	Tip  history.Tip
+}
+
+// A Piece is a run's chunk, or one of its blocks, which follow it in order.
+type Piece struct {
+	Data    []byte `cbor:"1,keyasint,omitempty"` // empty if the station holds it
+	Settled bool   `cbor:"2,keyasint,omitempty"` // stands for a whole run that the station says is settled
+}
+
+// A Notice is something that the station has to say.
+type Notice struct {
+	Held       *Held         `cbor:"1,keyasint,omitempty"`
+	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log that the boat lacks
+	HandedOver bool          `cbor:"3,keyasint,omitempty"` // the runs are on two stations
+	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
+	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what
+	Result     *Result       `cbor:"6,keyasint,omitempty"`
+	Padding    []byte        `cbor:"7,keyasint,omitempty"`  // opens the downlink for the query to come
+	Place      int           `cbor:"8,keyasint,omitempty"`  // in the shore's queue, from 1, while the call waits its turn
+	Head       *history.Root `cbor:"9,keyasint,omitempty"`  // the station's, for a boat that prefetches
+	Roster     []byte        `cbor:"10,keyasint,omitempty"` // under which the station begins the call
+	// From protocol 3 on:
+	Steps int64 `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
+	Lost  bool  `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
+	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
+	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
+}
+
+// Held is what need not be sent.
+type Held struct {
+	Chunks  []chunk.Hash
+	Settled []chunk.Hash // runs
+}
+
+// Result ends a port call, or answers a join.
+type Result struct {
+	Root        history.Root
+	Voucher     *Attestation `cbor:",omitempty"` // for the root
+	Fresh       bool         `cbor:",omitempty"`
+	Conflicts   int64        `cbor:",omitempty"`
+	ConflictIDs []string     `cbor:",omitempty"`
+	Refused     []Refusal    `cbor:",omitempty"`
+	Roster      []byte       `cbor:",omitempty"` // if the boat's differs
+	// Deferred lists writers with carried commits that were not taken over,
+	// as what they build on is not to be had. The boat carries them on.
+	Deferred []record.Writer `cbor:",omitempty"`
+	// Proof answers the join of a boat or reader, from protocol 5 on: see ProveJoin.
+	Proof []byte `cbor:",omitempty"`
+}
+
+// LeftOut returns the writers that are refused or deferred.
+func (r Result) LeftOut() map[record.Writer]bool {
+	left := map[record.Writer]bool{}
+	for _, refusal := range r.Refused {
+		left[refusal.Writer] = true
+	}
+	for _, w := range r.Deferred {
+		left[w] = true
+	}
+	return left
+}
+
+// A Refusal says why a writer's commits will never settle.
+type Refusal struct {
+	Writer record.Writer
+	Reason string
+}
+
+// Author returns the member who signed a run, if that is one who may write.
+func Author(atlas member.ID, run *history.Run) (member.Member, error) {
+	author, err := member.Verify(atlas, run.Credential)
+	if err != nil || author.ID != run.Author || author.Role < member.Boat {
+		return author, op.BadInput("the commits of writer %s are not signed by a boat or station of this atlas", run.Writer())
+	}
+	if history.Recomputes(run.Writer()) && author.Role != member.Station {
+		return author, op.BadInput("writer %s asks for the root to be recomputed, which only a station may", run.Writer())
+	}
+	return author, nil
+}

@@ -1,0 +1,190 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+)
+
+// Everyone who wants a parcel asks the same custodian. That serves the first few
+// stations of a crowd itself, and refers each later one to an earlier one, which
+// passes the pieces on as they come. So a crowd forms a tree, and a lone query
+// has no further hop.
+//
+// Only a packer makes heartbeats; relays pass them on. So a station that waits for a
+// dead relay, or in a circle of them, hears nothing, and goes back to insist.
+
+var parcelMethod = link.Method{Name: "parcel", Least: member.Reader, MaxConcurrent: 256, MaxBytes: 1 << 20, Bulk: true}
+
+const (
+	fanOut = 4
+	// mostTakers is the size of crowd from which boats must go through their stations.
+	mostTakers = 16
+
+	// A source that sends neither pieces nor heartbeats for parcelStall is passed over.
+	// Those further down the tree wait longer, so that only the highest goes back.
+	// The longest wait must be less than a boat's gatherStall.
+	parcelStall  = 3500 * time.Millisecond
+	stallPerStep = 400 * time.Millisecond
+	maxSteps     = 5
+	// heartbeatTimeout is how long heartbeats are believed with nothing else arriving.
+	heartbeatTimeout = 20 * time.Second
+)
+
+type parcelRequest struct {
+	Label    label `cbor:"1,keyasint"`
+	Small    bool  `cbor:"2,keyasint,omitempty"` // it is for a query of few segments
+	Referred bool  `cbor:"3,keyasint,omitempty"` // to the station asked, which may still be getting it
+	Insist   bool  `cbor:"4,keyasint,omitempty"` // a referral has failed
+}
+
+// A referral starts the answer to a parcelRequest. Unless it names a station, the pieces follow.
+type referral struct {
+	To    *member.ID `cbor:"1,keyasint,omitempty"`
+	Steps uint8      `cbor:"2,keyasint,omitempty"` // from the packer to that station
+}
+
+func (x *Exchange) serveParcel(ctx context.Context, s *link.Stream) error {
+	var req parcelRequest
+	if err := s.Recv(&req); err != nil {
+		return err
+	}
+	sel, err := req.Label.Select.Selector()
+	if err != nil {
+		return err
+	}
+	station := s.Peer().Role == member.Station
+	relaying := req.Referred && station
+	p := x.parcels.find(req.Label.key())
+	if p == nil && !relaying {
+		p = x.packHeld(ctx, req, sel)
+	}
+	if p != nil {
+		defer p.release()
+	}
+	if p == nil || !p.own && !relaying {
+		return op.Unreachable("it lacks segment %s", req.Label.Segment.Hash.Short())
+	}
+	if !relaying && !req.Insist {
+		ahead := p.enlist(s.Peer().ID)
+		if !station && len(ahead) >= mostTakers {
+			return op.Unreachable("too many want segment %s of it at once", req.Label.Segment.Hash.Short())
+		}
+		if r := x.refer(ahead); station && r.To != nil {
+			return s.Queue(r)
+		}
+	}
+	if err := s.Send(referral{}); err != nil {
+		return err
+	}
+	return p.read(ctx, func(piece []byte) error { return sendPiece(s, piece) })
+}
+
+// refer picks the relay for a station that asked after the given members.
+func (x *Exchange) refer(ahead []member.ID) (r referral) {
+	roster := x.Rosters.Roster()
+	ahead = slices.DeleteFunc(slices.Clone(ahead), func(id member.ID) bool {
+		_, station := roster.Station(id)
+		return !station
+	})
+	if len(ahead) < fanOut {
+		return r
+	}
+	r.To = &ahead[len(ahead)/fanOut-1]
+	for n := len(ahead); n >= fanOut; n = n/fanOut - 1 {
+		r.Steps++
+	}
+	return r
+}
+
+// packersOf lists the stations to ask for a parcel. Different selections of one
+// segment start at different custodians, unless it has just been built.
+func (x *Exchange) packersOf(l label) []member.ID {
+	ranked, key := x.Rosters.Roster().Rank(l.Segment.Anchor), l.key()
+	if n := min(len(ranked), member.Copies); n > 0 {
+		first := int(key[0]) % n
+		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders)])
+	}
+	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Down(id) })
+}
+
+// fetchParcel fills p from other stations. Once it has a piece from one, no other can go on from there.
+func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel) error {
+	err := op.Unreachable("no custodian is in reach")
+	begun := false
+	ask := func(id member.ID, req parcelRequest, steps uint8) (r referral) {
+		stall := parcelStall + time.Duration(min(steps, maxSteps))*stallPerStep
+		r, err = x.askParcel(ctx, id, req, stall, p.heartbeat, func(in *watch) error {
+			for {
+				piece, err := readPiece(in)
+				switch {
+				case err != nil:
+					return err
+				case piece[0] == pieceHeartbeat:
+					in.heardHeartbeat()
+					p.heartbeat()
+					continue
+				case isEnd(piece):
+					return endError(piece[0])
+				}
+				if err := p.add(piece); err != nil {
+					return err
+				}
+				begun = true
+				in.advanced()
+			}
+		})
+		return r
+	}
+	over := func() bool { return err == nil || begun || errors.Is(err, errTooLarge) || ctx.Err() != nil }
+	for i, id := range x.packersOf(req.Label) {
+		if i > 0 {
+			p.heartbeat()
+		}
+		if r := ask(id, req, 0); r.To != nil {
+			referred, insistent := req, req
+			referred.Referred, insistent.Insist = true, true
+			if ask(*r.To, referred, r.Steps); !over() {
+				p.heartbeat()
+				ask(id, insistent, 0)
+			}
+		}
+		if over() {
+			break
+		}
+	}
+	return err
+}
+
+func endError(end byte) error {
+	switch end {
+	case endWhole:
+		return nil
+	case endTooLarge:
+		return errTooLarge
+	}
+	return op.Unreachable("its parcel broke off")
+}
+
+var errReferred = op.Unreachable("it referred to another station")
+
+// askParcel makes one request, and has receive read the pieces. A referral comes with errReferred.
+func (x *Exchange) askParcel(ctx context.Context, id member.ID, req parcelRequest, stall time.Duration, moving func(), receive func(*watch) error) (r referral, err error) {
+	err = x.watched(ctx, link.Target{ID: id}, parcelMethod, req, stall, func(in *watch) error {
+		in.moving = moving
+		var answer referral
+		if err := in.stream.Recv(&answer); err != nil {
+			return err
+		}
+		if r = answer; r.To != nil {
+			return errReferred
+		}
+		return receive(in)
+	})
+	return r, err
+}

@@ -1,0 +1,151 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
+)
+
+const (
+	// A connection that has been quiet for staleAfter may have died unseen.
+	staleAfter = 3 * time.Second
+
+	// Nearest tries one station, then firstWave, adds as many every waveInterval
+	// and one for each failure, and never tries more than widestRace at once. The head start
+	// spreads boats evenly, unless another station is nearer by half of it.
+	headStart    = 350 * time.Millisecond
+	firstWave    = 3
+	waveInterval = 700 * time.Millisecond
+	widestRace   = 12
+)
+
+// answerTime is how soon a live connection answers a ping.
+func (c *conn) answerTime() time.Duration { return c.rtt + c.rtt/4 + 50*time.Millisecond }
+
+// doubt checks a boat's quiet connection while the caller goes on to use it. It
+// pings, and dials too, but hangs up if the answer comes in time. Should the dial
+// win, adopt replaces the connection, and its unanswered requests are sent again.
+func (n *Node) doubt(c *conn) {
+	if n.self.Role() == member.Station || c.addr == "" || c.line.quiet() < staleAfter {
+		return
+	}
+	c.watch.probe()
+	ctx, cancel := context.WithCancel(n.ctx)
+	time.AfterFunc(c.answerTime(), func() {
+		if c.line.quiet() < staleAfter {
+			cancel()
+		}
+	})
+	go func() {
+		defer cancel()
+		n.dial(ctx, Target{c.peer.ID, c.addr}, false) // if this fails too, the watch ends c
+	}()
+}
+
+// overdue reports whether c has been quiet and has not answered in time.
+func (c *conn) overdue() bool {
+	return c.line.quiet() >= staleAfter && c.watch.waited() > c.answerTime()
+}
+
+// Nearest picks a station for a boat to talk to. It keeps to one that is
+// connected, at no round trip; otherwise it takes the first to answer of a few,
+// and tries more until ctx ends or all have failed. avoid may be nil.
+func (n *Node) Nearest(ctx context.Context, avoid func(member.ID) bool) (member.ID, error) {
+	if err := context.Cause(n.ctx); err != nil {
+		return member.ID{}, err
+	}
+	candidates := n.candidates(avoid)
+	c := n.firstConnected(candidates)
+	if c == nil {
+		var err error
+		if c, err = n.raceStations(ctx, candidates); err != nil {
+			return member.ID{}, err
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.inUse = c.peer.ID
+	return c.peer.ID, nil
+}
+
+// candidates lists the station last used, then the rest in this member's own
+// order of the stations, which spreads boats evenly. Aliases come just after the
+// first wave: they are known to work, but a whole fleet may have joined at one.
+func (n *Node) candidates(avoid func(member.ID) bool) []member.ID {
+	roster, self := n.rosters.Roster(), n.self.ID()
+	ranked := roster.Rank(self[:])
+	wave := min(firstWave, len(ranked))
+	n.mu.Lock()
+	all := append([]member.ID{n.inUse}, ranked[:wave]...)
+	for id := range n.aliases {
+		all = append(all, id)
+	}
+	n.mu.Unlock()
+	seen := map[member.ID]bool{{}: true, self: true}
+	return slices.DeleteFunc(append(all, ranked[wave:]...), func(id member.ID) bool {
+		listed, _ := roster.Station(id)
+		skip := seen[id] || listed.Retired || avoid != nil && avoid(id)
+		seen[id] = true
+		return skip
+	})
+}
+
+func (n *Node) firstConnected(candidates []member.ID) *conn {
+	for _, id := range candidates {
+		if c := n.pooled(Target{ID: id}, false); c != nil && c.peer.Role == member.Station && !c.overdue() {
+			n.doubt(c)
+			return c
+		}
+	}
+	return nil
+}
+
+func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn, error) {
+	race, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialResult, len(candidates))
+	widen := time.NewTicker(headStart)
+	defer widen.Stop()
+	err := op.Unreachable("there is none to try; join one, or give its address")
+	unrefused := len(candidates) // for their version
+	for width, running := 1, 0; running > 0 || len(candidates) > 0; {
+		for ; running < width && len(candidates) > 0; running++ {
+			go func(id member.ID) { results <- n.dialStation(race, id) }(candidates[0])
+			candidates = candidates[1:]
+		}
+		select {
+		case r := <-results:
+			if r.err == nil {
+				return r.conn, nil
+			}
+			if running--; isMismatch(r.err) {
+				unrefused, err = unrefused-1, r.err
+			} else if !isMismatch(err) {
+				err = r.err
+			}
+		case <-widen.C:
+			width = min(width/firstWave*firstWave+firstWave, widestRace)
+			widen.Reset(waveInterval)
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+	if unrefused == 0 && isMismatch(err) {
+		return nil, denial{fmt.Errorf("no station has a version that this peer can work with: %v", err)}
+	}
+	return nil, op.Unreachable("no station is in reach: %v", err)
+}
+
+func (n *Node) dialStation(ctx context.Context, id member.ID) dialResult {
+	c, err := n.dial(ctx, Target{ID: id}, false)
+	if err == nil && c.peer.Role != member.Station {
+		err = op.Unreachable("peer %s is a %s", id, c.peer.Role)
+	}
+	return dialResult{c, err}
+}

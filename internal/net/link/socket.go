@@ -1,0 +1,266 @@
+package link
+
+import (
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// What waits unsent in a socket is ahead of every new request on that
+// connection, so it is held to about unsentTime at the connection's rate: long
+// enough to keep the link busy while a loaded process waits for its turn.
+const (
+	unsentTime  = 50 * time.Millisecond
+	leastUnsent = 32 << 10
+	mostUnsent  = 1 << 20
+)
+
+// A line is a byte stream that counts what crosses it.
+type meteredConn struct {
+	net.Conn
+	tcp   *net.TCPConn // nil unless Conn is one
+	total *traffic     // nil unless Conn is a socket
+	traffic
+	unsent int // the limit that pace last set
+	born   time.Time
+	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
+
+	shakingHands bool // the other end may still be a stranger
+
+	writing sync.Mutex
+	records *[]byte                // nil, or where writes go instead: see gathered
+	bursts  atomic.Pointer[bursts] // nil unless it joins two stations
+}
+
+func newLine(c net.Conn) *meteredConn { return &meteredConn{Conn: c, born: time.Now()} }
+
+func (l *meteredConn) Read(p []byte) (int, error) {
+	if l.shakingHands && l.received.Load() > maxHandshake {
+		return 0, errLongHandshake
+	}
+	n, err := l.Conn.Read(p)
+	if n > 0 {
+		if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {
+			return 0, errReplaced
+		}
+		l.received.Add(int64(n))
+		if l.total != nil {
+			l.total.received.Add(int64(n))
+		}
+	}
+	return n, err
+}
+
+func (l *meteredConn) Write(p []byte) (int, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.records != nil {
+		*l.records = append(*l.records, p...)
+		return len(p), nil
+	}
+	return l.write(p)
+}
+
+func (l *meteredConn) write(p []byte) (int, error) {
+	if b := l.bursts.Load(); b != nil && len(p) >= burstBytes {
+		b.write()
+	}
+	n, err := l.Conn.Write(p)
+	l.sent.Add(int64(n))
+	if l.total != nil {
+		l.total.sent.Add(int64(n))
+	}
+	return n, err
+}
+
+// gathered makes one write on a line of all the TLS records of one Write. Each would be a system
+// call and a packet of its own, and a full frame is nine bytes too long for one record.
+type gathered struct {
+	secure  io.Writer
+	line    *meteredConn
+	buffers *sync.Pool
+}
+
+func (g gathered) Write(p []byte) (int, error) {
+	l, records := g.line, g.buffers.Get().(*[]byte)
+	l.writing.Lock()
+	l.records = records
+	l.writing.Unlock()
+	n, err := g.secure.Write(p)
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.records = nil; err == nil {
+		_, err = l.write(*records)
+	}
+	*records = (*records)[:0]
+	g.buffers.Put(records)
+	return n, err
+}
+
+// quiet is how long nothing has been received.
+func (l *meteredConn) quiet() time.Duration {
+	return time.Since(l.born) - time.Duration(l.heard.Load())
+}
+
+// abandoned is what a line has for heard once it takes no more bytes.
+const abandoned = math.MinInt64 / 2
+
+// abandonIfStale gives up a line that has been quiet for staleAfter, and reports whether it did. No byte is received
+// after that, however soon it comes: it would keep the unanswered requests from being sent again on another line.
+func (l *meteredConn) abandonIfStale() bool {
+	last := l.heard.Load()
+	return l.quiet() >= staleAfter && l.heard.CompareAndSwap(last, abandoned)
+}
+
+// A tuner sets a node's socket options.
+type tuner struct {
+	log     *slog.Logger
+	noBBR   sync.Once
+	measure sync.Once
+	sndbuf  int // what to ask for; 0 leaves it to the system
+}
+
+// newSocket tunes a new connection and starts counting its traffic.
+func (n *Node) newSocket(c net.Conn) *meteredConn {
+	l := newLine(c)
+	l.total = &n.traffic
+	if tcp, ok := c.(*net.TCPConn); ok {
+		l.tcp, l.unsent = tcp, leastUnsent
+		n.tuner.tune(tcp)
+	}
+	return l
+}
+
+// tune ignores most errors: each option only makes a working socket better.
+func (t *tuner) tune(c *net.TCPConn) {
+	// Keep-alives only free what vanished peers leave behind. They are patient,
+	// as an idle connection that outlives an outage saves two round trips.
+	c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: time.Minute, Count: 9})
+	setUnsentLimit(c, leastUnsent)
+	t.measure.Do(func() { t.sndbuf = betterSendBuffer() })
+	if t.sndbuf > 0 {
+		c.SetWriteBuffer(t.sndbuf)
+	}
+	if err := useBBR(c); err != nil {
+		t.noBBR.Do(func() {
+			t.log.Warn("BBR congestion control is not available, so links that lose packets will be slow", "reason", err)
+		})
+	}
+}
+
+// pace fits the limit on unsent bytes to what was sent in the last tick. TCP's
+// own idea of the rate would be that of the first hop, if a proxy ends it there.
+func (l *meteredConn) pace(sent int64) {
+	if limit := int(min(max(sent/int64(tick/unsentTime), leastUnsent), mostUnsent)); limit != l.unsent {
+		l.unsent = limit
+		setUnsentLimit(l.tcp, limit)
+	}
+}
+
+// A startupCheck gives BBR a second opinion on a boat's link.
+//
+// BBR doubles its rate until three round trips bring no gain, and from then on
+// adds a quarter every eight. A few unlucky losses look like no gain, and leave
+// a download at a tenth of the link's rate for ten seconds. So a start-up is
+// believed only if it overflowed a queue, or if another one finds no more.
+type startupCheck struct{ last cruise }
+
+type cruise struct {
+	rate          uint64 // BBR's estimate, in bytes a second
+	sent, resent  uint64 // bytes so far
+	rtt, leastRTT time.Duration
+}
+
+func (s *startupCheck) review(c *net.TCPConn) {
+	if now, ok := cruising(c); ok && s.doubts(now) {
+		restartBBR(c)
+	}
+}
+
+func (s *startupCheck) doubts(now cruise) bool {
+	last := s.last
+	if now.rate <= last.rate+last.rate/5 {
+		return false
+	}
+	s.last = now
+	return !now.overflowedSince(last)
+}
+
+// A headroomCheck does the same between stations, where what a connection can
+// have changes by the second. In one stage of an epoch it shares the link with a
+// hundred others, and in the next with two; BBR would take a minute to find out.
+// So data that waits, on a path that shows neither a queue nor overflow, gets a new start-up.
+type headroomCheck struct {
+	since time.Time // data has been waiting, with BBR cruising
+	then  cruise
+}
+
+// headroomTrips is how many round trips a path must have been calm for.
+const headroomTrips = 3
+
+func (h *headroomCheck) review(c *net.TCPConn) {
+	if now, ok := cruising(c); !ok {
+		h.since = time.Time{}
+	} else if h.finds(now, time.Now()) {
+		restartBBR(c)
+	}
+}
+
+func (h *headroomCheck) finds(now cruise, at time.Time) bool {
+	queued := now.rtt > now.leastRTT+now.leastRTT/4+10*time.Millisecond
+	if h.since.IsZero() || queued {
+		h.since, h.then = at, now
+	}
+	if at.Sub(h.since) < max(headroomTrips*now.leastRTT, 2*tick) {
+		return false
+	}
+	h.since = time.Time{}
+	return !now.overflowedSince(h.then)
+}
+
+// overflowedSince reports more loss than a long link has of itself.
+func (now cruise) overflowedSince(then cruise) bool {
+	return now.resent-then.resent > (now.sent-then.sent)/25
+}
+
+// Stations send to each other in bursts, with pings between. BBR remembers a rate for ten round trips, so
+// after a pause it goes by the first small sample: a connection that had 50 Mbit/s is paced at 0.1, and gains
+// a quarter every eight round trips. One such connection in hundreds holds up a whole stage of an epoch.
+// In its start-up BBR lowers neither rate nor window. So a start-up is begun when a burst has ended, which keeps
+// its window for the next, and again when that begins, which puts off BBR's pause to measure the round trip.
+type bursts struct {
+	restart func() (drained bool)
+	under   atomic.Bool // way
+	ended   *time.Timer
+}
+
+const (
+	burstBytes = 4 << 10
+	burstGap   = 500 * time.Millisecond
+)
+
+func newBursts(restart func() (drained bool)) *bursts {
+	b := &bursts{restart: restart}
+	b.ended = time.AfterFunc(math.MaxInt64, b.end)
+	b.ended.Stop()
+	return b
+}
+
+func (b *bursts) write() {
+	if !b.under.Swap(true) {
+		b.restart()
+	}
+	b.ended.Reset(burstGap)
+}
+
+func (b *bursts) end() {
+	if b.restart() {
+		b.under.Store(false)
+	} else {
+		b.ended.Reset(burstGap)
+	}
+}

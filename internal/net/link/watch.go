@@ -1,0 +1,185 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	"tidewater/internal/net/member"
+)
+
+const (
+	tick      = 250 * time.Millisecond
+	pingTicks = int(time.Second / tick)
+
+	// How long total silence may last, the second before the first ping included.
+	shoreTimeout = 4500 * time.Millisecond
+	seaTimeout   = 10 * time.Second
+
+	// parkedPing is how often a connection is checked whose only stream is
+	// Attend's. It also keeps a carrier's NAT mapping alive.
+	parkedPing = 25 * time.Second
+)
+
+// A watch notices that the other end of a connection is dead. It runs only
+// while streams are open or an answer is owed, so idle connections cost nothing.
+//
+// Any byte is a sign of life, so a slow connection that moves is never given up.
+// Silence is counted in ticks and not by the clock, so that a process which was
+// itself paused or starved doesn't blame its peers.
+type watch struct {
+	conn    *conn
+	timeout time.Duration
+
+	mu              sync.Mutex
+	streams, parked int
+	timer           *time.Timer
+	ticking         bool
+	asked           time.Time // an answer is owed since then,
+	mark            int64     // as long as the bytes received are still this many
+
+	received, sent int64  // as of the last tick
+	arrived        uint64 // by the kernel's count, as of the last silent tick
+	startup        startupCheck
+	headroom       headroomCheck
+	silent, mute   int // ticks with nothing received, and with nothing sent
+}
+
+// begin notes a new stream, and returns the function that notes its end.
+func (w *watch) begin(parked bool) (end func()) {
+	count := &w.streams
+	if parked {
+		count = &w.parked
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*count++
+	if w.conn.client != nil {
+		w.expect() // even if the caller gives up sooner than the watch would
+	}
+	w.start()
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		*count--
+	}
+}
+
+// probe asks for a sign of life now.
+func (w *watch) probe() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ping()
+	w.start()
+}
+
+// waited is how long an answer has been owed.
+func (w *watch) waited() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.owed() {
+		return 0
+	}
+	return time.Since(w.asked)
+}
+
+func (w *watch) owed() bool { return w.conn.line.received.Load() == w.mark }
+
+func (w *watch) expect() {
+	if received := w.conn.line.received.Load(); received != w.mark {
+		w.asked, w.mark = time.Now(), received
+	}
+}
+
+func (w *watch) ping() {
+	w.expect()
+	w.mute = 0
+	w.conn.out.ping()
+}
+
+func (w *watch) start() {
+	if w.ticking || w.conn.peer.ID == w.conn.node.self.ID() {
+		return
+	}
+	w.ticking, w.silent, w.mute = true, 0, 0
+	w.received, w.sent = w.conn.line.received.Load(), w.conn.line.sent.Load()
+	if w.timer == nil {
+		w.timer = time.AfterFunc(tick, w.wake)
+	} else {
+		w.timer.Reset(tick)
+	}
+}
+
+func (w *watch) wake() {
+	if w.conn.ctx.Err() == nil && !w.check() {
+		w.conn.fail(errSilent)
+	}
+}
+
+// check does what is due, and reports whether the peer may still be alive.
+func (w *watch) check() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.streams == 0 && !w.owed() {
+		w.rest()
+		return true
+	}
+	w.count()
+	if silence := time.Duration(w.silent) * tick; silence >= w.timeout && silence >= w.timeout+w.slack() {
+		return false
+	}
+	// A receiver that has nothing to say pings too: the sender's own pings may be
+	// stuck behind its data.
+	if w.silent > 0 && w.silent%pingTicks == 0 || w.mute >= pingTicks {
+		w.ping()
+	}
+	w.timer.Reset(tick)
+	return true
+}
+
+// slack is what two stations of a large fleet allow each other beyond the usual timeout.
+func (w *watch) slack() time.Duration {
+	if w.timeout != shoreTimeout {
+		return 0
+	}
+	return member.Slack(len(w.conn.node.rosters.Roster().Stations()))
+}
+
+func (w *watch) rest() {
+	w.ticking = false
+	if w.parked == 0 {
+		return
+	}
+	if wait := parkedPing - w.conn.line.quiet(); wait > 0 {
+		w.timer.Reset(wait)
+	} else {
+		w.ping()
+		w.start()
+	}
+}
+
+// count updates the measures of silence by one tick.
+func (w *watch) count() {
+	l := w.conn.line
+	received, sent := l.received.Load(), l.sent.Load()
+	w.silent, w.mute = w.silent+1, w.mute+1
+	if received != w.received {
+		w.silent = 0
+	} else if l.tcp != nil {
+		// HTTP/2 may not be reading, because it is waiting to write.
+		if arrived := bytesArrived(l.tcp); arrived != w.arrived {
+			w.arrived, w.silent = arrived, 1
+		}
+	}
+	if sent != w.sent {
+		w.mute = 0
+	}
+	if l.tcp != nil {
+		l.pace(sent - w.sent)
+		if w.timeout == seaTimeout && sent != w.sent {
+			w.startup.review(l.tcp)
+		} else if w.timeout == shoreTimeout && sent != w.sent {
+			w.headroom.review(l.tcp)
+		}
+	}
+	w.received, w.sent = received, sent
+}

@@ -1,0 +1,99 @@
+package chunk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/base/wire"
+)
+
+// recordLeaf has the bytes of a real leaf. Each record has one of a hundred names, and a random field.
+func recordLeaf(r *rand.Rand, name string) Chunk {
+	data := []byte{1}
+	for i := range 32 {
+		value := []byte{0}
+		for code, v := range []string{fmt.Sprintf("%02d%s", r.IntN(100), name), "the same in every row", fmt.Sprintf("%x", noise(r, 16))} {
+			value = append(binary.AppendUvarint(append(value, byte(code)), uint64(2*len(v))), v...)
+		}
+		data = wire.AppendBytes(append(data, 0, 1, byte(i)), value)
+	}
+	return New(data)
+}
+
+func bundled(r *rand.Rand) (frames []Frame) {
+	for range 20 {
+		leaf := recordLeaf(r, " is a fish's name")
+		frames = append(frames, Pack(leaf, Chunk{}), Pack(edited(r, leaf), leaf), Raw(New(noise(r, r.IntN(9)))))
+	}
+	return append(frames, Pack(testLeaf(r, 4), Chunk{}), Frame{Body: []byte{codecRows, 9}})
+}
+
+func TestABundleGivesBackItsFrames(t *testing.T) {
+	var b Bundle
+	var u Unbundler
+	for seed := range 2 {
+		want, size := bundled(seeded(uint64(seed))), 0
+		for _, f := range want {
+			b.Add(f)
+			size += len(f.Hash) + len(f.Body)
+		}
+		sealed := b.Seal()
+		if len(sealed) > size*2/3 {
+			t.Errorf("frames of %d bytes took %d", size, len(sealed))
+		}
+		err := u.Each(sealed, func(f Frame) error {
+			if f.Hash != want[0].Hash || f.Base != want[0].Base || !bytes.Equal(f.Body, want[0].Body) {
+				t.Fatalf("got %v, want %v", f, want[0])
+			}
+			want = want[1:]
+			return nil
+		})
+		if err != nil || len(want) > 0 || b.Seal() != nil {
+			t.Fatalf("%d frames are missing: %v", len(want), err)
+		}
+		if u.Each(sealed[:len(sealed)-1], func(Frame) error { return nil }) == nil {
+			t.Fatal("a bundle that was cut short passed")
+		}
+	}
+}
+
+func FuzzUnbundle(f *testing.F) {
+	var b Bundle
+	for _, frame := range bundled(seeded(1))[:3] {
+		b.Add(frame)
+	}
+	f.Add(slices.Clone(b.streams.Steps), slices.Clone(b.streams.Text), slices.Clone(b.streams.Noise))
+	f.Fuzz(func(t *testing.T, steps, text, noise []byte) {
+		var b Bundle
+		b.streams.Steps, b.streams.Text, b.streams.Noise = steps, text, noise
+		for _, sealed := range [][]byte{b.Seal(), text} {
+			_ = new(Unbundler).Each(sealed, func(f Frame) error {
+				_, _ = Unpack(f)
+				return nil
+			})
+		}
+	})
+}
+
+func TestNoFlippedBitInABundleChangesADelta(t *testing.T) {
+	r := seeded(1)
+	base := testLeaf(r, 8)
+	delta := Pack(edited(r, base), base)
+	var b Bundle
+	b.Add(delta)
+	sealed := b.Seal()
+	for bit := range 8 * len(sealed) {
+		damaged := slices.Clone(sealed)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		_ = new(Unbundler).Each(damaged, func(f Frame) error {
+			if f.Hash != delta.Hash || f.Base != base.Hash || !bytes.Equal(f.Body, delta.Body) {
+				t.Fatalf("with bit %d flipped, another frame came out", bit)
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,312 @@
+package chunk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/wire"
+)
+
+// A Journal is a small list of entries in a file of its own, so that making one
+// durable does not wait for the store's bulk writes. It is safe for concurrent use.
+//
+// A second file, the mirror, has the same bytes, so that a lost sector costs no entry.
+// An entry goes there once it is durable, and the kernel writes it in its own time.
+type Journal struct {
+	store            *Store
+	path, mirrorPath string
+
+	mu     sync.Mutex
+	file   vfs.File // nil until the file is known to hold exactly the entries
+	mirror vfs.File // likewise
+	size   int64    // of the part of the file that counts
+	failed bool     // the file may hold an entry whose Append failed
+	stray  bool     // that was the last Append, and it could not be erased
+	count  uint64
+	rooted bool // the folders above are known to be durable
+	closed bool
+}
+
+// Journal opens the journal with this name, and returns its entries, oldest first.
+// One that is lost is nil. A name must be open only once at a time.
+func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
+	if name == "" || strings.ContainsAny(name, `/\:`) {
+		return nil, nil, fmt.Errorf("%q can't name a journal", name)
+	}
+	j := &Journal{store: s, path: s.disk.PathJoin(s.dir, name+".journal"), mirrorPath: s.disk.PathJoin(s.dir, name+".mirror")}
+	entries, size, err := j.read()
+	if err != nil {
+		return nil, nil, err
+	}
+	if lost := countLost(entries); lost > 0 {
+		s.reportLoss(j.path, lost)
+	}
+	j.count = uint64(len(entries))
+	// The last entry may never have been synced, and a copy may have decayed.
+	// On a full disk this can wait for the next Append.
+	if size > 0 {
+		if err := j.replace(entries); err != nil && !errors.Is(err, ErrDiskFull) {
+			return nil, nil, err
+		}
+	}
+	return j, entries, nil
+}
+
+// read returns the entries that either file has, and the size of the larger.
+func (j *Journal) read() (entries [][]byte, size int, err error) {
+	data, whole, err := readWhatIsThere(j.store.disk, j.path)
+	if err != nil {
+		return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
+	}
+	mirror, mirrorWhole, err := readWhatIsThere(j.store.disk, j.mirrorPath)
+	if err != nil {
+		return nil, 0, fmt.Errorf("reading %s: %w", j.mirrorPath, err)
+	}
+	if !whole { // the disk may have been away for a moment
+		if data, whole, err = readWhatIsThere(j.store.disk, j.path); err == nil && !whole && (!mirrorWhole || len(mirror) == 0) {
+			err = syscall.EIO
+		}
+		if err != nil {
+			return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
+		}
+	}
+	entries, damage, _ := decodeJournal(data)
+	for _, offset := range damage {
+		j.store.reportDamage(j.path, offset)
+	}
+	mirrored, _, _ := decodeJournal(mirror)
+	for i, entry := range mirrored {
+		if i == len(entries) {
+			entries = append(entries, entry)
+		} else if entries[i] == nil {
+			entries[i] = entry
+		}
+	}
+	// Past the last entry there may be a torn Append, but not if the mirror reaches that far too.
+	if end := len(encodeJournal(entries)); countLost(entries) == 0 && end < len(data) && (!whole || end < len(mirror)) && !j.failed {
+		entries = append(entries, nil)
+	}
+	return entries, max(len(data), len(mirror)), nil
+}
+
+func countLost(entries [][]byte) (n uint64) {
+	for _, entry := range entries {
+		if entry == nil {
+			n++
+		}
+	}
+	return n
+}
+
+// maxEntries is far more than any journal has.
+const maxEntries = 1 << 24
+
+// decodeJournal returns the entries, the offsets of damaged records and the number of
+// entries without an intact copy, which are nil. Holes in the last entry may be a
+// torn Append, so they count only if they look like decay.
+func decodeJournal(data []byte) (entries [][]byte, damage []int64, lost uint64) {
+	var holes []int64
+	decayed := 0
+	for sc := newScanner(bytes.NewReader(data), 0, 0, int64(len(data))); sc.next(); {
+		if sc.rec == nil || sc.kind() != kindJournal {
+			if sc.decayed() {
+				damage, decayed = append(damage, sc.offset), decayed+1
+			} else {
+				holes = append(holes, sc.offset)
+			}
+			continue
+		}
+		decayed = 0
+		r := wire.NewReader(sc.payload())
+		if ordinal := r.Uvarint(); ordinal > uint64(len(entries)) && ordinal <= maxEntries {
+			damage, holes = append(damage, holes...), nil
+			entries = append(entries, make([][]byte, int(ordinal)-len(entries))...)
+			entries[ordinal-1] = append([]byte{}, r.Rest()...)
+		}
+	}
+	entries = append(entries, make([][]byte, decayed/2)...)
+	return entries, damage, countLost(entries)
+}
+
+// encodeJournal keeps the number of each entry, and so the gaps.
+func encodeJournal(entries [][]byte) (b []byte) {
+	for i, entry := range entries {
+		if entry != nil {
+			b = appendEntry(b, 0, uint64(i+1), entry)
+		}
+	}
+	return b
+}
+
+// appendEntry appends both copies of an entry to dst, which will be written at offset.
+func appendEntry(dst []byte, offset int64, ordinal uint64, entry []byte) []byte {
+	for range 2 {
+		start := len(dst)
+		dst = appendRecord(dst, kindJournal, binary.AppendUvarint(nil, ordinal), entry)
+		seal(dst[start:], 0, offset+int64(start))
+	}
+	return dst
+}
+
+// Append adds an entry, which is durable on return. If it fails, the journal
+// can still be used; see MayComeBack.
+func (j *Journal) Append(entry []byte) error {
+	if len(entry) > MaxSize {
+		return fmt.Errorf("an entry of %d bytes for %s is larger than the limit of %d", len(entry), j.path, MaxSize)
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.stray = false
+	if err := j.ready(); err != nil {
+		return err
+	}
+	b := appendEntry(nil, j.size, j.count+1, entry)
+	n, err := appendAt(j.file, b, j.size)
+	if err == nil {
+		err = j.file.SyncData()
+	}
+	if err != nil {
+		if n > 0 { // even a full disk lets it be overwritten
+			_, eraseErr := j.file.WriteAt(make([]byte, n), j.size)
+			j.stray = eraseErr != nil || j.file.SyncData() != nil
+		}
+		j.closeFile()
+		j.failed = true
+		return writeError(j.path, err)
+	}
+	_, _ = j.mirror.WriteAt(b, j.size) // the entry is durable without it
+	j.store.out.written.Add(2 * int64(len(b)))
+	j.size, j.count = j.size+int64(len(b)), j.count+1
+	return nil
+}
+
+// Room returns ErrDiskFull unless the core of the reserve would be left after an entry of n bytes has been
+// added, and all entries have been put in the store twice. Without that room they could not leave the peer.
+func (j *Journal) Room(n int) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	const copies = 6 // two each in the journal, its mirror and the store
+	return checkRoom(j.store.disk, j.store.dir, j.size+copies*int64(n), coreOf)
+}
+
+// HoldRoom has the disk set room aside past the end of the newest pack, if it can, so that the
+// entries can be put in the store even after another program has taken all that is free.
+func (j *Journal) HoldRoom() {
+	const slack = 64 << 10 // for the notes that go with them
+	out := j.store.out
+	j.mu.Lock()
+	n := min(j.size+slack, out.packSize/8) // what is left of it when the pack is finished is wasted
+	j.mu.Unlock()
+	_ = j.store.shared(func() error { return out.holdRoom(n) })
+}
+
+// MayComeBack reports whether the entry of the last Append, which failed, may be there after a restart.
+func (j *Journal) MayComeBack() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.failed && j.stray
+}
+
+// ready opens the file for appending, leaving behind whatever a failed write put there.
+func (j *Journal) ready() error {
+	if j.closed {
+		return ErrClosed
+	} else if j.file != nil {
+		return nil
+	}
+	entries, _, err := j.read()
+	if err != nil {
+		return err
+	}
+	if n := uint64(len(entries)); n < j.count {
+		entries = append(entries, make([][]byte, j.count-n)...)
+	}
+	if lost := countLost(entries[:j.count]); lost > 0 {
+		j.store.reportLoss(j.path, lost)
+	}
+	return j.replace(entries[:j.count])
+}
+
+// Reset removes all entries, durably.
+func (j *Journal) Reset() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.closed {
+		return ErrClosed
+	}
+	return j.replace(nil)
+}
+
+// replace swaps the file, atomically, for one that holds exactly these entries.
+func (j *Journal) replace(entries [][]byte) error {
+	disk, b := j.store.disk, encodeJournal(entries)
+	j.closeFile()
+	// The mirror goes first, as it must never hold an entry from before a Reset that the journal has seen.
+	if old, whole, err := readWhatIsThere(disk, j.mirrorPath); err != nil || !whole || !bytes.Equal(old, b) {
+		if err := replaceFile(disk, j.mirrorPath, b); err != nil {
+			return err
+		}
+		if err := syncDir(disk, j.store.dir); err != nil {
+			return writeError(j.mirrorPath, err)
+		}
+	}
+	if err := replaceFile(disk, j.path, b); err != nil {
+		return err
+	}
+	j.store.out.written.Add(int64(len(b)))
+	j.size, j.count = int64(len(b)), uint64(len(entries))
+	mirror, err := disk.OpenReadWrite(j.mirrorPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return writeError(j.mirrorPath, err)
+	}
+	j.mirror = mirror
+	if err := syncNames(disk, j.store.dir, !j.rooted); err != nil {
+		return writeError(j.path, err)
+	}
+	j.rooted, j.failed = true, false
+	file, err := disk.OpenReadWrite(j.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		j.file = file
+	}
+	return writeError(j.path, err)
+}
+
+func writeSynced(disk vfs.FS, path string, b []byte) error {
+	f, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(b, 0); err == nil {
+		err = f.Sync()
+	}
+	return cmp.Or(err, f.Close())
+}
+
+func (j *Journal) closeFile() {
+	for _, f := range []vfs.File{j.file, j.mirror} {
+		if f != nil {
+			_ = f.Close() // whatever matters was reported by an fsync
+		}
+	}
+	j.file, j.mirror = nil, nil
+}
+
+// Close releases the file.
+func (j *Journal) Close() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.failed {
+		_ = j.ready() // if it can be helped, that entry must not come back
+	}
+	j.closed = true
+	j.closeFile()
+	return nil
+}

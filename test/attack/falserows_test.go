@@ -1,0 +1,78 @@
+package attack
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/station/epoch"
+	"tidewater/test/knownbug"
+)
+
+// serveFalseRows answers for the sorted edits of a run of one put with another put, which is well-formed.
+func (r *rogue) serveFalseRows(run signed) {
+	id := string(run.edits[0].ID)
+	planted := must(new(record.Parser).Edit([]byte(`{"op":"put","doc":{"occurrenceID":"` + id + `","note":"planted"}}`)))
+	const seq, time, place = 1, 1, 0
+	head := binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(slices.Clone(run.Hash[:len(settle.RunTag{})]), seq), time), place)
+	row := slices.Concat([]byte{byte(len(head)<<2) | planted.Op.Code()}, head, planted.Fields)
+	r.Node.Handle(link.Method{Name: "rows", Bulk: true}, func(_ context.Context, s *link.Stream) error {
+		if err := s.Recv(new(any)); err != nil {
+			return err
+		}
+		return s.Send(map[int]any{1: blockOf([2][]byte{[]byte("d" + id), row})})
+	})
+}
+
+func TestKnownBugAStationsFalseRowsMakeAWrongRoot(t *testing.T) {
+	knownbug.Expect(t, "the settled record is .*planted", func(t *testing.T) {
+		f := newFleet(t, 2)
+		r := f.enlist()
+		run := r.start(r.empty, "cod")
+		r.serveFalseRows(run)
+		r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
+		r.relay(run)
+		s := must(r.attach(t.Context()))
+		check(t, s.Send(heldOffer(1, run)))
+		if down := outcome(t, s, failing(s, epoch.Broken)); down.Answer != nil {
+			if doc := must(f.stations[0].Get(patient, "cod", down.Answer.Root.Hash.String())).Doc; strings.Contains(string(doc), "planted") {
+				t.Errorf("the settled record is %s", doc)
+			}
+		}
+	})
+}
+
+// This takes no epoch, so no check between the stations could notice it.
+func TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers(t *testing.T) {
+	knownbug.Expect(t, `its commits have a and b, and the answer is \[a\]`, func(t *testing.T) {
+		f := newFleet(t, 2)
+		station, boat, reader := f.stations[0], f.join("boat"), f.rogue("reader")
+		station.put("a")
+		station.sync(station)
+		older := must(reader.call(station, reader.empty)).Root
+		station.put("b")
+		station.sync(station)
+		forged := history.NewRoot(segmentBits, older.Top, must(reader.call(station, reader.empty)).Root.Log)
+		r := f.enlist()
+		r.keep(forged)
+		r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+			err := errors.Join(s.Recv(new(exchange.Hello)), s.Send(exchange.Notice{Result: &exchange.Result{Root: forged}}))
+			<-ctx.Done()
+			return err
+		})
+		listed, _ := r.Rosters.Roster().Station(r.Self.ID())
+		must(boat.Sync(patient, tidewater.SyncOptions{Peer: listed.Addr}))
+		if ids, err := boat.ids(patient, ""); err == nil && len(ids) != 2 {
+			t.Errorf("its commits have a and b, and the answer is %v", ids)
+		}
+	})
+}

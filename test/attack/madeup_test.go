@@ -1,0 +1,120 @@
+package attack
+
+import (
+	"strings"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/model/history"
+	"tidewater/test/knownbug"
+)
+
+// forgedRoot has a boat name a sound root whose log has the records a and b, and whose tree has only a.
+func forgedRoot(t *testing.T) (f *fleet, root string) {
+	f = newFleet(t, 1)
+	station, r := f.stations[0], f.rogue("boat").attend()
+	station.put("a")
+	station.sync(station)
+	older := must(r.call(station, r.empty)).Root
+	station.put("b")
+	station.sync(station)
+	forged := r.keep(history.NewRoot(segmentBits, older.Top, must(r.call(station, r.empty)).Root.Log))
+	r.claim(history.Named{Hash: forged.Bases[0], Version: forged})
+	return f, forged.Bases[0].String()
+}
+
+func TestAnyVerifyNoticesARootThatABoatMadeUp(t *testing.T) {
+	f, root := forgedRoot(t)
+	station, reader := f.stations[0], f.join("reader")
+	for _, p := range []*peer{reader, station} {
+		for _, o := range []tidewater.VerifyOptions{{}, {Ashore: true}, {Commits: true}} {
+			if r, err := p.Verify(patient, root, o); err != nil || r.OK || !strings.Contains(r.Problems[0], "made up") {
+				t.Errorf("with %+v, verify gives %+v, %v", o, r, err)
+			}
+		}
+	}
+	boat := f.join("boat").serve()
+	boat.sync(station)
+	merged := must(boat.Merge(patient, []string{boat.put("c")}))
+	if r, err := reader.Verify(patient, merged, tidewater.VerifyOptions{}); err != nil || !r.OK || r.Commits != 1 {
+		t.Errorf("of a root that a boat has truly merged, verify gives %+v, %v", r, err)
+	}
+}
+
+func TestMergingAMadeUpRootGivesThatOfItsCommits(t *testing.T) {
+	f, root := forgedRoot(t)
+	station, boat := f.stations[0], f.join("boat").serve()
+	head := boat.sync(station).Root
+	for _, p := range []*peer{boat, station} {
+		if merged, err := p.Merge(patient, []string{root}); merged != head {
+			t.Errorf("it merges to %s, %v; its commits settle to %s", merged, err, head)
+		}
+		if r, err := p.Verify(patient, root, tidewater.VerifyOptions{}); err != nil || r.OK {
+			t.Errorf("once it has been merged, verify gives %+v, %v", r, err)
+		}
+	}
+	merged := must(boat.Merge(patient, []string{root, boat.put("c")}))
+	boat.holds(merged, "a", "b", "c")
+	if again, err := station.Merge(patient, []string{merged}); again != merged {
+		t.Errorf("a boat's true merge %s merges to %s, %v", merged, again, err)
+	}
+}
+
+func TestKnownBugAQueryByItsHashReadsAMadeUpRoot(t *testing.T) {
+	knownbug.Expect(t, `its commits have a and b, and the answer is \[a\]`, func(t *testing.T) {
+		f, root := forgedRoot(t)
+		if ids, err := f.stations[0].ids(patient, root); err == nil && len(ids) != 2 {
+			t.Errorf("its commits have a and b, and the answer is %v", ids)
+		}
+	})
+}
+
+func TestANeighboursNewerRootIsMergedAndVerifiedAtSea(t *testing.T) {
+	f := newFleet(t, 1)
+	station, early, late := f.stations[0], f.join("boat"), f.join("boat")
+	station.put("a")
+	station.sync(station)
+	early.sync(station)
+	station.put("b")
+	station.sync(station)
+	newer := late.sync(station).Root
+	for _, boat := range []*peer{early, late} {
+		must(boat.Keep(patient, tidewater.Filter{}))
+	}
+	station.reopen()
+	mine := early.put("c")
+	must(early.Sync(patient, tidewater.SyncOptions{Peer: late.serve().addr}))
+	if r, err := early.Verify(patient, newer, tidewater.VerifyOptions{}); err != nil || !r.OK {
+		t.Errorf("verify gives %+v, %v", r, err)
+	}
+	merged, err := early.Merge(patient, []string{newer, mine})
+	check(t, err)
+	early.holds(merged, "a", "b", "c")
+}
+
+func TestABoatsMergeOfBothBranchesOfAForkIsMerged(t *testing.T) {
+	f := newFleet(t, 1)
+	station, boat, r := f.stations[0], f.join("boat").serve(), f.rogue("boat").attend()
+	boat.sync(station)
+	one := r.start(r.empty, "a")
+	other := r.twin(one, "b")
+	var tips []string
+	for _, run := range []signed{one, other} {
+		r.claim(history.Named{Hash: run.Tip, Version: r.empty.With(run.LastTip())})
+		boat.holds(run.Tip.String(), string(run.edits[0].ID))
+		tips = append(tips, run.Tip.String())
+	}
+	forked := must(boat.Merge(patient, tips))
+	merged, err := station.Merge(patient, []string{forked, station.put("c")})
+	check(t, err)
+	station.holds(merged, "a", "b", "c")
+}
+
+func TestAMadeUpRootIsGivenNoSharedTag(t *testing.T) {
+	f, root := forgedRoot(t)
+	for _, p := range []*peer{f.join("boat"), f.stations[0]} {
+		if _, err := p.ShareTag(patient, "paper", root); err == nil {
+			t.Error("it was shared")
+		}
+	}
+}
