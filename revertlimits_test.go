@@ -7,7 +7,7 @@ import (
 	"tidewater/test/knownbug"
 )
 
-// The tests of this file are told of in journal/revert-misjudges-later-commits.md.
+// The tests of this file are told of in journal/bugs/revert-misjudges-later-commits.md.
 
 func TestKnownBugARevertPassesOverTheRevertOfACommitThatNobodyKnows(t *testing.T) {
 	knownbug.Expect(t, "the values are .*a.x=1", func(t *testing.T) {

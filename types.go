@@ -78,7 +78,7 @@ type Query struct {
 	// It is about three fifths of NDJSON's size (journal/query-cpu.md). It is off as nothing else reads it.
 	Packed bool `json:"packed,omitempty"`
 	// Credits also looks up the data sets that the records were imported with, which can take two round trips.
-	// So it is off. Turn it on to publish the records with their licences. The gain was not measured. See journal/licences-are-lost.md.
+	// So it is off. Turn it on to publish the records with their licences. The gain was not measured. See journal/bugs/licences-are-lost.md.
 	Credits bool `json:"credits,omitempty"`
 }
 

@@ -66,8 +66,8 @@ Both are what the contract asks for, and neither writes or passes off anything w
 
 ## Limits
 - At sea, undoing the adding of a record exits 3 unless its absence before can be shown from what is aboard. A delete could hide another member's record with that id.
-  For the same reason a copy of a row that is dropped from a file stays [until the next sync](dropped-row-stays-at-sea.md) if the boat has imported it only at sea. What was fixed is that one such row made an import overlook the kept records too.
-- `log` shows a large import as several commits. Reverting the newest undoes them all, and [any other is refused](revert-undoes-another-commit.md).
+  For the same reason a copy of a row that is dropped from a file stays [until the next sync](bugs/dropped-row-stays-at-sea.md) if the boat has imported it only at sea. What was fixed is that one such row made an import overlook the kept records too.
+- `log` shows a large import as several commits. Reverting the newest undoes them all, and [any other is refused](bugs/revert-undoes-another-commit.md).
 - Reverting another member's import can't clear that member's import log. A large import by an earlier build is reverted one commit at a time.
 - Two members who share one name for different roots within the same few seconds may both be told that they have it. The earlier stands.
 - Asking first counts only records that can be reached, and scripts get no warning: a put would have to read its record.

@@ -188,7 +188,7 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Cause,** from the history and the code, not reproduced: the boat's folder was a copy of another's, so the two were one
   member. The stations keep one claim for each member, and a new one replaces it (`station/custody/claims.go`). The twin tagged another
   root 37 s later, and so withdrew the first. A peer claims again only when its own tags change, so the boat never noticed.
-- **Fixed** since: claims name what they add and remove, and [a withdrawal leaves the twin time to object](copied-folder-gives-up-a-tagged-root.md).
+- **Fixed** since: claims name what they add and remove, and [a withdrawal leaves the twin time to object](bugs/copied-folder-gives-up-a-tagged-root.md).
 
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.

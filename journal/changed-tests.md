@@ -12,8 +12,8 @@ the rogues that are welcomed, the search by prefix (twice), and the model of edi
 | `judge/judge.go` | **Not quite.** Any call that printed `truncated` was excused from having to succeed, and only `checkListing` made up for it. Now only a `history` is, with exit 3 and short retention. That a part must exit 3 is new, and only drills may expect exit 2 |
 | `judge/accounts.go`, `traffic/finish.go` | Stricter: cut histories are judged, and the large profile's `history` must succeed again |
 | `disk.go` | Yes. The same dice flip the same bits, and a second one in half the bytes, as a store now mends one |
-| `upgrade.go`, `mutants.go` | Yes. A boat of protocol 1 must now be refused, [on purpose](early-protocol-1-boat-misreads-records.md). The mutant is the same bug |
-| Attack tests: rogues are welcomed (3d70ca8) | **No.** No check changed, but no test met a station that gets on the roster without joining any more, and [the product does stop for one](a-station-that-nobody-saw-join.md). A test now shows that every time |
+| `upgrade.go`, `mutants.go` | Yes. A boat of protocol 1 must now be refused, [on purpose](bugs/early-protocol-1-boat-misreads-records.md). The mutant is the same bug |
+| Attack tests: rogues are welcomed (3d70ca8) | **No.** No check changed, but no test met a station that gets on the roster without joining any more, and [the product does stop for one](bugs/a-station-that-nobody-saw-join.md). A test now shows that every time |
 | `restored_test.go` waits for one more sync | Yes, and it now demands that sync's advice too. `pending` can only go by what the boat has been told |
 | Simulator: `check.go` | Yes. Sums may disagree only while a station loses rows, in a new last phase. A boat whose call fails after calm calls once more, and that call must end too |
 | `storm.go`, `station.go`, `network.go`, `jobs.go`, `custody.go` | Yes. Without a flaw they draw the same dice and do the same. A job says that it moves every 0.4 s, as real ones now do |
@@ -67,7 +67,7 @@ Files that only gained tests, or imports, are left out. "Set-up" means that the 
 |---|---|---|
 | `internal/exchange/share_test.go` | A search by prefix has a timeout of 16 s, where it had 2 s | **No.** With a fixed wait of 2 s put into `locate`, it still passed. `…WithinAShortTimeout` has the 2 s again, for all three askers, and fails with that wait in all its tries. The test of 3d70ca8 passes unchanged too |
 | `edits_model_test.go` | A combination may drop a row that a resolution has rejected | **No.** The alarm was false, but the excuse held for any such row, even one that every side of the conflict had, or that one side had brought back. Now the row must have been there before, and a side must have left it out. Seasons 0 to 39 and 1052 pass |
-| `late_test.go` | In `TestAReadAsksAgain…` a boat attends | Yes, for what it pins: it fails if the read asks only once. But without the boat it would fail today, as a read at a station that is alone [waits for its timeout](root-called-collected-while-a-peer-holds-it.md#a-read-that-waited-after-all). That cost is on purpose, and has its own test |
+| `late_test.go` | In `TestAReadAsksAgain…` a boat attends | Yes, for what it pins: it fails if the read asks only once. But without the boat it would fail today, as a read at a station that is alone [waits for its timeout](bugs/root-called-collected-while-a-peer-holds-it.md#a-read-that-waited-after-all). That cost is on purpose, and has its own test |
 | `internal/attack/rogue_test.go` | `rogue` tries again until it is admitted | Yes. Set-up, as `join` does the same. Only "unreachable" is tried again, so a refusal still fails the test |
 | `internal/attack/garbage_test.go` | The station of `enlist` notes tokens | Yes. Set-up: nobody could join beside it otherwise. It answers as an honest witness would, so these tests don't try a witness that lies about a token |
 | `internal/attack/rivals_test.go` | The known bug of a cut-off station is an ordinary test | Yes, line for line |
@@ -78,7 +78,7 @@ Files that only gained tests, or imports, are left out. "Set-up" means that the 
 | `tools/checker/judge/judge.go`, `mutiny.go` | See above | Stricter |
 | `tools/checker/drill.go`, `rig.go` | Each peer has its own cache, and loses it with its disk | Yes, and harsher. So no drill restores a disk beside a spare roster; `restored_disk_test.go` does |
 | `collect_test.go` | Four stations join before any is enlisted | Yes. Set-up: a join needs most witnesses, and these are shut |
-| `repair_test.go` | 200 hopeless roots for one, and searches are counted | Yes, for the [new rule](repair-stops-at-the-head.md). It pinned a repair that left older roots broken |
+| `repair_test.go` | 200 hopeless roots for one, and searches are counted | Yes, for the [new rule](bugs/repair-stops-at-the-head.md). It pinned a repair that left older roots broken |
 | `roles_test.go` | Three more methods are open to boats | Yes. They are new, and meant for boats. None that was closed has been opened |
 | `safe_test.go` | A tag is removed in a copy of the folder | Stricter: both ways round, and the root must go in the end |
 | `credits_test.go`, `names_test.go`, `undo_test.go`, `knownbugs_shore_test.go`; `latehistory_test.go`, `order_test.go` and `unmended_test.go` in `atlas`; `internal/index/taxon_test.go` | Known bugs have become ordinary tests, or narrower | See the next section |
@@ -95,7 +95,7 @@ Files that only gained tests, or imports, are left out. "Set-up" means that the 
 | `internal/attack/uncopied_test.go` | It waits until the false epoch is live, and looks for that epoch's own rows | Stricter, as any pull used to count. A base without a top tree has no rows to pull, and must be seen to be given up. The same bases, and the same check of the root |
 | `internal/attack/garbage_test.go` | Up to 40 fleets, for 8; dials are tried again | Yes. Another fleet is started only if the rogue got no work in the last, and a wrong answer in any of them fails at once |
 | `internal/attack/forks_test.go` | A sync before a commit on a merge | Yes. That commit is now refused before the sync, and the test demands that |
-| `collect_test.go`, `names_test.go`, `repair_test.go`, `upkeep_harness_test.go`, `internal/version/upgrade_test.go` | All stations collect a root before it is called collected | Yes. One station's word was [the bug](root-called-collected-while-a-peer-holds-it.md). `awaitCollected` asks more: every station's mark, and a read at each |
+| `collect_test.go`, `names_test.go`, `repair_test.go`, `upkeep_harness_test.go`, `internal/version/upgrade_test.go` | All stations collect a root before it is called collected | Yes. One station's word was [the bug](bugs/root-called-collected-while-a-peer-holds-it.md). `awaitCollected` asks more: every station's mark, and a read at each |
 | `sums_test.go` | The call must settle without the faulty station | Yes. It pinned a wait for ever. An epoch must still fail, and the root is now checked against its commits |
 | `freshness_test.go`, `timeout_test.go`, `placement_test.go`, `internal/api/api_test.go`, `credits.txtar`, `season.txtar` | Exit 3 for a doubtful or partial answer; a put no longer waits; no skip | Stricter |
 | `crash_test.go` and `serve_test.go` in `cmd/tidewater`, `internal/chunk`, `internal/member/roster_test.go`, `upkeep_harness_test.go` | Two bits are flipped, or both copies of a journal | Yes. One is now mended, and would test nothing |
@@ -188,8 +188,8 @@ Each of the first three was run with its fix taken out, and failed.
 | Test | As strict as before? |
 |---|---|
 | `TestAStationThatMissedAJoinLetsThatMemberRead`, with a minute where the known bug had 4 s | Yes. The 4 s only bounded the wait for the failure, which comes after a minute too. The boat now also restarts. With real processes the read took 0.08 s |
-| `TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses` | It has the old check, but gives the witnesses a minute, where a boat gives half a second. That hid [a bug](a-hostile-station-moves-a-shared-tag.md#a-boats-first-word-of-a-tag), which now has its own test |
-| `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes. The members that they plant now have credentials, as [stations demand](a-hostile-witness-uses-up-tokens.md). No check has changed |
+| `TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses` | It has the old check, but gives the witnesses a minute, where a boat gives half a second. That hid [a bug](bugs/a-hostile-station-moves-a-shared-tag.md#a-boats-first-word-of-a-tag), which now has its own test |
+| `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes. The members that they plant now have credentials, as [stations demand](bugs/a-hostile-witness-uses-up-tokens.md). No check has changed |
 | `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` | The known bug's check. Its helper now gives the copy the later store, as a real one has |
 | `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` | **Changed.** It demanded a `fresh` root of the copy, which was that known bug. It now demands exit 3, that the copy lists no other station, and as before that the spare is untouched. Without the spare, the copy must settle as before |
 
@@ -288,7 +288,7 @@ Each is held against fd2c534.
 |---|---|
 | `TestSearchesThatWaitForASilentPeerAreTakenOffTheTimeout`, for its known bug | Yes, line for line. But only one of its two stations has collected the root. The other cases are a known issue again, with a test |
 | `TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout`, for `TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout` | Not by itself. It has the same checks, but passes because its made-up network now charges its waits. `TestThatACommitsBaseIsCollectedIsNewsOnlyOnce` and `TestHalfOfTheStationsLeaveTimeToSeekACommitsCollectedBase` demand that of the real one |
-| `TestACheckThatStartsAgainDoesNotCountTheSameWorkAsProgress`, for its known bug | No. That allowed a repeated segment no renewal, and this only no whole one. The rest is [a known issue](a-check-ashore-ends-late.md#still-open) again, with a test. It does also check each try's timeout |
+| `TestACheckThatStartsAgainDoesNotCountTheSameWorkAsProgress`, for its known bug | No. That allowed a repeated segment no renewal, and this only no whole one. The rest is [a known issue](bugs/a-check-ashore-ends-late.md#still-open) again, with a test. It does also check each try's timeout |
 | `TestACheckOnABadLinkEndsByItsTimeout`, for `TestKnownBugACheckOnABadLinkCanOverrunItsTimeout` | Yes. It has the same gaps and limit |
 | `TestASilenceIsJudgedByTheGapsBeforeIt` | Yes for a station's own check, with the same numbers. For another's, the rule has changed on purpose, and the test above holds it |
 | `TestVerifyAshoreNamesTheWrongSegment` | Yes. It demands the same count of the last notice that counts segments |
@@ -305,8 +305,8 @@ A second reader has checked the first two rows: e678625's test is stricter, and 
 | `stationsOf`, in the directory's tests | Yes, also by a second reader. Its stations now answer for the roster too, as real ones do. No check changed |
 | `TestAFolderThatWasNeverRestoredAgreesWithItsImportLog` | Yes, also by a second reader: same seeds, commands and checks. It took the last row imported for the one that the log holds. After an import that was undone, one that wrote nothing, and the undoing of that revert, the log and the record rightly have the undone import's row again. Seeds 242, 304, 382 and 428 of 600 failed for that. It now asks for that row there |
 | `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` | Yes, also by a second reader. Its setup became `newShore`. No check changed |
-| `agreed.txtar` | It is again as it was before c6f76a7, which was [taken back](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit). That commit's four tests went with it, and `TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField` replaces its known bug's, without the later patch |
-| `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](a-no-break-space-is-kept.md#still-open) |
+| `agreed.txtar` | It is again as it was before c6f76a7, which was [taken back](bugs/revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit). That commit's four tests went with it, and `TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField` replaces its known bug's, without the later patch |
+| `TestKnownBugANoBreakSpaceOfWindows1252IsKept`, for `TestTheNoBreakSpaceOfWindows1252IsDroppedButFromIDs` | No: [that fix is undone](bugs/a-no-break-space-is-kept.md#still-open) |
 | `TestARescueKeepsASetAsidePatchBeforeItsDelete` and `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas`, for their known bugs | Yes, by a second reader: the same steps and checks, and one more each |
 | `newShore`, in the boat's tests | It now calls `newShoreOn`, which can give the boats another disk. No check changed |
 | The Makefile's run of the large tests | They now run four at a time, as all at once came near the limit of open files. The raced ones run 18 at a time in place of 32. No test has changed, but each meets less load from the others. This has had no second reader |

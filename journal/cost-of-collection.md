@@ -58,4 +58,4 @@ Tight packs cost up to three times the rewriting, so they are only for a retenti
 
 ## A full disk
 A station that lacked the top tree of a retained root fetched it into its store in order to list the segments, so on a full disk every collection failed. It now
-borrows those nodes, as a query does. If no station has that top tree, [it leaves the root out](a-full-station-cannot-collect.md).
+borrows those nodes, as a query does. If no station has that top tree, [it leaves the root out](bugs/a-full-station-cannot-collect.md).

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's file](bugs.md) has its own cost. This is their sum, from `d609c87` to `3d2c052`.
+Each [bug's file](bugs/README.md) has its own cost. This is their sum, from `d609c87` to `3d2c052`.
 
 ## Speed
 Three runs of each, in turn, on an idle machine of 32 cores, of `portcall --records 2000000 --stations 8 --boats 3 --small 3`, and then of 100 `put` commands on a new folder.
@@ -17,11 +17,11 @@ Three runs of each, in turn, on an idle machine of 32 cores, of `portcall --reco
 Only the second row's ranges are apart. Not measured: a boat that keeps a large area, which it now reads after each sync; a disk that is slow to sync; and large fleets.
 
 ## Availability
-- After most witnesses have rebooted together, or been upgraded, heads and calls wait until every station has answered or been retired ([catching up](station-answers-before-catching-up.md)).
-- A boat learns of new stations only from a station. If all that it knows are gone, it needs `sync --peer` ([tokens](a-used-token-still-admits.md)).
-- `repair` gives up a commit that was sent only once every station has said that it lacks it ([lost commits](lost-commit-is-not-reported.md)).
-- A part of an answer exits 3, and an export that lacks a credit is not saved ([parts](partial-answer-exits-0.md)).
-- Some files that look shifted, split or cut are refused, though they may be sound ([rows](csv-shifted-rows.md)).
+- After most witnesses have rebooted together, or been upgraded, heads and calls wait until every station has answered or been retired ([catching up](bugs/station-answers-before-catching-up.md)).
+- A boat learns of new stations only from a station. If all that it knows are gone, it needs `sync --peer` ([tokens](bugs/a-used-token-still-admits.md)).
+- `repair` gives up a commit that was sent only once every station has said that it lacks it ([lost commits](bugs/lost-commit-is-not-reported.md)).
+- A part of an answer exits 3, and an export that lacks a credit is not saved ([parts](bugs/partial-answer-exits-0.md)).
+- Some files that look shifted, split or cut are refused, though they may be sound ([rows](bugs/csv-shifted-rows.md)).
 
 ## Formats
 Folder 2, protocol 3, shore 3 and socket 4: see [the list of changes](../internal/base/version/version.go). Boats of protocol 1 are refused until they are upgraded. No root has changed.
@@ -40,13 +40,13 @@ From `3d70ca8` to `f6bf300`, measured in the same way.
 
 The busiest station has more to do, which was not traced. The difference in `keep` [was chance](#keep-is-no-slower). Elsewhere, `log` with 2,000 writers is about 2.5 times slower, and a sync reads about 2 kB for each record that it finds in conflict.
 
-- Nobody joins while most witnesses are away, and a station that missed a join serves that member only once it has met one that knows ([tokens](a-used-token-still-admits.md)).
-- `revoke` exits 3 while two stations or more can't be told. It holds at the others meanwhile ([revocation](revoked-boat-writes-through-old-disk.md)).
-- A station whose clock steps forward by over 30 s catches up as after a reboot ([snapshots](witness-from-a-snapshot-says-fresh.md)).
-- A command's waits share its timeout, so one that has spent it in vain has 0.75 s for its next answer ([waits](history-waits-add-up.md)).
+- Nobody joins while most witnesses are away, and a station that missed a join serves that member only once it has met one that knows ([tokens](bugs/a-used-token-still-admits.md)).
+- `revoke` exits 3 while two stations or more can't be told. It holds at the others meanwhile ([revocation](bugs/revoked-boat-writes-through-old-disk.md)).
+- A station whose clock steps forward by over 30 s catches up as after a reboot ([snapshots](bugs/witness-from-a-snapshot-says-fresh.md)).
+- A command's waits share its timeout, so one that has spent it in vain has 0.75 s for its next answer ([waits](bugs/history-waits-add-up.md)).
 - `keep` exits 3 if its records' credits are out of reach. Undoing another member's commit takes `--anyway` if an import that wrote nothing has returned its root.
 - A segment whose holders are down is made again after 20 s, where that was 15 minutes, so a short outage can cost a rebuild.
-- A founder keeps a spare roster outside its folder ([restores](restored-founder-believes-it-is-alone.md)).
+- A founder keeps a spare roster outside its folder ([restores](bugs/restored-founder-believes-it-is-alone.md)).
 - Folder 3, protocol 4, shore 4 and socket 5. Boats of protocols 2 and 3 are still served, and no root has changed.
 
 ### `keep` is no slower
@@ -70,11 +70,11 @@ From `56b416f` to `dd814fc`, measured in the same way. The machine's host was bu
 
 So a small call and the stations' CPU may be an eighth dearer. These runs can't tell that from the host's doing.
 
-- In port, undoing another member's commit needs most witnesses, or `--anyway` ([reverts](revert-undoes-another-commit.md)).
-- After a read error, `gc` drops nothing for up to a day, unless the disk is full ([bad sectors](a-bad-sector-during-gc-drops-kept-data.md)).
-- A copy of a lone founder whose original has since got company exits 3 until it is called. An experiment needs a `CACHE_DIRECTORY` of its own ([restores](restored-founder-believes-it-is-alone.md)).
+- In port, undoing another member's commit needs most witnesses, or `--anyway` ([reverts](bugs/revert-undoes-another-commit.md)).
+- After a read error, `gc` drops nothing for up to a day, unless the disk is full ([bad sectors](bugs/a-bad-sector-during-gc-drops-kept-data.md)).
+- A copy of a lone founder whose original has since got company exits 3 until it is called. An experiment needs a `CACHE_DIRECTORY` of its own ([restores](bugs/restored-founder-believes-it-is-alone.md)).
 - Tagging another peer's merge takes as long as the merge, and can exit 3. A new tag can't be the start of another root.
-- A read without `--timeout` may wait 10 s for a distant machine that takes connections and then says nothing, where it waited 2 ([slow links](a-slow-link-passes-for-none.md)).
+- A read without `--timeout` may wait 10 s for a distant machine that takes connections and then says nothing, where it waited 2 ([slow links](bugs/a-slow-link-passes-for-none.md)).
 - A folder that has had to forget a list of conflicts refuses a `resolve` that has neither a list before it nor `--root`.
 - More doubtful files, conditions and taxa are refused with exit 2.
 - Folder 4, protocol 5, shore 5 and socket 6. Boats of protocols 2 to 4 are still served, and no root has changed.
@@ -92,13 +92,13 @@ From `d609c87` to `b7e9cc9`, so with nearly all fixes, measured in the same way.
 
 Only the last row's ranges are apart. The port call doesn't meet what follows.
 
-- A `sync` whose commits another call has settled counts their conflicts itself. That can download megabytes, and it exits 3 if they are out of reach ([counts](a-cut-count-passes-for-no-conflicts.md)).
-- `revert` reads later commits, so undoing large imports in turn takes up to three times as long. It leaves more fields alone, above all at sea. There, with `--timeout`, it first waits that long for a station ([reverts](revert-undoes-later-deletes-and-removals.md)).
+- A `sync` whose commits another call has settled counts their conflicts itself. That can download megabytes, and it exits 3 if they are out of reach ([counts](bugs/a-cut-count-passes-for-no-conflicts.md)).
+- `revert` reads later commits, so undoing large imports in turn takes up to three times as long. It leaves more fields alone, above all at sea. There, with `--timeout`, it first waits that long for a station ([reverts](bugs/revert-undoes-later-deletes-and-removals.md)).
 - A revert's message always names its commit, and the member's own text may have 22 bytes less.
-- Another version or sheet of a table needs `--corrects` or `--dataset` ([tables](a-table-replaces-another.md)). A first import with ids of a date can exit 3 at sea ([dates](joins-give-wrong-values.md#still-open)).
-- A download over HTTP that lacks a credit is 503. GDAL's pages fail if its schema did, or after a restart ([GDAL](gdal-pages-without-their-schema.md)).
+- Another version or sheet of a table needs `--corrects` or `--dataset` ([tables](bugs/a-table-replaces-another.md)). A first import with ids of a date can exit 3 at sea ([dates](bugs/joins-give-wrong-values.md#still-open)).
+- A download over HTTP that lacks a credit is 503. GDAL's pages fail if its schema did, or after a restart ([GDAL](bugs/gdal-pages-without-their-schema.md)).
 - A disk with under 8 MiB free takes no small commit, tag or new kept query. With no byte free, `members` can fail.
 - An only station that has had a boat exits 3 for an unknown root, where it exited 2. A station that can't reach most witnesses says `stale`.
 - Every station keeps a spare roster, and the aliases that others left as they retired. `retire` waits until the others have room for those.
-- Two fixes took a new option: `import --corrects`, and `repair --back-to` with `--drop-pending` ([backups](backups-taken-in-turn.md)).
+- Two fixes took a new option: `import --corrects`, and `repair --back-to` with `--drop-pending` ([backups](bugs/backups-taken-in-turn.md)).
 - Folder 5, protocol 6, shore 6 and socket 7. Boats of protocols 2 to 5 are still served, and no root has changed.

@@ -31,7 +31,7 @@ A serving peer of an earlier build would still read `x>=1` in the old way, so th
 - `=` keeps its meaning, since identifiers such as `"007"` and `"7"` differ. So `"007"` meets `>=7` and `<=7`, but not `=7`.
 - `--from T --to T` stays an empty answer. It is a valid half-open interval, which a script that cuts time into pieces may make.
 
-A field that is one letter from a common term is [refused](mistyped-field-matches-nothing.md). Any other that is misspelt matches nothing: records have no schema to hold it against.
+A field that is one letter from a common term is [refused](bugs/mistyped-field-matches-nothing.md). Any other that is misspelt matches nothing: records have no schema to hold it against.
 
 ## Taxa
 The species index is keyed by the exact name, and holds no ranks, so it can't find a family or another spelling. A fourth index

@@ -57,4 +57,4 @@ implementation, read the Parquet file; Debian's GDAL has no Parquet driver to do
 ## Damaged Parquet files
 Fuzzing found that a damaged footer can make parquet-go allocate whatever length it claims (22 GB in one case), which no
 `recover` catches. So the footer and every page's header are first decoded with limits on their lists and sizes
-(`parquet_check.go`). So are the lengths inside a page ([parquet-kills-the-peer.md](parquet-kills-the-peer.md)).
+(`parquet_check.go`). So are the lengths inside a page ([parquet-kills-the-peer.md](bugs/parquet-kills-the-peer.md)).

@@ -16,7 +16,7 @@ where it would mean several copies in one pair of hands, the roster has one slot
 
 Revocations name the first 8 bytes of a key, which is what `status` shows; a collision could only get its maker
 revoked. A boat's invite key isn't known to whoever revokes it, so the bar is a statement of its own, whose proof is
-the revoked member's credential. Only stations make it, as [a used token can forge that proof](a-used-token-still-admits.md).
+the revoked member's credential. Only stations make it, as [a used token can forge that proof](bugs/a-used-token-still-admits.md).
 
 ## The roster
 Each slot keeps the best statement under a total order, so merging is commutative, associative and idempotent.

@@ -557,7 +557,7 @@ Reading the changes found no way to a wrong answer or a lost commit. It did find
 
 No answer was wrong, and no commit was lost. The 70 seeds from 67000 on merged 190,874 commits.
 
-**Seed 67018 has [since been mended](other-replays-hide-a-stuck-lane.md).** After `total-loss`, three syncs were killed 92 to 94 s after they began. That used to happen in one seed of eight, and now did in one of 60.
+**Seed 67018 has [since been mended](bugs/other-replays-hide-a-stuck-lane.md).** After `total-loss`, three syncs were killed 92 to 94 s after they began. That used to happen in one seed of eight, and now did in one of 60.
 This is from the sequencer's log; the calls were not traced, and the seed was not run again.
 
 - Stations were refilling their old roots, and the sequencer ran 463 small replays in one minute. Only three failed.
@@ -734,7 +734,7 @@ All stations had been killed, and one was down again, so the others were still c
 
 M and N have small reproductions, which fail at aba71e0 too.
 
-After these runs K got [a fix](halving-counts-as-progress.md), which no recording has tried, and M [advice that works](import-refused-for-a-deleted-record.md). L, N and O are [known issues](../README.md#known-issues).
+After these runs K got [a fix](bugs/halving-counts-as-progress.md), which no recording has tried, and M [advice that works](bugs/import-refused-for-a-deleted-record.md). L, N and O are [known issues](../docs/known-issues.md).
 
 ## The formats, and a station that builds wrongly
 
@@ -770,7 +770,7 @@ Run independently of the product's authors, three at a time on a shared machine 
 |---|---|---|---|---|---|---|
 | 3d70ca8 | 70300, 70301 | A first try, run by others | | | | Cut off by a time limit |
 | 3d70ca8 | 70300 | Run by others | | 71 | 1,985 | Passed |
-| 3d70ca8 | 70301 | Run by others | | | | **[Failed](a-silent-station-holds-a-call.md)** |
+| 3d70ca8 | 70301 | Run by others | | | | **[Failed](bugs/a-silent-station-holds-a-call.md)** |
 | 3d70ca8 | 70302, 70303 | Run by others | | | | Passed |
 | 213e696 | 70301 | Once, after that fix | 25-48 | 39 | 2,444 | Passed. A seed doesn't fix the timing, so that says little |
 | 213e696 | 70400 | From `3d70ca8` | 29-61 | 62 | 1,303 | Passed |
@@ -815,13 +815,13 @@ They showed A, P, Q, R and S. Two first failed by mistakes in their scripts, and
 
 | Find | Promise | What broke | Last seen as |
 |---|---|---|---|
-| A | 59 | As before: another peer reverts the root of an import that wrote nothing | [Partly fixed](revert-undoes-another-commit.md) in 5d068db. No recording has met it since, but a story does if the importer has only swapped |
-| O | 82 | As before | [Fixed](sync-names-a-conflict-that-is-gone.md) in e925d14, and not seen since |
-| P | 14 | At sea, each request to a neighbour first waited 2 s for a station. With `--timeout 5s`, `diff` exited 3 after 49 s | [Fixed](neighbours-wait-for-a-station-each-time.md): 8.8 s at 5d068db. The story allows 7 s whatever the progress, and so still fails |
-| Q | 14 | On a station that heard nobody, `repair --timeout 2s` took 21.6 s | [Fixed](repair-outlives-its-timeout.md): 2.6 s at db808b8 |
-| R | 33 | A restored folder's import exited 0 and wrote nothing, although its rows had been corrected or reverted after the backup | [Fixed](restored-importer-skips-rows.md); both stories pass at 5d068db |
-| S | 27 | A `join` that was cut short spent its token on a key that it threw away | [Fixed](a-cut-join-spends-its-token.md); both stories pass at 5d068db |
-| T | 14 | With data lost for good, two syncs exited 3 after 14.9 s for `5s`, and 22.6 s for `10s`, each one timeout after its last sign of work | Not traced further, so that work may have been real. No `loss` run was made here after [the later fixes](halving-counts-as-progress.md) |
+| A | 59 | As before: another peer reverts the root of an import that wrote nothing | [Partly fixed](bugs/revert-undoes-another-commit.md) in 5d068db. No recording has met it since, but a story does if the importer has only swapped |
+| O | 82 | As before | [Fixed](bugs/sync-names-a-conflict-that-is-gone.md) in e925d14, and not seen since |
+| P | 14 | At sea, each request to a neighbour first waited 2 s for a station. With `--timeout 5s`, `diff` exited 3 after 49 s | [Fixed](bugs/neighbours-wait-for-a-station-each-time.md): 8.8 s at 5d068db. The story allows 7 s whatever the progress, and so still fails |
+| Q | 14 | On a station that heard nobody, `repair --timeout 2s` took 21.6 s | [Fixed](bugs/repair-outlives-its-timeout.md): 2.6 s at db808b8 |
+| R | 33 | A restored folder's import exited 0 and wrote nothing, although its rows had been corrected or reverted after the backup | [Fixed](bugs/restored-importer-skips-rows.md); both stories pass at 5d068db |
+| S | 27 | A `join` that was cut short spent its token on a key that it threw away | [Fixed](bugs/a-cut-join-spends-its-token.md); both stories pass at 5d068db |
+| T | 14 | With data lost for good, two syncs exited 3 after 14.9 s for `5s`, and 22.6 s for `10s`, each one timeout after its last sign of work | Not traced further, so that work may have been real. No `loss` run was made here after [the later fixes](bugs/halving-counts-as-progress.md) |
 
 ## After those fixes (2027-01-05)
 
@@ -866,8 +866,8 @@ Run independently of the product's authors, all at `f6bf300`, on a machine of 32
 
 | Find | Promise | What happened |
 |---|---|---|
-| A | 59 | The [known issue](revert-undoes-another-commit.md), also after the importer had called a station: its folder had been restored first (403), or it was a boat of `3d70ca8` (405) |
-| U | 74 | A commit exited 1 when its serving peer was paused. That is a [known exception](stopped-peer-hangs-every-command.md), and `3d70ca8` does the same |
+| A | 59 | The [known issue](bugs/revert-undoes-another-commit.md), also after the importer had called a station: its folder had been restored first (403), or it was a boat of `3d70ca8` (405) |
+| U | 74 | A commit exited 1 when its serving peer was paused. That is a [known exception](bugs/stopped-peer-hangs-every-command.md), and `3d70ca8` does the same |
 | V | 14? | Two reads on a station exited 3 after 5.3 s for `3s`, and 8.6 s for `5s`. Each ended within a timeout of finding its root or some commits, which the judge doesn't count. Finding the root took 2.5 s, perhaps only for silent boats |
 | W | 14? | With no other fault, `retire --timeout 5s` exited 3 after 10.7 s, one timeout after its count of leftovers last fell. Repeated, it ended at once. The cause is not known |
 | X | 14? | `gc --timeout 2s` exited 3 after 4.8 s. It had queued behind other work, whose progress counted as its own |
@@ -892,12 +892,12 @@ They hold 153,041 calls, and 10.1 million records were compared. The fixes that 
 
 | Find | Promise | What happened |
 |---|---|---|
-| A | 59 | The [known issue](revert-undoes-another-commit.md): after a swap at sea (508), and on the importer itself after a restore (507) |
-| B | 6, 1, 15 | [A patch on a collected root](patch-on-a-collected-root-revives-a-record.md) was accepted for a record that wasn't there. If that had been deleted, it came back with no conflict. The root that was returned could not be read |
-| C | 30, 46 | [A tag of another peer's merge](tag-of-anothers-merge-is-lost.md) could not be read once that peer had collected it, or was off. It was never called late, and the error blamed stations that were up |
-| D | 15, 16, 84 | [Stations that had each other's addresses](stations-that-trade-addresses.md) were never found. A boat's commits stayed aboard |
-| E | 74 | [`verify --all-copies` exited 1](verify-exits-1-for-a-full-station.md) for a sound root, as the station that led the check was full |
-| F | 14 | [Calls at old roots](calls-at-collected-roots-end-late.md) ended up to 9 s late while peers were silent. In one, three waits in a row each had a whole timeout. No story shows it |
+| A | 59 | The [known issue](bugs/revert-undoes-another-commit.md): after a swap at sea (508), and on the importer itself after a restore (507) |
+| B | 6, 1, 15 | [A patch on a collected root](bugs/patch-on-a-collected-root-revives-a-record.md) was accepted for a record that wasn't there. If that had been deleted, it came back with no conflict. The root that was returned could not be read |
+| C | 30, 46 | [A tag of another peer's merge](bugs/tag-of-anothers-merge-is-lost.md) could not be read once that peer had collected it, or was off. It was never called late, and the error blamed stations that were up |
+| D | 15, 16, 84 | [Stations that had each other's addresses](bugs/stations-that-trade-addresses.md) were never found. A boat's commits stayed aboard |
+| E | 74 | [`verify --all-copies` exited 1](bugs/verify-exits-1-for-a-full-station.md) for a sound root, as the station that led the check was full |
+| F | 14 | [Calls at old roots](bugs/calls-at-collected-roots-end-late.md) ended up to 9 s late while peers were silent. In one, three waits in a row each had a whole timeout. No story shows it |
 | G | 14? | `verify --all-copies` exited 3 from 1.9 to 6.1 s after its timeout. Its progress is made on the stations, and was not traced |
 | H | 14? | Reads on a folder that two users shared, with no peer serving it, ended 2.0 to 3.5 s late. They may have got somewhere in between |
 
@@ -997,7 +997,7 @@ By someone who wrote neither the product nor the recorder. The histories of seed
 
 Seeds 512, 514, 524 and 526 were judged again from their histories, which lack the traces of waits. Times aside, the stricter rules found nothing new. The judge still catches all 19 lies, on seed 528 below.
 
-One more rule was wrong, since [a restored folder learns of its later imports](restored-importer-skips-rows.md#the-log-catches-up). The model demanded that such a folder write those rows again, where promise 33 says that the same file changes nothing.
+One more rule was wrong, since [a restored folder learns of its later imports](bugs/restored-importer-skips-rows.md#the-log-catches-up). The model demanded that such a folder write those rows again, where promise 33 says that the same file changes nothing.
 It now demands that it doesn't, once the head holds that import. Rows that were reverted or imported again meanwhile, and those of fleets with older builds, are not judged.
 A second reader accepts that change. It does nothing for a folder that was never restored or emptied, and otherwise demands what promise 33 does. Seven histories were judged with it and without: no verdict changed, and 5 of 587 imports were no longer judged.
 The history that showed the mistake was not kept, so none of them shows the new demand at work. It is **looser** for a row that the member reverted after the backup, which only the stories and `TestARestoredFolderCatchesUpWithItsMembersImportsAndReverts` now check.
@@ -1054,7 +1054,7 @@ Of the earlier finds, at 8d05f9c:
 All 23 stories ran again with seed 610, under a load of 20 to 142, and 21 held. That for promise 64 failed as before, in 5 of 8 restarts.
 
 **A wrong chunk counted as a good copy** (48, 58). A station found all of its 423 rotten chunks, but never fetched two of them again, and every station said `all_copies`. The other two disks were then emptied.
-Retained roots lacked those chunks until the story ended, 2.5 minutes later, and nothing was replayed or rebuilt (37), as the station [vouched for those segments](a-sound-delta-revives-a-wrong-base.md#why-nothing-was-rebuilt). The cause is in `revive`, in `internal/chunk`: a delta that read right cleared the mark of its damaged base,
+Retained roots lacked those chunks until the story ended, 2.5 minutes later, and nothing was replayed or rebuilt (37), as the station [vouched for those segments](bugs/a-sound-delta-revives-a-wrong-base.md#why-nothing-was-rebuilt). The cause is in `revive`, in `internal/chunk`: a delta that read right cleared the mark of its damaged base,
 whose wrong bytes it didn't copy. That takes wrong bytes under good checksums. A small test shows it every time. With a trial fix, that test and the package passed, and the story held in 610, 611 and 612, which says little, as it fails only by chance.
 
 | Seed | Recorder | Calls | Verdict |
@@ -1072,14 +1072,14 @@ The whole check ran at 4b437f8, where 12 of 24 failed. Nothing later than 12eded
 
 | Find | Promise | What happened | In the README at 12ededd? |
 |---|---|---|---|
-| A | 59 | Another peer reverted the root of an import that wrote nothing, before the importer's next `sync`, and so [undid the commit before it](revert-undoes-another-commit.md) | Yes |
-| K | 75 | After a commit with `--root` had moved the head's base, an export of a kept area exited 3 at sea, [for want of credits](a-commit-moves-kept-areas-without-their-credits.md) | Fixed since, and not seen again |
-| M | 15, 50 | A boat's [`members`](members-waits-for-one-station.md) exited 3 with four of six stations up | Fixed since, and not seen again |
+| A | 59 | Another peer reverted the root of an import that wrote nothing, before the importer's next `sync`, and so [undid the commit before it](bugs/revert-undoes-another-commit.md) | Yes |
+| K | 75 | After a commit with `--root` had moved the head's base, an export of a kept area exited 3 at sea, [for want of credits](bugs/a-commit-moves-kept-areas-without-their-credits.md) | Fixed since, and not seen again |
+| M | 15, 50 | A boat's [`members`](bugs/members-waits-for-one-station.md) exited 3 with four of six stations up | Fixed since, and not seen again |
 | W | 74 | A write to a peer that was paused just then exited 1 | Yes |
 | N | 74 | A station's join exited 1, as the station that it asked couldn't write. The next try joined | No |
-| S | 14 | Calls at roots that no peer in reach retained exited 3 up to 4 s late, while stations were silent. By their errors, these are [two searches in turn](calls-at-collected-roots-end-late.md#two-searches-in-turn) | Yes |
+| S | 14 | Calls at roots that no peer in reach retained exited 3 up to 4 s late, while stations were silent. By their errors, these are [two searches in turn](bugs/calls-at-collected-roots-end-late.md#two-searches-in-turn) | Yes |
 | V | 14 | `verify --all-copies` exited 3 up to 5.1 s late, and once 8.8 s. Its progress ashore is not traced | Yes |
-| L | 14 | Other late exits with status 3. Seed 710's cause has been fixed. In the two shares, the merge and seed 716, a step had ended between the waits, which may count as progress. The others were not traced | [In part](late-exits-that-are-left.md) |
+| L | 14 | Other late exits with status 3. Seed 710's cause has been fixed. In the two shares, the merge and seed 716, a step had ended between the waits, which may count as progress. The others were not traced | [In part](bugs/late-exits-that-are-left.md) |
 | P | 14? | A `sync`, `recompute` or query exited 3 within its timeout and 0.5 s of its last progress, but that progress came later than the judge allows. The worst took 35 s for 10, after the loss of four disks | Only after a loss |
 | T | 14 | A `tag` on a boat with no link exited 0 after 7.0 s, with a timeout of 3. The cause was not traced | No |
 
@@ -1161,7 +1161,7 @@ Three more flags look like gaps in the judge. They still count as failures, and 
 | b00021d | | 28 of the 43 stories | 27 held. `neighbours_root` failed as before, with 8.6 to 8.8 s where it allows 7 |
 | b00021d | 700 | 20 of the 23 stories of single promises | Held |
 | dd814fc | | The other 15 stories | Held |
-| dd814fc | 730 | Those for promises 55, 63 and 64, and the last copy of 48 | 64 broke in 5 of 8 restarts, a [known issue](a-restart-of-all-replays-segments.md). The others held |
+| dd814fc | 730 | Those for promises 55, 63 and 64, and the last copy of 48 | 64 broke in 5 of 8 restarts, a [known issue](bugs/a-restart-of-all-replays-segments.md). The others held |
 | dd814fc | 754 | Four writers at once on each of three peers | Held |
 | dd814fc | 71230 | Campaign, from `d609c87` | Passed: 75 faults, 2,008 commits merged |
 | 4b437f8 | 71300, 71301 | Campaign, from `d609c87` | Passed: 125 faults, 4,746 commits merged |
@@ -1173,7 +1173,7 @@ Three more flags look like gaps in the judge. They still count as failures, and 
 
 At 12ededd only those twelve recordings ran, without `loss` and `large`. The judge's test with lies was not repeated.
 
-At 05ebff5, campaign seeds 72000 to 72003 passed, upgrading from d609c87. The join that exited 1 has since [been fixed](a-join-at-a-failing-disk.md), and [the late tag](a-tag-gets-a-second-timeout.md) is a known issue.
+At 05ebff5, campaign seeds 72000 to 72003 passed, upgrading from d609c87. The join that exited 1 has since [been fixed](bugs/a-join-at-a-failing-disk.md), and [the late tag](bugs/a-tag-gets-a-second-timeout.md) is a known issue.
 
 ## At fd2c534, and while the last fixes were made (2027-01-05)
 
@@ -1189,7 +1189,7 @@ Only the history of 744 was left. The others were read from their reports.
 | 714 (J1) | The judge | A copy that can't be read is damaged, which the docs make exit 1. With four stations' reads failing in turn, each problem named that station, and the check passed afterwards |
 | 723 (J2) | The judge | With two of three witnesses paused, nobody can know all members, so it must be exit 3 |
 | 821 (J2) | Probably the judge | The report doesn't show that the second station had not caught up. The judge now allows this only if that station's status says so. No run has used either allowance of J2 since |
-| 744 (J3) | Both | To keep the other member's value is right. But `revert` said that the field had been written since, and the Go docs that the shown value comes back. [Those words are mended](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit), and the judge follows them |
+| 744 (J3) | Both | To keep the other member's value is right. But `revert` said that the field had been written since, and the Go docs that the shown value comes back. [Those words are mended](bugs/revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit), and the judge follows them |
 
 The judge's model of the import log was also mended, after seeds 904 and 907. It now demands that a revert leave its own member's later write, and the trace sees the progress of a check ashore.
 No time limit changed, and all 21 lies are caught. Nobody else has checked these changes.
@@ -1197,11 +1197,11 @@ No time limit changed, and all 21 lies are caught. Nobody else has checked these
 ### Finds
 | Find | Promise | What happened | Now |
 |---|---|---|---|
-| R | 33 | A restored boat reverted an import that a swap had brought back, and [then called that file unchanged](revert-before-the-log-catches-up.md) | See there |
-| Q | 59 | A revert [undid its member's later write of the same value](revert-undoes-a-later-write.md) | Fixed |
-| D | 3 | `log --writers` [listed a writer twice](a-writer-is-listed-twice.md), and differently on two peers | Fixed |
+| R | 33 | A restored boat reverted an import that a swap had brought back, and [then called that file unchanged](bugs/revert-before-the-log-catches-up.md) | See there |
+| Q | 59 | A revert [undid its member's later write of the same value](bugs/revert-undoes-a-later-write.md) | Fixed |
+| D | 3 | `log --writers` [listed a writer twice](bugs/a-writer-is-listed-twice.md), and differently on two peers | Fixed |
 | A, W | 59, 74 | As above | Known issues |
-| L | 14 | An exit came over 1.5 s after the timeout, and the trace shows no progress that explains it | [Hunted again](late-exits-that-are-left.md#a-traced-hunt). The causes that were found are known issues |
+| L | 14 | An exit came over 1.5 s after the timeout, and the trace shows no progress that explains it | [Hunted again](bugs/late-exits-that-are-left.md#a-traced-hunt). The causes that were found are known issues |
 | P | 14? | It came within a timeout of its last progress, but that was later than the judge believes | After a loss, a known issue |
 
 T1 to T3 are trial merges of unfinished work. T1 had ca9dcb4, a46a54c, 71bad53, edcd9a8, cd09d85 and 9caee00. T2 had 6c823e2, c8bfeb6, 8f2fac5, 0318069, 55d1ec8 and 961c317. T3 had 5e4f5f5, 8f2fac5, b1e9a08, 6e0818a, 55d1ec8 and 9b8772f.
@@ -1270,7 +1270,7 @@ The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
 | fd2c534 | Simulator seeds 6,000,000 to 6,010,299 | No violation in 563,482 faults |
 | fd2c534 | Large seed 73000 | Passed: 24 faults, 16.9 million records checked |
 | fd2c534 | Seed 73001, which upgrades from d609c87 with pending commits | Passed: 50 faults, 4,142 commits merged |
-| fd2c534 | Seed 73002 | **Failed** (14): after the total loss, [a `repair` ran for over 92 s](a-hopeless-repair-takes-minutes.md). A `gc` on another station exited 0 after 91.9 s, just within the limit, and was not traced |
+| fd2c534 | Seed 73002 | **Failed** (14): after the total loss, [a `repair` ran for over 92 s](bugs/a-hopeless-repair-takes-minutes.md). A `gc` on another station exited 0 after 91.9 s, just within the limit, and was not traced |
 | fd2c534 | `make test` on two cores, with an empty build cache | Passed, in 1,981 s and 3,510 CPU-seconds. Its aim of ten minutes is far off |
 | 8c637c3 | To trace that repair: seeds 73002 and 73005 with only pauses and the total loss, once with four rounds, and once with eight and repeated repairs | No violation, but repairs took up to 59 s. An earlier start of both, without the loss, was stopped |
 | 4ff28d2, with the fix | Seed 73002 in full, and 73005 with repeated repairs, both traced | Passed |
@@ -1280,7 +1280,7 @@ The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
 ## Testers, and the last checks (2027-01-06)
 
 Three testers who had written none of the code took the core, the clients and the operator's tools at a9c04ce. Eighteen more each tried to break some fixes, and then the fixes to those.
-All worked on real processes. They filed 100 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs.md): fixed, a known issue, or in a few cases shown to be no bug.
+All worked on real processes. They filed 100 finds, a few of them twice, and about a third were caused by an earlier fix. Each is in [a bug's file](bugs/README.md): fixed, a known issue, or in a few cases shown to be no bug.
 Seven fixes were taken back, as what they caused was worse. **The search has not run dry**: the testers of the last fixes still found bugs, above all in `import`, `revert` and rescues.
 
 The recorder was built anew, with stations that join and retire, full disks, long voyages, and a second model for concurrent users and forks.
@@ -1290,7 +1290,7 @@ One rule of that reader's, for a kept query whose own peer is paused, was found 
 | Commit | Seeds | Recordings | Verdict |
 |---|---|---|---|
 | a9c04ce | 1000 to 1072 | 55, with 188,507 calls and 1,466 faults | 38 failed. Of the promises, 53 held, 18 broke and 15 were not checked. Eight bugs were new, and are fixed, two of them in part |
-| 39d7da3 | 2000 to 2025 | Two whole checks | One new bug: [an only station denied a boat's root](an-only-station-denies-a-boats-root.md). Once each, the known issues of an idle import's root and of a used-up reserve. 40 late exits |
+| 39d7da3 | 2000 to 2025 | Two whole checks | One new bug: [an only station denied a boat's root](bugs/an-only-station-denies-a-boats-root.md). Once each, the known issues of an idle import's root and of a used-up reserve. 40 late exits |
 | f6780ed | 2026 to 2029 | Four | Three late exits. Three recordings also failed by a mistake in their set-up |
 | 5205a2c | 3000 to 3012 | One whole check, on a disk in memory | 29 parts held and 6 broke: `members` on a full disk twice, which is a known issue, 13 late exits, and one mistake of the judge |
 
@@ -1303,7 +1303,7 @@ The load was 30 to 250 on 32 cores. No limit, workload or seed was changed.
 
 | Commit | Run | Verdict |
 |---|---|---|
-| a9c04ce, f6780ed, 7894134 | `.ci/run`, beside other work | **Failed**, in two, nine and one of the tests that [fail on a busy machine](tests-fail-on-a-busy-machine.md#at-the-end) |
+| a9c04ce, f6780ed, 7894134 | `.ci/run`, beside other work | **Failed**, in two, nine and one of the tests that [fail on a busy machine](bugs/tests-fail-on-a-busy-machine.md#at-the-end) |
 | 927b0d0 | `.ci/run` | Passed |
 | 5205a2c | `.ci/run` | **Failed**: a new test of a large fleet ran beside the others, and the process had too many open files. It now runs by itself |
 | 39d7da3 | The 26 drills | Passed |
@@ -1311,13 +1311,13 @@ The load was 30 to 250 on 32 cores. No limit, workload or seed was changed.
 | 39d7da3 | The reproductions of the bugs that were known at d609c87 | 109 of 111 pass. `a-tenth-down-stops-work` fails, and `long-lists-make-notes-unreadable` is broken in its set-up |
 | f6780ed | Campaign seeds 73500 to 73505 | Passed. Three more were stopped, to free the machine |
 | 5205a2c | Campaign seeds 74000 to 74029, large seeds 74100 to 74102, and `make test` on two cores | **Void**: the machine's own disk filled up with Go's build cache. Some were run again, below |
-| 5205a2c | Simulator seeds 7,000,000 to 7,009,999 | **One violation** in 545,764 faults: [a stuck call](large-calls-wait-for-copies-that-are-done.md), in seed 7009874. It is fixed |
+| 5205a2c | Simulator seeds 7,000,000 to 7,009,999 | **One violation** in 545,764 faults: [a stuck call](bugs/large-calls-wait-for-copies-that-are-done.md), in seed 7009874. It is fixed |
 | 0e72722, with that fix | The same 10,000 seeds | No violation in 545,765 faults |
 | 02889e8 | `make demo`; `make mutants` | Passed; all eleven were caught |
 | 02889e8 | Campaign seeds 74000, 74001 and 74003 to 74005, with d609c87 as the older build; large seed 74100 | Passed, with 19,001 and 2,412 commits merged. Each took over 15 minutes, so the other 25 and 2 were stopped or not begun, and have no verdict |
 | 02889e8 | `make test` on two cores | Stopped after 15 minutes, with no verdict |
 | 7488cf6 | The reproductions of the bugs that were known at d609c87 | 109 of 111 pass, with the same two |
-| 6d0ece3, the last change to the product | `.ci/run`, at first beside the simulator and the mutants | **Failed**: `TestAColdQueryTakesFewRequestsWhateverTheDepth` counted two requests for one, [as it has before](tests-fail-on-a-busy-machine.md). That was not traced |
+| 6d0ece3, the last change to the product | `.ci/run`, at first beside the simulator and the mutants | **Failed**: `TestAColdQueryTakesFewRequestsWhateverTheDepth` counted two requests for one, [as it has before](bugs/tests-fail-on-a-busy-machine.md). That was not traced |
 | 194b0d8 | `.ci/run`, alone on the machine | **Failed**: `TestOldRootsGo…`, which gives a read 1 s. The raced tests have grown enough to starve each other, so at most 18 now run at once |
 
 So the aim of 30 ordinary and 3 large seeds on the last change was **missed**, and none ran on that very commit.

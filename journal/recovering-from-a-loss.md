@@ -88,4 +88,4 @@ The checker's commits are too small for an epoch to be revived. `TestALargeEpoch
 
 Mangled and false `Uncopied` epochs crashed nothing, and made no root. An epoch is named by its logs alone, so one on a false base has the name of a true one.
 What keeps their work apart is that a job's name has the hashes of its old segments. With those taken out, the test fails, as the sums disagree.
-By reading, though [not in a trial](what-a-hostile-station-can-send.md): well-formed false rows in such an epoch could reach a later one of the same name. A station can already put those in an offer.
+By reading, though [not in a trial](bugs/what-a-hostile-station-can-send.md): well-formed false rows in such an epoch could reach a later one of the same name. A station can already put those in an offer.

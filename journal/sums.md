@@ -51,8 +51,8 @@ The medians differ by 5%, which is within the spread of either. In one profile, 
 
 ## What they don't show
 - That an edit was applied rightly. A fault in the merge rule or in deriving keys is on both sides of the comparison.
-- That a leaf holds what was handed to it: the sums are taken just before the tree is built. Each segment's entries are [counted afterwards](dropped-entries-make-a-wrong-root.md), which shows
-  one that was dropped, but not one that was altered. That has the cause of [a hostile station's wrong root](what-a-hostile-station-can-send.md#still-open-false-rows), and is listed with it: nobody builds a segment twice.
+- That a leaf holds what was handed to it: the sums are taken just before the tree is built. Each segment's entries are [counted afterwards](bugs/dropped-entries-make-a-wrong-root.md), which shows
+  one that was dropped, but not one that was altered. That has the cause of [a hostile station's wrong root](bugs/what-a-hostile-station-can-send.md#still-open-false-rows), and is listed with it: nobody builds a segment twice.
 - That an edit's bytes are those of its commit, if they were altered outside a block: edits are counted, not hashed.
 - A fault that the base already has, until a commit touches that record. That commit then can't settle until the root is [recomputed](recomputing.md).
   We prefer that to building on the fault.

@@ -57,7 +57,7 @@ it names the root, and says how many records have no name.
 	addFilterFlags(cmd, &filter)
 	addRootFlag(cmd, &root)
 	// Off, as a checklist has one line for a name. Turn it on to see in which years each was found. The gain was not measured. See
-	// journal/years-disagree-with-filters.md.
+	// journal/bugs/years-disagree-with-filters.md.
 	cmd.Flags().BoolVar(&byYear, "by-year", false, "print a line for each name and year")
 	return cmd
 }

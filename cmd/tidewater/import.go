@@ -64,7 +64,7 @@ docs/formats.md has the details.`,
 	// to give earlier imports a credit. The gain was not measured. See journal/importing-again.md.
 	flags.BoolVar(&f.how.Replace, "replace", false, "make the records exactly as in the file, even over other members' work")
 	// Off, as a table could replace another's records. Turn it on when a refusal says so, and the file is a correction. It changes no id.
-	// The gain was not measured. See journal/a-table-replaces-another.md.
+	// The gain was not measured. See journal/bugs/a-table-replaces-another.md.
 	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version or sheet")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")

@@ -57,7 +57,7 @@ commits that were lost with it count as unsettled too. Their records have no doc
 	}
 	addFilterFlags(cmd, &filter)
 	// Off, as most want to see the records. Turn it on to rescue commits that can't be handed over. The gain was not measured. See
-	// journal/restored-stations-strand-boats.md.
+	// journal/bugs/restored-stations-strand-boats.md.
 	cmd.Flags().BoolVar(&edits, "edits", false, "print the edits, for commit")
 	return cmd
 }

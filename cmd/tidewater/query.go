@@ -49,7 +49,7 @@ or, if it fails, nothing. On a terminal, it asks before it downloads much.
 	// is no journal entry.
 	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")
 	// Off, as it answers nothing. Turn it on to learn the cost before using a slow link. The gain was not measured. See
-	// journal/small-wrong-answers.md.
+	// journal/bugs/small-wrong-answers.md.
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only say how much the search would read and download")
 	// Gives an answer that depends on no index. Off, as it reads the whole atlas. Turn it on to check an index's answer. The gain was
 	// not measured. See journal/index-layout.md for what the indexes save.

@@ -57,10 +57,10 @@ A station that is left out gives the later roots back to the others.`,
 		},
 	}
 	// Off, as it gives up settled roots. Turn it on only when all stations are restored from backups of different times, to get a head
-	// that can be read. The gain was not measured. See journal/backups-taken-in-turn.md.
+	// that can be read. The gain was not measured. See journal/bugs/backups-taken-in-turn.md.
 	cmd.Flags().StringVar(&backTo, "back-to", "", "make a stopped station forget the roots after this `root`, and do nothing else")
 	// Off, as it loses saved commits. Turn it on once pending --edits has saved them, if --back-to refuses for their sake. The gain was
-	// not measured. See journal/backups-taken-in-turn.md.
+	// not measured. See journal/bugs/backups-taken-in-turn.md.
 	cmd.Flags().BoolVar(&dropPending, "drop-pending", false, "with --back-to, give up the station's pending commits too")
 	return cmd
 }

@@ -54,7 +54,7 @@ in this terminal. Scripts that run side by side under one account must give --ro
 		},
 	}
 	// Saves merging two lists by hand. Off, as the choice is the member's, and not all lists can be combined. Turn it on if the sides
-	// changed different measurements. The gain was not measured. See journal/combine-drops-edits.md.
+	// changed different measurements. The gain was not measured. See journal/bugs/combine-drops-edits.md.
 	cmd.Flags().BoolVar(&combine, "combine", false, "keep every side's edits of a list of measurements")
 	cmd.Flags().Var((*text)(&root), "root", "the `ROOT` at which the conflict was listed")
 	return cmd

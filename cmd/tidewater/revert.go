@@ -41,7 +41,7 @@ After you revert an import of your own, importing the file again adds its rows.`
 		},
 	}
 	// Off, as it may undo another commit than was meant. Turn it on once log shows that the commit is the right one, or if that is known
-	// and the witnesses are out of reach. The gain was not measured. See journal/revert-undoes-another-commit.md.
+	// and the witnesses are out of reach. The gain was not measured. See journal/bugs/revert-undoes-another-commit.md.
 	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo the commit even if a command that wrote nothing returned its root too")
 	addMessageFlag(cmd, &o.Message)
 	return cmd

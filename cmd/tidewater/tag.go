@@ -46,10 +46,10 @@ name, on another root, the name is refused as ambiguous until that tag is delete
 		},
 	}
 	// Off, as the command otherwise makes or lists tags. Turn it on to let a root be collected. The gain was not measured. See
-	// journal/copied-folder-gives-up-a-tagged-root.md.
+	// journal/bugs/copied-folder-gives-up-a-tagged-root.md.
 	cmd.Flags().BoolVarP(&remove, "delete", "d", false, "remove the tag")
 	// Gives all members one name for a root. Off, as it needs the witnesses, and takes that name from everyone. Turn it on for a root
-	// that others will cite. The gain was not measured. See journal/shared-tag-moves.md.
+	// that others will cite. The gain was not measured. See journal/bugs/shared-tag-moves.md.
 	cmd.Flags().BoolVar(&share, "share", false, "make or remove the tag for every member")
 	return cmd
 }

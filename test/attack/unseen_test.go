@@ -11,7 +11,7 @@ import (
 	"tidewater/test/knownbug"
 )
 
-// The other tests have their rogues welcomed. See journal/a-station-that-nobody-saw-join.md.
+// The other tests have their rogues welcomed. See journal/bugs/a-station-that-nobody-saw-join.md.
 func TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "beside one silent station: this station can't be sure", func(t *testing.T) {

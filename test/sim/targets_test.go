@@ -9,7 +9,7 @@ import (
 )
 
 // These are the limits that the other tests of losses leave out. Each case ends at its first breach, as any change
-// to the machines moves the moments that show one. See journal/a-loss-costs-more-than-its-targets.md.
+// to the machines moves the moments that show one. See journal/bugs/a-loss-costs-more-than-its-targets.md.
 func TestKnownBugALossCostsMoreThanItsTargets(t *testing.T) {
 	atEachMoment := func(t *testing.T, try func(t *testing.T, at time.Duration)) {
 		for at := 24 * time.Second; at > 0; at -= time.Second / 2 {

@@ -7,7 +7,7 @@ import (
 	"tidewater/test/knownbug"
 )
 
-// Promise 15 says that calls go on with a tenth of the stations down. See journal/a-tenth-down-stops-work.md.
+// Promise 15 says that calls go on with a tenth of the stations down. See journal/bugs/a-tenth-down-stops-work.md.
 func TestKnownBugATenthOfTheStationsCanHoldAllThreeCopies(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "no progress: with a tenth down", func(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"tidewater/test/knownbug"
 )
 
-// See journal/an-import-revives-what-both-deleted.md.
+// See journal/bugs/an-import-revives-what-both-deleted.md.
 func TestKnownBugARestoredFolderRevivesARecordThatBothHadDeleted(t *testing.T) {
 	knownbug.Expect(t, "the record is back with no conflict", func(t *testing.T) {
 		station, boats := port(t, 1)
@@ -26,7 +26,7 @@ func TestKnownBugARestoredFolderRevivesARecordThatBothHadDeleted(t *testing.T) {
 	})
 }
 
-// See journal/a-set-aside-field-beside-a-delete.md.
+// See journal/bugs/a-set-aside-field-beside-a-delete.md.
 func TestKnownBugASyncShowsASetAsideFieldBesideAnothersDelete(t *testing.T) {
 	knownbug.Expect(t, "the removed field is back", func(t *testing.T) {
 		l := newLedger(t)

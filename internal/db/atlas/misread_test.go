@@ -134,7 +134,7 @@ func TestASectorThatComesBackAfterADayHasCostNothing(t *testing.T) {
 	collectTwiceWithoutEachSector(t, misreadTimeout+time.Second, false)
 }
 
-// See journal/a-bad-sector-during-gc-drops-kept-data.md.
+// See journal/bugs/a-bad-sector-during-gc-drops-kept-data.md.
 func TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt(t *testing.T) {
 	knownbug.Expect(t, "the kept area has", func(t *testing.T) { collectTwiceWithoutEachSector(t, 0, true) })
 }

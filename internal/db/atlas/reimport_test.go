@@ -1046,7 +1046,7 @@ func TestKnownBugARowThatAPatchShowedCountsAgainAfterARepair(t *testing.T) {
 	})
 }
 
-// An older build's entry in the import log is like this one, which lists no commits. See journal/same-file-undoes-corrections.md.
+// An older build's entry in the import log is like this one, which lists no commits. See journal/bugs/same-file-undoes-corrections.md.
 func TestKnownBugARowThatListsNoCommitsCountsAgainWhenAnyLeavesTheHead(t *testing.T) {
 	knownbug.Expect(t, "it is let go of", func(t *testing.T) {
 		l := newLedger(t)

@@ -137,7 +137,7 @@ func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
 	}
 }
 
-// This disk can set no room aside. See journal/a-full-station-cannot-collect.md.
+// This disk can set no room aside. See journal/bugs/a-full-station-cannot-collect.md.
 func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
 	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
 		disk := newMeteredDisk()

@@ -71,7 +71,7 @@ func TestARescueShowsTheCorrectionOfASetAsidePatch(t *testing.T) {
 	}
 }
 
-// See journal/set-aside-patches-in-a-rescue.md, for this and the next two.
+// See journal/bugs/set-aside-patches-in-a-rescue.md, for this and the next two.
 func TestARescueKeepsASetAsidePatchBeforeItsDelete(t *testing.T) {
 	l := newLedger(t)
 	station, twin, other := l.sea.peers[0], l.sea.add(), l.sea.add()

@@ -24,7 +24,7 @@ func (part) Unwrap() []error { return []error{tidewater.ErrPartial, tidewater.Er
 // takesPart reports whether err comes with a part of an answer, and the request has asked for that.
 func takesPart(request *http.Request, err error) bool {
 	// With partial=true a client gets what is in reach, in place of 503. Off, as a part could pass for the whole. Turn it on if the
-	// client shows the answer's warning, as the page does. The gain was not measured. See journal/partial-answer-exits-0.md.
+	// client shows the answer's warning, as the page does. The gain was not measured. See journal/bugs/partial-answer-exits-0.md.
 	return errors.Is(err, tidewater.ErrPartial) && request.URL.Query().Get("partial") == "true"
 }
 

@@ -245,7 +245,7 @@ func TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince(t *
 	})
 }
 
-// The first batch passes at sea, as the boat has imported it. See journal/old-ids-doubled-late-in-a-file.md.
+// The first batch passes at sea, as the boat has imported it. See journal/bugs/old-ids-doubled-late-in-a-file.md.
 func TestKnownBugSuchRowsAreDoubledAtSeaIfTheyComeLateInAFile(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "there twice", func(t *testing.T) {

@@ -32,7 +32,7 @@ func onAFullDisk(t *testing.T, d *Directory) *Directory {
 	return New(exchange.New(d.x.Self, d.x.Rosters, d.x.Node, store, log))
 }
 
-// See journal/members-gives-old-names-and-revocations.md, for this and the next.
+// See journal/bugs/members-gives-old-names-and-revocations.md, for this and the next.
 func TestKnownBugADiskWithNoByteFreeCannotListTheMembers(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the disk is full", func(t *testing.T) {

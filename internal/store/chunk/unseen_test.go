@@ -54,7 +54,7 @@ func TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo(t *testing.T) {
 	}
 }
 
-// See journal/a-bad-sector-during-gc-drops-kept-data.md.
+// See journal/bugs/a-bad-sector-during-gc-drops-kept-data.md.
 func TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt(t *testing.T) {
 	knownbug.Expect(t, "the leaf is dropped", func(t *testing.T) {
 		var first, second atomic.Bool

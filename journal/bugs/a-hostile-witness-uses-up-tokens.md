@@ -6,7 +6,7 @@
 
 **Fix.** A station neither notes nor heeds one whose credential the token has not signed (`Redemption.Genuine`). Notes that it has already stay.
 
-**Test.** `TestAHostileWitnessCannotUseUpAToken` in `internal/attack`. Two tests planted members without credentials, and [now plant true ones](changed-tests.md).
+**Test.** `TestAHostileWitnessCannotUseUpAToken` in `internal/attack`. Two tests planted members without credentials, and [now plant true ones](../changed-tests.md).
 With real processes, founders of `d609c87` and of the two builds after it were upgraded, and retired to a new station. That still refused their used tokens.
 
 **Cost.** Two signatures are checked for each new note, and for each answer that names a member.

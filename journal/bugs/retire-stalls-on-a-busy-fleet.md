@@ -1,7 +1,7 @@
 # A retired station went on building, so `retire` never ended on a busy fleet
 
 **How it showed.** Two boats made several calls a second at five stations. `retire --timeout 30s` exited 3, and did so again when repeated, each time with a hundred or more segments still to hand on.
-Nothing was lost. [The checker](promise-checker.md) had once seen `retire` exit 3 while roots kept settling.
+Nothing was lost. [The checker](../promise-checker.md) had once seen `retire` exit 3 while roots kept settling.
 
 **Cause.** A segment is built where its old version is, and until the custodians have copied that, this is its last builder. The sequencer didn't ask whether that one had retired.
 So the station kept making segments that were on its disk alone, and `retire` rightly waited for each.

@@ -3,7 +3,7 @@
 Covers `a-tenth-down-stops-work`. **It is open.** No fix is possible with three copies.
 
 **How it shows.** From 30 stations on, a tenth can be one whole group of custodians. Calls and queries that need one of its segments exit 3 until one of the three is back.
-Nothing is lost, no answer is wrong, and other calls go on. With stations down at random, that is 9% of the time for 100 stations and 24% for 250 ([placement](placement.md)).
+Nothing is lost, no answer is wrong, and other calls go on. With stations down at random, that is 9% of the time for 100 stations and 24% for 250 ([placement](../placement.md)).
 
 **Why no protocol can keep the promise.** A record's content is in its commit, its segment of documents, and one segment of each of three indexes. Each of those has three copies, so it is on 15 stations at most.
 A record with no species, place or date is on six. With 150 stations, or with 60, those are a tenth. While they are down nobody can return the record, or compute the root of a commit that patches it.

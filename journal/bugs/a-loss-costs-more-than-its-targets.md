@@ -1,7 +1,7 @@
 # A loss costs more than its targets
 
 **Open.** The simulator's tests of losses ask for less than the targets, and excuse two things that they once didn't. `TestKnownBugALossCostsMoreThanItsTargets` in `test/sim` asks for all four.
-None loses a commit or gives a wrong answer. For the first three no fix was tried, as each would be work on speed in the sequencer; [recovering-from-a-loss.md](recovering-from-a-loss.md) has what was done before.
+None loses a commit or gives a wrong answer. For the first three no fix was tried, as each would be work on speed in the sequencer; [recovering-from-a-loss.md](../recovering-from-a-loss.md) has what was done before.
 
 | Case | Target | At 3d70ca8 | Cause |
 |---|---|---|---|

@@ -4,7 +4,7 @@ Covers `restored-importer-skips-rows`.
 
 **How it showed.** A boat imported a file, was backed up, and imported a corrected one. The backup was restored and synced, and the first file imported again. That reported "unchanged", and the records kept the corrections.
 
-**Cause.** A row that matched the folder's [import log](importing-again.md) was left out without a look at its record. A backup's log doesn't know of later imports.
+**Cause.** A row that matched the folder's [import log](../importing-again.md) was left out without a look at its record. A backup's log doesn't know of later imports.
 
 **Fix.** The log alone decides only while the writer that imported the row has gone on unbroken, which the note outside the folder shows. Otherwise the record is looked up. If it has values of an import
 of this member's that the log doesn't know, and that had another row, the row counts as a correction of that one. If the record is out of reach, and the head has commits of the row's writer that this folder didn't make,
@@ -79,7 +79,7 @@ A rescue that a member made of its own import with an older build could still be
 | In port, where it fetches 27 MB into the cache | 1.8 s | 552 MB |
 
 **Held.** 700 more seasons had repairs of lost commits. In 900 others a boat was backed up, restored and rebooted at random, in port, and no row that differed from its last import was left out.
-A restored folder does write a row again that it imported only after the backup, if the record has been edited since, or refuses it as another member's. Those are rows that its log doesn't know, as [the docs](../docs/formats.md) say.
+A restored folder does write a row again that it imported only after the backup, if the record has been edited since, or refuses it as another member's. Those are rows that its log doesn't know, as [the docs](../../docs/formats.md) say.
 
 **The log's catching up** was played in 2,000 throw-away seasons of 40 steps, in which a boat's disk was copied and put back at random, with and without a reboot, and with imports in port and at sea.
 One row was left out, which is the case under "Still open". A backup from before the folder's first import has no log, and doesn't catch up, so that a boat which never imports asks about nobody.

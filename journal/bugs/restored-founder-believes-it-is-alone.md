@@ -61,7 +61,7 @@ it would call them under the founder's key, and trial commits would settle in th
 The original, whose store is the older, is not affected. With real processes, such a folder exited 3 until it served, and then had the newest root.
 
 **Tests.** `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` was the known bug's test. `TestACopyThatHasCompanyLeavesALoneFounderAlone` is the reverse.
-`TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` [demanded the false `fresh`](changed-tests.md), and is changed.
+`TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` [demanded the false `fresh`](../changed-tests.md), and is changed.
 
 **Cost.** An experiment with such a copy needs a `CACHE_DIRECTORY` of its own, as the error of a read says. Without one its head can't be read, though a named root can.
 
@@ -79,6 +79,6 @@ Once the original had a second station, its older copies did. They went on again
 
 On another machine, or with the whole machine restored, nothing at all differs from an only station that was restored. That one must answer, with nobody to ask.
 So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone`).
-[operations.md](../docs/operations.md#backup) says to restore the newest roster too.
+[operations.md](../../docs/operations.md#backup) says to restore the newest roster too.
 
 To have every lone founder with a copied store wait for its operator's word was considered. It would miss a machine that is restored whole, and break the rule that an only station waits for nobody.

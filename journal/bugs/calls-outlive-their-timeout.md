@@ -37,5 +37,5 @@ Now it tries until the timeout, and the last try has just what is left. Test: `T
 After one gap of 2 s between a station's notices, a check whose station then stopped ended up to 5 s after its timeout. That rule now holds [only for a station's own check](a-check-ashore-ends-late.md).
 
 ## Two late ends that are no bug
-The traces of two calls in [the check of the promises](promise-checker.md) show a wait that succeeded, and then a whole timeout. A `merge` had a lookup answered after 1.5 s, and exited 3 at 5.0 s for `3s`.
+The traces of two calls in [the check of the promises](../promise-checker.md) show a wait that succeeded, and then a whole timeout. A `merge` had a lookup answered after 1.5 s, and exited 3 at 5.0 s for `3s`.
 A `tag --share` got through its first step ashore after 2.7 s, and exited 3 at 5.7 s. A timeout runs from the last progress, and each ended within 0.6 s of that.

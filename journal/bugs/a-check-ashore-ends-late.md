@@ -1,6 +1,6 @@
 # `verify --ashore` and `--all-copies` ended late
 
-**How it showed.** In [the check of the promises](promise-checker.md) (find V), these exited 3 up to 8.8 s after their `--timeout`. Seeds 812 and 814 were run again, with each notice and each step of the leading station logged.
+**How it showed.** In [the check of the promises](../promise-checker.md) (find V), these exited 3 up to 8.8 s after their `--timeout`. Seeds 812 and 814 were run again, with each notice and each step of the leading station logged.
 
 **Causes.** The worst cases had the first. The others were found in the code.
 1. After the check ashore had spent the timeout, `verify` went on to its next check, of where the root came from, with a whole one: 9.8 s for `5s`.

@@ -1,6 +1,6 @@
 # A search for a root renewed the timeout
 
-**How it showed.** In [the check of the promises](promise-checker.md) (finds S and L), while some peers were silent. A `revert` took 7.0 s for `2s`: three searches for one root took a second each, and a fetch then had the whole timeout.
+**How it showed.** In [the check of the promises](../promise-checker.md) (finds S and L), while some peers were silent. A `revert` took 7.0 s for `2s`: three searches for one root took a second each, and a fetch then had the whole timeout.
 A `log --root` took 5.5 s for `3s`, although it knew what the root was after 0.01 s. A `get --root` at a commit on a collected base took 9.5 s for `5s`, as it looked for the commit and then for the base.
 
 **Cause.** `Exchange.Locate` succeeds if anybody has said what the root is, even the station itself, and however long it then waited for the others. A wait that succeeds cleared the command's debt.

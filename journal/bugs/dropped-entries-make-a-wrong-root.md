@@ -1,6 +1,6 @@
 # A station that dropped entries as it built published a wrong root
 
-**How it showed.** One of four stations was a build that lost one index entry in eight [after the sums were taken](promise-checker.md#the-formats-and-a-station-that-builds-wrongly).
+**How it showed.** One of four stations was a build that lost one index entry in eight [after the sums were taken](../promise-checker.md#the-formats-and-a-station-that-builds-wrongly).
 The sums agreed, every `sync` exited 0, and queries by those indexes were short.
 
 **Cause.** The sums are of what is handed to the tree's builder. Nothing looked at what came out.

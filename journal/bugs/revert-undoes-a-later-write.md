@@ -35,7 +35,7 @@ Chains with a commit that changed nothing were not judged, as [the cost](#revert
 That was 4 of each 60 with a message, and is none now (`TestImportsWithALicenceAreUndoneInTurnWhateverTheMessage`). With processes, two versions of a sample archive were then undone with `-m`, and no record was left.
 
 **Broken, and fixed.** A value that was changed and then written back by hand passed for a revert's, and so did one whose message had "Revert " in it, and two fields that two patches had written again (`TestARevertLeavesAValueThatWasWrittenBackByHand`).
-Likewise, reverting an import a second time deleted the records of a later import of that file. `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` relied on that, and was [changed](changed-tests.md#the-tests-of-rescues-ids-and-reverts).
+Likewise, reverting an import a second time deleted the records of a later import of that file. `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` relied on that, and was [changed](../changed-tests.md#the-tests-of-rescues-ids-and-reverts).
 
 ## A revert of another edit hid the later write
 **How it showed.** A member wrote `x=2` twice, wrote `y` and reverted that, and reverted the first write. `x` went back, and was not listed. So it did if the second write had been undone and redone. Found by a reader of the fix above.

@@ -1,6 +1,6 @@
 # A station that nobody saw join stops the others after a power cut
 
-**Open.** It came to light in [a check of the changed tests](changed-tests.md): the attack tests' rogues had been changed so that they never meet it.
+**Open.** It came to light in [a check of the changed tests](../changed-tests.md): the attack tests' rogues had been changed so that they never meet it.
 
 **How it shows.** Three stations lose power, come back and catch up. At any time after that, a fourth gets on the roster without a `welcome` that most of them hear, and never answers them.
 Every call, and every read at their heads, then exits 3: "this station can't be sure that it knows the newest root until it hears from" the fourth. That breaks promise 15, and 27 if the fourth is hostile.

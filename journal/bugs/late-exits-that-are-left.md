@@ -1,6 +1,6 @@
 # Late exits that are left
 
-**How it showed.** In [the check of the promises](promise-checker.md), some commands exited 3 long after their `--timeout` (promise 14). That is allowed after real progress.
+**How it showed.** In [the check of the promises](../promise-checker.md), some commands exited 3 long after their `--timeout` (promise 14). That is allowed after real progress.
 
 | Command | Seed | Took | Verdict |
 |---|---|---|---|
@@ -57,7 +57,7 @@ Of 42,210 calls, 2,055 exited 3 with a `--timeout`, and 177 of those over 1.5 s 
 So in these runs no peer that kept running was late with a query or `diff` that got nowhere. A station passes over a silent custodian after 1.5 s, and that is the usual reason for one that takes its timeout and 1.5 s.
 Some of the seven `history` calls owed their time only to the word that a parent was collected, after a vain wait of up to 2 s. That [counts as progress on purpose](history-waits-add-up.md#attempts-to-break-it).
 
-The earlier calls of [find L](promise-checker.md#finds) left no such trace, so it can't be shown that they had these causes, or [the searches'](searches-renew-a-timeout.md#still-open). These runs had no failing disks.
+The earlier calls of [find L](../promise-checker.md#finds) left no such trace, so it can't be shown that they had these causes, or [the searches'](searches-renew-a-timeout.md#still-open). These runs had no failing disks.
 
 ## A serving peer that is paused
 A command [gives up](stopped-peer-hangs-every-command.md) after its timeout and 1.2 s without a sign of life from its peer. Each sign starts that again, also while the peer is waiting in vain. So a `diff` whose peer was paused after 1.0 s took 5.1 s for `3s`.

@@ -1,7 +1,7 @@
 # What became of the limits that had been admitted
 
 At d609c87 the documents excused some failures, some tests asked for less than they once had, and some failures had never been explained. This is each of them now.
-**Open** names a test that is expected to fail, by what follows `TestKnownBug`. Numbers are those of [the promises](../docs/promises.md).
+**Open** names a test that is expected to fail, by what follows `TestKnownBug`. Numbers are those of [the promises](../../docs/promises.md).
 A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed doesn't fix the timing.
 
 | What | Verdict | By what, or why | Test |
@@ -24,7 +24,7 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | **Tests that were loosened or lost** | | | |
 | Two tests of collection were deleted (06fd40f) | Restored | Byte for byte. Five more that the journal names are gone, each with its code or for a successor | `TestAReadOfTheHeadOutlastsAnyRetention` |
 | The large profile let `history` fail | Restored | It must succeed, with the long timeout | The checker |
-| Seven tests left the race detector | Five are back | [Two can't finish there](changed-tests.md#the-race-detector) | |
+| Seven tests left the race detector | Five are back | [Two can't finish there](../changed-tests.md#the-race-detector) | |
 | The simulator's calm excused any busy fleet | Stricter | Not one that builds a job again while no disk gets anything new. Ten minutes flat was wrong: seed 270217 sorts one call for 25. Seeds 270001 to 273000 pass | `TestAFleetThatRepeatsAJobInVainGetsNoMoreTime` |
 | It excuses a change of roster, and a small epoch that fails; six moments, and 18 and 45 s | **Open** | The product fails all four when they are asked for. Segments on one disk at the vote are the design | `…ALossCostsMoreThanItsTargets` |
 | A hostile station needn't be asked for a copy | Restored | The trial goes on until it is, and fails after six turns | `hostile-station` |
@@ -35,14 +35,14 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | Two tests skipped by chance; `FuzzDecodeEdit` failed | Fixed | [They fail instead](tests-fail-on-a-busy-machine.md), and [it was wrong](fuzz-decode-edit-fails.md). Those that need root, a LAN or QGIS still skip without, and `make test` still doesn't fuzz | |
 | A mutant's run waits 90 s for each lost root | No bug | It is caught, though slowly | |
 | **Failures that were not explained** | | | |
-| Seed 31022 lost seven commits | Fixed | Its history was read again, and fits [the inference](all-copies.md): of 11 disks only station 1's had made just seven commits, and it was rolled back during its only sync, which exited 1. The seed passed | `TestAllCopiesWaitsForCommitsThatAreHandedOverButNotSettled` |
+| Seed 31022 lost seven commits | Fixed | Its history was read again, and fits [the inference](../all-copies.md): of 11 disks only station 1's had made just seven commits, and it was rolled back during its only sync, which exited 1. The seed passed | `TestAllCopiesWaitsForCommitsThatAreHandedOverButNotSettled` |
 | Seed 67018 and its like, 51021, 41006, 41008 | Those causes are fixed | As 14 and 17 above. The first and 51021 passed. But another run of 67018, on a later build at a load of 120, **failed anew**: a `history` after the total loss took 92 s. It was [following a long trail](a-long-history-goes-one-edit-at-a-time.md) | `TestAFetchOfATopTreeThatIsPartlyLostEnds` |
 | Seeds 51027 and 62013: `gc` did not end | Fixed, by inference | It no longer gives way while an operator waits. Both seeds passed | `TestACollectionGivesWayToCallsUnlessItIsWaitedFor` |
 | Seed 52017: a hostile station held up calls | Fixed, by inference | [Three](a-passed-over-station-holds-up-calls.md) [such](a-silent-station-holds-a-call.md) [ways](one-faulty-station-stops-large-calls.md) have been closed since. The seed passed | Scenario `shirking` |
 | 250 stations: a chunk that nobody had, the collapse, a stall of 175 s | **Not explained** | The logs are gone, and that size was not run again. The suspected causes have tests on small fleets | `TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch`, `TestRunsAreShelvedSideBySideHoweverFewTheCores` |
-| Seeds 218, 7056, 8039, 8040, 4104 and 20 | Fixed, by inference | None lost data. The rounds of the first two are gone, and [the others' causes](bugs-found-by-faults.md) have tests | `TestRunsStayShelvedWhileOthersAreFetched` |
+| Seeds 218, 7056, 8039, 8040, 4104 and 20 | Fixed, by inference | None lost data. The rounds of the first two are gone, and [the others' causes](../bugs-found-by-faults.md) have tests | `TestRunsStayShelvedWhileOthersAreFetched` |
 | Seed 31027 | No bug | Both lines were bad, and the judge now says exactly which must be named | |
-| A replaced connection; a port that was taken; `verify`'s damaged copy; `FuzzAmendment` | Not reproduced | [The first](attacking-the-epochs.md#a-connection-that-was-replaced) was forced and fixed. The others were most likely the tests' own, and were not tried again | |
+| A replaced connection; a port that was taken; `verify`'s damaged copy; `FuzzAmendment` | Not reproduced | [The first](../attacking-the-epochs.md#a-connection-that-was-replaced) was forced and fixed. The others were most likely the tests' own, and were not tried again | |
 | **Bugs that only the journal mentioned** | | | |
 | `revert` of an import that wrote nothing | **Open** in part | [Journal](revert-undoes-another-commit.md) | `…AnotherPeerUndoesTheCommitBeforeAnImport…` |
 | A fast clock in a fleet of two | Fixed | [Journal](fast-clock-in-a-fleet-of-two.md) | `TestInAFleetOfTwoAFastClockTakesNoRootFromTheOtherStation` |
@@ -56,7 +56,7 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | GDAL drops late fields | Fixed | [Journal](gdal-drops-late-fields.md) | `TestTheSchemaHasFieldsThatComeLate` |
 | A false `fresh` (10) | **Open** in part | [Changes of the witnesses](third-site-false-fresh.md) are mended, and [snapshots](witness-from-a-snapshot-says-fresh.md) in part | `…AWitnessResumedWithItsMemoryPassesForCurrent` |
 | Importing an export loses its credits | Fixed | [Journal](importing-an-export-loses-credits.md) | `reimport.txtar` |
-| An owner that spoils the sums keeps its share | Fixed | [It is found and passed over](one-faulty-station-stops-large-calls.md), as real processes [showed too](promise-checker.md#the-formats-and-a-station-that-builds-wrongly) | `TestNoRootIsPublishedWithRowsMissing` |
+| An owner that spoils the sums keeps its share | Fixed | [It is found and passed over](one-faulty-station-stops-large-calls.md), as real processes [showed too](../promise-checker.md#the-formats-and-a-station-that-builds-wrongly) | `TestNoRootIsPublishedWithRowsMissing` |
 | An order of over 80 MB is dropped | Fixed | [Journal](oversized-order-poisons-the-lane.md) | `TestNoOrderGrowsWithTheHistory` |
 | A fault in the base stops edits of that record | **Open** | [Journal](a-wrong-base-stops-edits.md) | `…AnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | A full station can't collect | **Open** in part | [A lost top tree is mended, and a used reserve is not](a-full-station-cannot-collect.md) | `…ADiskWhoseReserveIsUsedUpCannotCollect` |

@@ -1,6 +1,6 @@
 # `gc` outlived its timeout behind a collection that got nowhere
 
-**How it showed.** In [the check of the promises](promise-checker.md), `gc --timeout 2s` exited 3 after 4.8 s, on a station with most witnesses cut off. Behind `gc --timeout 1m` it could last that minute.
+**How it showed.** In [the check of the promises](../promise-checker.md), `gc --timeout 2s` exited 3 after 4.8 s, on a station with most witnesses cut off. Behind `gc --timeout 1m` it could last that minute.
 
 **Cause.** Only another collection can be ahead of it, and while that one gets somewhere the queue is moving. But that one asks the witnesses again and again, and each answer of those in reach counted as progress.
 

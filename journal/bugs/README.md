@@ -1,6 +1,6 @@
 # The bugs
 
-One file for each: how it showed, its cause, the fix and what that cost, and the test. The earliest share [one file](bugs-found-by-faults.md). The README lists [those that are open](../README.md#known-issues).
+One file for each: how it showed, its cause, the fix and what that cost, and the test. The earliest share [one file](../bugs-found-by-faults.md). The README lists [those that are open](../../docs/known-issues.md).
 
 ## A boat's disk
 - [Notes were written that could not be read back](latin1-message-bricks-folder.md)
@@ -268,7 +268,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
 
 ## Tests
-- [The changed fault tests, checked apart](changed-tests.md), and [what became of the limits that had been admitted](admitted-limits.md)
+- [The changed fault tests, checked apart](../changed-tests.md), and [what became of the limits that had been admitted](admitted-limits.md)
 - [Five tests failed on a busy machine](tests-fail-on-a-busy-machine.md)
 - [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
 - [Seed 908497 failed by a fault of the simulator](simulator-seed-908497-stuck-call.md)

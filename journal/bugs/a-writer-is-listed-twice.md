@@ -1,6 +1,6 @@
 # `log --writers` listed a writer twice
 
-**How it showed.** After a commit, a sync and another commit, both were listed as that writer's latest, which means a fork. Two peers with different bases gave different lists for one root. Found by [the check of the promises](promise-checker.md).
+**How it showed.** After a commit, a sync and another commit, both were listed as that writer's latest, which means a fork. Two peers with different bases gave different lists for one root. Found by [the check of the promises](../promise-checker.md).
 
 **Cause.** The pending tips and the last commits of each base were joined, and only equal ones were left out.
 
