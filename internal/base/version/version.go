@@ -48,6 +48,10 @@
 //	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them. Their list has pages, and says whose the callee lacks.
 //	                        Aliases are spread with claims, and handed on by a station that retires. An inventory has those too.
 //	2027-01-06  socket 7    An import says which ids were made, its file's version and sheet, and whether it corrects another.
+//	2027-01-08  folder 6    Commits have headers. The ledger takes the place of the import log.
+//	2027-01-08  protocol 7  Commits have headers, and records have stamps and origins. All earlier protocols are refused.
+//	2027-01-08  shore 7     Descriptions of runs say whether their commits are old, and what they are copies of.
+//	2027-01-08  socket 8    Logs give each commit's kind. Every import and revert makes a commit.
 package version
 
 import (
@@ -57,16 +61,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 5
+	Folder = 6
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 6
+	Protocol = 7
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older ones
-	// would give wrong answers: early builds of protocol 1 misread imported records.
-	OldestProtocol = 2
+	// would give wrong answers: those before protocol 7 can't read commits with headers.
+	OldestProtocol = 7
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 6
+	Shore = 7
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 7
+	Socket = 8
 )
 
 // build is set by the linker; see the Makefile.

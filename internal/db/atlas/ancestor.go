@@ -76,7 +76,7 @@ type fieldTracer struct {
 
 // parent returns the parent of a dot's commit, and the run that has that commit.
 func (t *fieldTracer) parent(ctx context.Context, d record.Dot) (history.Version, history.Info, error) {
-	run, info, err := runOf(ctx, t.db, d)
+	run, info, err := t.db.RunOf(ctx, d)
 	switch {
 	case err != nil:
 		return history.Version{}, info, err

@@ -61,6 +61,11 @@ type Config struct {
 	Shared SharedTags
 	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.
 	AwaitHead func(context.Context) error
+	// BeforeHeadMoves, unless it is nil, is called before a sync or a swap adds a version's commits to the head, which
+	// stays as it is if the call fails. It may read and fetch, and is called without the write lock.
+	BeforeHeadMoves func(context.Context, history.Version) error
+	// Trees, unless it is nil, returns more plain trees that a collection must keep whole.
+	Trees func() ([]chunk.Hash, error)
 	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
 	Now func() time.Time
 }
@@ -130,6 +135,9 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if cfg.AwaitHead == nil {
 		cfg.AwaitHead = func(context.Context) error { return nil }
 	}
+	if cfg.BeforeHeadMoves == nil {
+		cfg.BeforeHeadMoves = func(context.Context, history.Version) error { return nil }
+	}
 	if cfg.Network != nil {
 		cfg.Network = unlessOffline{cfg.Network}
 	}
@@ -178,6 +186,12 @@ func (db *DB) start() error {
 
 // Empty returns the root of no commits.
 func (db *DB) Empty() history.Root { return history.NewRoot(db.cfg.Bits, chunk.Hash{}, chunk.Hash{}) }
+
+// Config returns what the DB is made of.
+func (db *DB) Config() Config { return db.cfg }
+
+// Reader reads chunks from the store and, unless the context is [Offline], from other peers.
+func (db *DB) Reader() fetch.Reader { return db.reader }
 
 // Merger returns where this peer settles.
 func (db *DB) Merger() settle.Merger { return db.merger }

@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -58,7 +57,7 @@ func (a *Authors) credential(ctx context.Context, d record.Dot) ([]byte, error) 
 	if credential, ok, _ := history.ReadMeta[[]byte](db.store, authorPrefix+d.Writer.String()); ok {
 		return credential, nil
 	}
-	run, _, err := runOf(ctx, db, d)
+	run, _, err := db.RunOf(ctx, d)
 	if err != nil {
 		return nil, err
 	}
@@ -66,22 +65,6 @@ func (a *Authors) credential(ctx context.Context, d record.Dot) ([]byte, error) 
 	b.Set(authorPrefix+d.Writer.String(), history.Marshal(run.Credential))
 	_ = db.store.Apply(&b) // it can be looked up again
 	return run.Credential, nil
-}
-
-// runOf returns the run that has the commit of a dot, without its edits.
-func runOf(ctx context.Context, db *DB, d record.Dot) (*history.Run, history.Info, error) {
-	runs, err := db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
-	if err != nil || len(runs) == 0 {
-		return nil, history.Info{}, cmp.Or(err, op.ErrUnreachable)
-	}
-	run, err := db.loadRun(ctx, runs[0])
-	if err == nil && (run.Writer() != d.Writer || d.Seq < run.First || d.Seq > run.Last()) {
-		err = op.Unreachable("no peer in reach has commit %d of writer %s", d.Seq, d.Writer)
-	}
-	if err == nil {
-		err = db.cfg.Authorize(run)
-	}
-	return run, runs[0], err
 }
 
 // IsOwn reports whether this peer is known to have made a dot.
@@ -163,7 +146,7 @@ func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) er
 	count := func() error {
 		full := batch
 		batch, size = nil, 0
-		return inPieces(full, countSome)
+		return InPieces(full, countSome)
 	}
 	err = in.each(func(e record.Edit) error {
 		if e.Op == record.Put || e.Op == record.Delete {

@@ -142,7 +142,7 @@ func (db *DB) editsOf(ctx context.Context, p history.Part, open *openRun) (edits
 	case open != nil && p.Hash == open.info.Hash:
 		run = &open.run
 	default:
-		run, _ = db.loadRun(Offline(ctx), p.Info)
+		run, _ = db.LoadRun(Offline(ctx), p.Info)
 	}
 	if run == nil {
 		return p.Edits
@@ -312,6 +312,9 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 	}
 	if a.admit(search, history.PastFirst(a.withPastAboard(search, lasts))); a.head.Equal(was.Head) {
 		return context.Cause(ctx)
+	}
+	if err := db.cfg.BeforeHeadMoves(search, a.head); err != nil {
+		return err
 	}
 	return db.takeOn(ctx, was.Head, a.head, nil)
 }

@@ -74,7 +74,7 @@ func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) ([]Ch
 
 // changesIn reads a part, and returns the edits that are wanted.
 func (db *DB) changesIn(ctx context.Context, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
-	commits, err := db.readLogged(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 		if p.From <= d.Seq && d.Seq <= p.To && wanted(e) {
 			changes = append(changes, Change{Logged{Dot: d}, e.Clone()})
 		}
@@ -93,7 +93,7 @@ func (db *DB) changesIn(ctx context.Context, p history.Part, wanted func(record.
 func (db *DB) orderChanges(ctx context.Context, changes []Change) (ordered []Change, err error) {
 	entries := make([]*listEntry, len(changes))
 	for i, c := range changes {
-		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.parent, index: i}
+		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: i}
 	}
 	err = db.eachNewest(ctx, entries, func(e *listEntry) ([]*listEntry, error) {
 		ordered = append(ordered, changes[e.index])
@@ -163,7 +163,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 					whole, changes = false, withRemains(changes, state, id, l.on.dot)
 				}
 			} else if seen[l.on] = true; !listed[l.change.Hash] {
-				listed[l.change.Hash], changes, todo = true, append(changes, l.change), append(todo, stop{version: l.change.parent})
+				listed[l.change.Hash], changes, todo = true, append(changes, l.change), append(todo, stop{version: l.change.Parent})
 			}
 		}
 	}
@@ -322,7 +322,7 @@ func (db *DB) change(ctx context.Context, on dotOn, id []byte) (Change, error) {
 	}
 	for _, info := range runs {
 		var change Change
-		commits, err := db.readLogged(ctx, info, func(d record.Dot, e record.Edit) error {
+		commits, err := db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
 			if d == dot && bytes.Equal(e.ID, id) {
 				change.Edit = e.Clone()
 			}

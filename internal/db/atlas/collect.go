@@ -132,7 +132,24 @@ func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
 	if err != nil {
 		return err
 	}
+	if err := db.markTrees(ctx, m); err != nil {
+		return err
+	}
 	return db.markKept(ctx, m)
+}
+
+// markTrees keeps those of Config.Trees.
+func (db *DB) markTrees(ctx context.Context, m Marker) error {
+	if db.cfg.Trees == nil {
+		return nil
+	}
+	roots, err := db.cfg.Trees()
+	for _, h := range roots {
+		if err == nil {
+			err = m.Keep(ctx, history.Tree(h)...)
+		}
+	}
+	return err
 }
 
 func tops(roots []history.Root) (trees []prolly.Subtree) {

@@ -8,21 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/credit"
-	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
-)
-
-const (
-	// importBlocks bounds each commit of an import.
-	importBlocks = 16
-	// maxEncoders bounds the memory that blocks take while they are encoded.
-	maxEncoders = 8
 )
 
 // Written describes a saved commit, or chain of commits.
@@ -60,7 +50,7 @@ func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string
 
 // commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.
 func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, collected bool, message string, r *reverter) (Written, error) {
-	if err := db.mayWrite(message); err != nil {
+	if err := db.MayWrite(message); err != nil {
 		return Written{}, err
 	}
 	f := editFolder{db: db, in: newInput(db.cfg.Space), reviving: r != nil}
@@ -99,7 +89,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		}
 	}
 	if collected {
-		head, release := db.holdHead()
+		head, release := db.HoldHead()
 		defer release()
 		f.trusted, f.later, f.absent = &head, true, map[string]bool{}
 	} else if parent != nil && !parent.IsSettled() && reads.Load() {
@@ -140,7 +130,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
-			w.Root, err = db.commitSmall(ctx, f.parent, message, edits)
+			w.Root, err = db.commitSmall(ctx, f.parent, history.Header{Kind: history.Edit}, message, edits)
 		}
 	default:
 		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, nil)
@@ -148,7 +138,8 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	return w, err
 }
 
-func (db *DB) mayWrite(message string) error {
+// MayWrite refuses a commit with the given message if this peer is a reader, or the message is too long.
+func (db *DB) MayWrite(message string) error {
 	if db.cfg.Signer == nil {
 		return op.BadInput("this peer is a reader, and can't write")
 	}
@@ -209,140 +200,22 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 }
 
 // commitChain is commitLarge with messages that depend on the first commit's writer and number.
-// The edits get the last. Each of the others goes before them, in a commit of no edits.
-func (db *DB) commitChain(ctx context.Context, parent history.Version, messagesFrom func(record.Writer, uint64) []string, edits *input, m *importer) (chunk.Hash, error) {
-	if err := db.seal(); err != nil {
-		return chunk.Hash{}, err
-	}
-	last := db.state.Own
-	if m != nil {
-		if last = m.lastCommit(); m.undoing {
+func (db *DB) commitChain(ctx context.Context, parent history.Version, messages func(record.Writer, uint64) []string, edits *input, m *importer) (root chunk.Hash, err error) {
+	c := Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Messages: messages}
+	if c.Count = edits.edits; m != nil {
+		c.Writer, c.InParts = ImportWriter, !m.undoing
+		c.Beside = m.updateLog
+		if m.undoing {
+			c.Writer = NewMarkedWriter
 			db.continuity.claim(db.state.Imports.Tip) // or a backup's log would pass for current
 		}
 	}
-	run, err := db.startRunAfter(ctx, parent, last)
-	if err != nil {
-		return chunk.Hash{}, err
+	c.Edits = edits.each
+	drafts, stop := db.startDrafts(ctx, c)
+	defer stop()
+	var commits []Logged
+	if err = db.update(ctx, func(ctx context.Context, tx *Tx) (err error) { commits, err = tx.write(ctx, c, drafts); return err }); err != nil {
+		return root, err
 	}
-	if m != nil && run.First == 1 {
-		run.Nonce = withMark(run.Nonce, run.Author)
-	}
-	var b chunk.Batch
-	var drafts []*draft
-	now := db.cfg.Now().UnixMilli() // the same for all, by which Revert knows them for one import
-	g, workCtx := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil && !m.undoing); return err })
-	if m != nil {
-		g.Go(func() error {
-			return m.updateLog(workCtx, &b, record.Dot{Time: now, Writer: run.Writer(), Seq: run.First})
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return chunk.Hash{}, err
-	}
-	var tip history.Tip
-	messages := messagesFrom(run.Writer(), run.First)
-	for range messages[1:] {
-		drafts = slices.Insert(drafts, 0, new(draft))
-	}
-	for i, d := range drafts {
-		run.Commits = []history.Commit{{Time: now, Message: messages[min(i, len(messages)-1)], Edits: d.edits}}
-		run.Blocks = nil
-		for _, h := range d.blocks {
-			run.Blocks = append(run.Blocks, *h)
-		}
-		run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, d.digest.Sum())
-		if err := db.putRun(&b, &run, []chunk.Hash{run.Tip}); err != nil {
-			return chunk.Hash{}, err
-		}
-		tip = history.Tip{Writer: run.Writer(), Seq: run.First, Hash: run.Tip}
-		run.First, run.Prev, run.Parent = tip.Seq+1, tip.Hash, parent.With(tip)
-	}
-	next, err := db.withCommit(ctx, parent, run.Nonce, tip)
-	if m != nil {
-		if !m.undoing {
-			next.Imports = next.Own
-		}
-		next.Own = db.state.Own
-	}
-	if err == nil {
-		err = db.save(&b, next)
-	}
-	if err != nil {
-		return chunk.Hash{}, err
-	}
-	db.continuity.note(tip)
-	return tip.Hash, nil
-}
-
-// A draft is the stored edits of one commit.
-type draft struct {
-	blocks []*chunk.Hash // filled in as they are encoded
-	edits  uint64
-	digest history.EditDigest
-}
-
-// putBlocks encodes and stores the edits, as one draft unless they are an import.
-func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draft, error) {
-	encode := editblock.Encode
-	if importing && db.cfg.Ashore {
-		encode = editblock.EncodeFast
-	}
-	g, workCtx := errgroup.WithContext(ctx)
-	g.SetLimit(min(op.Workers(), maxEncoders))
-	var drafts []*draft
-	var block []record.Edit
-	var arena []byte
-	var done int64
-	var apart bool // the block must start a commit
-	flush := func() {
-		if len(drafts) == 0 || apart || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
-			drafts, apart = append(drafts, new(draft)), false
-		}
-		d, hash, full := drafts[len(drafts)-1], new(chunk.Hash), block
-		d.blocks, d.edits = append(d.blocks, hash), d.edits+uint64(len(full))
-		for _, e := range full {
-			d.digest.Add(e)
-		}
-		g.Go(func() (err error) { *hash, err = db.putBlock(encode(full)); return err })
-		block, arena, done = make([]record.Edit, 0, len(full)), nil, done+int64(len(full))
-		op.Report(ctx, op.Progress{Stage: "saving", Unit: "records", Done: done, Total: in.edits})
-	}
-	add := func(e record.Edit) error {
-		if len(arena)+e.Size() > blockBytes && len(block) > 0 {
-			if flush(); workCtx.Err() != nil {
-				return context.Cause(workCtx)
-			}
-		}
-		if arena == nil {
-			arena = make([]byte, 0, min(blockBytes, in.bytes))
-		}
-		start := len(arena)
-		arena = e.Append(arena)
-		e, err := record.DecodeEdit(arena[start:])
-		block = append(block, e)
-		return err
-	}
-	err := in.each(func(e record.Edit) error {
-		if !importing || e.TooLarge() == nil {
-			return add(e)
-		}
-		for i, part := range e.Split() {
-			if i > 0 { // a commit has one edit of a record
-				flush()
-				apart = true
-			}
-			if err := add(part); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		flush()
-	}
-	if workErr := g.Wait(); workErr != nil {
-		return nil, workErr
-	}
-	return drafts, err
+	return commits[len(commits)-1].Hash, nil
 }

@@ -215,7 +215,7 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 	}
 	p := newSea(t, 6).add()
 	want, docs := map[string]string{}, []string{doc("0", `"first":true`)}
-	for n := range importBlocks*blockBytes>>20 + 6 {
+	for n := range partBlocks*blockBytes>>20 + 6 {
 		id := fmt.Sprint(n)
 		want[id] = doc(id, `"x":"`+strings.Repeat("x", 1<<20-100)+`"`)
 		docs = append(docs, want[id])

@@ -25,7 +25,7 @@ func (db *DB) Diff(ctx context.Context, a, b history.Version, f func(id, before,
 	if err := db.suspects(ctx, views, suspects); err != nil {
 		return err
 	}
-	return eachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
+	return EachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
 }
 
 // openViews returns a piecemeal view of each version, and a function that closes them.

@@ -49,7 +49,7 @@ func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []recor
 		if !goes[p.Writer] {
 			continue
 		}
-		if run, err := db.loadRun(ctx, p.Info); err != nil {
+		if run, err := db.LoadRun(ctx, p.Info); err != nil {
 			return nil, err
 		} else if run.Author == db.cfg.Signer.PublicKey() {
 			goes[p.Writer], own = false, append(own, p.Writer)
@@ -77,13 +77,5 @@ func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []recor
 
 // Run reads a run's chunk.
 func (db *DB) Run(ctx context.Context, info history.Info) (*history.Run, error) {
-	return db.loadRun(ctx, info)
-}
-
-func (db *DB) loadRun(ctx context.Context, info history.Info) (*history.Run, error) {
-	c, err := chunk.GetOne(ctx, db.reader.Source(info.Key()), info.Hash)
-	if err != nil {
-		return nil, err
-	}
-	return history.DecodeRun(c)
+	return db.LoadRun(ctx, info)
 }

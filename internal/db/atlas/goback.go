@@ -109,7 +109,7 @@ func (db *DB) takeImportLogBack(ctx context.Context, b *chunk.Batch, root histor
 	}
 	err := history.ScanMeta(db.store, madePrefix, func(key string, seq uint64) error {
 		w, _ := hex.DecodeString(strings.TrimPrefix(key, madePrefix))
-		if len(w) == len(record.Writer{}) && db.cfg.Signer != nil && hasMark(record.Writer(w), db.cfg.Signer.PublicKey()) {
+		if len(w) == len(record.Writer{}) && db.cfg.Signer != nil && HasMark(record.Writer(w), db.cfg.Signer.PublicKey()) {
 			made = append(made, history.Tip{Writer: record.Writer(w), Seq: seq})
 		}
 		return nil
@@ -145,7 +145,7 @@ func (db *DB) takeImportLogBack(ctx context.Context, b *chunk.Batch, root histor
 		if doubted {
 			left.variant, left.earlierVariant = noFilesVariant, noFilesVariant
 		}
-		if e.writer == (record.Writer{}) || db.cfg.Signer != nil && hasMark(e.writer, db.cfg.Signer.PublicKey()) {
+		if e.writer == (record.Writer{}) || db.cfg.Signer != nil && HasMark(e.writer, db.cfg.Signer.PublicKey()) {
 			left.digest = unknownRow // see takenBack; an older build's import would not be found again
 		}
 		return entries.Add(id, left.append(nil))

@@ -65,7 +65,7 @@ func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[s
 				continue
 			}
 			// An edit beats every delete that had not seen it.
-			past := history.NewPast(ctx, db.reader, d.parent)
+			past := history.NewPast(ctx, db.reader, d.Parent)
 			unbeaten = slices.DeleteFunc(unbeaten, func(c Change) bool {
 				saw, sawErr := db.saw(ctx, forks, past, d, c)
 				err = cmp.Or(err, sawErr)

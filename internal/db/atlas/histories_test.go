@@ -118,7 +118,7 @@ func (s *story) write(p *peer, on history.Version, edits map[string]model.Edit, 
 		return p.Commit(ctx, text, &on, "")
 	}
 	check(s.t, p.prepareParent(ctx, on, func() error { return nil }))
-	w.Root, err = p.commitSmall(ctx, on, "", real)
+	w.Root, err = p.commitSmall(ctx, on, history.Header{Kind: history.Edit}, "", real)
 	return w, err
 }
 

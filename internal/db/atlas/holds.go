@@ -79,8 +79,8 @@ func (db *DB) Hold(roots ...chunk.Hash) (release func()) {
 	return func() { count(-1) }
 }
 
-// holdHead returns the head, held since before it could expire.
-func (db *DB) holdHead() (head history.Version, release func()) {
+// HoldHead returns the head, held since before it could expire.
+func (db *DB) HoldHead() (head history.Version, release func()) {
 	for {
 		head = db.Head()
 		if release = db.Hold(head.Bases...); slices.Equal(db.Head().Bases, head.Bases) {

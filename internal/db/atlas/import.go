@@ -79,7 +79,7 @@ type Imported struct {
 // Import writes NDJSON records on the head. It makes a chain of bounded commits,
 // which joins the head only when whole. A line may start with RepeatPrefix, MadePrefix or ShortPrefix.
 func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (Imported, error) {
-	if err := db.mayWrite(o.Message); err != nil && !o.DryRun {
+	if err := db.MayWrite(o.Message); err != nil && !o.DryRun {
 		return Imported{}, err
 	}
 	m := db.newImporter(o)
@@ -251,7 +251,7 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 	checks.SetLimit(min(op.Workers(), maxCheckers))
 	err := each(checkCtx, func(rows []importRow) {
 		checks.Go(func() error {
-			return inPieces(rows, func(rows []importRow) error { return m.check(checkCtx, rows) })
+			return InPieces(rows, func(rows []importRow) error { return m.check(checkCtx, rows) })
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, m.amends.Close(), m.removals.Close(), m.newEntries.Close(), m.newReplaced.Close())
@@ -515,7 +515,7 @@ func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
 			if m.blind.Load() {
 				ctx = Offline(ctx)
 			}
-			run, _, err := runOf(ctx, db, d)
+			run, _, err := db.RunOf(ctx, d)
 			return err == nil && run.Author == db.cfg.Signer.PublicKey(), err
 		}))
 	}
@@ -560,7 +560,7 @@ func (m *importer) isRevert(ctx context.Context, d record.Dot) (bool, error) {
 		if m.blind.Load() {
 			ctx = Offline(ctx)
 		}
-		run, _, err := runOf(ctx, m.db, d)
+		run, _, err := m.db.RunOf(ctx, d)
 		return err == nil && revertedBy(run.Commits[d.Seq-run.First].Message) != "", err
 	}))
 	return answer.(func() (bool, error))()
@@ -569,7 +569,7 @@ func (m *importer) isRevert(ctx context.Context, d record.Dot) (bool, error) {
 // mayRestore reports whether a dot of this member's may be that of the revert of an import.
 // Such a revert writes over the values that the import had displaced, so its own may stand for another member's.
 func (m *importer) mayRestore(ctx context.Context, d record.Dot) bool {
-	if d.Writer == m.was.Own.Tip.Writer || !hasMark(d.Writer, m.db.cfg.Signer.PublicKey()) {
+	if d.Writer == m.was.Own.Tip.Writer || !HasMark(d.Writer, m.db.cfg.Signer.PublicKey()) {
 		return false
 	}
 	is, err := m.isRevert(ctx, d)
@@ -578,9 +578,9 @@ func (m *importer) mayRestore(ctx context.Context, d record.Dot) bool {
 
 // eachEditOf passes f the edits of a dot's commit.
 func (db *DB) eachEditOf(ctx context.Context, dot record.Dot, f func(record.Edit)) error {
-	_, info, err := runOf(ctx, db, dot)
+	_, info, err := db.RunOf(ctx, dot)
 	if err == nil {
-		_, err = db.readLogged(ctx, info, func(d record.Dot, e record.Edit) error {
+		_, err = db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
 			if d.Seq == dot.Seq && d.Time == dot.Time {
 				f(e)
 			}

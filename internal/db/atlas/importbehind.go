@@ -133,7 +133,7 @@ func (m *importer) undid(ctx context.Context, d record.Dot, r *importRow, state 
 		if m.blind.Load() {
 			ctx = Offline(ctx)
 		}
-		run, _, err := runOf(ctx, m.db, d)
+		run, _, err := m.db.RunOf(ctx, d)
 		if err != nil {
 			return nil, err
 		}

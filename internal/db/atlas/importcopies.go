@@ -1,10 +1,8 @@
 package atlas
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -21,36 +19,8 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// A restored or copied folder's import log lacks what the member has imported or reverted elsewhere. Those commits come with
-// the head, but a root doesn't say whose a writer is, and a boat can't ask about them all. So the writers that change the
-// log are drawn until one has the member's mark. That leaves few to ask about, and the log catches up from their commits.
-
-// markOdds is how many writers there are for each that has a given member's mark by chance.
-const markOdds = 1 << 14
-
-// markedNonce follows the day in such a writer's nonce. It tells it from a writer of the member's edits that has the mark by chance.
-const markedNonce = "im"
-
 // caughtUpKey holds the hash of the log of a settled root, all of whose imports the import log knows of.
 const caughtUpKey = "imported-until"
-
-func hasMark(w record.Writer, author [32]byte) bool {
-	return xxh3.HashSeed(w[:], binary.BigEndian.Uint64(author[:]))%markOdds == 0
-}
-
-// changesImportLog reports whether a run's writer was drawn for imports, or for a revert of one.
-func changesImportLog(run *history.Run) bool {
-	return hasMark(run.Writer(), run.Author) && bytes.HasPrefix(run.Nonce[2:], []byte(markedNonce))
-}
-
-// withMark turns a new nonce into one whose writer has the author's mark.
-func withMark(n history.Nonce, author [32]byte) history.Nonce {
-	copy(n[2:], markedNonce)
-	for counter := n[len(n)-4:]; !hasMark(n.Writer(author), author); {
-		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
-	}
-	return n
-}
 
 // CatchUpImportLog adds to the log the head's imports, and their reverts, that this member made in another copy of the folder.
 // If it fails, it goes on from there the next time.
@@ -63,14 +33,14 @@ func (db *DB) catchUpImportLog(ctx context.Context, reverted record.Writer) erro
 	log, err := db.importLog()
 	if err != nil || db.cfg.Signer == nil {
 		return err
-	} else if log.root.IsZero() && (reverted == record.Writer{} || !hasMark(reverted, db.cfg.Signer.PublicKey())) {
+	} else if log.root.IsZero() && (reverted == record.Writer{} || !HasMark(reverted, db.cfg.Signer.PublicKey())) {
 		return nil
 	}
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, importTimeout)
 	}
 	defer db.Work()()
-	head, release := db.holdHead()
+	head, release := db.HoldHead()
 	defer release()
 	until, _, _ := history.ReadMeta[chunk.Hash](db.store, caughtUpKey)
 	base, err := history.LoadRoot(ctx, db.reader, head.Bases[0])
@@ -80,7 +50,7 @@ func (db *DB) catchUpImportLog(ctx context.Context, reverted record.Writer) erro
 	tips := slices.Clone(head.Tips)
 	since := func(log chunk.Hash) error {
 		return history.DiffLogs(Offline(ctx), db.reader, history.Root{Log: log}, base, func(_, tip history.Tip) error {
-			if hasMark(tip.Writer, db.cfg.Signer.PublicKey()) {
+			if HasMark(tip.Writer, db.cfg.Signer.PublicKey()) {
 				tips = append(tips, tip)
 			}
 			return nil
@@ -137,13 +107,13 @@ func (db *DB) importedByOlderBuilds(ctx context.Context, head history.Version) (
 	g.SetLimit(logFetches)
 	for i, info := range later {
 		g.Go(func() error {
-			run, err := db.loadRun(ctx, info)
-			if err != nil || run.Author != db.cfg.Signer.PublicKey() || changesImportLog(run) {
+			run, err := db.LoadRun(ctx, info)
+			if err != nil || run.Author != db.cfg.Signer.PublicKey() || IsMarked(run) {
 				return err
 			} else if past := history.NewPast(ctx, db.reader, info.Parent); past.Seq(last.Writer) < last.Seq {
 				return past.Err()
 			}
-			_, err = db.readLogged(ctx, info, func(_ record.Dot, e record.Edit) error { found[i] = found[i] || e.Op == record.Import; return nil })
+			_, err = db.ReadRun(ctx, info, func(_ record.Dot, e record.Edit) error { found[i] = found[i] || e.Op == record.Import; return nil })
 			return err
 		})
 	}
@@ -161,17 +131,17 @@ func (db *DB) madeElsewhere(ctx context.Context, tips []history.Tip) (runs []his
 	author := db.cfg.Signer.PublicKey()
 	s, _ := db.snapshot()
 	for _, tip := range tips {
-		if !hasMark(tip.Writer, author) || tip.Writer == s.Own.Tip.Writer { // whose commits may not be in a run yet
+		if !HasMark(tip.Writer, author) || tip.Writer == s.Own.Tip.Writer { // whose commits may not be in a run yet
 			continue
 		}
 		made, _, _ := history.ReadMeta[uint64](db.store, madePrefix+tip.Writer.String())
 		if tip.Seq <= made {
 			continue
 		}
-		run, _, err := runOf(ctx, db, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
+		run, _, err := db.RunOf(ctx, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
 		if err != nil {
 			return nil, err
-		} else if run.Author != author || !changesImportLog(run) {
+		} else if run.Author != author || !IsMarked(run) {
 			continue
 		}
 		found, err := db.FindRuns(ctx, []history.Stretch{history.StretchTo(made, tip)})
@@ -213,13 +183,13 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 	defer stands.Close()
 	patched := stands.NewWriter()
 	_, caughtUp, _ := history.ReadMeta[chunk.Hash](db.store, caughtUpKey)
-	_, err = db.readLogged(ctx, run, func(_ record.Dot, e record.Edit) error {
+	_, err = db.ReadRun(ctx, run, func(_ record.Dot, e record.Edit) error {
 		entry, err := m.log.get(ctx, e.ID)
 		if err != nil || unseen(entry.writer) || unseen(entry.undoer) {
 			return err
 		}
 		switch fields, _ := record.CutReplaced(e.Fields); {
-		case e.Op.Whole() && !hasMark(run.Writer, db.cfg.Signer.PublicKey()):
+		case e.Op.Whole() && !HasMark(run.Writer, db.cfg.Signer.PublicKey()):
 			// An older build's revert of this import would not be found, so neither row may be left out.
 			entry = importEntry{flags: entry.flags&entryRepeat | entryWritten, earlier: unknownRow}
 		case e.Op.Whole():
@@ -269,7 +239,7 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 // logPatched adds the entries of the records that a revert has patched. past is the revert's. The earlier row doesn't
 // stand if the head has a value of the undone import in conflict, as the revert may have left that, or if it is out of reach.
 func (db *DB) logPatched(ctx context.Context, patched *extsort.Set, past *history.Past, entries *extsort.Writer) error {
-	head, release := db.holdHead()
+	head, release := db.HoldHead()
 	defer release()
 	v, unread := db.view(ctx, head)
 	if unread == nil {
@@ -278,7 +248,7 @@ func (db *DB) logPatched(ctx context.Context, patched *extsort.Set, past *histor
 	}
 	it := patched.Read(nil, nil)
 	defer it.Close()
-	return eachKeys(patched, func(keys prolly.Keys) error {
+	return EachKeys(patched, func(keys prolly.Keys) error {
 		var states []record.State
 		if unread == nil {
 			states, unread = v.states(ctx, keys)
@@ -331,7 +301,7 @@ func (m *importer) undoneBy(ctx context.Context, revert history.Info, past *hist
 
 // runsSinceUndone returns a writer's runs up to a commit, from the first of the import that a revert names. It returns none if that isn't found.
 func (m *importer) runsSinceUndone(ctx context.Context, revert history.Info, w record.Writer, to uint64) []history.Info {
-	run, err := m.db.loadRun(ctx, revert)
+	run, err := m.db.LoadRun(ctx, revert)
 	if err != nil {
 		return nil
 	}

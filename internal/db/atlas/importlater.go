@@ -143,7 +143,7 @@ func (c *contester) check(ctx context.Context, keys prolly.Keys, rows []importEn
 // checkImport looks at what a commit of an import found in some records.
 // It adds those in which that was another unchecked import to earlier.
 func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []suspect, earlier map[record.Dot][]suspect) error {
-	run, _, err := runOf(ctx, c.db, dot)
+	run, _, err := c.db.RunOf(ctx, dot)
 	if err != nil {
 		return err
 	}
@@ -298,7 +298,7 @@ func (c *contester) emptied(ctx context.Context, version history.Version, suspec
 	}
 	changes, err := c.db.searchBack(ctx, parts, backSearch{forks: forks, ids: ids, atOnce: c.mostEdits, isFinal: isChecked})
 	saw := func(a, b Change) bool {
-		has, sawErr := c.db.saw(ctx, forks, history.NewPast(ctx, c.db.reader, a.parent), a, b)
+		has, sawErr := c.db.saw(ctx, forks, history.NewPast(ctx, c.db.reader, a.Parent), a, b)
 		err = cmp.Or(err, sawErr)
 		return has
 	}

@@ -1,10 +1,12 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -38,6 +40,37 @@ type journalEntry struct {
 	Time    int64
 	Message string
 	Edits   [][]byte
+	Header  []byte // none for an old commit
+	// Writer and Seq are the commit's, unless it is old. They give a copy its origin if the entries before are lost.
+	Writer record.Writer
+	Seq    uint64
+}
+
+// An oldJournalEntry is a journalEntry of folders 0 to 5.
+type oldJournalEntry struct {
+	_       struct{} `cbor:",toarray"`
+	Start   *history.Run
+	Time    int64
+	Message string
+	Edits   [][]byte
+}
+
+func decodeJournalEntry(data []byte) (entry journalEntry, err error) {
+	var old oldJournalEntry
+	if err = history.Unmarshal(data, &entry); err != nil && history.Unmarshal(data, &old) == nil {
+		return journalEntry{Start: old.Start, Time: old.Time, Message: old.Message, Edits: old.Edits}, nil
+	}
+	return entry, err
+}
+
+// commit returns what a run says of the entry's commit.
+func (e journalEntry) commit() (history.Commit, error) {
+	c := history.Commit{Time: e.Time, Message: e.Message, Edits: uint64(len(e.Edits))}
+	in := wire.NewReader(e.Header)
+	if in.Len() > 0 {
+		c.Header = history.ReadHeader(&in)
+	}
+	return c, in.Close()
 }
 
 func (o *openRun) version() history.Version { return o.run.Parent.With(o.info.LastTip()) }
@@ -53,6 +86,10 @@ func (o *openRun) with(entry journalEntry) (*openRun, error) {
 	} else {
 		next = *o
 	}
+	commit, err := entry.commit()
+	if err != nil || !commit.MayFollow(next.run.Commits) {
+		return nil, fmt.Errorf("a commit doesn't fit its run: %w", cmp.Or(err, wire.ErrMalformed))
+	}
 	dot := record.Dot{Time: entry.Time, Writer: next.info.Writer, Seq: next.info.Last + 1}
 	var digest history.EditDigest
 	for _, b := range entry.Edits {
@@ -63,10 +100,10 @@ func (o *openRun) with(entry journalEntry) (*openRun, error) {
 		digest.Add(e)
 		next.edits, next.dots, next.bytes = append(next.edits, e), append(next.dots, dot), next.bytes+len(b)
 	}
-	next.run.Commits = append(next.run.Commits, history.Commit{Time: entry.Time, Message: entry.Message, Edits: uint64(len(entry.Edits))})
+	next.run.Commits = append(next.run.Commits, commit)
 	next.run.Tip = next.run.CommitHash(dot.Writer, len(next.hashes), next.info.Tip, digest.Sum())
 	next.hashes = append(next.hashes, next.run.Tip)
-	next.info.Append(next.run.Commits[len(next.hashes)-1], next.run.Tip)
+	next.info.Append(commit, next.run.Tip)
 	return &next, nil
 }
 
@@ -80,8 +117,8 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	var open *openRun
 	failed := false
 	for ; len(entries) > 0; entries = entries[1:] {
-		var entry journalEntry
-		if history.Unmarshal(entries[0], &entry) != nil {
+		entry, err := decodeJournalEntry(entries[0])
+		if err != nil {
 			break
 		}
 		next, err := open.with(entry)
@@ -169,16 +206,16 @@ func (db *DB) endsIn(ctx context.Context, v history.Version, tip history.Tip) (b
 }
 
 // commitSmall appends a commit to the journal. The caller holds writeMu.
-func (db *DB) commitSmall(ctx context.Context, parent history.Version, message string, edits [][]byte) (chunk.Hash, error) {
+func (db *DB) commitSmall(ctx context.Context, parent history.Version, h history.Header, message string, edits [][]byte) (chunk.Hash, error) {
 	if err := db.keepNames(); err != nil {
 		return chunk.Hash{}, err
 	}
-	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits}
-	size := len(message)
+	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits, Header: h.Append(nil)}
+	size := len(message) + len(entry.Header)
 	for _, e := range edits {
 		size += len(e)
 	}
-	if o := db.open; o == nil || db.journal.Room(size) != nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
+	if o := db.open; o == nil || db.journal.Room(size) != nil || !(history.Commit{Header: h}).MayFollow(o.run.Commits) || o.bytes >= blockBytes ||
 		!o.version().Equal(parent) || db.state.Head.Tip(o.info.Writer) != o.info.LastTip() || !db.continuity.claim(o.info.LastTip()) {
 		if err := db.seal(); err != nil {
 			return chunk.Hash{}, err
@@ -196,6 +233,7 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 	if err != nil {
 		return chunk.Hash{}, err
 	}
+	entry.Writer, entry.Seq = open.info.Writer, open.info.Last
 	next, err := db.withCommit(ctx, parent, open.run.Nonce, open.info.LastTip())
 	if err != nil {
 		return chunk.Hash{}, err

@@ -203,6 +203,9 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if err := db.refreshKept(ctx, old, root); err != nil {
 		return err
 	}
+	if err := db.cfg.BeforeHeadMoves(ctx, history.Settled(root.Hash)); err != nil {
+		return err
+	}
 	return db.inWriteTurn(ctx, func(ctx context.Context) error { return db.moveBase(ctx, old, root, held) }, func(ctx context.Context) error {
 		if err := prove(ctx); err != nil {
 			return err

@@ -10,37 +10,10 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
-	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
 
-// A Logged is one commit.
-type Logged struct {
-	history.Commit
-	Hash   chunk.Hash
-	Author [32]byte
-	Invite member.ID // of the author
-	Dot    record.Dot
-	parent history.Version
-}
-
 func newestFirst(a, b Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.Hash.Compare(a.Hash)) }
-
-// readLogged returns the commits of a run, and passes each of its edits to f.
-func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
-	run, hashes, err := db.merger.ReadRun(ctx, info, f)
-	if err != nil {
-		return nil, err
-	}
-	commits := make([]Logged, len(hashes))
-	parent, writer := run.Parent, run.Writer()
-	for i, c := range run.Commits {
-		dot := record.Dot{Time: c.Time, Writer: writer, Seq: run.First + uint64(i)}
-		commits[i] = Logged{Commit: c, Hash: hashes[i], Author: run.Author, Invite: member.Claimed(run.Credential).Invite, Dot: dot, parent: parent}
-		parent = parent.With(history.Tip{Writer: writer, Seq: dot.Seq, Hash: hashes[i]})
-	}
-	return commits, nil
-}
 
 // Log returns the latest commits of a version, newest
 // first: all of them, if limit is 0.
@@ -73,10 +46,10 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 			}
 			return nil, nil
 		}
-		commits, err := db.readLogged(ctx, runs[e.index], func(record.Dot, record.Edit) error { return nil })
+		commits, err := db.ReadRun(ctx, runs[e.index], func(record.Dot, record.Edit) error { return nil })
 		for _, c := range commits {
 			if c.Dot.Seq <= e.dot.Seq && !seen[c.Hash] {
-				instead = append(instead, &listEntry{dot: c.Dot, hash: c.Hash, parent: c.parent, index: len(read)})
+				instead = append(instead, &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: len(read)})
 				seen[c.Hash], read = true, append(read, c)
 			}
 		}

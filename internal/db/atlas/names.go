@@ -255,7 +255,7 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 	if err := db.cfg.AwaitHead(ctx); err != nil {
 		return history.Named{}, func() {}, err
 	}
-	head, release := db.holdHead()
+	head, release := db.HoldHead()
 	named, err := db.Name(ctx, head)
 	return named, release, err
 }

@@ -99,8 +99,8 @@ func (v *view) addEdited(w *extsort.Writer) error {
 	})
 }
 
-// eachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes; see inPieces.
-func eachKeys(set *extsort.Set, f func(prolly.Keys) error) error {
+// EachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes; see InPieces.
+func EachKeys(set *extsort.Set, f func(prolly.Keys) error) error {
 	it := set.Read(nil, nil)
 	defer it.Close()
 	for groups := settle.NewGroups(it); ; {
@@ -112,7 +112,7 @@ func eachKeys(set *extsort.Set, f func(prolly.Keys) error) error {
 		if it.Err() != nil || len(keys) == 0 {
 			return it.Err()
 		}
-		if err := inPieces(keys, f); err != nil {
+		if err := InPieces(keys, f); err != nil {
 			return err
 		}
 	}
@@ -156,7 +156,7 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 	}
 	settled := suspects.Read(nil, nil)
 	defer settled.Close()
-	err = eachKeys(suspects, func(keys prolly.Keys) error {
+	err = EachKeys(suspects, func(keys prolly.Keys) error {
 		states, held, err := v.heldStates(ctx, keys)
 		for i := 0; i < len(keys) && err == nil; i++ {
 			if !held[i] {
@@ -203,7 +203,7 @@ func HeldDiff(ctx context.Context, db *DB, a, b history.Version, f func(id, befo
 	if err != nil {
 		return err
 	}
-	err = eachKeys(suspects, func(keys prolly.Keys) error {
+	err = EachKeys(suspects, func(keys prolly.Keys) error {
 		before, heldBefore, errBefore := views[0].heldStates(ctx, keys)
 		after, heldAfter, err := views[1].heldStates(ctx, keys)
 		err = cmp.Or(errBefore, err)

@@ -19,7 +19,7 @@ import (
 // putUnchecked commits a put as earlier builds did, whether or not the head can then be read.
 func (p *peer) putUnchecked(id string, parent history.Version) {
 	edit := must(new(record.Parser).Edit([]byte(put(id, ""))))
-	must(p.commitSmall(ctx, parent, "", [][]byte{edit.Append(nil)}))
+	must(p.commitSmall(ctx, parent, history.Header{Kind: history.Edit}, "", [][]byte{edit.Append(nil)}))
 }
 
 // farOff returns the id of a sighting that a boat can't read at sea.

@@ -30,7 +30,7 @@ type PendingRecord struct {
 
 // EachPending passes f the head's pending records, and those of this member's orphans, in order of id. Each is valid during the call.
 func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error {
-	head, release := db.holdHead()
+	head, release := db.HoldHead()
 	defer release()
 	o, err := db.readOrphans(ctx, head)
 	if err != nil {
@@ -116,7 +116,7 @@ func (v *view) credits(ctx context.Context) ([]credit.Credit, error) {
 		if p.First != p.Last || v.open != nil && p.Writer == v.open.info.Writer && p.First >= v.open.info.First {
 			continue
 		}
-		run, err := v.db.loadRun(ctx, p.Info)
+		run, err := v.db.LoadRun(ctx, p.Info)
 		if err != nil {
 			return nil, err
 		}

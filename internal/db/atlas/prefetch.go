@@ -31,7 +31,7 @@ func (db *DB) NewPrefetch(filter index.Filter) (*Prefetch, error) {
 
 // FetchHead is Fetch at the settled root under the head.
 func (p *Prefetch) FetchHead(ctx context.Context) error {
-	head, release := p.db.holdHead()
+	head, release := p.db.HoldHead()
 	defer release()
 	base, err := p.db.base(ctx, head)
 	if err != nil {

@@ -65,17 +65,13 @@ func (f *editFolder) ready(ctx context.Context, parent *history.Version, seal se
 		return err
 	}
 	if open != nil && open.version().Equal(on) {
-		return f.holdPriors(ctx, s.Head, s.Head)
+		return f.db.holdPriors(ctx, s.Head, s.Head, on, f.in.each)
 	}
 	head, err := seal()
 	if err != nil {
 		return err
 	}
-	joined, err := f.db.join(ctx, head, on)
-	if err != nil {
-		return err
-	}
-	return f.holdPriors(ctx, head, joined)
+	return f.db.HoldPriors(ctx, head, on, f.in.each)
 }
 
 // ready is folder.ready for the sides of a rescue. Those without a parent of their own are made on parent.
@@ -97,7 +93,7 @@ func (r *rescue) ready(ctx context.Context, parent history.Version, seal sealer)
 			err = r.fill(f.in, at)
 		}
 		if err == nil {
-			err = f.holdPriors(ctx, head, joined)
+			err = r.db.holdPriors(ctx, head, joined, f.parent, f.in.each)
 		}
 		if f.in.close(); err != nil {
 			return err
@@ -109,8 +105,8 @@ func (r *rescue) ready(ctx context.Context, parent history.Version, seal sealer)
 
 // holdPriors makes sure that a boat can read joined, which is head with the
 // parent added, once the edits are in it. Every query reads all pending edits.
-func (f *editFolder) holdPriors(ctx context.Context, head, joined history.Version) (err error) {
-	if f.db.cfg.Ashore {
+func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Version, edits Edits) (err error) {
+	if db.cfg.Ashore {
 		return nil
 	}
 	defer func() {
@@ -119,19 +115,19 @@ func (f *editFolder) holdPriors(ctx context.Context, head, joined history.Versio
 				"commit on the head, or try again in port: %w", err)
 		}
 	}()
-	v, err := f.db.view(ctx, joined)
+	v, err := db.view(ctx, joined)
 	if err != nil {
 		return err
 	}
 	defer v.close()
 	if !slices.Equal(joined.Bases, head.Bases) {
-		kept, err := f.db.Kept()
+		kept, err := db.Kept()
 		for _, k := range kept {
 			if err == nil {
-				err = f.db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
+				err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
 			}
 		}
-		if f.db.refreshes.Add(1); err != nil {
+		if db.refreshes.Add(1); err != nil {
 			return err
 		}
 	}
@@ -140,12 +136,12 @@ func (f *editFolder) holdPriors(ctx context.Context, head, joined history.Versio
 			return err
 		}
 	}
-	holding, err := history.NewPast(ctx, f.db.reader, f.parent).HasRoot(v.base.Hash)
+	holding, err := history.NewPast(ctx, db.reader, parent).HasRoot(v.base.Hash)
 	if err != nil {
 		return err
 	}
 	var keys prolly.Keys
-	err = f.in.each(func(e record.Edit) error {
+	err = edits(func(e record.Edit) error {
 		if !holding || e.Op == record.Patch {
 			keys = append(keys, index.DocKey(nil, e.ID))
 		}

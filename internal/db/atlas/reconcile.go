@@ -224,7 +224,7 @@ func (r *reconciler) plan(ctx context.Context, head history.Version, notes []cop
 	v.conflicts, v.piecemeal = true, true
 	it := edits.Read(nil, nil)
 	defer it.Close()
-	return eachKeys(edits, func(keys prolly.Keys) (err error) {
+	return EachKeys(edits, func(keys prolly.Keys) (err error) {
 		var states []record.State
 		if r.unreached == nil {
 			if states, err = v.states(ctx, keys); errors.Is(err, op.ErrUnreachable) {
@@ -285,7 +285,7 @@ func (r *reconciler) readRuns(ctx context.Context, notes []copied, w *extsort.Wr
 		if len(later.Lacks) == 0 || r.held.Seq(info.Writer) < info.First {
 			return nil
 		}
-		if run, err := r.db.loadRun(ctx, info); err != nil || run.Author != r.db.cfg.Signer.PublicKey() {
+		if run, err := r.db.LoadRun(ctx, info); err != nil || run.Author != r.db.cfg.Signer.PublicKey() {
 			return err
 		}
 		return read(later, info)

@@ -46,7 +46,7 @@ func (db *DB) rebuildHead(ctx context.Context) error {
 	var tips []history.Tip
 	err = db.runIndex.Each(func(info history.Info) error {
 		if db.cfg.Ashore { // its custody and its inbox see to the commits of others
-			if run, err := db.loadRun(ctx, info); err != nil || run.Author != db.cfg.Signer.PublicKey() {
+			if run, err := db.LoadRun(ctx, info); err != nil || run.Author != db.cfg.Signer.PublicKey() {
 				return nil
 			}
 		}

@@ -285,7 +285,7 @@ func TestOnlyAMembersImportsAreCaughtUpWith(t *testing.T) {
 		// Writers of the member's own edits, and of another's imports, may have its mark by chance.
 		for n, p := range []*peer{h.a, station} {
 			nonce := history.Nonce{2: markedNonce[0], 3: markedNonce[1] + 1 - byte(n)}
-			for !hasMark(nonce.Writer(p.cfg.Signer.PublicKey()), h.a.cfg.Signer.PublicKey()) {
+			for !HasMark(nonce.Writer(p.cfg.Signer.PublicKey()), h.a.cfg.Signer.PublicKey()) {
 				rand.Read(nonce[4:])
 			}
 			run := history.Run{Author: p.cfg.Signer.PublicKey(), Nonce: nonce, First: 1, Parent: p.Head()}

@@ -178,10 +178,10 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 	var earlier []history.Version // the parents of the commits that a delete may come after
 	var earlierTips []history.Tip
 	write := func(on history.Version, after bool, in *input, message string) error {
-		if err := db.mayWrite(message); err != nil {
+		if err := db.MayWrite(message); err != nil {
 			return err
 		}
-		drafts, err := db.putBlocks(ctx, in, false)
+		drafts, err := db.Draft(ctx, in.each, DraftOptions{Count: in.edits})
 		if err == nil && !on.Equal(db.state.Head) {
 			next.Head, err = db.join(ctx, next.Head, on)
 		}
@@ -197,11 +197,11 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 		}
 		// A later side has a later time, so that the same value is shown as was aboard.
 		run := history.Run{Author: db.cfg.Signer.PublicKey(), Nonce: history.NewNonce(db.cfg.Now()), First: 1, Parent: on,
-			Commits: []history.Commit{{Time: now + int64(len(runs)), Message: message, Edits: drafts[0].edits}}}
+			Commits: []history.Commit{{Header: history.Header{Kind: history.Edit}, Time: now + int64(len(runs)), Message: message, Edits: drafts[0].Commits[0].Edits}}}
 		for _, h := range drafts[0].blocks {
 			run.Blocks = append(run.Blocks, *h)
 		}
-		run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, drafts[0].digest.Sum())
+		run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, drafts[0].digests[0])
 		runs = append(runs, history.Info{Writer: run.Writer(), Last: 1, Tip: run.Tip})
 		if !after {
 			if earlierTips = append(earlierTips, runs[len(runs)-1].LastTip()); !slices.ContainsFunc(earlier, on.Equal) {

@@ -44,12 +44,12 @@ const maxEnded = 1000
 // that were written since or are in conflict. If there is nothing to undo, it commits nothing, and the root is zero.
 func Revert(ctx context.Context, db *DB, target history.Named, text string, leftAlone func(id string, fields []string)) (Reverted, error) {
 	message, err := revertMessage(target.Hash, text)
-	if err := cmp.Or(db.mayWrite(message), err); err != nil {
+	if err := cmp.Or(db.MayWrite(message), err); err != nil {
 		return Reverted{}, err
 	}
 	undone, _ := tipOf(target)
 	_ = db.catchUpImportLog(Offline(ctx), undone.Writer) // or the log would learn of an import only after its revert
-	head, release := db.holdHead()
+	head, release := db.HoldHead()
 	defer release()
 	defer db.Work()()
 	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, reverts: map[record.Dot]string{}, imports: db.newImporter(ImportOptions{})}
@@ -73,7 +73,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, text string, left
 	if err := r.checkIsLast(ctx, inHead.Seq(tip.Writer)); err != nil {
 		return Reverted{}, err
 	}
-	before, err := db.Trusted(ctx, r.first.parent)
+	before, err := db.Trusted(ctx, r.first.Parent)
 	if err != nil {
 		return Reverted{}, err
 	}
@@ -93,7 +93,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, text string, left
 	defer lines.Close()
 	r.lines, r.entries, r.edits = lines.NewWriter(), r.imports.entries.NewWriter(), r.touched.Read(nil, nil)
 	defer r.edits.Close()
-	err = eachKeys(r.touched, func(keys prolly.Keys) error { return r.undo(ctx, views, keys) })
+	err = EachKeys(r.touched, func(keys prolly.Keys) error { return r.undo(ctx, views, keys) })
 	if err == nil {
 		err = r.keepSpareCopies(ctx, views[2])
 	}
@@ -112,10 +112,6 @@ func Revert(ctx context.Context, db *DB, target history.Named, text string, left
 	// On the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
 	r.result.Written, err = db.commit(ctx, &valueReader{it: it}, &head, false, message, r)
 	return r.result, err
-}
-
-func (c Logged) tip() history.Tip {
-	return history.Tip{Writer: c.Dot.Writer, Seq: c.Dot.Seq, Hash: c.Hash}
 }
 
 type reverter struct {
@@ -147,7 +143,7 @@ func (r *reverter) readCommits(ctx context.Context, tip history.Tip) (first, las
 	w := r.touched.NewWriter()
 	defer func() { err = cmp.Or(err, w.Close()) }()
 	var later history.Info
-	for whole := true; tip.Seq > 0; tip = first.parent.Tip(tip.Writer) {
+	for whole := true; tip.Seq > 0; tip = first.Parent.Tip(tip.Writer) {
 		runs, err := r.db.FindRuns(ctx, []history.Stretch{history.StretchTo(tip.Seq-1, tip)})
 		parts, found := history.Cover(runs, tip.Seq-1, tip)
 		if notAboard(ctx, err) && !whole {
@@ -161,7 +157,7 @@ func (r *reverter) readCommits(ctx context.Context, tip history.Tip) (first, las
 			}
 		}
 		edits, imported := 0, true
-		commits, err := r.db.readLogged(ctx, parts[0].Info, func(d record.Dot, e record.Edit) error {
+		commits, err := r.db.ReadRun(ctx, parts[0].Info, func(d record.Dot, e record.Edit) error {
 			if d.Seq != tip.Seq {
 				return nil
 			}
@@ -193,16 +189,16 @@ func (r *reverter) sameImport(ctx context.Context, earlier, later history.Info) 
 	if earlier.First != earlier.Last || later.First != later.Last || earlier.Time != later.Time || earlier.Tip != later.Prev {
 		return false, nil
 	}
-	a, errA := r.db.loadRun(ctx, earlier)
-	b, errB := r.db.loadRun(ctx, later)
+	a, errA := r.db.LoadRun(ctx, earlier)
+	b, errB := r.db.LoadRun(ctx, later)
 	if err := cmp.Or(errA, errB); err != nil || a.Commits[0].Time != b.Commits[0].Time || a.Commits[0].Message != b.Commits[0].Message {
 		return false, err
-	} else if len(a.Blocks) == importBlocks {
+	} else if len(a.Blocks) == partBlocks {
 		return true, nil
 	}
 	var ends, starts record.Edit
-	_, errA = r.db.readLogged(ctx, earlier, func(_ record.Dot, e record.Edit) error { ends.ID = append(ends.ID[:0], e.ID...); return nil })
-	_, errB = r.db.readLogged(ctx, later, func(_ record.Dot, e record.Edit) error {
+	_, errA = r.db.ReadRun(ctx, earlier, func(_ record.Dot, e record.Edit) error { ends.ID = append(ends.ID[:0], e.ID...); return nil })
+	_, errB = r.db.ReadRun(ctx, later, func(_ record.Dot, e record.Edit) error {
 		if starts.Op == 0 {
 			starts = e.Clone()
 		}
@@ -215,11 +211,11 @@ func (r *reverter) sameImport(ctx context.Context, earlier, later history.Info) 
 // checkIsLast refuses a commit that is only part of an import. held is the number of its writer's last commit in the head.
 func (r *reverter) checkIsLast(ctx context.Context, held uint64) error {
 	dot := r.last.Dot
-	run, info, err := runOf(ctx, r.db, dot)
+	run, info, err := r.db.RunOf(ctx, dot)
 	for same := err == nil && len(run.Commits) == 1; same && info.Last < held; {
 		var next history.Info
-		if _, next, err = runOf(ctx, r.db, record.Dot{Writer: dot.Writer, Seq: info.Last + 1}); err != nil {
-			if notAboard(ctx, err) && len(run.Blocks) < importBlocks {
+		if _, next, err = r.db.RunOf(ctx, record.Dot{Writer: dot.Writer, Seq: info.Last + 1}); err != nil {
+			if notAboard(ctx, err) && len(run.Blocks) < partBlocks {
 				err = nil // the runs of an import come aboard together
 			}
 			break
@@ -369,9 +365,9 @@ func (r *reverter) commitOf(ctx context.Context, target history.Named) (history.
 	}
 	if len(newest) == 1 && r.authors.Of(ctx, newest[0].Dot).Role != member.Boat {
 		c := newest[0]
-		if all, err := history.NewPast(ctx, r.db.reader, c.parent.With(c.tip())).HasVersion(target.Version); all || err != nil {
+		if all, err := history.NewPast(ctx, r.db.reader, c.Parent.With(c.Tip())).HasVersion(target.Version); all || err != nil {
 			r.inferred = true
-			return c.tip(), err
+			return c.Tip(), err
 		}
 	}
 	return history.Tip{}, cmp.Or(err, errNoOneCommit(target.Hash))
@@ -472,7 +468,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 		if !u.remains() { // the entry may be that of a later import of the same row
 			entry.earlier = forgotten
 		}
-	case hasMark(writer, r.db.cfg.Signer.PublicKey()) || entry.writer == writer && entry.flags&entryApart != 0:
+	case HasMark(writer, r.db.cfg.Signer.PublicKey()) || entry.writer == writer && entry.flags&entryApart != 0:
 		if entry.earlier = forgotten; deletes && entry.flags&entryHeld != 0 {
 			entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, false
 		}

@@ -45,7 +45,7 @@ func (r *reverter) isRevert(ctx context.Context, d record.Dot) (bool, error) {
 	if named, known := r.reverts[d]; known {
 		return named != "", nil
 	}
-	run, _, err := runOf(r.inReach(ctx), r.db, d)
+	run, _, err := r.db.RunOf(r.inReach(ctx), d)
 	if r.reverts[d] = ""; err == nil {
 		r.reverts[d] = revertedBy(run.Commits[d.Seq-run.First].Message)
 	}

@@ -41,8 +41,7 @@ func (db *DB) salvageJournal(ctx context.Context, entries [][]byte) error {
 	var rest *openRun
 	lost := 0
 	for _, data := range entries {
-		var entry journalEntry
-		err := history.Unmarshal(data, &entry)
+		entry, err := decodeJournalEntry(data)
 		if entry.Start = nil; rest == nil {
 			entry.Start = &history.Run{Author: db.cfg.Signer.PublicKey(), Nonce: history.NewNonce(db.cfg.Now()), First: 1, Parent: parent}
 		}
@@ -391,7 +390,7 @@ func (db *DB) maybeElsewhere(ctx context.Context, w *damageReport) (lost []histo
 		}
 	}
 	for _, p := range w.broken {
-		run, err := db.loadRun(Offline(ctx), p.Info)
+		run, err := db.LoadRun(Offline(ctx), p.Info)
 		if wasSent(p.Writer, p.From) || len(w.stranded) > 0 && err == nil && run.Author != db.cfg.Signer.PublicKey() {
 			lost = append(lost, history.StretchTo(p.From-1, p.EndTip()))
 		}
@@ -515,7 +514,7 @@ func (db *DB) copyStranded(ctx context.Context, w *damageReport, sound history.V
 		}))
 		p := left[i]
 		left = slices.Delete(left, i, i+1)
-		run, err := db.loadRun(ctx, p.Info)
+		run, err := db.LoadRun(ctx, p.Info)
 		if err != nil {
 			return nil, err
 		}
@@ -590,7 +589,7 @@ func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run h
 	var prev history.Tip
 	if earlier := c.made[p.Writer]; len(earlier) > 0 {
 		prev = earlier[len(earlier)-1].tip
-	} else if c.nonces[p.Writer] = history.NewNonce(c.db.cfg.Now()); changesImportLog(&run) {
+	} else if c.nonces[p.Writer] = history.NewNonce(c.db.cfg.Now()); IsMarked(&run) {
 		c.nonces[p.Writer] = withMark(c.nonces[p.Writer], run.Author)
 	}
 	run.Nonce, run.First, run.Prev, run.Tip = c.nonces[p.Writer], prev.Seq+1, prev.Hash, prev.Hash

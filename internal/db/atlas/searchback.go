@@ -49,7 +49,7 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 		for _, c := range changes {
 			id := string(c.Edit.ID)
 			if byID[id] = append(byID[id], c); !ended[id] && s.isFinal(c) {
-				ended[id], finals[c.Hash] = true, c.parent
+				ended[id], finals[c.Hash] = true, c.Parent
 			}
 		}
 		if wasOpen && len(ended) == len(s.ids) && len(finals) <= maxFinals {
@@ -147,8 +147,8 @@ func (db *DB) saw(ctx context.Context, forks forks, past *history.Past, a, b Cha
 	if held, _ := chain.Holds(tip); !past.Has(b.Dot) || !forks.has(w, tip.Seq) || !held {
 		return past.Has(b.Dot), past.Err()
 	}
-	claims := []history.Tip{a.parent.Tip(w)}
-	for _, h := range a.parent.Bases {
+	claims := []history.Tip{a.Parent.Tip(w)}
+	for _, h := range a.Parent.Bases {
 		base, err := history.LoadRoot(ctx, db.reader, h)
 		if err != nil {
 			return false, err

@@ -36,7 +36,7 @@ func (db *DB) MayBeElsewhere(ctx context.Context, parts []history.Part) bool {
 		if db.lastSent(p.Writer) >= p.From {
 			return true
 		}
-		run, err := db.loadRun(Offline(ctx), p.Info)
+		run, err := db.LoadRun(Offline(ctx), p.Info)
 		return err != nil || run.Author != db.cfg.Signer.PublicKey()
 	})
 }

@@ -124,13 +124,13 @@ func (t *trail) before(ctx context.Context, d record.Dot) (s foundState, known b
 
 // readBefore reads the records that a later commit edits, at its parent. It fails with a tooLarge once too much has been read.
 func (t *trails) readBefore(ctx context.Context, d record.Dot) (map[int]foundState, error) {
-	_, info, err := runOf(ctx, t.db, d)
+	_, info, err := t.db.RunOf(ctx, d)
 	if err != nil {
 		return nil, err
 	}
 	found := map[int]foundState{}
 	var key []byte
-	commits, err := t.db.readLogged(ctx, info, func(of record.Dot, e record.Edit) error {
+	commits, err := t.db.ReadRun(ctx, info, func(of record.Dot, e record.Edit) error {
 		key = index.DocKey(key[:0], e.ID)
 		if i, ok := slices.BinarySearchFunc(t.keys, key, bytes.Compare); ok && of.Seq == d.Seq {
 			earlier, again := found[i]
@@ -142,7 +142,7 @@ func (t *trails) readBefore(ctx context.Context, d record.Dot) (map[int]foundSta
 	if err != nil || i < 0 {
 		return nil, err
 	}
-	parent, err := t.db.Trusted(ctx, commits[i].parent)
+	parent, err := t.db.Trusted(ctx, commits[i].Parent)
 	if err != nil {
 		return nil, err
 	}

@@ -99,7 +99,7 @@ func (r *reverter) inReach(ctx context.Context) context.Context {
 // laterParts describes the head's commits that the ones to undo had not seen, as far as they are in reach.
 func (r *reverter) laterParts(ctx context.Context) (parts []history.Part, complete bool, err error) {
 	var tips [2][]history.Tip
-	for i, v := range []history.Version{r.first.parent.With(r.last.tip()), r.head} {
+	for i, v := range []history.Version{r.first.Parent.With(r.last.Tip()), r.head} {
 		if tips[i], err = r.db.LogTips(r.inReach(ctx), v); r.unlessOutOfReach(err) != nil {
 			return nil, false, err
 		} else if err != nil {
@@ -142,7 +142,7 @@ func (r *reverter) findReverts(ctx context.Context) error {
 		var g errgroup.Group
 		runs := make([]*history.Run, len(some))
 		for i, part := range some {
-			g.Go(func() (err error) { runs[i], err = r.db.loadRun(r.inReach(ctx), part.Info); return err })
+			g.Go(func() (err error) { runs[i], err = r.db.LoadRun(r.inReach(ctx), part.Info); return err })
 		}
 		if err := r.unlessOutOfReach(g.Wait()); err != nil {
 			return err
@@ -192,7 +192,7 @@ func (r *reverter) readWholeEdits(ctx context.Context) map[uint64]bool {
 		keys := make([][]uint64, len(some))
 		for i, part := range some {
 			g.Go(func() error {
-				_, err := r.db.readLogged(r.inReach(ctx), part.Info, func(d record.Dot, e record.Edit) error {
+				_, err := r.db.ReadRun(r.inReach(ctx), part.Info, func(d record.Dot, e record.Edit) error {
 					if e.Op != record.Patch && part.From <= d.Seq && d.Seq <= part.To {
 						keys[i] = append(keys[i], xxh3.Hash(index.DocKey(nil, e.ID)))
 					}
@@ -230,7 +230,7 @@ func (r *reverter) rootOf(ctx context.Context, d record.Dot) (chunk.Hash, error)
 	if i < 0 {
 		return chunk.Hash{}, nil
 	} else if d.Seq < runs[i].Last {
-		commits, err := r.db.readLogged(ctx, runs[i], func(record.Dot, record.Edit) error { return nil })
+		commits, err := r.db.ReadRun(ctx, runs[i], func(record.Dot, record.Edit) error { return nil })
 		if err != nil || d.Seq-runs[i].First >= uint64(len(commits)) {
 			return chunk.Hash{}, err
 		}

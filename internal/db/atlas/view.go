@@ -32,7 +32,7 @@ type view struct {
 	conflicts bool
 	// heldOnly has an offline eachPrior leave out the records that the store lacks.
 	heldOnly bool
-	// piecemeal has states fail with a tooLarge, for a caller that reads through inPieces.
+	// piecemeal has states fail with a tooLarge, for a caller that reads through InPieces.
 	piecemeal bool
 }
 
@@ -301,15 +301,15 @@ type tooLarge int
 
 func (tooLarge) Error() string { return "the records are too large to read at once" }
 
-// inPieces passes f a batch, and pieces of it if f fails with a tooLarge. By then f must have done nothing else.
-func inPieces[S ~[]E, E any](batch S, f func(S) error) error {
+// InPieces passes f a batch, and pieces of it if f fails with a tooLarge. By then f must have done nothing else.
+func InPieces[S ~[]E, E any](batch S, f func(S) error) error {
 	err := f(batch)
 	size, ok := errors.AsType[tooLarge](err)
 	if !ok || len(batch) < 2 {
 		return err
 	}
 	for piece := range slices.Chunk(batch, max(len(batch)/(int(size)/(maxHeldStates/2)+1), 1)) {
-		if err := inPieces(piece, f); err != nil {
+		if err := InPieces(piece, f); err != nil {
 			return err
 		}
 	}

@@ -75,14 +75,14 @@ func (c *cruise) damage(p *peer) {
 	_, parts, err := p.Outgoing(ctx)
 	check(c.t, err)
 	parts = slices.DeleteFunc(parts, func(part history.Part) bool {
-		run := must(p.loadRun(ctx, part.Info))
+		run := must(p.LoadRun(ctx, part.Info))
 		return run.Author != p.cfg.Signer.PublicKey() || len(run.Blocks) == 0
 	})
 	if len(parts) == 0 {
 		return
 	}
 	slices.SortFunc(parts, func(a, b history.Part) int { // writers are random
-		return int(must(p.loadRun(ctx, a.Info)).Commits[0].Time - must(p.loadRun(ctx, b.Info)).Commits[0].Time)
+		return int(must(p.LoadRun(ctx, a.Info)).Commits[0].Time - must(p.LoadRun(ctx, b.Info)).Commits[0].Time)
 	})
 	lost := parts[c.r.IntN(len(parts))].Info
 	p.loseBlocks(lost)

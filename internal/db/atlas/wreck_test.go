@@ -25,7 +25,7 @@ func (p *peer) loseBlocks(info history.Info) {
 	var b chunk.Batch
 	b.Delete(sparePrefix + info.Hash.String())
 	check(p.sea.t, p.persist(&b))
-	blocks := must(p.loadRun(ctx, info)).Blocks
+	blocks := must(p.LoadRun(ctx, info)).Blocks
 	p.stop()
 	for _, name := range must(p.disk.List("/peer")) {
 		if !strings.HasSuffix(name, ".pack") {

@@ -29,6 +29,7 @@ type Info struct {
 	Edits       uint64
 	Time        int64  // of its latest commit
 	Marks       []byte // the start of each commit's hash
+	Lineage
 	// Hearsay marks a description that came from a peer other than a station.
 	Hearsay bool `cbor:",omitempty"`
 }
@@ -44,6 +45,9 @@ func NewInfo(h chunk.Hash, r *Run, commits []chunk.Hash) Info {
 
 // Append describes one more commit.
 func (i *Info) Append(c Commit, hash chunk.Hash) {
+	if len(i.Marks) == 0 {
+		i.Lineage = c.lineage(0)
+	}
 	i.Last, i.Tip = i.Last+1, hash
 	i.Edits += c.Edits
 	i.Time = max(i.Time, c.Time)
@@ -53,7 +57,8 @@ func (i *Info) Append(c Commit, hash chunk.Hash) {
 // WellFormed reports whether an Info from another peer is safe to use.
 func (i Info) WellFormed() bool {
 	return i.First > 0 && i.Last >= i.First && i.Last-i.First < MaxCommits &&
-		uint64(len(i.Marks)) == (i.Last-i.First+1)*markSize && i.Parent.WellFormed()
+		uint64(len(i.Marks)) == (i.Last-i.First+1)*markSize && i.Parent.WellFormed() &&
+		i.OriginFirst <= record.MaxSeq-(i.Last-i.First)
 }
 
 // LastTip returns the run's last commit.

@@ -12,7 +12,7 @@ import (
 const InstalmentBytes = 8 << 20
 
 // Size returns at most how many bytes the description takes.
-func (i Info) Size() int { return 256 + len(i.Marks) + 40*len(i.Parent.Bases) + 80*len(i.Parent.Tips) }
+func (i Info) Size() int { return 288 + len(i.Marks) + 40*len(i.Parent.Bases) + 80*len(i.Parent.Tips) }
 
 // Instalments cuts a list where its descriptions would pass limit bytes. Only an empty list gives an empty instalment.
 func Instalments[R interface{ Size() int }](runs []R, limit int) (instalments [][]R) {

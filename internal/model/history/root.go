@@ -27,6 +27,8 @@ const (
 	kindRun
 	kindUnion
 	kindVersion
+	kindHeadedCommit
+	kindHeadedRun
 )
 
 // A Root is a settled root: the trees of a set of commits, and of nothing else.

@@ -53,7 +53,7 @@ func (n Nonce) Writer(key [ed25519.PublicKeySize]byte) record.Writer {
 // A Run is consecutive commits of one writer, each but the first on the one
 // before. It leaves out their hashes, which follow from the edits. The edits
 // lie in blocks, in the order in which they were written; a block may end
-// anywhere in a commit.
+// anywhere in a commit. All its commits have one [Lineage].
 type Run struct {
 	Author     [ed25519.PublicKeySize]byte
 	Credential []byte // shows that Author is a member
@@ -69,6 +69,7 @@ type Run struct {
 
 // Commit is what a run says of one commit.
 type Commit struct {
+	Header  `cbor:"Header,omitzero"`
 	Time    int64 // Unix milliseconds
 	Message string
 	Edits   uint64
@@ -81,13 +82,14 @@ func (r *Run) Writer() record.Writer { return r.Nonce.Writer(r.Author) }
 func (r *Run) Last() uint64 { return r.First + uint64(len(r.Commits)) - 1 }
 
 func (r *Run) appendUnsigned(dst []byte) []byte {
-	dst = append(append(dst, kindRun), r.Author[:]...)
+	kind := r.kind()
+	dst = append(append(dst, kind), r.Author[:]...)
 	dst = append(wire.AppendBytes(dst, r.Credential), r.Nonce[:]...)
 	dst = append(binary.AppendUvarint(dst, r.First), r.Prev[:]...)
 	dst = binary.AppendUvarint(r.Parent.append(dst), uint64(len(r.Commits)))
 	var last int64
 	for _, c := range r.Commits {
-		dst = wire.AppendBytes(binary.AppendVarint(dst, c.Time-last), c.Message)
+		dst = c.appendMessage(binary.AppendVarint(dst, c.Time-last), kind)
 		dst, last = binary.AppendUvarint(dst, c.Edits), c.Time
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(r.Blocks)))
@@ -95,6 +97,44 @@ func (r *Run) appendUnsigned(dst []byte) []byte {
 		dst = append(dst, b[:]...)
 	}
 	return append(dst, r.Tip[:]...)
+}
+
+// kind returns the first byte of the run. A run of old commits keeps the bytes that were signed before there were headers.
+func (r *Run) kind() byte {
+	if len(r.Commits) > 0 && r.Commits[0].Header != (Header{}) {
+		return kindHeadedRun
+	}
+	return kindRun
+}
+
+// plainEdit is the header of nearly all commits. A run leaves it out, so that a small commit is no larger for it.
+var plainEdit = Header{Kind: Edit}
+
+// appendMessage adds the commit's message and header, as a run of the given kind has them.
+func (c Commit) appendMessage(dst []byte, kind byte) []byte {
+	switch size := uint64(len(c.Message)); {
+	case kind == kindRun:
+		return wire.AppendBytes(dst, c.Message)
+	case c.Header == plainEdit:
+		return append(binary.AppendUvarint(dst, 2*size), c.Message...)
+	default:
+		return c.Header.Append(append(binary.AppendUvarint(dst, 2*size+1), c.Message...))
+	}
+}
+
+// readMessage reads what appendMessage wrote.
+func (c *Commit) readMessage(in *wire.Reader, kind byte) {
+	if kind == kindRun {
+		c.Message = string(in.Bytes())
+		return
+	}
+	n := in.Uvarint()
+	c.Message, c.Header = string(in.Take(int(min(n/2, MaxMessage+1)))), plainEdit
+	if n%2 == 1 {
+		if c.Header = ReadHeader(in); c.Header == plainEdit || c.Header == (Header{}) {
+			in.Fail()
+		}
+	}
 }
 
 func (r *Run) signedMessage() []byte {
@@ -106,8 +146,11 @@ func (r *Run) signedMessage() []byte {
 func (r *Run) Sign(s Signer) chunk.Chunk {
 	r.Author, r.Credential = s.PublicKey(), s.Credential()
 	r.Signature = s.Sign(r.signedMessage())
-	return chunk.New(append(r.appendUnsigned(nil), r.Signature...))
+	return r.Chunk()
 }
+
+// Chunk encodes a run that has been signed.
+func (r *Run) Chunk() chunk.Chunk { return chunk.New(append(r.appendUnsigned(nil), r.Signature...)) }
 
 // DecodeRun reads a run, and checks that its author signed it. It checks
 // neither that the author is a member nor the edits; see [Replay].
@@ -122,7 +165,8 @@ func DecodeRun(c chunk.Chunk) (*Run, error) {
 // ParseRun is DecodeRun for a run whose signature has been checked before.
 func ParseRun(c chunk.Chunk) (*Run, error) {
 	in, r := wire.NewReader(c.Data), new(Run)
-	if in.Byte() != kindRun {
+	kind := in.Byte()
+	if kind != kindRun && kind != kindHeadedRun {
 		in.Fail()
 	}
 	in.Fill(r.Author[:])
@@ -131,7 +175,7 @@ func ParseRun(c chunk.Chunk) (*Run, error) {
 	r.First = in.Uvarint()
 	in.Fill(r.Prev[:])
 	r.Parent = readVersion(&in)
-	r.Commits = readCommits(&in)
+	r.Commits = readCommits(&in, kind, r.First)
 	r.Blocks = make([]chunk.Hash, in.Count(len(chunk.Hash{})))
 	for i := range r.Blocks {
 		in.Fill(r.Blocks[i][:])
@@ -144,7 +188,7 @@ func ParseRun(c chunk.Chunk) (*Run, error) {
 	return r, nil
 }
 
-func readCommits(in *wire.Reader) []Commit {
+func readCommits(in *wire.Reader, kind byte, first uint64) []Commit {
 	n := in.Count(3)
 	if n == 0 || n > MaxCommits {
 		in.Fail()
@@ -153,13 +197,23 @@ func readCommits(in *wire.Reader) []Commit {
 	commits := make([]Commit, n)
 	var last int64
 	for i := range commits {
-		c := Commit{Time: last + in.Varint(), Message: string(in.Bytes()), Edits: in.Uvarint()}
-		if len(c.Message) > MaxMessage || c.Edits > maxEdits {
+		c := Commit{Time: last + in.Varint()}
+		c.readMessage(in, kind)
+		if c.Edits = in.Uvarint(); !c.WellFormed(first+uint64(i)) || !c.MayFollow(commits[:i]) {
 			in.Fail()
 		}
 		commits[i], last = c, c.Time
 	}
 	return commits
+}
+
+// WellFormed reports whether a run may have c as its writer's commit number seq.
+func (c Commit) WellFormed(seq uint64) bool {
+	if c.IsCopy() {
+		seq = c.Original.Seq
+	}
+	return len(c.Message) <= MaxMessage && c.Edits <= maxEdits && c.Header.WellFormed() && uint64(c.Before) < seq &&
+		(!c.IsCopy() || c.Original.Time == c.Time)
 }
 
 // An EditDigest hashes the edits of one commit, in order.
@@ -202,7 +256,11 @@ func (r *Run) CommitHash(w record.Writer, i int, prev, edits chunk.Hash) chunk.H
 		parent = r.Parent.Digest()
 	}
 	c := r.Commits[i]
-	b := append(append(make([]byte, 0, 160), kindCommit), w[:]...)
+	b := append(make([]byte, 0, 160), kindCommit)
+	if c.Header != (Header{}) {
+		b = c.Header.Append(append(b[:0], kindHeadedCommit))
+	}
+	b = append(b, w[:]...)
 	b = binary.AppendVarint(binary.AppendUvarint(b, r.First+uint64(i)), c.Time)
 	b = binary.AppendUvarint(wire.AppendBytes(b, c.Message), c.Edits)
 	return chunk.Sum(append(append(append(b, prev[:]...), parent[:]...), edits[:]...))
@@ -238,6 +296,9 @@ func (p *Replay) Next(e record.Edit) (record.Dot, error) {
 	i := len(p.hashes)
 	if i == len(p.run.Commits) {
 		return record.Dot{}, fmt.Errorf("run of writer %s has more edits than its commits", p.writer)
+	}
+	if e.Op > record.Import && p.run.Commits[i].Kind == Old {
+		return record.Dot{}, fmt.Errorf("a commit of writer %s has no header, and an edit that needs one", p.writer)
 	}
 	p.digest.Add(e)
 	p.seen++

@@ -1,0 +1,87 @@
+package atlas
+
+import (
+	"context"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// A Snapshot reads records by id at one version, which it keeps from being collected. It is safe for concurrent use
+// until it is closed.
+type Snapshot struct{ view *view }
+
+// SnapshotOptions say how much of a state is wanted. The less that is, the more records are in reach at sea.
+type SnapshotOptions struct {
+	// Conflicts asks for what a pending import has displaced.
+	Conflicts bool
+	// Tombstones asks for the fields of a record that a pending commit has deleted.
+	Tombstones bool
+}
+
+// Snapshot opens a version.
+func (db *DB) Snapshot(ctx context.Context, version history.Version, o SnapshotOptions) (*Snapshot, error) {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return o.apply(v), nil
+}
+
+// With returns the same version, read in another way. Only the first of them is to be closed.
+func (s *Snapshot) With(o SnapshotOptions) *Snapshot {
+	v := *s.view
+	v.releases = nil
+	return o.apply(&v)
+}
+
+func (o SnapshotOptions) apply(v *view) *Snapshot {
+	if v.conflicts, v.piecemeal, v.tombstones = o.Conflicts, true, nil; o.Tombstones {
+		v.tombstones = []prolly.Selector{prolly.Spans{{}}}
+	}
+	return &Snapshot{v}
+}
+
+// Close lets go of the version.
+func (s *Snapshot) Close() { s.view.close() }
+
+// Base returns the settled root under the version's pending commits.
+func (s *Snapshot) Base() history.Root { return s.view.base }
+
+// Pending returns those commits, each after its past. The journal's have a zero hash for their run.
+func (s *Snapshot) Pending() []history.Part { return s.view.parts }
+
+// States returns the states of the documents with the given keys, which must ascend: nil for one that was never
+// written. It fetches what the store lacks. Call it through [InPieces] or [EachKeys], as it refuses to hold too much.
+func (s *Snapshot) States(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
+	return s.view.states(ctx, keys)
+}
+
+// HeldStates is States for a store that may lack some of the records. It fetches nothing, and says which it could read.
+func (s *Snapshot) HeldStates(ctx context.Context, keys prolly.Keys) (states []record.State, held []bool, err error) {
+	return s.view.heldStates(ctx, keys)
+}
+
+// Visit is States in bounded memory. It passes f, in no order, the state of each keys[i] that was ever written, which
+// is valid during the call.
+func (s *Snapshot) Visit(ctx context.Context, keys prolly.Keys, f func(i int, state record.State)) error {
+	return s.view.visit(ctx, keys, f)
+}
+
+// Edited reports which of the documents have pending edits. It reads no state.
+func (s *Snapshot) Edited(keys prolly.Keys) ([]bool, error) {
+	found, at := make([]bool, len(keys)), 0
+	if len(keys) == 0 {
+		return found, nil
+	}
+	return found, s.view.eachEdited(keys, func(batch []edited) error {
+		for _, e := range batch {
+			for string(keys[at]) != string(e.key) {
+				at++
+			}
+			found[at] = true
+		}
+		return nil
+	})
+}

@@ -1,0 +1,87 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+)
+
+// Any copy of a member's folder must find that member's imports, and its reverts of them. They come with the head, but
+// a root doesn't say whose a writer is, and a boat can't ask about them all. So the writers of those commits are
+// drawn until one has the member's mark, which leaves few to ask about.
+
+// markOdds is how many writers there are for each that has a given member's mark by chance.
+const markOdds = 1 << 14
+
+// markedNonce follows the day in a marked writer's nonce. That tells it from another of the member's writers that has
+// the mark by chance.
+const markedNonce = "im"
+
+// HasMark reports whether w may be one of an author's marked writers. [IsMarked] tells for sure.
+func HasMark(w record.Writer, author [32]byte) bool {
+	return xxh3.HashSeed(w[:], binary.BigEndian.Uint64(author[:]))%markOdds == 0
+}
+
+// IsMarked reports whether a run's writer was drawn to have its author's mark.
+func IsMarked(run *history.Run) bool {
+	return HasMark(run.Writer(), run.Author) && bytes.HasPrefix(run.Nonce[2:], []byte(markedNonce))
+}
+
+// withMark turns a new nonce into one whose writer has the author's mark.
+func withMark(n history.Nonce, author [32]byte) history.Nonce {
+	copy(n[2:], markedNonce)
+	for counter := n[len(n)-4:]; !HasMark(n.Writer(author), author); {
+		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
+	}
+	return n
+}
+
+// A WriterChoice says which writer is to sign a chain of commits.
+type WriterChoice int
+
+const (
+	// EditWriter is this folder's writer of edits, or a new one if that can't safely go on.
+	EditWriter WriterChoice = iota
+	// ImportWriter is the same for imports, which have a marked writer to themselves.
+	ImportWriter
+	// NewWriter is a writer that is used for nothing else.
+	NewWriter
+	// NewMarkedWriter is a NewWriter with this member's mark.
+	NewMarkedWriter
+)
+
+// lastOf returns where s notes the last commit of a writer that goes on from one command to the next, or nil.
+func (s *state) lastOf(choice WriterChoice) *own {
+	switch choice {
+	case EditWriter:
+		return &s.Own
+	case ImportWriter:
+		return &s.Imports
+	}
+	return nil
+}
+
+// NewChain starts a chain whose first commit is to be on parent.
+func (tx *Tx) NewChain(ctx context.Context, choice WriterChoice, parent history.Version) (*Chain, error) {
+	if err := tx.db.MayWrite(""); err != nil {
+		return nil, err
+	}
+	var last own
+	if noted := tx.next.lastOf(choice); noted != nil {
+		last = *noted
+	}
+	run, err := tx.db.startRunAfter(ctx, parent, last)
+	if err != nil {
+		return nil, err
+	}
+	if run.First == 1 && (choice == ImportWriter || choice == NewMarkedWriter) {
+		run.Nonce = withMark(run.Nonce, run.Author)
+	}
+	last = own{Nonce: run.Nonce, Tip: history.Tip{Writer: run.Writer(), Seq: run.First - 1, Hash: run.Prev}}
+	return &Chain{tx: tx, choice: choice, last: last}, nil
+}
