@@ -70,7 +70,7 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 		var bulletin struct {
 			Frames   any                     `cbor:"1,keyasint,omitempty"`
 			Root     history.Root            `cbor:"2,keyasint,omitzero"`
-			Pedigree history.AncestrySummary `cbor:"3,keyasint,omitzero"`
+			Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
 			Copies   any                     `cbor:"4,keyasint,omitempty"`
 		}
 		if err := feed.Recv(&bulletin); err != nil {
@@ -99,7 +99,7 @@ func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
 			var bulletin struct {
 				Frames   any                     `cbor:"1,keyasint,omitempty"`
 				Root     history.Root            `cbor:"2,keyasint,omitzero"`
-				Pedigree history.AncestrySummary `cbor:"3,keyasint,omitzero"`
+				Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
 				Copies   any                     `cbor:"4,keyasint,omitempty"`
 			}
 			check(t, feed.Recv(&bulletin))
@@ -109,7 +109,7 @@ func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
 	}
 	announced() // the head, with which every feed begins
 
-	late := map[string]any{"Root": old, "Pedigree": history.AncestrySummary{}, "Frames": nil, "Witnesses": witness.x.Rosters.Roster().Witnesses(), "Lives": nil}
+	late := map[string]any{"Root": old, "Ancestry": history.AncestrySummary{}, "Frames": nil, "Witnesses": witness.x.Rosters.Roster().Witnesses(), "Lives": nil}
 	must(link.Call[any, quorum.Ballot](patient, sequencer.node, to, link.Method{Name: "vote"}, late))
 	sequencer.commit(put(51))
 	for newest, root := sequencer.sync().Root, old; root.Hash.String() != newest; {

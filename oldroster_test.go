@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/net/exchange"
-	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
@@ -265,61 +263,14 @@ func TestAfterAPowerCutNobodyWaitsForAStationThatJoinsLater(t *testing.T) {
 	}
 }
 
-// callAsProtocol2 begins a call that doesn't say how many stations the boat knows, and returns its result.
-func (p *testPeer) callAsProtocol2(station *testPeer) (exchange.Result, error) {
-	stream, err := p.node.Open(patient, link.Target{ID: station.self.ID()}, exchange.SyncMethod)
-	if err != nil {
-		return exchange.Result{}, err
-	}
-	defer stream.Close()
-	err = stream.Send(exchange.Hello{Roster: p.rosters.Roster().Digest(), Bases: p.db.Head().Bases})
-	for err == nil {
-		var n exchange.Notice
-		if err = stream.Recv(&n); n.Result != nil {
-			return *n.Result, nil
-		}
-	}
-	return exchange.Result{}, err
-}
-
-func (p *testPeer) attends(station *testPeer) {
-	go func() {
-		for p.ctx.Err() == nil {
-			_ = p.node.Attend(p.ctx, station.self.ID())
-			time.Sleep(50 * time.Millisecond)
-		}
-	}()
-}
-
-// Such a boat takes any result to mean that its commits are handed over.
-func TestAFounderThatTakesItselfForAloneGivesABoatOfProtocol2NoResult(t *testing.T) {
-	t.Parallel()
-	s, boat, restore := grownFleet(t)
-	reboot(s...)
-	s[0].changeMachine()
-	restore()
-	start(s[0])
-	refused := func() bool {
-		if result, err := boat.callAsProtocol2(s[0]); !errors.Is(err, ErrUnreachable) {
-			t.Fatalf("one of three stations answered: %v, %v", result.Root.Hash, err)
-		}
-		return !s[0].isOnlyStation()
-	}
-	refused()
-	boat.attends(s[0])
-	eventually(t, "the founder learnt of the others", refused)
-}
-
-func TestTheOnlyStationTellsABoatOfProtocol2WithAnOlderRosterThatItsRootIsFresh(t *testing.T) {
+func TestTheOnlyStationTellsABoatWithAnOlderRosterThatItsRootIsFresh(t *testing.T) {
 	t.Parallel()
 	f, s := witnesses(t, 1)
 	boat := f.join("boat")
 	check(t, s[0].Revoke(patient, f.join("boat").self.ID().String()))
 	reboot(s...)
 	start(s...)
-	boat.attends(s[0])
-	eventually(t, "the boat attended", func() bool { return len(s[0].node.Attending()) > 0 })
-	if result, err := boat.callAsProtocol2(s[0]); err != nil || !result.Fresh {
+	if result, err := boat.Sync(patient, SyncOptions{}); err != nil || !result.Fresh {
 		t.Fatalf("fresh is %v: %v", result.Fresh, err)
 	}
 }

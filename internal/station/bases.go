@@ -23,11 +23,6 @@ const (
 	lostAfter = 12
 )
 
-// speaks reports whether the caller knows the messages of a protocol.
-func (c *call) speaks(protocol int) bool {
-	return c.s.x.Node.Versions()[c.stream.Peer().ID].Protocol >= protocol
-}
-
 // isUnsettled reports whether a root is not listed here as one that the shore has settled.
 func (s *Station) isUnsettled(h chunk.Hash) bool {
 	named, known, _ := history.Names{Store: s.store}.Get(h)
@@ -70,7 +65,7 @@ func (c *call) watchBases(ctx context.Context, taken, trusted bool) {
 				})
 			}
 		}
-		if notice.Lost && c.speaks(3) {
+		if notice.Lost {
 			_ = c.stream.Send(notice)
 		}
 		if op.Sleep(ctx, basesInterval) != nil {

@@ -148,7 +148,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 		names.AddRoot(&b, old.Hash) // its retention starts when it is last a head
 	}
 	names.AddRoot(&b, root.Hash)
-	s.ancestry.Pedigrees.Save(&b, root.Hash)
+	s.ancestry.Summaries.Save(&b, root.Hash)
 	b.Set(headsKey, history.Marshal(roots))
 	if err := s.persist(&b); err != nil {
 		return err

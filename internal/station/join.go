@@ -81,8 +81,8 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	}
 	directory.NoteCall(s.store, r.Member)
 	head := s.Head()
-	result := exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.ancestry.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()}
-	if r.Member.Role != member.Station && s.x.Node.Versions()[r.Member.ID].Protocol >= 5 {
+	result := exchange.Result{Root: head, Attestation: s.x.Vouch(head.Hash, s.ancestry.Summaries.Of(head.Hash)), Roster: s.roster().Encode()}
+	if r.Member.Role != member.Station {
 		result.Proof = s.x.ProveJoin(r.Member)
 	}
 	return stream.Queue(result)

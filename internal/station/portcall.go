@@ -18,7 +18,6 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
-	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -28,8 +27,6 @@ const (
 	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
-	// attendTimeout is how long a call waits for its boat to attend.
-	attendTimeout = 5 * time.Second
 	// largeUpload is the edits from which an upload gives way to small ones.
 	largeUpload = 16 << 10
 )
@@ -61,7 +58,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := checkHello(c.hello, stream.Peer()); err != nil {
 		return err
 	}
-	if err := c.compareRosters(ctx); err != nil {
+	if err := c.compareRosters(); err != nil {
 		return err
 	}
 	if err := s.admitOnceIntact(ctx, stream.Peer()); err != nil {
@@ -86,14 +83,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		_ = c.sendLog(ctx, head)
 		c.background.Go(func() { c.pad(ctx) })
 		for op.Sleep(ctx, noticeInterval) == nil {
-			if !c.Moved.Swap(false) {
-				continue
+			if c.Moved.Swap(false) {
+				_ = stream.Send(exchange.Notice{Working: true, Steps: c.Steps.Load()})
 			}
-			notice := exchange.Notice{Working: true}
-			if c.speaks(3) {
-				notice.Steps = c.Steps.Load()
-			}
-			_ = stream.Send(notice)
 		}
 	})
 	result, err := c.settle(ctx, head, held.Settled)
@@ -105,7 +97,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
-		result.Voucher = s.x.Vouch(result.Root.Hash, s.ancestry.Pedigrees.Of(result.Root.Hash))
+		result.Attestation = s.x.Vouch(result.Root.Hash, s.ancestry.Summaries.Of(result.Root.Hash))
 	}
 	if roster := s.roster(); roster.Digest() != c.hello.Roster {
 		result.Roster = roster.Encode()
@@ -136,15 +128,9 @@ func (c *call) watchDisk(ctx context.Context) (stop func()) {
 }
 
 // compareRosters shows the boat the station's roster if theirs differ. A boat that knows of more stations then shares its own, and calls again.
-func (c *call) compareRosters(ctx context.Context) error {
+func (c *call) compareRosters() error {
 	roster := c.s.roster()
 	if roster.Digest() == c.hello.Roster {
-		return nil
-	}
-	if c.hello.Stations == 0 { // a boat of protocol 2 shares its roster only once it has a result
-		if c.s.isAlone() && !readWitness(c.s, (*quorum.Witness).Proven) {
-			return c.askForRoster(ctx)
-		}
 		return nil
 	}
 	if err := c.stream.Send(exchange.Notice{Roster: roster.Encode()}); err != nil {
@@ -152,19 +138,6 @@ func (c *call) compareRosters(ctx context.Context) error {
 	}
 	if c.hello.Roster = roster.Digest(); c.hello.Stations > roster.Listed() {
 		return op.Unreachable("this station's roster is older than the caller's")
-	}
-	return nil
-}
-
-// askForRoster gets the roster of a boat of protocol 2, which can be asked once it attends. It does when a call has taken two seconds.
-func (c *call) askForRoster(ctx context.Context) error {
-	x, boat := c.s.x, c.stream.Peer().ID
-	ctx, cancel := context.WithTimeout(ctx, attendTimeout)
-	defer cancel()
-	for !slices.Contains(x.Node.Attending(), boat) || x.ShareRoster(ctx, link.Target{ID: boat}) != nil {
-		if c.stream.Send(exchange.Notice{Working: true}) != nil || op.Sleep(ctx, noticeInterval/5) != nil {
-			return op.Unreachable("this station can't be sure that it is the only one until it has the caller's roster")
-		}
 	}
 	return nil
 }

@@ -132,7 +132,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 // takeAnswer learns a root, and fails unless that holds all that the request asks for.
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
-	s.ancestry.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
+	s.ancestry.Summaries.Add(root.Hash, f.Answer.Ancestry)
 	if f.Answer.Spreading {
 		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}

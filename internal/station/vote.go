@@ -21,7 +21,7 @@ var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
 
 type voteRequest struct {
 	Root      history.Root
-	Pedigree  history.AncestrySummary
+	Ancestry  history.AncestrySummary
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
@@ -35,7 +35,7 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
 	frames, proposal.Bytes = firstFrames(frames)
 	tally := quorum.NewTally(proposal)
-	req := voteRequest{root, s.ancestry.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
+	req := voteRequest{root, s.ancestry.Summaries.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
 	type reply struct {
 		from   member.ID
 		ballot quorum.Ballot
@@ -99,7 +99,7 @@ func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteReques
 
 // serveVote saves the root, casts a ballot and reads the heads. Package quorum explains why it must be in that order.
 func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (ballot quorum.Ballot, err error) {
-	if err := s.broadcast.TakeRoot(ctx, from.ID, req.Root, req.Pedigree, req.Frames, req.Copies); err != nil {
+	if err := s.broadcast.TakeRoot(ctx, from.ID, req.Root, req.Ancestry, req.Frames, req.Copies); err != nil {
 		return ballot, err
 	}
 	w, cast := &s.witness, make(chan quorum.Ballot, 1)
@@ -131,5 +131,5 @@ func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame
 		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
 	}
 	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
-	return epoch.Voted{Number: a.Number, Pedigree: ancestrySummary, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
+	return epoch.Voted{Number: a.Number, Ancestry: ancestrySummary, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
 }

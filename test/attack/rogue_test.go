@@ -223,10 +223,10 @@ func (r *rogue) jam(at *peer, head history.Version, runs ...signed) {
 // Whether the boat says that it took them is of no interest.
 func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chunk.Hash) {
 	type item struct {
-		Hash    chunk.Hash            `cbor:"1,keyasint,omitzero"`
-		Frame   []byte                `cbor:"2,keyasint,omitempty"`
-		Parcel  *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
-		Voucher *exchange.Attestation `cbor:"4,keyasint,omitempty"`
+		Hash        chunk.Hash            `cbor:"1,keyasint,omitzero"`
+		Frame       []byte                `cbor:"2,keyasint,omitempty"`
+		Parcel      *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
+		Attestation *exchange.Attestation `cbor:"4,keyasint,omitempty"`
 	}
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))
@@ -240,7 +240,7 @@ func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chun
 		check(t, stream.Queue(item{Hash: c.Hash, Frame: chunk.Raw(c).Body}))
 	}
 	for _, v := range r.attestations {
-		check(t, stream.Queue(item{Voucher: v}))
+		check(t, stream.Queue(item{Attestation: v}))
 	}
 	check(t, stream.Queue(item{Parcel: &parcel}))
 	check(t, stream.Send(true))

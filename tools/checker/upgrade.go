@@ -46,11 +46,7 @@ func (b *blow) upgrade() {
 	b.portCalls("every station has been upgraded", late)
 	b.traffic.CallAcross(late.client, stations[0].client, early.client)
 	newer := b.version(early)
-	oldest := 1
-	if newer.Protocol >= 3 {
-		oldest = 2
-	}
-	if older.Protocol >= oldest {
+	if older.Protocol >= max(newer.OldestProtocol, 1) {
 		b.traffic.PortCall(late.client, "stations take calls from boats of its protocol")
 	} else if newer.Protocol > 0 {
 		b.traffic.MustNot(late.client, "its build is too old", "sync", "--json", "--peer="+stations[0].server.Listen)

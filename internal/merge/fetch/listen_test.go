@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestALastChanceDoesNotListenForNeighboursAgainAtOnce(t *testing.T) {
+func TestABestEffortReadDoesNotListenForNeighboursAgainAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listens := func(ctx context.Context) (did bool) {
 			Listen(ctx, func() { did = true; time.Sleep(time.Second) })

@@ -29,17 +29,17 @@ type Library interface {
 // 3 is a presumption, false if the writer has forked, and whoever lets go of a
 // commit or settles on it needs proof. The writer's runs are proof. So that they
 // are hardly ever fetched, Ancestry remembers the runs that it has seen, and the
-// [Pedigrees] of roots. It is safe for concurrent use.
+// [AncestrySummaries] of roots. It is safe for concurrent use.
 type Ancestry struct {
 	src       chunk.Source
 	library   Library // nil if nothing may be fetched
 	links     *links
-	Pedigrees *AncestrySummaries
+	Summaries *AncestrySummaries
 }
 
 // NewAncestry returns an Ancestry that reads logs from src, and keeps ancestry summaries in store.
 func NewAncestry(src chunk.Source, store *chunk.Store, library Library) Ancestry {
-	return Ancestry{src: src, library: library, links: new(links), Pedigrees: &AncestrySummaries{store: store}}
+	return Ancestry{src: src, library: library, links: new(links), Summaries: &AncestrySummaries{store: store}}
 }
 
 // AtHand returns an Ancestry that shares k's memory, and fails where k would look for runs.
@@ -264,7 +264,7 @@ func (k Ancestry) Branch(ctx context.Context, root Root, tip Tip) ([]Part, error
 
 // Beyond returns the ends of those branches of other that root lacks.
 func (k Ancestry) Beyond(ctx context.Context, root, other Root) ([]Tip, error) {
-	if k.Pedigrees.Prove(root.Hash, other.Hash) {
+	if k.Summaries.Prove(root.Hash, other.Hash) {
 		return nil, nil
 	}
 	var ends []Tip
@@ -278,14 +278,14 @@ func (k Ancestry) Beyond(ctx context.Context, root, other Root) ([]Tip, error) {
 	}
 	lacking, err := k.lacks(ctx, func(w record.Writer) (Chain, error) { return chains[w], nil }, ends)
 	if err == nil && len(lacking) == 0 {
-		k.Pedigrees.Inherit(root.Hash, other.Hash)
+		k.Summaries.Inherit(root.Hash, other.Hash)
 	}
 	return lacking, err
 }
 
 // Contains is [Root.Contains], with proof.
 func (k Ancestry) Contains(ctx context.Context, root, other Root) (bool, error) {
-	if k.Pedigrees.Prove(root.Hash, other.Hash) {
+	if k.Summaries.Prove(root.Hash, other.Hash) {
 		return true, nil
 	}
 	if presumed, err := root.Contains(ctx, k.src, other); !presumed {

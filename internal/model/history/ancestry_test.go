@@ -11,7 +11,7 @@ import (
 )
 
 // Stations compare roots at every vote, and must not need runs for that.
-func TestPedigreesProveWhatLogsOnlyPresume(t *testing.T) {
+func TestAncestrySummariesProveWhatLogsOnlyPresume(t *testing.T) {
 	newAncestry := func(logs chunk.Source) (Ancestry, *chunk.Store) {
 		store := must(chunk.Open("/store", chunk.Options{FS: vfs.NewMem(), Small: true}))
 		t.Cleanup(func() { store.Close() })
@@ -27,29 +27,29 @@ func TestPedigreesProveWhatLogsOnlyPresume(t *testing.T) {
 	bystander, store := newAncestry(&logs)
 
 	var b chunk.Batch
-	bystander.Pedigrees.Add(roots[0].Hash, first.Publish(ctx, roots[0]))
-	bystander.Pedigrees.Save(&b, roots[0].Hash)
+	bystander.Summaries.Add(roots[0].Hash, first.Publish(ctx, roots[0]))
+	bystander.Summaries.Save(&b, roots[0].Hash)
 	must(0, store.Apply(&b))
 	// It restarts, and misses a root and a change of coordinator.
 	bystander = NewAncestry(&logs, store, nil)
-	first.Pedigrees.Inherit(roots[1].Hash, roots[0].Hash)
-	second.Pedigrees.Add(roots[1].Hash, first.Publish(ctx, roots[1]))
-	second.Pedigrees.Inherit(roots[2].Hash, roots[1].Hash)
-	bystander.Pedigrees.Add(roots[2].Hash, second.Publish(ctx, roots[2]))
+	first.Summaries.Inherit(roots[1].Hash, roots[0].Hash)
+	second.Summaries.Add(roots[1].Hash, first.Publish(ctx, roots[1]))
+	second.Summaries.Inherit(roots[2].Hash, roots[1].Hash)
+	bystander.Summaries.Add(roots[2].Hash, second.Publish(ctx, roots[2]))
 	if held, err := bystander.Contains(ctx, roots[2], roots[0]); !held {
 		t.Errorf("a later root of another coordinator was not proved to hold an earlier one: %v", err)
 	}
 	// The first coordinator has gone on by itself.
-	first.Pedigrees.Inherit(roots[3].Hash, roots[1].Hash)
-	bystander.Pedigrees.Add(roots[3].Hash, first.Publish(ctx, roots[3]))
+	first.Summaries.Inherit(roots[3].Hash, roots[1].Hash)
+	bystander.Summaries.Add(roots[3].Hash, first.Publish(ctx, roots[3]))
 	if held, err := bystander.Contains(ctx, roots[3], roots[2]); held || err == nil {
 		t.Errorf("numbers were taken for proof: %v, %v", held, err)
 	}
-	if bystander.Pedigrees.Prove(roots[0].Hash, roots[3].Hash) || !bystander.Pedigrees.Prove(roots[3].Hash, roots[0].Hash) {
+	if bystander.Summaries.Prove(roots[0].Hash, roots[3].Hash) || !bystander.Summaries.Prove(roots[3].Hash, roots[0].Hash) {
 		t.Error("of two roots in one line, it is not just the later that holds the other")
 	}
 	// It adopts a root that lacks its last one.
-	if again := first.Publish(ctx, roots[2]); again.holds(first.Pedigrees.Of(roots[3].Hash).Own) {
+	if again := first.Publish(ctx, roots[2]); again.holds(first.Summaries.Of(roots[3].Hash).Own) {
 		t.Errorf("a root is said to hold all that was published before it: %v", again)
 	}
 }

@@ -107,7 +107,7 @@ func (ps *AncestrySummaries) Inherit(root, base chunk.Hash) {
 // Publish makes root the next in this process's line, and returns its ancestry summary.
 // Unless it is proved to hold the last root that was published here, it starts a new line.
 func (k Ancestry) Publish(ctx context.Context, root Root) AncestrySummary {
-	ps := k.Pedigrees
+	ps := k.Summaries
 	ps.publishing.Lock()
 	defer ps.publishing.Unlock()
 	if ps.line.Own.N > 0 {

@@ -48,7 +48,7 @@ func (p *planner) unfounded(parts []Part) ([]Part, error) {
 
 // Claims returns the commits that the log of root h names, less some that base is known to hold.
 func (k Ancestry) Claims(ctx context.Context, base Root, h chunk.Hash) (claims []Tip, err error) {
-	if k.Pedigrees.Prove(base.Hash, h) {
+	if k.Summaries.Prove(base.Hash, h) {
 		return nil, nil
 	}
 	root, err := LoadRoot(ctx, k.src, h)

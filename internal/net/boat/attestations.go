@@ -15,8 +15,8 @@ func (b Boat) keepAttestation(v *exchange.Attestation) error {
 		return nil
 	}
 	var batch chunk.Batch
-	ancestrySummaries := b.DB.Ancestry().Pedigrees
-	ancestrySummaries.Add(v.Root, v.Pedigree)
+	ancestrySummaries := b.DB.Ancestry().Summaries
+	ancestrySummaries.Add(v.Root, v.Ancestry)
 	ancestrySummaries.Save(&batch, v.Root)
 	batch.Set(attestationPrefix+v.Root.String(), history.Marshal(v))
 	return b.X.Store.Apply(&batch)

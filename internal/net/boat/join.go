@@ -39,7 +39,7 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 	if !result.Root.Valid() {
 		return fmt.Errorf("%s answered with something that is no root", addr)
 	}
-	if err := b.keepAttestation(result.Voucher); err != nil {
+	if err := b.keepAttestation(result.Attestation); err != nil {
 		return err
 	}
 	if b.X.ProvesJoin(result.Proof, b.X.Self.Member()) { // any other may be too long for a request

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -14,22 +13,6 @@ import (
 // a majority. So a boat believes nothing of a call that a station began while it knew of fewer stations.
 var errOldRoster = errors.New("the station knew of fewer stations than this peer; " +
 	"if this peer's status lists one that the stations' doesn't, a thief may have used a station's token: revoke that token")
-
-// rosterProtocol is the first in which a station shows its roster before it answers a call.
-const rosterProtocol = 3
-
-// helloTo returns the call's hello for a station that is connected.
-func (c *call) helloTo(ctx context.Context, station member.ID) (hello exchange.Hello, err error) {
-	older := station != c.X.Self.ID() && c.X.Node.Versions()[station].Protocol < rosterProtocol
-	if older {
-		err = c.X.ShareRoster(ctx, link.Target{ID: station})
-	}
-	hello, roster := c.hello, c.X.Rosters.Roster()
-	if hello.Roster = roster.Digest(); !older {
-		hello.Stations = roster.Listed()
-	}
-	return hello, err
-}
 
 // meetRoster takes in the roster under which a station has begun the call, and tells the station what that lacks.
 func (c *call) meetRoster(ctx context.Context, station member.ID, theirs []byte) error {

@@ -27,8 +27,8 @@ var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2,
 type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
-	Stations []exchange.StationList `cbor:",omitempty"` // from protocol 4
-	Idle     []chunk.Hash           `cbor:",omitempty"` // from protocol 5: see atlas.DB.UntoldRoots
+	Stations []exchange.StationList `cbor:",omitempty"`
+	Idle     []chunk.Hash           `cbor:",omitempty"` // see atlas.DB.UntoldRoots
 }
 
 // maxIdle bounds the roots of a swapHello.
@@ -36,11 +36,11 @@ const maxIdle = 1024
 
 // A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
 type swapItem struct {
-	Hash    chunk.Hash            `cbor:"1,keyasint,omitzero"`
-	Frame   []byte                `cbor:"2,keyasint,omitempty"`
-	Parcel  *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
-	Voucher *exchange.Attestation `cbor:"4,keyasint,omitempty"`
-	Runs    []history.Info        `cbor:"5,keyasint,omitempty"`
+	Hash        chunk.Hash            `cbor:"1,keyasint,omitzero"`
+	Frame       []byte                `cbor:"2,keyasint,omitempty"`
+	Parcel      *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
+	Attestation *exchange.Attestation `cbor:"4,keyasint,omitempty"`
+	Runs        []history.Info        `cbor:"5,keyasint,omitempty"`
 }
 
 // Serve starts answering other boats.
@@ -113,22 +113,12 @@ func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error)
 	}
 }
 
-// takesInstalments reports whether the other boat knows swapItem.Runs, and words of progress.
-func (b Boat) takesInstalments(stream *link.Stream) bool {
-	return b.X.Node.Versions()[stream.Peer().ID].Protocol >= 3
-}
-
 // greet tells the other boat what not to send, and returns what it holds.
 func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
 	var theirs swapHello
-	hello := swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode()}
-	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 4 {
-		hello.Stations = b.X.StationLists()
-	}
-	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 5 {
-		hello.Idle = b.DB.UntoldRoots()
-		hello.Idle = hello.Idle[:min(len(hello.Idle), maxIdle)]
-	}
+	hello := swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists()}
+	hello.Idle = b.DB.UntoldRoots()
+	hello.Idle = hello.Idle[:min(len(hello.Idle), maxIdle)]
 	if err := stream.Send(hello); err != nil {
 		return theirs.Holdings, err
 	}
@@ -171,11 +161,9 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdi
 		return nil, err
 	}
 	var steps atomic.Uint64
-	tells := b.takesInstalments(stream)
 	unpacking := op.WithProgress(ctx, func(p op.Progress) {
-		if op.Report(ctx, p); tells {
-			_ = stream.Send(steps.Add(1)) // the next Send meets any failure again
-		}
+		op.Report(ctx, p)
+		_ = stream.Send(steps.Add(1)) // the next Send meets any failure again
 	})
 	if err := b.DB.Unpack(unpacking, parcel); err != nil {
 		return nil, err
@@ -203,20 +191,18 @@ func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.
 		return err
 	}
 	for _, v := range attestations {
-		if err := stream.Queue(swapItem{Voucher: &v}); err != nil {
+		if err := stream.Queue(swapItem{Attestation: &v}); err != nil {
 			return err
 		}
 	}
-	if b.takesInstalments(stream) {
-		instalments := history.Instalments(parcel.Runs, b.instalmentBytes())
-		for i, runs := range instalments[1:] {
-			if err := stream.Send(swapItem{Runs: runs}); err != nil {
-				return err
-			}
-			op.Report(ctx, op.Progress{Stage: "listing commits", Done: int64(i + 1), Total: int64(len(instalments))})
+	instalments := history.Instalments(parcel.Runs, b.instalmentBytes())
+	for i, runs := range instalments[1:] {
+		if err := stream.Send(swapItem{Runs: runs}); err != nil {
+			return err
 		}
-		parcel.Runs = instalments[0]
+		op.Report(ctx, op.Progress{Stage: "listing commits", Done: int64(i + 1), Total: int64(len(instalments))})
 	}
+	parcel.Runs = instalments[0]
 	return stream.Send(swapItem{Parcel: &parcel})
 }
 
@@ -243,8 +229,8 @@ func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Par
 			op.Report(ctx, op.Progress{Stage: "checking commits", Done: checked})
 			continue
 		}
-		if item.Voucher != nil {
-			if err := b.keepAttestation(item.Voucher); err != nil {
+		if item.Attestation != nil {
+			if err := b.keepAttestation(item.Attestation); err != nil {
 				return atlas.Parcel{}, err
 			}
 			continue

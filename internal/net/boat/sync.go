@@ -117,7 +117,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 // newCall returns a call that brings parts, and whose root must hold bases.
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
-	c.hello = exchange.Hello{Bases: bases, Roster: b.X.Rosters.Roster().Digest(), Casual: b.Casual, Prefetch: b.Prefetcher != nil}
+	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil}
 	c.hello.Prefetch = c.hello.Prefetch || b.DB.HasUncheckedRows() // which has the station name its head
 	for i, p := range c.parts {
 		c.hello.Runs, c.hello.Edits = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()}), c.hello.Edits+int64(p.Edits)
@@ -305,7 +305,7 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
 		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
 	}
-	if err := c.keepAttestation(report.Voucher); err != nil {
+	if err := c.keepAttestation(report.Attestation); err != nil {
 		return nil, err
 	}
 	left := report.LeftOut()
@@ -374,10 +374,8 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		return exchange.Result{}, err
 	}
 	defer stream.Close()
-	hello, err := c.helloTo(ctx, station)
-	if err != nil {
-		return exchange.Result{}, err
-	}
+	hello, roster := c.hello, c.X.Rosters.Roster()
+	hello.Roster, hello.Stations = roster.Digest(), roster.Listed()
 	up := newUpload(c.DB, stream, c.parts)
 	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver
 	uploading.Go(func() {

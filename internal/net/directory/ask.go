@@ -112,16 +112,8 @@ func (d *Directory) Ashore(ctx context.Context, what string, f func(context.Cont
 	})
 }
 
-// isCurrent reports whether a station knows the fields that protocol 3 added to the requests.
-func (d *Directory) isCurrent(id member.ID) bool {
-	return id == d.x.Self.ID() || d.x.Node.Versions()[id].Protocol >= 3
-}
-
 // LingerFor returns how long station id may wait for others that it can do without, or 0 to leave that to it.
 func (d *Directory) LingerFor(ctx context.Context, id member.ID) time.Duration {
-	if !d.isCurrent(id) {
-		return 0
-	}
 	timeout := op.Timeout(ctx)
 	return max(timeout-d.x.Node.RTT(id), timeout/4) / 3 // the answer must still come back in time
 }

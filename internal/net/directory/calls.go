@@ -43,9 +43,6 @@ type listed struct {
 	Same bool `cbor:",omitempty"` // in the first: the station's summary is the asker's, so there is nothing to fetch
 }
 
-// summaryProtocol is the first with Has and Same.
-const summaryProtocol = 6
-
 // summary is the same for two peers that have the same roster, and the same entries of those that a role keeps.
 func (d *Directory) summary(role member.Role) uint64 {
 	_, entries := d.fingerprints(role)
@@ -108,10 +105,7 @@ func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ask := func(id member.ID, linger time.Duration) ([]Call, error) {
-		q := membersQuestion{Gather: true, Joined: true, Linger: linger}
-		if d.x.Node.Versions()[id].Protocol >= summaryProtocol {
-			q.Has = d.summary(d.x.Self.Role())
-		}
+		q := membersQuestion{Gather: true, Joined: true, Linger: linger, Has: d.summary(d.x.Self.Role())}
 		list, err := link.Call[membersQuestion, []listed](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
 		if err == nil && id != d.x.Self.ID() && (len(list) == 0 || !list[0].Same) {
 			err = d.pullWithRoster(ctx, id) // which has just heard the witnesses

@@ -294,11 +294,9 @@ func (d *Directory) HearNames(ctx context.Context) error {
 	})
 }
 
-// confirm has a station hear the witnesses, unless it is too old for that.
-func (d *Directory) confirm(ctx context.Context, station member.ID) (err error) {
-	if d.isCurrent(station) {
-		_, err = link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: station}, gossipMethod, gossip{Confirm: true})
-	}
+// confirm has a station hear the witnesses.
+func (d *Directory) confirm(ctx context.Context, station member.ID) error {
+	_, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: station}, gossipMethod, gossip{Confirm: true})
 	return err
 }
 

@@ -13,13 +13,13 @@ import (
 type Attestation struct {
 	_         struct{} `cbor:",toarray"`
 	Root      chunk.Hash
-	Pedigree  history.AncestrySummary
+	Ancestry  history.AncestrySummary
 	Station   member.ID
 	Signature []byte
 }
 
 func (v Attestation) message() []byte {
-	return slices.Concat([]byte("pedigree\x00"), v.Root[:], history.Marshal(v.Pedigree))
+	return slices.Concat([]byte("pedigree\x00"), v.Root[:], history.Marshal(v.Ancestry))
 }
 
 // Vouch signs what this station knows of a root's ancestry summary. If that is nothing, it returns nil.
@@ -27,7 +27,7 @@ func (x *Exchange) Vouch(root chunk.Hash, ancestrySummary history.AncestrySummar
 	if len(ancestrySummary.Holds) == 0 {
 		return nil
 	}
-	v := Attestation{Root: root, Pedigree: ancestrySummary, Station: x.Self.ID()}
+	v := Attestation{Root: root, Ancestry: ancestrySummary, Station: x.Self.ID()}
 	v.Signature = x.Self.Sign(v.message())
 	return &v
 }

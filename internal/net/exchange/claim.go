@@ -21,14 +21,9 @@ var ClaimMethod = link.Method{Name: "claim", Least: member.Reader, MaxConcurrent
 type Claim struct {
 	Tags      map[string][]chunk.Hash // the settled roots under each
 	Withdrawn []string
-	// From protocol 3 on:
-	Linger time.Duration `cbor:",omitempty"` // how long to wait for the stations beyond a majority
-	// From protocol 6 on:
-	Aliases map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
+	Linger    time.Duration            `cbor:",omitempty"` // how long to wait for the stations beyond a majority
+	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
 }
-
-// aliasProtocol is the first protocol with aliases.
-const aliasProtocol = 6
 
 // MaxAliasBytes bounds the aliases that stations keep for one member's tags. That is room for over a thousand.
 const MaxAliasBytes = 256 << 10
@@ -48,9 +43,8 @@ func (c *Claim) AddAliases(aliases map[string]history.Alias) {
 type ClaimAnswer struct {
 	Late      []chunk.Hash // roots that some station has collected already
 	Withdrawn []string     // tags that another copy of the member has withdrawn
-	// From protocol 6 on:
-	Unknown  []chunk.Hash `cbor:",omitempty"` // roots that no station that answered has heard of, as after a restore of all
-	Everyone bool         `cbor:",omitempty"` // there are such, and every station has answered
+	Unknown   []chunk.Hash `cbor:",omitempty"` // roots that no station that answered has heard of, as after a restore of all
+	Everyone  bool         `cbor:",omitempty"` // there are such, and every station has answered
 }
 
 // ClaimTimeout bounds a claim, so that tagging at sea doesn't hang.
@@ -71,9 +65,6 @@ func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer C
 
 // ClaimAt is Claim through one station, without a limit of its own.
 func (x *Exchange) ClaimAt(ctx context.Context, station member.ID, claim Claim) (ClaimAnswer, error) {
-	if station != x.Self.ID() && x.Node.Versions()[station].Protocol < aliasProtocol {
-		claim.Aliases = nil
-	}
 	answer, err := link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: station}, ClaimMethod, claim)
 	if remote, ok := errors.AsType[*link.RemoteError](err); ok && station != x.Self.ID() && remote.Unwrap() == nil {
 		x.Health.Failed(station) // its own failure, such as a full disk, so another may do

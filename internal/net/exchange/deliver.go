@@ -38,11 +38,11 @@ const (
 )
 
 type deliverRequest struct {
-	From     []prolly.Subtree `cbor:"1,keyasint"` // top nodes and whole segments
-	Select   index.Selection  `cbor:"2,keyasint"`
-	Patience time.Duration    `cbor:"3,keyasint"` // for top nodes that the station lacks
-	NoRefer  bool             `cbor:"4,keyasint,omitempty"`
-	Stay     bool             `cbor:"5,keyasint,omitempty"` // the boat will try no other station
+	From    []prolly.Subtree `cbor:"1,keyasint"` // top nodes and whole segments
+	Select  index.Selection  `cbor:"2,keyasint"`
+	Timeout time.Duration    `cbor:"3,keyasint"` // for top nodes that the station lacks
+	NoRefer bool             `cbor:"4,keyasint,omitempty"`
+	Stay    bool             `cbor:"5,keyasint,omitempty"` // the boat will try no other station
 }
 
 func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
@@ -58,7 +58,7 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 		return op.BadInput("the subtrees of a walk overlap")
 	}
 	top := fetch.Want{From: req.From, Select: req.Select, Depth: fetch.Top}
-	if err := x.reader().Ensure(op.WithTimeout(ctx, min(req.Patience, gatherTimeout)), top); err != nil {
+	if err := x.reader().Ensure(op.WithTimeout(ctx, min(req.Timeout, gatherTimeout)), top); err != nil {
 		return err
 	}
 	segments, err := selectedSegments(ctx, x.Store, req.From, sel)

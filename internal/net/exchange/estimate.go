@@ -32,29 +32,25 @@ const (
 type estimateRequest struct {
 	Top        chunk.Hash
 	Selections []index.Selection
-	Patience   time.Duration `cbor:",omitempty"` // for the custodians' counts, if it is less than countPatience
-	LastChance bool          `cbor:",omitempty"` // as in a walk
+	Timeout    time.Duration `cbor:",omitempty"` // for the custodians' counts, if it is less than countTimeout
+	BestEffort bool          `cbor:",omitempty"` // as in a walk
 }
 
 // Estimate implements fetch.Remote.
 func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) (extents []fetch.Extent, err error) {
 	req := estimateRequest{Top: top, Selections: sels}
 	if timeout := op.Share(ctx, countTimeout); timeout < countTimeout {
-		req.Patience = timeout
+		req.Timeout = timeout
 	}
 	if x.isStation() {
 		return x.serveEstimate(ctx, x.Self.Member(), req)
 	}
+	req.BestEffort = fetch.BestEffort(ctx) != nil
 	err = Retry(ctx, "plan the query", func(ctx context.Context, _ func()) (bool, error) {
 		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
 			var err error
-			req := req
-			if !x.isCurrent(to.ID) {
-				req.Patience = 0
-			}
-			req.LastChance = x.bestEffortFor(ctx, to.ID)
 			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
-			if _, said := errors.AsType[*link.RemoteError](err); req.LastChance && isDenial(err) {
+			if _, said := errors.AsType[*link.RemoteError](err); req.BestEffort && isDenial(err) {
 				return true, fetch.BestEffort(ctx)
 			} else if said {
 				fetch.SettleDoubts(ctx)
@@ -73,7 +69,7 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 	if len(req.Selections) > maxSelections {
 		return nil, op.BadInput("too many selections to estimate")
 	}
-	if req.LastChance {
+	if req.BestEffort {
 		ctx = fetch.AsBestEffort(ctx, errDenied)
 	}
 	return x.estimates.do(ctx, chunk.Sum(history.Marshal(req)), func() ([]fetch.Extent, error) {
@@ -81,7 +77,7 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 		var wg sync.WaitGroup
 		for i, s := range req.Selections {
 			wg.Go(func() {
-				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Patience, countTimeout), countTimeout))
+				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Timeout, countTimeout), countTimeout))
 			})
 		}
 		wg.Wait()

@@ -97,14 +97,6 @@ func (x *Exchange) Alone() bool {
 		!slices.ContainsFunc(roster.Stations(), func(s member.Entry) bool { return s.ID != x.Self.ID() })
 }
 
-// isCurrent reports whether a peer that has been in touch knows the fields that protocol 3 added to the requests.
-func (x *Exchange) isCurrent(id member.ID) bool { return x.Node.Versions()[id].Protocol >= 3 }
-
-// bestEffortFor reports whether a request is to pass fetch.BestEffort on to a peer.
-func (x *Exchange) bestEffortFor(ctx context.Context, id member.ID) bool {
-	return fetch.BestEffort(ctx) != nil && x.Node.Versions()[id].Protocol >= 4
-}
-
 // others lists the other stations, retired ones too, as they may hold a last copy.
 func (x *Exchange) others() (ids []member.ID) {
 	roster := x.Rosters.Roster()

@@ -100,7 +100,7 @@ func (l *HolderList) Page(ours HolderSums, q HolderRequest) HolderPage {
 // RefreshHolders fetches what has changed in the nearest station's list.
 func (x *Exchange) RefreshHolders(ctx context.Context) error {
 	id, err := x.Nearest(ctx)
-	if err != nil || x.Node.Versions()[id].Protocol < 4 {
+	if err != nil {
 		return err
 	}
 	var list HolderList

@@ -65,7 +65,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			req := runsRequest{Want: want, Reach: everyone}
-			if station && fetch.IsOnABoatsWord(ctx) && x.isCurrent(to.ID) {
+			if station && fetch.IsOnABoatsWord(ctx) {
 				req.Timeout = op.Timeout(ctx)
 			}
 			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, req)
@@ -295,7 +295,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 				lost = time.Since(began)
 			}
 			req := locateRequest{Prefix: prefix, Reach: everyone}
-			if station && x.isCurrent(to.ID) {
+			if station {
 				req.Timeout = op.Timeout(ctx)
 			}
 			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, req)
@@ -383,7 +383,7 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 	return ayes >= needed
 }
 
-func (x *Exchange) serveLocate(ctx context.Context, from member.Member, req locateRequest) ([]history.Named, error) {
+func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
 	found, err := x.known(ctx, req.Prefix)
 	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
 		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
@@ -393,11 +393,8 @@ func (x *Exchange) serveLocate(ctx context.Context, from member.Member, req loca
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	found = x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, x.withAliases(ctx, req.Prefix, found), new(search))
-	if x.Node.Versions()[from.ID].Protocol < aliasProtocol { // it can't use those, and would stop asking for the merger
-		found = slices.DeleteFunc(found, history.Named.ToMerge)
-	}
-	return found, nil
+	own := x.withAliases(ctx, req.Prefix, found)
+	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, own, new(search)), nil
 }
 
 // distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.

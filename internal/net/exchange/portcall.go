@@ -30,8 +30,8 @@ type Hello struct {
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call,
 	// or has imports to check against what the shore held before them.
 	Prefetch bool `cbor:",omitempty"`
-	// Stations is how many stations the boat's roster has ever listed. It asks for the station's roster in the first Notice, if that differs. Since protocol 3.
-	Stations int `cbor:",omitempty"`
+	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
+	Stations int
 }
 
 // Listed names a run, and its last commit.
@@ -59,9 +59,8 @@ type Notice struct {
 	Place      int           `cbor:"8,keyasint,omitempty"`  // in the shore's queue, from 1, while the call waits its turn
 	Head       *history.Root `cbor:"9,keyasint,omitempty"`  // the station's, for a boat that prefetches
 	Roster     []byte        `cbor:"10,keyasint,omitempty"` // under which the station begins the call
-	// From protocol 3 on:
-	Steps int64 `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
-	Lost  bool  `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
+	Steps      int64         `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
+	Lost       bool          `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
 }
@@ -75,7 +74,7 @@ type Held struct {
 // Result ends a port call, or answers a join.
 type Result struct {
 	Root        history.Root
-	Voucher     *Attestation `cbor:",omitempty"` // for the root
+	Attestation *Attestation `cbor:",omitempty"` // for the root
 	Fresh       bool         `cbor:",omitempty"`
 	Conflicts   int64        `cbor:",omitempty"`
 	ConflictIDs []string     `cbor:",omitempty"`
@@ -84,7 +83,7 @@ type Result struct {
 	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
-	// Proof answers the join of a boat or reader, from protocol 5 on: see ProveJoin.
+	// Proof answers the join of a boat or reader: see ProveJoin.
 	Proof []byte `cbor:",omitempty"`
 }
 

@@ -128,7 +128,7 @@ func (r *reception) deliverAnywhere(ctx context.Context, to link.Target, from []
 
 // deliver makes one request of a station, and follows its referrals.
 func (r *reception) deliver(ctx context.Context, to link.Target, req deliverRequest) error {
-	req.Select, req.Patience = r.want.Select, cmp.Or(op.Timeout(ctx), gatherTimeout)
+	req.Select, req.Timeout = r.want.Select, cmp.Or(op.Timeout(ctx), gatherTimeout)
 	var referred []prolly.Subtree
 	err := r.x.watched(ctx, to, deliverMethod, req, r.stall, func(in *watch) error {
 		return r.unpack(in, func(u *unpacker, keep func(chunk.Frame, chunk.Chunk) error) error {

@@ -65,7 +65,7 @@ func TestTheLastCopyIsFoundOnABoatThatIsSlowToAnswer(t *testing.T) {
 	}
 }
 
-func TestALastChanceIsNotGivenUpWhileABoatIsStillToAnswer(t *testing.T) {
+func TestABestEffortReadIsNotGivenUpWhileABoatIsStillToAnswer(t *testing.T) {
 	asker, _, only := besideASlowBoat(t)
 	if err := asker.Fetch(fetch.AsBestEffort(patient, errors.New("gone")), fetch.Want{From: []prolly.Subtree{only}, Select: documents}, nil); err != nil {
 		t.Error(err)
@@ -110,7 +110,7 @@ func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
 	})
 }
 
-func TestALastChanceOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {
+func TestABestEffortReadOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {
 	sh := newShore(t, 1, 1, 1, 1)
 	station, late := sh.stations[0], notAnswered("it", []string{"a boat"})
 	var walked, counted atomic.Bool

@@ -62,7 +62,7 @@ func (x *Exchange) believesList(l StationList) bool {
 // RefreshStationLists fetches the nearest station's list, if the stations have changed.
 func (x *Exchange) RefreshStationLists(ctx context.Context) error {
 	id, err := x.Nearest(ctx)
-	if err != nil || x.Node.Versions()[id].Protocol < 4 {
+	if err != nil {
 		return err
 	}
 	var known chunk.Hash

@@ -54,7 +54,7 @@ type walkRequest struct {
 	// BoatsWord passes on fetch.OnABoatsWord to a station that gathers.
 	BoatsWord bool `cbor:"7,keyasint,omitempty"`
 	// BestEffort passes on fetch.BestEffort likewise.
-	LastChance bool `cbor:"8,keyasint,omitempty"`
+	BestEffort bool `cbor:"8,keyasint,omitempty"`
 }
 
 // A chunkList is chunks with the same custodians.
@@ -191,8 +191,8 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		// The station gives up just before the boat does, as only the station can say why.
 		timeout := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)
 		req.Gather = timeout - min(timeout/8, time.Second)
-		req.BoatsWord = fetch.IsOnABoatsWord(ctx) && j.x.isCurrent(to.ID)
-		req.LastChance = j.x.bestEffortFor(ctx, to.ID)
+		req.BoatsWord = fetch.IsOnABoatsWord(ctx)
+		req.BestEffort = fetch.BestEffort(ctx) != nil
 	}
 	stalled := time.AfterFunc(stall, sync.OnceFunc(func() { close(signal) }))
 	defer stalled.Stop()
@@ -338,7 +338,7 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if req.BoatsWord {
 		ctx = fetch.OnABoatsWord(ctx)
 	}
-	if req.LastChance {
+	if req.BestEffort {
 		ctx = fetch.AsBestEffort(ctx, errDenied)
 	}
 	var failure error

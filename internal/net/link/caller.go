@@ -20,13 +20,11 @@ const waitHeader = "Tw-Wait"
 // proofHeader has what Show was given, in Base64.
 const proofHeader = "Tw-Proof"
 
-// Show has every request to a station of protocol 5 or more carry a proof for its Gate, from now on. HTTP/2 sends it once on each connection.
+// Show has every request to a station carry a proof for its Gate, from now on. HTTP/2 sends it once on each connection.
 func (n *Node) Show(proof []byte) { n.proof.Store(new(base64.RawStdEncoding.EncodeToString(proof))) }
 
 func (n *Node) proofFor(p peer) string {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if proof := n.proof.Load(); proof != nil && p.Role == member.Station && n.versions[p.ID].Protocol >= 5 {
+	if proof := n.proof.Load(); proof != nil && p.Role == member.Station {
 		return *proof
 	}
 	return ""

@@ -43,7 +43,7 @@ const (
 type bulletin struct {
 	Frames   []chunk.Frame           `cbor:"1,keyasint,omitempty"`
 	Root     *history.Root           `cbor:"2,keyasint,omitempty"`
-	Pedigree history.AncestrySummary `cbor:"3,keyasint,omitzero"`
+	Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
 	Copies   *CopyNews               `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
 }
 
@@ -164,7 +164,7 @@ func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.
 		r.passFrames(frames, copies)
 	}
 	r.putFrames(frames, copies)
-	r.ancestry.Pedigrees.Add(root.Hash, ancestrySummary)
+	r.ancestry.Summaries.Add(root.Hash, ancestrySummary)
 	return r.host.Learn(ctx, root, sequencer)
 }
 
@@ -176,13 +176,13 @@ func (r *Relay) Learned(root history.Root) {
 }
 
 func (r *Relay) bulletinOf(root history.Root) bulletin {
-	return bulletin{Root: &root, Pedigree: r.ancestry.Pedigrees.Of(root.Hash)}
+	return bulletin{Root: &root, Ancestry: r.ancestry.Summaries.Of(root.Hash)}
 }
 
 // AwaitFrames waits for a root that is on its way, or for a later one. A root's own chunk comes last.
 func (r *Relay) AwaitFrames(ctx context.Context, root history.Root, silence time.Duration) {
 	r.await(ctx, silence, r.x.Slack(), func() bool {
-		return r.x.Store.Has(root.Hash) || r.ancestry.Pedigrees.Prove(r.host.Head().Hash, root.Hash)
+		return r.x.Store.Has(root.Hash) || r.ancestry.Summaries.Prove(r.host.Head().Hash, root.Hash)
 	})
 }
 
@@ -298,7 +298,7 @@ func (r *Relay) read(ctx context.Context, source member.ID, latest chan history.
 		r.passFrames(b.Frames, b.Copies)
 		r.putFrames(b.Frames, b.Copies)
 		if b.Root != nil {
-			r.ancestry.Pedigrees.Add(b.Root.Hash, b.Pedigree)
+			r.ancestry.Summaries.Add(b.Root.Hash, b.Ancestry)
 			select {
 			case <-latest:
 			default:

@@ -163,13 +163,11 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 	slices.SortFunc(answer.Late, chunk.Hash.Compare)
 	slices.Sort(answer.Withdrawn)
 	answer.Late, answer.Withdrawn = slices.Compact(answer.Late), slices.Compact(answer.Withdrawn)
-	if from.ID == cu.self || cu.x.Node.Versions()[from.ID].Protocol >= 6 {
-		answer.Unknown = slices.DeleteFunc(c.roots(), func(root chunk.Hash) bool {
-			_, late := slices.BinarySearchFunc(answer.Late, root, chunk.Hash.Compare)
-			return late || retained[root]
-		})
-		answer.Everyone = len(answer.Unknown) > 0 && !slices.ContainsFunc(peers.Others(cu.x), func(id member.ID) bool { _, ok := answers[id]; return !ok })
-	}
+	answer.Unknown = slices.DeleteFunc(c.roots(), func(root chunk.Hash) bool {
+		_, late := slices.BinarySearchFunc(answer.Late, root, chunk.Hash.Compare)
+		return late || retained[root]
+	})
+	answer.Everyone = len(answer.Unknown) > 0 && !slices.ContainsFunc(peers.Others(cu.x), func(id member.ID) bool { _, ok := answers[id]; return !ok })
 	return answer, nil
 }
 

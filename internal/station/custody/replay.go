@@ -209,7 +209,7 @@ type datedRoot struct {
 }
 
 func (cu *Custodian) dated(named history.Named) datedRoot {
-	return datedRoot{named, cu.db.Ancestry().Pedigrees.Of(named.Hash).Own}
+	return datedRoot{named, cu.db.Ancestry().Summaries.Of(named.Hash).Own}
 }
 
 // byAge orders roots as they were published, as far as that is known. Their times are in whole seconds.

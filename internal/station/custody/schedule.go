@@ -126,7 +126,7 @@ func (cu *Custodian) Learned(root history.Root) {
 	cu.inventory.recent.add(append(slices.Clip(cu.host.Heads()), root)...)
 	cu.copier.add(root)
 	cu.state.enqueue(root.Hash)
-	ancestrySummaries := cu.db.Ancestry().Pedigrees
+	ancestrySummaries := cu.db.Ancestry().Summaries
 	if was, now := ancestrySummaries.Of(cu.newest().Hash).Own, ancestrySummaries.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
 		cu.state.wantInventory(whenQuiet) // the roots between the two are retained too
 	}

@@ -127,7 +127,7 @@ type (
 	// Voted answers Vote.
 	Voted struct {
 		Number   Flight
-		Pedigree history.AncestrySummary
+		Ancestry history.AncestrySummary
 		Safe     bool // the root's top tree and log are on two stations
 		Fresh    bool
 		Hopeful  bool // most witnesses answered, so another vote may find a root fresh

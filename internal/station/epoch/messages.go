@@ -142,7 +142,7 @@ type Returned struct {
 // the calls' offers. Their station must check that it holds all that they need.
 type Answer struct {
 	Root     history.Root
-	Pedigree history.AncestrySummary
+	Ancestry history.AncestrySummary
 	Fresh    bool
 	// Spreading says that the root is new, and its nodes are on their way to every station.
 	Spreading bool

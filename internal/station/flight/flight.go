@@ -393,7 +393,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
-	f.ancestry.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)
+	f.ancestry.Summaries.Inherit(e.Root.Hash, a.From.Hash)
 	if a.Check == nil {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()

@@ -42,7 +42,7 @@ const (
 type Ping struct {
 	Roster    chunk.Hash                `cbor:"1,keyasint"`
 	Heads     []history.Root            `cbor:"2,keyasint"`
-	Pedigrees []history.AncestrySummary `cbor:"15,keyasint"` // of the heads
+	Summaries []history.AncestrySummary `cbor:"15,keyasint"` // of the heads
 	CaughtUp  bool                      `cbor:"3,keyasint,omitempty"`
 	Whole     bool                      `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
@@ -192,7 +192,7 @@ func (m *Monitor) OwnPing() Ping {
 	records := m.host.Custody().Records() // before Whole, as a change in them may give it more to fetch
 	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
 	for _, head := range p.Heads {
-		p.Pedigrees = append(p.Pedigrees, m.ancestry.Pedigrees.Of(head.Hash))
+		p.Summaries = append(p.Summaries, m.ancestry.Summaries.Of(head.Hash))
 	}
 	p.PassedOver = m.host.PassedOver()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
@@ -246,8 +246,8 @@ func (m *Monitor) expectsFrames(from member.ID) bool {
 
 // TakeAncestrySummaries notes the ancestry summaries of a ping's heads.
 func (m *Monitor) TakeAncestrySummaries(p Ping) {
-	for i, ancestrySummary := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
-		m.ancestry.Pedigrees.Add(p.Heads[i].Hash, ancestrySummary)
+	for i, ancestrySummary := range p.Summaries[:min(len(p.Summaries), len(p.Heads))] {
+		m.ancestry.Summaries.Add(p.Heads[i].Hash, ancestrySummary)
 	}
 }
 

@@ -256,9 +256,6 @@ func (w *Witness) CaughtUp() bool { return w.caughtUp }
 // Intact reports whether it has all that it ever acknowledged. That follows from CaughtUp, and outlasts a change of the witnesses.
 func (w *Witness) Intact() bool { return w.intact && w.standing.Trusts(w.roster) }
 
-// Proven reports whether it knows that its roster is not an old one.
-func (w *Witness) Proven() bool { return w.standing.Intact && w.standing.Heard == nil }
-
 // listening reports whether there is cause for another hearing.
 func (w *Witness) listening() bool { return !w.caughtUp || len(w.past.Since) > 0 || w.owes() }
 

@@ -68,7 +68,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	answers := map[member.ID][]epoch.Settled{}
 	answer := func(spreading bool, calls ...epoch.Settled) epoch.Down {
-		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
+		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Ancestry: e.Ancestry, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
 	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {

@@ -134,7 +134,10 @@ type Report struct {
 }
 
 // A Version is what status says of a build. It is zero for those from before there were versions.
-type Version struct{ Folder, Protocol int }
+type Version struct {
+	Folder, Protocol int
+	OldestProtocol   int `json:"oldest_protocol"`
+}
 
 // A Station is one that status lists.
 type Station struct {
