@@ -4,14 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
-	"tidewater/internal/net/directory"
-	"tidewater/internal/net/member"
-	"tidewater/internal/store/chunk"
 )
 
 // RevertOptions say what to undo.
@@ -55,19 +50,6 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	result := RevertResult{LeftAlone: []LeftAlone{}}
 	var w atlas.Reverted
 	target, err := p.db.Resolve(ctx, o.Root)
-	if err == nil && !o.Anyway && p.self.Role() != member.Reader { // who may not ask, and is refused below
-		err = p.db.CheckMeant(ctx, target, func(needed bool) (own, others bool, err error) {
-			if needed && op.Timeout(ctx) > 0 && !p.isStation() { // with a timeout, it has not yet asked whether it is at sea
-				if ctx = p.offlineUnlessReached(ctx); atlas.IsOffline(ctx) {
-					return false, false, nil
-				}
-			}
-			began := time.Now()
-			idle, err := p.askIdle(ctx, target.Hash, needed)
-			ctx = op.Charge(ctx, time.Since(began))
-			return idle.Asker, idle.Others, err
-		})
-	}
 	if err == nil {
 		w, err = atlas.Revert(askIf(ctx, o.Ask), p.db, target, o.Message, func(id string, fields []string) {
 			if result.LeftAloneCount++; len(result.LeftAlone) < maxLeftAlone {
@@ -90,71 +72,11 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		result.LeftAlone, result.Ended = append(result.LeftAlone, LeftAlone(ended)), result.Ended+1
 	}
 	if result.LeftAloneCount += w.EndedCount; w.Root.IsZero() {
-		head, err := p.idleRoot(ctx)
-		result.Root = head.String()
+		head, err := p.db.Resolve(ctx, "")
+		result.Root = head.Hash.String()
 		return result, err
 	}
 	p.noteWrite()
 	result.CommitResult = CommitResult{Root: w.Root.String(), Edits: w.Edits}
 	return result, nil
-}
-
-// offlineUnlessReached is offlineIfAtSea, but tries for the whole timeout, as the stations may only be restarting.
-func (p *Peer) offlineUnlessReached(ctx context.Context) context.Context {
-	began := time.Now()
-	var station member.ID
-	err := p.directory.Ashore(ctx, "reach a station", func(_ context.Context, id member.ID) error { station = id; return nil })
-	if ctx = op.Charge(ctx, time.Since(began)); err != nil {
-		return atlas.Offline(ctx)
-	}
-	return directory.Reached(ctx, station)
-}
-
-// askIdle asks the witnesses whether a command that wrote nothing has returned a root.
-func (p *Peer) askIdle(ctx context.Context, root chunk.Hash, needed bool) (directory.Idle, error) {
-	if !needed {
-		ctx, cancel := forIdleRoots(ctx)
-		defer cancel()
-		return p.directory.AskIdle(ctx, root), nil
-	}
-	if op.Timeout(ctx) == 0 {
-		ctx = op.WithTimeout(ctx, op.FirstContactTimeout)
-	}
-	idle, err := p.directory.AwaitIdle(ctx, root)
-	if errors.Is(err, ErrUnreachable) {
-		err = op.Unreachable("root %s may be that of an import which wrote nothing, so nothing was undone: %v; "+
-			"try again, or give --anyway if log lists it as the one to undo", root.Short(), err)
-	}
-	return idle, err
-}
-
-// idleRoot returns the head, for a command that wrote nothing. A station tells the others so at once, and a boat at its next call.
-func (p *Peer) idleRoot(ctx context.Context) (chunk.Hash, error) {
-	head, err := p.db.IdleRoot(ctx)
-	if err == nil && p.isStation() {
-		p.tellIdleRoots(ctx)
-	}
-	return head, err
-}
-
-// tellIdleRoots leaves to the next sync what it can't do soon.
-func (p *Peer) tellIdleRoots(ctx context.Context) {
-	ctx, cancel := forIdleRoots(ctx)
-	defer cancel()
-	p.db.TellIdleRoots(directory.MaxIdle, func(roots []chunk.Hash) error { return p.directory.TellIdle(ctx, roots) })
-}
-
-// tellIdleRootsMeanwhile tells them beside a call, which may hand over their commits and then fail.
-func (p *Peer) tellIdleRootsMeanwhile(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var wg sync.WaitGroup
-	wg.Go(func() { p.tellIdleRoots(ctx) })
-	return func() { cancel(); wg.Wait() }
-}
-
-const idleTimeout = 5 * time.Second
-
-// forIdleRoots bounds a call about such roots that a command can do without.
-func forIdleRoots(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, op.Share(ctx, idleTimeout))
 }

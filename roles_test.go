@@ -19,7 +19,7 @@ func TestABoatCannotActAsAStation(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 6)
 	station, boat := f.stations[0], f.join("boat")
-	open := []string{"claim", "deliver", "directory", "directory.idle", "directory.members", "directory.share", "estimate", "holders", "join", "link.attend", "locate", "parcel", "recipes", "roster", "roster.signed", "runs", "swap", "sync", "verify", "walk", "walk.bulk"}
+	open := []string{"claim", "deliver", "directory", "directory.members", "directory.share", "estimate", "holders", "join", "link.attend", "locate", "parcel", "recipes", "roster", "roster.signed", "runs", "swap", "sync", "verify", "walk", "walk.bulk"}
 	for _, m := range station.node.Usage() {
 		if slices.Contains(open, m.Method) {
 			continue

@@ -121,13 +121,11 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
 		var calls boat.Report
-		stopTelling := p.tellIdleRootsMeanwhile(ctx)
 		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
 			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
 		}
-		if stopTelling(); err == nil {
+		if err == nil {
 			finish()
-			p.tellIdleRoots(ctx)
 			p.noteKeptCredits(ctx, automatic)
 			if automatic {
 				p.renewClaim(ctx, automaticRenewal)
@@ -166,9 +164,6 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		if err := caller.Prefetcher.Finish(ctx); err != nil {
 			result.PrefetchError = err.Error()
 		}
-	}
-	if result.Settled && !automatic {
-		p.db.NoteSynced(result.Root)
 	}
 	nowSent, nowReceived := p.node.Traffic()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received

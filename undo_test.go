@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,10 +17,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
-	"tidewater/internal/store/chunk"
 	"tidewater/test/knownbug"
 )
 
@@ -159,140 +156,6 @@ func importsAgain(t *testing.T, p *testPeer, id string) string {
 	d.bring("", row)
 	d.on("", `{"op":"patch","id":"`+id+`","set":{"x":7}}`)
 	return d.bring("", row)
-}
-
-func TestNoPeerUndoesTheCommitBeforeAnImportThatWroteNothing(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1, 4)
-	station, boat, other := f.stations[0], f.join("boat"), f.join("boat")
-	refused := func(p *testPeer, root string) {
-		t.Helper()
-		if r, err := p.Revert(patient, RevertOptions{Root: root}); !errors.Is(err, ErrBadInput) {
-			t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
-		}
-	}
-	idle := importsAgain(t, boat, "a")
-	boat.sync()
-	var forget chunk.Batch // as a restore would
-	forget.Delete("returned/" + idle)
-	check(t, boat.store.Apply(&forget))
-	for _, p := range []*testPeer{other, station, boat} {
-		p.sync()
-		refused(p, idle)
-	}
-
-	// The head of a boat that imports again may be a station's import. That station can still undo it.
-	imported := desk{station.Peer, t}.bring("", `{"occurrenceID":"b","x":1}`)
-	boat.sync()
-	if again := (desk{boat.Peer, t}).bring("", `{"occurrenceID":"a","x":1}`); again != imported {
-		t.Fatal("the import has another root")
-	}
-	boat.sync()
-	check(t, other.db.Advance(patient, must(history.LoadRoot(patient, station.store, must(chunk.ParseHash(imported))))))
-	refused(other, imported)
-	desk{station.Peer, t}.undo(imported)
-	must(station.Revert(patient, RevertOptions{Root: idle, Anyway: true}))
-	holdsValues(t, station.Peer, "a.x=1")
-}
-
-func TestEveryStationKnowsTheRootOfAnothersImportThatWroteNothing(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 3, 4)
-	for _, s := range f.stations {
-		s.sync()
-	}
-	desk{f.stations[1].Peer, t}.bring("", docA(`"x":1`))
-	f.stations[1].sync()
-	idle := must(chunk.ParseHash(desk{f.stations[1].Peer, t}.bring("", docA(`"x":1`))))
-	for _, s := range f.stations {
-		eventually(t, "the station was told who had returned the root", func() bool {
-			f.stations[1].tellIdleRoots(patient) // if a busy machine has made it give up
-			got := s.directory.AskIdle(patient, idle)
-			return got.Asker == (s == f.stations[1]) && got.Others != got.Asker
-		})
-	}
-}
-
-func TestASwapTellsOfAnImportThatWroteNothing(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1, 4)
-	station, boat, other := f.stations[0], f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
-	idle := importsAgain(t, boat, "a")
-	boat.syncWith(other.addr())
-	for _, p := range []*testPeer{other, station} {
-		if r, err := p.Revert(patient, RevertOptions{Root: idle}); !errors.Is(err, ErrBadInput) {
-			t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
-		}
-		eventually(t, "the other boat told the station", func() bool { // a busy machine may make a sync leave that to the next
-			other.sync()
-			return len(other.db.UntoldRoots()) == 0
-		})
-	}
-
-	// The boat that carries such a root ashore can still undo it, if it is that of its own commit.
-	boat.sync()
-	own := other.commit(setA(`"x":8`))
-	boat.syncWith(other.addr())
-	if again := (desk{boat.Peer, t}).bring("", docA(`"x":1`)); again != own {
-		t.Fatal("the import has another root")
-	}
-	boat.syncWith(other.addr())
-	other.sync()
-	must(other.Revert(patient, RevertOptions{Root: own}))
-	holdsValues(t, other.Peer, "a.x=7")
-}
-
-func TestASyncThatGetsNowhereTellsOfAnImportThatWroteNothing(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1, 4)
-	station, boat := f.stations[0], f.join("boat")
-	idle := must(chunk.ParseHash(importsAgain(t, boat, "a")))
-	station.node.Handle(exchange.SyncMethod, func(ctx context.Context, _ *link.Stream) error {
-		<-ctx.Done()
-		return ctx.Err()
-	})
-	ctx, cancel := context.WithCancel(patient)
-	var syncing sync.WaitGroup
-	defer syncing.Wait()
-	defer cancel()
-	syncing.Go(func() {
-		for ctx.Err() == nil { // a busy machine may make it give up
-			try, stop := context.WithTimeout(ctx, 10*time.Second)
-			if _, err := boat.Sync(try, SyncOptions{}); err == nil {
-				t.Error("the sync succeeded")
-				cancel()
-			}
-			stop()
-		}
-	})
-	eventually(t, "the station was told", func() bool { return station.directory.AskIdle(patient, idle).Others })
-}
-
-func TestAnothersCommitIsNotUndoneWithoutTheWitnesses(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 3, 4)
-	station, boat := f.stations[0], f.join("boat")
-	idle := importsAgain(t, boat, "a")
-	must(boat.Sync(patient, SyncOptions{}))
-	theirs := boat.commit(setA(`"x":8`))
-	boat.sync()
-	station.sync()
-	own := station.commit(`{"op":"put","doc":{"occurrenceID":"b"}}`)
-	station.sync()
-	f.awaitCopies()
-	var missed chunk.Batch // as if this station had been away
-	missed.Delete("idle/" + idle + "/" + boat.self.ID().Hex())
-	check(t, station.store.Apply(&missed))
-	for _, s := range f.stations[1:] {
-		link.HandleCall(s.node, link.Method{Name: "directory.idle.keep"}, func(context.Context, member.Member, map[string]any) (bool, error) {
-			return false, op.ErrUnreachable
-		})
-	}
-	must(station.Revert(patient, RevertOptions{Root: own}))
-	must(station.Revert(patient, RevertOptions{Root: theirs, Anyway: true}))
-	if r, err := station.Revert(hasty, RevertOptions{Root: idle}); !errors.Is(err, ErrUnreachable) && !errors.Is(err, ErrBadInput) { // it may have been told late
-		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
-	}
 }
 
 func TestAReadersRevertIsBadInput(t *testing.T) {
@@ -875,39 +738,6 @@ func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
 	}
 }
 
-// At rest, nothing but catching up can bring it.
-func TestAnEmptyDiskGetsBackTheRootOfAnImportThatWroteNothing(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 2, 4)
-	s, root := f.stations, chunk.Sum(nil)
-	eventually(t, "the witnesses were told", func() bool { return s[0].directory.TellIdle(patient, []chunk.Hash{root}) == nil })
-	f.awaitAllCopies()
-	stop(s[1])
-	s[1].loseStore()
-	s[1].openAtRest()
-	check(t, s[1].awaitHead(patient))
-	stop(s[0])
-	if !s[1].directory.AskIdle(hasty, root).Others {
-		t.Error("it has caught up without that root")
-	}
-}
-
-func TestAStationThatRetiresHandsOnTheRootsOfImportsThatWroteNothing(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1, 4)
-	old, boat := f.stations[0], f.join("boat")
-	idle := importsAgain(t, boat, "a")
-	eventually(t, "the boat told the station", func() bool { boat.sync(); return len(boat.db.UntoldRoots()) == 0 })
-	stop(boat)
-	next := f.join("station").serve(ServeOptions{})
-	check(t, old.Retire(patient, old.self.ID().String()))
-	stop(old)
-	next.sync()
-	if r, err := next.Revert(patient, RevertOptions{Root: idle}); !errors.Is(err, ErrBadInput) {
-		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
-	}
-}
-
 func TestARescuedImportIsNotCombinedWithAListThatItLeftOut(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 4)
@@ -963,32 +793,6 @@ func TestARevertLeavesAValueThatALaterCommandWroteAgain(t *testing.T) {
 	undo(d.on("", setA(`"x":7,"y":7`)))
 	leaves(first, "[]")
 	holdsValues(t, d.Peer, "a.x=5 a.y=6")
-}
-
-// The disk goes back block by block, and nothing else has changed since.
-func TestADiskThatLacksOnlyTheRootOfAnImportThatWroteNothingIsKnownToBeOld(t *testing.T) {
-	t.Parallel()
-	_, s := witnesses(t, 2)
-	root, store, image := chunk.Sum(nil), filepath.Join(s[1].dir, "store"), t.TempDir()
-	stop(s[1])
-	check(t, os.CopyFS(image, os.DirFS(store)))
-	s[1].openAtRest()
-	_ = s[0].directory.TellIdle(hasty, []chunk.Hash{root}) // it notes the root, although the other witness is down
-	check(t, s[1].directory.PullIdle(patient, s[0].self.ID()))
-	stop(s[1])
-	for _, file := range must(os.ReadDir(store)) {
-		if old, err := os.ReadFile(filepath.Join(image, file.Name())); err == nil {
-			check(t, os.WriteFile(filepath.Join(store, file.Name()), old, 0o600))
-		} else if !file.IsDir() {
-			check(t, os.Remove(filepath.Join(store, file.Name())))
-		}
-	}
-	s[1].openAtRest()
-	check(t, s[1].awaitHead(patient))
-	stop(s[0])
-	if !s[1].directory.AskIdle(hasty, root).Others {
-		t.Error("it passes for current without that root")
-	}
 }
 
 func TestImportsWithALicenceAreUndoneInTurnWhateverTheMessage(t *testing.T) {

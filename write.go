@@ -62,20 +62,16 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if w.Unchecked == 0 {
 		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
 	}
-	if o.DryRun {
+	if o.DryRun || w.Root.IsZero() {
 		head, err := p.db.Resolve(ctx, "")
 		result.Root = head.Hash.String()
-		return result, err
-	} else if w.Root.IsZero() {
-		head, err := p.idleRoot(ctx)
-		result.Root = head.String()
 		return result, err
 	}
 	if !p.isOnlyStation() {
 		p.noteWrite()
 		return result, nil
 	}
-	synced, err := p.Sync(ctx, SyncOptions{})
+	_, err = p.Sync(ctx, SyncOptions{})
 	if errors.Is(err, op.ErrUnreachable) { // to pass that on would say that nothing was imported
 		p.log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
 		p.noteWrite()
@@ -83,11 +79,6 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	} else if err != nil {
 		return result, fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", result.Root, err)
 	}
-	// Without the note, revert would not know the settled root for the import's.
-	if p.db.NoteSettledImport(synced.Root, w.Root) != nil {
-		return result, nil
-	}
-	result.Root = synced.Root
 	return result, nil
 }
 

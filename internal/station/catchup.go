@@ -165,7 +165,7 @@ type pulled struct {
 	life, changes uint64
 }
 
-// pullRecords takes in, durably, a station's claims, used tokens, list of roots, names, shared tags and notes of idle roots.
+// pullRecords takes in, durably, a station's claims, used tokens, list of roots, names and shared tags.
 func (s *Station) pullRecords(ctx context.Context, from member.ID, ping heartbeat.Ping, changes uint64) error {
 	now := pulled{ping.Life, changes}
 	if last, ok := s.witness.pulled.Load(from); ok && last == now {
@@ -177,9 +177,6 @@ func (s *Station) pullRecords(ctx context.Context, from member.ID, ping heartbea
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if err := s.directory.Pull(ctx, from); err != nil {
-		return err
-	}
-	if err := s.directory.PullIdle(ctx, from); err != nil {
 		return err
 	}
 	s.witness.pulled.Store(from, now)

@@ -17,8 +17,8 @@ import (
 )
 
 // acknowledged is the prefixes of the notes that others rely on a station to keep: its heads, claims,
-// used tokens and inbox, the members' names and shared tags, the list of roots, and the notes of idle roots.
-var acknowledged = []string{"station/", "directory/", "name/", "idle/"}
+// used tokens and inbox, the members' names and shared tags, and the list of roots.
+var acknowledged = []string{"station/", "directory/", "name/"}
 
 // A RestartMarker is the proof that a station's disk is not an old one. It is in volatile storage outside the folder, where no
 // backup or restore reaches, and a reboot loses it. It has a quorum.RestartMarker, says how often the store's notes have changed, and

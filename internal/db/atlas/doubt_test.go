@@ -130,16 +130,6 @@ func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
 }
 
-func TestAnotherBoatsIdleRootsTakeNoneOfTheReserve(t *testing.T) {
-	disk := &fillingDisk{FS: vfs.NewMem()}
-	p := newSea(t, 4).unstarted(disk)
-	check(t, p.start())
-	disk.full.Store(true)
-	if err := p.HearIdleRoots([]chunk.Hash{{1}}); !errors.Is(err, chunk.ErrDiskFull) || len(p.UntoldRoots()) > 0 {
-		t.Errorf("it gives %v, and carries %d roots", err, len(p.UntoldRoots()))
-	}
-}
-
 func TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 	for _, first := range []string{"its user", "another user"} { // to open the folder again
 		var doomed, dead atomic.Bool

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -234,117 +233,6 @@ func (r *reverter) checkIsLast(ctx context.Context, held uint64) error {
 	return err
 }
 
-// returnedPrefix lists the roots that commands have returned, where the root alone doesn't tell what the command did.
-const returnedPrefix = "returned/"
-
-// untoldPrefix lists those of commands that wrote nothing, until the stations have been told of them.
-const untoldPrefix = "untold/"
-
-type returned struct {
-	Import chunk.Hash `cbor:",omitzero"`  // the last commit of the import that returned this settled root
-	Idle   bool       `cbor:",omitempty"` // a command that wrote nothing has returned it too
-	Heard  bool       `cbor:",omitempty"` // such a command of another boat's has, as a swap told
-}
-
-// NoteSettledImport notes that an import, which ended in the given commit, returns a settled root.
-func (db *DB) NoteSettledImport(root string, commit chunk.Hash) error {
-	var b chunk.Batch
-	b.Set(returnedPrefix+root, history.Marshal(returned{Import: commit}))
-	return db.persist(&b)
-}
-
-// IdleRoot returns the head, as the root of a command that wrote nothing. That
-// may be the root of an earlier command too, so it notes that CheckMeant can't tell.
-func (db *DB) IdleRoot(ctx context.Context) (chunk.Hash, error) {
-	head, err := db.Resolve(ctx, "")
-	if err != nil {
-		return head.Hash, err
-	}
-	note, _, err := history.ReadMeta[returned](db.store, returnedPrefix+head.Hash.String())
-	if _, isCommit := tipOf(head); err != nil || !isCommit && !head.Version.IsSettled() {
-		return head.Hash, err
-	}
-	var b chunk.Batch
-	if b.Set(untoldPrefix+head.Hash.String(), history.Marshal(head.Hash)); note.Idle {
-		_ = db.store.Apply(&b) // a full disk is no reason to fail, as this peer knows already
-		return head.Hash, nil
-	}
-	note.Idle = true
-	b.Set(returnedPrefix+head.Hash.String(), history.Marshal(note))
-	return head.Hash, db.persist(&b)
-}
-
-// UntoldRoots returns the roots that IdleRoot has returned, or HearIdleRoots was given, of which the stations have not been told.
-func (db *DB) UntoldRoots() (untold []chunk.Hash) {
-	_ = history.ScanMeta(db.store, untoldPrefix, func(_ string, root chunk.Hash) error { untold = append(untold, root); return nil })
-	return untold
-}
-
-// HearIdleRoots notes another boat's UntoldRoots, which this one then carries ashore as it does that boat's commits.
-func (db *DB) HearIdleRoots(roots []chunk.Hash) error {
-	var b chunk.Batch
-	news := false
-	for _, root := range roots {
-		if note, _, _ := history.ReadMeta[returned](db.store, returnedPrefix+root.String()); !note.Heard {
-			note.Heard, news = true, true
-			b.Set(returnedPrefix+root.String(), history.Marshal(note))
-			b.Set(untoldPrefix+root.String(), history.Marshal(root))
-		}
-	}
-	if !news {
-		return nil
-	} else if err := db.store.Room(); err != nil { // a boat may tell of any roots, and notes may use the reserve that a collection needs
-		return err
-	}
-	return db.persistFacts(&b)
-}
-
-// TellIdleRoots passes tell the UntoldRoots, so many at a time, until it has succeeded for each.
-func (db *DB) TellIdleRoots(most int, tell func([]chunk.Hash) error) {
-	for roots := range slices.Chunk(db.UntoldRoots(), most) {
-		var b chunk.Batch
-		for _, root := range roots {
-			b.Delete(untoldPrefix + root.String())
-		}
-		if tell(roots) != nil || db.store.Apply(&b) != nil {
-			return
-		}
-	}
-}
-
-// NoteSynced notes that a sync returns a settled root, unless something is noted of that root.
-func (db *DB) NoteSynced(root string) {
-	if _, noted, _ := db.store.Meta(returnedPrefix + root); !noted {
-		var b chunk.Batch
-		b.Set(returnedPrefix+root, history.Marshal(returned{Idle: true}))
-		_ = db.store.Apply(&b) // a full disk is no reason to fail a sync
-	}
-}
-
-// CheckMeant refuses to take a root for its commit if a command that wrote nothing has returned it too. ask says whether the
-// stations know of such a command, this member's or another's. Another's is no reason to doubt a member who undoes its own commit.
-// For any other commit the answer is needed, and ask must fail if it gets none.
-func (db *DB) CheckMeant(ctx context.Context, named history.Named, ask func(needed bool) (own, others bool, err error)) error {
-	root := named.Hash
-	note, _, err := history.ReadMeta[returned](db.store, returnedPrefix+root.String())
-	tip, isCommit := tipOf(named)
-	isOwn := sync.OnceValue(func() bool {
-		return !note.Import.IsZero() || isCommit && NewAuthors(db).IsOwn(ctx, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
-	})
-	pending := func() bool { return isCommit && db.Head().Seq(tip.Writer) >= tip.Seq }
-	note.Idle = note.Idle || note.Heard && !isOwn()
-	if err == nil && !note.Idle && !IsOffline(ctx) && !(pending() && isOwn()) {
-		var own, others bool
-		own, others, err = ask(!isOwn())
-		note.Idle = own && !note.Heard || others && !isOwn() // it has told of what it heard in its own name
-	}
-	if err == nil && note.Idle {
-		err = op.BadInput("root %s is not that of one commit or import alone: a command that wrote nothing returned it, so nothing was undone; "+
-			"find the one to undo with log, or give --anyway if that returned the same root", root.Short())
-	}
-	return err
-}
-
 func tipOf(named history.Named) (history.Tip, bool) {
 	if i := slices.IndexFunc(named.Version.Tips, func(t history.Tip) bool { return t.Hash == named.Hash }); i >= 0 {
 		return named.Version.Tips[i], true
@@ -356,12 +244,8 @@ func tipOf(named history.Named) (history.Tip, bool) {
 // once, so that may be a settled root: one that it noted or, on another peer, that of one station's import and its past.
 // Any other settled root is that of a sync, and its newest commit need not be the one that is meant.
 func (r *reverter) commitOf(ctx context.Context, target history.Named) (history.Tip, error) {
-	note, _, err := history.ReadMeta[returned](r.db.store, returnedPrefix+target.Hash.String())
-	if err == nil && !note.Import.IsZero() {
-		target, err = r.db.Resolve(ctx, note.Import.String())
-	}
-	if tip, ok := tipOf(target); ok || err != nil {
-		return tip, err
+	if tip, ok := tipOf(target); ok {
+		return tip, nil
 	}
 	newest, err := r.db.Log(ctx, target.Version, 1)
 	if errors.Is(err, ErrPartial) {

@@ -37,7 +37,7 @@ type laterReverts struct {
 
 // undoesEarlier reports whether a revert is that of a commit before the ones to undo, and so a write like any other.
 func (r *reverter) undoesEarlier(ctx context.Context, revert record.Dot) (bool, error) {
-	name := r.db.commitNamed(r.reverts[revert])
+	name := r.reverts[revert]
 	if strings.HasPrefix(r.last.Hash.String(), name) {
 		return false, nil
 	} else if err := r.findReverts(ctx); err != nil {
@@ -151,7 +151,7 @@ func (r *reverter) findReverts(ctx context.Context) error {
 			for seq := some[i].From; run != nil && seq <= min(some[i].To, run.Last()) && seq >= run.First; seq++ {
 				c := run.Commits[seq-run.First]
 				if named := revertedBy(c.Message); named != "" {
-					name := r.db.commitNamed(named)
+					name := named
 					r.later.naming[name] = append(r.later.naming[name], record.Dot{Time: c.Time, Writer: run.Writer(), Seq: seq})
 				}
 			}
@@ -210,17 +210,6 @@ func (r *reverter) readWholeEdits(ctx context.Context) map[uint64]bool {
 		}
 	}
 	return whole
-}
-
-// commitNamed turns the start of a settled root that an import has returned into that of its last commit. Older builds' reverts name that.
-func (db *DB) commitNamed(start string) string {
-	_ = history.ScanMeta(db.store, returnedPrefix+start, func(_ string, note returned) error {
-		if !note.Import.IsZero() {
-			start = note.Import.String()[:len(start)]
-		}
-		return nil
-	}) // or that import passes for one that stands
-	return start
 }
 
 // rootOf returns the hash of a later commit, or of the last one of its import. It is zero if that commit was not found.

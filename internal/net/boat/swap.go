@@ -28,11 +28,7 @@ type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
 	Stations []exchange.StationList `cbor:",omitempty"` // from protocol 4
-	Idle     []chunk.Hash           `cbor:",omitempty"` // from protocol 5: see atlas.DB.UntoldRoots
 }
-
-// maxIdle bounds the roots of a swapHello.
-const maxIdle = 1024
 
 // A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
 type swapItem struct {
@@ -125,10 +121,6 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 4 {
 		hello.Stations = b.X.StationLists()
 	}
-	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 5 {
-		hello.Idle = b.DB.UntoldRoots()
-		hello.Idle = hello.Idle[:min(len(hello.Idle), maxIdle)]
-	}
 	if err := stream.Send(hello); err != nil {
 		return theirs.Holdings, err
 	}
@@ -147,7 +139,6 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 	if err := b.X.Rosters.Roster().Admit(stream.Peer()); err != nil {
 		return theirs.Holdings, errors.Join(err, link.ErrDenied)
 	}
-	_ = b.DB.HearIdleRoots(theirs.Idle[:min(len(theirs.Idle), maxIdle)]) // a full boat must still be able to give its commits
 	return theirs.Holdings, nil
 }
 

@@ -92,8 +92,6 @@ type Directory struct {
 	joined   func() ([]member.Member, error) // nil unless this peer is a station
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 
-	idle idleCopies
-
 	mu      sync.Mutex
 	entries map[string]Entry
 	digest  uint64 // of the entries, or 0 if they have changed since
@@ -101,7 +99,7 @@ type Directory struct {
 
 // New returns the directory in x's store.
 func New(x *exchange.Exchange) *Directory {
-	d := &Directory{x: x, checkTimeout: hedgeDelay, idle: idleCopies{maxAnswer: maxIdleAnswer}, entries: map[string]Entry{}}
+	d := &Directory{x: x, checkTimeout: hedgeDelay, entries: map[string]Entry{}}
 	d.load = sync.OnceValue(func() error {
 		return history.ScanMeta(x.Store, notePrefix, func(_ string, e Entry) error {
 			if e.leavesRoom() {

@@ -43,9 +43,6 @@ func (d *Directory) Serve(joined func() ([]member.Member, error)) {
 	link.HandleCall(d.x.Node, shareMethod, orAskAnother(d.serveShare))
 	link.HandleCall(d.x.Node, membersMethod, orAskAnother(d.serveMembers))
 	link.HandleCall(d.x.Node, callsMethod, d.serveCalls)
-	link.HandleCall(d.x.Node, idleMethod, d.serveIdle)
-	link.HandleCall(d.x.Node, keepIdleMethod, d.keepIdle)
-	link.HandleCall(d.x.Node, listIdleMethod, d.listIdle)
 }
 
 // orAskAnother reports a station's own failure, such as a full disk, to a boat or reader as unreachable, so that it turns to another.
@@ -67,7 +64,7 @@ func (d *Directory) Follow(ctx context.Context) {
 				return d.exchange(ctx, id)
 			}) // the next turn tries again
 		}
-		if d.pullIdleAgain(ctx); op.Sleep(ctx, pause) != nil {
+		if op.Sleep(ctx, pause) != nil {
 			return
 		}
 	}

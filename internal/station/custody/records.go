@@ -23,7 +23,6 @@ type Records struct {
 	Tags      chunk.Hash // the claims, the aliases that were handed on, which tagged roots are known, and which of those are marked as collected
 	Tokens    chunk.Hash // which are used
 	Directory uint64
-	Idle      uint64 // the roots of commands that wrote nothing, which are kept wherever tokens are
 }
 
 // A recordsLock is held to change a claim or a redemption. It counts its holders, so that Records can tell when to read them again.
@@ -64,7 +63,6 @@ func (cu *Custodian) Records() Records {
 	if s.changes != changes || s.roster != roster || s.records.Directory != directory {
 		s.changes, s.roster, s.records = changes, roster, Records{Tags: cu.sumTags(), Tokens: cu.sumTokens(), Directory: directory}
 	}
-	s.records.Idle = cu.host.Directory().IdleDigest()
 	return s.records
 }
 
@@ -128,7 +126,7 @@ func (cu *Custodian) keepsTokens(id member.ID) bool {
 func (cu *Custodian) Agrees(id member.ID, theirs Records) bool {
 	ours := cu.Records()
 	return ours.Tags == theirs.Tags && ours.Directory == theirs.Directory &&
-		(ours.Tokens == theirs.Tokens && ours.Idle == theirs.Idle || !cu.keepsTokens(id) || !cu.keepsTokens(cu.self))
+		(ours.Tokens == theirs.Tokens || !cu.keepsTokens(id) || !cu.keepsTokens(cu.self))
 }
 
 // Compare is Agrees for what a station has just said. If they differ, RecordsLoop asks it for them.
@@ -180,9 +178,6 @@ func (cu *Custodian) askRecords(ctx context.Context, id member.ID) {
 	pullCtx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
 	pullErr := cu.host.Directory().Pull(pullCtx, id)
-	if pullErr == nil && cu.keepsTokens(cu.self) && cu.keepsTokens(id) {
-		pullErr = cu.host.Directory().PullIdle(pullCtx, id)
-	}
 	req := inventoryRequest{Records: true}
 	if !slices.Contains(peers.RecordKeepers(cu.x), id) {
 		req.Within = time.Nanosecond // that leaves the tagged roots; it tells all stations of its others, unless the witnesses have them
