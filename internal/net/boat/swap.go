@@ -28,11 +28,7 @@ type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
 	Stations []exchange.StationList `cbor:",omitempty"`
-	Idle     []chunk.Hash           `cbor:",omitempty"` // see atlas.DB.UntoldRoots
 }
-
-// maxIdle bounds the roots of a swapHello.
-const maxIdle = 1024
 
 // A swapItem is a chunk, an attestation, some runs of a large parcel, or the parcel that the items before it belong to.
 type swapItem struct {
@@ -117,8 +113,6 @@ func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error)
 func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
 	var theirs swapHello
 	hello := swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists()}
-	hello.Idle = b.DB.UntoldRoots()
-	hello.Idle = hello.Idle[:min(len(hello.Idle), maxIdle)]
 	if err := stream.Send(hello); err != nil {
 		return theirs.Holdings, err
 	}
@@ -137,7 +131,6 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 	if err := b.X.Rosters.Roster().Admit(stream.Peer()); err != nil {
 		return theirs.Holdings, errors.Join(err, link.ErrDenied)
 	}
-	_ = b.DB.HearIdleRoots(theirs.Idle[:min(len(theirs.Idle), maxIdle)]) // a full boat must still be able to give its commits
 	return theirs.Holdings, nil
 }
 
