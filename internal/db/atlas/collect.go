@@ -183,7 +183,7 @@ func (db *DB) markRoots(ctx context.Context, m Marker) (shore, own []history.Roo
 	for _, h := range inUse {
 		if root, rootErr := m.Root(ctx, h); rootErr != nil {
 			return nil, nil, rootErr
-		} else if !db.isCollected(h) {
+		} else if !db.IsCollected(h) {
 			shore = append(shore, root)
 		}
 	}

@@ -116,7 +116,7 @@ func (db *DB) takeImportLogBack(ctx context.Context, b *chunk.Batch, root histor
 	})
 	decidedOn, _, noteErr := history.ReadMeta[history.Version](db.store, decidedOnKey)
 	later, laterErr := isLater(decidedOn)
-	if laterErr != nil && !slices.ContainsFunc(decidedOn.Bases, func(h chunk.Hash) bool { return !db.isCollected(h) }) {
+	if laterErr != nil && !slices.ContainsFunc(decidedOn.Bases, func(h chunk.Hash) bool { return !db.IsCollected(h) }) {
 		later, laterErr = false, nil // it is older than any root that one can go back to
 	}
 	inRoot := history.NewPast(ctx, db.store, history.Settled(root.Hash))

@@ -306,5 +306,5 @@ func (l link) Locate(ctx context.Context, prefix string) (found []history.Named,
 }
 
 func (l link) AnyHasCollected(_ context.Context, root chunk.Hash) bool {
-	return slices.ContainsFunc(l.others(), func(p *peer) bool { return p.isCollected(root) })
+	return slices.ContainsFunc(l.others(), func(p *peer) bool { return p.IsCollected(root) })
 }

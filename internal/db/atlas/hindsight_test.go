@@ -31,7 +31,7 @@ func TestAnEditOnACollectedRootNeedsARecordThatWasThere(t *testing.T) {
 	station.settle()
 	must(station.Expire(ctx, -time.Hour, nil))
 	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
-	if !station.isCollected(root) {
+	if !station.IsCollected(root) {
 		t.Fatal("the root is retained")
 	}
 	for id, was := range map[string]bool{"same": true, "replaced": true, "deleted": true, "contested": true, "gone": false, "back": false, "new": false, "never": false} {
@@ -62,7 +62,7 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 	station.commit(remove("again"))
 	station.settle()
 	must(station.Expire(ctx, -time.Hour, nil))
-	if !station.isCollected(root) || !must(station.Get(ctx, station.Head(), "crowded")).Crowded() {
+	if !station.IsCollected(root) || !must(station.Get(ctx, station.Head(), "crowded")).Crowded() {
 		t.Fatal("the root is retained, or the record is not crowded")
 	}
 	for _, id := range []string{"crowded", "gone", "again"} {

@@ -357,7 +357,7 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 		return nil, op.BadInput("%q is not the start of a root", prefix)
 	}
 	add := func(named history.Named) error {
-		named.Collected = named.Collected || strings.HasPrefix(named.Hash.String(), prefix) && slices.ContainsFunc(named.Version.Bases, db.isCollected)
+		named.Collected = named.Collected || strings.HasPrefix(named.Hash.String(), prefix) && slices.ContainsFunc(named.Version.Bases, db.IsCollected)
 		if strings.HasPrefix(named.Hash.String(), prefix) && !slices.ContainsFunc(found, func(n history.Named) bool { return n.Hash == named.Hash }) {
 			found = append(found, named)
 		}

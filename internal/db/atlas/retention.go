@@ -24,7 +24,8 @@ func collectedError(root chunk.Hash) error {
 	return fmt.Errorf("root %s %w: it was older than the retention period and had no tag; use a newer root", root.Short(), ErrCollected)
 }
 
-func (db *DB) isCollected(root chunk.Hash) bool {
+// IsCollected reports whether this peer has given up a root's trees.
+func (db *DB) IsCollected(root chunk.Hash) bool {
 	named, _, _ := db.names.Get(root)
 	return named.Collected
 }
@@ -82,9 +83,9 @@ type verdict struct {
 
 func (db *DB) askVerdict(ctx context.Context, root chunk.Hash) (said verdict) {
 	if db.reader.Alone() {
-		return verdict{collected: db.isCollected(root)}
+		return verdict{collected: db.IsCollected(root)}
 	}
-	said.aboard = !db.cfg.Ashore && !db.isCollected(root) && history.HasTop(ctx, db.store, root)
+	said.aboard = !db.cfg.Ashore && !db.IsCollected(root) && history.HasTop(ctx, db.store, root)
 	claims, _ := db.cfg.Network.Locate(ctx, root.String())
 	return said.with(root, claims)
 }
@@ -149,7 +150,7 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 // partlyCollected reports whether any station has collected a base of v.
 func (db *DB) partlyCollected(ctx context.Context, v history.Version) bool {
 	return slices.ContainsFunc(v.Bases, func(h chunk.Hash) bool {
-		return db.cfg.Ashore && db.isCollected(h) || !db.reader.Alone() && !IsOffline(ctx) && db.cfg.Network.AnyHasCollected(ctx, h)
+		return db.cfg.Ashore && db.IsCollected(h) || !db.reader.Alone() && !IsOffline(ctx) && db.cfg.Network.AnyHasCollected(ctx, h)
 	})
 }
 
