@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/base/zstdpool"
 	"tidewater/internal/model/record"
 )
 
@@ -43,7 +44,7 @@ func Encode(edits []record.Edit) []byte {
 
 // EncodeFast is Encode in a fraction of the time and up to twice the bytes, for
 // edits that will never cross a slow link.
-func EncodeFast(edits []record.Edit) []byte { return squeezeWith(&fastWriters, appendRows(edits)) }
+func EncodeFast(edits []record.Edit) []byte { return squeezeWith(zstdpool.Fast, appendRows(edits)) }
 
 func equal(a, b record.Edit) bool {
 	return a.Op == b.Op && bytes.Equal(a.ID, b.ID) && bytes.Equal(a.Fields, b.Fields)

@@ -3,12 +3,12 @@ package nodebatch
 import (
 	"bytes"
 	"encoding/binary"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"tidewater/internal/base/coding"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/base/zstdpool"
 )
 
 // A text codes values as the start of the one before, and a tail. A batch keeps
@@ -59,18 +59,10 @@ func (t *text) code(b *batch, want, last []byte) []byte {
 	return t.value
 }
 
-// These hold only buffers, which the collector takes back from an idle peer.
-// Their options are constants, so making them can't fail.
 var (
-	zstdWriters = sync.Pool{New: func() any {
-		w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10))
-		return w
-	}}
-	zstdReaders = sync.Pool{New: func() any {
-		r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxText))
-		return r
-	}}
+	textEncoders = zstdpool.NewEncoders(zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(512<<10))
+	textDecoders = zstdpool.NewDecoders(maxText, zstd.WithDecodeAllCapLimit(true))
 )
 
 // ownBlock is the size from which a text earns a Huffman table of its own.
@@ -84,22 +76,19 @@ func appendTexts(dst []byte, texts [][]byte) []byte {
 		dst = binary.AppendUvarint(dst, uint64(len(t)))
 	}
 	out := bytes.NewBuffer(dst)
-	w := zstdWriters.Get().(*zstd.Encoder)
-	defer zstdWriters.Put(w)
-	defer w.Reset(nil)
-	w.Reset(out)
-	for i, t := range texts { // writes to a buffer can't fail
-		if len(t) >= ownBlock {
-			_ = w.Flush()
+	_ = textEncoders.Stream(out, func(w *zstd.Encoder) { // writes to a buffer can't fail
+		for i, t := range texts {
+			if len(t) >= ownBlock {
+				_ = w.Flush()
+			}
+			if _, _ = w.Write(t); len(t) >= ownBlock {
+				_ = w.Flush()
+			}
+			if texts[i] = t[:0]; cap(t) > 2*len(t)+ownBlock {
+				texts[i] = nil // one large batch must not hold memory for the rest of the stream
+			}
 		}
-		if _, _ = w.Write(t); len(t) >= ownBlock {
-			_ = w.Flush()
-		}
-		if texts[i] = t[:0]; cap(t) > 2*len(t)+ownBlock {
-			texts[i] = nil // one large batch must not hold memory for the rest of the stream
-		}
-	}
-	_ = w.Close()
+	})
 	return out.Bytes()
 }
 
@@ -117,10 +106,8 @@ func readTexts(in *wire.Reader) [][]byte {
 			return nil
 		}
 	}
-	r := zstdReaders.Get().(*zstd.Decoder)
-	defer zstdReaders.Put(r)
 	const slack = 64 // lets zstd copy in whole words
-	all, err := r.DecodeAll(in.Rest(), make([]byte, 0, total+slack))
+	all, err := textDecoders.Append(make([]byte, 0, total+slack), in.Rest())
 	if err != nil || len(all) != total {
 		in.Fail()
 		return nil

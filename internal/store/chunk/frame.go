@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/base/zstdpool"
 	"tidewater/internal/store/rowpack"
 )
 
@@ -85,23 +86,8 @@ type buffer struct{ b []byte }
 var (
 	buffers  = sync.Pool{New: func() any { return new(buffer) }}
 	streams  = sync.Pool{New: func() any { return new(rowpack.Streams) }}
-	encoders = sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
-	}}
-	decoders = sync.Pool{New: func() any {
-		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
-			zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
-	}}
+	decoders = zstdpool.NewDecoders(MaxSize, zstd.WithDecodeAllCapLimit(true))
 )
-
-// must is for constructors that fail only if their constant options are wrong.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func borrow() *buffer { return buffers.Get().(*buffer) }
 
@@ -174,9 +160,7 @@ func appendWhole(dst, data []byte) []byte {
 		if body, ok := appendRows(dst, data); ok {
 			return body
 		}
-		enc := encoders.Get().(*zstd.Encoder)
-		dst = enc.EncodeAll(data, binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))))
-		encoders.Put(enc)
+		dst = zstdpool.Fast.Append(binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))), data)
 		if len(dst) < len(data) {
 			return dst
 		}
@@ -214,9 +198,7 @@ func decodeWhole(dst, body []byte) ([]byte, error) {
 
 func decompress(dst, src []byte, size int) ([]byte, error) {
 	const slack = 64 // lets the decoder take its fast path, which copies in whole vectors
-	dec := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(dec)
-	data, err := dec.DecodeAll(src, fit(dst, size+slack))
+	data, err := decoders.Append(fit(dst, size+slack), src)
 	if err != nil || len(data) != size {
 		return nil, errors.Join(wire.ErrMalformed, err)
 	}
