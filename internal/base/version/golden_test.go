@@ -38,7 +38,7 @@ func check(t *testing.T, err error) {
 func dateOf(t *testing.T, subject string, number int) string {
 	entry := regexp.MustCompile(fmt.Sprintf(`(?m)^//\t(\d{4}-\d\d-\d\d) +%s %d +\S`, subject, number)).FindSubmatch(must(os.ReadFile("version.go")))
 	if entry == nil {
-		t.Fatalf("the list of changes in version.go has no dated line for %s %d", subject, number)
+		t.Fatalf("version.go has no dated line for %s %d", subject, number)
 	}
 	return string(entry[1])
 }
@@ -94,7 +94,7 @@ func TestGoldenMessagesAndNotes(t *testing.T) {
 		}
 		golden := parse(text)
 		if gone, added := without(golden, found[subject]), without(found[subject], golden); len(gone)+len(added) > 0 {
-			t.Errorf("%s %d has changed. Raise its number in version.go, add a dated line to the list there, and run make golden; see docs/versions.md.\n"+
+			t.Errorf("%s %d has changed. Raise its number in version.go, date its line there, and run make golden; see docs/versions.md.\n"+
 				"--- Only in %s:\n%s--- Only in the source:\n%s", subject, number, file, render(gone), render(added))
 		}
 	}
