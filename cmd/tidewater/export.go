@@ -12,9 +12,11 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
 )
@@ -108,7 +110,7 @@ func saveExport(path string, answer *dwc.Answer, format dwc.Format, layout dwc.L
 	})
 	for _, name := range credits { // an import would take those of an earlier export for these records'
 		if info, missing := os.Stat(name); err == nil && len(lines) == 0 && missing == nil && info.Mode().IsRegular() {
-			err = os.Remove(name)
+			err = cmp.Or(os.Remove(name), atomicfile.SyncFolderOf(vfs.Default, name))
 		}
 	}
 	return err
@@ -173,7 +175,7 @@ func (a *app) print(q tidewater.Query, format dwc.Format, layout dwc.Layout) (ti
 	return answer.QueryResult, answer.Write(a.stdout, layout)
 }
 
-// replaceFile gives a file its name only once it is whole. A device or a pipe
+// replaceFile gives a file its name only once it is whole, and on disk. A device or a pipe
 // is written in place, as renaming would replace it.
 func replaceFile(path string, write func(*os.File) error) error {
 	partial, create := partialName(path), createPartial
@@ -187,13 +189,7 @@ func replaceFile(path string, write func(*os.File) error) error {
 	if partial == path {
 		return cmp.Or(write(f), f.Close())
 	}
-	if err = cmp.Or(write(f), f.Sync(), f.Close()); err == nil {
-		err = os.Rename(partial, path)
-	}
-	if err != nil {
-		os.Remove(partial)
-	}
-	return err
+	return atomicfile.Finish(vfs.Default, f, partial, path, write(f))
 }
 
 // isFile reports whether path is an ordinary file, or nothing yet.

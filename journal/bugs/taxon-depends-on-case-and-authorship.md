@@ -26,7 +26,15 @@ A record's `scientificNameAuthorship` now counts too, as most data sets keep the
 **Tests.** `TestAWordThatDoesNotEndLikeAnEpithetIsNotTakenForOne`, which has the check that the known bug's test had; `TestAnAuthorMayBeInAFieldOfItsOwn`; `TestSpecIsAPlaceholderInAnyCase`.
 **Cost.** `fringilla coelebs`, in one case, is refused where the search has only other finches. The error says to write `Fringilla coelebs`, which is never refused.
 
-## Still open
+## Closed by refusing
+Every word in doubt is now refused if the records don't tell and the two readings give different answers. The list of Latin endings is gone. What decided it: a refusal
+costs one retry with the spelling that the error gives, while the guess cost a short answer with exit 0, and nobody can see that one. A record that has the word in the
+usual case, such as `Raja clavata, 1758`, now counts as showing an epithet.
+
+Tests that pinned the guess were changed to expect the refusal: `TestTheRecordsShowWhetherAWordIsAnAuthor`, `TestAnAuthorMayBeInAFieldOfItsOwn` and `authors.txtar`.
+`TestTaxonInOneCase` replaces the known bug's test, `TestAWordThatDoesNotEndLikeAnEpithetIsNotTakenForOne`, and the test of a warning that nothing needs any more.
+
+## Why it had stayed open
 All in one case, an author that ends like an epithet, and whom no selected record of that taxon names, is taken for a species. Where the only record is *Gadus morhua*, `gadus artedi` must find it, and `gadus callarias` must be an empty answer.
 They differ only in a word that neither the records nor the program knows. A list of all authors would not do either, as some words are both (Cuvier, Risso). Refusing every such word was tried, and fails the common search for a species in an area that has only its relatives.
 `TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName` shows it, now with Artedi in place of Quensel.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"reflect"
 	"slices"
 	"strconv"
@@ -17,17 +18,36 @@ import (
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/model/index"
 )
 
 // OGC API - Features, part 1: https://docs.ogc.org/is/17-069r4/17-069r4.html.
 const (
 	collectionPath = "/ogc/collections/occurrences"
+	unplacedPath   = "/ogc/collections/unplaced"
 	crs84          = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
 	schemaType     = "application/schema+json"
 
 	defaultPage = 1000
 	maxPage     = 10000
 )
+
+// A collection is one layer of a GIS. The standard has bbox match every feature that lacks a geometry. No index lists
+// those, so they are a collection of their own, and a map of an area reads only that area.
+type collection struct{ path, title, description, condition string }
+
+var (
+	placed   = collection{collectionPath, "Occurrences", "Records with Darwin Core fields, and a usable position.", index.OnlyPlaced}
+	unplaced = collection{unplacedPath, "Occurrences without a position", "Records that have no geometry.", index.OnlyUnplaced}
+)
+
+// collectionOf returns the collection that a request is for.
+func collectionOf(r *http.Request) collection {
+	if strings.HasPrefix(r.URL.Path, unplaced.path) {
+		return unplaced
+	}
+	return placed
+}
 
 type link struct {
 	Href string `json:"href"`
@@ -93,36 +113,44 @@ func (s *server) conformance(out *reply, _ *http.Request) error {
 
 func (s *server) collections(out *reply, r *http.Request) error {
 	return out.json(map[string]any{
-		"collections": []any{s.describeCollection(r)},
+		"collections": []any{s.describeCollection(r, placed), s.describeCollection(r, unplaced)},
 		"links":       []link{linkTo(r, "/ogc/collections", "self", "application/json")},
 	})
 }
 
 func (s *server) collection(out *reply, r *http.Request) error {
-	return out.json(s.describeCollection(r))
+	return out.json(s.describeCollection(r, collectionOf(r)))
 }
 
-func (s *server) describeCollection(r *http.Request) map[string]any {
+func (s *server) describeCollection(r *http.Request, c collection) map[string]any {
 	params := append(paramsWithout(r, "limit", "after", "view"), "view="+s.views.newName()) // last, for moveID
-	schema := address(r, collectionPath+"/schema", params...)
+	schema := address(r, c.path+"/schema", params...)
 	return map[string]any{
-		"id":          "occurrences",
-		"title":       "Occurrences",
-		"description": "Records with Darwin Core fields. Those without a usable place have no geometry.",
+		"id":          path.Base(c.path),
+		"title":       c.title,
+		"description": c.description,
 		"itemType":    "feature",
 		"crs":         []string{crs84},
 		"extent":      map[string]any{"spatial": map[string]any{"bbox": [][]int{{-180, -90, 180, 90}}, "crs": crs84}},
 		"links": []link{
-			linkTo(r, collectionPath, "self", "application/json"),
-			{address(r, collectionPath+"/items", params...), "items", geoJSONType},
+			linkTo(r, c.path, "self", "application/json"),
+			{address(r, c.path+"/items", params...), "items", geoJSONType},
 			{schema, "describedby", schemaType},
 			{schema, "describedBy", schemaType}, // as GDAL 3.6 spells it
 		},
 	}
 }
 
+// layerQuery returns the query for the features of a request's collection.
+func layerQuery(r *http.Request) (tidewater.Query, error) {
+	c := collectionOf(r)
+	q, err := featureQuery(r.URL.Query(), c)
+	q.Where = append(q.Where, c.condition)
+	return q, err
+}
+
 // featureQuery adds the standard's parameters to our own.
-func featureQuery(p url.Values) (tidewater.Query, error) {
+func featureQuery(p url.Values, c collection) (tidewater.Query, error) {
 	if root, after, ok := strings.Cut(p.Get("after"), "."); ok { // as items wrote it
 		p.Set("root", root)
 		p.Set("after", after)
@@ -139,12 +167,16 @@ func featureQuery(p url.Values) (tidewater.Query, error) {
 			q.Where = append(q.Where, `scientificName="`+name+`"`)
 		}
 	}
-	q.BBox = standardBox(q.BBox)
 	if p.Has("datetime") {
-		if q.From != "" || q.To != "" {
-			return q, op.BadInput("give datetime, or from and to, but not both")
+		from, to, err := parseDatetime(p.Get("datetime"))
+		if err != nil {
+			return q, err
 		}
-		q.From, q.To, err = parseDatetime(p.Get("datetime"))
+		q.Where = append(q.Where, index.During(from, to))
+	}
+	if q.BBox = standardBox(q.BBox); c == unplaced {
+		_, err = index.Compile(index.Filter{BBox: q.BBox})
+		q.BBox = ""
 	}
 	return q, err
 }
@@ -198,7 +230,7 @@ func parseDatetime(text string) (from, to string, err error) {
 // at, so commits that arrive meanwhile can't repeat or drop a record. That root
 // is part of after, as GDAL puts back the parameter root, and a tag can move.
 func (s *server) items(out *reply, r *http.Request) error {
-	q, err := featureQuery(r.URL.Query())
+	q, err := layerQuery(r)
 	if err != nil {
 		return err
 	}
@@ -269,8 +301,9 @@ func (s *server) aroundID(r *http.Request, q tidewater.Query, id string) (tidewa
 	return withinIDs(q, id, id+afterHash), nil
 }
 
+// item finds a record under either collection, so that a link to it outlasts a correction of its position.
 func (s *server) item(out *reply, r *http.Request) error {
-	q, err := featureQuery(r.URL.Query())
+	q, err := featureQuery(r.URL.Query(), collectionOf(r))
 	if err != nil {
 		return err
 	}
@@ -292,9 +325,13 @@ func (s *server) item(out *reply, r *http.Request) error {
 	if err := json.Unmarshal(dwc.Feature(string(record.Doc)), &feature); err != nil {
 		return err
 	}
+	within := placed
+	if _, _, ok := dwc.Position(string(record.Doc)); !ok {
+		within = unplaced
+	}
 	feature["links"], err = json.Marshal([]link{
 		{address(r, r.URL.Path, "root="+record.Root), "self", geoJSONType},
-		linkTo(r, collectionPath, "collection", "application/json"),
+		linkTo(r, within.path, "collection", "application/json"),
 	})
 	if err != nil {
 		return err
@@ -318,7 +355,7 @@ func (s *server) schema(out *reply, r *http.Request) (err error) {
 	name := r.URL.Query().Get("view")
 	s.views.set(name, view{err: op.Unreachable("they are still being read")})
 	defer func() { s.views.set(name, view{q.Root, head.Stale, err}) }()
-	q, err = featureQuery(r.URL.Query())
+	q, err = layerQuery(r)
 	if err != nil {
 		return err
 	}

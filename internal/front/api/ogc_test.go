@@ -42,7 +42,9 @@ func TestStandardParameters(t *testing.T) {
 	for params, n := range map[string]string{
 		"datetime=2020-05-02T00:00:00Z":                      "1",
 		"datetime=2020-05-02T02:00:00%2B02:00":               "1",
-		"datetime=2020-05-02T00:00:01Z":                      "0",
+		"datetime=2020-05-02T00:00:01Z":                      "1",
+		"datetime=2020-04-30T23:59:59Z":                      "0",
+		"datetime=../2020-05-04&from=2020-05-03":             "2",
 		"datetime=2020-05-02T00:00:00Z/2020-05-04T00:00:00Z": "3",
 		"datetime=../2020-05-04":                             "4",
 		"datetime=2020-05-27/9999-12-31":                     "2",
@@ -53,11 +55,36 @@ func TestStandardParameters(t *testing.T) {
 	} {
 		want(t, s.get(collectionPath+"/items?"+params), "numberMatched", n)
 	}
-	for _, params := range []string{"datetime=May", "datetime=", "datetime=2020-05-02&from=2020", "limit=x", "unknown=1",
+	for _, params := range []string{"datetime=May", "datetime=", "limit=x", "unknown=1",
 		"bbox=", "bbox=0,0,9,9&bbox=1,1,2,2", "datetime=2020-05-04/2020-05-02"} {
 		s.do(400, "GET", collectionPath+"/items?"+params, "")
 	}
 	s.do(404, "GET", collectionPath+"/items/nobody", "")
+}
+
+func TestFeaturesWithoutAPlaceOrDate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 0), Options{})
+	s.post("/api/commit", `{"edits":[
+		{"op":"put","doc":{"occurrenceID":"trap","decimalLongitude":3,"decimalLatitude":55,"eventDate":"2020-01-01/03-01"}},
+		{"op":"put","doc":{"occurrenceID":"undated","decimalLongitude":4,"decimalLatitude":55}},
+		{"op":"put","doc":{"occurrenceID":"unplaced","decimalLongitude":400,"decimalLatitude":55,"eventDate":"2020"}}]}`)
+	for address, ids := range map[string]string{
+		collectionPath + "/items":                                `["trap","undated"]`,
+		collectionPath + "/items?datetime=2020-02-01/2020-02-10": `["trap","undated"]`,
+		collectionPath + "/items?datetime=2020-03-02/..":         `["undated"]`,
+		collectionPath + "/items?bbox=2,54,3,56":                 `["trap"]`,
+		unplacedPath + "/items?bbox=0,0,1,1":                     `["unplaced"]`,
+		unplacedPath + "/items?datetime=2020-06-01":              `["unplaced"]`,
+		unplacedPath + "/items?datetime=2021-06-01":              `[]`,
+	} {
+		want(t, s.get(address), "features.#.id", ids)
+	}
+	s.do(400, "GET", unplacedPath+"/items?bbox=1,2,3", "")
+	want(t, s.get("/ogc/collections"), "collections.#.id", `["occurrences","unplaced"]`)
+	if link := s.get(collectionPath + "/items/unplaced").Get(`links.#(rel=="collection").href`).Str; !strings.HasSuffix(link, unplacedPath) {
+		t.Errorf("a record without a place is said to be in %s", link)
+	}
 }
 
 func FuzzDatetime(f *testing.F) {
@@ -100,8 +127,8 @@ func TestGDAL(t *testing.T) {
 	source := "OAPIF:" + s.URL + "/ogc"
 	export := filepath.Join(t.TempDir(), "a.geojson")
 	must(t, os.WriteFile(export, []byte(s.get("/api/query?format=geojson").Raw), 0o600))
-	for _, from := range []string{source, export} {
-		all := features(t, from)
+	for from, args := range map[string][]string{source: {source, "occurrences"}, export: {export}} {
+		all := features(t, args...)
 		if z := all["z"]; len(all) != 61 || z["X"] != "179.5" || z["Y"] != "-60.25" || z["decimalLatitude"] != "-60.25" || z["locality"] != "Tromsø" ||
 			from == source && z["eventDate"] != "1986-04-01/1986-04-30" {
 			t.Errorf("%s: %d features, and z is %v", from, len(all), z)
@@ -109,9 +136,9 @@ func TestGDAL(t *testing.T) {
 	}
 	for n, args := range map[int][]string{
 		11: {source, "occurrences", "-spat", "0.1", "49", "0.2", "51"},
-		30: {source, "-where", "scientificName = 'Molva molva'"},
-		60: {source + "?root=" + before},
-		61: {"OAPIF:" + newSite(t, station, Options{Token: testToken}).URL + "/ogc", "--config", "GDAL_HTTP_USERPWD", "me:" + testToken},
+		30: {source, "occurrences", "-where", "scientificName = 'Molva molva'"},
+		60: {source + "?root=" + before, "occurrences"},
+		61: {"OAPIF:" + newSite(t, station, Options{Token: testToken}).URL + "/ogc", "occurrences", "--config", "GDAL_HTTP_USERPWD", "me:" + testToken},
 	} {
 		if got := features(t, args...); len(got) != n {
 			t.Errorf("%q gave %d features, want %d", args, len(got), n)
@@ -135,7 +162,7 @@ func newSurvey(t *testing.T) *tidewater.Peer {
 	must(t, err)
 	_, err = station.Tag(t.Context(), "cod-paper-2025", "")
 	must(t, err)
-	_, err = station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"later","scientificName":"Gadus morhua"}}`), tidewater.CommitOptions{})
+	_, err = station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"later","decimalLatitude":0,"decimalLongitude":0,"scientificName":"Gadus morhua"}}`), tidewater.CommitOptions{})
 	must(t, err)
 	return station
 }
@@ -158,11 +185,11 @@ func TestGDALReadsEveryDocumentedAddressToItsEnd(t *testing.T) {
 	}
 	records["/ogc?wkt=POLYGON(("+strings.Repeat("2+54,", 1000)+"6+54,6+57,2+57,2+54))"] = 201 // as long as a coastline's
 	for address, n := range records {
-		if got := features(t, "OAPIF:"+s.URL+address, "-oo", "PAGE_SIZE=2"); len(got) != n {
+		if got := features(t, "OAPIF:"+s.URL+address, "occurrences", "-oo", "PAGE_SIZE=2"); len(got) != n {
 			t.Errorf("%.60s gave %d features, want %d", address, len(got), n)
 		}
 	}
-	if got := features(t, "OAPIF:"+s.URL+"/ogc?wkt=POLYGON((2+54,6+54,6+57,2+57,2+54))", "-spat", "4", "50", "9", "60"); len(got) != 101 {
+	if got := features(t, "OAPIF:"+s.URL+"/ogc?wkt=POLYGON((2+54,6+54,6+57,2+57,2+54))", "occurrences", "-spat", "4", "50", "9", "60"); len(got) != 101 {
 		t.Errorf("a polygon and a box gave %d features", len(got))
 	}
 

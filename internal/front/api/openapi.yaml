@@ -542,7 +542,7 @@ paths:
     parameters: *ogc
     get:
       operationId: getCollections
-      summary: The one collection, occurrences.
+      summary: The collections occurrences and unplaced, which have the records with a usable position and those without.
       responses:
         "200":
           description: The list.
@@ -557,8 +557,8 @@ paths:
     parameters: *ogc
     get:
       operationId: describeCollection
-      summary: The collection.
-      responses:
+      summary: The collection of records with a usable position.
+      responses: &collection
         "200": {description: Its description., content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
         default: *error
   /ogc/collections/occurrences/schema:
@@ -566,7 +566,7 @@ paths:
     get:
       operationId: getSchema
       summary: The fields and types of the matching records.
-      responses:
+      responses: &schema
         "200": {description: A JSON Schema of a feature., content: {application/schema+json: {schema: {type: object, required: [properties]}}}}
         default: *error
   /ogc/collections/occurrences/items:
@@ -574,11 +574,11 @@ paths:
     get:
       operationId: getFeatures
       summary: One page of features. The link to the next page names this page's root.
-      parameters: # GDAL looks here, and not on the path, for the fields that it may filter by
+      parameters: &paging # GDAL looks here, and not on the path, for the fields that it may filter by
         - {name: limit, in: query, style: form, explode: false, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: after, in: query, description: "From a next link. It names the page's root, which overrides the parameter root.", schema: {type: string}}
         - {$ref: "#/components/parameters/scientificName"}
-      responses:
+      responses: &features
         "200":
           description: The page.
           headers: {Tidewater-Root: *rootHeader, Tidewater-Stale: *staleHeader}
@@ -589,13 +589,25 @@ paths:
     get:
       operationId: getFeature
       summary: One feature.
-      parameters: [{name: featureId, in: path, required: true, description: The occurrenceID., schema: {type: string}}]
-      responses:
+      parameters: &featureId [{name: featureId, in: path, required: true, description: The occurrenceID., schema: {type: string}}]
+      responses: &feature
         "200":
           description: The feature.
           headers: {Tidewater-Root: *rootHeader, Tidewater-Stale: *staleHeader}
           content: {application/geo+json: {schema: {$ref: "#/components/schemas/Feature"}}}
         default: *error
+  /ogc/collections/unplaced:
+    parameters: *ogc
+    get: {operationId: describeUnplaced, summary: The collection of records without a usable position., responses: *collection}
+  /ogc/collections/unplaced/schema:
+    parameters: *ogc
+    get: {operationId: getUnplacedSchema, summary: The fields and types of the matching records., responses: *schema}
+  /ogc/collections/unplaced/items:
+    parameters: *ogc
+    get: {operationId: getUnplacedFeatures, summary: One page of features. Any bbox matches them all., parameters: *paging, responses: *features}
+  /ogc/collections/unplaced/items/{featureId}:
+    parameters: *ogc
+    get: {operationId: getUnplacedFeature, summary: One feature., parameters: *featureId, responses: *feature}
 
 components:
   securitySchemes:
@@ -625,7 +637,7 @@ components:
     datetime:
       name: datetime
       in: query
-      description: eventDate starts at this time, or in this interval (A/B, ends included, .. for none). A date means its whole day.
+      description: eventDate overlaps this time or interval (A/B, ends included, .. for none), or there is no date. A date means its whole day.
       style: form
       explode: false
       schema: *string

@@ -88,7 +88,7 @@ func (s *server) routes() []route {
 	ogc := func(more ...string) []string {
 		return append(with("root", "f", "scientificName", "datetime", "view"), more...)
 	}
-	return []route{
+	routes := []route{
 		{"GET /api/openapi.json", nil, s.openAPI},
 		{"GET /api/status", nil, s.status},
 		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort", "partial"), s.query},
@@ -121,11 +121,15 @@ func (s *server) routes() []route {
 		{"GET /ogc/api", ogc(), s.ogcAPI},
 		{"GET /ogc/conformance", ogc(), s.conformance},
 		{"GET /ogc/collections", ogc(), s.collections},
-		{"GET " + collectionPath, ogc(), s.collection},
-		{"GET " + collectionPath + "/schema", ogc(), s.schema},
-		{"GET " + collectionPath + "/items", ogc("limit", "after"), s.items},
-		{"GET " + collectionPath + "/items/{featureId...}", ogc(), s.item},
 	}
+	for _, c := range []collection{placed, unplaced} {
+		routes = append(routes,
+			route{"GET " + c.path, ogc(), s.collection},
+			route{"GET " + c.path + "/schema", ogc(), s.schema},
+			route{"GET " + c.path + "/items", ogc("limit", "after"), s.items},
+			route{"GET " + c.path + "/items/{featureId...}", ogc(), s.item})
+	}
+	return routes
 }
 
 // A reply is an answer that hasn't been sent yet.

@@ -97,7 +97,7 @@ type wantedID struct{}
 // moveID moves a feature's id into the context. GDAL asks for one by adding /ID to the items link, although that ends in a view.
 func moveID(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == collectionPath+"/items" {
+		if r.URL.Path == collectionOf(r).path+"/items" {
 			if parts := viewAndID.FindStringSubmatch(r.URL.RawQuery); parts != nil {
 				r = r.Clone(context.WithValue(r.Context(), wantedID{}, parts[2]))
 				r.URL.RawQuery = parts[1]

@@ -24,7 +24,7 @@ func TestPagesAreOfTheSchemasRoot(t *testing.T) {
 	schema, items := linksOf(s)
 	_, withoutSchema := linksOf(s)
 	s.get(schema)
-	s.post("/api/commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"z","occurrenceStatus":"absent"}}]}`)
+	s.post("/api/commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"z","decimalLatitude":0,"decimalLongitude":0,"occurrenceStatus":"absent"}}]}`)
 	want(t, s.get(items), "numberReturned", "3")
 	want(t, s.get(withoutSchema), "numberReturned", "4")
 }
@@ -60,13 +60,13 @@ func TestGDALFindsAFeatureByItsID(t *testing.T) {
 	t.Parallel()
 	station := newStation(t, defaultPage+1)
 	const odd = "z:1+2&3/4"
-	_, err := station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"`+odd+`"}}`), tidewater.CommitOptions{})
+	_, err := station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"`+odd+`","decimalLatitude":0,"decimalLongitude":0}}`), tidewater.CommitOptions{})
 	must(t, err)
 	server := httptest.NewServer(Handler(station, Options{}))
 	defer server.Close()
 	for _, address := range []string{"/ogc", "/ogc?id_from=r"} {
 		for _, id := range []string{"r1000", odd} {
-			if got := features(t, "OAPIF:"+server.URL+address, "-where", "id = '"+id+"'"); len(got) != 1 || got[id] == nil {
+			if got := features(t, "OAPIF:"+server.URL+address, "occurrences", "-where", "id = '"+id+"'"); len(got) != 1 || got[id] == nil {
 				t.Errorf("%s in %s gave %v", id, address, got)
 			}
 		}
@@ -136,7 +136,7 @@ func TestAFeatureByItsIDIsOneOfTheLayer(t *testing.T) {
 	server := httptest.NewServer(Handler(station, Options{}))
 	defer server.Close()
 	for _, id := range append(ids, "sole") {
-		got := features(t, "OAPIF:"+server.URL+"/ogc?species=Cod", "-where", "id = '"+id+"'")
+		got := features(t, "OAPIF:"+server.URL+"/ogc?species=Cod", "unplaced", "-where", "id = '"+id+"'")
 		if id == "sole" && len(got) > 0 || id != "sole" && (len(got) != 1 || got[id] == nil) {
 			t.Errorf("%s gave %v", id, got)
 		}

@@ -7,13 +7,6 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// These conditions select the records of something that was found, and those of something that was looked for and was not.
-// They are conditions, and no field of Filter, so that stations of every version take a filter that has one.
-const (
-	OnlyPresences = "_absent=false"
-	OnlyAbsences  = "_absent=true"
-)
-
 var statusField, countField = record.NameOf("occurrenceStatus"), record.NameOf("individualCount")
 
 // IsAbsence reports whether a record with this occurrenceStatus and individualCount is an absence.
@@ -26,10 +19,7 @@ func IsAbsence(status, count []byte) bool {
 	return ok && n.sign == 0
 }
 
-func (m *Matcher) matchAbsence(s record.State) bool {
-	if !m.onlyAbsences && !m.onlyPresences {
-		return true
-	}
+func isAbsence(s record.State) bool {
 	var status []byte
 	var scratch textBuffer
 	if value := s.Lookup(statusField); !value.IsNull() {
@@ -37,10 +27,7 @@ func (m *Matcher) matchAbsence(s record.State) bool {
 			status = value.Unescaped(scratch[:])
 		}
 	}
-	if IsAbsence(status, s.Lookup(countField).Bytes) {
-		return !m.onlyPresences
-	}
-	return !m.onlyAbsences
+	return IsAbsence(status, s.Lookup(countField).Bytes)
 }
 
 // Absences returns the conditions for "include", "exclude" or "only".

@@ -47,3 +47,48 @@ func TestAHugeFilterIsRefusedWithoutBeingParsed(t *testing.T) {
 		}
 	}
 }
+
+func TestPolygonAcross180(t *testing.T) {
+	const east = "POLYGON((177 -20,183.1 -20,183.1 -15,177 -15,177 -20),(-179 -18,-178 -18,-178 -17,-179 -17,-179 -18))"
+	const west = "POLYGON((-183 -20,-176.9 -20,-176.9 -15,-183 -15,-183 -20),(-179 -18,-178 -18,-178 -17,-179 -17,-179 -18))"
+	for _, wkt := range []string{east, west, strings.NewReplacer("177", "537", "183.1", "543.1").Replace(east)} {
+		m := compile(t, Filter{WKT: wkt})
+		for longitude, want := range map[string]bool{
+			"177": true, "179.5": true, "180": true, "-180": true, "-179.5": true, "-178": true, "-176.9": true,
+			"176.9": false, "-178.5": false, "-176.899999": false, "0": false, "181": false,
+		} {
+			s := stateOf(t, at(longitude, "-17.5"))
+			if m.Match([]byte("a"), s) != want {
+				t.Errorf("%s in %s: want %v", longitude, wkt, want)
+			} else if want {
+				requireSelected(t, m, "a", s)
+			}
+		}
+	}
+}
+
+func TestPolygonWithLongEdges(t *testing.T) {
+	for wkt, refusal := range map[string]string{
+		"POLYGON((177 50,-177 50,-177 60,177 60,177 50))":                               "write -177 as 183",
+		"POLYGON((350 50,10 50,10 60,350 60,350 50))":                                   "write 10 as 370",
+		"POLYGON((177 50,180 50,-180 50,-177 50,-177 60,-180 60,180 60,177 60,177 50))": "either way",
+		"POLYGON((-100 50,100 50,100 60,-100 60,-100 50))":                              "add corners",
+		"POLYGON((50 -100,60 -100,60 -90,50 -90,50 -100))":                              "longitude first",
+		"POLYGON((-100 50,0 50,100 50,100 60,0 60,-100 60,-100 50))":                    "",
+		"POLYGON((-180 50,180 50,180 50,180 60,-180 60,-180 50))":                       "",
+		"POLYGON((0 50,360 50,360 60,0 60,0 50))":                                       "",
+		"POLYGON((-180 90,-90 50,0 50,180 90,-180 90))":                                 "",
+		"MULTIPOLYGON(((170 50,180 50,180 60,170 50)),((330 50,360 50,330 70,330 50)))": "",
+	} {
+		m, err := Compile(Filter{WKT: wkt})
+		if refusal == "" && (err != nil || !m.Match([]byte("a"), stateOf(t, at("-20", "55")))) {
+			t.Errorf("%s lacks 20°W 55°N: %v", wkt, err)
+		} else if refusal != "" && (!errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), refusal)) {
+			t.Errorf("%s: %v; want %q", wkt, err, refusal)
+		}
+		// A query that is kept must go on being refreshed.
+		if _, err := (Selection{Range: Cell, Filter: Filter{WKT: wkt}}).Selector(); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -38,8 +38,7 @@ func (t taxon) sureWords() int {
 
 // SettleTaxa decides whether the doubtful words of m's taxa are names or authors, and must come before any use of Match.
 // If there are any, it calls scan, which passes see the records that m's selectors select until see returns true.
-// It fails with op.ErrBadInput if the records don't tell, the word's form points to an author, and the answer would depend on it.
-// Any other such word stays a name: most are species that nobody has recorded there.
+// It fails with op.ErrBadInput if the records don't tell, and the two readings would give different answers.
 func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enough bool)) error) error {
 	var doubts []doubt
 	for i, t := range m.taxa {
@@ -67,7 +66,7 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 	for _, d := range doubts {
 		if t := *d.taxon; d.authorAt > 0 {
 			*d.taxon = t[:d.authorAt]
-		} else if d.matters && slices.ContainsFunc(t[d.sure:], looksLikeAuthor) {
+		} else if d.matters && slices.ContainsFunc(t[d.sure:], surname.MatchString) {
 			name := strings.Join(t, " ")
 			lower := []rune(strings.ToLower(name))
 			return op.BadInput("taxon %q: its end may be an author or part of the name, and no record in this search shows which; "+
@@ -78,16 +77,10 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 }
 
 var (
-	// epithet has the endings of Latin and Greek, which all but 3 of the sample data's 708 epithets have, and some common ones without.
-	epithet = regexp.MustCompile(`(?i)([aeiox]|[aeiouy]s|[aeo]ns|[eo]ps|[ao]rs|um|[aeou]r|on)$|^(ogac|mykiss|kisutch|namaycush|thazard)$`)
-	surname = regexp.MustCompile(`^\pL[\pL'-]+$`)
+	surname = regexp.MustCompile(`^\pL[\pL\pM'’-]+,?$`)
 
 	authorshipField = record.NameOf("scientificNameAuthorship")
 )
-
-func looksLikeAuthor(word string) bool {
-	return isCapitalised(word) || surname.MatchString(word) && !epithet.MatchString(word)
-}
 
 // hasAuthor reports whether a record's field for its authorship starts with a word.
 func hasAuthor(s record.State, word string) bool {
@@ -115,6 +108,8 @@ func (d *doubt) see(s record.State) {
 		whole := t.begins(text)
 		near, within = true, within || whole
 		switch n := len(name); {
+		case whole && taxon(nameWords(string(text))[:len(t)]).sureWords() == len(t): // as in "Raja clavata, 1758"
+			d.isName = true
 		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || beginsWithAuthor(nameWords(string(text))[n:])):
 			d.isName = true
 		case n >= d.sure && n < len(t) && t[:n+1].begins(text) && isCapitalised(nameWords(string(text))[n]):

@@ -45,9 +45,16 @@ func Compile(f Filter) (*Matcher, error) {
 	case f.IDTo != "" && f.IDFrom > f.IDTo:
 		return nil, op.BadInput("the first id, %q, comes after the last, %q, as bytes; swap them", f.IDFrom, f.IDTo)
 	}
+	if m.shape != nil {
+		if err := m.shape.checkPlain(); err != nil {
+			return nil, err
+		}
+	}
 	for _, text := range f.Where {
-		if text == OnlyPresences || text == OnlyAbsences {
-			m.onlyPresences, m.onlyAbsences = m.onlyPresences || text == OnlyPresences, m.onlyAbsences || text == OnlyAbsences
+		if test, err := parseDerived(text); err != nil {
+			return nil, err
+		} else if test != nil {
+			m.derived = append(m.derived, test)
 			continue
 		}
 		c, err := parseCondition(text)
@@ -78,11 +85,6 @@ func Doubts(f Filter) (doubts []string) {
 	for _, c := range m.conditions {
 		if !c.ofID && !record.IsTerm(c.field.String()) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.field))
-		}
-	}
-	for _, t := range m.taxa {
-		if len(t) > 2 && t.sureWords() < len(t) {
-			doubts = append(doubts, fmt.Sprintf("%q may have been read as part of the name; if it is the author, leave it out or add the year", t[len(t)-1]))
 		}
 	}
 	return doubts

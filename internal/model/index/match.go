@@ -16,9 +16,8 @@ type Matcher struct {
 	from, to           *instant
 	minDepth, maxDepth *decimal
 	conditions         []condition
+	derived            []func(record.State) bool
 	taxa               []taxon
-
-	onlyPresences, onlyAbsences bool
 
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }
@@ -30,7 +29,7 @@ func (m *Matcher) Match(id []byte, s record.State) bool {
 	}
 	name, longitude, latitude, date := s.Indexed()
 	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s) && m.matchAbsence(s)
+		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {
@@ -88,6 +87,11 @@ func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 	for i := range m.conditions {
 		if !m.conditions[i].holds(id, s) {
+			return false
+		}
+	}
+	for _, holds := range m.derived {
+		if !holds(s) {
 			return false
 		}
 	}

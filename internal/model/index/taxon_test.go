@@ -8,7 +8,6 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
-	"tidewater/test/knownbug"
 )
 
 func wantTaxonInAnyCase(t *testing.T, name, want string) {
@@ -44,18 +43,17 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 	names := []string{"Solea solea", "Solea solea (Quensel, 1806)", "Solea Quensel, 1806", "Solea senegalensis Kaup", "Solea senegalensis",
 		"Gadus morhua", "Gadus Morhua, 1758", "GADUS OGAC", "Molva Lesueur", "Molva molva", "Abra Alba", "Raja clavata, 1758", "Raja montagui"}
 	const refused = -1
-	asNames := map[string]int{"Gadus Artedi": 0, "Molva Lesueur": 1, "Solea Solea Artedi": 0, "Raja Clavata": 1} // with no capital to point to an author
 	for range 2 {
 		slices.Reverse(names)
 		for taxon, want := range map[string]int{
 			"Solea Quensel": 5, "Solea Senegalensis": 2, "Solea senegalensis Kaup": 2, "Gadus Morhua": 2, "Gadus Ogac": 1,
 			"Abra Alba": 1, "Lophius Artedi": 0, // either reading gives the same
-			"Gadus Artedi": refused, "Molva Lesueur": refused, "Solea Solea Artedi": 2, "Raja Clavata": refused,
+			"Gadus Artedi": refused, "Molva Lesueur": refused, "Solea solea Artedi": 2, "Raja Clavata": 1,
 		} {
 			for _, spelled := range []string{taxon, strings.ToLower(taxon), strings.ToUpper(taxon)} {
 				want := want
-				if inOneCase, differs := asNames[taxon]; differs && spelled != taxon {
-					want = inOneCase
+				if taxon == "Solea solea Artedi" && spelled != taxon { // only its capital shows that it is no subspecies
+					want = refused
 				}
 				found, err := inTaxon(t, spelled, names)
 				if want == refused && !errors.Is(err, op.ErrBadInput) || want != refused && (err != nil || len(found) != want) {
@@ -69,15 +67,17 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 	}
 }
 
-func TestAWordThatDoesNotEndLikeAnEpithetIsNotTakenForOne(t *testing.T) {
-	for _, taxon := range []string{"solea quensel", "SOLEA QUENSEL", "solea solea kaup"} {
-		if found, err := inTaxon(t, taxon, []string{"Solea solea"}); err == nil && len(found) != 1 {
-			t.Errorf("%s finds %q", taxon, found)
-		}
-	}
-	for taxon, want := range map[string]int{"solea aegyptiaca": 0, "solea sp.": 0, "solea x12": 0, "gadus ogac": 0, "auxis thazard": 0, "fringilla coelebs": 1, "abra quensel": 0} {
-		if found, err := inTaxon(t, taxon, []string{"Solea solea", "Gadus morhua", "Auxis rochei", "Fringilla coelebs", "Fringilla"}); err != nil || len(found) != want {
-			t.Errorf("%s finds %q, %v", taxon, found, err)
+func TestTaxonInOneCase(t *testing.T) {
+	const refused = -1
+	names := []string{"Solea solea", "Gadus morhua", "Auxis rochei", "Fringilla coelebs", "Fringilla"}
+	for taxon, want := range map[string]int{
+		"solea quensel": refused, "SOLEA QUENSEL": refused, "solea solea kaup": refused, "gadus artedi": refused,
+		"solea aegyptiaca": refused, "Solea aegyptiaca": 0, "gadus ogac": refused, "Gadus ogac": 0,
+		"solea sp.": 0, "solea x12": 0, "fringilla coelebs": 1, "abra quensel": 0,
+	} {
+		found, err := inTaxon(t, taxon, names)
+		if want == refused && !errors.Is(err, op.ErrBadInput) || want != refused && (err != nil || len(found) != want) {
+			t.Errorf("%s finds %q, %v; want %d", taxon, found, err, want)
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestAnAuthorMayBeInAFieldOfItsOwn(t *testing.T) {
 	for taxon, want := range map[string]bool{"arnoglossus grohmanni bonaparte": true, "arnoglossus bonaparte": false, "arnoglossus grohmanni minor": false} {
 		m := compile(t, Filter{Taxon: []string{taxon}})
 		err := m.SettleTaxa(func(see func([]byte, record.State) bool) error { see([]byte("a"), authored); return nil })
-		if got := m.Match([]byte("a"), authored); err != nil || got != want {
+		if got := m.Match([]byte("a"), authored); got != want || errors.Is(err, op.ErrBadInput) == want {
 			t.Errorf("%s matches: %v, %v", taxon, got, err)
 		}
 	}
@@ -95,14 +95,6 @@ func TestAnAuthorMayBeInAFieldOfItsOwn(t *testing.T) {
 
 func TestSpecIsAPlaceholderInAnyCase(t *testing.T) {
 	wantTaxonInAnyCase(t, "Evansula spec.1", "evansula spec.1")
-}
-
-func TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName(t *testing.T) {
-	knownbug.Expect(t, `gadus artedi finds \[\]`, func(t *testing.T) {
-		if found, err := inTaxon(t, "gadus artedi", []string{"Gadus morhua"}); err == nil && len(found) != 1 {
-			t.Errorf("gadus artedi finds %q", found)
-		}
-	})
 }
 
 func TestAnEpithetThatIsAnAuthorsNameStays(t *testing.T) {
@@ -128,14 +120,5 @@ func TestACapitalisedWordBeforeAnAuthorIsAnEpithet(t *testing.T) {
 	}
 	if found, err := inTaxon(t, "Maja Milne Edwards", []string{"Maja Milne Edwards, 1834", "Maja squinado"}); err == nil && len(found) != 2 {
 		t.Errorf("an author of two words finds %q", found)
-	}
-}
-
-// The records may not have told, and such a name is then not refused.
-func TestAThirdWordInOneCaseIsExplainedIfNothingMatches(t *testing.T) {
-	for name, want := range map[string]int{"solea solea quensel": 1, "Solea solea Quensel": 0, "gadus morhua": 0, "Gadus morhua callarias": 0} {
-		if doubts := Doubts(Filter{Taxon: []string{name}}); len(doubts) != want {
-			t.Errorf("%s raises the doubts %q", name, doubts)
-		}
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/store/chunk"
 )
 
@@ -23,14 +25,10 @@ func writeFile(path string, data []byte) error {
 		return err
 	}
 	_, err = f.Write(slices.Concat(data, sum[:]))
-	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
-		err = os.Rename(f.Name(), path)
-	}
-	if err != nil {
-		os.Remove(f.Name())
+	if err := atomicfile.Finish(vfs.Default, f, f.Name(), path, err); err != nil {
 		return fmt.Errorf("saving %s: %w", path, err)
 	}
-	return syncDir(dir)
+	return nil
 }
 
 // overwriteFile is writeFile in place, which needs no room. It reports false unless the file has no other name,
@@ -48,18 +46,6 @@ func overwriteFile(path string, data []byte) bool {
 	}
 	_, err = f.Write(data)
 	return errors.Join(err, f.Sync(), f.Close()) == nil
-}
-
-func syncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // folders can't be synced there
-	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	return d.Sync()
 }
 
 // readFile returns the data that writeFile was given.
