@@ -119,9 +119,21 @@ campaign: build
 mutants:
 	go run ./tools/checker mutants --parallel $(PARALLEL)
 
+# A binary for each platform, and Debian packages with the service.
 dist: $(PLATFORMS)
+	rm -f dist/*.deb
+	for cpu in amd64 arm64; do packaging/make-deb dist/linux-$$cpu/tidewater $$cpu '$(VERSION)' dist || exit; done
 
-$(PLATFORMS): web
+# What leaves the checkout must have its map.
+.PHONY: install map
+map: web
+	@[ -f web/static/lib/leaflet.js ] || { echo "the map is missing; install npm, and try again" >&2; exit 1; }
+
+PREFIX ?= /usr/local
+install: map
+	$(BUILD) -o '$(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))/bin/' ./cmd/tidewater
+
+$(PLATFORMS): map
 	GOOS=$(word 1,$(subst -, ,$@)) GOARCH=$(word 2,$(subst -, ,$@)) $(BUILD) -o dist/$@/ ./cmd/tidewater
 
 clean:
