@@ -17,12 +17,13 @@ web:
 # make test aims at ten minutes on two cores, much of which goes on compiling. So all but
 # the race detector share one build of everything, and work that only computes runs at a low
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
+E2E      = ./test/e2e/...
 RACED    = . ./cmd/... ./test/attack ./internal/station \
            $(addprefix ./internal/,base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
            $(addprefix ./internal/net/,directory exchange link member) \
            $(addprefix ./internal/station/,broadcast builder custody flight inbox)
 FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./internal/base/version
-THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
+THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 # The tests with the most stations or records. The race detector makes them many times as costly, so they don't run
@@ -32,6 +33,8 @@ TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommit
 	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait|AChainOfManyWriters
 # Each raced test runs several peers, so a test for every core would starve them. With few cores, Go's default is low enough.
 AT_ONCE = $(shell [ $$(getconf _NPROCESSORS_ONLN) -gt 18 ] && [ $$(nproc 2>/dev/null || echo 32) -gt 18 ] && echo -parallel 18)
+# Go's limit is for each package, so those of E2E share that number, or else run in turn.
+E2E_AT_ONCE = $(if $(AT_ONCE),-p 3 -parallel 6,-p 1)
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
 TEST = go test -vet=off -timeout 30m
 # Compiles packages and their tests, and seldom stops to collect garbage.
@@ -56,22 +59,24 @@ test-set-up: test-tools
 
 # Most of what several later steps would each compile. It leaves out the web page, which is being set up.
 test-compile:
-	@$(COMPILE) . ./internal/front/dwc
+	@$(COMPILE) . ./test/harness ./internal/front/dwc
 
 # By default the detector has the kernel remap its shadow of each large allocation, which stops every core that the
 # process runs on. With many peers in one process that took half of all CPU, and stalled them. This has it write the shadow itself.
 test-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 test-race:
-	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
-	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED)
+	@CGO_ENABLED=1 $(COMPILE) -race $(E2E) $(RACED)
+	CGO_ENABLED=1 $(TEST) -race $(E2E_AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(E2E) & e2e=$$!; \
+	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED); others=$$?; \
+	wait $$e2e && exit $$others
 	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/db/atlas
-	CGO_ENABLED=1 $(TEST) -race -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' .
+	CGO_ENABLED=1 $(TEST) -race -p 1 -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' $(E2E)
 
 # The tools' tests run the binary, so the race detector would see only the tool. The large tests, all at once, have some 19,000 files open.
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
 	$(TEST) $(FLEETS)
-	$(TEST) -parallel 4 -run '$(TOO_LARGE_TO_RACE)' . ./test/attack
+	$(TEST) -p 2 -parallel 3 -run '$(TOO_LARGE_TO_RACE)' $(E2E) ./test/attack
 
 test-rest:
 	@nice -n 19 $(MAKE) --no-print-directory lint

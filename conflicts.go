@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 )
 
@@ -35,8 +36,8 @@ type ConflictQuery struct {
 // Conflicts implements DB. Its answer is the same on every peer that has the same names.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), root)
-	authors, hasNames := atlas.NewAuthors(p.db), p.directory.HasNames()
+	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), root)
+	authors, hasNames := atlas.NewAuthors(p.core.DB), p.core.Directory.HasNames()
 	return p.conflicts(ctx, ConflictQuery{Root: root}, false, w, func(d record.Dot) (a Author) {
 		if hasNames {
 			a = p.author(authors.Of(ctx, d))
@@ -51,18 +52,18 @@ func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 // ExplainConflicts implements DB.
 func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), q.Root)
-	authors := atlas.NewAuthors(p.db)
+	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), q.Root)
+	authors := atlas.NewAuthors(p.core.DB)
 	return p.conflicts(ctx, q, true, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
 }
 
 func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w io.Writer, author func(record.Dot) Author) error {
-	named, release, err := p.db.ResolveToRead(ctx, q.Root)
+	named, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {
-		return p.explainIfOffline(ctx, err)
+		return p.core.ExplainIfOffline(ctx, err)
 	}
-	out := bufio.NewWriterSize(w, outputBytes)
+	out := bufio.NewWriterSize(w, peer.OutputBytes)
 	encoder := newEncoder(out)
 	found := false // the one record that was asked for
 	lacked := false
@@ -70,7 +71,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 	if withRoot {
 		root = named.Hash.String()
 	}
-	var shown shownConflicts
+	var shown peer.ShownConflicts
 	write := func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		if q.ID != "" && id != q.ID {
@@ -86,10 +87,10 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 			conflict := newConflict(id, c, author)
 			conflict.Root = root
 			for _, v := range c.Values {
-				shown.add(id, c.Field, v)
+				shown.Add(id, c.Field, v)
 			}
 			if q.Before--; q.Before >= 0 {
-				conflict.Before = atlas.ValueBefore(ctx, p.db, id, c)
+				conflict.Before = atlas.ValueBefore(ctx, p.core.DB, id, c)
 				conflict.Combined = combined(conflict)
 			}
 			if err := encoder.Encode(conflict); err != nil {
@@ -99,11 +100,11 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 		return nil
 	}
 	if atlas.IsOffline(ctx) {
-		err = atlas.HeldConflicts(ctx, p.db, named.Version, write)
+		err = atlas.HeldConflicts(ctx, p.core.DB, named.Version, write)
 		if errors.Is(err, ErrPartial) && found {
 			err = nil
 		} else if errors.Is(err, ErrPartial) && q.ID != "" {
-			if state, getErr := p.db.Get(ctx, named.Version, q.ID); getErr == nil {
+			if state, getErr := p.core.DB.Get(ctx, named.Version, q.ID); getErr == nil {
 				err = write(index.DocKey(nil, []byte(q.ID)), state)
 			}
 		}
@@ -111,15 +112,15 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 			err = ErrPartial
 		}
 	} else {
-		_, err = p.db.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, write)
+		_, err = p.core.DB.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, write)
 	}
 	if err != nil && !errors.Is(err, ErrPartial) {
-		return p.explain(ctx, err, named.Version)
+		return p.core.Explain(ctx, err, named.Version)
 	}
 	if !q.Unshown {
-		p.noteShown(op.User(ctx), shown, named.Hash, q.Shared)
+		p.core.NoteShown(op.User(ctx), shown, named.Hash, q.Shared)
 	}
-	return cmp.Or(out.Flush(), unseen(err, "only the conflicts of records aboard are listed"))
+	return cmp.Or(out.Flush(), peer.Unseen(err, "only the conflicts of records aboard are listed"))
 }
 
 // combined returns the value that holds all of a conflict's edits, or nil if there is none.
@@ -135,7 +136,7 @@ func combined(c Conflict) json.RawMessage {
 }
 
 // writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.
-func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, shown *shownConflicts, author func(record.Dot) Author) error {
+func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, shown *peer.ShownConflicts, author func(record.Dot) Author) error {
 	var buf bytes.Buffer
 	encoder := newEncoder(&buf)
 	write := func(prefix string, v any, cut string) error {
@@ -148,8 +149,8 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 		return err
 	}
 	var current, end string // the field whose line is open, and what closes that
-	err := p.db.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
-		shown.add(c.ID, field, v)
+	err := p.core.DB.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
+		shown.Add(c.ID, field, v)
 		separator := ","
 		if end == "" || field != current {
 			if err := write(end, Conflict{ID: c.ID, Root: c.Root, Field: field, Values: []ConflictValue{}}, "]}"); err != nil {
@@ -184,12 +185,12 @@ func newConflict(id string, c record.Conflict, author func(record.Dot) Author) C
 func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
 	ctx = op.Begin(ctx)
 	if r.Root == "" {
-		if err := p.awaitHead(ctx); err != nil {
+		if err := p.core.AwaitHead(ctx); err != nil {
 			return CommitResult{}, err
 		}
 	}
 	trees := fetch.AsBestEffort(ctx, nil)
-	named, release, err := p.db.ResolveToRead(trees, r.Root)
+	named, release, err := p.core.DB.ResolveToRead(trees, r.Root)
 	defer release()
 	if err != nil {
 		return CommitResult{}, err
@@ -197,12 +198,12 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	var listed []uint64
 	var wasListed bool
 	if r.Root == "" {
-		listed, wasListed = p.lastShown(ctx, r.ID, r.Field)
+		listed, wasListed = p.core.LastShown(ctx, r.ID, r.Field)
 	}
 	var found, deleted, unseen bool
-	err = p.db.EachConflict(trees, named.Version, r.ID, func(field string, v record.Value) error {
+	err = p.core.DB.EachConflict(trees, named.Version, r.ID, func(field string, v record.Value) error {
 		if deleted = deleted || field == record.DeletedField; field == r.Field {
-			found, unseen = true, unseen || wasListed && !slices.Contains(listed, shownValueOf(field, v))
+			found, unseen = true, unseen || wasListed && !slices.Contains(listed, peer.ShownValueOf(field, v))
 		}
 		return nil
 	})
@@ -220,7 +221,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	}
 	parent := named.Version
 	if r.Root != "" {
-		if parent, err = p.db.Parent(ctx, named); err != nil {
+		if parent, err = p.core.DB.Parent(ctx, named); err != nil {
 			return CommitResult{}, err
 		}
 	}
@@ -237,16 +238,16 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err := newEncoder(&line).Encode(edit); err != nil {
 		return CommitResult{}, op.BadInput("the value is not JSON: %w", err)
 	}
-	bases := p.db.Head().Bases
-	w, err := p.db.Commit(ctx, &line, &parent, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
+	bases := p.core.DB.Head().Bases
+	w, err := p.core.DB.Commit(ctx, &line, &parent, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
 	if err != nil {
 		return CommitResult{}, err
 	}
-	p.db.NoteParent(named)
-	if !slices.Equal(bases, p.db.Head().Bases) {
-		p.noteKeptCredits(ctx, false) // the kept areas have moved to that root
+	p.core.DB.NoteParent(named)
+	if !slices.Equal(bases, p.core.DB.Head().Bases) {
+		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
 	}
-	p.noteWrite()
-	p.noteShown(op.User(ctx), shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
+	p.core.NoteWrite()
+	p.core.NoteShown(op.User(ctx), peer.ShownConflicts{{Field: peer.ShownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
 }

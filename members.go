@@ -1,158 +1,77 @@
 package tidewater
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"strings"
+	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/net/directory"
-	"tidewater/internal/net/exchange"
-	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
 // Member returns this peer's id and role. Unlike Status, it needs none of the peer's data.
-func (p *Peer) Member() (id, role string) { return p.self.ID().String(), p.self.Role().String() }
+func (p *Peer) Member() (id, role string) {
+	return p.core.Self.ID().String(), p.core.Self.Role().String()
+}
+
+// An Author is the member who wrote something. It is empty if that could not be found out.
+type Author struct {
+	Peer  string `json:"peer,omitempty"`
+	Name  string `json:"name,omitempty"`
+	Yours bool   `json:"yours,omitempty"` // it is this peer
+}
+
+func (p *Peer) author(m member.Member) Author {
+	if m.ID.IsZero() {
+		return Author{}
+	}
+	return Author{Peer: m.ID.String(), Name: p.core.Directory.Name(m.Invite), Yours: m.ID == p.core.Self.ID()}
+}
+
+// MemberInfo describes one member.
+type MemberInfo struct {
+	Peer    string    `json:"peer"`
+	Name    string    `json:"name"`
+	Role    string    `json:"role"`
+	Revoked bool      `json:"revoked"`
+	Yours   bool      `json:"yours,omitempty"`
+	Called  time.Time `json:"called,omitzero"` // when it last joined or synced at a station that is up
+}
+
+// Members implements DB.
+func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
+	ctx = op.Begin(ctx)
+	calls, err := p.core.Members(ctx)
+	roster := p.core.Rosters.Roster()
+	members := make([]MemberInfo, len(calls))
+	for i, c := range calls {
+		a := p.author(c.Member)
+		members[i] = MemberInfo{Peer: a.Peer, Name: a.Name, Role: c.Member.Role.String(), Revoked: roster.Revoked(c.Member), Yours: a.Yours}
+		if c.Time != 0 {
+			members[i].Called = time.Unix(c.Time, 0).UTC()
+		}
+	}
+	slices.SortStableFunc(members, func(a, b MemberInfo) int { return strings.Compare(a.Name, b.Name) })
+	return members, err
+}
 
 // Invite implements DB.
 func (p *Peer) Invite(_ context.Context, role string) (string, error) {
-	r, err := member.ParseRole(role)
-	if err != nil {
-		return "", err
-	}
-	return p.self.Invite(r)
+	return p.core.Invite(role)
+}
+
+// Name implements DB.
+func (p *Peer) Name(ctx context.Context, who, name string) error {
+	return p.core.Name(ctx, who, name)
 }
 
 // Revoke implements DB.
 func (p *Peer) Revoke(ctx context.Context, peer string) error {
-	ctx = op.Begin(ctx)
-	id, err := member.ParseID(peer)
-	if err != nil {
-		id, err = p.inviteOf(ctx, peer)
-	}
-	if err != nil {
-		return err
-	}
-	known, _ := p.directory.Known() // a note that can't be read must not stand in the way of revoking
-	err = p.amendRoster(func(r *member.Roster) (*member.Roster, error) {
-		r, err := r.WithRevoked(p.self, id)
-		// Stations bar the tokens that they have noted. A member who never joined may be known only from its calls.
-		if i := slices.IndexFunc(known, func(c directory.Call) bool { return c.Member.ID.String() == id.String() }); i >= 0 && err == nil {
-			return r.WithRevoked(p.self, known[i].Member.Invite)
-		}
-		return r, err
-	})
-	if err != nil {
-		return err
-	}
-	return p.tellStations(ctx, 1) // any two stations can take its commits between them
+	return p.core.Revoke(ctx, peer)
 }
 
 // Retire implements DB. It may be called again, to go on waiting.
 func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
-	ctx = op.Begin(ctx)
-	id := p.self.ID()
-	if peer != "" {
-		if id, err = member.ParseID(peer); err != nil {
-			return err
-		}
-	}
-	if id.String() != p.self.ID().String() {
-		if err := p.hearOfStation(ctx, id); err != nil {
-			return err
-		}
-	}
-	if err := p.refuseLast(id); err != nil {
-		return err
-	}
-	if id.String() == p.self.ID().String() && p.isStation() {
-		return p.retireSelf(ctx)
-	}
-	if err := p.noteRetired(id); err != nil {
-		return err
-	}
-	err = p.spreadRoster(ctx)
-	return cmp.Or(p.refuseLast(id), err)
-}
-
-// hearOfStation asks for the stations' rosters if this peer's, which may be old, would refuse to retire id.
-func (p *Peer) hearOfStation(ctx context.Context, id member.ID) error {
-	if doubted := p.refuseLast(id) != nil || !p.rosters.Roster().Lists(id); doubted && p.spreadRoster(ctx) != nil {
-		return op.Unreachable("nothing is changed: by this peer's roster, which may be old, %s is no station or the last one, and none answers", id)
-	}
-	return nil
-}
-
-// refuseLast fails if id is the last station. That stays on the roster even if it has been retired.
-func (p *Peer) refuseLast(id member.ID) error {
-	// PEER may be the short form of an id, which is what String gives.
-	if left := p.rosters.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
-		return op.BadInput("%s is the last station, and has nobody to hand its data to; keep it running, and add another first", id)
-	}
-	return nil
-}
-
-func (p *Peer) noteRetired(id member.ID) error {
-	return p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, id) })
-}
-
-func (p *Peer) retireSelf(ctx context.Context) error {
-	s := p.workingStation()
-	if s == nil || !p.isServing() {
-		return op.BadInput("the other stations fetch this one's data from it, so start serve before you retire it")
-	}
-	if _, err := p.Sync(ctx, SyncOptions{}); err != nil {
-		return fmt.Errorf("settle this station's own commits: %w", err)
-	}
-	err := s.Leave(ctx, func() error { return p.noteRetired(p.self.ID()) })
-	if err == nil {
-		err = p.spreadRoster(ctx)
-	}
-	if err == nil {
-		err = s.Custody().HandOn(ctx)
-	}
-	return cmp.Or(p.refuseLast(p.self.ID()), err)
-}
-
-// spreadRoster tells every station that it can reach of a change, and fails if that is none.
-func (p *Peer) spreadRoster(ctx context.Context) error { return p.tellStations(ctx, math.MaxInt) }
-
-// tellStations is spreadRoster, but also fails if it misses more than so many.
-func (p *Peer) tellStations(ctx context.Context, mayMiss int) error {
-	if p.isOnlyStation() {
-		return nil
-	}
-	var told sync.Map
-	untold := func() (ids []member.ID) {
-		for _, s := range p.rosters.Roster().Stations() {
-			if _, ok := told.Load(s.ID); !ok && s.ID != p.self.ID() {
-				ids = append(ids, s.ID)
-			}
-		}
-		return ids
-	}
-	var some atomic.Bool
-	return exchange.Retry(ctx, "tell the stations of the change, which is saved here", func(ctx context.Context, _ func()) (bool, error) {
-		var wg sync.WaitGroup
-		for _, id := range untold() {
-			wg.Go(func() {
-				if p.x.ShareRoster(ctx, link.Target{ID: id}) == nil {
-					told.Store(id, true)
-					some.Store(true)
-				}
-			})
-		}
-		wg.Wait()
-		if !some.Load() {
-			return false, op.Unreachable("none answers")
-		} else if missed := untold(); len(missed) > mayMiss {
-			return false, op.Unreachable("it holds at those that answer, and will reach %v when they are back; until then those may still take that member's commits", missed)
-		}
-		return true, nil
-	})
+	return p.core.Retire(ctx, peer)
 }

@@ -28,7 +28,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m := meter(to)
 	c.traffic(m)
 	c.disk(m)
-	ctx, cancel := context.WithTimeout(op.WithTimeout(c.ctx, time.Second), 5*time.Second)
+	ctx, cancel := context.WithTimeout(op.WithTimeout(c.core.Ctx, time.Second), 5*time.Second)
 	defer cancel()
 	st, err := c.Status(ctx)
 	if m.flag("status_ok", "Whether the peer could work out its status.", err == nil); err != nil {
@@ -38,7 +38,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.gauge("carried_commits", "Commits aboard that the head doesn't hold.", st.Carried)
 	m.gauge("waiting", "Lines of status that say what is waiting on what.", int64(len(st.Waiting)))
 	m.flag("online", "Whether the peer is in touch with a station.", st.Online)
-	s := c.workingStation()
+	s := c.core.WorkingStation()
 	if s == nil {
 		return
 	}
@@ -50,7 +50,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	}
 	m.gauge("stations", "Stations on the roster.", int64(len(st.Stations)))
 	m.gauge("stations_up", "Stations that this one takes to be up.", up)
-	m.gauge("attending_boats", "Boats connected to this station.", int64(len(c.node.Attending())))
+	m.gauge("attending_boats", "Boats connected to this station.", int64(len(c.core.Node.Attending())))
 	m.gauge("inbox_runs", "Handed-over runs that are not settled.", st.Unsettled)
 	m.gauge("custody_segments", "Segments of the head in this station's custody.", st.Segments)
 	m.flag("custody_whole", "Whether this station holds all its share.", st.Replicated)
@@ -62,10 +62,10 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 }
 
 func (c peerCollector) traffic(m meter) {
-	sent, received := c.node.Traffic()
+	sent, received := c.core.Node.Traffic()
 	m.counter("sent_bytes", "Bytes written to sockets.", float64(sent))
 	m.counter("received_bytes", "Bytes read from sockets.", float64(received))
-	for _, u := range c.node.Usage() {
+	for _, u := range c.core.Node.Usage() {
 		m.counter("requests", `Requests of other peers that have ended; a port call is "sync".`, float64(u.Calls), "method", u.Method)
 		m.counter("request_failures", "Those that failed or were cut off.", float64(u.Failures), "method", u.Method)
 		m.counter("request_seconds", "Time that they took.", u.Time.Seconds(), "method", u.Method)
@@ -74,19 +74,19 @@ func (c peerCollector) traffic(m meter) {
 }
 
 func (c peerCollector) disk(m meter) {
-	st, u := c.store.Stats(), &c.upkeep
+	st, u := c.core.Store.Stats(), &c.core.Upkeep
 	m.gauge("disk_bytes", "Size of the store.", st.Bytes)
-	m.flag("disk_full", "Whether writes are refused for lack of space.", c.store.Room() != nil)
+	m.flag("disk_full", "Whether writes are refused for lack of space.", c.core.Store.Room() != nil)
 	m.counter("store_read_bytes", "Bytes of chunks read.", float64(st.BytesRead))
 	m.counter("store_written_bytes", "Bytes written to packs, journals and the index.", float64(st.BytesWritten))
 	m.counter("store_read_chunks", "Chunks read.", float64(st.ChunksRead))
 	m.counter("store_written_chunks", "Chunks written.", float64(st.ChunksWritten))
 	m.counter("store_damaged", "Damaged records found.", float64(st.Damaged))
 	m.counter("store_lost_notes", "Metadata found to have no intact copy.", float64(st.MetaLost))
-	m.counter("collections", "Collections completed.", float64(u.collections.Load()))
-	m.counter("collection_seconds", "Time that they took.", time.Duration(u.collecting.Load()).Seconds())
-	m.counter("collected_bytes", "Bytes that collections freed.", float64(u.freed.Load()))
-	m.counter("scrubs", "Background scrubs completed.", float64(u.scrubs.Load()))
+	m.counter("collections", "Collections completed.", float64(u.Collections.Load()))
+	m.counter("collection_seconds", "Time that they took.", time.Duration(u.Collecting.Load()).Seconds())
+	m.counter("collected_bytes", "Bytes that collections freed.", float64(u.Freed.Load()))
+	m.counter("scrubs", "Background scrubs completed.", float64(u.Scrubs.Load()))
 }
 
 // A meter sends the values of one scrape.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,19 +21,13 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
 )
-
-// outputBytes is how much of an answer is written at once.
-const outputBytes = 256 << 10
 
 // cheapCount is how many entries a query may read to give its Total.
 const cheapCount = 250_000
-
-// creditTimeout is how long an answer at sea waits for its credits before it says that they are incomplete.
-const creditTimeout = 3 * time.Second
-
-// keptCreditsTimeout is how long a sync waits for the credits of what is kept. It outlasts a silent station.
-const keptCreditsTimeout = 10 * time.Second
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
@@ -52,7 +47,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Scan {
 		query.Range = index.Documents
 	}
-	root, release, err := p.db.ResolveToRead(ctx, q.Root)
+	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {
 		return QueryResult{}, err
@@ -60,7 +55,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
 	tally := credit.Tally{}
-	reading, err := p.db.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
+	reading, err := p.core.DB.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
 			return atlas.Stop
@@ -81,7 +76,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		default:
 			out = append(state.AppendJSON(out, index.ID(key)), '\n')
 		}
-		if len(out) >= outputBytes {
+		if len(out) >= peer.OutputBytes {
 			_, err = w.Write(out)
 			out = out[:0]
 		}
@@ -93,46 +88,18 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if err == nil && q.Total {
 		if result.Total = new(result.Records); result.Next != "" {
 			query.Range = reading.Range
-			result.Total, err = p.db.CountHeld(ctx, root.Version, query, cheapCount)
+			result.Total, err = p.core.DB.CountHeld(ctx, root.Version, query, cheapCount)
 		}
 	}
 	if err == nil && q.Credits {
-		ctx, finder := p.creditFinder(ctx, root.Version)
+		ctx, finder := p.core.CreditFinder(ctx, root.Version)
 		result.Credits, err = finder.Find(ctx, tally)
 	}
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
 		PendingEdits: reading.PendingEdits, Fetched: reading.Fetched.Nodes, FetchedBytes: reading.Fetched.Bytes,
 	}
-	return result, p.explain(ctx, err, root.Version)
-}
-
-// creditFinder returns what finds the credits of a version's records, and the context to do that under.
-func (p *Peer) creditFinder(ctx context.Context, v history.Version) (context.Context, credit.Finder) {
-	if !p.online() {
-		ctx = op.Within(ctx, creditTimeout)
-	}
-	ctx = fetch.AsBestEffort(ctx, nil) // commits are never collected
-	reader := p.db.Merger().Reader
-	return ctx, credit.Finder{Reader: reader, FindRuns: p.db.FindRuns, Past: history.NewPast(ctx, reader, v)}
-}
-
-// explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
-func (p *Peer) explain(ctx context.Context, err error, versions ...history.Version) error {
-	switch {
-	case errors.Is(err, ErrPartial):
-	case err != nil && p.online() && !atlas.IsOffline(ctx):
-		if op.Timeout(ctx) > 0 { // which the read has spent
-			var cancel context.CancelFunc
-			ctx, cancel = op.Limit(ctx, maxAside)
-			defer cancel()
-		}
-		return p.db.Explain(ctx, err, versions...)
-	case errors.Is(err, ErrUnreachable) && !p.isStation():
-		p.log.Debug("a read failed at sea", "error", err)
-		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
-	}
-	return err
+	return result, p.core.Explain(ctx, err, root.Version)
 }
 
 // Get implements DB.
@@ -142,14 +109,14 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	if err := checkID(id); err != nil {
 		return Record{}, err
 	}
-	named, release, err := p.db.ResolveToRead(ctx, root)
+	named, release, err := p.core.DB.ResolveToRead(ctx, root)
 	defer release()
 	if err != nil {
 		return Record{}, err
 	}
-	state, err := p.db.Get(ctx, named.Version, id)
+	state, err := p.core.DB.Get(ctx, named.Version, id)
 	if err != nil {
-		return Record{}, p.explain(ctx, err, named.Version)
+		return Record{}, p.core.Explain(ctx, err, named.Version)
 	}
 	if !state.Live() {
 		return Record{Stale: p.stale(root)}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
@@ -173,10 +140,10 @@ func dotTime(d record.Dot) time.Time {
 // Diff implements DB.
 func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), b)
+	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), b)
 	versions, err := p.versions(ctx, a, b)
 	if err != nil {
-		return p.explainIfOffline(ctx, err)
+		return p.core.ExplainIfOffline(ctx, err)
 	}
 	type line struct {
 		ID     string          `json:"id"`
@@ -184,7 +151,7 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 		After  json.RawMessage `json:"after,omitempty"`
 		Unseen string          `json:"unseen,omitempty"`
 	}
-	out := bufio.NewWriterSize(w, outputBytes)
+	out := bufio.NewWriterSize(w, peer.OutputBytes)
 	encoder := newEncoder(out)
 	write := func(id, before, after []byte, unseen string) error {
 		if before == nil && unseen != "before" {
@@ -196,14 +163,14 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 		return encoder.Encode(line{string(id), before, after, unseen})
 	}
 	if atlas.IsOffline(ctx) {
-		err = atlas.HeldDiff(ctx, p.db, versions[0], versions[1], write)
+		err = atlas.HeldDiff(ctx, p.core.DB, versions[0], versions[1], write)
 	} else {
-		err = p.db.Diff(ctx, versions[0], versions[1], func(id, before, after []byte) error { return write(id, before, after, "") })
+		err = p.core.DB.Diff(ctx, versions[0], versions[1], func(id, before, after []byte) error { return write(id, before, after, "") })
 	}
 	if err != nil && !errors.Is(err, ErrPartial) {
-		return p.explain(ctx, err, versions...)
+		return p.core.Explain(ctx, err, versions...)
 	}
-	return cmp.Or(out.Flush(), unseen(err, "records that are not aboard are left out, and so is a side that is marked as unseen"))
+	return cmp.Or(out.Flush(), peer.Unseen(err, "records that are not aboard are left out, and so is a side that is marked as unseen"))
 }
 
 func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
@@ -216,27 +183,27 @@ func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
 // Log implements DB.
 func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, error) {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
-	named, err := p.db.Resolve(ctx, root)
+	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), root)
+	named, err := p.core.DB.Resolve(ctx, root)
 	if err != nil {
-		return nil, p.explainIfOffline(ctx, err)
+		return nil, p.core.ExplainIfOffline(ctx, err)
 	}
-	commits, err := p.db.Log(ctx, named.Version, max(limit, 0))
+	commits, err := p.core.DB.Log(ctx, named.Version, max(limit, 0))
 	log := make([]CommitInfo, len(commits))
 	for i, c := range commits {
 		log[i] = p.commitInfo(c)
 	}
-	return log, unseen(p.explainIfOffline(ctx, err), "only the commits aboard are listed, and most of other members' are not")
+	return log, peer.Unseen(p.core.ExplainIfOffline(ctx, err), "only the commits aboard are listed, and most of other members' are not")
 }
 
 // Writers implements DB.
 func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 	ctx = op.Begin(ctx)
-	named, err := p.db.Resolve(ctx, root)
+	named, err := p.core.DB.Resolve(ctx, root)
 	if err != nil {
 		return nil, err
 	}
-	tips, err := p.db.Writers(ctx, named.Version)
+	tips, err := p.core.DB.Writers(ctx, named.Version)
 	writers := make([]WriterTip, len(tips))
 	for i, t := range tips {
 		writers[i] = WriterTip{Root: t.Hash.String(), Writer: t.Writer.String(), Seq: t.Seq}
@@ -250,95 +217,112 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	if err := checkID(id); err != nil {
 		return History{}, err
 	}
-	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
+	ctx = p.core.OfflineIfAtSea(fetch.ForReading(ctx), root)
 	trees := fetch.AsBestEffort(ctx, nil) // commits are never collected, so only the first read can be one
-	named, release, err := p.db.ResolveToRead(trees, root)
+	named, release, err := p.core.DB.ResolveToRead(trees, root)
 	defer release()
 	if err != nil {
-		return History{}, p.explainIfOffline(ctx, err)
+		return History{}, p.core.ExplainIfOffline(ctx, err)
 	}
 	if !atlas.IsOffline(ctx) {
-		if _, err := p.db.Get(trees, named.Version, id); err != nil {
-			return History{}, p.db.Explain(op.WithTimeout(trees, maxAside), err, named.Version)
+		if _, err := p.core.DB.Get(trees, named.Version, id); err != nil {
+			return History{}, p.core.DB.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
 		}
 	}
-	found, whole, err := p.db.History(ctx, named.Version, id)
+	found, whole, err := p.core.DB.History(ctx, named.Version, id)
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
-	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.db)
+	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.core.DB)
 	for i, c := range found {
 		if changes[i] = (Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.AppendJSON(nil)}); c.Hash.IsZero() {
 			changes[i].Root, changes[i].Author = "", p.author(authors.Of(ctx, c.Dot))
 		}
 	}
-	err = unseen(p.explainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
+	err = peer.Unseen(p.core.ExplainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
 	truncated := !whole && !atlas.IsOffline(ctx)
 	if truncated && err == nil {
-		err = partial("Older edits may be left out: the roots that lead to them were collected.")
+		err = peer.PartialError("Older edits may be left out: the roots that lead to them were collected.")
 	}
 	return History{Changes: changes, Truncated: truncated}, err
 }
 
-// typicalRecordBytes is what a kept record takes on disk, as measured on survey data.
-const typicalRecordBytes = 130
+// A packed record is the lengths of its id and of its fields, in 32 bits each, and then those as they are stored.
+const packedHeader = 8
 
-// Measure implements DB.
-func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
-	ctx = op.Begin(ctx)
-	if err := p.awaitHead(ctx); err != nil {
-		return Size{}, err
-	}
-	records, aboard, err := p.db.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Aboard: aboard, Stale: p.stale("")}, err
+func appendPacked(dst, id []byte, state record.State) []byte {
+	_, fields := state.Cut()
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(id)))
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(fields)))
+	return append(append(dst, id...), fields...)
 }
 
-// Keep implements DB.
-func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
-	ctx = op.Begin(ctx)
-	if err := p.awaitHead(ctx); err != nil {
-		return KeepResult{}, err
+// splitPacked is a bufio.SplitFunc for packed records.
+func splitPacked(data []byte, atEOF bool) (advance int, packed []byte, err error) {
+	if len(data) >= packedHeader {
+		end := packedHeader + int64(binary.BigEndian.Uint32(data)) + int64(binary.BigEndian.Uint32(data[4:]))
+		if end <= int64(len(data)) {
+			return int(end), data[:end], nil
+		}
 	}
-	tally := credit.Tally{}
-	version, records, err := p.db.Keep(ctx, index.Filter(f), tally.Add)
-	if err != nil {
-		return KeepResult{}, err
+	if atEOF && len(data) > 0 {
+		err = io.ErrUnexpectedEOF
 	}
-	noting, finder := p.creditFinder(ctx, version)
-	if err := finder.Note(noting, tally); err != nil {
-		p.syncer.credited.Store(nil)
-		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
-	}
-	named, err := p.db.Name(ctx, version)
-	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
+	return 0, nil, err
 }
 
-// noteKeptCredits does for the head what Keep does. It reads only what is aboard, and fetches only credits that are new.
-// After an automatic sync it does nothing if it has had them all at that settled root.
-func (p *Peer) noteKeptCredits(ctx context.Context, automatic bool) {
-	kept, _ := p.db.Kept()
-	if len(kept) == 0 || p.isStation() {
-		return
+// Unpack reads the answer to a query with Packed set, and writes the NDJSON that the query would have written without.
+func Unpack(w io.Writer, packed io.Reader) (err error) {
+	in := bufio.NewScanner(packed)
+	in.Buffer(make([]byte, 64<<10), chunk.MaxSize)
+	in.Split(splitPacked)
+	var out []byte
+	for in.Scan() {
+		packed := in.Bytes()
+		fieldsAt := packedHeader + binary.BigEndian.Uint32(packed)
+		if out = append(record.AppendJSON(out, packed[packedHeader:fieldsAt], packed[fieldsAt:]), '\n'); len(out) >= peer.OutputBytes {
+			if _, err := w.Write(out); err != nil {
+				return err
+			}
+			out = out[:0]
+		}
 	}
-	head, release, err := p.db.ResolveToRead(ctx, "")
-	defer release()
-	if done := p.syncer.credited.Load(); err != nil || automatic && done != nil && slices.Equal(*done, head.Version.Bases) {
-		return
+	if err := in.Err(); err != nil {
+		return fmt.Errorf("read a packed answer: %w", err)
 	}
-	tally := credit.Tally{}
-	for _, k := range kept {
-		_, _ = p.db.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
+	if len(out) > 0 {
+		_, err = w.Write(out)
 	}
-	ctx, finder := p.creditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
-	if err := finder.Note(ctx, tally); err == nil {
-		p.syncer.credited.Store(&head.Version.Bases)
-	} else if !automatic {
-		p.log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
-	}
+	return err
 }
 
-// Release implements DB.
-func (p *Peer) Release(ctx context.Context, f *Filter) (int, error) {
-	ctx = op.Begin(ctx)
-	return p.db.Release(ctx, (*index.Filter)(f))
+func (p *Peer) versions(ctx context.Context, roots ...string) ([]history.Version, error) {
+	versions := make([]history.Version, len(roots))
+	for i, root := range roots {
+		named, release, err := p.core.DB.ResolveToRead(ctx, root)
+		if release(); err != nil {
+			return nil, err
+		}
+		versions[i] = named.Version
+	}
+	return versions, nil
+}
+
+// stale returns nil if root was asked for by name, or if this peer is keeping its head new by itself.
+func (p *Peer) stale(root string) *Stale {
+	if root != "" || p.core.IsOnlyStation() {
+		return nil
+	}
+	if p.core.WorkingStation() != nil {
+		// One that is cut off or revoked goes on working, while the others settle without it.
+		if peers.IsMajority(p.core.Exchange, func(id member.ID) bool { return !p.core.Exchange.Health.Down(id) || p.core.Node.Connected(id) }) {
+			return nil
+		}
+		return &Stale{}
+	}
+	synced := p.core.LastSynced()
+	if p.core.Syncer.Periodic.Load() && time.Since(synced) < 2*peer.RefreshInterval {
+		return nil
+	}
+	return &Stale{Synced: synced}
 }

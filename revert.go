@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 )
 
@@ -48,16 +48,16 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if o.Root == "" {
 		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
 	}
-	if err := p.awaitHead(ctx); err != nil {
+	if err := p.core.AwaitHead(ctx); err != nil {
 		return RevertResult{}, err
 	}
-	ctx = p.offlineIfAtSea(ctx, o.Root)
+	ctx = p.core.OfflineIfAtSea(ctx, o.Root)
 	result := RevertResult{LeftAlone: []LeftAlone{}}
 	var w atlas.Reverted
-	target, err := p.db.Resolve(ctx, o.Root)
-	if err == nil && !o.Anyway && p.self.Role() != member.Reader { // who may not ask, and is refused below
-		err = p.db.CheckMeant(ctx, target, func(needed bool) (own, others bool, err error) {
-			if needed && op.Timeout(ctx) > 0 && !p.isStation() { // with a timeout, it has not yet asked whether it is at sea
+	target, err := p.core.DB.Resolve(ctx, o.Root)
+	if err == nil && !o.Anyway && p.core.Self.Role() != member.Reader { // who may not ask, and is refused below
+		err = p.core.DB.CheckMeant(ctx, target, func(needed bool) (own, others bool, err error) {
+			if needed && op.Timeout(ctx) > 0 && !p.core.IsStation() { // with a timeout, it has not yet asked whether it is at sea
 				if ctx = p.offlineUnlessReached(ctx); atlas.IsOffline(ctx) {
 					return false, false, nil
 				}
@@ -69,7 +69,7 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		})
 	}
 	if err == nil {
-		w, err = atlas.Revert(askIf(ctx, o.Ask), p.db, target, o.Message, func(id string, fields []string) {
+		w, err = atlas.Revert(askIf(ctx, o.Ask), p.core.DB, target, o.Message, func(id string, fields []string) {
 			if result.LeftAloneCount++; len(result.LeftAlone) < maxLeftAlone {
 				result.LeftAlone = append(result.LeftAlone, LeftAlone{id, fields})
 			}
@@ -90,20 +90,20 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		result.LeftAlone, result.Ended = append(result.LeftAlone, LeftAlone(ended)), result.Ended+1
 	}
 	if result.LeftAloneCount += w.EndedCount; w.Root.IsZero() {
-		head, err := p.idleRoot(ctx)
+		head, err := p.core.IdleRoot(ctx)
 		result.Root = head.String()
 		return result, err
 	}
-	p.noteWrite()
+	p.core.NoteWrite()
 	result.CommitResult = CommitResult{Root: w.Root.String(), Edits: w.Edits}
 	return result, nil
 }
 
-// offlineUnlessReached is offlineIfAtSea, but tries for the whole timeout, as the stations may only be restarting.
+// offlineUnlessReached is OfflineIfAtSea, but tries for the whole timeout, as the stations may only be restarting.
 func (p *Peer) offlineUnlessReached(ctx context.Context) context.Context {
 	began := time.Now()
 	var station member.ID
-	err := p.directory.Ashore(ctx, "reach a station", func(_ context.Context, id member.ID) error { station = id; return nil })
+	err := p.core.Directory.Ashore(ctx, "reach a station", func(_ context.Context, id member.ID) error { station = id; return nil })
 	if ctx = op.Charge(ctx, time.Since(began)); err != nil {
 		return atlas.Offline(ctx)
 	}
@@ -113,48 +113,17 @@ func (p *Peer) offlineUnlessReached(ctx context.Context) context.Context {
 // askIdle asks the witnesses whether a command that wrote nothing has returned a root.
 func (p *Peer) askIdle(ctx context.Context, root chunk.Hash, needed bool) (directory.Idle, error) {
 	if !needed {
-		ctx, cancel := forIdleRoots(ctx)
+		ctx, cancel := peer.ForIdleRoots(ctx)
 		defer cancel()
-		return p.directory.AskIdle(ctx, root), nil
+		return p.core.Directory.AskIdle(ctx, root), nil
 	}
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, op.FirstContactTimeout)
 	}
-	idle, err := p.directory.AwaitIdle(ctx, root)
+	idle, err := p.core.Directory.AwaitIdle(ctx, root)
 	if errors.Is(err, ErrUnreachable) {
 		err = op.Unreachable("root %s may be that of an import which wrote nothing, so nothing was undone: %v; "+
 			"try again, or give --anyway if log lists it as the one to undo", root.Short(), err)
 	}
 	return idle, err
-}
-
-// idleRoot returns the head, for a command that wrote nothing. A station tells the others so at once, and a boat at its next call.
-func (p *Peer) idleRoot(ctx context.Context) (chunk.Hash, error) {
-	head, err := p.db.IdleRoot(ctx)
-	if err == nil && p.isStation() {
-		p.tellIdleRoots(ctx)
-	}
-	return head, err
-}
-
-// tellIdleRoots leaves to the next sync what it can't do soon.
-func (p *Peer) tellIdleRoots(ctx context.Context) {
-	ctx, cancel := forIdleRoots(ctx)
-	defer cancel()
-	p.db.TellIdleRoots(directory.MaxIdle, func(roots []chunk.Hash) error { return p.directory.TellIdle(ctx, roots) })
-}
-
-// tellIdleRootsMeanwhile tells them beside a call, which may hand over their commits and then fail.
-func (p *Peer) tellIdleRootsMeanwhile(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var wg sync.WaitGroup
-	wg.Go(func() { p.tellIdleRoots(ctx) })
-	return func() { cancel(); wg.Wait() }
-}
-
-const idleTimeout = 5 * time.Second
-
-// forIdleRoots bounds a call about such roots that a command can do without.
-func forIdleRoots(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, op.Share(ctx, idleTimeout))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/version"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -13,30 +14,30 @@ import (
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
-	holdings, stranded := p.db.Stranded(ctx)
-	head, err := p.db.Name(fetch.ForReading(ctx), holdings.Head)
+	holdings, stranded := p.core.DB.Stranded(ctx)
+	head, err := p.core.DB.Name(fetch.ForReading(ctx), holdings.Head)
 	if err != nil {
 		return Status{}, err
 	}
-	backlog, err := p.db.Backlog(ctx, holdings)
+	backlog, err := p.core.DB.Backlog(ctx, holdings)
 	if err != nil {
 		return Status{}, err
 	}
 	st := Status{
-		Peer: p.self.ID().String(), Role: p.self.Role().String(), Atlas: p.self.Atlas().String(), Version: ThisVersion(),
+		Peer: p.core.Self.ID().String(), Role: p.core.Self.Role().String(), Atlas: p.core.Self.Atlas().String(), Version: ThisVersion(),
 		Root: head.Hash.String(), Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
 		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried,
-		DiskBytes: p.store.Stats().Bytes, Online: p.online(), Syncing: p.syncer.progress.Load(),
-		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.lastSynced(), Stale: p.stale(""),
+		DiskBytes: p.core.Store.Stats().Bytes, Online: p.core.Online(), Syncing: p.core.Syncer.Progress.Load(),
+		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.core.LastSynced(), Stale: p.stale(""),
 	}
-	kept, err := p.db.Kept()
+	kept, err := p.core.DB.Kept()
 	if err != nil {
 		return st, err
 	}
 	for _, k := range kept {
 		st.Kept = append(st.Kept, Filter(k.Filter))
 	}
-	tags, err := p.db.Tags()
+	tags, err := p.core.DB.Tags()
 	if history.SkipUnreadable(err) != nil {
 		return st, err
 	} else if err != nil {
@@ -45,41 +46,39 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	for name, root := range tags {
 		st.Tags[name] = root.Hash.String()
 	}
-	st.Name, st.SharedTags = p.directory.Name(p.self.Member().Invite), map[string]string{}
-	for name, root := range p.directory.Tags() {
+	st.Name, st.SharedTags = p.core.Directory.Name(p.core.Self.Member().Invite), map[string]string{}
+	for name, root := range p.core.Directory.Tags() {
 		st.SharedTags[name] = root.String()
 	}
-	p.mu.Lock()
-	station := p.station
-	st.Serving = p.serving
-	p.mu.Unlock()
-	roster, versions := p.rosters.Roster(), p.knownVersions()
+	station := p.core.WorkingStation()
+	st.Serving = p.core.IsServing()
+	roster, versions := p.core.Rosters.Roster(), p.core.KnownVersions()
 	for _, e := range roster.Stations() {
-		up := e.ID == p.self.ID() || p.node.Connected(e.ID)
+		up := e.ID == p.core.Self.ID() || p.core.Node.Connected(e.ID)
 		if station != nil {
-			up = e.ID == p.self.ID() || !p.x.Health.Down(e.ID)
+			up = e.ID == p.core.Self.ID() || !p.core.Exchange.Health.Down(e.ID)
 		}
 		st.Stations = append(st.Stations, StationStatus{Peer: e.ID.String(), Addr: e.Addr, Site: e.Site, Witness: slices.Contains(roster.Witnesses(), e.ID), Up: up})
 		if v, met := versions[e.ID]; met {
 			st.Stations[len(st.Stations)-1].Version = &v
-			if err := st.Version.Check(v, p.isStation()); err != nil && st.Serving && (p.isStation() || !st.Online) {
+			if err := st.Version.Check(v, p.core.IsStation()); err != nil && st.Serving && (p.core.IsStation() || !st.Online) {
 				st.Waiting = append(st.Waiting, fmt.Sprintf("this peer cannot work with station %s: %v", e.ID, err))
 			}
 		}
 	}
 	for id, v := range versions {
-		if _, listed := roster.Station(id); !listed && id != p.self.ID() {
+		if _, listed := roster.Station(id); !listed && id != p.core.Self.ID() {
 			st.Boats[id.String()] = v
 		}
 	}
-	if lacks, _ := p.db.LostBase(holdings.Head); len(lacks) > 0 { // pending reports a note that can't be read
+	if lacks, _ := p.core.DB.LostBase(holdings.Head); len(lacks) > 0 { // pending reports a note that can't be read
 		st.BaseLost = true
 		st.Waiting = append(st.Waiting, "this peer's root holds commits that no station has, so nothing that builds on it can settle; sync says what to do")
 	}
 	if stranded {
 		st.Waiting = append(st.Waiting, atlas.ErrStranded.Error())
 	}
-	if st.Waiting = append(st.Waiting, p.troubles()...); station == nil {
+	if st.Waiting = append(st.Waiting, p.core.Troubles()...); station == nil {
 		return st, nil
 	}
 	shore := station.Status(ctx)
@@ -89,3 +88,9 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }
+
+// A Version is a build's name, and the versions of its folders and protocols. docs/versions.md says which work together.
+type Version = version.Info
+
+// ThisVersion returns the version of this build.
+func ThisVersion() Version { return version.Current() }

@@ -14,7 +14,7 @@ import (
 // Verify implements DB.
 func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
 	ctx = op.Begin(ctx)
-	named, release, err := p.db.ResolveToVerify(ctx, root)
+	named, release, err := p.core.DB.ResolveToVerify(ctx, root)
 	defer release()
 	if err != nil {
 		return VerifyResult{}, err
@@ -23,9 +23,9 @@ func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (Verify
 	if err != nil {
 		return VerifyResult{}, err
 	}
-	report, err := p.db.Verify(ctx, named.Version, checks...)
+	report, err := p.core.DB.Verify(ctx, named.Version, checks...)
 	if !errors.Is(err, exchange.ErrCheckStalled) { // which leaves no time to ask why
-		err = p.explain(ctx, err, named.Version)
+		err = p.core.Explain(ctx, err, named.Version)
 	}
 	return VerifyResult{
 		OK: err == nil && len(report.Problems) == 0, Root: named.Hash.String(),
@@ -41,22 +41,22 @@ func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions)
 		checks = append(checks, p.checkAshore(o.AllCopies))
 	}
 	if o.Since != "" {
-		since, err := p.db.Resolve(ctx, o.Since)
+		since, err := p.core.DB.Resolve(ctx, o.Since)
 		if err != nil {
 			return nil, err
 		}
 		if !since.Version.IsSettled() {
 			return nil, op.BadInput("root %s is pending; start from a settled one, as sync and merge return", since.Hash.Short())
 		}
-		checks = append(checks, p.db.CheckCommits(since.Hash))
+		checks = append(checks, p.core.DB.CheckCommits(since.Hash))
 	} else if o.Commits {
-		checks = append(checks, p.db.CheckCommits(p.db.Empty().Hash))
+		checks = append(checks, p.core.DB.CheckCommits(p.core.DB.Empty().Hash))
 	}
 	if len(checks) == 0 {
-		checks = append(checks, p.db.CheckTrees)
+		checks = append(checks, p.core.DB.CheckTrees)
 	}
 	if named.Version.IsSettled() && !o.Commits && o.Since == "" {
-		checks = append(checks, p.db.CheckOrigin(named))
+		checks = append(checks, p.core.DB.CheckOrigin(named))
 	}
 	return checks, nil
 }
@@ -64,11 +64,11 @@ func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions)
 // checkAshore returns the check that has the stations read a root.
 func (p *Peer) checkAshore(allCopies bool) atlas.Check {
 	return func(ctx context.Context, base history.Root, report *atlas.Report) error {
-		station, err := p.partner(ctx, link.Target{})
+		station, err := p.core.Partner(ctx, link.Target{})
 		if err != nil {
 			return err
 		}
-		found, err := p.x.Verify(ctx, station.ID, exchange.VerifyRequest{Root: base, AllCopies: allCopies, Timeout: op.Timeout(ctx)})
+		found, err := p.core.Exchange.Verify(ctx, station.ID, exchange.VerifyRequest{Root: base, AllCopies: allCopies, Timeout: op.Timeout(ctx)})
 		report.Include(found)
 		return err
 	}

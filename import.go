@@ -1,0 +1,55 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+)
+
+// Import implements DB. The only station of an atlas also settles the records,
+// so that they are indexed; on any other peer they wait for a sync.
+func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return ImportResult{}, err
+	}
+	w, err := p.core.DB.Import(askIf(ctx, o.Ask), records, atlas.ImportOptions{Message: o.Message, Replace: o.Replace, DryRun: o.DryRun, NamedAfter: o.NamedAfter, Corrects: o.Corrects})
+	if err != nil {
+		return ImportResult{}, err
+	}
+	result := ImportResult{Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved}
+	if w.Unchecked == 0 {
+		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
+	}
+	if o.DryRun {
+		head, err := p.core.DB.Resolve(ctx, "")
+		result.Root = head.Hash.String()
+		return result, err
+	} else if w.Root.IsZero() {
+		head, err := p.core.IdleRoot(ctx)
+		result.Root = head.String()
+		return result, err
+	}
+	if !p.core.IsOnlyStation() {
+		p.core.NoteWrite()
+		return result, nil
+	}
+	synced, err := p.Sync(ctx, SyncOptions{})
+	if errors.Is(err, op.ErrUnreachable) { // to pass that on would say that nothing was imported
+		p.core.Log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
+		p.core.NoteWrite()
+		return result, nil
+	} else if err != nil {
+		return result, fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", result.Root, err)
+	}
+	// Without the note, revert would not know the settled root for the import's.
+	if p.core.DB.NoteSettledImport(synced.Root, w.Root) != nil {
+		return result, nil
+	}
+	result.Root = synced.Root
+	return result, nil
+}

@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/base/op"
+)
+
+const (
+	// attendInterval is how often a boat with no link tries for one.
+	attendInterval = 2 * time.Second
+	attendTimeout  = 6 * time.Second
+
+	// An automatic sync waits for a lull in writing, but not for ever.
+	writeLull    = time.Second
+	maxWriteWait = 30 * time.Second
+	// Without writes, a boat moves its head this often, and at sea looks for other boats.
+	RefreshInterval = 30 * time.Second
+	atSeaInterval   = 5 * time.Second
+)
+
+// attend keeps a boat connected to a station whenever it has a link. Calls then
+// start without a handshake, and the shore can ask the boat for a last copy.
+func (p *Peer) attend() {
+	for {
+		ctx, cancel := context.WithTimeout(p.Ctx, attendTimeout)
+		station, err := p.Exchange.Nearest(ctx)
+		cancel()
+		if p.adrift.Store(err != nil); err == nil {
+			p.NoteWrite() // a link has appeared
+			_ = p.Node.Attend(p.Ctx, station)
+		}
+		if op.Sleep(p.Ctx, attendInterval/2+rand.N(attendInterval/2)) != nil {
+			return
+		}
+	}
+}
+
+// autoSync syncs after writes, when a link appears, and now and then.
+func (p *Peer) autoSync() {
+	for pause := writeLull; p.awaitWrites(pause); {
+		pause = RefreshInterval/2 + rand.N(RefreshInterval/2) // boats that started together fall out of step
+		if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
+			continue // its head follows the shore's by itself
+		}
+		_, err := p.RunSync(p.Ctx, SyncOptions{}, true)
+		if err == nil || p.Ctx.Err() != nil {
+			continue
+		}
+		pause = atSeaInterval
+		if !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, context.Canceled) {
+			p.Log.Warn("automatic sync failed", "error", err)
+		}
+	}
+}
+
+// swapAtSea swaps commits with the boats nearby for as long as no station is in reach.
+func (p *Peer) swapAtSea() {
+	for op.Sleep(p.Ctx, atSeaInterval) == nil {
+		if p.Online() {
+			continue
+		}
+		for _, boat := range p.Exchange.Neighbours(p.Ctx) {
+			if _, err := p.Boat.Swap(p.Ctx, boat); err != nil && p.Ctx.Err() == nil {
+				p.Log.Debug("no swap with a boat nearby", "error", err)
+			}
+		}
+	}
+}
+
+// awaitWrites waits at most d for a write, and then for a lull. It reports false once the peer is closing.
+func (p *Peer) awaitWrites(d time.Duration) bool {
+	var first time.Time
+	for {
+		select {
+		case <-p.Ctx.Done():
+			return false
+		case <-time.After(d):
+			return true
+		case <-p.wrote:
+		}
+		if d = writeLull; first.IsZero() {
+			first = time.Now()
+		} else if time.Since(first) > maxWriteWait && !p.Exchange.Alone() {
+			return true
+		}
+	}
+}
+
+func (p *Peer) NoteWrite() {
+	select {
+	case p.wrote <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,134 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+)
+
+// Init creates an atlas in dir, with this peer as its first station and the
+// holder of its key. One key in 2^segmentBits starts a segment, for the life of
+// the atlas.
+func Init(dir string, segmentBits int, o Options) (*Peer, error) {
+	self, err := createAlone(dir, segmentBits)
+	if err != nil {
+		return nil, err
+	}
+	p, err := open(dir, self, o)
+	if err == nil {
+		p.marker.Level(p.Store)
+		p.marker.Found(self.ID())
+	}
+	return p, err
+}
+
+// createAlone saves a new atlas's key and first identity in an unused folder. Its lock keeps two commands from replacing each other's.
+func createAlone(dir string, segmentBits int) (*member.Identity, error) {
+	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "store", "scratch") }
+	if err := unused(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, "identity.lock")
+	for info, err := os.Lstat(path); err == nil && (info.Size() > 0 || !info.Mode().IsRegular()); info, err = os.Lstat(path) {
+		path += "~" // that file is someone else's, and to lock it would empty it
+	}
+	lock, err := vfs.Default.Lock(path)
+	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
+		return nil, err
+	} else if err != nil {
+		return nil, op.BadInput("another command is setting up %s, and nothing was changed: use another folder", dir)
+	}
+	defer os.Remove(path) // one that is left over stops nobody
+	defer lock.Close()
+	if err := unused(); err != nil {
+		return nil, err
+	}
+	return member.Create(dir, segmentBits)
+}
+
+// Join sets up dir as a new member, through the station at addr. It copies no records.
+// If it fails or is cut short, repeat it in the same folder, as the token may already be that folder's.
+func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error) {
+	self, err := member.Redeem(token)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := member.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+		return nil, op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	}
+	// A join that was cut short has left a store, with which this one goes on.
+	if _, err := os.Stat(filepath.Join(dir, "store", "LOCK")); err != nil {
+		if err := checkUnused(dir, "store", "scratch"); err != nil {
+			return nil, err
+		}
+	}
+	self, resumed := self.Resume(dir)
+	undo := Undoer(dir)
+	p, err := open(dir, self, o)
+	if err != nil {
+		return nil, err
+	}
+	if err = self.BeginJoining(dir); err == nil {
+		err = p.Boat.Join(ctx, addr)
+	}
+	if err == nil {
+		p.marker.Level(p.Store)
+		p.noteVersions()
+		p.refreshDirectory(ctx, false)()
+		p.noteSynced(time.Now())
+		err = p.Store.Sync()
+	}
+	if err == nil {
+		err = self.Save(dir) // last: a folder with an identity is complete
+	}
+	// Once a station has been reached, the token may be this key's.
+	if err == nil || !resumed && (len(p.Node.Versions()) == 0 || errors.Is(err, op.ErrBadInput) || errors.Is(err, link.ErrDenied)) {
+		member.EndJoining(dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close(), undo())
+	}
+	return p, nil
+}
+
+// checkUnused refuses a folder in which a new peer would take over someone else's files.
+func checkUnused(dir string, names ...string) error {
+	if _, err := os.Lstat(filepath.Join(dir, "identity")); err == nil {
+		return op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	}
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return op.BadInput("%s already has %q, and nothing was changed: use another folder or, if this one was a peer's, restore its identity file from a backup", dir, name)
+		}
+	}
+	return nil
+}
+
+// Undoer returns a function that removes from dir those of a peer's files that aren't there now.
+func Undoer(dir string) func() error {
+	absent := func(path string) bool { _, err := os.Lstat(path); return errors.Is(err, fs.ErrNotExist) }
+	isNew := absent(dir)
+	made := slices.DeleteFunc([]string{"identity", "roster", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
+	return func() (err error) {
+		for _, name := range made {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		if isNew {
+			_ = os.Remove(dir) // unless someone has put a file there meanwhile
+		}
+		return err
+	}
+}

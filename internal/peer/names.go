@@ -1,0 +1,144 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station"
+)
+
+func (p *Peer) Members(ctx context.Context) ([]directory.Call, error) {
+	missing := Unseen(atlas.ErrPartial, "only the members known aboard are listed, as they were when last heard of")
+	if ctx = p.OfflineIfAtSea(ctx, ""); !atlas.IsOffline(ctx) {
+		calls, err := p.Directory.Members(ctx)
+		if !errors.Is(err, op.ErrUnreachable) {
+			return calls, err
+		}
+		missing = PartialError("Too few witnesses answer, so only the members that this peer has heard of are listed.")
+	}
+	calls, err := p.Directory.Known()
+	return calls, cmp.Or(err, missing)
+}
+
+// Name names a member, given by its id, its name so far, or its token.
+func (p *Peer) Name(ctx context.Context, who, name string) error {
+	ctx = op.Begin(ctx)
+	invite, err := p.inviteOf(ctx, who)
+	if err != nil {
+		return err
+	}
+	// The atlas key may have given names from another folder, and an entry that doesn't know of its predecessor loses to it.
+	if !p.Directory.CaughtUp() {
+		_ = p.Directory.Refresh(ctx, asideLimit(ctx, ProbeTimeout))
+	}
+	entry, err := p.Directory.SetName(invite, name)
+	if err == nil {
+		p.Directory.Publish(ctx, entry)
+	}
+	return err
+}
+
+// inviteOf returns the invite key of a member that is given by its token, name or id.
+func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
+	if invited, err := member.Redeem(who); err == nil {
+		return invited.Member().Invite, nil
+	}
+	if id, err := member.ParseID(who); err == nil {
+		isIt := func(c directory.Call) bool { return c.Member.ID.String() == id.String() }
+		calls, err := p.Directory.Known()
+		if !slices.ContainsFunc(calls, isIt) {
+			calls, err = p.Members(ctx)
+		}
+		if i := slices.IndexFunc(calls, isIt); i >= 0 {
+			return calls[i].Member.Invite, nil
+		} else if err != nil {
+			return id, op.Unreachable("could not ask the stations who %s is; try again when they are in reach", who)
+		}
+	} else if err := p.awaitNames(ctx); err != nil {
+		return member.ID{}, fmt.Errorf("nothing is changed, as the name %q may have changed hands; give the member's id or token: %w", who, err)
+	} else if _, found := p.Directory.Find(who); !found && !p.Self.HoldsAtlasKey() {
+		if err := p.Directory.SeekMember(ctx, who); err != nil {
+			return member.ID{}, err
+		}
+	}
+	if p.Directory.Ambiguous(who) {
+		return member.ID{}, op.BadInput("several members have the name %q; give an id, which members lists, or a token", who)
+	} else if invite, found := p.Directory.Find(who); found {
+		return invite, nil
+	}
+	return member.ID{}, op.BadInput("no member has the name or id %q; members lists them", who)
+}
+
+// awaitNames holds up a folder with the atlas key until it has heard the witnesses. It may have
+// lost names with its disk, or the key may have given them anew from another folder.
+func (p *Peer) awaitNames(ctx context.Context) error {
+	switch {
+	case !p.Self.HoldsAtlasKey() || p.IsOnlyStation():
+		return nil
+	case !p.IsStation():
+		return p.Directory.HearNames(ctx)
+	}
+	return p.WithStation(func(s *station.Station) error {
+		return s.Witnessing(ctx, func() error {
+			if err := s.AwaitIntact(ctx); err != nil {
+				return err
+			}
+			return p.Directory.HearNames(ctx)
+		})
+	})
+}
+
+// directoryInterval is how often an automatic sync also asks for new names and shared tags.
+const directoryInterval = 5 * time.Minute
+
+// refreshDirectory fetches names, shared tags and the lists of members and stations beside a call at a station, to have them at sea. After a call that
+// succeeded, finish also finds out whose the head's new writers are. That takes two round trips, so it is
+// done only if members have names, and a serving peer doesn't wait for it.
+func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
+	done := make(chan struct{})
+	last := p.Syncer.refreshed.Load()
+	due := p.WorkingStation() == nil && (!automatic || last == nil || time.Since(*last) > directoryInterval)
+	p.Background.Go(func() {
+		defer close(done)
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		beside := func(refresh func(context.Context) error) {
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, op.FirstContactTimeout)
+				defer cancel()
+				_ = refresh(ctx) // the next call tries again
+			})
+		}
+		if due && !p.IsStation() {
+			beside(p.Exchange.RefreshHolders)
+		}
+		if due && p.Self.Role() == member.Boat {
+			beside(p.Exchange.RefreshStationLists)
+		}
+		if due && p.Directory.Refresh(ctx, op.FirstContactTimeout) == nil {
+			p.Syncer.refreshed.Store(new(time.Now()))
+		}
+	})
+	return func() {
+		select {
+		case <-done:
+		case <-time.After(ProbeTimeout): // it may have gone to a station that has since failed
+		}
+		switch {
+		case p.IsStation() || !p.Directory.HasNames():
+		case p.IsServing():
+			p.Background.Go(func() { atlas.NewAuthors(p.DB).Learn(p.Ctx) })
+		default:
+			atlas.NewAuthors(p.DB).Learn(ctx)
+		}
+	}
+}

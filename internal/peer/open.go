@@ -1,0 +1,137 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/boat"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+)
+
+// sortBytes is the memory for sorting edits; the rest spills to the scratch folder.
+const sortBytes = 160 << 20
+
+// Open opens a folder that Init or Join set up. If another process has it open, the error matches chunk.ErrLocked.
+func Open(dir string, o Options) (*Peer, error) {
+	self, err := member.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return open(dir, self, o)
+}
+
+func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	self = self.In(dir)
+	p := &Peer{options: o, Log: o.Log, Self: self, wrote: make(chan struct{}, 1)}
+	p.Store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.Disk, Small: !p.IsStation(), Log: o.Log, Volatile: atlas.VolatileDir()})
+	if err != nil {
+		return nil, err
+	}
+	p.Ctx, p.stop = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, p.Close())
+		}
+	}()
+	var changes uint64
+	if p.IsStation() {
+		if changes, err = p.marker.CountChanges(p.Store); err != nil {
+			return nil, err
+		}
+	}
+	if err := p.upgrade(dir); err != nil {
+		return nil, err
+	}
+	if p.Rosters, err = member.OpenRosterStore(dir, self.Atlas()); err != nil {
+		return nil, err
+	}
+	if !p.IsStation() {
+		p.Rosters.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
+	} else {
+		if err := p.marker.Open(dir, self.ID(), p.Store, changes, p.Rosters); err != nil {
+			return nil, err
+		}
+		if err := station.ExpectOthers(p.Store, p.Rosters, self); err != nil {
+			return nil, err
+		}
+	}
+	if roster := p.Rosters.Roster(); self.HoldsAtlasKey() && p.IsStation() && len(roster.Stations())+len(roster.Former()) == 0 {
+		if err := p.Enlist("", ""); err != nil {
+			return nil, err
+		}
+	}
+	p.Node = link.New(self, p.Rosters, o.Log)
+	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
+	if p.Directory = directory.New(p.Exchange); p.IsStation() {
+		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })
+	}
+	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
+	space.Generous = p.IsStation() // a boat holds its sorted edits until it next calls
+	cfg := atlas.Config{
+		Store: p.Store, Space: space, Bits: self.SegmentBits(),
+		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
+		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
+		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+	}
+	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
+	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
+		return nil, err
+	}
+	if self.Role() >= member.Boat {
+		cfg.Signer = Signer{self}
+	}
+	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
+		return nil, err
+	}
+	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange}
+	if !p.IsStation() {
+		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
+			return p.Exchange.CheckHolder(caller)
+		})
+	}
+	p.Exchange.Serve(p.DB)
+	p.Boat.Serve()
+	return p, p.Boat.Recall()
+}
+
+// A Signer signs commits as a member.
+type Signer struct{ *member.Identity }
+
+func (s Signer) PublicKey() [32]byte { return s.ID() }
+
+// Close stops the peer and releases its folder. Calls that are under way should
+// have returned; everything that was acknowledged is on disk already.
+func (p *Peer) Close() (err error) {
+	p.closing.Do(func() {
+		p.trimCache()
+		p.stop()
+		if s := p.WorkingStation(); s != nil {
+			s.Close()
+		}
+		if p.Node != nil {
+			err = p.Node.Close()
+		}
+		p.Background.Wait()
+		if p.DB != nil {
+			err = errors.Join(err, p.DB.Close())
+		}
+		if p.WorkingStation() == nil && p.Store.Stats().MetaLost > 0 {
+			p.marker.Erase() // the next start may not find the loss again
+		}
+		err = errors.Join(err, p.Store.Close())
+	})
+	return err
+}

@@ -1,0 +1,154 @@
+// Package peer is the inside of a tidewater.Peer. It opens a folder, wires the layers together, and runs the work that
+// goes on between calls: syncing, collecting, scrubbing and claiming tags.
+//
+// The root package holds the public types, and each call that only puts the layers' answers in those terms.
+package peer
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/boat"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
+)
+
+// Options are the settings of a peer that can change from one start to the next.
+type Options struct {
+	Log      *slog.Logger // nil for none
+	Limits   Limits       // zero means Defaults while the peer serves, and otherwise what it last served with
+	Defaults Limits
+	Disk     vfs.FS // of the store; nil but in tests
+}
+
+// The root package sets these, so that test/harness can reach what the public API hides.
+var (
+	// Of returns the inside of a *tidewater.Peer.
+	Of func(public any) *Peer
+	// SetDisk has a *tidewater.Options put the store on another file system.
+	SetDisk func(options any, disk vfs.FS)
+)
+
+// A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
+type Peer struct {
+	options    Options
+	Log        *slog.Logger
+	Self       *member.Identity
+	Rosters    *member.RosterStore
+	Store      *chunk.Store
+	Node       *link.Node
+	Exchange   *exchange.Exchange
+	DB         *atlas.DB
+	Boat       boat.Boat
+	Directory  *directory.Directory
+	marker     station.RestartMarker // of a station
+	catchingUp op.Lock
+	Level      atomic.Pointer[member.Roster] // under which a station at rest last found its head fit to use
+
+	Ctx        context.Context // ends with Close
+	stop       context.CancelFunc
+	Background sync.WaitGroup
+	closing    sync.Once
+	wrote      chan struct{} // there may be something to sync
+	Syncer     Syncer
+	Upkeep     Upkeep
+	adrift     atomic.Bool // a serving boat's last try for a station failed
+
+	shownMu sync.Mutex // held to change the note of the conflicts that were listed
+
+	mu      sync.Mutex
+	station *station.Station // while this peer works as one
+	serving bool
+}
+
+func (p *Peer) IsStation() bool { return p.Self.Role() == member.Station }
+
+// IsOnlyStation reports whether this peer settles by itself.
+func (p *Peer) IsOnlyStation() bool { return p.Rosters.IsOnly(p.Self.ID()) }
+
+// startStation has this peer work as a station from now on.
+func (p *Peer) startStation() (err error) {
+	p.Upkeep.idle.Lock()
+	defer p.Upkeep.idle.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.station == nil && p.Ctx.Err() == nil {
+		p.station, err = station.Start(p.Exchange, p.DB, p.Directory, &p.marker)
+	}
+	return cmp.Or(err, p.Ctx.Err())
+}
+
+// AwaitHead holds up whatever uses the head of a station that may have an old or empty disk, until it has caught up.
+func (p *Peer) AwaitHead(ctx context.Context) error {
+	if !p.IsStation() {
+		return nil
+	}
+	if s := p.WorkingStation(); s != nil {
+		return s.AwaitHead(ctx)
+	}
+	if p.IsOnlyStation() || p.Level.Load() == p.Rosters.Roster() {
+		return nil
+	}
+	ctx, err := p.catchingUp.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer p.catchingUp.Unlock()
+	if err = p.WithStation(func(s *station.Station) error { return s.AwaitHead(ctx) }); err == nil {
+		p.Level.Store(p.Rosters.Roster())
+	}
+	return err
+}
+
+// WorkingStation returns nil unless this peer is working as a station.
+func (p *Peer) WorkingStation() *station.Station {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.station
+}
+
+func (p *Peer) IsServing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.serving
+}
+
+// Note saves something that does no harm if a crash loses it.
+func (p *Peer) Note(key string, value any) {
+	var b chunk.Batch
+	b.Set(key, history.Marshal(value))
+	if err := p.Store.Apply(&b); err != nil {
+		p.Log.Debug("a note was not saved", "key", key, "error", err)
+	}
+}
+
+// WithStation runs f on the station that this peer works as, or else on one that is opened for it.
+func (p *Peer) WithStation(f func(*station.Station) error) error {
+	p.Upkeep.idle.Lock()
+	if s := p.WorkingStation(); s != nil {
+		p.Upkeep.idle.Unlock()
+		return f(s)
+	}
+	defer p.Upkeep.idle.Unlock()
+	s, err := station.Open(p.Exchange, p.DB, p.Directory, &p.marker)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return f(s)
+}
+
+// OutputBytes is how much of an answer is written at once.
+const OutputBytes = 256 << 10

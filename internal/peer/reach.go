@@ -1,0 +1,111 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/net/member"
+)
+
+// ProbeTimeout is how long a read without a timeout waits for a station's first sign of life before it answers from what is aboard.
+const ProbeTimeout = 2 * time.Second
+
+// MaxAside is what an operation with a timeout may spend, on top of that, on a question that it can do without.
+const MaxAside = 800 * time.Millisecond
+
+// asideLimit returns how long such a question may take: d, if the operation has no timeout.
+func asideLimit(ctx context.Context, d time.Duration) time.Duration {
+	if op.Timeout(ctx) > 0 {
+		return op.AtMost(ctx, MaxAside)
+	}
+	return d
+}
+
+// OfflineIfAtSea returns an atlas.Offline context if this is a boat or reader, and no station answers.
+// A caller who names a root and a timeout wants exactly that root or a failure, as from a query.
+func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context {
+	timeout := op.Timeout(ctx)
+	switch {
+	case p.IsStation() || root != "" && timeout > 0:
+		return ctx
+	case timeout == 0 && p.adrift.Load() && !p.Online():
+		return atlas.Offline(ctx)
+	}
+	began := time.Now()
+	station, err := p.probe(ctx)
+	if ctx = op.Charge(ctx, time.Since(began)); err != nil { // a sign of life is no progress
+		return atlas.Offline(ctx)
+	}
+	return directory.Reached(ctx, station)
+}
+
+// probe returns a station that answers. Without a timeout it soon gives up on silence, but not on a link that is only slow.
+func (p *Peer) probe(ctx context.Context) (member.ID, error) {
+	if timeout := op.Timeout(ctx); timeout > 0 {
+		return p.Directory.Reach(ctx, timeout)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	defer time.AfterFunc(ProbeTimeout, func() {
+		if !p.Node.ShoreHeardSince(began) {
+			cancel()
+		}
+	}).Stop()
+	return p.Directory.Reach(ctx, op.FirstContactTimeout)
+}
+
+func (p *Peer) ExplainIfOffline(ctx context.Context, err error) error {
+	if atlas.IsOffline(ctx) {
+		return p.Explain(ctx, err)
+	}
+	return err
+}
+
+// A PartialError is an ErrPartial that says what is missing.
+type PartialError string
+
+func (what PartialError) Error() string { return string(what) }
+
+func (PartialError) Unwrap() []error { return []error{atlas.ErrPartial, op.ErrUnreachable} }
+
+// Unseen gives the ErrPartial of a read at sea its words, and returns any other error as it is.
+func Unseen(err error, what string) error {
+	if errors.Is(err, atlas.ErrPartial) {
+		return PartialError("No station is in reach, so " + what + ".")
+	}
+	return err
+}
+
+// Explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
+func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Version) error {
+	switch {
+	case errors.Is(err, atlas.ErrPartial):
+	case err != nil && p.Online() && !atlas.IsOffline(ctx):
+		if op.Timeout(ctx) > 0 { // which the read has spent
+			var cancel context.CancelFunc
+			ctx, cancel = op.Limit(ctx, MaxAside)
+			defer cancel()
+		}
+		return p.DB.Explain(ctx, err, versions...)
+	case errors.Is(err, op.ErrUnreachable) && !p.IsStation():
+		p.Log.Debug("a read failed at sea", "error", err)
+		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
+	}
+	return err
+}
+
+// Online reports whether this peer is in touch with a station.
+func (p *Peer) Online() bool {
+	for _, s := range p.Rosters.Roster().Stations() {
+		if s.ID == p.Self.ID() && p.IsOnlyStation() || s.ID != p.Self.ID() && p.Node.Connected(s.ID) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,123 @@
+package peer
+
+import (
+	"errors"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
+)
+
+// ServeOptions has the fields of tidewater.ServeOptions, which explains them.
+type ServeOptions struct {
+	Advertise, Site string
+	ManualSync      bool
+}
+
+// Serve answers other members on l, and starts the peer's background work: a
+// station's custody, a boat's link to the shore, and syncing unless that is
+// manual. It returns once the peer is ready. Close stops it.
+func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
+	p.mu.Lock()
+	again := p.serving
+	p.serving = true
+	p.mu.Unlock()
+	if again {
+		return errors.New("this peer is serving already")
+	}
+	p.Background.Go(func() {
+		if err := p.Node.Serve(l); err != nil {
+			p.Log.Error("stopped answering other peers", "error", err)
+		}
+	})
+	if p.IsStation() {
+		var later <-chan string
+		if o.Advertise == "" {
+			o.Advertise, later = p.ownAddr(l.Addr())
+		}
+		if err := p.Enlist(o.Advertise, o.Site); err != nil {
+			return err
+		}
+		if err := p.startStation(); err != nil {
+			return err
+		}
+		p.Background.Go(func() { p.stayListed(o, later) })
+		p.Background.Go(func() { p.Directory.Follow(p.Ctx) })
+	} else {
+		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
+			if err := p.Node.Announce(p.Ctx, tcp.Port); err != nil {
+				p.Log.Warn("other boats won't find this one by themselves", "error", err)
+			}
+		}
+		p.Background.Go(p.attend)
+	}
+	p.Background.Go(p.keepUp)
+	if !o.ManualSync {
+		p.Syncer.Periodic.Store(true)
+		p.Background.Go(p.autoSync)
+	}
+	if !o.ManualSync && p.Self.Role() == member.Boat {
+		p.Background.Go(p.swapAtSea)
+	}
+	return nil
+}
+
+// ownAddr returns the address to list a station at that was given none. On a machine that has none yet, as
+// at boot, that is the one which it is listed at already, or else loopback. later then gives the first that comes.
+func (p *Peer) ownAddr(listening net.Addr) (addr string, later <-chan string) {
+	tcp, ok := listening.(*net.TCPAddr)
+	if !ok || !tcp.IP.IsUnspecified() {
+		return listening.String(), nil
+	}
+	port := strconv.Itoa(tcp.Port)
+	if host := reachableHost(); host != "" {
+		return net.JoinHostPort(host, port), nil
+	}
+	found := make(chan string, 1)
+	p.Background.Go(func() {
+		for op.Sleep(p.Ctx, time.Second) == nil {
+			if host := reachableHost(); host != "" {
+				found <- net.JoinHostPort(host, port)
+				return
+			}
+		}
+	})
+	if listed, _ := p.Rosters.Roster().Station(p.Self.ID()); strings.HasSuffix(listed.Addr, ":"+port) {
+		return listed.Addr, found
+	}
+	return net.JoinHostPort("127.0.0.1", port), found
+}
+
+var InterfaceAddrs = net.InterfaceAddrs // tests replace it
+
+// reachableHost returns an address of this machine that others may be able to dial, or "".
+func reachableHost() string {
+	addrs, _ := InterfaceAddrs()
+	for _, a := range addrs {
+		if ip, ok := a.(*net.IPNet); ok && ip.IP.IsGlobalUnicast() && ip.IP.To4() != nil {
+			return ip.IP.String()
+		}
+	}
+	return ""
+}
+
+// stayListed renews this station's entry if a merge brings back an older one that it had forgotten, or it gets an address.
+func (p *Peer) stayListed(o ServeOptions, addr <-chan string) {
+	for {
+		changed := p.Rosters.Changed()
+		if err := p.Enlist(o.Advertise, o.Site); err != nil {
+			p.Log.Warn("can't list this station on the roster", "error", err)
+		}
+		select {
+		case <-changed:
+		case o.Advertise = <-addr:
+		case <-time.After(24 * time.Hour):
+			p.Rosters.RenewSpare()
+		case <-p.Ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// The head can move between listing a conflict and resolving it. So a peer
+// notes which values it has listed to each user, and a resolution that names no root replaces no others.
+
+const (
+	shownKey = "shown-conflicts"
+	// longListKey has the root of the last list that filled the note. The rest of that list is read there again.
+	longListKey = "shown-root"
+	// MaxShown bounds the note. Of a longer list it has the start.
+	MaxShown = 4096
+	// usersKey lists the named users who have such notes, the one who last listed conflicts first.
+	usersKey = "shown-users"
+	MaxUsers = 32
+	// earlierUsers stands for all who have dropped off that list.
+	earlierUsers = "earlier users"
+	// forgottenKey is set once a conflict has been listed that no note may tell of any more.
+	forgottenKey = "shown-forgotten"
+)
+
+// noteOf returns the key of one user's note.
+func noteOf(key, user string) string {
+	if user == "" {
+		return key
+	}
+	return key + "/" + user
+}
+
+// noteUser puts a user first in their list, and drops the last if there are too many. It reports whether that changes anything.
+func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
+	users, _, _ := history.ReadMeta[[]string](p.Store, usersKey)
+	if user == "" || slices.Index(users, user) == 0 {
+		return false
+	}
+	users = slices.Insert(slices.DeleteFunc(users, func(u string) bool { return u == user }), 0, user)
+	if last := len(users) - 1; last >= MaxUsers {
+		p.dropUser(b, users[last])
+		users = users[:last]
+	}
+	b.Set(usersKey, history.Marshal(users))
+	return true
+}
+
+// dropUser adds a user's notes to those of the earlier users, which have the values that all of them were shown.
+func (p *Peer) dropUser(b *chunk.Batch, user string) {
+	theirs, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
+	earlier, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, earlierUsers))
+	all := slices.DeleteFunc(theirs, func(c ShownConflict) bool { return len(c.Values) == 0 })
+	_, forgets, _ := p.Store.Meta(noteOf(longListKey, user))
+	at := map[uint64]int{}
+	for i, c := range all {
+		at[c.Field] = i
+	}
+	for _, c := range earlier {
+		if i, both := at[c.Field]; both {
+			all[i].Values = slices.DeleteFunc(c.Values, func(v uint64) bool { return !slices.Contains(all[i].Values, v) })
+		} else if len(all) < MaxShown {
+			all = append(all, c)
+		} else {
+			forgets = true
+		}
+	}
+	if forgets {
+		b.Set(forgottenKey, history.Marshal(true))
+	}
+	b.Set(noteOf(shownKey, earlierUsers), history.Marshal(all))
+	b.Delete(noteOf(shownKey, user))
+	b.Delete(noteOf(longListKey, user))
+}
+
+// A ShownConflict is the hashes of a record's field and of its values. Without values, the conflict has been resolved.
+type ShownConflict struct {
+	Field  uint64
+	Values []uint64
+}
+
+type ShownConflicts []ShownConflict
+
+func ShownKeyOf(id, field string) uint64 { return xxh3.HashStringSeed(field, xxh3.HashString(id)) }
+
+// ShownValueOf tells apart the edits that have met a delete, though each is listed as false: to choose the delete would take them all.
+func ShownValueOf(field string, v record.Value) uint64 {
+	if field == record.DeletedField {
+		return xxh3.Hash(binary.BigEndian.AppendUint64(v.Dot.Writer[:], v.Dot.Seq))
+	}
+	return xxh3.Hash(v.JSON)
+}
+
+// Add takes the values of one conflict after another.
+func (s *ShownConflicts) Add(id, field string, v record.Value) {
+	if key := ShownKeyOf(id, field); len(*s) == 0 || (*s)[len(*s)-1].Field != key {
+		if len(*s) == MaxShown {
+			return
+		}
+		*s = append(*s, ShownConflict{Field: key})
+	}
+	last := &(*s)[len(*s)-1]
+	last.Values = append(last.Values, ShownValueOf(field, v))
+}
+
+// NoteShown puts the conflicts of a root at the start of a user's note. If the list was shared, those that are
+// there keep their values. A full disk is no reason to fail a read, so it reports nothing.
+func (p *Peer) NoteShown(user string, latest ShownConflicts, root chunk.Hash, shared bool) {
+	if len(latest) == 0 {
+		return
+	}
+	p.shownMu.Lock()
+	defer p.shownMu.Unlock()
+	earlier, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
+	kept := map[uint64][]uint64{}
+	if shared {
+		for _, c := range earlier {
+			kept[c.Field] = c.Values
+		}
+	}
+	var all ShownConflicts
+	taken, forgets := map[uint64]bool{}, false
+	for _, c := range slices.Concat(latest, earlier) {
+		if values, ok := kept[c.Field]; ok {
+			c.Values = values
+		}
+		if wanted := !taken[c.Field] && len(c.Values) > 0; wanted && len(all) == MaxShown {
+			forgets = true
+		} else if wanted {
+			all = append(all, ShownConflict{c.Field, slices.Compact(slices.Sorted(slices.Values(c.Values)))})
+		}
+		taken[c.Field] = true
+	}
+	var b chunk.Batch
+	moved := p.noteUser(&b, user)
+	last, some, _ := history.ReadMeta[chunk.Hash](p.Store, noteOf(longListKey, user))
+	// Of two long lists, only one's root is kept.
+	if forgets = forgets || len(latest) == MaxShown && some && last != root; forgets {
+		b.Set(forgottenKey, history.Marshal(true))
+	}
+	if len(latest) == MaxShown && !(shared && some) {
+		b.Set(noteOf(longListKey, user), history.Marshal(root))
+	} else if !moved && !forgets && bytes.Equal(history.Marshal(all), history.Marshal(earlier)) {
+		return
+	}
+	b.Set(noteOf(shownKey, user), history.Marshal(all))
+	_ = p.Store.Apply(&b)
+}
+
+// LastShown returns the values that were listed of a conflict to the user who asks. One who has not listed
+// it may have read any other's list, and so has seen only the values that all those had. They are none if that can't be told.
+func (p *Peer) LastShown(ctx context.Context, id, field string) (values []uint64, listed bool) {
+	if values, listed = p.lastShownTo(ctx, op.User(ctx), id, field); listed {
+		return values, true
+	} else if _, forgotten, _ := p.Store.Meta(forgottenKey); forgotten {
+		return nil, true
+	}
+	users, _, _ := history.ReadMeta[[]string](p.Store, usersKey)
+	for _, user := range append(users, "", earlierUsers) {
+		if theirs, ok := p.lastShownTo(ctx, user, id, field); ok && listed {
+			values = slices.DeleteFunc(values, func(v uint64) bool { return !slices.Contains(theirs, v) })
+		} else if ok {
+			values, listed = theirs, true
+		}
+	}
+	return values, listed
+}
+
+// lastShownTo returns the values that were listed of a conflict to one user, if it was. They are none if that can't be told any more.
+func (p *Peer) lastShownTo(ctx context.Context, user, id, field string) (values []uint64, listed bool) {
+	all, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
+	key := ShownKeyOf(id, field)
+	if i := slices.IndexFunc(all, func(c ShownConflict) bool { return c.Field == key }); i >= 0 {
+		return all[i].Values, true
+	}
+	root, some, _ := history.ReadMeta[chunk.Hash](p.Store, noteOf(longListKey, user))
+	if !some {
+		return nil, false
+	}
+	named, release, err := p.DB.ResolveToRead(ctx, root.String())
+	defer release()
+	if err == nil {
+		err = p.DB.EachConflict(ctx, named.Version, id, func(name string, v record.Value) error {
+			if name == field {
+				values = append(values, ShownValueOf(field, v))
+			}
+			return nil
+		})
+	}
+	return values, err != nil || values != nil
+}

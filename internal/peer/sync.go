@@ -1,0 +1,328 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/boat"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
+)
+
+// SyncOptions has the fields of tidewater.SyncOptions, which explains them.
+type SyncOptions struct {
+	Peer              string
+	Filter            *index.Filter
+	NoWait, Recompute bool
+}
+
+// SyncResult has the fields of tidewater.SyncResult, which explains them.
+type SyncResult struct {
+	Root          string
+	Settled       bool
+	Fresh         bool
+	Recomputed    bool
+	Carried       int64
+	HandedOver    bool
+	Peer          string
+	Commits       int64
+	Edits         int64
+	SentBytes     int64
+	ReceivedBytes int64
+	Conflicts     int64
+	ConflictIDs   []string
+	LateTags      []string
+	Lost          []string
+	PrefetchError string
+}
+
+// A Syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
+type Syncer struct {
+	turn      op.Lock
+	Progress  atomic.Pointer[op.Progress]
+	broken    atomic.Bool                  // the last sync failed or didn't wait, so a station may hold part of the upload
+	Periodic  atomic.Bool                  // the peer syncs by itself
+	refreshed atomic.Pointer[time.Time]    // when a sync last brought the directory
+	Credited  atomic.Pointer[[]chunk.Hash] // the head's bases, when it last had the credits of all that is kept
+
+	mu       sync.Mutex
+	giveWay  context.CancelFunc // of the automatic sync under way
+	awaiting int                // users' syncs, waiting or under way
+}
+
+// Begin waits for the turn, and returns the context to sync under.
+func (s *Syncer) Begin(ctx context.Context, automatic bool) (_ context.Context, end func(), err error) {
+	outer := ctx
+	ctx, cancel := context.WithCancel(ctx)
+	s.mu.Lock()
+	if !automatic {
+		if s.awaiting++; s.giveWay != nil {
+			s.giveWay()
+		}
+	} else if s.giveWay = cancel; s.awaiting > 0 {
+		cancel()
+	}
+	s.mu.Unlock()
+	leave := func() {
+		cancel()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !automatic {
+			s.awaiting--
+		}
+	}
+	if ctx, err = s.turn.Take(ctx); err != nil {
+		leave()
+		return nil, nil, err
+	}
+	if !automatic { // at sea those are tried all day, and get nowhere
+		s.Progress.Store(&op.Progress{Stage: "calling"})
+	}
+	ctx = op.WithProgress(ctx, func(p op.Progress) {
+		s.Progress.Store(&p)
+		op.Report(outer, p)
+	})
+	return ctx, func() { s.Progress.Store(nil); s.turn.Unlock(); leave() }, nil
+}
+
+// Sync is a sync that a user has asked for. It adds to an error what this peer knows of its cause.
+func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	ctx = op.Begin(ctx)
+	if o.Recompute {
+		return p.recompute(ctx)
+	}
+	result, err := p.RunSync(ctx, o, false)
+	if err == nil {
+		result.Lost = p.Lost()
+	} else if _, stranded := p.DB.Stranded(p.Ctx); stranded {
+		err = fmt.Errorf("%w; %v", err, atlas.ErrStranded)
+	} else if p.Rosters.Lacks(p.Rosters.Roster()) && p.WorkingStation() == nil {
+		err = fmt.Errorf("%w; %s", err, station.LacksRoster)
+	}
+	return result, err
+}
+
+// RunSync makes one sync. An automatic one gives way to those that users ask for.
+func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (result SyncResult, err error) {
+	var next *atlas.Prefetch
+	if o.Filter != nil {
+		if next, err = p.DB.NewPrefetch(*o.Filter); err != nil {
+			return result, err
+		}
+	}
+	ctx, end, err := p.Syncer.Begin(ctx, automatic)
+	if err != nil {
+		return result, err
+	}
+	defer end()
+	if !p.IsStation() {
+		defer func() { _ = p.Store.Sync() }() // for the notes of what was sent, which only a repair needs
+	}
+	sent, received := p.Node.Traffic()
+	caller, with := p.Boat, link.Target{Addr: o.Peer}
+	caller.Casual, caller.NoWait = automatic, o.NoWait
+	if next != nil {
+		defer p.DB.Work()()
+		caller.Prefetcher = caller.StartPrefetch(ctx, next)
+		defer caller.Prefetcher.Close()
+	}
+	peer, err := p.Partner(ctx, with)
+	if s := p.WorkingStation(); err == nil && s != nil && peer.ID == p.Self.ID() {
+		err = s.AwaitIntact(ctx)
+	}
+	switch {
+	case err != nil:
+	case peer.Role == member.Station:
+		finish := p.refreshDirectory(ctx, automatic)
+		var calls boat.Report
+		stopTelling := p.tellIdleRootsMeanwhile(ctx)
+		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
+			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
+		}
+		if stopTelling(); err == nil {
+			finish()
+			p.TellIdleRoots(ctx)
+			p.NoteKeptCredits(ctx, automatic)
+			if automatic {
+				p.RenewClaim(ctx, automaticRenewal)
+			} else {
+				p.RenewClaim(ctx, 0)
+			}
+			p.noteVersions()
+			result.LateTags = p.lateTags()
+		}
+	case o.NoWait:
+		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait", with.Addr, peer.Role)
+	default:
+		result.Peer = peer.ID.String()
+		var furthest op.Furthest[string] // each attempt starts from the beginning
+		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {
+			ctx = op.WithProgress(ctx, func(p op.Progress) {
+				if furthest.Passes(p.Stage, p.Done) {
+					advanced()
+				}
+			})
+			given, err := p.Boat.Swap(ctx, link.Target{ID: peer.ID, Addr: with.Addr})
+			result.Commits, result.Edits = given.Commits, given.Edits
+			return !errors.Is(err, op.ErrUnreachable), err
+		})
+	}
+	if err != nil {
+		return SyncResult{}, err
+	}
+	holdings := p.DB.Holdings()
+	backlog, err := p.DB.Backlog(ctx, holdings)
+	if err == nil && result.Root == "" {
+		head, nameErr := p.DB.Name(ctx, holdings.Head)
+		result.Root, result.Settled, err = head.Hash.String(), holdings.Head.IsSettled(), nameErr
+	}
+	if next != nil && err == nil {
+		if err := caller.Prefetcher.Finish(ctx); err != nil {
+			result.PrefetchError = err.Error()
+		}
+	}
+	if result.Settled && !automatic {
+		p.DB.NoteSynced(result.Root)
+	}
+	nowSent, nowReceived := p.Node.Traffic()
+	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
+	return result, err
+}
+
+// Partner works out whom to sync with. A station with no ID means the nearest.
+func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Member, err error) {
+	if with.Addr == "" {
+		if p.IsOnlyStation() {
+			err = p.startStation()
+		}
+		if p.WorkingStation() != nil {
+			return p.Self.Member(), err
+		}
+		return member.Member{Role: member.Station}, err
+	}
+	err = exchange.Retry(ctx, "reach "+with.Addr, func(ctx context.Context, _ func()) (bool, error) {
+		if peer, err = p.Node.Connect(ctx, with); err == nil && peer.Role != member.Station && p.Node.IsStationAddress(with.Addr) {
+			err = op.Unreachable("that is a station's address, but %s %s answers there", peer.Role, peer.ID)
+		}
+		return !errors.Is(err, op.ErrUnreachable), err
+	})
+	if err == nil && peer.Role == member.Station {
+		err = p.Boat.Remember(peer.ID, with.Addr)
+	}
+	return peer, err
+}
+
+// portCall makes one more call of a sync, and adds it to calls. Its result is of them all.
+func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
+	defer p.DB.Work()()
+	defer p.attendIfSlow(ctx)()
+	began := time.Now()
+	report, err := caller.Sync(ctx, station, p.Syncer.broken.Load())
+	if p.Syncer.broken.Store(err != nil || report.Left); err != nil {
+		return SyncResult{}, err
+	}
+	if report.Include(*calls); report.Left {
+		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
+	}
+	if p.noteSynced(began); !caller.Casual { // nobody reads an automatic sync's result
+		caller.Recount(ctx, &report)
+	}
+	*calls = report
+	return SyncResult{
+		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
+		Commits: report.Commits, Edits: report.Edits,
+		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
+	}, nil
+}
+
+// finishImports does what imports at sea, or a repair, had to leave until their records were in reach, and has that settled too.
+func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult, calls *boat.Report) (SyncResult, error) {
+	if err := p.DB.CatchUpImportLog(ctx); err != nil {
+		p.Log.Warn("what another copy of this folder has imported could not be read; the next sync tries again", "error", err)
+	}
+	w, err := p.DB.RemoveSpareCopies(ctx)
+	contested, contestErr := p.DB.ContestRemovedFields(ctx)
+	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded
+		p.Log.Warn("rows imported at sea could not be checked; the next sync tries again", "error", err)
+	}
+	reconciled, err := p.DB.Reconcile(ctx)
+	if err != nil {
+		p.Log.Warn("commits that repair gave up have settled, and their records could not be checked; the next sync tries again", "error", err)
+	}
+	if w.Root.IsZero() && contested.IsZero() && reconciled.IsZero() {
+		return first, nil
+	}
+	caller.Prefetcher = nil // it serves one call
+	return p.portCall(ctx, caller, station, calls)
+}
+
+// syncedKey notes when a boat or a reader began its last sync with a station, in Unix milliseconds.
+const syncedKey = "synced"
+
+func (p *Peer) noteSynced(began time.Time) {
+	if p.IsStation() {
+		return // its head also moves between its syncs
+	}
+	var b chunk.Batch
+	b.Set(syncedKey, history.Marshal(began.UnixMilli()))
+	_ = p.Store.Apply(&b) // without the note, the root only seems older than it is
+}
+
+// LastSynced returns the zero time if it isn't known.
+func (p *Peer) LastSynced() time.Time {
+	if ms, ok, _ := history.ReadMeta[int64](p.Store, syncedKey); ok {
+		return time.UnixMilli(ms).UTC()
+	}
+	return time.Time{}
+}
+
+// attendIfSlow has a peer that isn't serving attend a station, if its call takes
+// a while: it may have the only copy of a log that its commits build on.
+func (p *Peer) attendIfSlow(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.serving || p.IsStation() {
+		return stop
+	}
+	go func() {
+		for op.Sleep(ctx, attendInterval) == nil {
+			if station, err := p.Exchange.Nearest(ctx); err == nil {
+				_ = p.Node.Attend(ctx, station)
+			}
+		}
+	}()
+	return stop
+}
+
+// recompute has the stations settle all commits again, and waits for that root.
+func (p *Peer) recompute(ctx context.Context) (SyncResult, error) {
+	if err := p.AwaitHead(ctx); err != nil {
+		return SyncResult{}, err
+	}
+	if !p.IsStation() {
+		return SyncResult{}, op.BadInput("this peer is a %s; run recompute on a station", p.Self.Role())
+	}
+	if err := p.DB.RequestRecompute(ctx); err != nil {
+		return SyncResult{}, err
+	}
+	result, err := p.Sync(ctx, SyncOptions{})
+	if err != nil {
+		return result, fmt.Errorf("the request is saved, so run sync to wait for it: %w", err)
+	}
+	result.Recomputed = true
+	return result, nil
+}

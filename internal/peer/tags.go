@@ -1,0 +1,277 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
+)
+
+const (
+	claimedKey = "upkeep/claimed" // the tags, as the shore last accepted them
+	lateKey    = "upkeep/late"    // those of their roots that it had collected by then
+
+	// Tags are claimed again in case a copy of this folder has withdrawn one: at every sync that was asked
+	// for, after automaticRenewal at the others, and otherwise after renewInterval.
+	automaticRenewal = time.Minute
+	renewInterval    = 24 * time.Hour
+)
+
+type claimed struct {
+	IDs  []string
+	Time time.Time
+}
+
+// Tag names a root on this peer, and claims it ashore.
+func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
+	ctx = op.Begin(ctx)
+	named, err := p.DB.Resolve(ctx, root)
+	if err != nil {
+		return "", err
+	}
+	if shared, ok := p.Directory.Tags()[name]; ok && shared != named.Hash {
+		return "", op.BadInput("the shared tag %q names another root; choose another name", name)
+	}
+	if err := p.DB.CheckHidesNoRoot(ctx, name, named.Hash); err != nil {
+		return "", err
+	}
+	if named, err = p.DB.MergeAgain(ctx, named); err != nil {
+		return "", fmt.Errorf("another peer merged that root, and a tag can hold it only once it is merged here too: %w", err)
+	}
+	if err := p.DB.Tag(name, named); err != nil {
+		return "", err
+	}
+	if p.claimTagsInTime(ctx); slices.Contains(p.lateTags(), name) {
+		return "", lateTagError(name)
+	}
+	return named.Hash.String(), nil
+}
+
+// Untag removes a tag, and withdraws its claim.
+func (p *Peer) Untag(ctx context.Context, name string) error {
+	ctx = op.Begin(ctx)
+	err := p.DB.Untag(name)
+	if err == nil {
+		p.claimTagsInTime(ctx)
+	}
+	return err
+}
+
+// ShareTag has the witnesses agree on a name for a settled root, and tags it here too.
+func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
+	ctx = op.Begin(ctx)
+	if err := atlas.CheckTagName(name, true); err != nil {
+		return "", err
+	}
+	named, err := p.DB.Resolve(ctx, root)
+	if err != nil {
+		return "", err
+	}
+	if !named.Version.IsSettled() || named.MadeOf != nil && !p.DB.SettledAshore(ctx, named.Hash) {
+		return "", op.BadInput("the stations have not settled root %s, so others may not be able to read it; sync, and share the root that that returns", named.Hash.Short())
+	}
+	if p.Self.Role() < member.Boat {
+		return "", op.BadInput("this peer is a reader, and can't share a tag")
+	}
+	if err := p.DB.CheckKnown(ctx, named); err != nil {
+		return "", err
+	}
+	if err := p.DB.RoomForNote(); err != nil { // for the own tag, which comes when the name can't be taken back
+		return "", err
+	}
+	if err := p.share(ctx, name, named.Hash); err != nil {
+		return "", err
+	}
+	if root, err = p.Tag(ctx, name, named.Hash.String()); err != nil {
+		return "", fmt.Errorf("root %s is now shared as %q, but this peer's own tag of it failed: %w", named.Hash.Short(), name, err)
+	}
+	return root, nil
+}
+
+// share has a station that isn't serving catch up too, as a majority may need it.
+func (p *Peer) share(ctx context.Context, name string, root chunk.Hash) error {
+	share := func(claim claimer) error {
+		if !root.IsZero() {
+			if err := p.secureAshore(ctx, root, claim); err != nil {
+				return err
+			}
+		}
+		return p.Directory.Share(ctx, name, root)
+	}
+	switch {
+	case !p.IsStation():
+		return share(p.Exchange.ClaimAt)
+	case p.IsOnlyStation():
+		if named, _, err := (history.Names{Store: p.Store}).Get(root); err != nil || named.Collected {
+			return cmp.Or(err, errTooLateToShare(root))
+		}
+		return p.Directory.Share(ctx, name, root)
+	}
+	return p.WithStation(func(s *station.Station) error {
+		return s.Witnessing(ctx, func() error {
+			return share(func(ctx context.Context, _ member.ID, c exchange.Claim) (exchange.ClaimAnswer, error) {
+				return s.Claim(ctx, c)
+			})
+		})
+	})
+}
+
+type claimer func(ctx context.Context, station member.ID, c exchange.Claim) (exchange.ClaimAnswer, error)
+
+// secureAshore has the stations retain a root for another retention period, and fails if it is too late for that.
+// It must come before a name is agreed, as that can't be taken back.
+func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer) error {
+	return p.Directory.Ashore(ctx, "have the stations keep the root", func(ctx context.Context, at member.ID) error {
+		if err := p.lockClaiming(ctx); err != nil { // or the withdrawal could come first
+			return err
+		}
+		defer p.Upkeep.Claiming.Unlock()
+		id, err := p.DB.PassingTagID()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, exchange.ClaimTimeout, op.ErrUnreachable)
+		defer cancel()
+		answer, err := claim(ctx, at, exchange.Claim{Tags: map[string][]chunk.Hash{id: {root}}, Linger: p.Directory.LingerFor(ctx, at)})
+		switch unknown := slices.Contains(answer.Unknown, root); {
+		case err != nil:
+			return err
+		case slices.Contains(answer.Late, root) || unknown && answer.Everyone:
+			return errTooLateToShare(root)
+		case unknown:
+			return op.Unreachable("no station in reach knows root %s, so nothing was shared", root.Short())
+		}
+		return nil
+	})
+}
+
+func errTooLateToShare(root chunk.Hash) error {
+	return fmt.Errorf("root %s %w ashore, or lost in a restore, and can't be relied on, so nothing was shared; share a newer root", root.Short(), atlas.ErrCollected)
+}
+
+// UnshareTag removes a shared tag, and this peer's own tag of that name and root.
+func (p *Peer) UnshareTag(ctx context.Context, name string) error {
+	ctx = op.Begin(ctx)
+	if err := p.share(ctx, name, chunk.Hash{}); err != nil {
+		return err
+	}
+	// The member who shared it has a tag of its own on that root. One on another root has only the name in common.
+	tags, err := p.DB.Tags()
+	if own, ok := tags[name]; err != nil || !ok || !p.Directory.Named(name, own.Hash) {
+		return err
+	}
+	return p.Untag(ctx, name)
+}
+
+// Unclaimed returns this peer's claim, whether the shore was last told of another, and whether it is due to be told again.
+func (p *Peer) Unclaimed() (claim exchange.Claim, differ, due bool) {
+	return p.unclaimedFor(renewInterval)
+}
+
+func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, differ, due bool) {
+	var err error
+	claim.Tags, claim.Withdrawn, err = p.DB.TagClaims()
+	if err != nil {
+		return claim, false, false
+	}
+	last, _, err := history.ReadMeta[claimed](p.Store, claimedKey)
+	if err != nil {
+		return claim, true, true // claiming again does no harm
+	}
+	differ = len(claim.Withdrawn) > 0 || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
+	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() >= interval
+}
+
+// ClaimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
+func (p *Peer) ClaimTags(ctx context.Context) { p.RenewClaim(ctx, renewInterval) }
+
+// leastClaim is what a command whose timeout is spent has at sea to find a station.
+const leastClaim = 500 * time.Millisecond
+
+// claimTagsInTime is ClaimTags within what is left of a command's timeout, if the peer is at sea.
+// In port a claim that is cut short could lose the root, or the word that the tag came too late.
+func (p *Peer) claimTagsInTime(ctx context.Context) {
+	if left := op.Timeout(ctx); left > 0 && !p.Online() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(left, leastClaim))
+		defer cancel()
+	}
+	p.ClaimTags(ctx)
+}
+
+// lockClaiming fails if ctx ends first. At sea, upkeep may hold that lock for seconds as it looks for a station.
+func (p *Peer) lockClaiming(ctx context.Context) (err error) {
+	for err == nil && !p.Upkeep.Claiming.TryLock() {
+		err = op.Sleep(ctx, 10*time.Millisecond)
+	}
+	return err
+}
+
+// RenewClaim is ClaimTags, also for tags that have not changed if they were last claimed so long ago.
+func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
+	if p.lockClaiming(ctx) != nil {
+		return
+	}
+	defer p.Upkeep.Claiming.Unlock()
+	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
+	ctx = op.Afresh(ctx)
+	_ = p.DB.AdoptTags() // until that works, they are claimed under the ids that they came with
+	for range 2 {        // a tag that a copy has withdrawn gets a new id, to be claimed at once
+		claim, _, due := p.unclaimedFor(interval)
+		interval = renewInterval
+		local := p.WorkingStation() != nil
+		if !due || p.IsOnlyStation() && !local {
+			return
+		}
+		claim.AddAliases(p.DB.TagAliases(ctx))
+		answer, err := p.Exchange.Claim(ctx, claim, local)
+		if err == nil {
+			err = p.DB.Withdrawn(append(claim.Withdrawn, answer.Withdrawn...))
+		}
+		if err != nil {
+			p.Log.Debug("the stations don't know of the tags yet", "error", err)
+			return
+		}
+		p.Note(lateKey, append(answer.Late, p.lostAshore(answer)...))
+		p.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
+	}
+}
+
+// lostAshore returns the roots of a claim that the shore once settled, and that every station has since denied knowing.
+func (p *Peer) lostAshore(answer exchange.ClaimAnswer) []chunk.Hash {
+	before, _, _ := history.ReadMeta[[]chunk.Hash](p.Store, lateKey)
+	return slices.DeleteFunc(answer.Unknown, func(h chunk.Hash) bool {
+		named, _, err := history.Names{Store: p.Store}.Get(h)
+		return err != nil || named.MergedHere() || !answer.Everyone && !slices.Contains(before, h)
+	})
+}
+
+// lateTags returns, in order, the tags that reached the stations after they had collected their roots.
+func (p *Peer) lateTags() (names []string) {
+	late, _, _ := history.ReadMeta[[]chunk.Hash](p.Store, lateKey)
+	if len(late) == 0 {
+		return nil
+	}
+	tags, _ := p.DB.Tags()
+	for name, root := range tags {
+		if slices.ContainsFunc(p.DB.RootsUnderTag(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func lateTagError(name string) error {
+	return fmt.Errorf("tag %q came too late: its root %w ashore, or lost in a restore, and can't be relied on; delete the tag, or move it to a newer root", name, atlas.ErrCollected)
+}

@@ -1,0 +1,75 @@
+package tidewater
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/index"
+)
+
+// typicalRecordBytes is what a kept record takes on disk, as measured on survey data.
+const typicalRecordBytes = 130
+
+// Measure implements DB.
+func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return Size{}, err
+	}
+	records, aboard, err := p.core.DB.Measure(ctx, index.Filter(f))
+	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Aboard: aboard, Stale: p.stale("")}, err
+}
+
+// Keep implements DB.
+func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return KeepResult{}, err
+	}
+	tally := credit.Tally{}
+	version, records, err := p.core.DB.Keep(ctx, index.Filter(f), tally.Add)
+	if err != nil {
+		return KeepResult{}, err
+	}
+	noting, finder := p.core.CreditFinder(ctx, version)
+	if err := finder.Note(noting, tally); err != nil {
+		p.core.Syncer.Credited.Store(nil)
+		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
+	}
+	named, err := p.core.DB.Name(ctx, version)
+	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
+}
+
+// Release implements DB.
+func (p *Peer) Release(ctx context.Context, f *Filter) (int, error) {
+	ctx = op.Begin(ctx)
+	return p.core.DB.Release(ctx, (*index.Filter)(f))
+}
+
+// Tag implements DB.
+func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
+	return p.core.Tag(ctx, name, root)
+}
+
+// Untag implements DB.
+func (p *Peer) Untag(ctx context.Context, name string) error {
+	return p.core.Untag(ctx, name)
+}
+
+// ShareTag implements DB.
+func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
+	return p.core.ShareTag(ctx, name, root)
+}
+
+// UnshareTag implements DB.
+func (p *Peer) UnshareTag(ctx context.Context, name string) error {
+	return p.core.UnshareTag(ctx, name)
+}
+
+// Collect implements DB.
+func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
+	result, err := p.core.Collect(ctx)
+	return CollectResult(result), err
+}

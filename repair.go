@@ -1,0 +1,56 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/station"
+	"tidewater/internal/store/chunk"
+)
+
+// Repair implements DB.
+func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
+	if !p.core.IsStation() { // a station's vain waits are how it finds what to rebuild, and its custody keeps count of them
+		ctx = op.Begin(ctx)
+	}
+	op.Report(ctx, op.Progress{Stage: "checking the disk"})
+	if err := p.core.Store.Scrub(ctx, func(chunk.Hash) { result.Damaged++ }); err != nil {
+		return result, err
+	}
+	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
+	err = p.core.DB.Salvage(ctx, p.core.Exchange.NoStationHas)
+	if result.Lost = p.core.Lost(); err == nil && p.core.IsStation() {
+		err = p.core.WithStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
+	}
+	if err == nil {
+		err = p.core.RepairOwn(ctx)
+	}
+	result.Whole = err == nil
+	return result, err
+}
+
+// GoBack makes the folder of a stopped station forget the roots that are later than ref, a settled root's hash or the start of one.
+// It is for when all stations are restored from backups of different times, and must be done to each before any is started:
+// see docs/operations.md. It refuses to give up pending commits unless dropPending is set. The peer must then be closed.
+func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result GoBackResult, err error) {
+	if !p.core.IsStation() {
+		return result, op.BadInput("this peer is a %s, and only a station can go back", p.core.Self.Role())
+	} else if p.core.WorkingStation() != nil {
+		return result, op.BadInput("this station is at work; stop all stations first")
+	}
+	root, err := p.core.DB.ShoreRoot(ctx, ref)
+	if err != nil {
+		return result, err
+	}
+	err = p.core.WithStation(func(s *station.Station) (err error) {
+		result.Root = root.Hash.String()
+		result.Forgotten, err = s.GoBack(ctx, root, dropPending)
+		return err
+	})
+	if p.core.Level.Store(nil); errors.Is(err, atlas.ErrPending) {
+		err = op.BadInput("%v, so nothing was changed; save their edits with `pending --edits`, and repeat with --drop-pending", err)
+	}
+	return result, err
+}

@@ -1,0 +1,460 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	. "tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+	. "tidewater/test/harness"
+)
+
+// hoard makes a station keep what it builds from all other stations' copiers and repair passes, until it restarts.
+// They wait for it, as they would for one that is busy.
+func hoard(p *TestPeer) {
+	p.Core().Node.Handle(link.Method{Name: "copy"}, func(ctx context.Context, stream *link.Stream) error {
+		for op.Sleep(ctx, time.Second) == nil && stream.Send([]any{nil, nil}) == nil {
+		}
+		return errors.New("no")
+	})
+}
+
+// holdsAlone returns the segments of some roots that no other station has.
+func holdsAlone(f *Fleet, holder *TestPeer, roots ...string) (segments []prolly.Subtree) {
+	for _, name := range roots {
+		root := Must(history.LoadRoot(Patient, holder.Core().DB.Merger().Reader, Must(chunk.ParseHash(name))))
+		for _, seg := range Must(prolly.Segments(Patient, holder.Core().DB.Merger().Reader, root.Top, nil)) {
+			if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool { return s.Core().Store.Has(seg.Hash) != (s == holder) }) {
+				segments = append(segments, seg)
+			}
+		}
+	}
+	return segments
+}
+
+// placeBuilder moves to a place in the list the first station from there on that has built part of the head since load.
+// Small epochs go to the custodians that are nearest to the sequencer. That is measured in the
+// handshakes, which a busy machine slows unevenly, and two stations of five may then never build anything.
+func placeBuilder(f *Fleet, place int) {
+	sequencer := f.Stations[0]
+	loaded := Must(history.LoadRoot(Patient, sequencer.Core().Store, Must(chunk.ParseHash(f.Loaded))))
+	built := Must(prolly.AddedSegments(Patient, sequencer.Core().Store, sequencer.Core().WorkingStation().Head().Top, loaded.Top, func([]byte) bool { return true }))
+	rest := f.Stations[place:]
+	at := slices.IndexFunc(rest, func(s *TestPeer) bool {
+		return slices.ContainsFunc(built, func(seg prolly.Subtree) bool {
+			return slices.Index(sequencer.Core().Exchange.Builders.Of(seg.Anchor), s.Core().Self.ID()) == 0
+		})
+	})
+	if at < 0 || place == 0 && at > 0 {
+		f.T.Fatalf("no station that could be number %d has built anything", place)
+	}
+	rest[0], rest[at] = rest[at], rest[0]
+}
+
+// uncopiedFleet returns a fleet in which one station alone has segments of a large root and of some small ones
+// after it. It also returns the checkpoint and those roots, and what each must hold.
+func uncopiedFleet(t *testing.T, holder int) (f *Fleet, roots []string, want [][]string) {
+	t.Parallel()
+	f = NewFleet(t, 5, 6)
+	f.Load(3000)
+	f.AwaitCheckpoint() // or the next root is built where the last one was
+	f.Stations[0].Rewrite(100, 1)
+	f.AwaitCheckpoint()
+	placeBuilder(f, holder)
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, Filter{}))
+	hoard(f.Stations[holder])
+	roots, want = []string{boat.MustSync().Root}, [][]string{boat.All("")}
+	for n, edits := range [][]string{Puts(3000, 14_000), {Patch(1, `"count":1`), Remove(2)}, Puts(20_000, 20_050)} {
+		boat.MustCommit(edits...)
+		want = append(want, boat.All("")) // from the commits aboard, and not from anything that the stations have built since
+		roots = append(roots, boat.SyncWith(f.Stations[n+2].Addr()).Root)
+	}
+	if len(holdsAlone(f, f.Stations[holder], roots[1:]...)) == 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	if st := Must(f.Stations[2].Status(Patient)); st.AllCopies || st.CheckpointLag == 0 {
+		t.Fatalf("a station says that nothing is left to copy: %+v", st)
+	}
+	return f, roots, want
+}
+
+// ShowsAll checks each root's documents and indexes, and that all then get their copies.
+func showsAll(f *Fleet, roots []string, want [][]string) {
+	f.T.Helper()
+	reader := f.Stations[len(f.Stations)-1]
+	for i, root := range roots {
+		reader.Shows(root, want[i])
+	}
+	Eventually(f.T, "the checkpoint reached the head", func() bool { return f.Total("tidewater_checkpoint_lag_seconds") == 0 })
+	if n := f.Total("tidewater_rebuilds_total"); n > 0 {
+		f.T.Errorf("the whole atlas was rebuilt %v times", n)
+	}
+}
+
+func TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 1)
+	f.Drop(f.Stations[1])
+	showsAll(f, roots, want)
+	if n := f.Total("tidewater_replays_total"); n > 0 {
+		t.Errorf("%v roots were replayed, although the sequencer still had their epochs", n)
+	}
+}
+
+func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 0)
+	f.Drop(f.Stations[0])
+	f.Stations[2].MustCommit(Puts(30_000, 30_200)...) // a call that needs them waits
+	f.Stations[2].MustSync()
+	showsAll(f, roots, want)
+	if f.Total("tidewater_replays_total") == 0 {
+		t.Error("nothing was replayed")
+	}
+}
+
+func TestALargeEpochThatIsLostWithItsSequencerIsNotReplayedInFull(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 6)
+	f.Load(3000)
+	f.AwaitAllCopies()
+	boat, first := f.Join("boat"), f.Stations[0]
+	Must(boat.Keep(Patient, Filter{}))
+	hoard(first)
+	boat.MustCommit(Puts(2000, 70_000)...)
+	want := boat.All("")
+	root := boat.SyncWith(f.Stations[1].Addr()).Root
+	for _, s := range f.Stations[1:] {
+		boat.SyncWith(s.Addr()) // whichever is the standby has heard of the epoch before this answer
+	}
+	if len(holdsAlone(f, first, root)) == 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	f.Drop(first)
+	showsAll(f, []string{root}, [][]string{want})
+	if n := f.Total("tidewater_replays_total"); n > 0 {
+		t.Errorf("its commits were replayed %v times", n)
+	}
+}
+
+func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
+	f, _ := NewWrongFleet(t, 5)
+	// With these, the right version of the stale segment is one that no root has had.
+	f.Stations[2].MustCommit(Patch(StaleSighting-1, `"count":1`), Patch(StaleSighting+1, `"count":1`))
+	f.Stations[2].MustSync()
+	f.AwaitAllCopies()
+	for _, s := range f.Stations {
+		hoard(s)
+	}
+	root := f.Stations[2].Recompute().Root
+	holder := slices.IndexFunc(f.Stations, func(s *TestPeer) bool { return len(holdsAlone(f, s, root)) > 0 })
+	if holder < 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	f.Drop(f.Stations[holder])
+	Stop(f.Stations...)
+	Start(f.Stations...)
+	Eventually(t, "the root was whole", func() bool { v, _ := f.Stations[0].Verify(Hasty, root, VerifyOptions{}); return v.OK })
+}
+
+// No station remembers an epoch, or who built what.
+func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 1)
+	Stop(f.Stations...)
+	f.Stations[1].Wipe()
+	Start(f.Stations...)
+	f.AwaitAllCopies()
+	showsAll(f, roots, want)
+	if f.Total("tidewater_replays_total") == 0 {
+		t.Error("nothing was replayed")
+	}
+}
+
+func TestACollectionSparesTheCheckpoint(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 1)
+	sequencer := f.Stations[0]
+	sequencer.Reopen(Options{Retention: time.Nanosecond}) // so that no epoch in flight needs it
+	expired := func(root string) bool {
+		named, _, err := history.Names{Store: sequencer.Core().Store}.Get(Must(chunk.ParseHash(root)))
+		return Must(named, err).Collected
+	}
+	alone := holdsAlone(f, f.Stations[1], roots[len(roots)-1])
+	for _, retention := range []time.Duration{time.Hour, Brief, Brief} { // the nodes get times, which then run out
+		for _, s := range f.Stations[:2] {
+			Eventually(t, "a collection ran", func() bool {
+				_, err := s.Core().WorkingStation().Custody().Collect(Patient, retention, 1)
+				return err == nil
+			})
+		}
+	}
+	for _, seg := range alone {
+		Check(t, prolly.Walk(Patient, f.Stations[1].Core().Store, []prolly.Subtree{seg}, nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil }))
+	}
+	Eventually(t, "the root before the checkpoint expired", func() bool {
+		sequencer.MustCollect()
+		return expired(f.Loaded)
+	})
+	if expired(roots[0]) {
+		t.Fatal("the checkpoint has expired")
+	}
+	sequencer.Shows(roots[0], want[0])
+}
+
+func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 10)
+	f.Load(8000)
+	f.AwaitAllCopies()
+	// Only the packs count. The store's whole size includes its index, which may be saved at any moment.
+	stored := func() (sum int64) {
+		for _, s := range f.Stations {
+			for _, path := range Must(filepath.Glob(filepath.Join(s.Dir, "store", "*.pack"))) {
+				sum += Must(os.Stat(path)).Size()
+			}
+		}
+		return sum
+	}
+	before, entrusted := stored(), f.Entrusted()
+	copied, fetched := f.Total("tidewater_custody_copied_segments_total"), f.Total("tidewater_custody_fetched_segments_total")
+	f.Stations[0].MustCommit(Patch(1, `"count":1`))
+	f.Stations[0].MustSync()
+	f.AwaitAllCopies()
+	if n := f.Total("tidewater_custody_copied_segments_total") - copied; n != 2*4 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
+		t.Errorf("%v segments were copied, not two copies of a document's four", n)
+	}
+	if grown := stored() - before; grown <= 0 || grown > 64<<10 {
+		t.Errorf("one edit took %d bytes on the three stations", grown)
+	}
+	if sent := f.Entrusted() - entrusted; sent > 64<<10 {
+		t.Errorf("one edit had %d bytes built and copied", sent)
+	}
+}
+
+// A job that lacks a lost segment asks its builder over and over. If that were progress, the job would never be given up.
+func TestASourceThatHasNothingToCopyIsNoProgress(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 4)
+	wiped, asker := f.Stations[0], f.Stations[1]
+	lost := prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
+	asker.Core().Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(wiped.Core().Self.ID(), [][]byte{lost.Anchor})})
+	ctx := op.WithProgress(Patient, func(p op.Progress) { t.Errorf("nothing came, but the copy reported %+v", p) })
+	asker.Core().WorkingStation().Custody().CopyNow(ctx, []prolly.Subtree{lost})
+	if wiped.Served("copy") == 0 {
+		t.Error("the builder was not asked")
+	}
+}
+
+// A replay begins with two surveys, and replays come one after another. Each survey would wait for a silent station.
+func TestASurveyForLostSegmentsAsksNoStationThatIsDown(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 4)
+	f.Load(500)
+	f.AwaitAllCopies()
+	asker, others := f.Stations[4], f.Stations[:4]
+	var lost []prolly.Subtree
+	Eventually(t, "no ping came during a survey", func() bool {
+		for _, s := range others {
+			asker.Core().Exchange.Health.Failed(s.Core().Self.ID())
+		}
+		lost = Must(asker.Core().WorkingStation().Custody().Lost(Patient, asker.Core().DB.Empty(), asker.Core().WorkingStation().Head()))
+		return !slices.ContainsFunc(others, func(s *TestPeer) bool { return !asker.Core().Exchange.Health.Down(s.Core().Self.ID()) })
+	})
+	if len(lost) == 0 {
+		t.Error("the stations that are taken to be down were asked for their segments")
+	}
+}
+
+func TestACustodianIsSentOnlyWhatItLacksOfSegmentsThatJoinOrSplit(t *testing.T) {
+	t.Parallel()
+	const n = 8000
+	f := NewFleet(t, 3, 10)
+	f.Load(n)
+	f.AwaitAllCopies()
+	s := f.Stations[0]
+	segments := func() []prolly.Subtree {
+		return Must(prolly.Segments(Patient, s.Core().Store, s.Core().WorkingStation().Head().Top, nil))
+	}
+	// Of the records whose index entries are anchors, this one parts the two largest segments. A document's own key would stay.
+	before, record, smaller := segments(), -1, uint64(0)
+	for i, seg := range before[1:] {
+		for r := range n {
+			if size := min(before[i].Count, seg.Count); size > smaller && seg.Anchor[0] != 'd' && bytes.HasSuffix(seg.Anchor, []byte(IDOf(r))) {
+				record, smaller = r, size
+			}
+		}
+	}
+	for i, edit := range []string{Remove(record), Put(record)} {
+		was, fetched := f.Entrusted(), f.Total("tidewater_custody_fetched_segments_total")
+		s.MustCommit(edit)
+		s.MustSync()
+		f.AwaitAllCopies()
+		if got, want := len(segments()), len(before)-1+i; got != want {
+			t.Fatalf("there are %d segments, not %d", got, want)
+		}
+		if sent := f.Entrusted() - was; sent > 32<<10 || f.Total("tidewater_custody_fetched_segments_total") != fetched {
+			t.Errorf("edit %d had %d bytes built and copied, or left segments to a repair pass", i, sent)
+		}
+	}
+}
+
+func TestAFleetRebuildsWhatAReplayCannotMake(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 6)
+	f.Load(200)
+	loaded := f.Stations[0].Core().WorkingStation().Head()
+	f.Stations[0].Rewrite(200, 1)
+	f.AwaitAllCopies()
+	want := f.Stations[0].All("")
+	// The only base that is left is wrong: it has the first commit, but none of its records.
+	wrong := history.NewRoot(loaded.Bits, chunk.Hash{}, loaded.Log)
+	for _, s := range f.Stations {
+		names := history.Names{Store: s.Core().Store}
+		named, _, err := names.Get(loaded.Hash)
+		Must(s.Core().DB.GiveUp(Must(named, err)))
+		Check(t, s.Core().Store.Put(wrong.Chunk(), chunk.Chunk{}))
+		s.LastHeadAt(wrong.Hash, time.Unix(named.Time, 0))
+	}
+	for _, s := range f.Stations {
+		lose(s)
+	}
+	Start(f.Stations...)
+	Eventually(t, "it was rebuilt", func() bool { v, _ := f.Stations[0].Verify(Hasty, "", VerifyOptions{}); return v.OK })
+	f.AwaitAllCopies()
+	f.Stations[1].Shows("", want)
+	if replays, rebuilds := f.Total("tidewater_replays_total"), f.Total("tidewater_rebuilds_total"); replays == 0 || rebuilds == 0 {
+		t.Errorf("there were %v replays and %v rebuilds", replays, rebuilds)
+	}
+}
+
+// A segment that has split off is built where the old one was. If the builders' names are forgotten
+// before it is copied, a search for its nodes would involve every station and boat, for each few segments.
+func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 12, 6)
+	f.Load(3000)
+	f.AwaitCheckpoint()
+	for _, s := range f.Stations {
+		hoard(s)
+	}
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, Filter{}))
+	boat.MustCommit(Puts(3000, 6000)...)
+	want, root := boat.All(""), boat.MustSync().Root
+	Stop(boat)
+	if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool {
+		return slices.ContainsFunc(holdsAlone(f, s, root), func(seg prolly.Subtree) bool {
+			return slices.Index(s.Core().Exchange.Rosters.Roster().Rank(seg.Anchor), s.Core().Self.ID()) >= member.Copies+2
+		})
+	}) {
+		t.Fatal("every segment is on one of its likely holders")
+	}
+	Stop(f.Stations...)
+	Start(f.Stations...)
+	for _, s := range f.Stations {
+		link.HandleCall(s.Core().Node, link.Method{Name: "seek"}, func(context.Context, member.Member, any) (bool, error) { return false, nil })
+	}
+	f.AwaitAllCopies()
+	showsAll(f, []string{root}, [][]string{want})
+}
+
+func segmentsOf(p *TestPeer, root string) []prolly.Subtree {
+	reader := p.Core().DB.Merger().Reader
+	return Must(prolly.Segments(Patient, reader, Must(history.LoadRoot(Patient, reader, Must(chunk.ParseHash(root)))).Top, nil))
+}
+
+// More roots share the segment than are tried as a replay's base, and the head has replaced it.
+func TestASegmentThatManyRootsShareIsReplayedFromBeforeTheOldest(t *testing.T) {
+	t.Parallel()
+	loseASharedSegment(t, 4)
+}
+
+// With so many segments, the roots also share the node of the top tree that lists it.
+func TestASegmentUnderANodeThatManyRootsShareIsReplayedFromBeforeTheOldest(t *testing.T) {
+	t.Parallel()
+	loseASharedSegment(t, 2)
+}
+
+func loseASharedSegment(t *testing.T, segmentBits int) {
+	f := NewFleet(t, 1, segmentBits)
+	f.Load(100)
+	only := f.Stations[0]
+	roots := []string{only.Rewrite(100, 1)}
+	for n := range 70 {
+		only.MustCommit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"z","count":%d}}`, n))
+		roots = append(roots, only.MustSync().Root)
+	}
+	head := only.Rewrite(100, 2)
+	f.AwaitAllCopies()
+	want := only.All(roots[35])
+	first, last := segmentsOf(only, roots[0]), segmentsOf(only, roots[70])
+	lost := first[0].Hash
+	isLost := func(seg prolly.Subtree) bool { return seg.Hash == lost }
+	if !slices.ContainsFunc(last, isLost) || slices.ContainsFunc(segmentsOf(only, head), isLost) {
+		t.Fatal("the segment is not one that only the older roots share")
+	}
+	only.Reopen(only.Options(), func() { only.Corrupt(map[chunk.Hash]bool{lost: true}) })
+	_, _ = chunk.GetOne(Patient, only.Core().Store, lost)
+	f.AwaitAllCopies()
+	only.Shows(roots[35], want)
+	if replays, rebuilds := f.Total("tidewater_replays_total"), f.Total("tidewater_rebuilds_total"); replays == 0 || rebuilds > 0 {
+		t.Errorf("it took %v replays, and %v rebuilds from all commits", replays, rebuilds)
+	}
+}
+
+// A leaf that the head shares with the checkpoint is lost. A replay from there would wait for it for over 20 s, in each pass.
+func TestNoReplayStartsFromACheckpointThatHasLostTheSameLeaf(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 14)
+	f.Load(600)
+	only := f.Stations[0]
+	leavesOf := func(root history.Root) (leaves []chunk.Hash) {
+		Check(t, prolly.Walk(Patient, only.Core().Store, history.Tree(root.Top), prolly.Spans{prolly.RangeSpan(byte(index.Documents))}, nil, func(s prolly.Subtree, _ *prolly.Node) error {
+			if s.Kind == prolly.Leaf {
+				leaves = append(leaves, s.Hash)
+			}
+			return nil
+		}))
+		return leaves
+	}
+	checkpoint := only.Core().WorkingStation().Head()
+	only.MustCommit(Puts(600, 602)...)
+	head, want := only.MustSync().Root, only.All("")
+	shared := slices.DeleteFunc(leavesOf(only.Core().WorkingStation().Head()), func(h chunk.Hash) bool { return !slices.Contains(leavesOf(checkpoint), h) })
+	doomed := map[chunk.Hash]bool{}
+	for _, h := range shared {
+		doomed[h] = true
+	}
+	log := Must(os.Create(filepath.Join(t.TempDir(), "log")))
+	defer log.Close()
+	only.Gate = nil
+	only.Restart()
+	var b chunk.Batch
+	b.Set("station/checkpoint", history.Marshal([]chunk.Hash{checkpoint.Hash}))
+	Check(t, only.Core().Store.ScanMeta("station/whole/", func(key string, _ []byte) error { b.Delete(key); return nil })) // as if it had been audited
+	Check(t, errors.Join(only.Core().Store.Apply(&b), only.Core().Store.Sync()))
+	only.Reopen(Options{Log: slog.New(slog.NewTextHandler(log, nil))}, func() { only.Corrupt(doomed) })
+
+	if result := Must(only.Repair(Patient)); result.Damaged == 0 {
+		t.Fatal("nothing was damaged")
+	}
+	only.Shows(head, want)
+	// At rest every replay fails, and says so. The one that is due starts from the first commit.
+	if asked := strings.Count(string(Must(os.ReadFile(log.Name()))), "replaying its commits failed"); asked != 1 {
+		t.Errorf("%d replays were asked for", asked)
+	}
+}

@@ -1,0 +1,65 @@
+package repair_test
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/peer"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+	. "tidewater/test/harness"
+)
+
+func TestAWrongCopyIsFoundAndMendedUnread(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 4)
+	f.Load(50)
+	builder, receiver := f.Stations[0], f.Stations[1]
+	receiver.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would find it
+	receiver.Reopen(receiver.Options())
+	f.AwaitAllCopies()
+
+	// A root that the receiver hasn't heard of yet has a new leaf, and it is sent other bytes for that.
+	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
+	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
+	Check(t, builder.Core().Store.Put(leaf, chunk.Chunk{}))
+	builder.Core().Node.Handle(link.Method{Name: "copy"}, func(_ context.Context, stream *link.Stream) error {
+		var frames chunk.Bundle
+		frames.Add(chunk.Frame{Hash: leaf.Hash, Body: chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{}).Body})
+		Must(io.Copy(io.Discard, stream))
+		return stream.Send([]any{frames.Seal(), []int{0}})
+	})
+	receiver.Core().Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(builder.Core().Self.ID(), [][]byte{segment.Anchor})})
+	receiver.Core().WorkingStation().Custody().CopyNow(Patient, []prolly.Subtree{segment})
+	Forger{Fleet: f, Root: builder.Core().WorkingStation().Head()}.With(segment)
+
+	Eventually(t, "the wrong copy was found and replaced", func() bool {
+		return receiver.Core().Store.Stats().Damaged > 0 && receiver.Core().Store.Has(leaf.Hash)
+	})
+	Must(chunk.GetOne(Patient, receiver.Core().Store, leaf.Hash))
+}
+
+func TestAWrongChunkThatNobodyAskedForIsFoundUnread(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 4)
+	source, receiver := f.Stations[0], f.Stations[1]
+	receiver.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would find it
+	receiver.Reopen(receiver.Options())
+	f.AwaitAllCopies()
+	wanted := prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
+	source.Core().Node.Handle(link.Method{Name: "copy"}, func(_ context.Context, stream *link.Stream) error {
+		var frames chunk.Bundle
+		frames.Add(chunk.Frame{Hash: chunk.Hash{2}, Body: chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{}).Body})
+		Must(io.Copy(io.Discard, stream))
+		return stream.Send([]any{frames.Seal(), []int{}})
+	})
+	receiver.Core().Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(source.Core().Self.ID(), [][]byte{wanted.Anchor})})
+	Eventually(t, "the wrong chunk was found", func() bool {
+		receiver.Core().WorkingStation().Custody().CopyNow(Patient, []prolly.Subtree{wanted})
+		return receiver.Core().Store.Stats().Damaged > 0
+	})
+}

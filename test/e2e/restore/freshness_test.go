@@ -1,0 +1,248 @@
+package restore_test
+
+import (
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+// settleFresh has the sighting in a fresh root.
+func settleFresh(p *TestPeer, n int) {
+	p.T.Helper()
+	p.MustCommit(Put(n))
+	syncsFresh(p, n)
+}
+
+func syncsFresh(p *TestPeer, n int) {
+	p.T.Helper()
+	if result := p.MustSync(); !result.Fresh || !p.Has(IDOf(n)) {
+		p.T.Fatalf("%+v should be fresh, and hold sighting %d", result, n)
+	}
+}
+
+// doubts checks that p calls no root fresh, and that status on doubter blames the absent station.
+func doubts(p *TestPeer, doubter, absent *TestPeer) {
+	p.T.Helper()
+	if result := p.MustSync(); result.Fresh {
+		p.T.Fatalf("%+v is called fresh", result)
+	}
+	if st := Must(doubter.Status(Patient)); !slices.ContainsFunc(st.Waiting, func(line string) bool {
+		return strings.Contains(line, "until it hears from") && strings.Contains(line, absent.Core().Self.ID().String())
+	}) {
+		p.T.Fatalf("status says only %q", st.Waiting)
+	}
+}
+
+func awaitCaughtUp(stations ...*TestPeer) {
+	for _, s := range stations {
+		Eventually(s.T, "a station caught up", func() bool {
+			waiting := strings.Join(Must(s.Status(Patient)).Waiting, "\n")
+			return !strings.Contains(waiting, "until it hears from") && !strings.Contains(waiting, "catching up")
+		})
+	}
+}
+
+func TestTwoWitnessesOnOldDisksCallNoStaleRootFresh(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 5)
+	Stop(s[:2]...)
+	restoreA, restoreB := s[0].BackUp(), s[1].BackUp()
+	Start(s[:2]...)
+	awaitCaughtUp(s[:2]...)
+	Stop(s[3:]...)
+	settleFresh(s[2], 1)
+	Stop(s[2])
+	restoreA()
+	restoreB()
+	Start(s[0], s[1], s[3], s[4])
+	doubts(s[3], s[0], s[2])
+
+	Start(s[2])
+	f.AwaitAllCopies()
+	Stop(s[2], s[4])
+	syncsFresh(s[3], 1)
+}
+
+func TestWitnessesThatOnlyRestartedVoteWhileTwoAreDown(t *testing.T) {
+	t.Parallel()
+	_, s := Witnesses(t, 5)
+	s[0].MarkerPath()
+	Stop(s[3:]...)
+	settleFresh(s[2], 1) // reading it there leaves a copy, whichever two disks the round waited for
+	Stop(s...)
+	Start(s[2:]...)
+	syncsFresh(s[4], 1)
+}
+
+func TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 3)
+	settleFresh(s[0], 1)
+	Reboot(s...)
+	Start(s...)
+	f.AwaitAllCopies()
+	syncsFresh(s[1], 1)
+
+	Reboot(s...)
+	Start(s[:2]...)
+	waitsFor(s[1], s[2])
+	waitsFor(s[0], s[2])
+	Check(t, s[0].Retire(Patient, s[2].Core().Self.ID().String()))
+	awaitCaughtUp(s[:2]...)
+	syncsFresh(s[1], 1)
+}
+
+// The station runs on another machine for a while. Then the first is switched back to, with its folder and its restart marker as they were.
+func TestAMemoThatWasLeftBehindProvesNothing(t *testing.T) {
+	t.Parallel()
+	_, s := Witnesses(t, 3)
+	Stop(s[0])
+	restore, thawMarker := s[0].BackUp(), s[0].FreezeMarker()
+	Reboot(s[0])
+	Start(s[0])
+	awaitCaughtUp(s[0])
+	Stop(s[2])
+	settleFresh(s[1], 1)
+	Stop(s[1])
+	restore()
+	thawMarker()
+	Start(s[0], s[2])
+	doubts(s[2], s[0], s[1])
+}
+
+// Of five witnesses three remain, and two of those never saw the root.
+func TestFewerWitnessesCatchUpWithTheEarlierOnes(t *testing.T) {
+	t.Parallel()
+	_, s := Witnesses(t, 5)
+	Stop(s[:2]...)
+	settleFresh(s[2], 1)
+	Stop(s[2:]...)
+	Start(s[:2]...)
+	for _, lost := range s[3:] {
+		Check(t, s[0].Retire(Patient, lost.Core().Self.ID().String()))
+	}
+	doubts(s[0], s[0], s[2])
+
+	Start(s[2])
+	awaitCaughtUp(s[:3]...)
+	syncsFresh(s[0], 1)
+}
+
+// rollBackAWitness has one of a root's two witnesses go back with its restart marker, while the other is down.
+func rollBackAWitness(t *testing.T, saveMarker func(*TestPeer) func()) {
+	_, s := Witnesses(t, 3)
+	Stop(s[0], s[2])
+	restore, restoreMarker := s[0].BackUp(), saveMarker(s[0])
+	Start(s[0])
+	awaitCaughtUp(s[0])
+	settleFresh(s[1], 1)
+	Stop(s[1])
+	restore()
+	restoreMarker()
+	Start(s[0], s[2])
+	for range 2 {
+		if result := s[2].MustSync(); result.Fresh && !s[2].Has(IDOf(1)) {
+			t.Fatal("a root is called fresh, and lacks the commit of an earlier fresh sync")
+		}
+	}
+}
+
+func TestAMemoThatWasCopiedBackProvesNothing(t *testing.T) {
+	t.Parallel()
+	rollBackAWitness(t, (*TestPeer).CopyMarker)
+}
+
+// The clock is put right once the machine runs again, so it is ahead of the restart marker's by the age of the snapshot.
+func TestAMemoFromBeforeAJumpOfTheClockProvesNothing(t *testing.T) {
+	t.Parallel()
+	rollBackAWitness(t, func(p *TestPeer) func() {
+		thaw := p.FreezeMarker()
+		return func() {
+			thaw()
+			putClockForward(p)
+		}
+	})
+}
+
+// putClockForward makes a stopped station's restart marker say that its machine's clock has since jumped by an hour.
+func putClockForward(p *TestPeer) {
+	var text map[string]cbor.RawMessage
+	var booted int64
+	Check(p.T, cbor.Unmarshal(Must(os.ReadFile(p.MarkerPath())), &text))
+	Check(p.T, cbor.Unmarshal(text["Booted"], &booted))
+	text["Booted"] = Must(cbor.Marshal(booted - int64(time.Hour)))
+	Check(p.T, os.WriteFile(p.MarkerPath(), Must(cbor.Marshal(text)), 0o600)) // which keeps its inode
+}
+
+func TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "two of three stations are up, and", func(t *testing.T) {
+		_, s := Witnesses(t, 3)
+		Stop(s...)
+		putClockForward(s[0])
+		Start(s[:2]...)
+		if _, err := s[0].Sync(AWhile, SyncOptions{}); err != nil {
+			t.Fatalf("two of three stations are up, and %v", err)
+		}
+	})
+}
+
+func TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) { rollBackAWitness(t, (*TestPeer).FreezeMarker) })
+}
+
+// lacksNothingIfFresh checks a sync against an earlier fresh one, which held sighting n.
+func lacksNothingIfFresh(p *TestPeer, n int) {
+	if result, _ := p.Sync(Patient, SyncOptions{}); result.Fresh && !p.Has(IDOf(n)) {
+		p.T.Fatal("a root is called fresh, and lacks the commit of an earlier fresh sync")
+	}
+}
+
+func TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
+		s, _, restore := grownFleet(t)
+		Stop(s...)
+		s[0].ChangeMachine()
+		restore()
+		Start(s[0])
+		lacksNothingIfFresh(s[0], 1)
+	})
+}
+
+func TestKnownBugGivingUpTheLastWitnessThatHasARootMakesAStaleOneFresh(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
+		s := oneWitnessHasTheRoot(t, func(*TestPeer) {})
+		Check(t, s[0].Revoke(Patient, s[1].Core().Self.ID().String()))
+		awaitCaughtUp(s[0], s[2])
+		lacksNothingIfFresh(s[2], 1)
+	})
+}
+
+func TestKnownBugAStationThatMissedARevocationLetsThatBoatRead(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a revoked boat has read", func(t *testing.T) {
+		f, s := Witnesses(t, 3)
+		f.Load(5)
+		f.AwaitAllCopies()
+		stolen := f.Join("boat")
+		Reboot(s[2])
+		Check(t, s[0].Revoke(Patient, stolen.Core().Self.ID().String()))
+		Stop(s[:2]...)
+		Start(s[2])
+		if _, err := stolen.Query(Patient, Query{Root: f.Loaded}, io.Discard); err == nil {
+			t.Fatal("a revoked boat has read a root")
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package restore_test
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	. "tidewater"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+// backUpAll copies all stations at one moment, and returns a function that restores and starts them.
+func backUpAll(f *Fleet) (restoreAll func()) {
+	f.AwaitAllCopies()
+	Stop(f.Stations...)
+	var restores []func()
+	for _, s := range f.Stations {
+		restores = append(restores, s.BackUp())
+	}
+	Start(f.Stations...)
+	return func() {
+		for _, restore := range restores {
+			restore()
+		}
+		Reboot(f.Stations...)
+		Start(f.Stations...)
+		f.AwaitAllCopies()
+	}
+}
+
+// restoredPastATag returns a fleet that was restored to before a boat tagged a root as paper. The boat has another tag, and is in port.
+func restoredPastATag(t *testing.T) (f *Fleet, boat *TestPeer, lost string) {
+	f, _ = Witnesses(t, 3)
+	f.Load(5)
+	boat = f.Join("boat")
+	Must(boat.Tag(Patient, "old", f.Loaded))
+	restoreAll := backUpAll(f)
+	boat.MustCommit(Put(10))
+	lost = boat.MustSync().Root
+	Must(boat.ShareTag(Patient, "paper", lost))
+	boat.MustCommit(Put(11))
+	boat.MustSync()
+	restoreAll()
+	boat.MustServe(ServeOptions{ManualSync: true}).MustSync() // both commits settle again at once, so the root between them is not made
+	return f, boat, lost
+}
+
+func TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "can't be read", func(t *testing.T) {
+		f, _, lost := restoredPastATag(t)
+		f.AwaitAllCopies()
+		if _, err := f.Stations[0].Query(AWhile, Query{Root: lost}, io.Discard); err != nil {
+			t.Fatalf("a tagged root can't be read, though all its commits are ashore: %v", err)
+		}
+	})
+}
+
+func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
+	t.Parallel()
+	f, boat, lost := restoredPastATag(t)
+	Eventually(t, "the tag of the lost root alone was called late", func() bool { return slices.Equal(boat.MustSync().LateTags, []string{"paper"}) })
+	if _, err := boat.ShareTag(Patient, "second", lost); !errors.Is(err, ErrCollected) {
+		t.Errorf("sharing a root that no station has ended with: %v", err)
+	}
+	Stop(f.Stations[2])
+	if late := boat.MustSync().LateTags; len(late) != 1 {
+		t.Errorf("with a station down, the late tags are %v", late)
+	}
+	if _, err := boat.ShareTag(AWhile, "second", lost); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("sharing a root that no station in reach has ended with: %v", err)
+	}
+	Must(boat.ShareTag(Patient, "second", ""))
+}
+
+// It runs by itself: beside the other large fleets, the process would have too many open files.
+func TestInALargeFleetAnOldClaimHearsThatNoStationKnowsItsRoot(t *testing.T) {
+	f := NewFleet(t, member.SmallFleet+2, 5)
+	boat, at := f.Join("boat"), f.Stations[0].Core().Self.ID()
+	boat.MustSync()
+	c := exchange.Claim{Tags: map[string][]chunk.Hash{"paper": {chunk.Sum([]byte("lost"))}}}
+	Eventually(t, "the claim was taken", func() bool { _, err := boat.Core().Exchange.ClaimAt(Patient, at, c); return err == nil })
+	Eventually(t, "all stations had denied knowing the root", func() bool {
+		answer, err := boat.Core().Exchange.ClaimAt(Patient, at, c)
+		return err == nil && len(answer.Unknown) == 1 && answer.Everyone
+	})
+}
+
+func TestAReaderIsToldThatARestoreHasLostItsRoot(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 1)
+	reader := f.Join("reader")
+	restoreAll := backUpAll(f)
+	settleFresh(s[0], 1)
+	reader.MustSync()
+	restoreAll()
+	var err error
+	Eventually(t, "the reader's sync did more than run out of time", func() bool {
+		_, err = reader.Sync(WithTimeout(Patient, 8*time.Second), SyncOptions{})
+		return !errors.Is(err, ErrUnreachable)
+	})
+	if err == nil || !strings.Contains(err.Error(), "join in a new folder") || strings.Contains(err.Error(), "--edits") {
+		t.Fatalf("it ended with: %v", err)
+	}
+	if !Must(reader.Status(Patient)).BaseLost {
+		t.Error("status doesn't say so")
+	}
+}

@@ -1,0 +1,118 @@
+package undo_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+func TestASyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	boat := f.Join("boat")
+	base := f.Stations[0].MustCommit(PutA(`"x":1`))
+	f.Stations[0].MustSync()
+	desk{f.Stations[0].Peer, t}.crowd(base, `"x":1,`)
+	f.Stations[0].MustSync()
+	boat.MustSync()
+	f.CutOff(true)
+	Must(boat.Import(Hasty, strings.NewReader(DocA(`"x":1,"pad":"`+strings.Repeat("x", 900_000)+`"`)), ImportOptions{}))
+	f.CutOff(false)
+	if r := boat.MustSync(); r.Edits != 1 || r.Conflicts != 0 || len(sightOf(boat.Peer).conflicts) > 0 {
+		t.Errorf("the sync reports %+v", r)
+	}
+}
+
+func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
+	t.Parallel()
+	boat := NewFleet(t, 1, 4).Join("boat")
+	aboard := desk{boat.Peer, t}
+	boat.Core().Boat.InstalmentBytes = 1 // so that the commits settle one after another
+	// Stations list a hundred ids. The last records are deleted again.
+	for from, c := range []struct{ records, standing int }{{1, 0}, {3, 2}, {130, 120}} {
+		each := func(first int, format string) (edits []string) {
+			for n := first; n < c.records; n++ {
+				edits = append(edits, fmt.Sprintf(format, fmt.Sprintf("%d-%03d", from, n)))
+			}
+			return edits
+		}
+		aboard.on("", each(0, `{"op":"put","doc":{"occurrenceID":%q}}`)...)
+		base := boat.MustSync().Root
+		for x := range 2 {
+			aboard.on(base, each(0, `{"op":"patch","id":%q,"set":{"x":`+fmt.Sprint(x)+`}}`)...)
+			Check(t, boat.Core().DB.Seal())
+		}
+		aboard.on("", each(c.standing, `{"op":"delete","id":%q}`)...)
+		r, seen := boat.MustSync(), sightOf(boat.Peer)
+		if r.Conflicts != int64(c.standing) || len(r.ConflictIDs) != min(c.standing, 100) || slices.ContainsFunc(r.ConflictIDs, func(id string) bool { return !seen.inConflict(id, "x") }) {
+			t.Errorf("%d conflicts stand, and the sync counts %d and names %d", c.standing, r.Conflicts, len(r.ConflictIDs))
+		}
+	}
+}
+
+func TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	shore, boat, other := desk{f.Stations[0].Peer, t}, f.Join("boat"), f.Join("boat").MustServe(ServeOptions{ManualSync: true})
+	for id, bringAshore := range map[string]func(){
+		"left":    func() { Must(boat.Sync(Patient, SyncOptions{NoWait: true})) },
+		"carried": func() { boat.SyncWith(other.Addr()); other.MustSync() },
+	} {
+		set := func(x int) string { return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"x":%d}}`, id, x) }
+		base := boat.MustSync().Root
+		shore.on(base, set(1))
+		f.Stations[0].MustSync()
+		desk{boat.Peer, t}.on(base, set(2))
+		bringAshore()
+		Eventually(t, "the commit settles", func() bool { f.Stations[0].MustSync(); return sightOf(shore.Peer).inConflict(id, "x") })
+		if r := boat.MustSync(); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{id}) {
+			t.Errorf("%s: the sync reports %+v", id, r)
+		}
+	}
+}
+
+func TestKnownBugASyncMissesAConflictThatIsMadeBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "its root has a conflict, and", func(t *testing.T) {
+		f := NewFleet(t, 1, 4)
+		shore, boat := desk{f.Stations[0].Peer, t}, f.Join("boat")
+		base := boat.MustSync().Root
+		boat.Core().Boat.InstalmentBytes = 1 // so that the commits settle one after another
+		boat.MustCommit(PutA(`"x":1`))
+		Check(t, boat.Core().DB.Seal())
+		boat.MustCommit(Photo(1, 200<<10))
+		var once sync.Once
+		r := Must(boat.Sync(WithProgress(Patient, func(Progress) {
+			if sightOf(shore.Peer).docs["a"] != nil {
+				once.Do(func() { shore.on(base, PutA(`"x":2`)); f.Stations[0].MustSync() })
+			}
+		}), SyncOptions{}))
+		if sightOf(boat.Peer).inConflict("a", "x") && r.Conflicts != 1 {
+			t.Errorf("its root has a conflict, and the sync counts %d", r.Conflicts)
+		}
+	})
+}
+
+func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	boat := f.Join("boat")
+	base := f.Stations[0].MustCommit(PutA(`"x":1`))
+	f.Stations[0].MustSync()
+	desk{f.Stations[0].Peer, t}.crowd(base, `"x":1,`)
+	f.Stations[0].MustSync()
+	boat.MustSync()
+	f.CutOff(true)
+	Must(boat.Import(Hasty, strings.NewReader(DocA(`"x":1,"pad":"`+strings.Repeat("x", 900_000)+`"`)), ImportOptions{}))
+	f.CutOff(false)
+	Must(boat.Sync(Patient, SyncOptions{NoWait: true}))
+	if r := boat.MustSync(); r.Edits != 1 || r.Conflicts != 0 {
+		t.Errorf("the sync reports %+v", r)
+	}
+}

@@ -1,0 +1,121 @@
+package harness
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Gate is a listener whose connections can be cut.
+type Gate struct {
+	net.Listener
+
+	mu    sync.Mutex
+	conns map[*gatedConn]bool
+	shut  bool
+	trap  *Trap
+
+	Paused sync.RWMutex // while it is locked, nothing that arrives is passed on
+}
+
+// A Trap cuts every connection once, when so many more bytes have passed one way.
+type Trap struct {
+	Inward bool
+	Bytes  int
+	// On loopback all those bytes can pass before any is looked at, which no real
+	// link allows. So the cut waits until the receiver has stored so many more chunks.
+	Receiver *TestPeer
+	Chunks   int64
+	ThenShut bool
+	sprung   bool
+}
+
+func (g *Gate) Accept() (net.Conn, error) {
+	for {
+		conn, err := g.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &gatedConn{conn, g}
+		g.mu.Lock()
+		shut := g.shut
+		g.conns[c] = true
+		g.mu.Unlock()
+		if !shut {
+			return c, nil
+		}
+		conn.Close()
+	}
+}
+
+func (g *Gate) SetShut(shut bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.shut = shut; shut {
+		g.cut()
+	}
+}
+
+func (g *Gate) cut() {
+	for c := range g.conns {
+		c.Conn.Close()
+	}
+	clear(g.conns)
+}
+
+// Arm sets a trap, and returns a function that reports whether it was sprung.
+func (g *Gate) Arm(t Trap) (sprung func() bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t.Chunks += t.Receiver.Core().Store.Stats().ChunksWritten
+	g.trap = &t
+	return func() bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return t.sprung
+	}
+}
+
+func (g *Gate) passed(inward bool, n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t := g.trap; t != nil && t.Inward == inward {
+		if t.Bytes -= n; t.Bytes <= 0 {
+			for deadline := time.Now().Add(time.Second); t.Receiver.Core().Store.Stats().ChunksWritten < t.Chunks; time.Sleep(time.Millisecond) {
+				if time.Now().After(deadline) {
+					return // the receiver needs more to go on, so one more step passes
+				}
+			}
+			g.trap, g.shut, t.sprung = nil, t.ThenShut, true
+			g.cut()
+		}
+	}
+}
+
+type gatedConn struct {
+	net.Conn
+	gate *Gate
+}
+
+// gateStep is the most that passes between two looks at the trap.
+const gateStep = 4 << 10
+
+func (c *gatedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), gateStep)])
+	c.gate.Paused.RLock()
+	defer c.gate.Paused.RUnlock()
+	c.gate.passed(true, n)
+	return n, err
+}
+
+func (c *gatedConn) Write(p []byte) (written int, err error) {
+	for step := range slices.Chunk(p, gateStep) {
+		n, err := c.Conn.Write(step)
+		if written += n; err != nil {
+			return written, err
+		}
+		c.gate.passed(false, n)
+	}
+	return written, nil
+}
