@@ -76,7 +76,7 @@ test-race:
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
 	$(TEST) $(FLEETS)
-	$(TEST) -p 2 -parallel 3 -run '$(TOO_LARGE_TO_RACE)' $(E2E) ./test/attack
+	$(TEST) -p 2 -parallel 4 -run '$(TOO_LARGE_TO_RACE)' $(E2E) ./test/attack
 
 test-rest:
 	@nice -n 19 $(MAKE) --no-print-directory lint

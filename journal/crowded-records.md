@@ -31,7 +31,7 @@ grows a record beyond 1 MiB.
 
 ## Measured
 At the commit that added this file, on loopback and a busy machine: three stations, and 300 boats that each put 1 MB of
-noise to one id and then sync, 100 at a time. `go test . -run Crowded -crowd 300` is a like case in one process.
+noise to one id and then sync, 100 at a time. `go test ./test/e2e/undo -run Crowded -crowd 300` is a like case in one process.
 
 | | Time | Peak memory |
 |---|---|---|

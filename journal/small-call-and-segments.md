@@ -7,7 +7,7 @@ call costs each station at most twice as much at 730,000 segments as at 48,000.
 `smallcall_test.go` runs nine real stations in one process. We meant to make up a top tree of that size, but custody would then
 have tried to fetch its segments. With four entries to a segment, 730,000 records make a wholly real one in a few minutes.
 
-    go test . -run ASmallCallCosts -v -segments 730000
+    go test ./test/e2e/station -run ASmallCallCosts -v -segments 730000
 
 A call changes one record, and so four segments. It is counted until every station has seen to its share and has said so in its
 status. Each figure is a mean over at least six calls. Heartbeats add to the bytes the longer a call takes, and have doubled a

@@ -8,7 +8,7 @@ import (
 	"tidewater"
 )
 
-// Patient is for what must succeed, however busy the machine; hasty for what must be unreachable.
+// Patient is for what must succeed, however busy the machine; Hasty for what must be unreachable.
 var (
 	Patient = tidewater.WithTimeout(context.Background(), time.Minute)
 	Hasty   = tidewater.WithTimeout(context.Background(), 300*time.Millisecond)
