@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/peer/migrate"
 	"tidewater/internal/station"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
@@ -52,7 +53,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			return nil, err
 		}
 	}
-	if err := p.upgrade(dir); err != nil {
+	if err := migrate.Claim(dir, p.Store, o.Log); err != nil {
 		return nil, err
 	}
 	if p.Rosters, err = member.OpenRosterStore(dir, self.Atlas()); err != nil {
@@ -94,6 +95,9 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		cfg.Signer = Signer{self}
 	}
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
+		return nil, err
+	}
+	if err := migrate.Run(p.Ctx, p.DB); err != nil {
 		return nil, err
 	}
 	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange}

@@ -1,0 +1,80 @@
+// Package migrate brings a folder of any earlier version up to this build's, once, on opening. No other package needs
+// to know what earlier builds stored, apart from commits and roots, which never change.
+//
+// It goes one way, in two stages. [Claim] marks the folder with this version, so that no earlier build can meet what
+// follows. [Run] then rewrites the store, and notes in the store itself that it has. Each step is atomic and may be
+// repeated, so a crash at any point only has the next opening start over. So does a store that comes back from a backup.
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"tidewater/internal/base/version"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+)
+
+// Claim marks a folder of an earlier version with this build's, unless it is too old to be read. The caller has the
+// folder's lock, so no earlier build is using it, and has written nothing yet.
+func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
+	self, err := member.Load(dir) // again, as another build may have had the folder before the lock was taken
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // it is joining
+	} else if err != nil || self.FolderVersion() == version.Folder {
+		return err
+	}
+	from, b := self.FolderVersion(), new(chunk.Batch)
+	if from == 0 { // only the identity tells that, so this step comes before the mark. Builds of folder 0 can read its result
+		if b, err = fromFolder0(store); err != nil {
+			return fmt.Errorf("%s is of a version that this build can't upgrade (%w): "+
+				"go on using the tidewater that wrote it; nothing was changed", dir, err)
+		}
+	}
+	if err = errors.Join(store.Apply(b), store.Sync()); err == nil {
+		err = self.MarkFolder(dir)
+	}
+	if err != nil {
+		return fmt.Errorf("upgrade %s from version %d: %w", dir, from, err)
+	}
+	log.Warn("upgraded the folder; earlier builds can no longer open it", "folder", dir, "from", from, "to", version.Folder)
+	return nil
+}
+
+// A step rewrites one kind of thing that earlier builds stored. It does nothing to a store that has none of those.
+type step struct {
+	what string
+	run  func(context.Context, *atlas.DB) error
+}
+
+// steps are in the order in which they run.
+var steps = []step{
+	{"unused metadata", dropUnusedKeys},
+}
+
+// Run rewrites what earlier builds stored, unless that has been done. It comes before any other use of db.
+//
+// A full disk must open, to be read and to hand its commits over. The store keeps changes in order, so one that can't be
+// made durable yet is saved before any later one.
+func Run(ctx context.Context, db *atlas.DB) error {
+	store := db.Config().Store
+	if done, _, _ := history.ReadMeta[int](store, doneKey); done == version.Folder {
+		return nil
+	}
+	for _, s := range steps {
+		if err := s.run(ctx, db); err != nil {
+			return fmt.Errorf("upgrade the folder's %s: %w; nothing is lost, and the next command tries again", s.what, err)
+		}
+	}
+	var b chunk.Batch
+	b.Set(doneKey, history.Marshal(version.Folder))
+	if err := errors.Join(store.Apply(&b), store.Sync()); err != nil && !chunk.IsNoSpace(err) {
+		return fmt.Errorf("save the upgraded folder: %w", err)
+	}
+	return nil
+}
