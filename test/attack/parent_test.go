@@ -21,7 +21,7 @@ func TestNoReaderBelievesTheTreeOfACommitsParent(t *testing.T) {
 	commit(`{"op":"patch","id":"cod","set":{"n":2}}`)
 	boat.sync(station)
 
-	planted := must(record.Apply(nil, nil, parse(`{"op":"put","doc":{"occurrenceID":"cod","n":"planted","m":"planted","k":"planted"}}`), record.Dot{Seq: 1}, nil))
+	planted := must(record.Apply(nil, nil, parse(`{"op":"put","doc":{"occurrenceID":"cod","n":"planted","m":"planted","k":"planted"}}`), record.Commit{Dot: record.Dot{Seq: 1}}, nil))
 	segment := must(prolly.BuildSegment(patient, r.Store, r.Store, prolly.RangeSpan('d'), nil, prolly.Changes([]prolly.Change{{Key: []byte("dcod"), Value: planted}, {Key: []byte("dghost"), Value: planted}})))
 	tree := must(prolly.EditTop(patient, r.Store, r.Store, chunk.Hash{}, []prolly.Subtree{segment}))
 	parent := r.keep(history.NewRoot(segmentBits, tree, must(r.call(station, r.empty)).Root.Log))

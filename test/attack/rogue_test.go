@@ -112,7 +112,7 @@ func (r *rogue) logOf(tips ...history.Tip) chunk.Hash {
 
 // treeOf makes up a tree with one record.
 func (r *rogue) treeOf(id string) chunk.Hash {
-	state := must(record.Apply(nil, nil, editOf(id), record.Dot{Seq: 1}, nil))
+	state := must(record.Apply(nil, nil, editOf(id), record.Commit{Dot: record.Dot{Seq: 1}}, nil))
 	change := prolly.Changes([]prolly.Change{{Key: []byte("d" + id), Value: state}})
 	segment := must(prolly.BuildSegment(patient, r.Store, r.Store, prolly.RangeSpan('d'), nil, change))
 	return must(prolly.EditTop(patient, r.Store, r.Store, chunk.Hash{}, []prolly.Subtree{segment}))

@@ -41,7 +41,7 @@ func dot(n int64, writers int) record.Dot {
 
 func (d *doc) apply(e record.Edit, by record.Dot) (err error) {
 	d.id = bytes.Clone(e.ID)
-	d.state, err = record.Apply(nil, d.state, e, by, func(record.Dot) bool { return true })
+	d.state, err = record.Apply(nil, d.state, e, record.Commit{Dot: by}, func(record.Dot) bool { return true })
 	return err
 }
 

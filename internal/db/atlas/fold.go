@@ -275,6 +275,6 @@ func outgrows(state record.State, patch record.Edit) bool {
 	if len(state)+len(patch.Fields) < record.MaxSize/8 {
 		return false
 	}
-	patched, err := record.Apply(nil, state, patch, record.Dot{Seq: 1}, func(record.Dot) bool { return true })
+	patched, err := record.Apply(nil, state, patch, record.Commit{Dot: record.Dot{Seq: 1}}, func(record.Dot) bool { return true })
 	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > max(record.MaxSize, len(state.AppendJSON(nil, patch.ID)))
 }

@@ -140,7 +140,7 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	}
 	for n := 0; broken["an anchor inside a segment"].Hash.IsZero(); n++ {
 		if key := fmt.Append(nil, "d", n); prolly.IsAnchor(key, 5) {
-			tombstone := must(record.Apply(nil, nil, record.Edit{Op: record.Delete}, record.Dot{Writer: p.state.Own.Tip.Writer, Seq: 1}, nil))
+			tombstone := must(record.Apply(nil, nil, record.Edit{Op: record.Delete}, record.Commit{Dot: record.Dot{Writer: p.state.Own.Tip.Writer, Seq: 1}}, nil))
 			broken["an anchor inside a segment"] = p.forge(root, key, tombstone)
 		}
 	}

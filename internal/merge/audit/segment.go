@@ -153,13 +153,17 @@ func (t *teller) document(key, value []byte) error {
 
 // summary holds a crowded record's summary against its shares, which are then owed.
 func (t *teller) summary(id []byte, state record.State, dot func(record.Dot)) error {
-	var z record.Summarizer
-	err := t.shares(id, func(key []byte, s record.Share) error {
+	want, err := record.Summarize(func(f func(record.Share) error) error {
+		return t.shares(id, func(_ []byte, s record.Share) error { return f(s) })
+	})
+	if err != nil {
+		return err
+	}
+	err = t.shares(id, func(key []byte, s record.Share) error {
 		dot(s.Dot)
-		z.Add(s)
 		return cmp.Or(s.Validate(), t.owed(key, s.AppendValue(nil)))
 	})
-	if err == nil && !bytes.Equal(z.State(), state) {
+	if err == nil && !bytes.Equal(want, state) {
 		err = fmt.Errorf("%w: its summary is not that of its shares", wire.ErrMalformed)
 	}
 	return err

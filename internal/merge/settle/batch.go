@@ -101,50 +101,73 @@ func (b *Batch) Holding(base chunk.Hash) ([]bool, error) {
 // A Step is one commit's edit of one document.
 type Step struct {
 	Part int // index in the batch
-	Dot  record.Dot
+	record.Commit
 	Edit record.Edit
 }
+
+// The head of a row has room for two bits of its op. The third goes with the commit's number, which seldom changes.
+const lowOpBits = 2
 
 // appendRow gives a row the outline of a state, a head and then fields, by which it is packed for a link.
 // The edit's place in its commit tells a row that came twice from a commit that has one edit twice.
 func appendRow(dst []byte, run RunTag, dot record.Dot, place uint64, e record.Edit) []byte {
-	start := len(dst)
-	dst = binary.AppendVarint(binary.AppendUvarint(append(append(dst, 0), run[:]...), dot.Seq), dot.Time)
-	dst = binary.AppendUvarint(dst, place)
+	start, code := len(dst), byte(e.Op-1)
+	dst = binary.AppendUvarint(append(append(dst, 0), run[:]...), dot.Seq<<1|uint64(code>>lowOpBits))
+	dst = binary.AppendUvarint(binary.AppendVarint(dst, dot.Time), place)
 	if n := len(dst) - start - 1; n < 0x20 { // else the row is merely packed less well
-		dst[start] = byte(n << 2)
+		dst[start] = byte(n << lowOpBits)
 	}
-	dst[start] |= e.Op.Code()
+	if dst[start] |= code & (1<<lowOpBits - 1); e.Op == record.Seen {
+		return dst // the row is only there to be counted
+	}
 	return append(dst, e.Fields...)
+}
+
+type rowHead struct {
+	op         record.Op
+	run        RunTag
+	seq, place uint64
+	time       int64
+}
+
+func (h *rowHead) read(in *wire.Reader) {
+	low := in.Byte() & (1<<lowOpBits - 1)
+	in.Fill(h.run[:])
+	number := in.Uvarint()
+	h.seq, h.time, h.place = number>>1, in.Varint(), in.Uvarint()
+	if h.op = record.Op(byte(number&1)<<lowOpBits|low) + 1; !h.op.Valid() {
+		in.Fail()
+	}
 }
 
 // Name implements Rule.
 func (b *Batch) Name(row []byte) (name EditName, ok bool) {
-	in := wire.NewReader(row)
-	var run RunTag
-	in.Byte()
-	in.Fill(run[:])
-	seq, _, place := in.Uvarint(), in.Varint(), in.Uvarint()
-	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(name[:0], run[:]...), seq), place)
-	return name, in.Err() == nil && b.part(run, seq) >= 0
+	in, h := wire.NewReader(row), rowHead{}
+	h.read(&in)
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(name[:0], h.run[:]...), h.seq), h.place)
+	return name, in.Err() == nil && b.part(h.run, h.seq) >= 0
 }
 
-// Steps appends the batch's edits among a document's rows, in causal order. Of
-// several rows with one dot, which honest writers never make, all peers keep the same.
+// commit returns what the merge rule needs to know of a part's commit.
+func (b *Batch) commit(part int, seq uint64, time int64) record.Commit {
+	p := &b.parts[part]
+	d := record.Dot{Time: time, Writer: p.Writer, Twin: b.sight.Twin(part, seq), Seq: seq}
+	return record.Commit{Dot: d, Original: p.Origin(d), Old: p.IsOld()}
+}
+
+// Saw reports whether a step's commit had seen a dot.
+func (b *Batch) Saw(s *Step, d record.Dot) bool { return b.sight.Saw(s.Part, s.Seq, d) }
+
+// Steps appends the batch's edits among a document's rows, in causal order, but for record.Seen, which does
+// nothing. Of several rows with one dot, which honest writers never make, all peers keep the same.
 func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	for _, row := range rows {
-		in, s := wire.NewReader(row), Step{}
-		var run RunTag
-		op := record.OpOf(in.Byte())
-		in.Fill(run[:])
-		s.Dot.Seq, s.Dot.Time, _ = in.Uvarint(), in.Varint(), in.Uvarint()
-		s.Edit = record.Edit{Op: op, ID: id, Fields: in.Rest()}
-		if err := in.Close(); err != nil {
-			return nil, fmt.Errorf("an edit of %q: %w", id, err)
+		in, h := wire.NewReader(row), rowHead{}
+		if h.read(&in); in.Err() != nil {
+			return nil, fmt.Errorf("an edit of %q: %w", id, in.Err())
 		}
-		if s.Part = b.part(run, s.Dot.Seq); s.Part >= 0 {
-			s.Dot.Writer, s.Dot.Twin = b.parts[s.Part].Writer, b.sight.Twin(s.Part, s.Dot.Seq)
-			steps = append(steps, s)
+		if part := b.part(h.run, h.seq); part >= 0 && h.op != record.Seen {
+			steps = append(steps, Step{part, b.commit(part, h.seq, h.time), record.Edit{Op: h.op, ID: id, Fields: in.Rest()}})
 		}
 	}
 	if len(steps) > 1 {
@@ -162,7 +185,7 @@ func (b *Batch) NewUpdater() Updater {
 	var steps []Step
 	var bufs [2]record.State
 	var step *Step
-	past := func(d record.Dot) bool { return b.sight.Saw(step.Part, step.Dot.Seq, d) }
+	past := func(d record.Dot) bool { return b.Saw(step, d) }
 	return func(id []byte, state record.State, rows [][]byte) (_ record.State, err error) {
 		if steps, err = b.Steps(steps[:0], id, rows); err != nil {
 			return nil, err
@@ -173,7 +196,7 @@ func (b *Batch) NewUpdater() Updater {
 		work := 0 // each step copies the state, which a long series of them may grow
 		for i := range steps {
 			step = &steps[i]
-			if state, err = record.Apply(bufs[i%2], state, step.Edit, step.Dot, past); err != nil {
+			if state, err = record.Apply(bufs[i%2], state, step.Edit, step.Commit, past); err != nil {
 				return nil, fmt.Errorf("record %q: %w", id, err)
 			}
 			if bufs[i%2], work = state, work+len(state); len(state) > record.MaxState || work > maxEditBytes {
@@ -219,7 +242,7 @@ func (g *Groups) Take() (key []byte, rows [][]byte) {
 // compress so well that a small upload could otherwise exhaust every owner.
 const (
 	maxEditBytes = 16 << 20
-	rowOverhead  = 128 // for a row's slice and its Step
+	rowOverhead  = 192 // for a row's slice and its Step
 )
 
 // TakeEdits is Take for edits that may be another member's. If they are too

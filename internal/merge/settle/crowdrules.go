@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -11,136 +12,158 @@ import (
 )
 
 // ApplyToCrowd implements Rule. A value stands unless a commit that had it in
-// its past replaced it, in whatever order the commits came. So it adds every
-// edit's share first, and then takes away what they replace, some edits at a time.
+// its past removed it, in whatever order the commits came. So it adds every
+// edit's shares first, and then takes away what they remove, some edits at a time.
 func (b *Batch) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *extsort.Iter) (*Crowd, error) {
-	edits, parts, err := b.editsOf(id, old.space, rows)
+	edits := crowdEdits{batch: b, id: id, rows: old.space.NewSet(), parts: map[record.Writer][]int{}}
+	defer edits.rows.Close()
+	if err := edits.fill(rows); err != nil {
+		return nil, err
+	}
+	left, err := edits.beside(old)
 	if err != nil {
 		return nil, err
 	}
-	defer edits.Close()
-	var left *Crowd
-	sets := []*extsort.Set{old.rows, edits.rows}
-	if b.repair {
-		all, err := b.renumbered(old, edits, parts)
-		if err != nil {
-			return nil, err
-		}
-		defer all.Close()
-		sets = []*extsort.Set{all.rows}
-	}
 	r := b.newReplacers()
 	trim := func() error {
-		trimmed, err := r.trim(ctx, old.space, sets)
-		if left != nil {
+		trimmed, err := r.trim(ctx, left)
+		if err == nil {
 			left.Close()
-		}
-		if left, r = trimmed, b.newReplacers(); err == nil {
-			sets = []*extsort.Set{left.rows}
+			left, r = trimmed, b.newReplacers()
 		}
 		return err
 	}
-	err = eachRanked(func(op byte, s record.Share) error {
-		if r.add(replacer{b.partAmong(parts[s.Dot.Writer], s.Dot), s.Dot}, record.Op(op), s.Fields); r.size > maxEditBytes {
+	err = edits.each(func(s Step) error {
+		if r.add(s); r.size > maxEditBytes {
 			return trim()
 		}
 		return nil
-	}, edits.rows)
+	})
 	if err == nil {
 		err = trim()
 	}
-	if err != nil && left != nil {
+	if err != nil {
 		left.Close()
-		left = nil
+		return nil, err
 	}
-	return left, err
+	return left, nil
 }
 
-// renumbered returns the old shares as a repair numbers them, and those of the
-// edits that are new. The others are only there to take away.
-func (b *Batch) renumbered(old, edits *Crowd, parts map[record.Writer][]int) (*Crowd, error) {
-	return newCrowd(old.space, func(add func(byte, record.Share) error) error {
-		return cmp.Or(old.Each(func(s record.Share) error {
-			s.Dot.Twin = b.sight.Renumber(s.Dot)
-			return add(settledRank, s)
-		}), edits.Each(func(s record.Share) error {
-			if b.partAmong(parts[s.Dot.Writer], s.Dot) >= b.fresh {
-				return nil
-			}
-			return add(settledRank, s)
-		}))
-	})
+// crowdEdits is the batch's edits of one record, on scratch disk if need be.
+type crowdEdits struct {
+	batch *Batch
+	id    []byte
+	rows  *extsort.Set            // from a dot's key to an op and fields, so that the least is the one that counts
+	parts map[record.Writer][]int // those that the edits are in
 }
 
-// editsOf returns the shares that the batch's edits among rows write, and the parts that they are in, by writer.
-func (b *Batch) editsOf(id []byte, space *extsort.Space, rows *extsort.Iter) (*Crowd, map[record.Writer][]int, error) {
-	parts, seen := map[record.Writer][]int{}, make([]bool, len(b.parts))
-	edits, err := newCrowd(space, func(add func(byte, record.Share) error) (err error) {
-		var steps []Step
-		for err == nil && rows.Next() {
-			if steps, err = b.Steps(steps[:0], id, [][]byte{rows.Value()}); len(steps) == 0 {
-				continue
-			}
-			s := steps[0]
-			if !seen[s.Part] {
-				seen[s.Part], parts[s.Dot.Writer] = true, append(parts[s.Dot.Writer], s.Part)
-			}
-			err = add(byte(s.Edit.Op), record.NewShare(s.Dot, s.Edit))
+func (e crowdEdits) fill(rows *extsort.Iter) (err error) {
+	w, seen := e.rows.NewWriter(), make([]bool, len(e.batch.parts))
+	var steps []Step
+	var key, value []byte
+	for err == nil && rows.Next() {
+		if steps, err = e.batch.Steps(steps[:0], e.id, [][]byte{rows.Value()}); len(steps) == 0 {
+			continue
 		}
-		return err
-	})
-	return edits, parts, err
+		s := steps[0]
+		if !seen[s.Part] {
+			seen[s.Part], e.parts[s.Writer] = true, append(e.parts[s.Writer], s.Part)
+		}
+		key, value = s.Dot.AppendKey(key[:0]), append(append(value[:0], byte(s.Edit.Op)), s.Edit.Fields...)
+		err = w.Add(key, value)
+	}
+	return cmp.Or(err, w.Close())
 }
 
-// partAmong returns the last of a writer's parts that holds the commit of a dot.
-func (b *Batch) partAmong(parts []int, d record.Dot) (part int) {
-	for _, i := range parts {
-		if b.parts[i].From <= d.Seq && d.Seq <= b.parts[i].To && b.sight.Twin(i, d.Seq) == d.Twin {
+// each passes f one edit of each commit. It is valid during the call.
+func (e crowdEdits) each(f func(Step) error) error {
+	return eachLeast(e.rows, func(key, value []byte) error {
+		d := record.DotOfKey(key)
+		part := e.partOf(d)
+		return f(Step{part, e.batch.commit(part, d.Seq, d.Time), record.Edit{Op: record.Op(value[0]), ID: e.id, Fields: value[1:]}})
+	})
+}
+
+// partOf returns the last of the parts that hold the commit of a dot.
+func (e crowdEdits) partOf(d record.Dot) (part int) {
+	for _, i := range e.parts[d.Writer] {
+		if p := &e.batch.parts[i]; p.From <= d.Seq && d.Seq <= p.To && e.batch.sight.Twin(i, d.Seq) == d.Twin {
 			part = max(part, i)
 		}
 	}
 	return part
 }
 
+// beside returns the old shares, as a repair numbers them, and all that the
+// edits write. The edits that a repair goes over again are only there to take away.
+func (e crowdEdits) beside(old *Crowd) (*Crowd, error) {
+	return newCrowd(old.space, func(add func(record.Share) error) error {
+		return cmp.Or(old.Each(func(s record.Share) error {
+			s.Dot.Twin = e.batch.sight.Renumber(s.Dot)
+			return add(s)
+		}), e.each(func(s Step) (err error) {
+			if s.Part < e.batch.fresh {
+				for _, share := range record.Written(s.Commit, s.Edit) {
+					err = cmp.Or(err, add(share))
+				}
+			}
+			return err
+		}))
+	})
+}
+
 // A replacer is a commit of the batch that edits the record.
 type replacer struct {
 	part int
-	dot  record.Dot
+	seq  uint64
 }
 
-// replacers is some edits of one record, without their values.
+// replacers is some edits of one record, without their values, filed by what they
+// act on. It does for many edits at once what record.Apply does for one.
 type replacers struct {
 	*Batch
-	all, puts []replacer // but for the imports
-	imports   []replacer
-	byName    map[string][]replacer        // the patches
-	byWriter  map[record.Writer][]replacer // the imports, under each writer whose values they replace
-	size      int
+	puts, oldImports []replacer
+	ofMarks          []replacer                   // the patches, deletes and restores
+	ofStamps         []replacer                   // the restores that name them
+	byName           map[string][]replacer        // the patches and restores
+	byWriter         map[record.Writer][]replacer // the imports, under each writer whose values they remove
+	byOrigin         map[record.Dot][]replacer    // the withdrawals
+	hiding           map[int][]uint64             // by part, the numbers of all the imports that aren't old
+	size             int
 }
 
-func (b *Batch) newReplacers() replacers {
-	return replacers{Batch: b, byName: map[string][]replacer{}, byWriter: map[record.Writer][]replacer{}}
+func (b *Batch) newReplacers() *replacers {
+	return &replacers{Batch: b, byName: map[string][]replacer{}, byWriter: map[record.Writer][]replacer{},
+		byOrigin: map[record.Dot][]replacer{}, hiding: map[int][]uint64{}}
 }
 
-func (r *replacers) add(by replacer, op record.Op, fields []byte) {
-	if op == record.Import {
-		_, own := record.CutReplaced(fields)
-		for _, w := range append(own, by.dot.Writer) {
+func (r *replacers) add(s Step) {
+	by, effect := replacer{s.Part, s.Seq}, record.EffectOf(s.Commit, s.Edit)
+	switch effect.Op {
+	case record.Put:
+		r.puts = r.join(r.puts, by)
+	case record.Withdraw:
+		r.byOrigin[effect.Withdrawn] = r.join(r.byOrigin[effect.Withdrawn], by)
+	case record.Import:
+		if effect.Old {
+			r.oldImports, effect.Listed = r.join(r.oldImports, by), append(effect.Listed, effect.Origin.Writer)
+		} else {
+			r.hiding[by.part], r.size = append(r.hiding[by.part], by.seq), r.size+16
+		}
+		for _, w := range effect.Listed {
 			r.byWriter[w] = r.join(r.byWriter[w], by)
 		}
-		r.imports = r.join(r.imports, by)
-		return
-	}
-	if r.all = r.join(r.all, by); op == record.Put {
-		r.puts = r.join(r.puts, by)
-		return
-	}
-	for it := record.Iterate(fields); it.Next(); {
-		list, ok := r.byName[string(it.Name)]
-		if !ok {
-			r.size += len(it.Name) + rowOverhead
+	default:
+		if r.ofMarks = r.join(r.ofMarks, by); effect.Stamps {
+			r.ofStamps = r.join(r.ofStamps, by)
 		}
-		r.byName[string(it.Name)] = r.join(list, by)
+		for it := record.Iterate(effect.Fields); it.Next(); {
+			list, ok := r.byName[string(it.Name)]
+			if !ok {
+				r.size += len(it.Name) + rowOverhead
+			}
+			r.byName[string(it.Name)] = r.join(list, by)
+		}
 	}
 }
 
@@ -151,32 +174,45 @@ func (r *replacers) join(list []replacer, by replacer) []replacer {
 		r.size += rowOverhead
 		return append(list, by)
 	}
-	if by.dot.Seq > list[i].dot.Seq {
-		list[i] = by
-	}
+	list[i].seq = max(list[i].seq, by.seq)
 	return list
 }
 
-// trim returns what the edits leave of the shares in the sets.
-func (r *replacers) trim(ctx context.Context, space *extsort.Space, sets []*extsort.Set) (*Crowd, error) {
-	var buf []byte
-	return newCrowd(space, func(add func(byte, record.Share) error) error {
-		return eachRanked(func(_ byte, s record.Share) error {
-			follows := func(by replacer) bool { return r.sight.Saw(by.part, by.dot.Seq, s.Dot) }
-			if slices.ContainsFunc(r.puts, follows) || slices.ContainsFunc(r.byWriter[s.Dot.Writer], follows) {
-				return nil
-			}
-			s.Fields, _ = record.CutReplaced(s.Fields) // the share may be a whole import
-			if slices.ContainsFunc(r.imports, follows) {
-				s = s.Displace()
-			}
-			if slices.ContainsFunc(r.all, follows) {
-				s = s.Trim(buf, func(name record.Name) bool { return slices.ContainsFunc(r.byName[string(name)], follows) })
-				buf = s.Fields
-			}
-			return cmp.Or(context.Cause(ctx), add(settledRank, s))
-		}, sets...)
+// trim returns what the edits leave of a crowd.
+func (r *replacers) trim(ctx context.Context, c *Crowd) (*Crowd, error) {
+	for _, seqs := range r.hiding {
+		slices.Sort(seqs)
+	}
+	return newCrowd(c.space, func(add func(record.Share) error) error {
+		return c.Each(func(s record.Share) error { return cmp.Or(context.Cause(ctx), add(r.leave(s))) })
 	})
+}
+
+// leave returns what the edits leave of a share.
+func (r *replacers) leave(s record.Share) record.Share {
+	dot := s.Dot
+	some := func(list []replacer) bool {
+		return slices.ContainsFunc(list, func(by replacer) bool { return r.sight.Saw(by.part, by.seq, dot) })
+	}
+	if some(r.puts) || !s.Pinned && (some(r.byWriter[s.Origin.Writer]) || some(r.byOrigin[s.Origin])) {
+		return record.Share{}
+	}
+	if some(r.oldImports) {
+		s.Source = s.Displace()
+	}
+	if some(r.ofMarks) {
+		s = s.Only(func(name record.Name) bool { return !some(r.byName[string(name)]) })
+		s.Source = s.Unmark()
+	}
+	if some(r.ofStamps) {
+		s.Stamp = 0
+	}
+	for part, seqs := range r.hiding { // a part's origins have one writer, and ascend
+		if i := sort.Search(len(seqs), func(i int) bool { return r.sight.Saw(part, seqs[i], dot) }); i < len(seqs) {
+			s.Source = s.Hide(record.HiderOf(r.commit(part, seqs[i], 0).Origin()))
+		}
+	}
+	return s
 }
 
 // A mergeRule is the Rule that merges another root into the base. Each document
@@ -212,17 +248,17 @@ func (m mergeRule) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows
 		return nil, err
 	}
 	defer other.Close()
-	return newCrowd(old.space, func(add func(byte, record.Share) error) error {
+	return newCrowd(old.space, func(add func(record.Share) error) error {
 		return pair(old, other, func(key, ours, theirs []byte) error {
 			a, aErr := record.ReadShare(key, ours)
 			b, bErr := record.ReadShare(key, theirs)
 			switch {
 			case aErr == nil && bErr == nil:
-				return add(settledRank, a.Common(b))
+				return add(a.Common(b))
 			case aErr == nil && !m.theirs.Has(a.Dot):
-				return add(settledRank, a)
+				return add(a)
 			case bErr == nil && !m.ours.Has(b.Dot):
-				return add(settledRank, b)
+				return add(b)
 			}
 			return nil
 		})

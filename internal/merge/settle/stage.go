@@ -108,7 +108,7 @@ func (w *LotWriter) Add(dot record.Dot, e record.Edit) error {
 	}
 	w.key, w.row = index.DocKey(w.key[:0], e.ID), appendRow(w.row[:0], w.run, dot, w.place, e)
 	w.place++
-	if prolly.IsAnchor(w.key, w.bits) {
+	if e.Op != record.Seen && prolly.IsAnchor(w.key, w.bits) {
 		w.lot.mu.Lock()
 		w.lot.Anchors = append(w.lot.Anchors, Anchor{Key: bytes.Clone(w.key), Run: w.run, Seq: dot.Seq})
 		w.lot.mu.Unlock()

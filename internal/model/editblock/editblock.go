@@ -15,9 +15,10 @@ const MaxRaw = 8 << 20
 
 // A block's first byte.
 const (
-	codecPlain = iota // canonical edits, one after another
-	codecZstd         // the same, as a zstd frame
-	codecTable        // columns
+	codecPlain  = iota // canonical edits, one after another
+	codecZstd          // the same, as a zstd frame
+	codecTable         // columns, with ops up to record.Import
+	codecAnyOps        // columns, with a third bit for each op
 )
 
 // minTableRows is the fewest edits for which planning columns, which takes
@@ -55,7 +56,7 @@ func equal(a, b record.Edit) bool {
 // other peers still need Edit.Validate.
 func Decode(b []byte) ([]record.Edit, error) {
 	decode := decodeRows
-	if len(b) > 0 && b[0] == codecTable {
+	if len(b) > 0 && (b[0] == codecTable || b[0] == codecAnyOps) {
 		decode = decodeTable
 	}
 	edits, err := decode(b)

@@ -9,7 +9,7 @@ import (
 func (t *table) codeShapes(c *coder) {
 	var runs coding.Odds
 	choice := chooser{counted: true, runs: c.Flag(&runs, !c.Decoding && t.shapesRun())}
-	m := shapeModel{columns: make([]shapeColumn, len(t.fields))}
+	m := shapeModel{columns: make([]shapeColumn, len(t.fields)), opBits: 2 + one(t.anyOps)}
 	var costs []int // by shape: the least that a row adds to the edits
 	for row, want := range t.shapeOf {
 		n, isNew := choice.code(c, 0, none, want)
@@ -39,7 +39,8 @@ func (s shape) overhead() int {
 
 // A shapeModel codes a new shape as its op and one answer for each column.
 type shapeModel struct {
-	ops     [4]coding.Odds
+	ops     [8]coding.Odds
+	opBits  int
 	columns []shapeColumn
 	// By lane, whether the lane's last two new shapes had the column, and
 	// whether the column before it is present, and was in the last.
@@ -49,7 +50,9 @@ type shapeModel struct {
 type shapeColumn [lanes]uint8 // the last two answers, as bits
 
 func (m *shapeModel) code(c *coder, columns []*column, want shape) shape {
-	s := shape{op: record.OpOf(byte(c.Tree(m.ops[:], record.OpBits, uint64(want.op.Code()))))}
+	mask := record.Op(1<<m.opBits - 1) // with two bits, Import is 0
+	s := shape{op: (record.Op(c.Tree(m.ops[:], m.opBits, uint64(want.op&mask)))-1)&mask + 1}
+	c.failed = c.failed || !s.op.Valid()
 	lane, before := s.lane(), uint8(0)
 	for i, col := range columns {
 		had := &m.columns[i][lane]

@@ -25,6 +25,7 @@ type table struct {
 	shapes  []shape   // by entry, less one
 	shapeOf []entry   // by row
 	laneOf  []uint8   // by row
+	anyOps  bool      // some op may come after record.Import
 }
 
 // A shape is what rows have in common apart from their values.
@@ -95,7 +96,7 @@ func (b *builder) addShape(e record.Edit) bool {
 		}
 		s.fields = append(s.fields, b.fields[at])
 	}
-	b.shapes = append(b.shapes, s)
+	b.shapes, b.anyOps = append(b.shapes, s), b.anyOps || e.Op > record.Import
 	return len(b.shapes)*len(b.fields) <= maxShapeBits
 }
 
@@ -118,14 +119,14 @@ func encodeTable(edits []record.Edit) (block []byte, ok bool) {
 	return t.encode(t.choosePlans()), true
 }
 
-// encode writes codecTable, the number of rows, the squeezed heap and the
+// encode writes the codec, the number of rows, the squeezed heap and the
 // coder's stream, given all columns in an order that suits their plans.
 func (t *table) encode(order []*column) []byte {
 	c := newEncoder()
 	t.codeNames(c)
 	t.codeShapes(c)
 	t.codeColumns(c, order)
-	block := binary.AppendUvarint([]byte{codecTable}, uint64(len(t.shapeOf)))
+	block := binary.AppendUvarint([]byte{codecTable + byte(one(t.anyOps))}, uint64(len(t.shapeOf)))
 	return append(wire.AppendBytes(block, squeeze(c.heap)), c.Finish()...)
 }
 
@@ -140,7 +141,7 @@ func decodeTable(block []byte) ([]record.Edit, error) {
 		return nil, err
 	}
 	c := newDecoder(stream, heap)
-	t := table{keys: new(column), shapeOf: make([]entry, rows), laneOf: make([]uint8, rows)}
+	t := table{keys: new(column), shapeOf: make([]entry, rows), laneOf: make([]uint8, rows), anyOps: block[0] == codecAnyOps}
 	t.codeNames(c)
 	if t.codeShapes(c); !c.failed {
 		t.placeRows()

@@ -165,7 +165,7 @@ func DocKey(dst, id []byte) []byte { return append(append(dst, byte(Documents)),
 // SharesOf returns where a crowded record's shares lie. Each one's key is Lo and then the share's own.
 func SharesOf(id []byte) prolly.Span {
 	lo := wire.AppendBytes([]byte{byte(Shares)}, id)
-	return prolly.Span{Lo: lo, Hi: append(bytes.Clone(lo), bytes.Repeat([]byte{0xff}, record.ShareKeySize+1)...)}
+	return prolly.Span{Lo: lo, Hi: append(bytes.Clone(lo), bytes.Repeat([]byte{0xff}, record.DotKeySize+1)...)}
 }
 
 // ID returns the id that ends a key of any range but Shares, or nil if it is no such key.

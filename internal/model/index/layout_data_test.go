@@ -92,7 +92,7 @@ func generate(b *testing.B, parse func([]byte) (record.Edit, error), f func(reco
 func loadSightings(b *testing.B) *sightings {
 	w, edits := &sightings{species: map[string]int{}}, map[string]record.Edit{}
 	apply := func(dst []byte, old record.State, e record.Edit) record.State {
-		s, err := record.Apply(dst, old, e, record.Dot{Seq: uint64(len(old) + 1)}, func(record.Dot) bool { return true })
+		s, err := record.Apply(dst, old, e, record.Commit{Dot: record.Dot{Seq: uint64(len(old) + 1)}}, func(record.Dot) bool { return true })
 		if err != nil {
 			b.Fatal(err)
 		}

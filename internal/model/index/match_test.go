@@ -22,7 +22,7 @@ func edited(t rapid.TB, old record.State, line string, writer byte, seen bool) r
 		t.Fatal(err)
 	}
 	dot := record.Dot{Time: int64(writer), Writer: record.Writer{writer}, Seq: 1}
-	s, err := record.Apply(nil, old, e, dot, func(record.Dot) bool { return seen })
+	s, err := record.Apply(nil, old, e, record.Commit{Dot: dot}, func(record.Dot) bool { return seen })
 	if err != nil {
 		t.Fatal(err)
 	}

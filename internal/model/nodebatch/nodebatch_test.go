@@ -81,7 +81,7 @@ func trawls(t testing.TB, n int) map[index.Range][][]byte {
 		for j, line := range lines {
 			e, err := p.Edit([]byte(line))
 			if err == nil {
-				state, err = record.Apply(nil, state, e, record.Dot{Time: int64(j), Writer: record.Writer{byte(j)}, Seq: 1}, func(d record.Dot) bool { return d.Time == 0 })
+				state, err = record.Apply(nil, state, e, record.Commit{Dot: record.Dot{Time: int64(j), Writer: record.Writer{byte(j)}, Seq: 1}, Old: true}, func(d record.Dot) bool { return d.Time == 0 })
 			}
 			if err != nil {
 				t.Fatal(err)

@@ -1,11 +1,14 @@
 // Package record defines what Tidewater stores about one id, and the merge rule.
 //
-// An [Edit] is a put, patch, delete or import in canonical bytes; a [Parser] makes one
-// from JSON. A [State] is a record as stored: every value that no later commit
-// has replaced, each with the [Dot] of the commit that wrote it. [Apply] and
-// [Merge] are the two ways to a State, and they agree to the byte whenever
-// they have seen the same commits. A record that outgrows memory is worked on a
-// [Share] at a time, and a [Summarizer] then gives its State.
+// An [Edit] is one [Op] in canonical bytes; a [Parser] makes one from JSON. A [State]
+// is a record as stored: every value that no later commit has removed, each with its
+// [Source]. [Apply] and [Merge] are the two ways to a State, and they agree to the byte
+// whenever they have seen the same commits. One law makes that so:
+//
+//	What an edit does to a value depends only on that edit and that value, and only if its
+//	parent covers the value's dot. It removes the value or hides it further, and never reverses that.
+//
+// A record that outgrows memory is worked on a [Share] at a time, and [Summarize] then gives its State.
 //
 // Values are JSON text exactly as given, less insignificant whitespace, and
 // compare as bytes. Field names and ids are compared with their escapes decoded.

@@ -14,6 +14,8 @@ type Writer [12]byte
 
 func (w Writer) String() string { return hex.EncodeToString(w[:]) }
 
+func (w Writer) compare(o Writer) int { return bytes.Compare(w[:], o[:]) }
+
 // A Dot names the commit that wrote a value.
 type Dot struct {
 	Time   int64 // Unix milliseconds by the writer's clock, which may be wrong
@@ -31,13 +33,12 @@ const (
 	twinBits = 64 - seqBits
 )
 
-// Compare orders dots by time, writer, sequence number and twin. Of concurrent
-// values, the one with the greatest dot is shown.
+// Compare orders dots by time, writer, sequence number and twin.
 func (d Dot) Compare(o Dot) int {
 	if d.Time != o.Time {
 		return cmp.Compare(d.Time, o.Time)
 	}
-	return cmp.Or(bytes.Compare(d.Writer[:], o.Writer[:]), cmp.Compare(d.Seq, o.Seq), cmp.Compare(d.Twin, o.Twin))
+	return cmp.Or(d.Writer.compare(o.Writer), cmp.Compare(d.Seq, o.Seq), cmp.Compare(d.Twin, o.Twin))
 }
 
 const (
@@ -57,4 +58,33 @@ func readDot(r *wire.Reader) (d Dot) {
 	number := r.Uvarint()
 	d.Seq, d.Twin = number&MaxSeq, uint32(number>>seqBits)
 	return d
+}
+
+// untwinned returns the dot as an origin. Twins are renumbered when a root learns of a fork, and origins never are.
+func (d Dot) untwinned() Dot { return Dot{Time: d.Time, Writer: d.Writer, Seq: d.Seq & MaxSeq} }
+
+func readOrigin(r *wire.Reader) Dot {
+	d := readDot(r)
+	if d.Twin != 0 {
+		r.Fail()
+	}
+	return d
+}
+
+// A Commit is what the merge rule needs to know of the commit that made an edit.
+type Commit struct {
+	Dot
+	// Original is set if the commit is a copy. It is the origin of the commit that was copied.
+	Original Dot
+	// Old is set if the commit has no header, or is a copy of such a one. Its puts and
+	// imports have no stamp, and its imports displace values for good.
+	Old bool
+}
+
+// Origin returns the origin of the values that the commit writes.
+func (c Commit) Origin() Dot {
+	if original := c.Original.untwinned(); original != (Dot{}) {
+		return original
+	}
+	return c.untwinned()
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 	"unicode/utf8"
@@ -13,41 +14,36 @@ import (
 type Op byte
 
 const (
-	Put    Op = iota + 1 // create a record, or replace it as a whole
-	Patch                // set or unset some fields
-	Delete               // hide the record under a tombstone
-	Import               // like Put, but what other members wrote stays as conflicts
+	Put      Op = iota + 1 // create a record, or replace it as a whole
+	Patch                  // set or unset some fields
+	Delete                 // hide the record under a tombstone
+	Import                 // like Put, but what others wrote stays as conflicts
+	Restore                // bring back values as they were: see Restoration
+	Withdraw               // take back an Import without reading the record
+	Seen                   // note a row in the commit, and change nothing
 )
 
-// OpBits is the width of an Op's code.
-const OpBits = 2
-
-// Code returns the op in OpBits bits.
-func (o Op) Code() byte { return byte(o) & (1<<OpBits - 1) }
-
-// OpOf returns the op whose code is in the low bits of b.
-func OpOf(b byte) Op { return Op(Op(b-1).Code()) + 1 }
+// Valid reports whether there is such an op.
+func (o Op) Valid() bool { return Put <= o && o <= Seen }
 
 // Whole reports whether the op writes a whole record.
 func (o Op) Whole() bool { return o == Put || o == Import }
 
+var opNames = [...]string{
+	Put: "put", Patch: "patch", Delete: "delete", Import: "import", Restore: "restore", Withdraw: "withdraw", Seen: "seen",
+}
+
 func (o Op) String() string {
-	switch o {
-	case Put:
-		return "put"
-	case Patch:
-		return "patch"
-	case Delete:
-		return "delete"
-	case Import:
-		return "import"
+	if o.Valid() {
+		return opNames[o]
 	}
 	return fmt.Sprintf("op %d", byte(o))
 }
 
 // An Edit is one change to one record. Fields is a list in ascending order of
 // name, read with [Iterate] and built with [AppendField]. It never holds the
-// id. Only a Patch has null values, which unset; a Delete has no fields.
+// id. A null in a Patch unsets, and a Delete has no fields. The ops from Import
+// on keep what is no value in one reserved field, which [Edit.Plain] leaves out.
 type Edit struct {
 	Op         Op
 	ID, Fields []byte
@@ -74,7 +70,7 @@ func (e Edit) Clone() Edit {
 // framing: edits from other peers also need Validate.
 func ReadEdit(r *wire.Reader) Edit {
 	e := Edit{Op: Op(r.Byte()), ID: r.Bytes(), Fields: r.Bytes()}
-	if e.Op < Put || e.Op > Import {
+	if !e.Op.Valid() {
 		r.Fail()
 	}
 	return e
@@ -90,17 +86,34 @@ func DecodeEdit(b []byte) (Edit, error) {
 	return e, nil
 }
 
-// Validate returns an op.ErrBadInput unless a Parser, and for an Import then Replacing, could have produced e.
+// Validate returns an op.ErrBadInput unless a Parser, or this package's constructor for e's op, could have produced e.
 func (e Edit) Validate() error {
 	if err := checkID(e.ID); err != nil {
 		return err
 	}
-	if e.Op < Put || e.Op > Import || e.Op == Delete && len(e.Fields) > 0 {
+	ok := false
+	switch e.Op {
+	case Put, Patch:
+		return e.validateFields()
+	case Import:
+		e.Fields, _ = CutReplaced(e.Fields)
+		return e.validateFields()
+	case Restore:
+		return e.validateRestore()
+	case Delete:
+		ok = len(e.Fields) == 0
+	case Withdraw:
+		ok = bytes.Equal(e.Fields, NewWithdraw(e.ID, e.Withdrawn()).Fields)
+	case Seen:
+		ok = len(e.Digest()) <= MaxDigest && bytes.Equal(e.Fields, NewSeen(e.ID, e.Digest()).Fields)
+	}
+	if !ok {
 		return e.malformed()
 	}
-	if e.Op == Import {
-		e.Fields, _ = CutReplaced(e.Fields)
-	}
+	return nil
+}
+
+func (e Edit) validateFields() error {
 	var last Name
 	for list := e.Fields; len(list) > 0; {
 		name, value, rest := CutField(list)
@@ -148,16 +161,30 @@ func (e Edit) checkSize() error {
 }
 
 // AppendJSON appends the line that Parser.Edit reads, without a newline.
-// An Import, which has no line of its own, is written as a put.
+// An Import is written as a put, and the ops after it as AppendExactJSON writes them.
 func (e Edit) AppendJSON(dst []byte) []byte {
-	if e.Op.Whole() {
-		fields, _ := CutReplaced(e.Fields)
-		return append(AppendJSON(append(dst, `{"op":"put","doc":`...), e.ID, fields), '}')
+	if e.Op == Import {
+		e.Op, e.Fields = Put, e.Plain()
 	}
+	return e.AppendExactJSON(dst)
+}
+
+// AppendExactJSON appends the line from which Parser.ExactEdit gives e again, without a newline.
+// The reserved field goes under "data".
+func (e Edit) AppendExactJSON(dst []byte) []byte {
+	var data Text
+	e.Fields, data = cutReserved(e.Fields)
 	dst = append(append(dst, `{"op":"`...), e.Op.String()...)
-	dst = appendQuoted(append(dst, `","id":`...), e.ID)
-	dst = e.appendPart(dst, `,"set":{`, '}', false)
-	dst = e.appendPart(dst, `,"unset":[`, ']', true)
+	if e.Op.Whole() {
+		dst = AppendJSON(append(dst, `","doc":`...), e.ID, e.Fields)
+	} else {
+		dst = appendQuoted(append(dst, `","id":`...), e.ID)
+		dst = e.appendPart(dst, `,"set":{`, '}', false)
+		dst = e.appendPart(dst, `,"unset":[`, ']', true)
+	}
+	if !data.IsNull() {
+		dst = data.AppendJSON(append(dst, `,"data":`...))
+	}
 	return append(dst, '}')
 }
 
@@ -185,26 +212,16 @@ func Fold(first, then Edit) (Edit, error) {
 	if then.Op != Patch {
 		return then, nil
 	}
+	if first.Op > Import {
+		return Edit{}, op.BadInput("record %q is patched after a %v in the same commit; patch it in another", clip(then.ID), first.Op)
+	}
 	if first.Op == Delete {
 		return Edit{}, op.BadInput("record %q is patched after it was deleted; put it instead", clip(then.ID))
 	}
-	fields := make([]byte, 0, len(first.Fields)+len(then.Fields))
-	older := Iterate(first.Fields)
-	older.Next()
-	for newer := Iterate(then.Fields); newer.Next(); {
-		for ; older.Name != nil && older.Name.Compare(newer.Name) <= 0; older.Next() {
-			if older.Name.Compare(newer.Name) < 0 {
-				fields = AppendField(fields, older.Name, older.Value)
-			}
-		}
-		if first.Op == Patch || !newer.Value.IsNull() {
-			fields = AppendField(fields, newer.Name, newer.Value)
-		}
+	folded := Edit{Op: first.Op, ID: first.ID, Fields: overlay(first.Fields, then.Fields)}
+	if first.Op != Patch {
+		folded.Fields = appendSet(nil, folded.Fields)
 	}
-	for ; older.Name != nil; older.Next() {
-		fields = AppendField(fields, older.Name, older.Value)
-	}
-	folded := Edit{Op: first.Op, ID: first.ID, Fields: fields}
 	if err := folded.checkSize(); err != nil {
 		return Edit{}, err
 	}

@@ -191,6 +191,35 @@ func lookup(list []byte, want Name) Text {
 	}
 }
 
+// appendIf appends those fields of a list that keep accepts.
+func appendIf(dst, list []byte, keep func(Name, Text) bool) []byte {
+	for it := Iterate(list); it.Next(); {
+		if keep(it.Name, it.Value) {
+			dst = AppendField(dst, it.Name, it.Value)
+		}
+	}
+	return dst
+}
+
+// overlay returns the fields of two sorted lists. Where both have a name, the value is the newer one's.
+func overlay(older, newer []byte) []byte {
+	fields := make([]byte, 0, len(older)+len(newer))
+	old := Iterate(older)
+	old.Next()
+	for it := Iterate(newer); it.Next(); {
+		for ; old.Name != nil && old.Name.Compare(it.Name) <= 0; old.Next() {
+			if old.Name.Compare(it.Name) < 0 {
+				fields = AppendField(fields, old.Name, old.Value)
+			}
+		}
+		fields = AppendField(fields, it.Name, it.Value)
+	}
+	for ; old.Name != nil; old.Next() {
+		fields = AppendField(fields, old.Name, old.Value)
+	}
+	return fields
+}
+
 // checkField reports why a Parser could not have produced this field.
 func checkField(name Name, value Text) error {
 	if len(name) > 1 {

@@ -1,24 +1,19 @@
 package record
 
 import (
-	"bytes"
 	"encoding/hex"
-	"slices"
+
+	"tidewater/internal/base/wire"
 )
 
 // An Import shows what a Put would, whatever the record held, so it can be made
-// and read without the old record. But it removes only what its own member
-// wrote. Other values in its past are displaced: they are no longer shown, and
-// are conflicts where they differ from what is.
-//
-// A dot doesn't tell which member it belongs to. So an Import takes its own
-// writer for its member's, and those that it lists in a reserved field.
+// and read without the old record. But it removes only what the writers that it
+// lists wrote first, which are those of its member's earlier imports. Other values in its
+// past are displaced: they are not shown, and are conflicts where they differ from what is.
+// The Import of an old commit also takes its own origin's writer as listed.
 
 // MaxReplaced is the most writers that an Import may list.
 const MaxReplaced = 64
-
-// replacesName is the field that lists them, in hex. It is never part of a state.
-var replacesName = NameOf("_")
 
 const writerDigits = 2 * len(Writer{})
 
@@ -32,31 +27,15 @@ func (e Edit) Replacing(writers ...Writer) Edit {
 	for _, w := range writers {
 		digits = hex.AppendEncode(digits, w[:])
 	}
-	before, after := splitAtReplaces(e.Fields)
-	e.Fields = append(AppendField(slices.Clip(before), replacesName, Text{digits, true}), after...)
+	e.Fields = withReserved(e.Fields, digits)
 	return e
-}
-
-// splitAtReplaces cuts a list of fields where replacesName is, or would be.
-func splitAtReplaces(list []byte) (before, after []byte) {
-	for after = list; ; {
-		name, _, rest := CutField(after)
-		if name == nil || name.Compare(replacesName) >= 0 {
-			return list[:len(list)-len(after)], after
-		}
-		after = rest
-	}
 }
 
 // CutReplaced undoes Replacing for an Import's fields. A malformed list of writers stays among them.
 func CutReplaced(list []byte) (fields []byte, writers []Writer) {
-	if !bytes.Contains(list, replacesName) {
-		return list, nil
-	}
-	before, after := splitAtReplaces(list)
-	name, value, after := CutField(after)
+	fields, value := cutReserved(list)
 	n := len(value.Bytes)
-	if name.Compare(replacesName) != 0 || !value.Quoted || n == 0 || n%writerDigits != 0 || n > MaxReplaced*writerDigits {
+	if !value.Quoted || n == 0 || n%writerDigits != 0 || n > MaxReplaced*writerDigits {
 		return list, nil
 	}
 	writers = make([]Writer, n/writerDigits)
@@ -65,5 +44,29 @@ func CutReplaced(list []byte) (fields []byte, writers []Writer) {
 			return list, nil
 		}
 	}
-	return slices.Concat(before, after), writers
+	return fields, writers
+}
+
+// NewWithdraw returns the edit that takes back the Import with the given origin.
+func NewWithdraw(id []byte, origin Dot) Edit {
+	return Edit{Op: Withdraw, ID: id, Fields: withData(nil, origin.untwinned().append(nil))}
+}
+
+// Withdrawn returns the origin that a Withdraw names.
+func (e Edit) Withdrawn() Dot {
+	_, data := cutData(e.Fields)
+	r := wire.NewReader(data)
+	return readDot(&r).untwinned()
+}
+
+// MaxDigest is the longest digest that a Seen may carry, in bytes.
+const MaxDigest = 32
+
+// NewSeen returns the edit that says that an import had a row with this digest, and found its record to show it.
+func NewSeen(id, digest []byte) Edit { return Edit{Op: Seen, ID: id, Fields: withData(nil, digest)} }
+
+// Digest returns what a Seen carries.
+func (e Edit) Digest() []byte {
+	_, digest := cutData(e.Fields)
+	return digest
 }

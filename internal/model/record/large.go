@@ -24,6 +24,9 @@ func (p *Parser) LargeDoc(line []byte) (Edit, error) {
 
 // TooLarge returns an op.ErrBadInput if e is more than one edit may write.
 func (e Edit) TooLarge() error {
+	if e.Op == Restore {
+		return e.checkRestoreSize()
+	}
 	if e.Op == Import && len(e.Fields) > MaxSize/maxGrowth/2 {
 		e.Fields, _ = CutReplaced(e.Fields)
 	}

@@ -5,28 +5,34 @@ import (
 	"slices"
 )
 
-// Apply returns the state after the commit dot made the valid edit e. A commit
-// replaces the values that its parent root held, and no others: past reports
-// whether that root's log covers a dot. An Import displaces some of them instead.
+// Apply returns the state after commit c made the valid edit e. A commit acts on the values
+// that its parent root held, and no others: past reports whether that root's log covers a dot.
 //
 // The result is appended to dst[:0], which must not overlap old or e. Only a
 // malformed old state is an error, or a summary: that is ErrCrowded.
-func Apply(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
-	var own []Writer
-	if e.Op == Import {
-		e.Fields, own = CutReplaced(e.Fields)
+func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State, error) {
+	switch e.Op {
+	case Seen:
+		if len(old) == 0 {
+			return nil, nil
+		}
+		return append(dst[:0], old...), nil
+	case Restore:
+		return applyRestore(dst, old, e, c, past)
 	}
+	effect, own := EffectOf(c, e), sourceOf(c, e.Op)
 	if len(old) > 0 && (e.Op != Put || !old.within(past)) {
-		return applyOver(dst, old, e, own, dot, past)
+		return applyOver(dst, old, &effect, own, past)
 	}
 	// Nothing old survives, so the edit's fields are the state's.
 	var flags byte
-	if e.Op == Delete {
+	if own.Mark != MarkLive {
 		flags = flagDeleted
 	}
-	var buf [maxDotSize]byte
-	dst = slices.Grow(dst[:0], 2+maxDotSize+len(e.Fields))
-	return append(appendHead(dst, flags, dot.append(buf[:0])), e.Fields...), nil
+	var buf [2*maxDotSize + 2]byte
+	history := own.appendLone(buf[:0])
+	dst = slices.Grow(dst[:0], 2+len(history)+len(effect.Fields))
+	return append(appendHead(dst, flags, history), effect.Fields...), nil
 }
 
 // within reports whether s has dots, and a log covers them all.
@@ -36,44 +42,46 @@ func (s State) within(covers func(Dot) bool) bool {
 	return some && all && !s.Crowded()
 }
 
-func applyOver(dst []byte, old State, e Edit, own []Writer, dot Dot, past func(Dot) bool) (State, error) {
+// applyOver is Apply for an edit that writes one source.
+func applyOver(dst []byte, old State, effect *Effect, own Source, past func(Dot) bool) (State, error) {
 	var space tableSpace
 	t, ok := decodeTable(space.table(), old)
 	if !ok {
 		return nil, old.whyUndecoded()
 	}
-	t, self := t.withSource(dot)
-	var buf [fewDots]bool
-	replaced := buf[:0]
-	for i, src := range t.sources {
-		seen := i == self || past(src.dot)
-		spared := e.Op == Import && src.dot.Writer != dot.Writer && !slices.Contains(own, src.dot.Writer)
-		if replaced = append(replaced, seen && !spared); replaced[i] {
-			t.sources[i].mark = src.mark.replaced()
-		} else if seen {
-			t.sources[i].mark = src.mark.displaced()
+	t, self := t.withSource(own)
+	var buf [fewDots]loss
+	losses := buf[:0]
+	for i := range t.sources {
+		src, lost := &t.sources[i].Source, losesNothing
+		if i == self {
+			*src, lost = own, losesAll
+		} else if past(src.Dot) {
+			lost = effect.on(src)
 		}
+		losses = append(losses, lost)
 	}
-	if t.sources[self].mark = markLive; e.Op == Delete {
-		t.sources[self].mark = markDeleted
-	}
-	if e.Op.Whole() {
-		t.cells = slices.DeleteFunc(t.cells, func(c cell) bool { return replaced[c.source] })
+	if effect.Op != Patch {
+		t.cells = slices.DeleteFunc(t.cells, func(c cell) bool { return losses[c.source] == losesAll })
 	}
 	var out [fewCells]cell
-	t.cells = writeFields(out[:0], t.cells, e.Fields, self, replaced)
+	t.cells = writeFields(out[:0], t.cells, effect.Fields, self, losses)
 	return t.encode(dst), nil
 }
 
-// withSource adds dot to the table's sources unless it is there, and returns its index.
-func (t table) withSource(dot Dot) (table, int) {
-	at, found := slices.BinarySearchFunc(t.sources, dot, func(s source, d Dot) int { return s.dot.Compare(d) })
-	if found {
-		return t, at
+// withSource adds src to the table's sources unless it is there, and returns its index.
+func (t table) withSource(src Source) (table, int) {
+	at := len(t.sources)
+	for ; at > 0; at-- {
+		if order := t.sources[at-1].compare(&src); order == 0 {
+			return t, at - 1
+		} else if order < 0 {
+			break
+		}
 	}
 	t.sources = append(t.sources, source{})
 	copy(t.sources[at+1:], t.sources[at:])
-	t.sources[at] = source{dot: dot}
+	t.sources[at] = source{Source: src}
 	for i := range t.cells {
 		if t.cells[i].source >= at {
 			t.cells[i].source++
@@ -84,20 +92,20 @@ func (t table) withSource(dot Dot) (table, int) {
 
 // writeFields appends to dst the old cells and the fields that source self
 // wrote, leaving out those old values of the written fields that it replaced.
-func writeFields(dst, old []cell, fields []byte, self int, replaced []bool) []cell {
+func writeFields(dst, old []cell, fields []byte, self int, losses []loss) []cell {
 	for {
 		written := cell{source: self}
 		if written.name, written.value, fields = CutField(fields); written.name == nil {
 			return append(dst, old...)
 		}
 		for ; len(old) > 0 && old[0].compare(&written) < 0; old = old[1:] {
-			if !replaced[old[0].source] || old[0].name.Compare(written.name) != 0 {
+			if losses[old[0].source] == losesNothing || old[0].name.Compare(written.name) != 0 {
 				dst = append(dst, old[0])
 			}
 		}
 		dst = append(dst, written)
 		for ; len(old) > 0 && old[0].name.Compare(written.name) == 0; old = old[1:] {
-			if !replaced[old[0].source] {
+			if losses[old[0].source] == losesNothing {
 				dst = append(dst, old[0])
 			}
 		}
@@ -137,29 +145,26 @@ func mergeSources(dst []source, aFates, bFates []fate, a, b []source, aHas, bHas
 	for len(a) > 0 || len(b) > 0 {
 		order := len(b) - len(a) // if one side has run out, the other is next
 		if len(a) > 0 && len(b) > 0 {
-			order = a[0].dot.Compare(b[0].dot)
+			order = a[0].compare(&b[0].Source)
 		}
-		var merged source
+		var merged Source
+		var known bool
 		if order <= 0 {
-			known := bHas(a[0].dot)
-			aFates, merged.dot = append(aFates, fate{len(dst), known}), a[0].dot
-			if order == 0 {
-				merged.mark = a[0].mark.common(b[0].mark)
-			} else if !known {
-				merged.mark = a[0].mark
-			}
+			merged, known = a[0].Source, bHas(a[0].Dot)
+			aFates, a = append(aFates, fate{len(dst), known}), a[1:]
 		}
 		if order >= 0 {
-			known := aHas(b[0].dot)
-			bFates, merged.dot = append(bFates, fate{len(dst), known}), b[0].dot
-			if order != 0 && !known {
-				merged.mark = b[0].mark
+			if known = aHas(b[0].Dot); order == 0 {
+				merged = merged.common(&b[0].Source)
+			} else {
+				merged = b[0].Source
 			}
-			b = b[1:]
+			bFates, b = append(bFates, fate{len(dst), known}), b[1:]
 		}
-		if dst = append(dst, merged); order <= 0 {
-			a = a[1:]
+		if order != 0 && known {
+			merged.clear()
 		}
+		dst = append(dst, source{Source: merged})
 	}
 	return dst, aFates, bFates
 }

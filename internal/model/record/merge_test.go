@@ -46,7 +46,7 @@ func (h *history) apply(r replica, n int) replica {
 	if err = cmp.Or(err, e.Validate()); err != nil {
 		h.t.Fatal(err)
 	}
-	state, err := record.Apply(nil, r.states[c.id], e, c.Dot, c.Past.Covers)
+	state, err := record.Apply(nil, r.states[c.id], e, record.Commit{Dot: c.Dot, Old: true}, c.Past.Covers)
 	if err != nil {
 		h.t.Fatal(err)
 	}

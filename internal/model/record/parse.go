@@ -17,7 +17,8 @@ type Parser struct {
 	order   []int   // indexes of given, by name; kept, as the next line is usually alike
 	scratch []byte  // decoded names and ids, and compacted values
 	fields  []byte
-	large   bool // leave the size to LargeDoc
+	large   bool // leave the size to LargeDoc or ExactEdit
+	exact   bool // take the lines of ExactEdit
 }
 
 type given struct {
@@ -33,12 +34,13 @@ const (
 	keyID
 	keySet
 	keyUnset
+	keyData
 )
 
 // envelope is what an edit line says besides its fields.
 type envelope struct {
-	keys   int
-	op, id []byte
+	keys         int
+	op, id, data []byte
 }
 
 // Doc parses a bare record as a Put.
@@ -77,7 +79,39 @@ func (p *Parser) Edit(line []byte) (Edit, error) {
 		}
 		return p.finish(Delete, env.id)
 	}
+	if o := Op(slices.Index(opNames[:], string(env.op))); p.exact && o.Valid() {
+		return p.finishExact(o, env)
+	}
 	return Edit{}, op.BadInput(`"op" is %q; it must be "put", "patch" or "delete"`, clip(env.op))
+}
+
+// ExactEdit is Edit for the lines that Edit.AppendExactJSON writes, which may have any op.
+func (p *Parser) ExactEdit(line []byte) (Edit, error) {
+	p.exact = true
+	defer func() { p.exact, p.large = false, false }()
+	return p.Edit(line)
+}
+
+// finishExact makes an edit of one of the ops that have a reserved field.
+func (p *Parser) finishExact(o Op, env envelope) (Edit, error) {
+	id, like, keys := env.id, Patch, keyID
+	if o == Import {
+		id, like, keys = p.docID, Put, keyDoc
+	} else if env.keys &^= keySet | keyUnset; p.docID != nil {
+		return Edit{}, errChangesID()
+	}
+	if env.keys&^keyData != keyOp|keys {
+		return Edit{}, op.BadInput("this %v doesn't have the keys that `pending --edits` prints; leave such lines as they are", o)
+	}
+	p.large = true
+	e, err := p.finish(like, id)
+	if err != nil {
+		return Edit{}, err
+	}
+	if e.Op = o; env.data != nil {
+		e.Fields = withReserved(e.Fields, env.data)
+	}
+	return e, e.Validate()
 }
 
 func errChangesID() error {
@@ -156,6 +190,13 @@ func (p *Parser) editKey(env *envelope, key []byte) (err error) {
 		if bit = keyUnset; !p.null() {
 			err = p.unsetList()
 		}
+	case "data":
+		if p.exact {
+			bit = keyData
+			env.data, err = p.content(`"data"`)
+			break
+		}
+		fallthrough
 	default:
 		return op.BadInput(`unknown key %q; an edit has "op", and "doc" or "id", "set" and "unset"`, clip(key))
 	}

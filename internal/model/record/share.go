@@ -3,56 +3,82 @@ package record
 import (
 	"encoding/binary"
 	"slices"
+
+	"tidewater/internal/base/wire"
 )
 
-// A Share is what one commit still holds of one record. A state is the union of
-// its shares, and the merge rule treats each share on its own: so a record
-// that is too large to hold in memory can be worked on a share at a time.
+// A Share is a source and its fields. A state is the union of its shares, and the merge rule treats
+// each share on its own: so a record that is too large to hold in memory can be worked on a share at a time.
 type Share struct {
-	Dot    Dot
-	mark   mark
+	Source
 	Fields []byte // a list, as in an Edit
 }
 
-// NewShare returns all that the commit dot wrote with e. It aliases e.
-func NewShare(dot Dot, e Edit) Share {
-	if e.Op == Delete {
-		return Share{Dot: dot, mark: markDeleted}
-	}
-	return Share{Dot: dot, mark: markLive, Fields: e.Fields}
-}
+// DotKeySize is the length of what Dot.AppendKey appends. A share's key is at least as long.
+const DotKeySize = 8 + len(Writer{}) + 8
 
-// ShareKeySize is the length of what AppendKey appends.
-const ShareKeySize = 8 + len(Writer{}) + 8
+const (
+	lastTwin      = 1<<twinBits - 1
+	storedKeySize = 2*DotKeySize + 4
+)
 
-// AppendKey appends bytes that name the share, and that sort the greatest dot first.
-func (s Share) AppendKey(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint64(dst, ^uint64(s.Dot.Time)^1<<63)
-	for _, b := range s.Dot.Writer {
+// AppendKey appends bytes that name the dot, and that sort the greatest first.
+func (d Dot) AppendKey(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, ^uint64(d.Time)^1<<63)
+	for _, b := range d.Writer {
 		dst = append(dst, ^b)
 	}
-	return binary.BigEndian.AppendUint64(dst, ^(s.Dot.Seq<<twinBits | uint64(s.Dot.Twin)))
+	return binary.BigEndian.AppendUint64(dst, ^(d.Seq<<twinBits | uint64(d.Twin)))
 }
 
-// AppendValue appends the rest of the share, which is at least one byte.
-func (s Share) AppendValue(dst []byte) []byte { return append(append(dst, byte(s.mark)), s.Fields...) }
-
-// ReadShare reads what AppendKey and AppendValue wrote. It aliases value, and checks only the framing.
-func ReadShare(key, value []byte) (s Share, err error) {
-	if len(key) != ShareKeySize || len(value) == 0 || !mark(value[0]).valid() {
-		return s, errMalformedState()
-	}
-	return Share{Dot: ShareDot(key), mark: mark(value[0]), Fields: value[1:]}, nil
-}
-
-// ShareDot reads what AppendKey wrote.
-func ShareDot(key []byte) Dot {
-	number := ^binary.BigEndian.Uint64(key[ShareKeySize-8:])
-	d := Dot{Time: int64(^binary.BigEndian.Uint64(key) ^ 1<<63), Seq: number >> twinBits, Twin: uint32(number & (1<<twinBits - 1))}
+// DotOfKey reads what Dot.AppendKey wrote at the start of key.
+func DotOfKey(key []byte) Dot {
+	number := ^binary.BigEndian.Uint64(key[DotKeySize-8:])
+	d := Dot{Time: int64(^binary.BigEndian.Uint64(key) ^ 1<<63), Seq: number >> twinBits, Twin: uint32(number & lastTwin)}
 	for i := range d.Writer {
 		d.Writer[i] = ^key[8+i]
 	}
 	return d
+}
+
+// AppendKey appends bytes that name the source, and that sort the last source first.
+func (s Source) AppendKey(dst []byte) []byte {
+	if !s.storesOrigin() {
+		return s.Dot.AppendKey(dst)
+	}
+	s.Origin.Twin = lastTwin
+	return binary.BigEndian.AppendUint32(s.Dot.AppendKey(s.Origin.AppendKey(dst)), ^s.Part)
+}
+
+// SourceOfKey returns the dot, origin and part of the source with this key.
+func SourceOfKey(key []byte) (s Source, ok bool) {
+	if len(key) != DotKeySize && len(key) != storedKeySize {
+		return s, false
+	}
+	first := DotOfKey(key)
+	if s.Dot, s.Origin = first, first.untwinned(); len(key) == DotKeySize {
+		return s, true
+	}
+	s.Dot, s.Part = DotOfKey(key[DotKeySize:]), ^binary.BigEndian.Uint32(key[2*DotKeySize:])
+	return s, first.Twin == lastTwin && s.storesOrigin()
+}
+
+// AppendValue appends the rest of the share, which is at least one byte.
+func (s Share) AppendValue(dst []byte) []byte {
+	s.tidy(len(s.Fields) > 0)
+	return append(s.appendMark(dst), s.Fields...)
+}
+
+// ReadShare reads what AppendKey and AppendValue wrote. It aliases value, and checks only the framing.
+func ReadShare(key, value []byte) (Share, error) {
+	src, ok := SourceOfKey(key)
+	r := wire.NewReader(value)
+	ok = src.readMark(&r) == src.storesOrigin() && ok
+	s := Share{src, r.Rest()}
+	if !ok || r.Err() != nil || len(s.Hiders) > 0 && len(s.Fields) == 0 && s.Stamp == 0 {
+		return Share{}, errMalformedState()
+	}
+	return s, nil
 }
 
 // Validate checks that the share is part of what a valid edit writes.
@@ -63,33 +89,17 @@ func (s Share) Validate() error {
 	return nil
 }
 
-// Empty reports whether later commits have replaced all of the share.
-func (s Share) Empty() bool { return !s.mark.stands() && len(s.Fields) == 0 }
+// Empty reports whether later commits have removed all of the share.
+func (s Share) Empty() bool { return !s.tidy(len(s.Fields) > 0) }
 
-// Deletes returns the share's value for DeletedField, if it still has one.
-func (s Share) Deletes() (deletes, ok bool) { return s.mark == markDeleted, s.mark.stands() }
-
-// Displaced reports whether an Import keeps the share's values from being shown.
-func (s Share) Displaced() bool { return s.mark == markDisplaced }
-
-// Displace returns s once another member's Import has come after it.
-func (s Share) Displace() Share { return Share{s.Dot, s.mark.displaced(), s.Fields} }
-
-// Trim returns what is left of s once an edit has come after it, which takes
-// its mark, and the given fields are replaced. The fields are appended to dst[:0].
-func (s Share) Trim(dst []byte, replaced func(Name) bool) Share {
-	dst = dst[:0]
-	for it := Iterate(s.Fields); it.Next(); {
-		if !replaced(it.Name) {
-			dst = AppendField(dst, it.Name, it.Value)
-		}
-	}
-	return Share{s.Dot, s.mark.replaced(), dst}
+// Only returns s with just some of its fields.
+func (s Share) Only(keep func(Name) bool) Share {
+	return Share{s.Source, appendIf(nil, s.Fields, func(name Name, _ Text) bool { return keep(name) })}
 }
 
-// Common is Merge for a share that both roots hold: what neither has replaced.
+// Common is Merge for a share that both roots hold: what neither has removed.
 func (s Share) Common(o Share) Share {
-	both := Share{Dot: s.Dot, mark: s.mark.common(o.mark)}
+	both := Share{Source: s.common(&o.Source)}
 	theirs := Iterate(o.Fields)
 	theirs.Next()
 	for ours := Iterate(s.Fields); ours.Next(); {
@@ -103,15 +113,16 @@ func (s Share) Common(o Share) Share {
 	return both
 }
 
-// Shares takes a state apart. It fails with ErrCrowded for a summary.
+// Shares takes a state apart, in the order of its sources. It fails with ErrCrowded for a summary.
 func (s State) Shares() ([]Share, error) {
-	t, ok := decodeTable(table{}, s)
+	var space tableSpace
+	t, ok := decodeTable(space.table(), s)
 	if !ok {
 		return nil, s.whyUndecoded()
 	}
 	shares := make([]Share, len(t.sources))
-	for i, src := range t.sources {
-		shares[i] = Share{Dot: src.dot, mark: src.mark}
+	for i := range t.sources {
+		shares[i].Source = t.sources[i].Source
 	}
 	for _, c := range t.cells {
 		shares[c.source].Fields = AppendField(shares[c.source].Fields, c.name, c.value)
@@ -119,15 +130,16 @@ func (s State) Shares() ([]Share, error) {
 	return shares, nil
 }
 
-// union returns the whole state of shares, which descend by dot.
-func union(shares []Share) State {
-	var t table
-	for _, s := range slices.Backward(shares) {
+// union appends to dst[:0] the whole state of shares, which ascend.
+func union(dst []byte, shares []Share) State {
+	var space tableSpace
+	t := space.table()
+	for _, s := range shares {
 		for it := Iterate(s.Fields); it.Next(); {
 			t.cells = append(t.cells, cell{it.Name, it.Value, len(t.sources)})
 		}
-		t.sources = append(t.sources, source{s.Dot, s.mark})
+		t.sources = append(t.sources, source{Source: s.Source})
 	}
 	slices.SortFunc(t.cells, func(a, b cell) int { return a.compare(&b) })
-	return t.encode(nil)
+	return t.encode(dst)
 }

@@ -8,8 +8,13 @@ import (
 )
 
 func FuzzShare(f *testing.F) {
-	s := record.NewShare(record.Dot{Time: -1, Seq: 2}, record.Edit{Op: record.Put, Fields: record.AppendField(nil, record.NameOf("x"), record.Text{Bytes: []byte("1")})})
-	f.Add(s.AppendKey(nil), s.AppendValue(nil))
+	edit, hider := mustEdit(f, put(`,"x":1`)), record.HiderOf(dot(3))
+	for _, c := range []record.Commit{old(record.Dot{Time: -1, Seq: 2}), {Dot: dot(1)}, {Dot: dot(1), Original: dot(2)}} {
+		s := record.Written(c, edit)[0]
+		f.Add(s.AppendKey(nil), s.AppendValue(nil))
+		s.Source = s.Hide(hider)
+		f.Add(s.AppendKey(nil), s.AppendValue(nil))
+	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		s, err := record.ReadShare(key, value)
 		if err != nil {
@@ -18,9 +23,8 @@ func FuzzShare(f *testing.F) {
 		if !bytes.Equal(s.AppendKey(nil), key) || !bytes.Equal(s.AppendValue(nil), value) {
 			t.Fatalf("%x %x came back as %+v", key, value, s)
 		}
-		var z record.Summarizer
-		z.Add(s.Common(s))
-		if state := z.State(); s.Validate() == nil && state.Validate() != nil {
+		state, _ := record.Summarize(func(add func(record.Share) error) error { return add(s.Common(s)) })
+		if s.Validate() == nil && state.Validate() != nil {
 			t.Fatalf("a valid share gave the state %x", state)
 		}
 	})

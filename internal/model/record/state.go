@@ -147,87 +147,22 @@ func (s State) AppendKept(dst []byte) []byte {
 }
 
 func appendSet(dst, fields []byte) []byte {
-	for it := Iterate(fields); it.Next(); {
-		if !it.Value.IsNull() {
-			dst = AppendField(dst, it.Name, it.Value)
-		}
-	}
-	return dst
+	return appendIf(dst, fields, func(_ Name, v Text) bool { return !v.IsNull() })
 }
 
 // Dots calls f with each distinct dot, in ascending order. A summary has only the greatest.
 func (s State) Dots(f func(Dot)) {
-	var buf [fewDots]source
+	var buf [fewDots / 2]source
 	_, history, _ := s.split()
-	r := wire.NewReader(history)
-	for _, src := range readSources(buf[:0], &r, 0) {
-		f(src.dot)
+	sources, _, _ := readSources(buf[:0], history, 0)
+	if len(sources) > 1 {
+		slices.SortFunc(sources, func(a, b source) int { return a.Dot.Compare(b.Dot) })
 	}
-}
-
-// A Conflict is a field with differing concurrent values.
-type Conflict struct {
-	Field  string
-	Values []Value // displaced ones and then others, each in ascending order of dot: but for DeletedField, the last is shown
-}
-
-// A Value is what one commit wrote to a field.
-type Value struct {
-	JSON []byte // null if the commit unset the field
-	Dot  Dot
-	// Displaced is set if an Import keeps the value from being shown.
-	Displaced bool
-}
-
-// Conflicts lists the record's conflicts: DeletedField first, then in stored order.
-// A field with only displaced values gets a null too, with the record's greatest
-// live mark. The conflicts of a summary are found from its shares instead.
-func (s State) Conflicts() []Conflict {
-	if !s.HasConflict() {
-		return nil
-	}
-	fields := s.Values()
-	absent := Value{JSON: []byte("null")}
-	for i, c := range fields {
-		for _, v := range c.Values {
-			if c.Field == DeletedField && string(v.JSON) == "false" {
-				absent.Dot = v.Dot
-			}
-		}
-		if n := len(c.Values); n > 0 && c.Values[n-1].Displaced {
-			fields[i].Values = append(c.Values, absent)
+	for i := range sources {
+		if i == 0 || sources[i].Dot != sources[i-1].Dot {
+			f(sources[i].Dot)
 		}
 	}
-	return slices.DeleteFunc(fields, func(c Conflict) bool {
-		return !slices.ContainsFunc(c.Values, func(v Value) bool { return !bytes.Equal(v.JSON, c.Values[0].JSON) })
-	})
-}
-
-// Values is like Conflicts, but lists every field that the state holds, in
-// conflict or not, and under a tombstone too.
-func (s State) Values() []Conflict {
-	t, ok := decodeTable(table{}, s)
-	if !ok || len(s) == 0 {
-		return nil
-	}
-	all := []Conflict{{Field: DeletedField}}
-	for _, src := range t.sources {
-		if src.mark.stands() {
-			all[0].Values = append(all[0].Values, Value{JSON: fmt.Append(nil, src.mark == markDeleted), Dot: src.dot})
-		}
-	}
-	var displaced, others []Value
-	for i, c := range t.cells {
-		if v := (Value{c.value.AppendJSON(nil), t.sources[c.source].dot, t.displaced(i)}); v.Displaced {
-			displaced = append(displaced, v)
-		} else {
-			others = append(others, v)
-		}
-		if t.last(i) {
-			all, displaced, others = append(all, Conflict{c.name.String(), append(displaced, others...)}), nil, nil
-		}
-	}
-	return all
 }
 
 // Validate checks that s is in the one form that Apply and Merge give its content.

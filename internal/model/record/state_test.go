@@ -19,11 +19,13 @@ func dot(n int) record.Dot {
 	return record.Dot{Time: 1_700_000_000_000 + int64(n), Writer: record.Writer{byte(n)}, Seq: 1}
 }
 
+func old(d record.Dot) record.Commit { return record.Commit{Dot: d, Old: true} }
+
 // stateOf applies lines by different writers, each of which has seen all before it or none.
 func stateOf(t testing.TB, past func(record.Dot) bool, lines ...string) (s record.State) {
 	for i, line := range lines {
 		var err error
-		if s, err = record.Apply(nil, s, mustEdit(t, line), dot(i), past); err != nil {
+		if s, err = record.Apply(nil, s, mustEdit(t, line), old(dot(i)), past); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -133,9 +135,9 @@ func hotPaths(t testing.TB) map[string]func() {
 	return map[string]func(){
 		"Parse":        func() { p.Edit(line) },
 		"ValidateEdit": func() { whole.Validate() },
-		"PutNew":       func() { record.Apply(buf, nil, whole, dot(9), always) },
-		"PutOver":      func() { record.Apply(buf, patched, whole, dot(9), always) },
-		"Patch":        func() { record.Apply(buf, plain, patch, dot(9), always) },
+		"PutNew":       func() { record.Apply(buf, nil, whole, record.Commit{Dot: dot(9)}, always) },
+		"PutOver":      func() { record.Apply(buf, patched, whole, record.Commit{Dot: dot(9)}, always) },
+		"Patch":        func() { record.Apply(buf, plain, patch, record.Commit{Dot: dot(9)}, always) },
 		"Merge":        func() { record.Merge(buf, plain, patched, never, always) },
 		"AppendJSON":   func() { patched.AppendJSON(buf, id) },
 		"Indexed":      func() { patched.Indexed() },
@@ -174,7 +176,7 @@ func FuzzState(f *testing.F) {
 		a.Conflicts()
 		a.AppendShown(nil)
 		a.AppendFields(a.AppendJSON(nil, nil), nil, []string{"sex", "x"})
-		applied, applyErr := record.Apply(nil, a, patch, dot(2), even)
+		applied, applyErr := record.Apply(nil, a, patch, old(dot(2)), even)
 		ab, mergeErr := record.Merge(nil, a, b, even, never)
 		ba, _ := record.Merge(nil, b, a, never, even)
 		if a.Validate() != nil || b.Validate() != nil {
@@ -191,8 +193,8 @@ func TestDisplacedValuesAreFrozen(t *testing.T) {
 	imported := mustEdit(t, put(`,"x":2`))
 	imported.Op = record.Import
 	seen := func(record.Dot) bool { return true }
-	old, _ := record.Apply(nil, nil, mustEdit(t, put(`,"eventDate":"2020","x":1`)), record.Dot{Time: 2, Writer: record.Writer{1}, Seq: 1}, seen)
-	got, err := record.Apply(nil, old, imported, record.Dot{Time: 1, Writer: record.Writer{2}, Seq: 1}, seen)
+	before, _ := record.Apply(nil, nil, mustEdit(t, put(`,"eventDate":"2020","x":1`)), old(record.Dot{Time: 2, Writer: record.Writer{1}, Seq: 1}), seen)
+	got, err := record.Apply(nil, before, imported, old(record.Dot{Time: 1, Writer: record.Writer{2}, Seq: 1}), seen)
 	const want = "b601" + "0202000000000000000000000001" + "01" + "01" + "0401000000000000000000000001" + "04" + "00" +
 		"01030932303230" + "01ff01780231" + "ff01780232"
 	if err != nil || hex.EncodeToString(got) != want {

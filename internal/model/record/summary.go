@@ -16,7 +16,7 @@ import (
 // crowded: its shares are stored one by one, and its State is only a summary,
 // which serves queries and indexes. Both limits decide roots.
 const (
-	// MaxState is the greatest weight, in bytes of dots and fields, of a record that is
+	// MaxState is the greatest weight, in bytes of dots, origins, hiders and fields, of a record that is
 	// stored whole. A whole state is never shorter than its weight.
 	MaxState = 4 << 20
 	// MaxShown is the most bytes of fields that a summary shows. Any later ones, by name, are conflicts.
@@ -34,7 +34,7 @@ func (s State) Crowded() bool {
 	}
 	r := wire.NewReader(history)
 	readDot(&r)
-	return mark(r.Byte()) == markSummary && r.Byte() == 0 && r.Len() == sha256.Size && r.Err() == nil
+	return Mark(r.Byte()) == markSummary && r.Byte() == 0 && r.Len() == sha256.Size && r.Err() == nil
 }
 
 func (s State) whyUndecoded() error {
@@ -44,67 +44,102 @@ func (s State) whyUndecoded() error {
 	return errMalformedState()
 }
 
-// A Summarizer makes a record's State from its shares, in bounded memory. The zero value is ready.
-type Summarizer struct {
-	weight int
-	whole  []Share // all the shares, until they weigh too much
-
-	greatest               Dot
-	digest                 hash.Hash // so that summaries differ whenever their shares do
-	live, deleted, differs bool
-	shown                  map[string]Text // by Name
-	shownSize              int             // in a list
-	cut                    Name            // if not nil, the first field that is not shown
-	buf                    []byte
-}
-
-// Add takes the next share, in descending order of dot. It keeps none of its memory.
-func (z *Summarizer) Add(s Share) {
-	if z.weight > MaxState {
-		z.summarize(s)
-		return
-	}
-	z.buf = s.Dot.append(z.buf[:0])
-	z.weight += len(z.buf) + len(s.Fields)
-	s.Fields = bytes.Clone(s.Fields)
-	if z.whole = append(z.whole, s); z.weight > MaxState {
-		z.greatest, z.digest, z.shown = z.whole[0].Dot, sha256.New(), map[string]Text{}
-		for _, s := range z.whole {
-			z.summarize(s)
+// Summarize makes a record's State from its shares, in bounded memory: its whole state, or a summary. each
+// must pass on the shares in descending order. It is called twice if they are too heavy, as any stamp may displace any share.
+func Summarize(each func(func(Share) error) error) (State, error) {
+	var z summarizer
+	var whole []Share // all the shares, until they weigh too much
+	weight := 0
+	err := each(func(s Share) error {
+		if weight == 0 || s.Dot.Compare(z.greatest) > 0 {
+			z.greatest = s.Dot
 		}
-		z.whole = nil
+		z.stamps.Add(s.Source)
+		z.buf = s.appendAfterDot(s.Dot.append(z.buf[:0]))
+		if weight += len(z.buf) - 1 + len(s.Fields); weight <= MaxState {
+			s.Fields, s.Hiders = bytes.Clone(s.Fields), bytes.Clone(s.Hiders)
+			whole = append(whole, s)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	} else if weight <= MaxState {
+		slices.Reverse(whole)
+		return union(nil, whole), nil
 	}
+	z.digest, z.shown = sha256.New(), map[string]shownField{}
+	if err := each(func(s Share) error { z.add(s); return nil }); err != nil {
+		return nil, err
+	}
+	return z.summary(), nil
 }
 
-func (z *Summarizer) summarize(s Share) {
-	z.buf = wire.AppendBytes(append(s.AppendKey(z.buf[:0]), byte(s.mark)), s.Fields)
+type summarizer struct {
+	stamps        Stamps
+	greatest      Dot
+	digest        hash.Hash // so that summaries differ whenever their shares do
+	live, differs bool
+	origin        Dot                   // of the last share
+	origins       uint32                // how many there have been
+	shown         map[string]shownField // by Name
+	shownSize     int                   // in a list
+	cut           Name                  // if not nil, the first field that is not shown
+	buf           []byte
+}
+
+type shownField struct {
+	Text
+	imports    int32  // how many origins have the field, or -1 unless all are imports
+	lastOrigin uint32 // by its number
+}
+
+// add takes the next share. It keeps none of its memory.
+func (z *summarizer) add(s Share) {
+	z.buf = wire.AppendBytes(s.appendMark(s.AppendKey(z.buf[:0])), s.Fields)
 	z.digest.Write(z.buf)
-	if s.Displaced() {
-		z.differs = true // comparing would take a second pass
+	z.live, z.differs = z.live || s.Mark == MarkLive, z.differs || z.stamps.Deletes(s.Mark)
+	if z.stamps.Displaces(s.Source) {
+		z.differs = z.differs || len(s.Fields) > 0 // comparing would take another pass
 		return
 	}
-	z.live, z.deleted = z.live || s.mark == markLive, z.deleted || s.mark == markDeleted
+	if z.origins == 0 || s.Origin != z.origin {
+		z.origin, z.origins = s.Origin, z.origins+1
+	}
+	imported := z.stamps.imported(s.Origin)
 	for it := Iterate(s.Fields); it.Next() && (z.cut == nil || it.Name.Compare(z.cut) < 0); {
-		if shown, ok := z.shown[string(it.Name)]; ok {
-			z.differs = z.differs || !shown.Equal(it.Value)
-			continue
-		}
-		z.shown[string(it.Name)] = Text{bytes.Clone(it.Value.Bytes), it.Value.Quoted}
-		z.buf = AppendField(z.buf[:0], it.Name, it.Value)
-		z.shownSize += len(z.buf)
+		z.addValue(it.Name, it.Value, imported)
 	}
 	if z.shownSize > MaxShown+MaxShown/2 {
 		z.list()
 	}
 }
 
+func (z *summarizer) addValue(name Name, value Text, imported bool) {
+	field, ok := z.shown[string(name)]
+	if ok {
+		z.differs = z.differs || !field.Equal(value)
+	} else {
+		field.Text = Text{bytes.Clone(value.Bytes), value.Quoted}
+		z.buf = AppendField(z.buf[:0], name, value)
+		z.shownSize += len(z.buf)
+	}
+	if field.imports < 0 || field.lastOrigin == z.origins {
+		return
+	}
+	if field.imports, field.lastOrigin = field.imports+1, z.origins; !imported {
+		field.imports = -1
+	}
+	z.shown[string(name)] = field
+}
+
 // list returns the fields that are shown, and forgets the others. A field's first
 // value is its last, so later shares can only move the cut to an earlier name.
-func (z *Summarizer) list() (list []byte) {
+func (z *summarizer) list() (list []byte) {
 	full := false
 	for _, name := range slices.Sorted(maps.Keys(z.shown)) {
 		if !full {
-			if longer := AppendField(list, Name(name), z.shown[name]); len(longer) <= MaxShown {
+			if longer := AppendField(list, Name(name), z.shown[name].Text); len(longer) <= MaxShown {
 				list = longer
 				continue
 			}
@@ -116,18 +151,17 @@ func (z *Summarizer) list() (list []byte) {
 	return list
 }
 
-// State returns the whole state of the shares, or their summary.
-func (z *Summarizer) State() State {
-	if z.weight <= MaxState {
-		return union(z.whole)
-	}
+func (z *summarizer) summary() State {
 	history := z.digest.Sum(append(z.greatest.append(nil), byte(markSummary), 0))
 	if !z.live {
 		return appendHead(nil, flagDeleted, history)
 	}
+	list, stamped := z.list(), len(z.stamps.byOrigin())
+	for _, field := range z.shown {
+		z.differs = z.differs || field.imports > 0 && int(field.imports) < stamped && !field.IsNull()
+	}
 	var flags byte
-	list := z.list()
-	if z.deleted || z.differs || z.cut != nil {
+	if z.differs || z.cut != nil {
 		flags = flagConflict
 	}
 	return append(appendHead(nil, flags, history), list...)

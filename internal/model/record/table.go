@@ -13,54 +13,13 @@ import (
 // Functions take and return tables by value, so that the compiler can leave a
 // tableSpace on the stack and ordinary records cost no allocation.
 type table struct {
-	sources []source // in ascending order of dot
+	sources []source // in ascending order
 	cells   []cell   // in ascending order of name, then source
 }
 
-// A source is a commit that still has a value in the record.
 type source struct {
-	dot  Dot
-	mark mark
-}
-
-// A mark is what a source holds for DeletedField, which every edit writes.
-type mark byte
-
-const (
-	unmarked mark = iota // a later edit replaced it
-	markLive
-	markDeleted
-	markSummary   // stands in a summary's history where a whole state has its first mark
-	markDisplaced // an Import replaced it, and the source's values are not shown
-)
-
-// stands reports whether the mark is a value of DeletedField.
-func (m mark) stands() bool { return m == markLive || m == markDeleted }
-
-func (m mark) valid() bool { return m <= markDeleted || m == markDisplaced }
-
-// replaced returns what a later edit leaves of the mark.
-func (m mark) replaced() mark {
-	if m == markDisplaced {
-		return m
-	}
-	return unmarked
-}
-
-// displaced returns what another member's later Import leaves of the mark. A delete stands, and is then a conflict.
-func (m mark) displaced() mark {
-	if m == markDeleted {
-		return m
-	}
-	return markDisplaced
-}
-
-// common merges the marks that two roots hold for one source.
-func (m mark) common(o mark) mark {
-	if m == unmarked || o == unmarked {
-		return max(m, o).replaced()
-	}
-	return max(m, o)
+	Source
+	displaced bool // set by table.judge
 }
 
 // A cell is one value of one field.
@@ -83,21 +42,28 @@ type tableSpace struct {
 
 func (s *tableSpace) table() table { return table{s.sources[:0], s.cells[:0]} }
 
-// readSources reads the start of a history. A lone dot is the whole history,
-// and takes its mark from the state's flags.
-func readSources(dst []source, r *wire.Reader, flags byte) []source {
-	first := readDot(r)
+// readSources appends the sources that start a history, and returns the rest, which only a lone source lacks.
+// A lone dot takes its mark from the state's flags. A summary is not ok, though its dot is read.
+func readSources(dst []source, history []byte, flags byte) (_ []source, rest []byte, ok bool) {
+	r := wire.NewReader(history)
+	first := Source{Dot: readDot(&r)}
 	if r.Err() != nil {
-		return dst
+		return dst, nil, false
 	}
 	if r.Len() == 0 {
-		return append(dst, source{first, markLive + mark(flags&flagDeleted)})
+		first.Origin, first.Mark = first.Dot.untwinned(), MarkLive+Mark(flags&flagDeleted)
+	} else {
+		first.readAfterDot(&r)
 	}
-	dst = append(dst, source{first, mark(r.Byte())})
+	if dst = append(dst, source{Source: first}); r.Len() == 0 {
+		return dst, nil, r.Err() == nil
+	}
 	for n := r.Count(minDotSize + 1); n > 0 && r.Err() == nil; n-- {
-		dst = append(dst, source{readDot(r), mark(r.Byte())})
+		src := Source{Dot: readDot(&r)}
+		src.readAfterDot(&r)
+		dst = append(dst, source{Source: src})
 	}
-	return dst
+	return dst, history[len(history)-r.Len():], r.Len() > 0
 }
 
 // decodeTable fills the empty table t from s. It checks enough that the table
@@ -107,22 +73,17 @@ func decodeTable(t table, s State) (_ table, ok bool) {
 		return t, true
 	}
 	flags, history, shown := s.split()
-	r := wire.NewReader(history)
-	t.sources = readSources(t.sources, &r, flags)
-	var owners, hidden []byte
-	if r.Len() > 0 {
-		if len(t.sources) > 0 && t.sources[0].mark == markSummary {
-			return t, false
-		}
-		size, n := uvarint(history[len(history)-r.Len():])
-		if rest := history[len(history)-r.Len()+n:]; n > 0 && size <= uint64(len(rest)) {
-			owners, hidden = rest[:size], rest[size:]
-		} else {
-			return t, false
-		}
-	}
-	if r.Err() != nil {
+	var rest []byte
+	if t.sources, rest, ok = readSources(t.sources, history, flags); !ok {
 		return t, false
+	}
+	var owners, hidden []byte
+	if len(rest) > 0 {
+		size, n := uvarint(rest)
+		if n == 0 || size > uint64(len(rest)-n) {
+			return t, false
+		}
+		owners, hidden = rest[n:][:size], rest[n:][size:]
 	}
 	for position := uint64(0); len(shown) > 0; position++ {
 		var c cell
@@ -141,8 +102,8 @@ func decodeTable(t table, s State) (_ table, ok bool) {
 		}
 		t.cells = append(t.cells, c)
 	}
-	if slices.ContainsFunc(t.sources, func(s source) bool { return s.mark == markDisplaced }) {
-		// A displaced value may have a greater dot than the one shown, or a field to itself.
+	if t.mayDisplace() {
+		// A displaced value may come after the one shown, or a field to itself.
 		for len(hidden) > 0 {
 			var c cell
 			if c, hidden = cutHidden(hidden, len(t.sources)); c.name == nil {
@@ -181,8 +142,8 @@ func cutHidden(hidden []byte, sources int) (c cell, rest []byte) {
 }
 
 func (t table) sorted() bool {
-	for i, src := range t.sources {
-		if !src.mark.valid() || i > 0 && t.sources[i-1].dot.Compare(src.dot) >= 0 {
+	for i := 1; i < len(t.sources); i++ {
+		if t.sources[i-1].compare(&t.sources[i].Source) >= 0 {
 			return false
 		}
 	}
@@ -194,14 +155,14 @@ func (t table) sorted() bool {
 	return true
 }
 
-// last reports whether cell i has the greatest dot of its field.
+// last reports whether cell i is the last of its field.
 func (t table) last(i int) bool {
 	return i+1 == len(t.cells) || t.cells[i].name.Compare(t.cells[i+1].name) != 0
 }
 
-func (t table) displaced(i int) bool { return t.sources[t.cells[i].source].mark == markDisplaced }
+func (t table) displaced(i int) bool { return t.sources[t.cells[i].source].displaced }
 
-// shown reports whether cell i has the greatest dot of its field, but for displaced ones.
+// shown reports whether cell i is the last of its field, but for displaced ones.
 func (t table) shown(i int) bool {
 	if t.displaced(i) {
 		return false
@@ -212,20 +173,49 @@ func (t table) shown(i int) bool {
 	return t.last(i)
 }
 
-// flags works out a state's flags; ok is false if no source has a mark, so
-// that there is no record.
-func (t table) flags() (flags byte, ok bool) {
-	var live, deleted bool
-	for _, src := range t.sources {
-		live, deleted = live || src.mark == markLive, deleted || src.mark == markDeleted
+func (t table) mayDisplace() bool {
+	for i := range t.sources {
+		if t.sources[i].Mark == MarkDisplaced || len(t.sources[i].Hiders) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// judge works out which sources are displaced, and returns the stamps. It saves
+// gathering those where there is one and no hider, as that decides nothing but to keep a withdrawn mark from counting.
+func (t table) judge() (st Stamps) {
+	stamps, hidden := 0, false
+	for i := range t.sources {
+		if hidden = hidden || len(t.sources[i].Hiders) > 0; t.sources[i].Stamp != 0 {
+			stamps++
+		}
+	}
+	if st.written = stamps > 0; hidden || stamps > 1 {
+		for i := range t.sources {
+			st.Add(t.sources[i].Source)
+		}
+	}
+	for i := range t.sources {
+		t.sources[i].displaced = st.displaces(t.sources[i].Mark, t.sources[i].Hiders)
+	}
+	return st
+}
+
+// flags works out the flags of a judged table; ok is false if no source has a mark, so that there is no record.
+func (t table) flags(st *Stamps) (flags byte, ok bool) {
+	var live, conflict bool
+	for i := range t.sources {
+		mark := t.sources[i].Mark
+		ok, live, conflict = ok || mark.Stands(), live || mark == MarkLive, conflict || st.Deletes(mark)
 	}
 	if !live {
-		return flagDeleted, deleted
+		return flagDeleted, ok
 	}
-	conflict, shows := deleted, false
-	for i := 0; i < len(t.cells) && !conflict; i++ {
+	for i, first, shows := 0, 0, false; i < len(t.cells) && !conflict; i++ {
 		if shows = shows || !t.displaced(i); t.last(i) {
-			conflict, shows = !shows && !t.cells[i].value.IsNull(), false
+			conflict = (!shows || st.mayOmit() && t.omitted(st, first, i)) && !t.cells[i].value.IsNull()
+			first, shows = i+1, false
 		} else {
 			conflict = !t.cells[i].value.Equal(t.cells[i+1].value)
 		}
@@ -236,6 +226,17 @@ func (t table) flags() (flags byte, ok bool) {
 	return 0, true
 }
 
+// omitted reports whether the field of the cells from first to last has an omission.
+func (t table) omitted(st *Stamps, first, last int) bool {
+	var buf [fewDots]Dot
+	origins := buf[:0]
+	for _, c := range t.cells[first : last+1] {
+		origins = append(origins, t.sources[c.source].Origin)
+	}
+	_, ok := st.omitter(origins)
+	return ok
+}
+
 // prune drops the sources that hold nothing, in place.
 func (t table) prune() table {
 	var buf [fewDots]int
@@ -244,9 +245,12 @@ func (t table) prune() table {
 		moved[t.cells[i].source]++
 	}
 	kept := 0
-	for i, src := range t.sources {
-		if moved[i] > 0 || src.mark.stands() {
-			t.sources[kept], moved[i] = src, kept
+	for i := range t.sources {
+		if t.sources[i].tidy(moved[i] > 0) {
+			if kept < i {
+				t.sources[kept] = t.sources[i]
+			}
+			moved[i] = kept
 			kept++
 		}
 	}
@@ -260,11 +264,12 @@ func (t table) prune() table {
 
 // encode appends the table's canonical bytes to dst[:0], pruning it on the way.
 func (t table) encode(dst []byte) State {
-	flags, ok := t.flags()
+	t = t.prune()
+	stamps := t.judge()
+	flags, ok := t.flags(&stamps)
 	if !ok {
 		return nil
 	}
-	t = t.prune()
 	var buf [256]byte
 	dst = appendHead(dst[:0], flags, t.appendHistory(buf[:0]))
 	for i := range t.cells {
@@ -276,13 +281,13 @@ func (t table) encode(dst []byte) State {
 }
 
 func (t table) appendHistory(dst []byte) []byte {
-	dst = t.sources[0].dot.append(dst)
-	if len(t.sources) == 1 {
-		return dst
+	if len(t.sources) == 1 && !t.sources[0].displaced {
+		return t.sources[0].appendLone(dst)
 	}
-	dst = binary.AppendUvarint(append(dst, byte(t.sources[0].mark)), uint64(len(t.sources)-1))
-	for _, src := range t.sources[1:] {
-		dst = append(src.dot.append(dst), byte(src.mark))
+	for i := range t.sources {
+		if dst = t.sources[i].appendAfterDot(t.sources[i].Dot.append(dst)); i == 0 {
+			dst = binary.AppendUvarint(dst, uint64(len(t.sources)-1))
+		}
 	}
 	var ownerSpace, hiddenSpace [128]byte
 	owners, hidden, position := ownerSpace[:0], hiddenSpace[:0], uint64(0)

@@ -1,0 +1,91 @@
+package record
+
+import "slices"
+
+// An Effect is what an edit does to the values that its commit has seen.
+type Effect struct {
+	Op     Op
+	Old    bool
+	Origin Dot // of the commit
+	// Fields are those that the edit writes, or that a Restore names.
+	Fields []byte
+	// Stamps is set if a Restore removes the stamps.
+	Stamps bool
+	// Listed are the writers whose unpinned values an Import removes, by their origins.
+	Listed []Writer
+	// Withdrawn is the origin whose unpinned values a Withdraw removes.
+	Withdrawn Dot
+}
+
+// EffectOf returns what e does in commit c.
+func EffectOf(c Commit, e Edit) Effect {
+	f := Effect{Op: e.Op, Old: c.Old, Origin: c.Origin()}
+	switch e.Op {
+	case Put, Patch:
+		f.Fields = e.Fields
+	case Import:
+		f.Fields, f.Listed = CutReplaced(e.Fields)
+	case Restore:
+		var data []byte
+		f.Fields, data = cutData(e.Fields)
+		f.Stamps = len(data) > 0 && data[0] == namesStamps
+	case Withdraw:
+		f.Withdrawn = e.Withdrawn()
+	}
+	return f
+}
+
+// A loss says which of a source's fields an edit removes.
+type loss byte
+
+const (
+	losesNothing loss = iota
+	losesNamed
+	losesAll
+)
+
+// on changes a source that the commit has seen. It looks at no other, which is why roots converge.
+func (f *Effect) on(s *Source) loss {
+	switch {
+	case f.Op == Put,
+		f.Op == Withdraw && !s.Pinned && s.Origin == f.Withdrawn,
+		f.Op == Import && !s.Pinned && (slices.Contains(f.Listed, s.Origin.Writer) || f.Old && s.Origin.Writer == f.Origin.Writer):
+		s.clear()
+		return losesAll
+	case f.Op == Import && f.Old:
+		*s = s.Displace()
+	case f.Op == Import:
+		*s = s.Hide(HiderOf(f.Origin))
+	case f.Op == Patch, f.Op == Delete, f.Op == Restore:
+		if *s = s.Unmark(); f.Stamps {
+			s.Stamp = 0
+		}
+		return losesNamed
+	}
+	return losesNothing
+}
+
+// sourceOf returns the one source that an edit writes, unless it is a Restore or a Seen.
+func sourceOf(c Commit, op Op) Source {
+	s := Source{Dot: c.Dot, Origin: c.Origin(), Mark: MarkLive}
+	switch {
+	case op == Delete:
+		s.Mark = MarkDeleted
+	case op == Withdraw:
+		s.Mark = MarkWithdrawn
+	case op.Whole() && !c.Old:
+		s.Stamp = op
+	}
+	return s
+}
+
+// Written returns all that commit c writes with e. It may alias e.
+func Written(c Commit, e Edit) []Share {
+	switch e.Op {
+	case Seen:
+		return nil
+	case Restore:
+		return restored(c, e)
+	}
+	return []Share{{sourceOf(c, e.Op), EffectOf(c, e).Fields}}
+}

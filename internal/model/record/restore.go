@@ -1,0 +1,171 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/base/wire"
+)
+
+// A Restoration is what a Restore says. It removes the marks that its commit has seen, and some fields. Then it
+// writes values as an earlier state had them, so that they are shown, hidden and in conflict as they were then.
+type Restoration struct {
+	Names  []Name  // the fields to remove; Edit adds those of Shares
+	Stamps bool    // whether to remove the stamps; Edit sets it if a share has one
+	Shares []Share // their dots and parts are the commit's to give
+}
+
+// MaxRestore is the most bytes of fields in a Restore. That has room for a whole state in base64, and fits in a block.
+const MaxRestore = 7 << 20
+
+// The edit's plain fields are the names, with the values of its largest share, so that they are
+// packed by column. Its data has the rest, and is the same for the records of one earlier commit:
+//
+//	data  = whether it names the stamps, the number of the largest share, share ...
+//	share = mark, origin unless the mark is live, bytes(fields)
+//
+// The fields of the largest share are only its nulls there.
+const namesStamps = 1
+
+// Edit returns the Restore. It gives each mark a share of its own, and makes one of all live marks. That
+// one is pinned, and gets the commit's origin. Errors are op.ErrBadInput.
+func (r Restoration) Edit(id []byte) (Edit, error) {
+	shares, marked := separate(r.Shares)
+	if !marked {
+		return Edit{}, op.BadInput("a restore of record %q must say whether it is deleted", clip(id))
+	}
+	names, largest, stamps := slices.Clone(r.Names), 0, r.Stamps
+	for i, s := range shares {
+		if stamps = stamps || s.Stamp != 0; len(s.Fields) > len(shares[largest].Fields) {
+			largest = i
+		}
+		for it := Iterate(s.Fields); it.Next(); {
+			names = append(names, it.Name)
+		}
+	}
+	data := []byte{0}
+	if stamps {
+		data[0] = namesStamps
+	}
+	data = binary.AppendUvarint(data, uint64(largest))
+	for i, s := range shares {
+		if data = s.appendMark(data); s.Mark != MarkLive {
+			data = s.Origin.append(data)
+		}
+		if i == largest {
+			s.Fields = appendIf(nil, s.Fields, func(_ Name, v Text) bool { return v.IsNull() })
+		}
+		data = wire.AppendBytes(data, s.Fields)
+	}
+	e := Edit{Op: Restore, ID: id, Fields: withData(overlay(nulls(names), shares[largest].Fields), data)}
+	return e, e.checkRestoreSize()
+}
+
+// separate returns the shares as a Restore has them, and whether any has a mark.
+func separate(given []Share) (shares []Share, marked bool) {
+	live := false
+	for _, s := range given {
+		s.Dot, s.Origin, s.Part = Dot{}, s.Origin.untwinned(), 1
+		if s.Mark == MarkLive && !live {
+			shares, live = append(shares, Share{Source: Source{Part: 1, Mark: MarkLive, Pinned: true}}), true
+		} else if s.Mark.Stands() && s.Mark != MarkLive {
+			shares = append(shares, Share{Source: Source{Origin: s.Origin, Part: 1, Mark: s.Mark, Pinned: s.Pinned}})
+		}
+		marked = marked || s.Mark.Stands()
+		if s.Source = s.Unmark(); !s.Empty() {
+			shares = append(shares, s)
+		}
+	}
+	return shares, marked
+}
+
+// nulls returns the list that has a null for each of the names. It sorts them.
+func nulls(names []Name) (list []byte) {
+	slices.SortFunc(names, Name.Compare)
+	for _, name := range slices.CompactFunc(names, func(a, b Name) bool { return bytes.Equal(a, b) }) {
+		list = AppendField(list, name, Text{})
+	}
+	return list
+}
+
+func (e Edit) checkRestoreSize() error {
+	if len(e.Fields) > MaxRestore {
+		return op.BadInput("restoring record %q takes %d bytes; the most is %d", clip(e.ID), len(e.Fields), MaxRestore)
+	}
+	return nil
+}
+
+// Restoration returns what a Restore says, with its parts numbered. It aliases e, and checks only the framing.
+func (e Edit) Restoration() (r Restoration, ok bool) {
+	plain, data := cutData(e.Fields)
+	for it := Iterate(plain); it.Next(); {
+		r.Names = append(r.Names, it.Name)
+	}
+	in := wire.NewReader(data)
+	r.Stamps = in.Byte() == namesStamps
+	for largest := in.Uvarint(); in.Len() > 0 && in.Err() == nil; {
+		s := Share{Source: Source{Part: uint32(len(r.Shares) + 1)}}
+		if s.readMark(&in); s.Mark != MarkLive {
+			s.Origin = readOrigin(&in)
+		}
+		if s.Fields = in.Bytes(); uint64(len(r.Shares)) == largest {
+			s.Fields = overlay(appendSet(nil, plain), s.Fields)
+		}
+		r.Shares, ok = append(r.Shares, s), ok || s.Mark.Stands()
+	}
+	return r, ok && e.Op == Restore && in.Close() == nil
+}
+
+// validateRestore checks that e is what Restoration.Edit makes of shares that valid edits could have written.
+func (e Edit) validateRestore() error {
+	if err := e.checkRestoreSize(); err != nil {
+		return err
+	}
+	r, ok := e.Restoration()
+	ok = ok && !slices.ContainsFunc(r.Shares, func(s Share) bool { return s.Validate() != nil })
+	if !ok || slices.ContainsFunc(r.Names, func(n Name) bool { return checkField(n, Text{}) != nil }) {
+		return e.malformed()
+	}
+	if again, err := r.Edit(e.ID); err != nil || !bytes.Equal(again.Fields, e.Fields) {
+		return e.malformed()
+	}
+	return nil
+}
+
+// restored returns the shares that commit c writes with a Restore. A malformed one, which no
+// station takes in, writes a live mark, as every record must be left with some mark.
+func restored(c Commit, e Edit) []Share {
+	r, ok := e.Restoration()
+	if !ok {
+		r.Shares = []Share{{Source: Source{Part: 1, Mark: MarkLive}}}
+	}
+	for i := range r.Shares {
+		if r.Shares[i].Dot = c.Dot; r.Shares[i].Mark == MarkLive {
+			r.Shares[i].Origin = c.Origin()
+		}
+	}
+	return r.Shares
+}
+
+func applyRestore(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State, error) {
+	shares, err := old.Shares()
+	if err != nil {
+		return nil, err
+	}
+	effect, named := EffectOf(c, e), map[string]bool{}
+	for it := Iterate(effect.Fields); it.Next(); {
+		named[string(it.Name)] = true
+	}
+	shares = slices.DeleteFunc(shares, func(s Share) bool { return s.Dot == c.Dot })
+	for i := range shares {
+		if past(shares[i].Dot) {
+			effect.on(&shares[i].Source)
+			shares[i] = shares[i].Only(func(n Name) bool { return !named[string(n)] })
+		}
+	}
+	shares = append(shares, restored(c, e)...)
+	slices.SortFunc(shares, func(a, b Share) int { return a.compare(&b.Source) })
+	return union(dst, shares), nil
+}
