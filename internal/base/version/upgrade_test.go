@@ -55,10 +55,26 @@ func writeFolders(t *testing.T, binary, archive string) {
 	boat.feed(`{"op":"patch","id":"r00003","set":{"sex":"female"}}`, "commit", "-")
 	station.feed(puts(400, 401), "commit", "-")
 	r.Boat, r.Station, r.Kept = boat.status(), station.status(), boat.answer(west)
+	archiveFolders(t, dir, r, archive)
+}
+
+// archiveFolders saves the folders in dir, with what was said of them.
+func archiveFolders(t *testing.T, dir string, r any, archive string) {
 	check(t, os.WriteFile(filepath.Join(dir, "recorded.json"), must(json.Marshal(r)), 0o600))
 	file := must(os.Create(archive))
 	w := zip.NewWriter(file)
 	check(t, errors.Join(w.AddFS(os.DirFS(dir)), w.Close(), file.Close()))
+}
+
+// unpack returns a copy of the folders in an archive, and reads what was said of them.
+func unpack(t *testing.T, name string, r any) (dir string) {
+	archive, err := zip.OpenReader(filepath.Join("testdata", name))
+	check(t, err)
+	defer archive.Close()
+	dir = t.TempDir()
+	check(t, os.CopyFS(dir, archive))
+	check(t, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, "recorded.json"))), r))
+	return dir
 }
 
 // Every build must open the folders of every earlier version, and carry on with them.
@@ -77,13 +93,8 @@ func TestGoldenFolders(t *testing.T) {
 	for _, name := range archives {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			archive, err := zip.OpenReader(filepath.Join("testdata", name))
-			check(t, err)
-			defer archive.Close()
-			dir := t.TempDir()
-			check(t, os.CopyFS(dir, archive))
 			var r recorded
-			check(t, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, "recorded.json"))), &r))
+			dir := unpack(t, name, &r)
 			carryOn(t, fleetIn(t, binary, dir), r)
 		})
 	}
@@ -155,10 +166,10 @@ func carryOn(t *testing.T, f fleet, r recorded) {
 	station.must("verify", "--commits")
 }
 
-// laterBuild compiles this source with every version raised by one.
-func laterBuild(t *testing.T) string {
+// laterBuild compiles this source with the named versions raised by one.
+func laterBuild(t *testing.T, versions ...string) string {
 	source := string(must(os.ReadFile("version.go")))
-	source = regexp.MustCompile(`(?m)^\t(Folder|Protocol|Shore|Socket) = `).ReplaceAllString(source, "${0}1 + ")
+	source = regexp.MustCompile(`(?m)^\t(`+strings.Join(versions, "|")+`) = `).ReplaceAllString(source, "${0}1 + ")
 	raised, overlay := filepath.Join(t.TempDir(), "version.go"), filepath.Join(t.TempDir(), "overlay.json")
 	check(t, os.WriteFile(raised, []byte(source), 0o600))
 	check(t, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs("version.go")): raised}})), 0o600))
@@ -168,7 +179,7 @@ func laterBuild(t *testing.T) string {
 // This follows "Upgrading" in docs/operations.md, and makes on the way the mistakes that it warns of.
 func TestUpgradingAFleet(t *testing.T) {
 	t.Parallel()
-	this, later := compile(t), laterBuild(t)
+	this, later := compile(t), laterBuild(t, "Folder", "Protocol", "Shore", "Socket")
 	f := fleetIn(t, this, t.TempDir())
 	f.setUp()
 	boat, written := f.boat, 0
