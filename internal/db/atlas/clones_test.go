@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"errors"
@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 )
 
@@ -20,10 +22,10 @@ type season struct {
 	t        *testing.T
 	seed     uint64
 	rng      *rand.Rand
-	stations []*peer
-	boats    []*peer
+	stations []*Peer
+	boats    []*Peer
 	past     map[string][]string // of each commit
-	shown    map[*peer][]string  // by its head
+	shown    map[*Peer][]string  // by its head
 	roots    []history.Version
 	tally    map[string]int
 }
@@ -34,9 +36,9 @@ func (v *season) fail(format string, args ...any) {
 }
 
 // holds returns the commits of a version, and checks that it has their ancestors and all the wanted ones.
-func (v *season) holds(p *peer, version history.Version, want []string) []string {
+func (v *season) holds(p *Peer, version history.Version, want []string) []string {
 	v.t.Helper()
-	held := slices.Sorted(maps.Keys(p.all(version)))
+	held := slices.Sorted(maps.Keys(p.All(version)))
 	for _, id := range held {
 		want = slices.Concat(want, v.past[id])
 	}
@@ -48,7 +50,7 @@ func (v *season) holds(p *peer, version history.Version, want []string) []string
 	return held
 }
 
-func (v *season) look(p *peer, more ...string) {
+func (v *season) look(p *Peer, more ...string) {
 	v.t.Helper()
 	v.shown[p] = v.holds(p, p.Head(), slices.Concat(v.shown[p], more))
 	v.roots = append(v.roots, p.Head())
@@ -57,34 +59,34 @@ func (v *season) look(p *peer, more ...string) {
 // refused reports whether a call was put off until a later sync. Any other failure ends the test.
 func (v *season) refused(err error) bool {
 	v.t.Helper()
-	if err != nil && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, ErrDiverged) && !errors.Is(err, ErrForked) {
+	if err != nil && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
 		v.fail("%v", err)
 	}
 	return err != nil
 }
 
-func (v *season) commit(p *peer, on *history.Version) {
+func (v *season) commit(p *Peer, on *history.Version) {
 	id, past := fmt.Sprint("c", len(v.past)), v.shown[p]
 	if on != nil {
 		past = v.holds(p, *on, nil)
 	}
-	if _, err := p.Commit(ctx, lines(put(id, "")), on, ""); v.refused(err) {
+	if _, err := p.Commit(ctx, Lines(Put(id, "")), on, ""); v.refused(err) {
 		v.tally["refused commits"]++
 		return
 	}
 	if v.past[id] = past; len(p.Head().Bases) > 1 {
 		v.tally["heads with two bases"]++
 	}
-	check(v.t, p.Seal())
+	Check(v.t, p.Seal())
 	v.look(p, id)
 }
 
 // call settles all that a boat has at a station.
-func (v *season) call(boat, station *peer) {
+func (v *season) call(boat, station *Peer) {
 	h := boat.Holdings()
 	versions := []history.Version{station.Head(), h.Head, {Tips: h.Carried}}
 	_, parts, err := boat.Outgoing(ctx)
-	check(v.t, err)
+	Check(v.t, err)
 	for _, p := range parts {
 		versions = append(versions, history.Version{Bases: p.Parent.Bases})
 	}
@@ -95,56 +97,56 @@ func (v *season) call(boat, station *peer) {
 	if err != nil {
 		v.fail("settle: %v", err)
 	}
-	check(v.t, errors.Join(station.Advance(ctx, root), boat.Advance(ctx, root)))
+	Check(v.t, errors.Join(station.Advance(ctx, root), boat.Advance(ctx, root)))
 	v.look(boat)
 }
 
 func (v *season) step() {
-	boat, other := pick(v.rng, v.boats), pick(v.rng, v.boats)
+	boat, other := Pick(v.rng, v.boats), Pick(v.rng, v.boats)
 	switch n := v.rng.IntN(20); {
 	case n < 7:
 		v.commit(boat, nil)
 	case n < 10 && boat != other: // as a clone would, the other goes on as this boat's writer
-		if on := boat.Head(); boat.state.Own.Tip.Seq > 0 {
-			other.state.Own, other.continuity.last = boat.state.Own, boat.state.Own.Tip
+		if on := boat.Head(); boat.OwnWriter().Tip.Seq > 0 {
+			other.GoOnAs(boat.OwnWriter())
 			v.commit(other, &on)
 		}
 	case n < 13:
-		v.commit(boat, new(pick(v.rng, v.roots)))
+		v.commit(boat, new(Pick(v.rng, v.roots)))
 	case n < 16 && boat != other:
-		other.offline.Store(v.rng.IntN(2) == 0)
-		swap(boat, other)
-		other.offline.Store(false)
+		other.Offline.Store(v.rng.IntN(2) == 0)
+		Swap(boat, other)
+		other.Offline.Store(false)
 		v.tally["carried"] += len(other.Holdings().Carried)
 		v.look(other)
 		// What it was given reaches the shore, even if the giver never does.
 		if v.rng.IntN(3) == 0 {
-			v.call(other, pick(v.rng, v.stations))
+			v.call(other, Pick(v.rng, v.stations))
 			v.look(other, v.pending(boat)...)
 		}
 	case n < 19:
 		v.call(boat, v.stations[slices.Index(v.boats, boat)%2])
 	default:
-		boat.restart()
+		boat.Restart()
 		v.look(boat)
 	}
 }
 
 // pending returns the commits of a boat's head that its bases lack.
-func (v *season) pending(p *peer) []string {
-	settled := p.all(history.Version{Bases: p.Head().Bases})
+func (v *season) pending(p *Peer) []string {
+	settled := p.All(history.Version{Bases: p.Head().Bases})
 	return slices.DeleteFunc(slices.Clone(v.shown[p]), func(id string) bool { return settled[id] != "" })
 }
 
 func TestRandomClones(t *testing.T) {
-	sea, tally := newSea(t, 2), map[string]int{}
-	for n := range uint64(max(sample(60), 6)) {
-		v := &season{t: t, seed: *firstSeed + n, past: map[string][]string{}, shown: map[*peer][]string{}, tally: tally}
-		v.rng, v.stations = rand.New(rand.NewPCG(v.seed, 0)), []*peer{sea.add(), sea.add()}
+	sea, tally := NewSea(t, 2), map[string]int{}
+	for n := range uint64(max(Sample(60), 6)) {
+		v := &season{t: t, seed: *firstSeed + n, past: map[string][]string{}, shown: map[*Peer][]string{}, tally: tally}
+		v.rng, v.stations = rand.New(rand.NewPCG(v.seed, 0)), []*Peer{sea.Add(), sea.Add()}
 		for range 4 {
-			boat := sea.unstarted(vfs.NewMem())
-			boat.cfg.Signer = newSigner(0)
-			check(t, boat.start())
+			boat := sea.Unstarted(vfs.NewMem())
+			boat.Cfg.Signer = NewSigner(0)
+			Check(t, boat.Start())
 			v.boats = append(v.boats, boat)
 		}
 		v.look(v.boats[0])
@@ -155,7 +157,7 @@ func TestRandomClones(t *testing.T) {
 			v.call(boat, v.stations[0])
 		}
 		v.holds(v.stations[0], v.stations[0].Head(), slices.Collect(maps.Keys(v.past)))
-		sea.close()
+		sea.Close()
 	}
 	t.Log(tally)
 	for _, what := range []string{"refused commits", "heads with two bases", "carried"} {

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"errors"
@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -96,9 +98,9 @@ func (f tearingFile) WriteAt(b []byte, offset int64) (int, error) {
 	if !errors.Is(err, errTear) {
 		return n, err
 	}
-	under := must(f.disk.memory.OpenReadWrite(f.name, vfs.WriteCategoryUnspecified))
+	under := Must(f.disk.memory.OpenReadWrite(f.name, vfs.WriteCategoryUnspecified))
 	defer under.Close()
-	return must(under.WriteAt(b[:len(b)/2], offset)), f.disk.fault.err
+	return Must(under.WriteAt(b[:len(b)/2], offset)), f.disk.fault.err
 }
 
 // A promise is a root that was returned, and what it showed.
@@ -109,7 +111,7 @@ type promise struct {
 
 // A voyage writes in every way that there is, and goes on after errors.
 type voyage struct {
-	*peer
+	*Peer
 	promises []promise
 	saved    map[string]string // ids are never written twice, so the head must show all of these
 	errs     []error
@@ -127,18 +129,18 @@ func (v *voyage) write(name string, records, size int, on *history.Version, impo
 	docs := map[string]string{}
 	for i := range records {
 		id, fields := fmt.Sprint(name, i), `"scientificName":"`+name+`","x":"`+strings.Repeat("x", size)+`"`
-		if docs[id] = doc(id, fields); importing {
+		if docs[id] = Doc(id, fields); importing {
 			input = append(input, docs[id])
 		} else {
-			input = append(input, put(id, fields))
+			input = append(input, Put(id, fields))
 		}
 	}
-	var w Imported
+	var w atlas.Imported
 	var err error
 	if importing {
-		w, err = v.Import(ctx, lines(input...), ImportOptions{Message: name})
+		w, err = v.Import(ctx, Lines(input...), atlas.ImportOptions{Message: name})
 	} else {
-		w.Written, err = v.Commit(ctx, lines(input...), on, name)
+		w.Written, err = v.Commit(ctx, Lines(input...), on, name)
 	}
 	if !v.ok(err) {
 		return
@@ -163,7 +165,7 @@ func (v *voyage) settle() {
 }
 
 func (v *voyage) sail() {
-	for tries := 1; !v.ok(v.start()); tries++ {
+	for tries := 1; !v.ok(v.Start()); tries++ {
 		if tries == 2 {
 			return
 		}
@@ -173,12 +175,12 @@ func (v *voyage) sail() {
 	v.write("b", 2, 5000, nil, false)
 	v.write("c", 1, 0, &empty, false)
 	v.nameHead()
-	v.write("d", 3, smallCommitBytes/2, nil, false)
+	v.write("d", 3, atlas.SmallCommitBytes/2, nil, false)
 	v.write("e", 1, 0, nil, false)
 	v.settle()
-	v.write("f", 3, smallCommitBytes/2, nil, true)
+	v.write("f", 3, atlas.SmallCommitBytes/2, nil, true)
 	v.write("g", 1, 0, nil, false)
-	if v.stop(); !v.ok(v.start()) {
+	if v.Stop(); !v.ok(v.Start()) {
 		return
 	}
 	v.write("h", 1, 0, nil, false)
@@ -190,28 +192,28 @@ func TestEveryReturnedRootSurvivesEveryFault(t *testing.T) {
 	for _, f := range faults {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			sea, notes := newSea(t, 3), t.TempDir()
+			sea, notes := NewSea(t, 3), t.TempDir()
 			step := 1
-			if sampling() {
+			if Sampling() {
 				step = 17
 			}
 			for n := 0; ; n += step {
 				disk := newFaultyDisk(f, n)
-				v := &voyage{peer: sea.unstarted(disk), saved: map[string]string{}}
-				v.cfg.NoteDir = notes
+				v := &voyage{Peer: sea.Unstarted(disk), saved: map[string]string{}}
+				v.Cfg.NoteDir = notes
 				v.sail()
-				v.disk = disk.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: f.unsaved, RNG: rand.New(rand.NewPCG(uint64(n), 0))})
+				v.Disk = disk.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: f.unsaved, RNG: rand.New(rand.NewPCG(uint64(n), 0))})
 				struck := disk.failed > 0
 				for _, err := range v.errs {
 					if f.err == syscall.ENOSPC && !errors.Is(err, chunk.ErrDiskFull) || !struck {
 						t.Errorf("change %d: %v", n, err)
 					}
 				}
-				v.stop()
+				v.Stop()
 				if err := v.recovers(); err != nil {
 					t.Fatalf("after a fault at change %d, and the errors %v: %v", n, v.errs, err)
 				}
-				if sea.close(); !struck {
+				if sea.Close(); !struck {
 					t.Logf("%d changes", n)
 					return
 				}
@@ -222,10 +224,10 @@ func TestEveryReturnedRootSurvivesEveryFault(t *testing.T) {
 
 // recovers checks the promises, and that the peer can go on without reusing a dot.
 func (v *voyage) recovers() error {
-	if err := v.start(); err != nil {
+	if err := v.Start(); err != nil {
 		return err
 	}
-	if lost := v.store.Lost(); len(lost) > 0 {
+	if lost := v.Cfg.Store.Lost(); len(lost) > 0 {
 		return fmt.Errorf("nothing was lost, but the store says %q", lost)
 	}
 	for _, p := range v.promises {
@@ -233,7 +235,7 @@ func (v *voyage) recovers() error {
 		if err != nil {
 			return err
 		}
-		if got, err := v.ask(named.Version, Query{}); err != nil || !maps.Equal(got, p.records) {
+		if got, err := v.Ask(named.Version, atlas.Query{}); err != nil || !maps.Equal(got, p.records) {
 			return fmt.Errorf("root %s has %d records, not its %d: %v", p.root.Short(), len(got), len(p.records), err)
 		}
 	}
@@ -242,8 +244,8 @@ func (v *voyage) recovers() error {
 	if v.settle(); len(v.errs) > 0 {
 		return v.errs[0]
 	}
-	v.verify(v.Head())
-	got, sizes := v.all(v.Head()), map[byte]int{}
+	v.CheckSound(v.Head())
+	got, sizes := v.All(v.Head()), map[byte]int{}
 	for id := range got {
 		sizes[id[0]]++
 	}

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"errors"
@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/store/chunk"
 )
 
@@ -42,7 +44,7 @@ func (d *crampedDisk) OpenReadWrite(name string, c vfs.DiskWriteCategory, o ...v
 }
 
 func (f crampedFile) WriteAt(b []byte, at int64) (int, error) {
-	fits := int(must(f.Stat()).Size() - at)
+	fits := int(Must(f.Stat()).Size() - at)
 	switch {
 	case f.disk.full.Load() && f.disk.copyOnWrite:
 		return 0, syscall.ENOSPC
@@ -59,23 +61,23 @@ func (f crampedFile) WriteAt(b []byte, at int64) (int, error) {
 }
 
 func TestACommitThatAFullDiskRefusedIsGoneOrSaysSo(t *testing.T) {
-	for suffix, fields := range map[string]string{".journal": "", ".pack": `"x":"` + strings.Repeat("x", smallCommitBytes) + `"`} {
+	for suffix, fields := range map[string]string{".journal": "", ".pack": `"x":"` + strings.Repeat("x", atlas.SmallCommitBytes) + `"`} {
 		for _, copyOnWrite := range []bool{false, true} {
 			disk := &crampedDisk{FS: vfs.NewMem(), suffix: suffix, copyOnWrite: copyOnWrite}
-			s := newSea(t, 4)
-			s.add()
-			boat := s.unstarted(disk)
-			check(t, boat.start())
+			s := NewSea(t, 4)
+			s.Add()
+			boat := s.Unstarted(disk)
+			Check(t, boat.Start())
 			disk.doomed.Store(true)
-			_, err := boat.Commit(ctx, lines(put("a", fields)), nil, "")
+			_, err := boat.Commit(ctx, Lines(Put("a", fields)), nil, "")
 			if !errors.Is(err, chunk.ErrDiskFull) {
 				t.Fatalf("the %s file gave %v", suffix, err)
 			}
-			boat.stop()
+			boat.Stop()
 			disk.full.Store(false)
-			boat.restart()
-			if says := strings.Contains(err.Error(), "could not be taken back"); says != copyOnWrite || !says && len(boat.all(boat.Head())) > 0 {
-				t.Errorf("the commit gave %q, and the head has %d records", err, len(boat.all(boat.Head())))
+			boat.Restart()
+			if says := strings.Contains(err.Error(), "could not be taken back"); says != copyOnWrite || !says && len(boat.All(boat.Head())) > 0 {
+				t.Errorf("the commit gave %q, and the head has %d records", err, len(boat.All(boat.Head())))
 			}
 		}
 	}
@@ -84,9 +86,9 @@ func TestACommitThatAFullDiskRefusedIsGoneOrSaysSo(t *testing.T) {
 func TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 	for earlier := range 2 {
 		var doomed, dead atomic.Bool
-		s := newSea(t, 4)
-		s.add()
-		boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+		s := NewSea(t, 4)
+		s.Add()
+		boat := s.Unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
 			if doomed.Load() && o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, ".journal") {
 				dead.Store(true)
 			}
@@ -95,23 +97,23 @@ func TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 			}
 			return nil
 		})))
-		boat.cfg.NoteDir = t.TempDir()
-		check(t, boat.start())
+		boat.Cfg.NoteDir = t.TempDir()
+		Check(t, boat.Start())
 		for range earlier {
-			boat.commit(put("saved", ""))
+			boat.CommitLines(Put("saved", ""))
 		}
 		head := boat.Head()
 		doomed.Store(true)
-		if _, err := boat.Commit(ctx, lines(put("a", "")), nil, ""); err == nil {
+		if _, err := boat.Commit(ctx, Lines(Put("a", "")), nil, ""); err == nil {
 			t.Fatal("the disk did not fail")
 		}
-		boat.stop()
+		boat.Stop()
 		doomed.Store(false)
 		dead.Store(false)
-		for _, notes := range []string{boat.cfg.NoteDir, t.TempDir()} { // a restart, and then a reboot
-			boat.cfg.NoteDir = notes
-			if boat.restart(); !boat.Head().Equal(head) || len(boat.all(head)) != earlier || len(boat.store.Lost()) > 0 {
-				t.Errorf("the head has %v, and the losses are %q", boat.all(boat.Head()), boat.store.Lost())
+		for _, notes := range []string{boat.Cfg.NoteDir, t.TempDir()} { // a restart, and then a reboot
+			boat.Cfg.NoteDir = notes
+			if boat.Restart(); !boat.Head().Equal(head) || len(boat.All(head)) != earlier || len(boat.Cfg.Store.Lost()) > 0 {
+				t.Errorf("the head has %v, and the losses are %q", boat.All(boat.Head()), boat.Cfg.Store.Lost())
 			}
 		}
 	}
@@ -133,9 +135,9 @@ func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 	for _, first := range []string{"its user", "another user"} { // to open the folder again
 		var doomed, dead atomic.Bool
-		s := newSea(t, 4)
-		s.add()
-		boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+		s := NewSea(t, 4)
+		s.Add()
+		boat := s.Unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
 			if doomed.Load() && o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, ".pack") {
 				dead.Store(true)
 			}
@@ -144,29 +146,29 @@ func TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 			}
 			return nil
 		})))
-		notes, large := t.TempDir(), `"x":"`+strings.Repeat("x", smallCommitBytes)+`"`
-		boat.cfg.NoteDir = notes
-		check(t, boat.start())
-		boat.commit(put("saved", large))
+		notes, large := t.TempDir(), `"x":"`+strings.Repeat("x", atlas.SmallCommitBytes)+`"`
+		boat.Cfg.NoteDir = notes
+		Check(t, boat.Start())
+		boat.CommitLines(Put("saved", large))
 		doomed.Store(true)
-		if _, err := boat.Commit(ctx, lines(put("failed", large)), nil, ""); err == nil {
+		if _, err := boat.Commit(ctx, Lines(Put("failed", large)), nil, ""); err == nil {
 			t.Fatal("the disk did not fail")
 		}
-		boat.stop()
+		boat.Stop()
 		doomed.Store(false)
 		dead.Store(false)
 		want := 1
 		if first == "another user" { // who sees the commit, and builds on it
-			boat.cfg.NoteDir, want = t.TempDir(), 3
-			boat.restart()
-			boat.commit(put("later", ""))
+			boat.Cfg.NoteDir, want = t.TempDir(), 3
+			boat.Restart()
+			boat.CommitLines(Put("later", ""))
 		}
 		for i, notes := range []string{notes, t.TempDir()} { // a restart, and then a reboot
-			boat.cfg.NoteDir = notes
-			if boat.restart(); len(boat.all(boat.Head())) != want+i || len(boat.store.Lost()) > 0 {
-				t.Errorf("opened by %s, the head has %d records, and the losses are %q", first, len(boat.all(boat.Head())), boat.store.Lost())
+			boat.Cfg.NoteDir = notes
+			if boat.Restart(); len(boat.All(boat.Head())) != want+i || len(boat.Cfg.Store.Lost()) > 0 {
+				t.Errorf("opened by %s, the head has %d records, and the losses are %q", first, len(boat.All(boat.Head())), boat.Cfg.Store.Lost())
 			}
-			boat.commit(put("next", large))
+			boat.CommitLines(Put("next", large))
 		}
 	}
 }

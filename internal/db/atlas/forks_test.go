@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"errors"
@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -51,7 +53,7 @@ type saga struct {
 	t       *testing.T
 	seed    uint64
 	rng     *rand.Rand
-	peers   [2]*peer // the first has every run
+	peers   [2]*Peer // the first has every run
 	commits []sagaCommit
 	runs    []sagaRun
 	roots   map[commitSet]history.Root
@@ -92,23 +94,23 @@ func (s *saga) named(set commitSet) (named commitSet) {
 func (s *saga) edits() map[string]model.Edit {
 	edits := map[string]model.Edit{}
 	for range 1 + s.rng.IntN(2) {
-		e := model.Edit{Op: pick(s.rng, []record.Op{record.Put, record.Patch, record.Patch, record.Delete, record.Import}), Values: map[string]string{}}
+		e := model.Edit{Op: Pick(s.rng, []record.Op{record.Put, record.Patch, record.Patch, record.Delete, record.Import}), Values: map[string]string{}}
 		if e.Op == record.Import && len(s.commits) > 0 && s.rng.IntN(2) == 0 {
-			e.Own = []record.Writer{pick(s.rng, s.commits).Writer}
+			e.Own = []record.Writer{Pick(s.rng, s.commits).Writer}
 		}
 		for i := 0; e.Op != record.Delete && i <= s.rng.IntN(2); i++ {
-			field := pick(s.rng, storyFields)
-			e.Values[field] = pick(s.rng, storyValues[field])
+			field := Pick(s.rng, storyFields)
+			e.Values[field] = Pick(s.rng, storyValues[field])
 		}
-		edits[pick(s.rng, storyIDs)] = e
+		edits[Pick(s.rng, storyIDs)] = e
 	}
 	return edits
 }
 
 // start returns a run without commits, after any commit of its writer and on any parent.
 func (s *saga) start() (r sagaRun, line commitSet) {
-	base := pick(s.rng, s.sets)
-	r.run = history.Run{Author: newSigner(0).PublicKey(), Nonce: history.Nonce{byte(s.rng.IntN(3))}, First: 1, Parent: history.Settled(s.roots[base].Hash)}
+	base := Pick(s.rng, s.sets)
+	r.run = history.Run{Author: NewSigner(0).PublicKey(), Nonce: history.Nonce{byte(s.rng.IntN(3))}, First: 1, Parent: history.Settled(s.roots[base].Hash)}
 	r.claims = s.named(base)
 	for _, n := range s.rng.Perm(len(s.commits)) {
 		c := s.commits[n]
@@ -130,7 +132,7 @@ func (s *saga) sign() {
 	r, line := s.start()
 	more := 1 + s.rng.IntN(3)
 	if len(s.runs) > 0 && s.rng.IntN(5) == 0 {
-		r = pick(s.rng, s.runs)
+		r = Pick(s.rng, s.runs)
 		r.commits = slices.Clone(r.commits[:1+s.rng.IntN(len(r.commits))])
 		line, more = s.commits[r.commits[len(r.commits)-1]].line, more-1
 	}
@@ -145,7 +147,7 @@ func (s *saga) sign() {
 		var digest history.EditDigest
 		for _, id := range storyIDs {
 			if e, ok := c.edits[id]; ok {
-				all = append(all, must(e.Edit(id)))
+				all = append(all, Must(e.Edit(id)))
 				digest.Add(all[len(all)-1])
 			}
 		}
@@ -163,11 +165,13 @@ func (s *saga) sign() {
 		}
 	}
 	p := s.peers[0]
-	r.run.Blocks = []chunk.Hash{must(p.putBlock(editblock.EncodeFast(all)))}
-	c := r.run.Sign(newSigner(0))
-	check(s.t, p.store.Put(c, chunk.Chunk{}))
+	block := chunk.New(editblock.EncodeFast(all))
+	Check(s.t, p.Cfg.Store.PutFrame(chunk.Raw(block)))
+	r.run.Blocks = []chunk.Hash{block.Hash}
+	c := r.run.Sign(NewSigner(0))
+	Check(s.t, p.Cfg.Store.Put(c, chunk.Chunk{}))
 	r.Info = history.NewInfo(c.Hash, &r.run, hashes)
-	check(s.t, p.ShelveChecked(new(chunk.Batch), []history.Info{r.Info}))
+	Check(s.t, p.ShelveChecked(new(chunk.Batch), []history.Info{r.Info}))
 	s.runs = append(s.runs, r)
 }
 
@@ -225,7 +229,7 @@ func (s *saga) founded(set commitSet) commitSet {
 }
 
 // note checks that root is the one root of its set, lacks no ancestor, and has the model's records.
-func (s *saga) note(p *peer, set commitSet, root history.Root, how string) {
+func (s *saga) note(p *Peer, set commitSet, root history.Root, how string) {
 	if orphans := set &^ s.founded(set); orphans != 0 {
 		s.fail("commits %b, by %s, have %b without their ancestors", set, how, orphans)
 	}
@@ -237,7 +241,7 @@ func (s *saga) note(p *peer, set commitSet, root history.Root, how string) {
 	}
 	s.roots[set], s.sets = root, append(s.sets, set)
 	got := map[string]model.Record{}
-	check(s.t, prolly.Scan(ctx, p.reader, history.Tree(root.Top), nil, func(key, state []byte) error {
+	Check(s.t, prolly.Scan(ctx, p.Reader(), history.Tree(root.Top), nil, func(key, state []byte) error {
 		if index.Range(key[0]) == index.Documents {
 			got[string(index.ID(key))] = model.From(record.State(state).Values())
 		}
@@ -254,10 +258,10 @@ func (s *saga) offer(set commitSet, runs []sagaRun) commitSet {
 	for _, i := range s.rng.Perm(len(runs)) {
 		offered = append(offered, runs[i].Whole())
 	}
-	p, base := pick(s.rng, s.peers[:]), s.roots[set]
-	ancestry := p.ancestry
+	p, base := Pick(s.rng, s.peers[:]), s.roots[set]
+	ancestry := p.Inside().Ancestry()
 	if s.rng.IntN(3) == 0 {
-		ancestry = history.NewAncestry(p.reader, p.store, library{p.DB}) // one that remembers no runs
+		ancestry = p.Inside().FreshAncestry()
 	}
 	plan, putOff, err := ancestry.AtHand().Plan(ctx, base, offered)
 	if err == nil && len(putOff) > 0 && (len(plan.Parts) == 0 || len(runs) == len(s.runs) || s.rng.IntN(2) == 0) {
@@ -277,56 +281,56 @@ func (s *saga) offer(set commitSet, runs []sagaRun) commitSet {
 			s.tally["claims on another branch"]++
 		}
 	}
-	s.note(p, set, must(p.merger.Apply(ctx, base, plan)), "applying")
+	s.note(p, set, Must(p.Merger().Apply(ctx, base, plan)), "applying")
 	return set
 }
 
 func (s *saga) merge(a, b commitSet) {
-	p, how := pick(s.rng, s.peers[:]), "merges by applying"
-	if must(p.ancestry.Diffable(ctx, s.roots[a], s.roots[b])) {
+	p, how := Pick(s.rng, s.peers[:]), "merges by applying"
+	if Must(p.Inside().Ancestry().Diffable(ctx, s.roots[a], s.roots[b])) {
 		how = "merges by diffing"
 	}
-	if contains := must(p.ancestry.Contains(ctx, s.roots[a], s.roots[b])); contains != (b&^a == 0) {
+	if contains := Must(p.Inside().Ancestry().Contains(ctx, s.roots[a], s.roots[b])); contains != (b&^a == 0) {
 		s.fail("%b is said to contain %b: %v", a, b, contains)
 	} else if !contains && a&^b != 0 {
 		s.tally[how]++
 	}
-	s.note(p, a|b, must(p.mergeRoots(ctx, s.roots[a], s.roots[b])), how)
+	s.note(p, a|b, Must(p.Inside().MergeRoots(ctx, s.roots[a], s.roots[b])), how)
 }
 
 func (s *saga) play() {
 	s.roots, s.sets = map[commitSet]history.Root{0: s.peers[0].Empty()}, []commitSet{0}
 	for range 8 {
 		s.sign()
-		s.offer(pick(s.rng, s.sets), slices.DeleteFunc(slices.Clone(s.runs), func(sagaRun) bool { return s.rng.IntN(2) == 0 }))
-		s.offer(pick(s.rng, s.sets), s.runs[len(s.runs)-1:])
-		s.merge(pick(s.rng, s.sets), pick(s.rng, s.sets))
+		s.offer(Pick(s.rng, s.sets), slices.DeleteFunc(slices.Clone(s.runs), func(sagaRun) bool { return s.rng.IntN(2) == 0 }))
+		s.offer(Pick(s.rng, s.sets), s.runs[len(s.runs)-1:])
+		s.merge(Pick(s.rng, s.sets), Pick(s.rng, s.sets))
 	}
 	all := s.founded(commitSet(1)<<len(s.commits) - 1)
-	for _, from := range []commitSet{0, pick(s.rng, s.sets), pick(s.rng, s.sets)} {
+	for _, from := range []commitSet{0, Pick(s.rng, s.sets), Pick(s.rng, s.sets)} {
 		if got := s.offer(from, s.runs); got != all {
 			s.fail("of commits %b, only %b settled on %b", all, got, from)
 		}
 	}
 	// The log alone leads back to the root, by either way of rebuilding.
-	p, set := s.peers[1], pick(s.rng, s.sets)
+	p, set := s.peers[1], Pick(s.rng, s.sets)
 	for _, root := range []history.Root{s.roots[set], s.roots[all]} {
-		check(s.t, p.Rebuild(ctx, root, nil))
-		check(s.t, p.Rebuild(ctx, root, must(p.merger.Segments(ctx, root))))
+		Check(s.t, p.Rebuild(ctx, root, nil))
+		Check(s.t, p.Rebuild(ctx, root, Must(p.Merger().Segments(ctx, root))))
 	}
-	if log := must(p.Log(ctx, history.Settled(s.roots[set].Hash), 0)); len(log) != len(s.each(set)) {
+	if log := Must(p.Log(ctx, history.Settled(s.roots[set].Hash), 0)); len(log) != len(s.each(set)) {
 		s.fail("the log of %b lists %d commits", set, len(log))
 	}
-	p.verify(history.Settled(s.roots[all].Hash))
+	p.CheckSound(history.Settled(s.roots[all].Hash))
 }
 
 func TestRandomForks(t *testing.T) {
-	sea, tally := newSea(t, 2), map[string]int{}
-	for n := range uint64(max(sample(300), 30)) {
-		s := &saga{t: t, seed: *firstSeed + n, peers: [2]*peer{sea.add(), sea.add()}, tally: tally}
+	sea, tally := NewSea(t, 2), map[string]int{}
+	for n := range uint64(max(Sample(300), 30)) {
+		s := &saga{t: t, seed: *firstSeed + n, peers: [2]*Peer{sea.Add(), sea.Add()}, tally: tally}
 		s.rng = rand.New(rand.NewPCG(s.seed, 0))
 		s.play()
-		sea.close()
+		sea.Close()
 	}
 	t.Log(tally)
 	for _, what := range []string{"forks", "claims on another branch", "merges by applying", "merges by diffing"} {
@@ -337,56 +341,56 @@ func TestRandomForks(t *testing.T) {
 }
 
 func TestACommitOnARootWithAnotherBranchWaitsForASync(t *testing.T) {
-	sea := newSea(t, 2)
-	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
-	twin.cfg.Signer = boat.cfg.Signer
-	check(t, twin.start())
-	boat.commit(put("a", ""))
-	check(t, twin.Advance(ctx, boat.settle()))
-	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
-	twin.commit(put("b", ""))
-	boat.commit(put("c", ""))
-	station.settle(twin.Head())
+	sea := NewSea(t, 2)
+	station, boat, twin := sea.Add(), sea.Add(), sea.Unstarted(vfs.NewMem())
+	twin.Cfg.Signer = boat.Cfg.Signer
+	Check(t, twin.Start())
+	boat.CommitLines(Put("a", ""))
+	Check(t, twin.Advance(ctx, boat.Settle()))
+	twin.GoOnAs(boat.OwnWriter())
+	twin.CommitLines(Put("b", ""))
+	boat.CommitLines(Put("c", ""))
+	station.Settle(twin.Head())
 	parent := station.Head()
-	if _, err := boat.Commit(ctx, lines(put("d", "")), &parent, ""); !errors.Is(err, op.ErrUnreachable) {
+	if _, err := boat.Commit(ctx, Lines(Put("d", "")), &parent, ""); !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("it says %v", err)
 	}
-	check(t, boat.Advance(ctx, station.settle(boat.Head())))
-	must(boat.Commit(ctx, lines(put("d", "")), &parent, ""))
+	Check(t, boat.Advance(ctx, station.Settle(boat.Head())))
+	Must(boat.Commit(ctx, Lines(Put("d", "")), &parent, ""))
 }
 
 // A commit may be made while a call is under way, and be the first of its branch.
 func TestAHeadDoesNotMoveToARootWithAnotherBranch(t *testing.T) {
-	sea := newSea(t, 2)
-	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
-	twin.cfg.Signer = boat.cfg.Signer
-	check(t, twin.start())
-	boat.commit(put("a", `"n":0`))
-	check(t, twin.Advance(ctx, boat.settle()))
-	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
-	twin.commit(put("b", ""))
-	twin.commit(put("c", ""))
-	boat.commit(put("d", ""))
-	forked, short := boat.state.Own.Tip.Writer, boat.Head()
-	if err := boat.Advance(ctx, station.settle(twin.Head())); !errors.Is(err, ErrForked) {
+	sea := NewSea(t, 2)
+	station, boat, twin := sea.Add(), sea.Add(), sea.Unstarted(vfs.NewMem())
+	twin.Cfg.Signer = boat.Cfg.Signer
+	Check(t, twin.Start())
+	boat.CommitLines(Put("a", `"n":0`))
+	Check(t, twin.Advance(ctx, boat.Settle()))
+	twin.GoOnAs(boat.OwnWriter())
+	twin.CommitLines(Put("b", ""))
+	twin.CommitLines(Put("c", ""))
+	boat.CommitLines(Put("d", ""))
+	forked, short := boat.OwnWriter().Tip.Writer, boat.Head()
+	if err := boat.Advance(ctx, station.Settle(twin.Head())); !errors.Is(err, atlas.ErrForked) {
 		t.Fatalf("the head moved to %v: %v", boat.Head(), err)
 	}
-	if boat.commit(put("e", "")); boat.state.Own.Tip.Writer == forked {
+	if boat.CommitLines(Put("e", "")); boat.OwnWriter().Tip.Writer == forked {
 		t.Error("the forked writer was continued")
 	}
-	check(t, boat.Advance(ctx, station.settle(boat.Head())))
-	if got := boat.all(boat.Head()); len(got) != 5 || !boat.Head().IsSettled() {
+	Check(t, boat.Advance(ctx, station.Settle(boat.Head())))
+	if got := boat.All(boat.Head()); len(got) != 5 || !boat.Head().IsSettled() {
 		t.Errorf("the head %v has %v", boat.Head(), got)
 	}
 
 	// Nor does it give up a settled branch for a longer one.
-	reader := sea.add()
-	check(t, reader.Advance(ctx, must(station.Merge(ctx, short))))
-	longer := must(station.Merge(ctx, twin.Head()))
-	if err := reader.Advance(ctx, longer); !errors.Is(err, ErrDiverged) {
+	reader := sea.Add()
+	Check(t, reader.Advance(ctx, Must(station.Merge(ctx, short))))
+	longer := Must(station.Merge(ctx, twin.Head()))
+	if err := reader.Advance(ctx, longer); !errors.Is(err, atlas.ErrDiverged) {
 		t.Errorf("the head moved to %v: %v", reader.Head(), err)
 	}
-	if _, err := reader.Commit(ctx, lines(put("f", "")), new(history.Settled(longer.Hash)), ""); !errors.Is(err, ErrDiverged) {
+	if _, err := reader.Commit(ctx, Lines(Put("f", "")), new(history.Settled(longer.Hash)), ""); !errors.Is(err, atlas.ErrDiverged) {
 		t.Errorf("a commit moved the head to %v: %v", reader.Head(), err)
 	}
 }
@@ -395,33 +399,33 @@ func TestAHeadDoesNotMoveToARootWithAnotherBranch(t *testing.T) {
 func BenchmarkFork(b *testing.B) {
 	lines := func(from, n int) (edits []string) {
 		for i := range n {
-			edits = append(edits, put(fmt.Sprintf("r%08d", from+i), fmt.Sprintf(`"scientificName":"S%d","eventDate":"%d"`, (from+i)/500, 1000+from/1000)))
+			edits = append(edits, Put(fmt.Sprintf("r%08d", from+i), fmt.Sprintf(`"scientificName":"S%d","eventDate":"%d"`, (from+i)/500, 1000+from/1000)))
 		}
 		return edits
 	}
 	for _, records := range []int{50_000, 500_000} {
 		for _, forks := range []bool{false, true} {
 			b.Run(fmt.Sprintf("records=%d/fork=%v", records, forks), func(b *testing.B) {
-				sea := newSea(b, 14)
-				p := sea.add()
-				p.commit(lines(0, records)...)
-				base, own, last := p.settle(), p.state.Own, p.continuity.last
+				sea := NewSea(b, 14)
+				p := sea.Add()
+				p.CommitLines(lines(0, records)...)
+				base, own := p.Settle(), p.OwnWriter()
 				var branches []history.Version
 				for i := range 2 {
-					if p.state.Head, p.state.Own = history.Settled(base.Hash), own; forks {
-						p.continuity.last = last
+					if p.Inside().SetHead(history.Settled(base.Hash)); forks {
+						p.GoOnAs(own)
 					}
-					p.commit(lines(records+i*10_000, 10_000)...)
+					p.CommitLines(lines(records+i*10_000, 10_000)...)
 					branches = append(branches, p.Head())
 				}
 				// The worse case: the settled branch is the one that is renumbered.
 				slices.SortFunc(branches, func(x, y history.Version) int { return y.Tips[0].Hash.Compare(x.Tips[0].Hash) })
-				settled := history.Settled(must(p.Merge(ctx, branches[0])).Hash)
-				before := p.store.Stats().ChunksRead
+				settled := history.Settled(Must(p.Merge(ctx, branches[0])).Hash)
+				before := p.Cfg.Store.Stats().ChunksRead
 				for b.Loop() {
-					must(p.Merge(ctx, settled, branches[1]))
+					Must(p.Merge(ctx, settled, branches[1]))
 				}
-				b.ReportMetric(float64(p.store.Stats().ChunksRead-before)/float64(b.N), "reads/op")
+				b.ReportMetric(float64(p.Cfg.Store.Stats().ChunksRead-before)/float64(b.N), "reads/op")
 			})
 		}
 	}

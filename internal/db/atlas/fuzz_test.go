@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"bytes"
@@ -8,21 +8,20 @@ import (
 	"testing/iotest"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/model/history"
-	"tidewater/internal/model/record"
+	. "tidewater/internal/db/atlas/atlastest"
 )
 
 // One commit of some lines must be refused, or show what one commit for each line shows.
 func FuzzCommit(f *testing.F) {
-	f.Add([]byte(put("a", `"x":1`) + "\r\n\n" + patch("a", `"y":2`) + "\n" + put("b", "") + "\n" + remove("b")))
-	f.Add([]byte(put("a", "") + "\n" + remove("a") + "\n" + remove("a")))
-	f.Add([]byte(patch("a", "") + "\n" + put("a", "")))
+	f.Add([]byte(Put("a", `"x":1`) + "\r\n\n" + Patch("a", `"y":2`) + "\n" + Put("b", "") + "\n" + Remove("b")))
+	f.Add([]byte(Put("a", "") + "\n" + Remove("a") + "\n" + Remove("a")))
+	f.Add([]byte(Patch("a", "") + "\n" + Put("a", "")))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if bytes.Contains(text, []byte("\ufeff")) {
 			return // allowed only at the start
 		}
-		sea := newSea(t, 2)
-		together, apart := sea.add(), sea.add()
+		sea := NewSea(t, 2)
+		together, apart := sea.Add(), sea.Add()
 		_, err := together.Commit(ctx, iotest.OneByteReader(bytes.NewReader(text)), nil, "")
 		var apartErr error
 		for line := range bytes.Lines(text) {
@@ -32,22 +31,8 @@ func FuzzCommit(f *testing.F) {
 		if (err == nil) != (apartErr == nil) || err != nil && !errors.Is(err, op.ErrBadInput) {
 			t.Fatalf("together: %v; apart: %v", err, apartErr)
 		}
-		if got := together.all(together.Head()); err == nil && !maps.Equal(got, apart.all(apart.Head())) || err != nil && len(got) > 0 {
+		if got := together.All(together.Head()); err == nil && !maps.Equal(got, apart.All(apart.Head())) || err != nil && len(got) > 0 {
 			t.Fatalf("together they give %v: %v", got, err)
-		}
-	})
-}
-
-func FuzzJournalEntry(f *testing.F) {
-	edit := record.Edit{Op: record.Delete, ID: []byte("a")}.Append(nil)
-	f.Add(history.Marshal(journalEntry{Start: &history.Run{First: 1}, Message: "m", Edits: [][]byte{edit}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var entry journalEntry
-		if history.Unmarshal(data, &entry) != nil {
-			return
-		}
-		if open, err := (*openRun)(nil).with(entry); err == nil && (len(open.hashes) != len(open.run.Commits) || len(open.dots) != len(open.edits)) {
-			t.Fatalf("one entry gave the run %+v", open)
 		}
 	})
 }

@@ -3,7 +3,10 @@ package atlas
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -307,4 +310,98 @@ func (l link) Locate(ctx context.Context, prefix string) (found []history.Named,
 
 func (l link) AnyHasCollected(_ context.Context, root chunk.Hash) bool {
 	return slices.ContainsFunc(l.others(), func(p *peer) bool { return p.IsCollected(root) })
+}
+
+var west = index.Filter{BBox: "0,0,5,20"} // of the sightings, those whose number leaves 0 to 4 of 20
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+// agrees checks a boat's offline answer against the station's scan of the same commits.
+func agrees(t *testing.T, boat, station *peer, filter index.Filter) {
+	t.Helper()
+	got, err := boat.ask(boat.Head(), Query{Filter: filter})
+	check(t, err)
+	boat.online(func() {
+		settled := history.Settled(must(station.Merge(ctx, boat.Head())).Hash)
+		same(t, got, must(station.ask(settled, Query{Filter: filter, Range: index.Documents})))
+	})
+}
+
+func idOf(n int) string {
+	id, _ := sighting(n)
+	return id
+}
+
+// online runs f with the boat in range.
+func (p *peer) online(f func()) {
+	p.offline.Store(false)
+	defer p.offline.Store(true)
+	f()
+}
+
+// port returns a station with settled sightings, and boats that keep the west and are at sea.
+func port(t *testing.T, boats int) (*peer, []*peer) {
+	sea := newSea(t, 7)
+	station := sea.add()
+	docs, _ := sightings(0, 3000)
+	must(station.Import(ctx, lines(docs...), ImportOptions{}))
+	root := station.settle()
+	for range boats {
+		boat := sea.add()
+		check(t, boat.Advance(ctx, root))
+		if _, records, err := boat.Keep(ctx, west); err != nil || records != 750 {
+			t.Fatalf("kept %d records: %v", records, err)
+		}
+		boat.offline.Store(true)
+	}
+	return station, sea.peers[1:]
+}
+
+func swap(from, to *peer) {
+	var missed []record.Writer
+	for again := true; again; again = len(missed) > 0 {
+		parcel := must(from.Pack(ctx, to.Holdings().Without(missed), func(c chunk.Chunk) error { return to.store.Put(c, chunk.Chunk{}) }))
+		if check(to.sea.t, to.Unpack(ctx, parcel)); missed != nil {
+			return
+		}
+		missed = must(to.Missed(ctx, parcel))
+	}
+}
+
+// farOff returns the id of a sighting that a boat can't read at sea.
+func (p *peer) farOff() string {
+	for n := 10; ; n += 20 {
+		if _, err := p.Get(Offline(ctx), p.Head(), idOf(n)); err != nil {
+			return idOf(n)
+		}
+	}
+}
+
+func same(t testing.TB, got, want map[string]string) {
+	t.Helper()
+	for id := range maps.Keys(want) {
+		if got[id] != want[id] {
+			t.Fatalf("record %q is %.300q, want %.300q", id, got[id], want[id])
+		}
+	}
+	if len(got) != len(want) {
+		t.Fatalf("got %d records, want %d", len(got), len(want))
+	}
+}
+
+// sighting returns the id and fields of the nth of many records, on a grid of 20 by 20 degrees.
+func sighting(n int) (id, fields string) {
+	return fmt.Sprintf("r%07d", n*7919%1000003), fmt.Sprintf(`"scientificName":"Species %d","decimalLongitude":%d.5,"decimalLatitude":%d.5,"eventDate":"%d-06","note":"%s"`,
+		n%7, n%20, n/20%20, 1950+n%70, strings.Repeat("n", 100))
+}
+
+// sightings returns records from to to, as lines and by id.
+func sightings(from, to int) (docs []string, byID map[string]string) {
+	byID = map[string]string{}
+	for n := from; n < to; n++ {
+		id, fields := sighting(n)
+		docs = append(docs, doc(id, fields))
+		byID[id] = docs[len(docs)-1]
+	}
+	return docs, byID
 }

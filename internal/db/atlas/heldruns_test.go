@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
@@ -7,14 +7,15 @@ import (
 	"slices"
 	"testing"
 
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 )
 
 func TestARunIsDescribedOnceHoweverOftenItIsAskedFor(t *testing.T) {
-	p := newSea(t, 4).add()
+	p := NewSea(t, 4).Add()
 	for i := range 30 { // six runs of five commits
-		if p.commit(put(fmt.Sprint("r", i), "")); i%5 == 4 {
-			check(t, p.Seal())
+		if p.CommitLines(Put(fmt.Sprint("r", i), "")); i%5 == 4 {
+			Check(t, p.Seal())
 		}
 	}
 	var want []history.Stretch
@@ -22,7 +23,7 @@ func TestARunIsDescribedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 		want = append(want, history.Stretch{Writer: p.Head().Tips[0].Writer, From: s[0], To: s[1]})
 	}
 	var firsts []uint64
-	for _, run := range must(p.HeldRuns(slices.Repeat(want, 3))) {
+	for _, run := range Must(p.HeldRuns(slices.Repeat(want, 3))) {
 		firsts = append(firsts, run.First)
 	}
 	if !slices.Equal(firsts, []uint64{1, 11, 16, 26}) {
@@ -31,14 +32,14 @@ func TestARunIsDescribedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 }
 
 func TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped(t *testing.T) {
-	p := newSea(t, 4).add()
+	p := NewSea(t, 4).Add()
 	tips := make([]history.Tip, 1000)
 	for i := range tips {
 		tips[i].Seq, tips[i].Writer[0], tips[i].Writer[1] = 1, byte(i>>8), byte(i)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, lacking, err := p.coverLocally(ctx, p.Empty(), tips, nil); !errors.Is(err, context.Canceled) {
+	if _, lacking, err := p.Inside().CoverLocally(ctx, p.Empty(), tips); !errors.Is(err, context.Canceled) {
 		t.Errorf("it went through %d writers, and ended with: %v", len(lacking), err)
 	}
 }

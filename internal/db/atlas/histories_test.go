@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"bytes"
@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -40,7 +42,7 @@ type story struct {
 	t       *testing.T
 	seed    uint64
 	rng     *rand.Rand
-	peers   [3]*peer
+	peers   [3]*Peer
 	now     [3]replica
 	earlier []replica
 	commits []pastCommit
@@ -57,8 +59,6 @@ var (
 	wildClocks  = []int64{0, 0, 1, -1 << 40, 1_800_000_000_000, math.MaxInt64 / 2}
 )
 
-func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
-
 func (s *story) fail(format string, args ...any) {
 	s.t.Helper()
 	s.t.Fatalf("seed %d: %s", s.seed, fmt.Sprintf(format, args...))
@@ -66,7 +66,7 @@ func (s *story) fail(format string, args ...any) {
 
 func (s *story) edit(on replica, id string) model.Edit {
 	roll := s.rng.IntN(10)
-	if old := pick(s.rng, s.earlier).model.Records[id].Visible(); old != nil && roll < 2 {
+	if old := Pick(s.rng, s.earlier).model.Records[id].Visible(); old != nil && roll < 2 {
 		return model.Edit{Op: record.Put, Values: old} // a revert
 	}
 	e := model.Edit{Op: record.Put, Values: map[string]string{}}
@@ -76,49 +76,49 @@ func (s *story) edit(on replica, id string) model.Edit {
 		e.Op = record.Patch
 	} else if s.rng.IntN(2) == 0 {
 		if e.Op = record.Import; len(s.commits) > 0 && s.rng.IntN(2) == 0 {
-			e.Own = []record.Writer{pick(s.rng, s.commits).Dot.Writer}
+			e.Own = []record.Writer{Pick(s.rng, s.commits).Dot.Writer}
 		}
 	}
 	for range 1 + s.rng.IntN(2) {
-		field := pick(s.rng, storyFields)
-		e.Values[field] = pick(s.rng, storyValues[field])
+		field := Pick(s.rng, storyFields)
+		e.Values[field] = Pick(s.rng, storyValues[field])
 	}
 	return e
 }
 
-func (s *story) commit(p *peer, on replica) replica {
+func (s *story) commit(p *Peer, on replica) replica {
 	edits, text := map[string]model.Edit{}, new(bytes.Buffer)
 	for _, i := range s.rng.Perm(len(storyIDs))[:1+s.rng.IntN(2)] {
 		edits[storyIDs[i]] = s.edit(on, storyIDs[i])
 		text.Write(append(edits[storyIDs[i]].Line(storyIDs[i]), '\n'))
 	}
-	p.clock.Store(pick(s.rng, wildClocks))
+	p.Clock.Store(Pick(s.rng, wildClocks))
 	written, err := s.write(p, on.version, edits, text)
 	if err != nil {
 		s.fail("commit: %v", err)
 	}
-	tip := p.state.Own.Tip
-	c := model.Commit{Dot: record.Dot{Time: p.clock.Load(), Writer: tip.Writer, Seq: tip.Seq}, Past: on.model.Log, Edits: edits}
+	tip := p.OwnWriter().Tip
+	c := model.Commit{Dot: record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}, Past: on.model.Log, Edits: edits}
 	next := replica{on.version.With(tip), model.Apply(on.model, c), on.holds | 1<<len(s.commits)}
 	s.commits = append(s.commits, pastCommit{c, tip, on.holds})
-	if name := must(p.hashOf(ctx, next.version)); name != written.Root {
+	if name := Must(p.Inside().HashOf(ctx, next.version)); name != written.Root {
 		s.fail("commit %s is named %s", written.Root, name)
 	}
 	return next
 }
 
 // write commits the edits of text. Only so can a commit with an import have any parent.
-func (s *story) write(p *peer, on history.Version, edits map[string]model.Edit, text *bytes.Buffer) (w Written, err error) {
+func (s *story) write(p *Peer, on history.Version, edits map[string]model.Edit, text *bytes.Buffer) (w atlas.Written, err error) {
 	var real [][]byte
 	importing := false
 	for _, id := range slices.Sorted(maps.Keys(edits)) {
-		real, importing = append(real, must(edits[id].Edit(id)).Append(nil)), importing || edits[id].Op == record.Import
+		real, importing = append(real, Must(edits[id].Edit(id)).Append(nil)), importing || edits[id].Op == record.Import
 	}
 	if !importing {
 		return p.Commit(ctx, text, &on, "")
 	}
-	check(s.t, p.prepareParent(ctx, on, func() error { return nil }))
-	w.Root, err = p.commitSmall(ctx, on, history.Header{Kind: history.Edit}, "", real)
+	Check(s.t, p.Inside().PrepareParent(ctx, on))
+	w.Root, err = p.Inside().CommitUnchecked(ctx, on, real)
 	return w, err
 }
 
@@ -149,11 +149,11 @@ func undisplaced(r model.Record) model.Record {
 	return rest
 }
 
-func (s *story) join(p *peer, a, b replica) replica {
-	return replica{must(history.Join(ctx, p.reader, a.version, b.version)), model.Merge(a.model, b.model), a.holds | b.holds}
+func (s *story) join(p *Peer, a, b replica) replica {
+	return replica{Must(history.Join(ctx, p.Reader(), a.version, b.version)), model.Merge(a.model, b.model), a.holds | b.holds}
 }
 
-func (s *story) settle(p *peer, r replica) history.Root { return must(p.Merge(ctx, r.version)) }
+func (s *story) settle(p *Peer, r replica) history.Root { return Must(p.Merge(ctx, r.version)) }
 
 func (s *story) play() {
 	empty := replica{version: s.peers[0].Head()}
@@ -165,7 +165,7 @@ func (s *story) play() {
 		case roll < 10:
 			s.now[i] = s.commit(p, s.now[i])
 		case roll < 11: // a commit on an old root
-			s.now[i] = s.join(p, s.now[i], s.commit(p, pick(s.rng, s.earlier)))
+			s.now[i] = s.join(p, s.now[i], s.commit(p, Pick(s.rng, s.earlier)))
 		case roll < 14:
 			s.now[i] = s.join(p, s.now[i], s.now[j])
 		case roll < 17: // criss-cross
@@ -178,9 +178,9 @@ func (s *story) play() {
 }
 
 // read compares a range at r with the model, and returns its records.
-func (s *story) read(p *peer, r replica, from index.Range) map[string]model.Record {
+func (s *story) read(p *Peer, r replica, from index.Range) map[string]model.Record {
 	got, want := map[string]model.Record{}, map[string]model.Record{}
-	_, err := p.Query(ctx, r.version, Query{Range: from}, func(key []byte, state record.State) error {
+	_, err := p.Query(ctx, r.version, atlas.Query{Range: from}, func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		got[id] = model.From(state.Values())
 		var shown map[string]json.RawMessage
@@ -232,7 +232,7 @@ func (s *story) checkNothingVanished(live, conflicts map[string]model.Record) {
 
 // checkNames writes r's commits over no base and over each of the given ones that
 // holds only some of them. Ancestry alone says whether a commit must be the name.
-func (s *story) checkNames(p *peer, r replica, bases []replica) {
+func (s *story) checkNames(p *Peer, r replica, bases []replica) {
 	unsettled := history.Settled(p.Empty().Hash)
 	var sole chunk.Hash
 	for n, c := range s.commits {
@@ -243,7 +243,7 @@ func (s *story) checkNames(p *peer, r replica, bases []replica) {
 			sole = c.tip.Hash
 		}
 	}
-	want := must(p.hashOf(ctx, unsettled))
+	want := Must(p.Inside().HashOf(ctx, unsettled))
 	isCommit := slices.ContainsFunc(s.commits, func(c pastCommit) bool { return c.tip.Hash == want })
 	if want != sole && (isCommit || !sole.IsZero()) {
 		s.fail("%v is named %s, and its one maximal commit is %s", unsettled, want, sole)
@@ -251,11 +251,11 @@ func (s *story) checkNames(p *peer, r replica, bases []replica) {
 	versions := []history.Version{r.version}
 	for _, b := range bases {
 		if b.holds&^r.holds == 0 {
-			versions = append(versions, must(history.Join(ctx, p.reader, unsettled, history.Version{Bases: b.version.Bases})))
+			versions = append(versions, Must(history.Join(ctx, p.Reader(), unsettled, history.Version{Bases: b.version.Bases})))
 		}
 	}
 	for _, v := range versions {
-		if got := must(p.hashOf(ctx, v)); got != want && !v.IsSettled() {
+		if got := Must(p.Inside().HashOf(ctx, v)); got != want && !v.IsSettled() {
 			s.fail("the same commits are named %s as %v, and %s as %v", got, v, want, unsettled)
 		}
 	}
@@ -279,7 +279,7 @@ func (s *story) conclude() bool {
 	pairs := map[[2]history.Root]history.Root{}
 	diffMerge := func(a, b history.Root) history.Root {
 		if _, ok := pairs[[2]history.Root{a, b}]; !ok {
-			pairs[[2]history.Root{a, b}] = must(p.merger.Merge(ctx, a, b))
+			pairs[[2]history.Root{a, b}] = Must(p.Merger().Merge(ctx, a, b))
 		}
 		return pairs[[2]history.Root{a, b}]
 	}
@@ -287,7 +287,7 @@ func (s *story) conclude() bool {
 		by := s.peers[n%2]
 		pending = s.join(by, s.join(by, s.now[o[0]], s.now[o[1]]), s.now[o[2]])
 		root = diffMerge(diffMerge(roots[o[0]], roots[o[1]]), roots[o[2]])
-		names[must(by.hashOf(ctx, pending.version))], settled[root] = true, true
+		names[Must(by.Inside().HashOf(ctx, pending.version))], settled[root] = true, true
 	}
 	s.checkNames(q, pending, bases)
 	afresh := replica{version: history.Settled(q.Empty().Hash)}
@@ -306,8 +306,8 @@ func (s *story) conclude() bool {
 	conflicts := s.read(p, pending, index.Conflicts)
 	s.checkNothingVanished(s.read(p, pending, index.Documents), conflicts)
 	if s.seed%10 == 0 {
-		p.verify(pending.version)
-		s.read(q, pick(s.rng, s.earlier), index.Documents)
+		p.CheckSound(pending.version)
+		s.read(q, Pick(s.rng, s.earlier), index.Documents)
 	}
 	return len(conflicts) > 0
 }
@@ -317,15 +317,15 @@ func TestRandomHistories(t *testing.T) {
 	for share := range uint64(shares) {
 		t.Run(fmt.Sprint(share), func(t *testing.T) {
 			t.Parallel()
-			sea := newSea(t, 2+int(share))
-			count, conflicts := sample(10_000)/shares, 0
+			sea := NewSea(t, 2+int(share))
+			count, conflicts := Sample(10_000)/shares, 0
 			for n := range uint64(count) {
-				s := &story{t: t, seed: *firstSeed + n*shares + share, peers: [3]*peer{sea.add(), sea.add(), sea.add()}}
+				s := &story{t: t, seed: *firstSeed + n*shares + share, peers: [3]*Peer{sea.Add(), sea.Add(), sea.Add()}}
 				s.rng = rand.New(rand.NewPCG(s.seed, 0))
 				if s.play(); s.conclude() {
 					conflicts++
 				}
-				sea.close()
+				sea.Close()
 			}
 			if conflicts < count/4 {
 				t.Errorf("only %d of %d histories ended in a conflict, so they show little", conflicts, count)

@@ -1,23 +1,25 @@
-package atlas
+package atlas_test
 
 import (
 	"testing"
 	"time"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/store/chunk"
 )
 
 // A repair marks a segment as whole after it has fetched the nodes, so a collection in between must leave them.
 func TestACollectionSparesWhatWorkUnderWayHasPut(t *testing.T) {
-	for name, begin := range map[string]func(*DB) func(){"work": (*DB).Work, "a repair": (*DB).RepairWork} {
-		p, fetched := newSea(t, 4).add(), chunk.New([]byte("nothing names this yet"))
+	for name, begin := range map[string]func(*atlas.DB) func(){"work": (*atlas.DB).Work, "a repair": (*atlas.DB).RepairWork} {
+		p, fetched := NewSea(t, 4).Add(), chunk.New([]byte("nothing names this yet"))
 		survives := func() bool {
 			time.Sleep(time.Millisecond) // the store's times are in microseconds
-			must(p.Collect(t.Context(), Policy{}))
-			return p.store.Has(fetched.Hash)
+			Must(p.Collect(t.Context(), atlas.Policy{}))
+			return p.Cfg.Store.Has(fetched.Hash)
 		}
 		done := begin(p.DB)
-		check(t, p.store.Put(fetched, chunk.Chunk{}))
+		Check(t, p.Cfg.Store.Put(fetched, chunk.Chunk{}))
 		if !survives() {
 			t.Errorf("a chunk was dropped during %s", name)
 		}

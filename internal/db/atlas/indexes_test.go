@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -35,29 +37,29 @@ var (
 	}
 )
 
-func (p *peer) awkwardEdit(rng *rand.Rand) string {
+func awkwardEdit(p *Peer, rng *rand.Rand) string {
 	id := fmt.Sprint(rng.IntN(400))
 	var fields []string
 	for _, name := range awkwardFields {
-		fields = append(fields, fmt.Sprintf("%q:%s", name, pick(rng, awkwardValues[name])))
+		fields = append(fields, fmt.Sprintf("%q:%s", name, Pick(rng, awkwardValues[name])))
 	}
 	switch roll := rng.IntN(10); {
-	case roll < 3 || !must(p.Get(ctx, p.Head(), id)).Live():
-		return put(id, strings.Join(fields, ","))
+	case roll < 3 || !Must(p.Get(ctx, p.Head(), id)).Live():
+		return Put(id, strings.Join(fields, ","))
 	case roll < 5:
-		return remove(id)
+		return Remove(id)
 	}
-	return patch(id, pick(rng, fields))
+	return Patch(id, Pick(rng, fields))
 }
 
 // checkIndexes compares every index that can answer a filter with a scan, and returns the fewest matches.
-func (p *peer) checkIndexes(v history.Version) (fewest int) {
+func checkIndexes(p *Peer, v history.Version) (fewest int) {
 	fewest = 1 << 30
 	for _, filter := range awkwardFilters {
-		scan := must(p.ask(v, Query{Filter: filter, Range: index.Documents}))
-		for _, r := range append(must(index.Compile(filter)).Ranges(), 0) {
-			if got := must(p.ask(v, Query{Filter: filter, Range: r})); !maps.Equal(got, scan) {
-				p.sea.t.Fatalf("%+v has %d matches in the %v, and %d in a scan", filter, len(got), r, len(scan))
+		scan := Must(p.Ask(v, atlas.Query{Filter: filter, Range: index.Documents}))
+		for _, r := range append(Must(index.Compile(filter)).Ranges(), 0) {
+			if got := Must(p.Ask(v, atlas.Query{Filter: filter, Range: r})); !maps.Equal(got, scan) {
+				p.Sea.T.Fatalf("%+v has %d matches in the %v, and %d in a scan", filter, len(got), r, len(scan))
 			}
 		}
 		fewest = min(fewest, len(scan))
@@ -67,93 +69,93 @@ func (p *peer) checkIndexes(v history.Version) (fewest int) {
 
 func TestIndexesEqualAScanAfterAChainOfMerges(t *testing.T) {
 	t.Parallel()
-	sea, rng := newSea(t, 4), rand.New(rand.NewPCG(1, 0))
-	peers := []*peer{sea.add(), sea.add()}
-	merges, fewest := sample(5000), 0
+	sea, rng := NewSea(t, 4), rand.New(rand.NewPCG(1, 0))
+	peers := []*Peer{sea.Add(), sea.Add()}
+	merges, fewest := Sample(5000), 0
 	// Each merge joins two roots of which neither holds the other, and the next builds on it.
 	for n := range merges {
 		p, q := peers[n%2], peers[1-n%2]
-		p.commit(p.awkwardEdit(rng))
-		pending, ours := p.Head(), p.settle()
+		p.CommitLines(awkwardEdit(p, rng))
+		pending, ours := p.Head(), p.Settle()
 		if n == 0 {
-			q.commit(q.awkwardEdit(rng))
-			q.settle()
+			q.CommitLines(awkwardEdit(q, rng))
+			q.Settle()
 		}
-		if merged := p.settle(q.Head()); n > 0 && n%500 == 0 || n == merges-1 {
+		if merged := p.Settle(q.Head()); n > 0 && n%500 == 0 || n == merges-1 {
 			if merged == ours || merged.Hash == q.Head().Bases[0] {
 				t.Fatalf("merge %d had nothing to do", n)
 			}
-			p.verify(p.Head())
-			p.checkIndexes(pending)
-			fewest = max(fewest, p.checkIndexes(p.Head()))
+			p.CheckSound(p.Head())
+			checkIndexes(p, pending)
+			fewest = max(fewest, checkIndexes(p, p.Head()))
 		}
 	}
-	if fewest == 0 && !sampling() {
+	if fewest == 0 && !Sampling() {
 		t.Error("some filter matches nothing, so it shows nothing")
 	}
 
 	// The same commits in one step give the same root.
 	p := peers[0]
-	last := p.settle(peers[1].Head())
-	tips := must(history.Beyond(ctx, p.reader, p.Empty(), last))
-	if again := must(p.Merge(ctx, history.Settled(p.Empty().Hash).With(tips...))); again != last {
+	last := p.Settle(peers[1].Head())
+	tips := Must(history.Beyond(ctx, p.Reader(), p.Empty(), last))
+	if again := Must(p.Merge(ctx, history.Settled(p.Empty().Hash).With(tips...))); again != last {
 		t.Errorf("the chain ends at %s, and its commits give %s", last.Hash, again.Hash)
 	}
 }
 
 // forge returns root with one entry set, or removed if value is nil, in a tree that is otherwise canonical.
-func (p *peer) forge(root history.Root, key, value []byte) history.Root {
-	tasks := must(prolly.Plan(ctx, p.store, root.Top, nil, nil, prolly.Keys{key}))
+func forge(p *Peer, root history.Root, key, value []byte) history.Root {
+	tasks := Must(prolly.Plan(ctx, p.Cfg.Store, root.Top, nil, nil, prolly.Keys{key}))
 	edits := prolly.Changes([]prolly.Change{{Key: key, Value: value}})
-	built := must(prolly.BuildSegment(ctx, p.store, p.store, tasks[0].Span, tasks[0].Old, edits))
-	return must(p.merger.Assemble(ctx, p.store, root, tasks, []prolly.Subtree{built}, root.Log))
+	built := Must(prolly.BuildSegment(ctx, p.Cfg.Store, p.Cfg.Store, tasks[0].Span, tasks[0].Old, edits))
+	return Must(p.Merger().Assemble(ctx, p.Cfg.Store, root, tasks, []prolly.Subtree{built}, root.Log))
 }
 
 func TestVerifyFindsWhatIsBroken(t *testing.T) {
-	p := newSea(t, 5).add()
-	docs, _ := sightings(0, 300)
-	must(p.Import(ctx, lines(docs...), ImportOptions{}))
-	older := p.settle()
-	p.commit(patch(idOf(0), `"x":1`))
-	root := p.settle()
-	if report := must(p.Verify(ctx, p.Head(), p.CheckTrees)); report.Records != 300 || len(report.Problems) > 0 {
+	p := NewSea(t, 5).Add()
+	docs, _ := Sightings(0, 300)
+	Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	older := p.Settle()
+	p.CommitLines(Patch(IDOf(0), `"x":1`))
+	root := p.Settle()
+	if report := Must(p.Verify(ctx, p.Head(), p.CheckTrees)); report.Records != 300 || len(report.Problems) > 0 {
 		t.Fatalf("a sound root: %+v", report)
 	}
-	other := must(p.Get(ctx, p.Head(), idOf(0)))
+	other := Must(p.Get(ctx, p.Head(), IDOf(0)))
 	broken := map[string]history.Root{
-		"a log that lacks a commit": must(p.merger.Assemble(ctx, p.store, history.NewRoot(5, root.Top, older.Log), nil, nil, older.Log)),
-		"a false conflict":          p.forge(root, []byte("x"+idOf(0)), other),
-		"an unknown range":          p.forge(root, []byte("q"), other),
-		"a malformed state":         p.forge(root, []byte("d"+idOf(0)), []byte{0xff}),
+		"a log that lacks a commit": Must(p.Merger().Assemble(ctx, p.Cfg.Store, history.NewRoot(5, root.Top, older.Log), nil, nil, older.Log)),
+		"a false conflict":          forge(p, root, []byte("x"+IDOf(0)), other),
+		"an unknown range":          forge(p, root, []byte("q"), other),
+		"a malformed state":         forge(p, root, []byte("d"+IDOf(0)), []byte{0xff}),
 	}
 	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time} {
 		var key []byte
-		must(p.Query(ctx, p.Head(), Query{Range: r}, func(k []byte, s record.State) error {
+		Must(p.Query(ctx, p.Head(), atlas.Query{Range: r}, func(k []byte, s record.State) error {
 			if key = bytes.Clone(k); prolly.IsAnchor(k, 5) || bytes.Equal(s, other) {
 				return nil
 			}
-			return Stop
+			return atlas.Stop
 		}))
-		broken["an entry gone from the "+r.String()] = p.forge(root, key, nil)
-		broken["a wrong entry in the "+r.String()] = p.forge(root, key, other)
-		broken["an extra entry in the "+r.String()] = p.forge(root, append(key, '+'), other)
+		broken["an entry gone from the "+r.String()] = forge(p, root, key, nil)
+		broken["a wrong entry in the "+r.String()] = forge(p, root, key, other)
+		broken["an extra entry in the "+r.String()] = forge(p, root, append(key, '+'), other)
 	}
 	for n := 0; broken["an anchor inside a segment"].Hash.IsZero(); n++ {
 		if key := fmt.Append(nil, "d", n); prolly.IsAnchor(key, 5) {
-			tombstone := must(record.Apply(nil, nil, record.Edit{Op: record.Delete}, record.Commit{Dot: record.Dot{Writer: p.state.Own.Tip.Writer, Seq: 1}}, nil))
-			broken["an anchor inside a segment"] = p.forge(root, key, tombstone)
+			tombstone := Must(record.Apply(nil, nil, record.Edit{Op: record.Delete}, record.Commit{Dot: record.Dot{Writer: p.OwnWriter().Tip.Writer, Seq: 1}}, nil))
+			broken["an anchor inside a segment"] = forge(p, root, key, tombstone)
 		}
 	}
-	lost := must(prolly.EditTop(ctx, p.store, new(chunk.Memory), root.Top, []prolly.Subtree{{Anchor: []byte("d")}, {Anchor: []byte("s")}}))
+	lost := Must(prolly.EditTop(ctx, p.Cfg.Store, new(chunk.Memory), root.Top, []prolly.Subtree{{Anchor: []byte("d")}, {Anchor: []byte("s")}}))
 	broken["a missing chunk"] = history.NewRoot(5, lost, root.Log)
-	check(t, p.store.Put(broken["a missing chunk"].Chunk(), chunk.Chunk{}))
+	Check(t, p.Cfg.Store.Put(broken["a missing chunk"].Chunk(), chunk.Chunk{}))
 	for name, forged := range broken {
 		if report, err := p.Verify(ctx, history.Settled(forged.Hash), p.CheckTrees); err != nil || len(report.Problems) == 0 {
 			t.Errorf("%s went unnoticed: %v", name, err)
 		}
 	}
 
-	stopped, cancel := context.WithDeadline(ctx, p.cfg.Now())
+	stopped, cancel := context.WithDeadline(ctx, p.Cfg.Now())
 	defer cancel()
 	if report, err := p.Verify(stopped, p.Head(), p.CheckTrees); err == nil || len(report.Problems) > 0 {
 		t.Errorf("running out of time gave %+v, %v", report, err)

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -17,7 +19,7 @@ import (
 // A fadingLink falls silent for good when it is first asked about a root. It adds up the time that
 // each request is then allowed, and not the time that passes, so a busy machine makes no difference.
 type fadingLink struct {
-	link
+	Link
 	silent atomic.Bool
 	waited atomic.Int64
 }
@@ -39,27 +41,27 @@ func (l *fadingLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chu
 	if l.silent.Load() {
 		return l.sitOut(ctx)
 	}
-	return l.link.Fetch(ctx, w, got)
+	return l.Link.Fetch(ctx, w, got)
 }
 
 func (l *fadingLink) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
 	if l.silent.Load() {
 		return nil, l.sitOut(ctx)
 	}
-	return l.link.Runs(ctx, want)
+	return l.Link.Runs(ctx, want)
 }
 
 func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
 	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
-	sea := newSea(t, 4)
-	station, reader := sea.add(), sea.add()
-	fading := &fadingLink{link: link{reader}}
-	reader.cfg.Network = fading
-	reader.restart()
-	station.commit(put("a", `"n":1`))
-	station.settle()
-	station.commit(patch("a", `"n":2`))
-	root := station.settle()
+	sea := NewSea(t, 4)
+	station, reader := sea.Add(), sea.Add()
+	fading := &fadingLink{Link: Link{reader}}
+	reader.Cfg.Network = fading
+	reader.Restart()
+	station.CommitLines(Put("a", `"n":1`))
+	station.Settle()
+	station.CommitLines(Patch("a", `"n":2`))
+	root := station.Settle()
 
 	_, _, err := reader.History(op.WithTimeout(ctx, timeout), history.Settled(root.Hash), "a")
 	if !fading.silent.Load() || !errors.Is(err, op.ErrUnreachable) {
@@ -72,7 +74,7 @@ func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
 
 // A deadLink counts the time that each request is allowed, and doesn't let it pass.
 type deadLink struct {
-	link
+	Link
 	waited *atomic.Int64
 }
 
@@ -92,24 +94,24 @@ func (l deadLink) Fetch(ctx context.Context, _ fetch.Want, _ func(chunk.Chunk)) 
 
 func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
 	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
-	sea := newSea(t, 4)
-	station, reader := sea.add(), sea.add()
-	station.commit(put("a", ""))
+	sea := NewSea(t, 4)
+	station, reader := sea.Add(), sea.Add()
+	station.CommitLines(Put("a", ""))
 	for i := range 6 {
-		station.settle()
-		station.commit(patch("a", fmt.Sprintf(`"f%d":1`, i)))
+		station.Settle()
+		station.CommitLines(Patch("a", fmt.Sprintf(`"f%d":1`, i)))
 	}
-	check(t, reader.Advance(ctx, station.settle()))
+	Check(t, reader.Advance(ctx, station.Settle()))
 	set := `"n":2`
 	for i := range 6 { // each hides one more of the station's edits, whose parents are not aboard
 		set += fmt.Sprintf(`,"f%d":2`, i)
-		reader.commit(patch("a", set))
+		reader.CommitLines(Patch("a", set))
 	}
-	check(t, reader.Seal())
-	check(t, reader.fetchLogged(ctx, history.RunsOf(must(reader.allParts(ctx, reader.Head()))), 0))
-	dead := deadLink{link{reader}, new(atomic.Int64)}
-	reader.cfg.Network = dead
-	reader.restart()
+	Check(t, reader.Seal())
+	Check(t, reader.Inside().FetchLogged(ctx, history.RunsOf(Must(reader.Inside().AllParts(ctx, reader.Head()))), 0))
+	dead := deadLink{Link{reader}, new(atomic.Int64)}
+	reader.Cfg.Network = dead
+	reader.Restart()
 	_, _, _ = reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
 	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack {
 		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
@@ -118,7 +120,7 @@ func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
 
 // A longLink waits in vain for what nobody has, and answers other requests only if they allow for its round trip.
 // It counts that time, and doesn't let it pass.
-type longLink struct{ link }
+type longLink struct{ Link }
 
 const longRoundTrip = 900 * time.Millisecond
 
@@ -127,7 +129,7 @@ func (l longLink) inTime(ctx context.Context) bool {
 }
 
 func (l longLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
-	if l.inTime(ctx) && l.link.Fetch(ctx, w, got) == nil {
+	if l.inTime(ctx) && l.Link.Fetch(ctx, w, got) == nil {
 		op.Moved(ctx)
 		return nil
 	}
@@ -137,28 +139,28 @@ func (l longLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)
 
 func (l longLink) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
 	defer op.Charge(ctx, longRoundTrip)
-	return l.inTime(ctx) && l.link.AnyHasCollected(ctx, root)
+	return l.inTime(ctx) && l.Link.AnyHasCollected(ctx, root)
 }
 
 // afterACollection returns a reader on a long link, and a root at which record a has a conflict. All earlier roots are collected.
-func afterACollection(t *testing.T) (*peer, history.Version) {
-	sea := newSea(t, 4)
-	station, boat, reader := sea.add(), sea.add(), sea.add()
-	station.commit(put("a", `"n":1`))
-	first := station.settle()
-	check(t, boat.Advance(ctx, first))
-	boat.commit(patch("a", `"n":2`))
-	station.commit(patch("a", `"n":3`))
-	root := station.settle(boat.Head())
-	sea.peers = []*peer{station, reader}
-	boat.stop()
-	must(station.Expire(ctx, -time.Hour, nil))
-	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
-	if station.store.Has(first.Top) {
+func afterACollection(t *testing.T) (*Peer, history.Version) {
+	sea := NewSea(t, 4)
+	station, boat, reader := sea.Add(), sea.Add(), sea.Add()
+	station.CommitLines(Put("a", `"n":1`))
+	first := station.Settle()
+	Check(t, boat.Advance(ctx, first))
+	boat.CommitLines(Patch("a", `"n":2`))
+	station.CommitLines(Patch("a", `"n":3`))
+	root := station.Settle(boat.Head())
+	sea.Peers = []*Peer{station, reader}
+	boat.Stop()
+	Must(station.Expire(ctx, -time.Hour, nil))
+	Must(station.Collect(ctx, atlas.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	if station.Cfg.Store.Has(first.Top) {
 		t.Fatal("the old root is still there")
 	}
-	reader.cfg.Network = longLink{link{reader}}
-	reader.restart()
+	reader.Cfg.Network = longLink{Link{reader}}
+	reader.Restart()
 	return reader, history.Settled(root.Hash)
 }
 
@@ -174,10 +176,10 @@ func TestAHistoryPassesACollectedRootOnALongLink(t *testing.T) {
 func TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts(t *testing.T) {
 	const timeout = 10 * time.Second
 	reader, root := afterACollection(t)
-	conflict := must(reader.Get(ctx, root, "a")).Conflicts()[0]
+	conflict := Must(reader.Get(ctx, root, "a")).Conflicts()[0]
 	listing := op.Begin(op.WithTimeout(ctx, timeout))
 	for range 20 {
-		if before := ValueBefore(listing, reader.DB, "a", conflict); before != nil {
+		if before := atlas.ValueBefore(listing, reader.DB, "a", conflict); before != nil {
 			t.Fatalf("it found %s", before)
 		}
 	}
@@ -194,13 +196,13 @@ type lateWord struct {
 
 func (l lateWord) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
 	defer op.Charge(ctx, op.AtMost(ctx, time.Second))
-	return l.asked.Swap(true) && l.link.AnyHasCollected(ctx, root)
+	return l.asked.Swap(true) && l.Link.AnyHasCollected(ctx, root)
 }
 
 func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
 	reader, root := afterACollection(t)
-	reader.cfg.Network = lateWord{longLink{link{reader}}, new(atomic.Bool)}
-	reader.restart()
+	reader.Cfg.Network = lateWord{longLink{Link{reader}}, new(atomic.Bool)}
+	reader.Restart()
 	if changes, whole, err := reader.History(op.WithTimeout(ctx, 10*time.Second), root, "a"); err != nil || !whole || len(changes) != 3 {
 		t.Errorf("history has %d of 3 edits: %v", len(changes), err)
 	}
@@ -208,7 +210,7 @@ func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
 
 // A splitLink is a station's in the smaller half of a split. Word that a root is collected doesn't end its search, nor prove it.
 type splitLink struct {
-	link
+	Link
 	search, waited time.Duration
 }
 
@@ -219,7 +221,7 @@ func (l *splitLink) Locate(ctx context.Context, prefix string) ([]history.Named,
 	}
 	l.waited += wait
 	op.Charge(ctx, wait)
-	found, err := l.link.Locate(ctx, prefix)
+	found, err := l.Link.Locate(ctx, prefix)
 	for i := range found {
 		found[i].Hearsay = found[i].Version.IsSettled()
 	}
@@ -228,16 +230,16 @@ func (l *splitLink) Locate(ctx context.Context, prefix string) ([]history.Named,
 
 func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
 	const timeout = 3 * time.Second
-	sea := newSea(t, 4)
-	station, other := sea.add(), sea.add()
-	split := &splitLink{link: link{other}, search: timeout - 200*time.Millisecond}
-	other.cfg.Network = split
-	other.restart()
-	station.commit(put("a", ""))
-	station.settle()
-	root := station.commit(put("b", ""))
-	station.settle()
-	must(station.Expire(ctx, -time.Hour, nil))
+	sea := NewSea(t, 4)
+	station, other := sea.Add(), sea.Add()
+	split := &splitLink{Link: Link{other}, search: timeout - 200*time.Millisecond}
+	other.Cfg.Network = split
+	other.Restart()
+	station.CommitLines(Put("a", ""))
+	station.Settle()
+	root := station.CommitLines(Put("b", ""))
+	station.Settle()
+	Must(station.Expire(ctx, -time.Hour, nil))
 	_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
 	if !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("it ended with: %v", err)
@@ -248,23 +250,23 @@ func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
 
 func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
-	sea := newSea(t, 4)
-	station, reader := sea.add(), sea.add()
-	station.commit(put("a", ""))
+	sea := NewSea(t, 4)
+	station, reader := sea.Add(), sea.Add()
+	station.CommitLines(Put("a", ""))
 	var parents []history.Root
 	for i := range 6 {
-		parents = append(parents, station.settle())
-		station.commit(patch("a", fmt.Sprintf(`"n":%d`, i)))
+		parents = append(parents, station.Settle())
+		station.CommitLines(Patch("a", fmt.Sprintf(`"n":%d`, i)))
 	}
-	check(t, reader.Advance(ctx, station.settle()))
-	must(reader.Get(ctx, reader.Head(), "a"))
+	Check(t, reader.Advance(ctx, station.Settle()))
+	Must(reader.Get(ctx, reader.Head(), "a"))
 	for _, parent := range parents { // each can then be worked out aboard
-		must(reader.Get(ctx, must(reader.standIn(ctx, parent.Hash)), "a"))
+		Must(reader.Get(ctx, Must(reader.Inside().StandIn(ctx, parent.Hash)), "a"))
 	}
-	check(t, reader.fetchLogged(ctx, history.RunsOf(must(reader.allParts(ctx, reader.Head()))), 0))
-	dead := deadLink{link{reader}, new(atomic.Int64)}
-	reader.cfg.Network = dead
-	reader.restart()
+	Check(t, reader.Inside().FetchLogged(ctx, history.RunsOf(Must(reader.Inside().AllParts(ctx, reader.Head()))), 0))
+	dead := deadLink{Link{reader}, new(atomic.Int64)}
+	reader.Cfg.Network = dead
+	reader.Restart()
 	changes, _, err := reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
 	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack || len(changes) != 7 {
 		t.Errorf("history waited %v with no progress, on a timeout of %v, and has %d edits of 7: %v", waited, timeout, len(changes), err)
@@ -272,10 +274,14 @@ func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 }
 
 func TestAVerifyMakesNoMoreChecksOnceOneHasRunOutOfTime(t *testing.T) {
-	p := newSea(t, 4).add()
+	p := NewSea(t, 4).Add()
 	_, err := p.Verify(ctx, p.Head(),
-		func(context.Context, history.Root, *Report) error { return op.Unreachable("the timeout is spent") },
-		func(context.Context, history.Root, *Report) error { return errors.New("the next check has another") })
+		func(context.Context, history.Root, *atlas.Report) error {
+			return op.Unreachable("the timeout is spent")
+		},
+		func(context.Context, history.Root, *atlas.Report) error {
+			return errors.New("the next check has another")
+		})
 	if err == nil || err.Error() != "the timeout is spent" {
 		t.Errorf("it ended with: %v", err)
 	}
@@ -283,13 +289,13 @@ func TestAVerifyMakesNoMoreChecksOnceOneHasRunOutOfTime(t *testing.T) {
 
 // A wait never counts for more than its limit, so a busy machine doesn't change what is left.
 func TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere(t *testing.T) {
-	sea := newSea(t, 4)
-	_, boat := sea.add(), sea.add()
-	held := must(boat.keepMu.Take(ctx))
-	defer boat.keepMu.Unlock()
+	sea := NewSea(t, 4)
+	_, boat := sea.Add(), sea.Add()
+	held := Must(boat.Inside().KeepMu().Take(ctx))
+	defer boat.Inside().KeepMu().Unlock()
 	defer op.Waiting(held)()
 	command := op.Begin(op.WithTimeout(ctx, time.Second))
-	_, err := boat.Collect(command, Policy{})
+	_, err := boat.Collect(command, atlas.Policy{})
 	if want := op.Timeout(op.Charge(op.WithTimeout(ctx, time.Second), time.Second)); !errors.Is(err, op.ErrUnreachable) || op.Timeout(command) < want {
 		t.Errorf("it has %v left, where one vain wait leaves %v: %v", op.Timeout(command), want, err)
 	}
@@ -297,12 +303,12 @@ func TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere(t *testing.T) {
 
 // A lastCopyLink finds every root collected ashore, and retained by a boat if there is one.
 type lastCopyLink struct {
-	link
+	Link
 	boat bool
 }
 
 func (l *lastCopyLink) Locate(_ context.Context, prefix string) ([]history.Named, error) {
-	h := must(chunk.ParseHash(prefix))
+	h := Must(chunk.ParseHash(prefix))
 	found := []history.Named{{Hash: h, Version: history.Settled(h), Collected: true}}
 	if l.boat {
 		found = append(found, history.Named{Hash: h, Version: history.Settled(h), Hearsay: true})
@@ -311,14 +317,14 @@ func (l *lastCopyLink) Locate(_ context.Context, prefix string) ([]history.Named
 }
 
 func TestAReadThatRunsOutOfTimeDoesNotCallARootCollectedThatABoatRetains(t *testing.T) {
-	sea := newSea(t, 4)
-	_, reader := sea.add(), sea.add()
-	network := &lastCopyLink{link: link{reader}}
-	reader.cfg.Network = network
-	reader.restart()
-	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: ErrCollected} {
+	sea := NewSea(t, 4)
+	_, reader := sea.Add(), sea.Add()
+	network := &lastCopyLink{Link: Link{reader}}
+	reader.Cfg.Network = network
+	reader.Restart()
+	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: atlas.ErrCollected} {
 		network.boat = boat
-		err := reader.Explain(fetch.AsBestEffort(ctx, ErrCollected), op.Unreachable("a station is silent"), history.Settled(chunk.Hash{1}))
+		err := reader.Explain(fetch.AsBestEffort(ctx, atlas.ErrCollected), op.Unreachable("a station is silent"), history.Settled(chunk.Hash{1}))
 		if !errors.Is(err, want) {
 			t.Errorf("it ended with %q, and not %q", err, want)
 		}

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -16,7 +18,7 @@ import (
 
 // A convoy is a link that lets no fetch through until several are waiting.
 type convoy struct {
-	link
+	Link
 	lacking atomic.Int64
 	full    chan struct{}
 }
@@ -27,7 +29,7 @@ func (c *convoy) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk))
 	}
 	select {
 	case <-c.full:
-		return c.link.Fetch(ctx, w, got)
+		return c.Link.Fetch(ctx, w, got)
 	case <-time.After(time.Minute):
 		return errors.New("runs are fetched one after another")
 	}
@@ -35,44 +37,44 @@ func (c *convoy) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk))
 
 func TestALogFetchesItsRunsSideBySide(t *testing.T) {
 	const runs = 20
-	sea := newSea(t, 4)
-	writer, reader := sea.add(), sea.add()
+	sea := NewSea(t, 4)
+	writer, reader := sea.Add(), sea.Add()
 	for n := range runs {
-		writer.clock.Add(1)
-		writer.commit(put(fmt.Sprint(n), ""))
-		check(t, writer.Seal())
+		writer.Clock.Add(1)
+		writer.CommitLines(Put(fmt.Sprint(n), ""))
+		Check(t, writer.Seal())
 	}
-	must(reader.Log(ctx, writer.Head(), 1)) // brings the base
-	c := &convoy{link: link{reader}, full: make(chan struct{})}
+	Must(reader.Log(ctx, writer.Head(), 1)) // brings the base
+	c := &convoy{Link: Link{reader}, full: make(chan struct{})}
 	c.lacking.Store(runs - 1)
-	reader.cfg.Network = c
-	reader.restart()
-	if log := must(reader.Log(ctx, writer.Head(), 0)); len(log) != runs {
+	reader.Cfg.Network = c
+	reader.Restart()
+	if log := Must(reader.Log(ctx, writer.Head(), 0)); len(log) != runs {
 		t.Errorf("the log has %d of %d commits", len(log), runs)
 	}
 }
 
 func TestRunsAreShelvedSideBySideHoweverFewTheCores(t *testing.T) {
-	runs := startsAtOnce + op.Workers()
-	sea := newSea(t, 4)
-	writer, reader := sea.add(), sea.add()
+	runs := atlas.StartsAtOnce + op.Workers()
+	sea := NewSea(t, 4)
+	writer, reader := sea.Add(), sea.Add()
 	for n := range runs {
-		writer.commit(put(fmt.Sprint(n), ""))
-		check(t, writer.Seal())
+		writer.CommitLines(Put(fmt.Sprint(n), ""))
+		Check(t, writer.Seal())
 	}
-	c := &convoy{link: link{reader}, full: make(chan struct{})}
-	c.lacking.Store(startsAtOnce)
-	reader.cfg.Network = c
-	reader.restart()
-	held := must(writer.HeldRuns([]history.Stretch{history.StretchTo(0, writer.Head().Tips[0])}))
-	if check(t, reader.Shelve(ctx, held)); len(held) != runs || !reader.runIndex.Has(held[runs-1]) {
+	c := &convoy{Link: Link{reader}, full: make(chan struct{})}
+	c.lacking.Store(atlas.StartsAtOnce)
+	reader.Cfg.Network = c
+	reader.Restart()
+	held := Must(writer.HeldRuns([]history.Stretch{history.StretchTo(0, writer.Head().Tips[0])}))
+	if Check(t, reader.Shelve(ctx, held)); len(held) != runs || !(history.RunIndex{Store: reader.Cfg.Store}).Has(held[runs-1]) {
 		t.Errorf("of %d runs, %d were found, and the last is not shelved", runs, len(held))
 	}
 }
 
 // A singleFile is a link on which a fetch of a run times out behind another.
 type singleFile struct {
-	link
+	Link
 	busy atomic.Int64
 }
 
@@ -84,23 +86,23 @@ func (l *singleFile) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chu
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	return l.link.Fetch(ctx, w, got)
+	return l.Link.Fetch(ctx, w, got)
 }
 
 func TestASearchFetchesLargeRunsOneAfterAnother(t *testing.T) {
-	sea := newSea(t, 7)
-	writer, reader := sea.add(), sea.add()
+	sea := NewSea(t, 7)
+	writer, reader := sea.Add(), sea.Add()
 	for run := range 3 {
 		var edits []string
 		for n := range 1100 {
-			edits = append(edits, put(fmt.Sprint(run, "-", n), ""))
+			edits = append(edits, Put(fmt.Sprint(run, "-", n), ""))
 		}
-		writer.commit(edits...)
-		check(t, writer.Seal())
+		writer.CommitLines(edits...)
+		Check(t, writer.Seal())
 	}
-	reader.cfg.Network = &singleFile{link: link{reader}}
-	reader.restart()
-	if absent, err := reader.absentFrom(ctx, writer.Head(), map[string]bool{"0-0": true}, maxSearched); err != nil || absent["0-0"] {
+	reader.Cfg.Network = &singleFile{Link: Link{reader}}
+	reader.Restart()
+	if absent, err := reader.Inside().AbsentFrom(ctx, writer.Head(), map[string]bool{"0-0": true}, atlas.MaxSearched); err != nil || absent["0-0"] {
 		t.Errorf("the search gives %v, %v", absent, err)
 	}
 }

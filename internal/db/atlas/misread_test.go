@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"cmp"
@@ -17,17 +17,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/prolly"
 	"tidewater/test/knownbug"
 )
 
 // misreading starts a peer on a copy of a disk, and runs f while so many reads of packs in a row fail. It reports whether any did.
-func (p *peer) misreading(intact *vfs.MemFS, first, burst int64, f func()) (struck bool) {
+func misreading(p *Peer, intact *vfs.MemFS, first, burst int64, f func()) (struck bool) {
 	var armed atomic.Bool
 	var reads atomic.Int64
 	disk := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
+	p.Disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
 		if armed.Load() && o.Kind == errorfs.OpFileReadAt && strings.HasSuffix(o.Path, ".pack") {
 			if n := reads.Add(1); n > first && n <= first+burst {
 				return &fs.PathError{Op: "read", Path: o.Path, Err: syscall.EIO}
@@ -35,7 +37,7 @@ func (p *peer) misreading(intact *vfs.MemFS, first, burst int64, f func()) (stru
 		}
 		return nil
 	}))
-	p.restart()
+	p.Restart()
 	armed.Store(true)
 	defer armed.Store(false)
 	f()
@@ -44,23 +46,23 @@ func (p *peer) misreading(intact *vfs.MemFS, first, burst int64, f func()) (stru
 
 // The disk is away for a moment, at each read of a repair in turn. One commit is really lost.
 func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
-	s := newSea(t, 4)
-	s.add()
+	s := NewSea(t, 4)
+	s.Add()
 	intact := vfs.NewCrashableMem()
-	boat := s.unstarted(intact)
-	check(t, boat.start())
-	boat.offline.Store(true)
-	boat.commit(put("before", ""))
-	check(t, boat.Seal())
-	lost := boat.lastRun(boat.commit(put("lost", "")))
-	must(boat.Import(ctx, lines(doc("after", "")), ImportOptions{}))
-	boat.loseBlocks(lost)
-	boat.stop()
+	boat := s.Unstarted(intact)
+	Check(t, boat.Start())
+	boat.Offline.Store(true)
+	boat.CommitLines(Put("before", ""))
+	Check(t, boat.Seal())
+	lost := boat.LastRun(boat.CommitLines(Put("lost", "")))
+	Must(boat.Import(ctx, Lines(Doc("after", "")), atlas.ImportOptions{}))
+	boat.LoseBlocks(lost)
+	boat.Stop()
 	for _, burst := range []int64{3, 9, 60} {
-		for first := int64(0); boat.misreading(intact, first, burst, func() { _ = boat.Salvage(ctx, noneAshore) }); first++ {
-			check(t, boat.Salvage(ctx, noneAshore))
-			if got := boat.all(boat.Head()); len(got) != 2 || must(boat.importLog()).root.IsZero() {
-				t.Errorf("after %d errors from read %d on, the head has %v, and the import log is %v", burst, first, got, must(boat.importLog()).root)
+		for first := int64(0); misreading(boat, intact, first, burst, func() { _ = boat.Salvage(ctx, noneAshore) }); first++ {
+			Check(t, boat.Salvage(ctx, noneAshore))
+			if got := boat.All(boat.Head()); len(got) != 2 || boat.Inside().ImportLog().IsZero() {
+				t.Errorf("after %d errors from read %d on, the head has %v, and the import log is %v", burst, first, got, boat.Inside().ImportLog())
 			}
 		}
 	}
@@ -68,12 +70,12 @@ func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 
 // A command that fails is repeated. The boat must then be as if the disk had never been away.
 func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
-	for name, run := range map[string]func(p *peer) error{
-		"gc":      func(p *peer) error { _, err := p.Collect(ctx, Policy{}); return err },
-		"release": func(p *peer) error { _, err := p.Release(ctx, &keptArea); return err },
-		"get":     func(p *peer) error { _, err := p.Get(ctx, p.Head(), "r9"); return err },
-		"import": func(p *peer) error {
-			_, err := p.Import(ctx, lines(doc("first", ""), doc("third", "")), ImportOptions{})
+	for name, run := range map[string]func(p *Peer) error{
+		"gc":      func(p *Peer) error { _, err := p.Collect(ctx, atlas.Policy{}); return err },
+		"release": func(p *Peer) error { _, err := p.Release(ctx, &keptArea); return err },
+		"get":     func(p *Peer) error { _, err := p.Get(ctx, p.Head(), "r9"); return err },
+		"import": func(p *Peer) error {
+			_, err := p.Import(ctx, Lines(Doc("first", ""), Doc("third", "")), atlas.ImportOptions{})
 			return err
 		},
 	} {
@@ -81,28 +83,28 @@ func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 			t.Parallel()
 			intact := vfs.NewCrashableMem()
 			_, boat := boatWithAPatch(t, intact)
-			boat.offline.Store(true)
-			must(boat.Import(ctx, lines(doc("first", ""), doc("second", "")), ImportOptions{}))
-			boat.commit(patch("r5", `"n":5`))
-			boat.stop()
+			boat.Offline.Store(true)
+			Must(boat.Import(ctx, Lines(Doc("first", ""), Doc("second", "")), atlas.ImportOptions{}))
+			boat.CommitLines(Patch("r5", `"n":5`))
+			boat.Stop()
 			state := func() string {
-				_, err := boat.Collect(ctx, Policy{})
-				kept, _ := boat.ask(boat.Head(), Query{Filter: keptArea})
+				_, err := boat.Collect(ctx, atlas.Policy{})
+				kept, _ := boat.Ask(boat.Head(), atlas.Query{Filter: keptArea})
 				var logged []string
-				err = cmp.Or(err, boat.fetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.store, history.Tree(must(boat.importLog()).root), nil,
+				err = cmp.Or(err, boat.Inside().FetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.Cfg.Store, history.Tree(boat.Inside().ImportLog()), nil,
 					func(id, _ []byte) error { logged = append(logged, string(id)); return nil }))
 				return fmt.Sprint(len(kept), " kept records, the imported rows ", logged, " and the error ", err)
 			}
-			boat.misreading(intact, 0, 0, func() { check(t, run(boat)) })
+			misreading(boat, intact, 0, 0, func() { Check(t, run(boat)) })
 			want, step := state(), int64(1)
-			if sampling() {
+			if Sampling() {
 				step = 7
 			}
 			for _, burst := range []int64{3, 30} {
 				var err error
-				for first := int64(0); boat.misreading(intact, first, burst, func() { err = run(boat) }); first += step {
+				for first := int64(0); misreading(boat, intact, first, burst, func() { err = run(boat) }); first += step {
 					if err != nil {
-						check(t, run(boat))
+						Check(t, run(boat))
 					}
 					if got := state(); got != want {
 						t.Fatalf("after %d errors from read %d on, the boat has %s, not %s", burst, first, got, want)
@@ -115,23 +117,23 @@ func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 
 // An import makes do with any view that it gets.
 func TestAViewThatCannotBeMadeIsNotReturned(t *testing.T) {
-	s := newSea(t, 4)
-	s.add()
-	boat := s.add()
-	boat.offline.Store(true)
-	lost := boat.lastRun(boat.commit(put("a", "")))
-	check(t, boat.Unshelve([]history.Info{lost}))
-	if v, err := boat.view(ctx, boat.Head()); err == nil || v != nil {
+	s := NewSea(t, 4)
+	s.Add()
+	boat := s.Add()
+	boat.Offline.Store(true)
+	lost := boat.LastRun(boat.CommitLines(Put("a", "")))
+	Check(t, boat.Unshelve([]history.Info{lost}))
+	if v, err := boat.Snapshot(ctx, boat.Head(), atlas.SnapshotOptions{}); err == nil || v != nil {
 		t.Errorf("without its commit, the head has a view: %v", err)
 	}
 }
 
 func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
-	collectTwiceWithoutEachSector(t, misreadTimeout, false)
+	collectTwiceWithoutEachSector(t, atlas.MisreadTimeout, false)
 }
 
 func TestASectorThatComesBackAfterADayHasCostNothing(t *testing.T) {
-	collectTwiceWithoutEachSector(t, misreadTimeout+time.Second, false)
+	collectTwiceWithoutEachSector(t, atlas.MisreadTimeout+time.Second, false)
 }
 
 // See journal/bugs/a-bad-sector-during-gc-drops-kept-data.md.
@@ -143,11 +145,11 @@ func TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt(t *testing.T
 func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool) {
 	intact := vfs.NewCrashableMem()
 	_, boat := boatWithAPatch(t, intact)
-	boat.offline.Store(true)
-	want, _ := boat.ask(boat.Head(), Query{Filter: keptArea})
-	boat.stop()
+	boat.Offline.Store(true)
+	want, _ := boat.Ask(boat.Head(), atlas.Query{Filter: keptArea})
+	boat.Stop()
 	var now, bad atomic.Int64
-	boat.cfg.Now = func() time.Time { return time.Unix(now.Load(), 0) }
+	boat.Cfg.Now = func() time.Time { return time.Unix(now.Load(), 0) }
 	var read sync.Map // offsets
 	startWithout := func(offset int64) {
 		bad.Store(-1)
@@ -155,7 +157,7 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool)
 		if full {
 			disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20})
 		}
-		boat.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		boat.Disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
 			if o.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(o.Path, ".pack") {
 				return nil
 			} else if read.Store(o.Offset, true); o.Offset == bad.Load() {
@@ -163,11 +165,11 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool)
 			}
 			return nil
 		}))
-		boat.restart()
+		boat.Restart()
 		bad.Store(offset)
 	}
 	startWithout(-1)
-	must(boat.Collect(ctx, Policy{}))
+	Must(boat.Collect(ctx, atlas.Policy{}))
 	var offsets []int64
 	read.Range(func(offset, _ any) bool { offsets = append(offsets, offset.(int64)); return true })
 	slices.Sort(offsets)
@@ -175,31 +177,31 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool)
 	for _, offset := range offsets {
 		startWithout(offset)
 		for try := range 2 {
-			if _, err := boat.Collect(ctx, Policy{}); try == 0 && errors.Is(err, errMisread) {
+			if _, err := boat.Collect(ctx, atlas.Policy{}); try == 0 && errors.Is(err, atlas.ErrMisread) {
 				waitedFor = offset
 			}
 			now.Add(int64(apart.Seconds()))
 		}
 		bad.Store(-1)
-		must(boat.Collect(ctx, Policy{}))
-		if got, _ := boat.ask(boat.Head(), Query{Filter: keptArea}); len(got) != len(want) {
+		Must(boat.Collect(ctx, atlas.Policy{}))
+		if got, _ := boat.Ask(boat.Head(), atlas.Query{Filter: keptArea}); len(got) != len(want) {
 			t.Fatalf("after a collection without offset %d, the kept area has %d records, not %d", offset, len(got), len(want))
 		}
 	}
 	startWithout(waitedFor)
-	if _, err := boat.Collect(ctx, Policy{}); !errors.Is(err, errMisread) {
+	if _, err := boat.Collect(ctx, atlas.Policy{}); !errors.Is(err, atlas.ErrMisread) {
 		t.Fatalf("the first collection gave %v", err)
 	}
-	now.Add(int64(misreadTimeout.Seconds()) + 1)
-	must(boat.Collect(ctx, Policy{}))
+	now.Add(int64(atlas.MisreadTimeout.Seconds()) + 1)
+	Must(boat.Collect(ctx, atlas.Policy{}))
 }
 
 func TestACollectionWaitsForNoReadErrorOnAFullDiskOrAClockThatWentBack(t *testing.T) {
 	disk, now := &fillingDisk{FS: vfs.NewMem()}, time.Now()
-	p := newSea(t, 4).unstarted(disk)
-	p.cfg.Now = func() time.Time { return now }
-	check(t, p.start())
-	waits := func() bool { return errors.Is(p.awaitDisk(true), errMisread) }
+	p := NewSea(t, 4).Unstarted(disk)
+	p.Cfg.Now = func() time.Time { return now }
+	Check(t, p.Start())
+	waits := func() bool { return errors.Is(p.Inside().AwaitDisk(true), atlas.ErrMisread) }
 	if first, second := waits(), waits(); !first || !second {
 		t.Error("it does not wait")
 	}
@@ -207,10 +209,10 @@ func TestACollectionWaitsForNoReadErrorOnAFullDiskOrAClockThatWentBack(t *testin
 		t.Error("it waits on a full disk")
 	}
 	disk.full.Store(false)
-	if now = now.Add(-2 * misreadTimeout); waits() {
+	if now = now.Add(-2 * atlas.MisreadTimeout); waits() {
 		t.Error("it waits for the clock")
 	}
-	if check(t, p.awaitDisk(false)); !waits() {
+	if Check(t, p.Inside().AwaitDisk(false)); !waits() {
 		t.Error("after a collection without errors, it does not wait again")
 	}
 }

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"cmp"
@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -16,27 +18,27 @@ import (
 )
 
 func TestAUnionKeepsItsNameWhenTheBaseMoves(t *testing.T) {
-	sea := newSea(t, 5)
-	station, boat := sea.add(), sea.add()
+	sea := NewSea(t, 5)
+	station, boat := sea.Add(), sea.Add()
 	empty := boat.Head()
-	station.commit(put("a", ""))
-	must(boat.Commit(ctx, lines(put("b", "")), new(station.Head()), ""))
-	must(boat.Commit(ctx, lines(put("c", "")), &empty, ""))
-	before := must(boat.Resolve(ctx, ""))
-	check(t, boat.Tag("before", before))
+	station.CommitLines(Put("a", ""))
+	Must(boat.Commit(ctx, Lines(Put("b", "")), new(station.Head()), ""))
+	Must(boat.Commit(ctx, Lines(Put("c", "")), &empty, ""))
+	before := Must(boat.Resolve(ctx, ""))
+	Check(t, boat.Tag("before", before))
 
-	root := station.settle()
-	check(t, boat.Advance(ctx, root))
-	after := must(boat.Resolve(ctx, ""))
+	root := station.Settle()
+	Check(t, boat.Advance(ctx, root))
+	after := Must(boat.Resolve(ctx, ""))
 	if after.Hash != before.Hash || !history.Settled(root.Hash).With(after.Version.Tips...).Equal(after.Version) {
 		t.Fatalf("the head was %+v, and is %+v", before, after)
 	}
 
-	boat.commit(put("d", ""))
-	if got := boat.at(before.Hash); !got.Equal(after.Version) {
+	boat.CommitLines(Put("d", ""))
+	if got := boat.At(before.Hash); !got.Equal(after.Version) {
 		t.Errorf("the name stands for %v, want it on the later base: %v", got, after.Version)
 	}
-	if got := must(boat.Resolve(ctx, "before")).Version; !got.Equal(before.Version) {
+	if got := Must(boat.Resolve(ctx, "before")).Version; !got.Equal(before.Version) {
 		t.Errorf("the tag stands for %v, want what it keeps: %v", got, before.Version)
 	}
 }
@@ -50,29 +52,29 @@ func TestAReadOnAFullDiskNamesConcurrentCommits(t *testing.T) {
 			defer disk.mu.Unlock()
 			disk.n = n
 		}
-		p := newSea(t, 5).unstarted(disk)
-		check(t, p.start())
+		p := NewSea(t, 5).Unstarted(disk)
+		Check(t, p.Start())
 		empty := p.Head()
-		p.commit(put("a", ""))
-		must(p.Commit(ctx, lines(put("b", "")), &empty, ""))
+		p.CommitLines(Put("a", ""))
+		Must(p.Commit(ctx, Lines(Put("b", "")), &empty, ""))
 		var b chunk.Batch
 		b.Set("ballast", make([]byte, unwritten))
-		check(t, p.store.Apply(&b))
+		Check(t, p.Cfg.Store.Apply(&b))
 
 		failAfter(0)
 		reading := fetch.ForReading(ctx)
 		head, release, err := p.ResolveToRead(reading, "")
 		release()
-		check(t, err)
-		if known := must(p.Known(reading, head.Hash.String())); len(known) != 1 || len(p.all(head.Version)) != 2 {
-			t.Fatalf("on the full disk, the root stands for %v, and has %v", known, p.all(head.Version))
+		Check(t, err)
+		if known := Must(p.Known(reading, head.Hash.String())); len(known) != 1 || len(p.All(head.Version)) != 2 {
+			t.Fatalf("on the full disk, the root stands for %v, and has %v", known, p.All(head.Version))
 		}
 
 		failAfter(forever)
-		p.commit(put("c", ""))
-		must(p.Resolve(ctx, ""))
-		p.restart()
-		if got := p.all(p.at(head.Hash)); len(got) != 2 {
+		p.CommitLines(Put("c", ""))
+		Must(p.Resolve(ctx, ""))
+		p.Restart()
+		if got := p.All(p.At(head.Hash)); len(got) != 2 {
 			t.Errorf("after a restart, the root has %v", got)
 		}
 	}
@@ -80,26 +82,26 @@ func TestAReadOnAFullDiskNamesConcurrentCommits(t *testing.T) {
 
 func TestARootOnWhichABoatHasCommittedIsKnownAtSea(t *testing.T) {
 	for _, settled := range []bool{true, false} {
-		sea := newSea(t, 5)
-		station, boat := sea.add(), sea.add()
+		sea := NewSea(t, 5)
+		station, boat := sea.Add(), sea.Add()
 		empty := station.Head()
-		station.commit(put("a", `"n":0`))
-		must(station.Commit(ctx, lines(put("beside", "")), &empty, ""))
+		station.CommitLines(Put("a", `"n":0`))
+		Must(station.Commit(ctx, Lines(Put("beside", "")), &empty, ""))
 		if settled {
-			station.settle()
+			station.Settle()
 		}
-		old := must(station.Resolve(ctx, "")).Hash.String()
-		station.commit(put("c", ""))
-		check(t, boat.Advance(ctx, station.settle()))
-		must(boat.CommitOn(ctx, lines(put("a", `"n":1`)), old, ""))
-		boat.all(boat.Head())
+		old := Must(station.Resolve(ctx, "")).Hash.String()
+		station.CommitLines(Put("c", ""))
+		Check(t, boat.Advance(ctx, station.Settle()))
+		Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1`)), old, ""))
+		boat.All(boat.Head())
 
-		boat.offline.Store(true)
-		boat.restart()
-		if _, err := boat.CommitOn(ctx, lines(put("c", `"n":2`)), old, ""); errors.Is(err, op.ErrUnreachable) {
+		boat.Offline.Store(true)
+		boat.Restart()
+		if _, err := boat.CommitOn(ctx, Lines(Put("c", `"n":2`)), old, ""); errors.Is(err, op.ErrUnreachable) {
 			t.Fatalf("at sea, a put on that root (settled: %v) gives %v", settled, err)
-		} else if check(t, err); len(boat.all(boat.Head())) != 3 {
-			t.Errorf("the head has %v", boat.all(boat.Head()))
+		} else if Check(t, err); len(boat.All(boat.Head())) != 3 {
+			t.Errorf("the head has %v", boat.All(boat.Head()))
 		}
 	}
 }
@@ -112,45 +114,45 @@ func TestARootThatAFullDiskCouldNotListIsKnownAfterAStop(t *testing.T) {
 			defer disk.mu.Unlock()
 			disk.n = n
 		}
-		p := newSea(t, 5).unstarted(disk)
-		check(t, p.start())
+		p := NewSea(t, 5).Unstarted(disk)
+		Check(t, p.Start())
 		empty := p.Head()
-		p.commit(put("a", ""))
-		must(p.Commit(ctx, lines(put("b", "")), &empty, ""))
+		p.CommitLines(Put("a", ""))
+		Must(p.Commit(ctx, Lines(Put("b", "")), &empty, ""))
 		var b chunk.Batch
 		b.Set("ballast", make([]byte, 512<<10))
-		check(t, p.store.Apply(&b))
+		Check(t, p.Cfg.Store.Apply(&b))
 		failAfter(0)
 		head, release, err := p.ResolveToRead(fetch.ForReading(ctx), "")
 		release()
-		check(t, err)
+		Check(t, err)
 
 		if moves == "a commit before the stop" {
 			failAfter(forever)
-			p.commit(put("c", ""))
+			p.CommitLines(Put("c", ""))
 		}
-		p.stop()
+		p.Stop()
 		failAfter(forever)
-		switch p.restart(); moves {
+		switch p.Restart(); moves {
 		case "a commit":
-			p.commit(put("c", ""))
+			p.CommitLines(Put("c", ""))
 		case "a large commit":
-			p.commit(put("c", `"x":"`+strings.Repeat("x", smallCommitBytes)+`"`))
+			p.CommitLines(Put("c", `"x":"`+strings.Repeat("x", atlas.SmallCommitBytes)+`"`))
 		case "a sync":
-			p.settle()
+			p.Settle()
 		}
-		p.restart()
-		if named, err := p.Resolve(ctx, head.Hash.String()); err != nil || len(p.all(named.Version)) != 2 {
+		p.Restart()
+		if named, err := p.Resolve(ctx, head.Hash.String()); err != nil || len(p.All(named.Version)) != 2 {
 			t.Errorf("after %s, the root gives %v", moves, err)
 		}
 	}
 }
 
 // A vouchless is a link on which only boats know any root.
-type vouchless struct{ link }
+type vouchless struct{ Link }
 
 func (v vouchless) Locate(ctx context.Context, prefix string) ([]history.Named, error) {
-	found, err := v.link.Locate(ctx, prefix)
+	found, err := v.Link.Locate(ctx, prefix)
 	for i := range found {
 		found[i].Hearsay = found[i].Hearsay || !found[i].Version.IsSettled() || found[i].MadeOf != nil
 	}
@@ -159,43 +161,43 @@ func (v vouchless) Locate(ctx context.Context, prefix string) ([]history.Named, 
 
 func TestAnyRootOnWhichABoatHasCommittedCanBeAParentAtSea(t *testing.T) {
 	for _, kind := range []string{"another boat's union", "another boat's merge", "collected ashore", "collected aboard too", "a rescue's"} {
-		sea := newSea(t, 5)
-		station, boat, other := sea.add(), sea.add(), sea.add()
-		boat.cfg.Network = vouchless{link{boat}}
-		boat.restart()
+		sea := NewSea(t, 5)
+		station, boat, other := sea.Add(), sea.Add(), sea.Add()
+		boat.Cfg.Network = vouchless{Link{boat}}
+		boat.Restart()
 		empty := station.Head()
-		station.commit(put("a", `"n":0`))
-		old := station.settle().Hash
+		station.CommitLines(Put("a", `"n":0`))
+		old := station.Settle().Hash
 		if kind == "collected aboard too" {
-			check(t, boat.Advance(ctx, station.settle()))
+			Check(t, boat.Advance(ctx, station.Settle()))
 		}
-		station.commit(put("c", ""))
-		check(t, boat.Advance(ctx, station.settle()))
-		first, parent := put("a", `"n":1`), ""
+		station.CommitLines(Put("c", ""))
+		Check(t, boat.Advance(ctx, station.Settle()))
+		first, parent := Put("a", `"n":1`), ""
 		switch kind {
 		case "another boat's union", "another boat's merge":
-			other.commit(put("one", ""))
-			must(other.Commit(ctx, lines(put("two", "")), &empty, ""))
-			if old = must(other.Resolve(ctx, "")).Hash; kind == "another boat's merge" {
-				old = must(other.Merge(ctx, other.Head())).Hash
+			other.CommitLines(Put("one", ""))
+			Must(other.Commit(ctx, Lines(Put("two", "")), &empty, ""))
+			if old = Must(other.Resolve(ctx, "")).Hash; kind == "another boat's merge" {
+				old = Must(other.Merge(ctx, other.Head())).Hash
 			}
 		case "a rescue's":
-			first, parent = string(Rescue{Root: old.String()}.line(must(new(record.Parser).Edit([]byte(first))))), boat.Head().Bases[0].String()
+			first, parent = string(atlas.RescueLine(atlas.Rescue{Root: old.String()}, Must(new(record.Parser).Edit([]byte(first))))), boat.Head().Bases[0].String()
 		default:
-			for _, p := range []*peer{station, boat} {
-				if named, listed, _ := p.names.Get(old); listed {
-					must(p.GiveUp(named))
+			for _, p := range []*Peer{station, boat} {
+				if named, listed, _ := (history.Names{Store: p.Cfg.Store}).Get(old); listed {
+					Must(p.GiveUp(named))
 				}
 			}
 		}
-		must(boat.CommitOn(ctx, lines(first), cmp.Or(parent, old.String()), ""))
-		boat.all(boat.Head())
+		Must(boat.CommitOn(ctx, Lines(first), cmp.Or(parent, old.String()), ""))
+		boat.All(boat.Head())
 
-		boat.offline.Store(true)
-		boat.restart()
-		if _, err := boat.CommitOn(ctx, lines(put("c", `"n":2`)), old.Short(), ""); err != nil {
+		boat.Offline.Store(true)
+		boat.Restart()
+		if _, err := boat.CommitOn(ctx, Lines(Put("c", `"n":2`)), old.Short(), ""); err != nil {
 			t.Errorf("at sea, a put on a root that is %s gives %v", kind, err)
-		} else if got := boat.all(boat.Head())["c"]; got != doc("c", `"n":2`) {
+		} else if got := boat.All(boat.Head())["c"]; got != Doc("c", `"n":2`) {
 			t.Errorf("on a root that is %s, the put left %s", kind, got)
 		}
 	}

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"errors"
@@ -6,108 +6,110 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 )
 
 func TestAFolderOpensWithTextThatIsNotUTF8(t *testing.T) {
-	s := newSea(t, 4)
-	s.add()
-	boat := s.add()
-	w := must(boat.Commit(ctx, lines(put("a", "")), nil, "Bj\xf8rn\xf8ya"))
+	s := NewSea(t, 4)
+	s.Add()
+	boat := s.Add()
+	w := Must(boat.Commit(ctx, Lines(Put("a", "")), nil, "Bj\xf8rn\xf8ya"))
 	_, _, err := boat.Keep(ctx, index.Filter{IDFrom: "a", IDTo: "a\xff"})
-	check(t, err)
-	boat.restart()
-	if len(boat.all(boat.at(w.Root))) != 1 || must(boat.Kept())[0].Filter.IDTo != "a\xff" || must(boat.Release(ctx, nil)) != 1 {
+	Check(t, err)
+	boat.Restart()
+	if len(boat.All(boat.At(w.Root))) != 1 || Must(boat.Kept())[0].Filter.IDTo != "a\xff" || Must(boat.Release(ctx, nil)) != 1 {
 		t.Error("the commit or the kept query is gone")
 	}
 }
 
 func TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped(t *testing.T) {
-	s := newSea(t, 4)
-	s.add()
-	boat := s.add()
-	boat.commit(put("a", ""))
+	s := NewSea(t, 4)
+	s.Add()
+	boat := s.Add()
+	boat.CommitLines(Put("a", ""))
 	_, _, err := boat.Keep(ctx, index.Filter{IDFrom: "a"})
-	check(t, err)
+	Check(t, err)
 	var b chunk.Batch
-	b.Set(keepPrefix+"0", []byte("junk"))
-	check(t, boat.persist(&b))
-	boat.restart()
-	if len(must(boat.Kept())) != 1 || len(boat.all(boat.Head())) != 1 {
+	b.Set(atlas.KeepPrefix+"0", []byte("junk"))
+	Check(t, boat.Cfg.Store.Save(&b))
+	boat.Restart()
+	if len(Must(boat.Kept())) != 1 || len(boat.All(boat.Head())) != 1 {
 		t.Error("the note hides another, or a record")
 	}
-	if _, err := boat.Collect(ctx, Policy{}); !errors.Is(err, history.ErrUnreadableMeta) {
+	if _, err := boat.Collect(ctx, atlas.Policy{}); !errors.Is(err, history.ErrUnreadableMeta) {
 		t.Errorf("a collection that can't know what is kept gives %v", err)
 	}
-	must(boat.Release(ctx, nil))
-	must(boat.Collect(ctx, Policy{}))
+	Must(boat.Release(ctx, nil))
+	Must(boat.Collect(ctx, atlas.Policy{}))
 }
 
 func TestAHeadThatCannotBeDecodedIsMadeAgain(t *testing.T) {
-	station, boats := port(t, 2)
+	station, boats := Port(t, 2)
 	boat, other := boats[0], boats[1]
-	boat.commit(put("settled", ""))
-	boat.online(func() { boat.call(station) })
-	other.online(func() { other.call(station) })
-	boat.commit(patch(idOf(1), `"n":1`))
-	other.commit(put("swapped", ""))
-	swap(other, boat)
-	other.online(func() { other.call(station) })
-	other.restart()
-	other.commit(put("carried", ""))
-	swap(other, boat)
-	boat.commit(patch(idOf(1), `"n":2`))
-	check(t, boat.Seal())
-	boat.commit(patch(idOf(1), `"n":3`))
-	station.commit(put("ashore", ""))
-	check(t, station.Seal())
+	boat.CommitLines(Put("settled", ""))
+	boat.Online(func() { boat.Call(station) })
+	other.Online(func() { other.Call(station) })
+	boat.CommitLines(Patch(IDOf(1), `"n":1`))
+	other.CommitLines(Put("swapped", ""))
+	Swap(other, boat)
+	other.Online(func() { other.Call(station) })
+	other.Restart()
+	other.CommitLines(Put("carried", ""))
+	Swap(other, boat)
+	boat.CommitLines(Patch(IDOf(1), `"n":2`))
+	Check(t, boat.Seal())
+	boat.CommitLines(Patch(IDOf(1), `"n":3`))
+	station.CommitLines(Put("ashore", ""))
+	Check(t, station.Seal())
 	if h := boat.Holdings(); len(h.Head.Tips) != 2 || len(h.Carried) != 1 {
 		t.Fatalf("the boat holds %v", h)
 	}
 
-	for _, p := range []*peer{boat, station} {
+	for _, p := range []*Peer{boat, station} {
 		for _, sealed := range []bool{false, true} {
 			if sealed {
-				check(t, p.Seal())
+				Check(t, p.Seal())
 			}
 			before := p.Holdings()
 			var b chunk.Batch
-			b.Set(stateKey, []byte("junk"))
-			check(t, p.persist(&b))
-			p.stop()
-			if err := p.start(); err != nil {
+			b.Set(atlas.StateKey, []byte("junk"))
+			Check(t, p.Cfg.Store.Save(&b))
+			p.Stop()
+			if err := p.Start(); err != nil {
 				t.Fatalf("the folder doesn't open: %v", err)
 			}
-			if now := p.Holdings(); !now.Head.Equal(before.Head) || !slices.Equal(now.Tips(), before.Tips()) || len(p.store.Lost()) != 1 {
-				t.Errorf("it held %v, and now %v, with the losses %q", before, now, p.store.Lost())
+			if now := p.Holdings(); !now.Head.Equal(before.Head) || !slices.Equal(now.Tips(), before.Tips()) || len(p.Cfg.Store.Lost()) != 1 {
+				t.Errorf("it held %v, and now %v, with the losses %q", before, now, p.Cfg.Store.Lost())
 			}
 		}
 	}
-	agrees(t, boat, station, west)
+	Agrees(t, boat, station, West)
 }
 
 func TestRepairFreesABoatFromAnUnreadableNoteOfARunOrItsBase(t *testing.T) {
 	for _, prefix := range []string{"run/", "name/"} {
-		s := newSea(t, 4)
-		station, boat := s.add(), s.add()
-		first := boat.lastRun(boat.commit(put("first", "")))
-		boat.lastRun(boat.commit(put("second", "")))
+		s := NewSea(t, 4)
+		station, boat := s.Add(), s.Add()
+		first := boat.LastRun(boat.CommitLines(Put("first", "")))
+		boat.LastRun(boat.CommitLines(Put("second", "")))
 		var b chunk.Batch
-		check(t, boat.store.ScanMeta(prefix, func(key string, _ []byte) error {
+		Check(t, boat.Cfg.Store.ScanMeta(prefix, func(key string, _ []byte) error {
 			if prefix == "name/" || strings.HasSuffix(key, first.Hash.Short()) {
 				b.Set(key, []byte("junk"))
 			}
 			return nil
 		}))
-		check(t, boat.persist(&b))
-		boat.restart()
-		check(t, boat.Salvage(ctx, noneAshore))
-		got, err := boat.ask(boat.Head(), Query{})
-		if err != nil || got["second"] == "" || got["first"] == "" && len(boat.store.Lost()) == 0 {
+		Check(t, boat.Cfg.Store.Save(&b))
+		boat.Restart()
+		Check(t, boat.Salvage(ctx, noneAshore))
+		got, err := boat.Ask(boat.Head(), atlas.Query{})
+		if err != nil || got["second"] == "" || got["first"] == "" && len(boat.Cfg.Store.Lost()) == 0 {
 			t.Fatalf("with junk in %s, the head has %v: %v", prefix, got, err)
 		}
-		boat.call(station)
+		boat.Call(station)
 	}
 }

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"errors"
@@ -8,45 +8,47 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/store/chunk"
 )
 
 func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) {
-	sea := newSea(t, 4)
-	station, boat := sea.add(), sea.add()
-	station.clock.Store(9_000_000)
-	boat.clock.Store(5_000_000)
-	want := []chunk.Hash{station.commit(put("r", `"x":1`))}
-	check(t, boat.Advance(ctx, station.settle()))
+	sea := NewSea(t, 4)
+	station, boat := sea.Add(), sea.Add()
+	station.Clock.Store(9_000_000)
+	boat.Clock.Store(5_000_000)
+	want := []chunk.Hash{station.CommitLines(Put("r", `"x":1`))}
+	Check(t, boat.Advance(ctx, station.Settle()))
 	for i := range 3 {
-		boat.clock.Add(-1_000_000)
-		if want = slices.Insert(want, 0, boat.commit(patch("r", fmt.Sprint(`"x":`, i)))); i == 1 {
-			boat.restart() // so that the last has another writer
+		boat.Clock.Add(-1_000_000)
+		if want = slices.Insert(want, 0, boat.CommitLines(Patch("r", fmt.Sprint(`"x":`, i)))); i == 1 {
+			boat.Restart() // so that the last has another writer
 		}
 	}
 	changes, _, err := boat.History(ctx, boat.Head(), "r")
-	if check(t, err); !slices.EqualFunc(changes, want, func(c Change, h chunk.Hash) bool { return c.Hash == h }) {
+	if Check(t, err); !slices.EqualFunc(changes, want, func(c atlas.Change, h chunk.Hash) bool { return c.Hash == h }) {
 		t.Error("the history is out of order")
 	}
 	for limit := 1; limit <= len(want); limit++ {
-		if log := must(boat.Log(ctx, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c Logged, h chunk.Hash) bool { return c.Hash == h }) {
+		if log := Must(boat.Log(ctx, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 			t.Errorf("a log of %d is out of order", limit)
 		}
 	}
 }
 
 // slowAmongMany returns a peer on which many writers have edited a record. The last edit, which it returns, has seen them all, and has the earliest time.
-func slowAmongMany(t *testing.T) (*peer, chunk.Hash) {
-	p := newSea(t, 4).add()
-	p.clock.Store(1_000_000)
+func slowAmongMany(t *testing.T) (*Peer, chunk.Hash) {
+	p := NewSea(t, 4).Add()
+	p.Clock.Store(1_000_000)
 	empty := p.Head()
-	for range maxCompared + 1 {
-		must(p.Commit(ctx, lines(put("r", `"x":1`)), &empty, ""))
+	for range atlas.MaxCompared + 1 {
+		Must(p.Commit(ctx, Lines(Put("r", `"x":1`)), &empty, ""))
 	}
-	p.settle()
-	p.restart()
-	p.clock.Store(0)
-	return p, p.commit(patch("r", `"x":2`))
+	p.Settle()
+	p.Restart()
+	p.Clock.Store(0)
+	return p, p.CommitLines(Patch("r", `"x":2`))
 }
 
 func TestAHistoryOfManyWritersIsInOrder(t *testing.T) {
@@ -57,64 +59,64 @@ func TestAHistoryOfManyWritersIsInOrder(t *testing.T) {
 }
 
 func TestALogOfManyWritersIsInOrder(t *testing.T) {
-	if p, last := slowAmongMany(t); must(p.Log(ctx, p.Head(), 1))[0].Hash != last {
+	if p, last := slowAmongMany(t); Must(p.Log(ctx, p.Head(), 1))[0].Hash != last {
 		t.Error("the last commit is not the first listed")
 	}
 }
 
 func TestALogOfManyWritersReadsFewOfTheirParents(t *testing.T) {
-	sea := newSea(t, 4)
-	station, reader := sea.add(), sea.add()
+	sea := NewSea(t, 4)
+	station, reader := sea.Add(), sea.Add()
 	var want []chunk.Hash
-	for n := range maxCompared + 20 {
-		station.restart() // so that each has a writer, and a parent, of its own
-		want = slices.Insert(want, 0, station.commit(put(fmt.Sprint(n), "")))
-		station.settle()
+	for n := range atlas.MaxCompared + 20 {
+		station.Restart() // so that each has a writer, and a parent, of its own
+		want = slices.Insert(want, 0, station.CommitLines(Put(fmt.Sprint(n), "")))
+		station.Settle()
 	}
-	if log := must(reader.Log(ctx, station.Head(), 1)); log[0].Hash != want[0] || reader.fetched.Load() > maxCompared/2 {
-		t.Errorf("it fetched %d chunks, to list commit %s", reader.fetched.Load(), log[0].Hash.Short())
+	if log := Must(reader.Log(ctx, station.Head(), 1)); log[0].Hash != want[0] || reader.Fetched.Load() > atlas.MaxCompared/2 {
+		t.Errorf("it fetched %d chunks, to list commit %s", reader.Fetched.Load(), log[0].Hash.Short())
 	}
-	station.restart()
-	station.clock.Store(0)
-	want = slices.Insert(want, 0, station.commit(put("slow", "")))
-	station.settle()
-	if log := must(reader.Log(ctx, station.Head(), 0)); !slices.EqualFunc(log, want, func(c Logged, h chunk.Hash) bool { return c.Hash == h }) {
+	station.Restart()
+	station.Clock.Store(0)
+	want = slices.Insert(want, 0, station.CommitLines(Put("slow", "")))
+	station.Settle()
+	if log := Must(reader.Log(ctx, station.Head(), 0)); !slices.EqualFunc(log, want, func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 		t.Error("the log is out of order")
 	}
 }
 
 func TestAPartOfAnImportIsNotReverted(t *testing.T) {
-	if sampling() {
+	if Sampling() {
 		t.Skip("it writes 70 MB")
 	}
-	p := newSea(t, 4).add()
+	p := NewSea(t, 4).Add()
 	docs, pad := make([]string, 70), `"pad":"`+strings.Repeat("x", 1_000_000)+`"`
 	for i := range docs {
-		docs[i] = doc(fmt.Sprint("r", i), pad)
+		docs[i] = Doc(fmt.Sprint("r", i), pad)
 	}
-	whole := must(p.Import(ctx, lines(docs...), ImportOptions{})).Root
-	log := must(p.Log(ctx, p.Head(), 0))
-	_, err := Revert(ctx, p.DB, must(p.Resolve(ctx, log[1].Hash.String())), "", nil)
+	whole := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{})).Root
+	log := Must(p.Log(ctx, p.Head(), 0))
+	_, err := atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, log[1].Hash.String())), "", nil)
 	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), whole.String()) {
 		t.Errorf("undoing the first commit gives %v", err)
 	}
-	if must(Revert(ctx, p.DB, must(p.Resolve(ctx, whole.String())), "", nil)); len(p.all(p.Head())) > 0 {
+	if Must(atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), "", nil)); len(p.All(p.Head())) > 0 {
 		t.Error("undoing the import has left records")
 	}
 }
 
 func TestAnImportOfARecordTooLargeForOneEditIsRevertedWhole(t *testing.T) {
-	p := newSea(t, 4).add()
+	p := NewSea(t, 4).Add()
 	pad := strings.Repeat("x", 700_000)
-	docs := []string{doc("a", ""), doc("b", `"x":"`+pad+`","y":"`+pad+`","z":"`+pad+`"`), doc("c", "")}
+	docs := []string{Doc("a", ""), Doc("b", `"x":"`+pad+`","y":"`+pad+`","z":"`+pad+`"`), Doc("c", "")}
 	for _, replace := range []bool{false, true} {
-		whole := must(p.Import(ctx, lines(docs...), ImportOptions{Replace: replace})).Root
-		for _, part := range must(p.Log(ctx, p.Head(), 3))[1:] {
-			if _, err := Revert(ctx, p.DB, must(p.Resolve(ctx, part.Hash.String())), "", nil); !errors.Is(err, op.ErrBadInput) {
+		whole := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{Replace: replace})).Root
+		for _, part := range Must(p.Log(ctx, p.Head(), 3))[1:] {
+			if _, err := atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, part.Hash.String())), "", nil); !errors.Is(err, op.ErrBadInput) {
 				t.Fatalf("undoing a part gives %v", err)
 			}
 		}
-		if n := must(Revert(ctx, p.DB, must(p.Resolve(ctx, whole.String())), "", nil)).Edits; n != 3 || len(p.all(p.Head())) > 0 {
+		if n := Must(atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), "", nil)).Edits; n != 3 || len(p.All(p.Head())) > 0 {
 			t.Fatalf("undoing the import made %d edits", n)
 		}
 	}

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -18,10 +20,10 @@ import (
 // churn returns edits of every kind to n different sightings, picked from those that are live.
 func churn(r *rand.Rand, live []int, n int, tag string) (edits []string) {
 	for _, i := range r.Perm(len(live))[:n] {
-		id, fields := sighting(live[i])
+		id, fields := Sighting(live[i])
 		edits = append(edits, []string{
-			patch(id, `"`+tag+`":1`), patch(id, `"shared":"`+tag+`"`), remove(id), put(id, fields),
-			patch(id, fmt.Sprintf(`"decimalLongitude":%d.75`, r.IntN(9))), put(id+tag, fields),
+			Patch(id, `"`+tag+`":1`), Patch(id, `"shared":"`+tag+`"`), Remove(id), Put(id, fields),
+			Patch(id, fmt.Sprintf(`"decimalLongitude":%d.75`, r.IntN(9))), Put(id+tag, fields),
 		}[r.IntN(6)])
 	}
 	return edits
@@ -30,37 +32,37 @@ func churn(r *rand.Rand, live []int, n int, tag string) (edits []string) {
 // The harness fails the test if any recipe goes astray.
 func TestARefreshBringsOnlyTheRowsThatOthersChanged(t *testing.T) {
 	for name, area := range map[string]index.Filter{
-		"box": west, "ids": {IDFrom: "r02", IDTo: "r05"}, "species and years": {Species: []string{"Species 3"}, From: "1960", To: "2000"},
+		"box": West, "ids": {IDFrom: "r02", IDTo: "r05"}, "species and years": {Species: []string{"Species 3"}, From: "1960", To: "2000"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			station, boats := port(t, 1)
+			station, boats := Port(t, 1)
 			boat, r := boats[0], rand.New(rand.NewPCG(1, 2))
-			must(boat.Release(ctx, nil))
-			boat.online(func() { _, _, err := boat.Keep(ctx, area); check(t, err) })
+			Must(boat.Release(ctx, nil))
+			boat.Online(func() { _, _, err := boat.Keep(ctx, area); Check(t, err) })
 			for round, others := range []int{0, 10, 100} {
 				var live []int
-				aboard := must(boat.ask(boat.Head(), Query{Filter: area}))
+				aboard := Must(boat.Ask(boat.Head(), atlas.Query{Filter: area}))
 				for n := range 3000 {
-					if _, ok := aboard[idOf(n)]; ok {
+					if _, ok := aboard[IDOf(n)]; ok {
 						live = append(live, n)
 					}
 				}
 				others = min(others, len(live))
-				boat.commit(churn(r, live, len(live)/2, fmt.Sprint("ours", round))...)
+				boat.CommitLines(churn(r, live, len(live)/2, fmt.Sprint("ours", round))...)
 				if others > 0 {
-					station.commit(churn(r, live, others, fmt.Sprint("theirs", round))...)
+					station.CommitLines(churn(r, live, others, fmt.Sprint("theirs", round))...)
 				}
-				boat.sent.Store(0)
-				boat.online(func() {
-					root := station.settle(boat.Head())
-					boat.commit(put("late", `"decimalLongitude":1,"decimalLatitude":1`)) // during the call
-					check(t, boat.Advance(ctx, root))
+				boat.Sent.Store(0)
+				boat.Online(func() {
+					root := station.Settle(boat.Head())
+					boat.CommitLines(Put("late", `"decimalLongitude":1,"decimalLatitude":1`)) // during the call
+					Check(t, boat.Advance(ctx, root))
 				})
 				// A leaf at the area's edge may also gain rows from beyond it.
-				if sent := int(boat.sent.Load()); sent > others+len(live)/5 {
+				if sent := int(boat.Sent.Load()); sent > others+len(live)/5 {
 					t.Errorf("%d rows came for %d edits by others and %d by the boat", sent, others, len(live)/2)
 				}
-				agrees(t, boat, station, area)
+				Agrees(t, boat, station, area)
 			}
 		})
 	}
@@ -68,69 +70,69 @@ func TestARefreshBringsOnlyTheRowsThatOthersChanged(t *testing.T) {
 
 func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
 	for _, keptFirst := range []bool{true, false} {
-		station, boats := port(t, 1)
+		station, boats := Port(t, 1)
 		boat, base := boats[0], station.Head()
 		var inside, outside string
-		for n, aboard := 0, must(boat.ask(boat.Head(), Query{Filter: west})); inside == "" || outside == ""; n++ {
-			if _, ok := aboard[idOf(n)]; ok {
-				inside = idOf(n)
+		for n, aboard := 0, Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); inside == "" || outside == ""; n++ {
+			if _, ok := aboard[IDOf(n)]; ok {
+				inside = IDOf(n)
 			} else {
-				outside = idOf(n)
+				outside = IDOf(n)
 			}
 		}
 		for n := range 6 {
 			track := `"track":"` + strings.Repeat(fmt.Sprint(n), 900_000) + `"`
-			must(station.Commit(ctx, lines(patch(inside, track), patch(outside, track)), &base, ""))
+			Must(station.Commit(ctx, Lines(Patch(inside, track), Patch(outside, track)), &base, ""))
 		}
-		boat.online(func() {
+		boat.Online(func() {
 			if !keptFirst {
-				must(boat.Release(ctx, nil))
+				Must(boat.Release(ctx, nil))
 			}
-			if check(t, boat.Advance(ctx, station.settle())); !keptFirst {
-				_, _, err := boat.Keep(ctx, west)
-				check(t, err)
+			if Check(t, boat.Advance(ctx, station.Settle())); !keptFirst {
+				_, _, err := boat.Keep(ctx, West)
+				Check(t, err)
 			}
 		})
-		must(boat.Collect(ctx, Policy{Grace: -time.Hour}))
+		Must(boat.Collect(ctx, atlas.Policy{Grace: -time.Hour}))
 		if boat.EachConflict(ctx, boat.Head(), outside, func(string, record.Value) error { return nil }) == nil {
 			t.Error("the shares of a record that is not kept are aboard")
 		}
-		boat.commit(patch(inside, `"note":1`))
-		agrees(t, boat, station, west)
+		boat.CommitLines(Patch(inside, `"note":1`))
+		Agrees(t, boat, station, West)
 	}
 }
 
 // crowdedPort returns a boat at sea, and two crowded records of which it keeps the first.
-func crowdedPort(t *testing.T) (boat *peer, inside, outside string) {
-	station, boats := port(t, 1)
+func crowdedPort(t *testing.T) (boat *Peer, inside, outside string) {
+	station, boats := Port(t, 1)
 	boat, base := boats[0], station.Head()
-	for n, aboard := 0, must(boat.ask(boat.Head(), Query{Filter: west})); inside == "" || outside == ""; n++ {
-		if _, ok := aboard[idOf(n)]; ok {
-			inside = idOf(n)
+	for n, aboard := 0, Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); inside == "" || outside == ""; n++ {
+		if _, ok := aboard[IDOf(n)]; ok {
+			inside = IDOf(n)
 		} else {
-			outside = idOf(n)
+			outside = IDOf(n)
 		}
 	}
 	for n := range 6 {
 		track := `"track":"` + strings.Repeat(fmt.Sprint(n), 900_000) + `"`
-		must(station.Commit(ctx, lines(patch(inside, track), patch(outside, track)), &base, ""))
+		Must(station.Commit(ctx, Lines(Patch(inside, track), Patch(outside, track)), &base, ""))
 	}
-	boat.online(func() { check(t, boat.Advance(ctx, station.settle())) })
+	boat.Online(func() { Check(t, boat.Advance(ctx, station.Settle())) })
 	return boat, inside, outside
 }
 
-func (p *peer) readShares(id string) error {
+func readShares(p *Peer, id string) error {
 	return p.EachConflict(ctx, p.Head(), id, func(string, record.Value) error { return nil })
 }
 
 func TestACollectionKeepsOnlyTheSharesOfKeptRecords(t *testing.T) {
 	boat, inside, outside := crowdedPort(t)
-	boat.online(func() { check(t, boat.readShares(outside)) })
-	must(boat.Collect(ctx, Policy{Grace: -time.Hour}))
-	check(t, boat.readShares(inside))
+	boat.Online(func() { Check(t, readShares(boat, outside)) })
+	Must(boat.Collect(ctx, atlas.Policy{Grace: -time.Hour}))
+	Check(t, readShares(boat, inside))
 	spans := prolly.Spans{index.SharesOf([]byte(outside))}
-	want := fetch.Want{From: history.Tree(must(boat.base(ctx, boat.Head())).Top), Select: index.Selection{Spans: spans}}
-	if boat.reader.Ensure(ctx, want) == nil {
+	want := fetch.Want{From: history.Tree(Must(boat.Inside().Base(ctx, boat.Head())).Top), Select: index.Selection{Spans: spans}}
+	if boat.Reader().Ensure(ctx, want) == nil {
 		t.Error("the shares of a record that is not kept are still aboard")
 	}
 }
@@ -138,28 +140,28 @@ func TestACollectionKeepsOnlyTheSharesOfKeptRecords(t *testing.T) {
 func TestARepairFetchesTheSharesOfKeptRecords(t *testing.T) {
 	boat, inside, _ := crowdedPort(t)
 	var b chunk.Batch
-	b.Set(keepKey(west), history.Marshal(must(boat.Kept())[0]))
-	must(boat.Release(ctx, nil))
-	must(boat.Collect(ctx, Policy{Grace: -time.Hour}))
-	check(t, boat.store.Apply(&b)) // the area is kept again, and all of it is lost
-	boat.online(func() { check(t, boat.RepairKept(ctx)) })
-	check(t, boat.readShares(inside))
+	b.Set(atlas.KeepKey(West), history.Marshal(Must(boat.Kept())[0]))
+	Must(boat.Release(ctx, nil))
+	Must(boat.Collect(ctx, atlas.Policy{Grace: -time.Hour}))
+	Check(t, boat.Cfg.Store.Apply(&b)) // the area is kept again, and all of it is lost
+	boat.Online(func() { Check(t, boat.RepairKept(ctx)) })
+	Check(t, readShares(boat, inside))
 }
 
 func TestABacklogCountsOnlyThePendingEditsOfARun(t *testing.T) {
-	sea := newSea(t, 4)
-	station, boat := sea.add(), sea.add()
-	boat.commit(put("a", ""), put("b", ""))
+	sea := NewSea(t, 4)
+	station, boat := sea.Add(), sea.Add()
+	boat.CommitLines(Put("a", ""), Put("b", ""))
 	first := boat.Head()
-	boat.commit(put("c", ""))
+	boat.CommitLines(Put("c", ""))
 	for range 2 { // in the journal, and then sealed
-		if b := must(boat.Backlog(ctx, Holdings{Head: first})); b.Pending != 1 || b.PendingEdits != 2 {
+		if b := Must(boat.Backlog(ctx, atlas.Holdings{Head: first})); b.Pending != 1 || b.PendingEdits != 2 {
 			t.Errorf("the first commit is %+v", b)
 		}
-		check(t, boat.Seal())
+		Check(t, boat.Seal())
 	}
-	check(t, boat.Advance(ctx, station.settle(first)))
-	if b := must(boat.Backlog(ctx, boat.Holdings())); b.Pending != 1 || b.PendingEdits != 1 {
+	Check(t, boat.Advance(ctx, station.Settle(first)))
+	if b := Must(boat.Backlog(ctx, boat.Holdings())); b.Pending != 1 || b.PendingEdits != 1 {
 		t.Errorf("what is left is %+v", b)
 	}
 }

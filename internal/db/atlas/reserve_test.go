@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"encoding/hex"
@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/store/chunk"
 	"tidewater/test/knownbug"
 )
@@ -62,24 +64,24 @@ func TestABoatsOwnCommitsLeaveItRoomToHandThemOver(t *testing.T) {
 		var saved []string
 		for refusals := 0; refusals < 3; {
 			id, x := fmt.Sprint("haul", len(saved)), make([]byte, size)
-			must(noise.Read(x))
-			if _, err := boat.Commit(ctx, lines(put(id, `"x":"`+hex.EncodeToString(x)+`"`)), nil, ""); errors.Is(err, chunk.ErrDiskFull) {
+			Must(noise.Read(x))
+			if _, err := boat.Commit(ctx, Lines(Put(id, `"x":"`+hex.EncodeToString(x)+`"`)), nil, ""); errors.Is(err, chunk.ErrDiskFull) {
 				refusals++
 			} else {
-				check(t, err)
+				Check(t, err)
 				saved = append(saved, id)
 			}
 		}
 		if len(saved)*size < 150<<10 {
 			t.Errorf("only %d commits of %d bytes were taken", len(saved), size)
 		}
-		boat.restart()
-		must(boat.Release(ctx, nil))
-		must(boat.Collect(ctx, Policy{}))
+		boat.Restart()
+		Must(boat.Release(ctx, nil))
+		Must(boat.Collect(ctx, atlas.Policy{}))
 		h, _, err := boat.Outgoing(ctx)
-		check(t, err)
-		station.settle(h.Head)
-		ashore := station.all(station.Head())
+		Check(t, err)
+		station.Settle(h.Head)
+		ashore := station.All(station.Head())
 		for _, id := range saved {
 			if ashore[id] == "" {
 				t.Fatalf("%s is not ashore", id)
@@ -118,7 +120,7 @@ func (f allottedFile) Preallocate(offset, n int64) error {
 
 func (f allottedFile) WriteAt(b []byte, offset int64) (int, error) {
 	held, _ := f.disk.held.LoadOrStore(f.path, int64(0))
-	if f.disk.full.Load() && offset+int64(len(b)) > max(held.(int64), must(f.Stat()).Size()) {
+	if f.disk.full.Load() && offset+int64(len(b)) > max(held.(int64), Must(f.Stat()).Size()) {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.WriteAt(b, offset)
@@ -127,12 +129,12 @@ func (f allottedFile) WriteAt(b []byte, offset int64) (int, error) {
 func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
 	disk := &allottingDisk{FS: vfs.NewMem()}
 	station, boat := boatWithAPatch(t, disk)
-	boat.commit(put("a", ""))
+	boat.CommitLines(Put("a", ""))
 	disk.full.Store(true)
-	boat.restart()
+	boat.Restart()
 	h, _, err := boat.Outgoing(ctx)
-	check(t, err)
-	if station.settle(h.Head); station.all(station.Head())["a"] == "" {
+	Check(t, err)
+	if station.Settle(h.Head); station.All(station.Head())["a"] == "" {
 		t.Error("the commit is not ashore")
 	}
 }
@@ -142,36 +144,36 @@ func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
 	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
 		disk := newMeteredDisk()
 		_, boat := boatWithAPatch(t, disk)
-		boat.commit(put("a", ""))
+		boat.CommitLines(Put("a", ""))
 		disk.room.Store(0) // as if another program had taken the rest
 		defer disk.room.Store(16 << 20)
 		_, _, err := boat.Outgoing(ctx)
-		check(t, err)
+		Check(t, err)
 	})
 }
 
 func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
 	disk := newMeteredDisk()
 	station, boat := boatWithAPatch(t, disk)
-	boat.commit(put("a", ""))
-	head := must(boat.Resolve(ctx, ""))
+	boat.CommitLines(Put("a", ""))
+	head := Must(boat.Resolve(ctx, ""))
 	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
 	tags := 0
 	for ; ; tags++ {
 		if err := boat.Tag(fmt.Sprint("leg", tags), head); errors.Is(err, chunk.ErrDiskFull) {
 			break
 		} else {
-			check(t, err)
+			Check(t, err)
 		}
 	}
 	if tags < 20 {
 		t.Errorf("only %d tags were taken", tags)
 	}
-	check(t, boat.Untag("leg0"))
-	must(boat.Collect(ctx, Policy{}))
+	Check(t, boat.Untag("leg0"))
+	Must(boat.Collect(ctx, atlas.Policy{}))
 	h, _, err := boat.Outgoing(ctx)
-	check(t, err)
-	if station.settle(h.Head); station.all(station.Head())["a"] == "" {
+	Check(t, err)
+	if station.Settle(h.Head); station.All(station.Head())["a"] == "" {
 		t.Error("the commit is not ashore")
 	}
 }

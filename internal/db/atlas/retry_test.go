@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -37,67 +39,67 @@ func (s *stumble) on(disk vfs.FS) vfs.FS {
 }
 
 // withoutRecipes is for a peer whose disk may fail, which a link's recipes would take for a bug.
-type withoutRecipes struct{ link }
+type withoutRecipes struct{ Link }
 
 func (withoutRecipes) Rebuild(context.Context, recipe.Order, *extsort.Set) error { return nil }
 
 var keptArea = index.Filter{Species: []string{"Species 1"}}
 
 // boatWithAPatch returns a station, and a boat that keeps an area and has patched a record of another, which it has released.
-func boatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *peer) {
-	s := newSea(t, 4)
-	station, boat = s.add(), s.unstarted(disk)
+func boatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
+	s := NewSea(t, 4)
+	station, boat = s.Add(), s.Unstarted(disk)
 	var puts []string
 	for i := range 120 {
-		puts = append(puts, put(fmt.Sprint("r", i), fmt.Sprintf(`"scientificName":"Species %d"`, i%4)))
+		puts = append(puts, Put(fmt.Sprint("r", i), fmt.Sprintf(`"scientificName":"Species %d"`, i%4)))
 	}
-	station.commit(puts...)
-	boat.cfg.Network = withoutRecipes{link{boat}}
-	check(t, boat.start())
-	check(t, boat.Advance(ctx, station.settle()))
+	station.CommitLines(puts...)
+	boat.Cfg.Network = withoutRecipes{Link{boat}}
+	Check(t, boat.Start())
+	Check(t, boat.Advance(ctx, station.Settle()))
 	other := index.Filter{Species: []string{"Species 2"}}
 	for _, f := range []index.Filter{keptArea, other} {
 		_, _, err := boat.Keep(ctx, f)
-		check(t, err)
+		Check(t, err)
 	}
-	boat.commit(patch("r2", `"n":1`))
-	must(boat.Release(ctx, &other))
+	boat.CommitLines(Patch("r2", `"n":1`))
+	Must(boat.Release(ctx, &other))
 	return station, boat
 }
 
 // notesOfState returns the notes that say what a peer has done, as opposed to what it holds.
-func notesOfState(p *peer) map[string]string {
+func notesOfState(p *Peer) map[string]string {
 	notes := map[string]string{}
-	for _, prefix := range []string{keepPrefix, pinsKey, importLogKey, tagPrefix} {
-		check(p.sea.t, p.store.ScanMeta(prefix, func(key string, value []byte) error { notes[key] = string(value); return nil }))
+	for _, prefix := range []string{atlas.KeepPrefix, atlas.PinsKey, atlas.ImportLogKey, atlas.TagPrefix} {
+		Check(p.Sea.T, p.Cfg.Store.ScanMeta(prefix, func(key string, value []byte) error { notes[key] = string(value); return nil }))
 	}
 	return notes
 }
 
 func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
-	type command func(boat *peer, settled history.Root, last chunk.Hash) error
+	type command func(boat *Peer, settled history.Root, last chunk.Hash) error
 	for name, run := range map[string]command{
-		"commit": func(p *peer, _ history.Root, _ chunk.Hash) error {
-			_, err := p.Commit(ctx, lines(patch("r7", `"n":2`)), nil, "")
+		"commit": func(p *Peer, _ history.Root, _ chunk.Hash) error {
+			_, err := p.Commit(ctx, Lines(Patch("r7", `"n":2`)), nil, "")
 			return err
 		},
-		"import": func(p *peer, _ history.Root, _ chunk.Hash) error {
-			_, err := p.Import(ctx, lines(doc("haul", `"scientificName":"Species 1"`)), ImportOptions{})
+		"import": func(p *Peer, _ history.Root, _ chunk.Hash) error {
+			_, err := p.Import(ctx, Lines(Doc("haul", `"scientificName":"Species 1"`)), atlas.ImportOptions{})
 			return err
 		},
-		"revert": func(p *peer, _ history.Root, last chunk.Hash) error {
+		"revert": func(p *Peer, _ history.Root, last chunk.Hash) error {
 			named, err := p.Resolve(ctx, last.String())
 			if err == nil {
-				_, err = Revert(ctx, p.DB, named, "", func(string, []string) {})
+				_, err = atlas.Revert(ctx, p.DB, named, "", func(string, []string) {})
 			}
 			return err
 		},
-		"keep": func(p *peer, _ history.Root, _ chunk.Hash) error {
+		"keep": func(p *Peer, _ history.Root, _ chunk.Hash) error {
 			_, _, err := p.Keep(ctx, index.Filter{Species: []string{"Species 3"}})
 			return err
 		},
-		"release": func(p *peer, _ history.Root, _ chunk.Hash) error { _, err := p.Release(ctx, nil); return err },
-		"sync": func(p *peer, settled history.Root, _ chunk.Hash) error {
+		"release": func(p *Peer, _ history.Root, _ chunk.Hash) error { _, err := p.Release(ctx, nil); return err },
+		"sync": func(p *Peer, settled history.Root, _ chunk.Hash) error {
 			if _, _, err := p.Outgoing(ctx); err != nil {
 				return err
 			}
@@ -110,14 +112,14 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 			try := func(after, failures int64) (struck bool) {
 				var s stumble
 				station, boat := boatWithAPatch(t, s.on(vfs.NewMem()))
-				defer boat.sea.close()
-				last, settled := boat.commit(patch("r5", `"n":5`)), history.Root{}
+				defer boat.Sea.Close()
+				last, settled := boat.CommitLines(Patch("r5", `"n":5`)), history.Root{}
 				if name == "revert" { // of an import, so that the log changes too
-					last = must(boat.Import(ctx, lines(doc("haul", "")), ImportOptions{})).Root
+					last = Must(boat.Import(ctx, Lines(Doc("haul", "")), atlas.ImportOptions{})).Root
 				} else if name == "sync" {
-					settled = station.settle(boat.Head())
+					settled = station.Settle(boat.Head())
 				}
-				must(boat.ask(boat.Head(), Query{Filter: keptArea}))
+				Must(boat.Ask(boat.Head(), atlas.Query{Filter: keptArea}))
 				head, notes := boat.Head(), notesOfState(boat)
 				s.after.Store(after)
 				s.failures.Store(failures)
@@ -126,15 +128,15 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 					if !boat.Head().Equal(head) || !reflect.DeepEqual(notesOfState(boat), notes) {
 						t.Fatalf("%d failures after %d operations left a change: %v", failures, after, err)
 					}
-					boat.offline.Store(true)
-					if _, err := boat.ask(head, Query{Filter: keptArea}); err != nil {
+					boat.Offline.Store(true)
+					if _, err := boat.Ask(head, atlas.Query{Filter: keptArea}); err != nil {
 						t.Fatalf("%d failures after %d operations left the kept area unreadable: %v", failures, after, err)
 					}
-					boat.offline.Store(false)
-					check(t, run(boat, settled, last))
+					boat.Offline.Store(false)
+					Check(t, run(boat, settled, last))
 				}
-				boat.restart()
-				if got := boat.all(boat.Head()); want == nil {
+				boat.Restart()
+				if got := boat.All(boat.Head()); want == nil {
 					want = got
 				} else if !maps.Equal(got, want) {
 					t.Fatalf("%d failures after %d operations led to other records: %v", failures, after, err)
@@ -143,7 +145,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 			}
 			try(0, 0)
 			step := int64(1)
-			if sampling() {
+			if Sampling() {
 				step = 7
 			}
 			for _, failures := range []int64{1, forever} {
@@ -159,13 +161,13 @@ func TestTheLeafUnderASmallCommitSurvivesAPowerCut(t *testing.T) {
 	_, boat := boatWithAPatch(t, disk)
 	var patches []string
 	for i := 0; i < 120; i += 4 {
-		patches = append(patches, patch(fmt.Sprint("r", i), `"n":1`))
+		patches = append(patches, Patch(fmt.Sprint("r", i), `"n":1`))
 	}
-	boat.commit(patches...)
-	boat.disk = disk.CrashClone(vfs.CrashCloneCfg{})
-	boat.restart()
-	boat.offline.Store(true)
-	if got, err := boat.ask(boat.Head(), Query{Filter: keptArea}); err != nil || len(got) != 30 {
+	boat.CommitLines(patches...)
+	boat.Disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	boat.Restart()
+	boat.Offline.Store(true)
+	if got, err := boat.Ask(boat.Head(), atlas.Query{Filter: keptArea}); err != nil || len(got) != 30 {
 		t.Errorf("at sea, the kept area has %d records: %v", len(got), err)
 	}
 }
@@ -186,15 +188,15 @@ func (d *tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 	disk := &tightDisk{FS: vfs.NewMem()}
 	station, boat := boatWithAPatch(t, disk)
-	boat.commit(patch("r1", `"n":3`))
+	boat.CommitLines(Patch("r1", `"n":3`))
 	disk.full.Store(true)
-	boat.restart()
-	must(boat.Release(ctx, nil))
-	must(boat.Collect(ctx, Policy{}))
+	boat.Restart()
+	Must(boat.Release(ctx, nil))
+	Must(boat.Collect(ctx, atlas.Policy{}))
 	h, _, err := boat.Outgoing(ctx)
-	check(t, err)
-	station.settle(h.Head)
-	if got := station.all(station.Head())["r1"]; got != doc("r1", `"scientificName":"Species 1","n":3`) {
+	Check(t, err)
+	station.Settle(h.Head)
+	if got := station.All(station.Head())["r1"]; got != Doc("r1", `"scientificName":"Species 1","n":3`) {
 		t.Errorf("ashore, the record is %s", got)
 	}
 }
@@ -202,52 +204,52 @@ func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 	disk := &tightDisk{FS: vfs.NewMem()}
 	_, boat := boatWithAPatch(t, disk)
-	boat.commit(patch("r5", `"n":5`))
+	boat.CommitLines(Patch("r5", `"n":5`))
 	var haul []string
 	for i := range 2000 {
-		haul = append(haul, put(fmt.Sprint("haul", i), `"x":"`+strings.Repeat("x", 500)+`"`))
+		haul = append(haul, Put(fmt.Sprint("haul", i), `"x":"`+strings.Repeat("x", 500)+`"`))
 	}
-	boat.commit(haul...)
-	boat.commit(patch("r9", `"n":9`)) // in the journal
+	boat.CommitLines(haul...)
+	boat.CommitLines(Patch("r9", `"n":9`)) // in the journal
 
-	roomy := boat.cfg.Space
-	boat.cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
+	roomy := boat.Cfg.Space
+	boat.Cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
 	disk.full.Store(true)
-	boat.offline.Store(true)
-	boat.restart()
-	must(boat.Release(ctx, nil))
-	must(boat.Collect(ctx, Policy{}))
+	boat.Offline.Store(true)
+	boat.Restart()
+	Must(boat.Release(ctx, nil))
+	Must(boat.Collect(ctx, atlas.Policy{}))
 
-	boat.cfg.Space = roomy
-	boat.restart()
-	check(t, boat.fetchPriors(ctx, boat.Head()))
+	boat.Cfg.Space = roomy
+	boat.Restart()
+	Check(t, boat.Inside().FetchPriors(ctx, boat.Head()))
 }
 
 func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
-	disk, s := &tightDisk{FS: vfs.NewMem()}, newSea(t, 7)
-	station, boat := s.add(), s.unstarted(disk)
-	check(t, boat.start())
+	disk, s := &tightDisk{FS: vfs.NewMem()}, NewSea(t, 7)
+	station, boat := s.Add(), s.Unstarted(disk)
+	Check(t, boat.Start())
 	id := func(n int) string { return fmt.Sprintf("%0500d", n) }
 	var docs []string
 	for n := range 2000 {
-		docs = append(docs, doc(id(n), `"decimalLongitude":1,"decimalLatitude":1`))
+		docs = append(docs, Doc(id(n), `"decimalLongitude":1,"decimalLatitude":1`))
 	}
-	must(station.Import(ctx, lines(docs...), ImportOptions{}))
-	check(t, boat.Advance(ctx, station.settle()))
-	_, _, err := boat.Keep(ctx, west)
-	check(t, err)
-	boat.offline.Store(true)
-	boat.commit(patch(id(7), `"n":1`))
+	Must(station.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	Check(t, boat.Advance(ctx, station.Settle()))
+	_, _, err := boat.Keep(ctx, West)
+	Check(t, err)
+	boat.Offline.Store(true)
+	boat.CommitLines(Patch(id(7), `"n":1`))
 
-	roomy := boat.cfg.Space
-	boat.cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
+	roomy := boat.Cfg.Space
+	boat.Cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
 	disk.full.Store(true)
-	boat.restart()
+	boat.Restart()
 	_, err = boat.Release(ctx, nil)
-	check(t, err)
-	must(boat.Collect(ctx, Policy{}))
+	Check(t, err)
+	Must(boat.Collect(ctx, atlas.Policy{}))
 
-	boat.cfg.Space = roomy
-	boat.restart()
-	check(t, boat.fetchPriors(ctx, boat.Head()))
+	boat.Cfg.Space = roomy
+	boat.Restart()
+	Check(t, boat.Inside().FetchPriors(ctx, boat.Head()))
 }

@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 )
 
 // A meetingLink holds one lookup of commits, late in a history, until another joins it.
 type meetingLink struct {
-	link
+	Link
 	lookups atomic.Int32
 	joined  chan struct{}
 	join    sync.Once
@@ -21,7 +23,7 @@ type meetingLink struct {
 }
 
 func (l *meetingLink) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
-	const held = longTrail + 2*trailWriters + 1 // the first of the branches' next edits
+	const held = atlas.LongTrail + 2*trailWriters + 1 // the first of the branches' next edits
 	if n := l.lookups.Add(1); n > held {
 		l.join.Do(func() { close(l.joined) })
 	} else if n == held {
@@ -31,38 +33,38 @@ func (l *meetingLink) Runs(ctx context.Context, want []history.Stretch) ([]histo
 		case <-time.After(time.Minute):
 		}
 	}
-	return l.link.Runs(ctx, want)
+	return l.Link.Runs(ctx, want)
 }
 
 const trailWriters = 4
 
 func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
-	sea := newSea(t, 4)
-	station, reader := sea.add(), sea.add()
-	meeting := &meetingLink{link: link{reader}, joined: make(chan struct{})}
-	reader.cfg.Network = meeting
-	reader.restart()
-	const each = longTrail/trailWriters + 4
+	sea := NewSea(t, 4)
+	station, reader := sea.Add(), sea.Add()
+	meeting := &meetingLink{Link: Link{reader}, joined: make(chan struct{})}
+	reader.Cfg.Network = meeting
+	reader.Restart()
+	const each = atlas.LongTrail/trailWriters + 4
 	var heads []history.Version
 	for w := range trailWriters {
-		boat := sea.add()
+		boat := sea.Add()
 		for n := range each {
-			boat.commit(put("a", fmt.Sprintf(`"n":%d`, w*each+n)))
-			boat.settle()
+			boat.CommitLines(Put("a", fmt.Sprintf(`"n":%d`, w*each+n)))
+			boat.Settle()
 		}
 		heads = append(heads, boat.Head())
 	}
-	root := history.Settled(station.settle(heads...).Hash)
+	root := history.Settled(station.Settle(heads...).Hash)
 
 	want, _, err := station.History(ctx, root, "a")
 	if err != nil || len(want) != trailWriters*each {
 		t.Fatalf("%d edits: %v", len(want), err)
 	}
-	got, whole, err := reader.trace(ctx, root, "a")
+	got, whole, err := reader.Inside().Trace(ctx, root, "a")
 	if err != nil || !whole || len(got) != len(want) {
 		t.Fatalf("%d edits of %d, whole %v: %v", len(got), len(want), whole, err)
 	}
-	searched := must(station.search(ctx, must(station.allParts(ctx, root)), []byte("a")))
+	searched := Must(station.Inside().Search(ctx, Must(station.Inside().AllParts(ctx, root)), []byte("a")))
 	for i := range got {
 		if got[i].Hash != searched[i].Hash {
 			t.Fatalf("edit %d is not the one that a search of all commits gives", i)

@@ -1,9 +1,11 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
 	"testing"
 
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -11,7 +13,7 @@ import (
 
 // A meddler runs something once, while a fetch is under way.
 type meddler struct {
-	link
+	Link
 	meanwhile *func()
 }
 
@@ -20,27 +22,27 @@ func (m meddler) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk))
 		*m.meanwhile = nil
 		f()
 	}
-	return m.link.Fetch(ctx, w, got)
+	return m.Link.Fetch(ctx, w, got)
 }
 
 func TestBugADiffFailsIfTheCacheIsTrimmedMeanwhile(t *testing.T) {
-	sea := newSea(t, 14)
-	station := sea.add()
-	docs, _ := sightings(0, 1000)
-	must(station.Import(ctx, lines(docs...), ImportOptions{}))
-	old := history.Settled(station.settle().Hash)
-	station.commit(patch(idOf(500), `"x":1`))
-	boat := sea.add()
+	sea := NewSea(t, 14)
+	station := sea.Add()
+	docs, _ := Sightings(0, 1000)
+	Must(station.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	old := history.Settled(station.Settle().Hash)
+	station.CommitLines(Patch(IDOf(500), `"x":1`))
+	boat := sea.Add()
 	var meanwhile func()
-	boat.cfg.Network = meddler{link{boat}, &meanwhile}
-	boat.restart()
-	check(t, boat.Advance(ctx, station.settle()))
+	boat.Cfg.Network = meddler{Link{boat}, &meanwhile}
+	boat.Restart()
+	Check(t, boat.Advance(ctx, station.Settle()))
 
 	// The boat has cached the record's newer leaf, and the inner nodes of the older root.
-	must(boat.Get(ctx, boat.Head(), idOf(500)))
-	check(t, boat.reader.Ensure(ctx, fetch.Want{From: history.Tree(must(boat.base(ctx, old)).Top), Depth: fetch.Inner}))
+	Must(boat.Get(ctx, boat.Head(), IDOf(500)))
+	Check(t, boat.Reader().Ensure(ctx, fetch.Want{From: history.Tree(Must(boat.Inside().Base(ctx, old)).Top), Depth: fetch.Inner}))
 
-	meanwhile = func() { must(boat.Collect(ctx, Policy{})) }
+	meanwhile = func() { Must(boat.Collect(ctx, atlas.Policy{})) }
 	changed := 0
 	err := boat.Diff(ctx, old, boat.Head(), func(_, _, _ []byte) error { changed++; return nil })
 	if meanwhile != nil {

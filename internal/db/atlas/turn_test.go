@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -17,64 +19,64 @@ import (
 
 // A lookout is a link that calls asked before each request.
 type lookout struct {
-	link
+	Link
 	asked func()
 }
 
 func (l lookout) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
 	l.asked()
-	return l.link.Fetch(ctx, w, got)
+	return l.Link.Fetch(ctx, w, got)
 }
 
 func (l lookout) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
-	if l.asked(); l.offline.Load() {
+	if l.asked(); l.Offline.Load() {
 		return nil, op.Unreachable("nobody is in reach")
 	}
-	return l.link.Runs(ctx, want)
+	return l.Link.Runs(ctx, want)
 }
 
 // watchTurn fails the test if p asks anything of other peers while writes are locked out. It counts the requests.
-func watchTurn(t *testing.T, p *peer) *atomic.Int64 {
+func watchTurn(t *testing.T, p *Peer) *atomic.Int64 {
 	requests, alone := new(atomic.Int64), make(chan struct{}, 1)
-	p.cfg.Network = lookout{link{p}, func() {
+	p.Cfg.Network = lookout{Link{p}, func() {
 		requests.Add(1)
 		alone <- struct{}{}
 		defer func() { <-alone }()
 		ended, cancel := context.WithCancel(ctx)
 		cancel()
-		if _, err := p.writeMu.Take(ended); errors.Is(err, context.Canceled) {
+		if _, err := p.Inside().WriteMu().Take(ended); errors.Is(err, context.Canceled) {
 			t.Error("other peers were asked for something while no put could be made")
 		} else {
-			p.writeMu.Unlock()
+			p.Inside().WriteMu().Unlock()
 		}
 	}}
-	p.restart()
+	p.Restart()
 	return requests
 }
 
 func TestASwapWaitsForOtherPeersOnceAndLetsPutsGoOn(t *testing.T) {
-	station, boats := port(t, 1)
-	giver, taker := boats[0], station.sea.add()
-	station.commit(put("news", ""))
-	check(t, taker.Advance(ctx, station.settle()))
-	taker.offline.Store(true)
+	station, boats := Port(t, 1)
+	giver, taker := boats[0], station.Sea.Add()
+	station.CommitLines(Put("news", ""))
+	Check(t, taker.Advance(ctx, station.Settle()))
+	taker.Offline.Store(true)
 	const days = 12
 	for day := range days {
-		giver.restart() // as a new writer
+		giver.Restart() // as a new writer
 		parent := history.Settled(giver.Head().Bases[0])
-		must(giver.Commit(ctx, lines(patch(idOf(1), fmt.Sprintf(`"day":%d`, day))), &parent, ""))
+		Must(giver.Commit(ctx, Lines(Patch(IDOf(1), fmt.Sprintf(`"day":%d`, day))), &parent, ""))
 	}
 	requests := watchTurn(t, taker)
-	swap(giver, taker)
+	Swap(giver, taker)
 	if carried := len(taker.Holdings().Carried); carried != days || requests.Load() != 1 {
 		t.Errorf("%d of %d commits are carried, after %d requests in vain", carried, days, requests.Load())
 	}
 }
 
 func TestNoCommandFetchesRecordsWhileItLocksOutPuts(t *testing.T) {
-	station, boats := port(t, 1)
+	station, boats := Port(t, 1)
 	boat := boats[0]
-	boat.offline.Store(false)
+	boat.Offline.Store(false)
 	old := boat.Head()
 	requests := watchTurn(t, boat)
 	fetches := func(what string, f func()) {
@@ -83,95 +85,95 @@ func TestNoCommandFetchesRecordsWhileItLocksOutPuts(t *testing.T) {
 			t.Errorf("%s fetched nothing, so this shows nothing", what)
 		}
 	}
-	far := boat.farOff()
-	fetches("a patch", func() { boat.commit(patch(far, `"x":1`)) })
-	station.commit(patch(far, `"y":1`))
-	fetches("a move of the base", func() { check(t, boat.Advance(ctx, station.settle())) })
-	fetches("an import", func() { must(boat.Import(ctx, lines(doc(boat.farOff(), `"x":1`)), ImportOptions{Replace: true})) })
-	fetches("a commit on an older root", func() { must(boat.Commit(ctx, lines(put(boat.farOff(), "")), &old, "")) })
-	boat.offline.Store(true)
-	agrees(t, boat, station, west)
+	far := boat.FarOff()
+	fetches("a patch", func() { boat.CommitLines(Patch(far, `"x":1`)) })
+	station.CommitLines(Patch(far, `"y":1`))
+	fetches("a move of the base", func() { Check(t, boat.Advance(ctx, station.Settle())) })
+	fetches("an import", func() { Must(boat.Import(ctx, Lines(Doc(boat.FarOff(), `"x":1`)), atlas.ImportOptions{Replace: true})) })
+	fetches("a commit on an older root", func() { Must(boat.Commit(ctx, Lines(Put(boat.FarOff(), "")), &old, "")) })
+	boat.Offline.Store(true)
+	Agrees(t, boat, station, West)
 }
 
 func TestTheFirstBadLineIsNamedThoughItsRecordMustBeFetched(t *testing.T) {
-	_, boats := port(t, 1)
-	boats[0].offline.Store(false)
-	_, err := boats[0].Commit(ctx, lines(patch("none", `"x":1`), remove(idOf(1)), patch(idOf(1), `"x":1`)), nil, "")
+	_, boats := Port(t, 1)
+	boats[0].Offline.Store(false)
+	_, err := boats[0].Commit(ctx, Lines(Patch("none", `"x":1`), Remove(IDOf(1)), Patch(IDOf(1), `"x":1`)), nil, "")
 	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), "line 1") {
 		t.Errorf("the commit ended with: %v", err)
 	}
 }
 
 func TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable(t *testing.T) {
-	station, boats := port(t, 1)
+	station, boats := Port(t, 1)
 	boat := boats[0]
-	boat.offline.Store(false)
-	far := boat.farOff()
+	boat.Offline.Store(false)
+	far := boat.FarOff()
 	var meanwhile atomic.Pointer[func()]
-	boat.cfg.Network = lookout{link{boat}, func() {
+	boat.Cfg.Network = lookout{Link{boat}, func() {
 		if f := meanwhile.Swap(nil); f != nil {
 			(*f)()
 		}
 	}}
-	boat.restart()
+	boat.Restart()
 	meanwhile.Store(new(func() {
-		station.commit(patch(far, `"y":1`))
-		check(t, boat.Advance(ctx, station.settle()))
-		boat.commit(put("haul", `"decimalLongitude":1,"decimalLatitude":1`))
+		station.CommitLines(Patch(far, `"y":1`))
+		Check(t, boat.Advance(ctx, station.Settle()))
+		boat.CommitLines(Put("haul", `"decimalLongitude":1,"decimalLatitude":1`))
 	}))
-	must(boat.Import(ctx, lines(doc(far, `"decimalLongitude":1,"decimalLatitude":1`)), ImportOptions{Replace: true}))
-	boat.offline.Store(true)
-	agrees(t, boat, station, west)
-	if got := must(boat.ask(boat.Head(), Query{Filter: west})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {
+	Must(boat.Import(ctx, Lines(Doc(far, `"decimalLongitude":1,"decimalLatitude":1`)), atlas.ImportOptions{Replace: true}))
+	boat.Offline.Store(true)
+	Agrees(t, boat, station, West)
+	if got := Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {
 		t.Errorf("the records are %q and %q", got["haul"], got[far])
 	}
 }
 
 func TestACommitOnACollectedRootReadsItsCommitsWhilePutsGoOn(t *testing.T) {
-	station, boats := port(t, 1)
+	station, boats := Port(t, 1)
 	boat, old := boats[0], station.Head().Bases[0]
-	boat.offline.Store(false)
-	station.commit(put(idOf(1), `"n":2`), put("new", ""))
-	check(t, boat.Advance(ctx, station.settle()))
-	for _, p := range []*peer{station, boat} {
-		must(p.Expire(ctx, -time.Hour, nil))
-		must(p.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	boat.Offline.Store(false)
+	station.CommitLines(Put(IDOf(1), `"n":2`), Put("new", ""))
+	Check(t, boat.Advance(ctx, station.Settle()))
+	for _, p := range []*Peer{station, boat} {
+		Must(p.Expire(ctx, -time.Hour, nil))
+		Must(p.Collect(ctx, atlas.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
 	}
 	watchTurn(t, boat)
-	if _, err := boat.CommitOn(ctx, lines(patch("new", `"x":1`)), old.String(), ""); !errors.Is(err, op.ErrBadInput) {
+	if _, err := boat.CommitOn(ctx, Lines(Patch("new", `"x":1`)), old.String(), ""); !errors.Is(err, op.ErrBadInput) {
 		t.Errorf("a patch of a later record gives %v", err)
 	}
-	must(boat.CommitOn(ctx, lines(patch(idOf(1), `"x":1`)), old.String(), ""))
+	Must(boat.CommitOn(ctx, Lines(Patch(IDOf(1), `"x":1`)), old.String(), ""))
 }
 
 func TestAtSeaASecondCommitOnAnOlderRootAsksNobodyWhileItLocksOutPuts(t *testing.T) {
-	sea := newSea(t, 4)
-	station, boat := sea.add(), sea.add()
+	sea := NewSea(t, 4)
+	station, boat := sea.Add(), sea.Add()
 	empty := station.Head()
-	station.commit(put("a", `"n":0`))
-	must(station.Commit(ctx, lines(put("beside", "")), &empty, ""))
-	old := must(station.Resolve(ctx, "")).Hash.String()
-	station.commit(put("c", ""))
-	check(t, boat.Advance(ctx, station.settle()))
-	must(boat.CommitOn(ctx, lines(put("a", `"n":1`)), old, ""))
-	boat.all(boat.Head())
-	boat.offline.Store(true)
+	station.CommitLines(Put("a", `"n":0`))
+	Must(station.Commit(ctx, Lines(Put("beside", "")), &empty, ""))
+	old := Must(station.Resolve(ctx, "")).Hash.String()
+	station.CommitLines(Put("c", ""))
+	Check(t, boat.Advance(ctx, station.Settle()))
+	Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1`)), old, ""))
+	boat.All(boat.Head())
+	boat.Offline.Store(true)
 	watchTurn(t, boat)
-	must(boat.CommitOn(ctx, lines(put("c", `"n":2`)), old, ""))
+	Must(boat.CommitOn(ctx, Lines(Put("c", `"n":2`)), old, ""))
 }
 
 func TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn(t *testing.T) {
 	for _, atSea := range []bool{false, true} {
-		_, boats := port(t, 1)
+		_, boats := Port(t, 1)
 		boat := boats[0]
-		id := boat.farOff()
-		lost := boat.lastRun(boat.commit(put(id, "")))
-		boat.commit(patch(id, `"n":1`))
-		check(t, boat.Seal())
-		boat.loseBlocks(lost)
-		boat.offline.Store(atSea)
+		id := boat.FarOff()
+		lost := boat.LastRun(boat.CommitLines(Put(id, "")))
+		boat.CommitLines(Patch(id, `"n":1`))
+		Check(t, boat.Seal())
+		boat.LoseBlocks(lost)
+		boat.Offline.Store(atSea)
 		watchTurn(t, boat)
-		check(t, boat.Salvage(ctx, noAnswer))
+		Check(t, boat.Salvage(ctx, noAnswer))
 		if setApart := len(boat.Holdings().Carried) > 0; setApart != atSea {
 			t.Errorf("at sea (%t), the patch is set apart: %t", atSea, setApart)
 		}

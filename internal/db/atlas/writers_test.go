@@ -1,4 +1,4 @@
-package atlas
+package atlas_test
 
 import (
 	"slices"
@@ -6,38 +6,39 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
 func TestAWriterHasOneLatestCommitOnEachBranch(t *testing.T) {
-	sea := newSea(t, 2)
-	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
-	twin.cfg.Signer = boat.cfg.Signer
-	check(t, twin.start())
-	lists := func(what string, p *peer, v history.Version, want ...history.Tip) {
+	sea := NewSea(t, 2)
+	station, boat, twin := sea.Add(), sea.Add(), sea.Unstarted(vfs.NewMem())
+	twin.Cfg.Signer = boat.Cfg.Signer
+	Check(t, twin.Start())
+	lists := func(what string, p *Peer, v history.Version, want ...history.Tip) {
 		t.Helper()
-		if got := must(p.Writers(ctx, v)); !slices.Equal(got, history.DistinctTips(want)) {
+		if got := Must(p.Writers(ctx, v)); !slices.Equal(got, history.DistinctTips(want)) {
 			t.Errorf("%s has the latest commits %v, want %v", what, got, want)
 		}
 	}
-	boat.commit(put("a", ""))
-	first, old := boat.state.Own.Tip, boat.settle()
-	check(t, twin.Advance(ctx, old))
-	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
-	twin.commit(put("b", ""))
-	twin.commit(put("c", ""))
-	boat.commit(put("d", ""))
-	short, long := boat.state.Own.Tip, twin.state.Own.Tip
+	boat.CommitLines(Put("a", ""))
+	first, old := boat.OwnWriter().Tip, boat.Settle()
+	Check(t, twin.Advance(ctx, old))
+	twin.GoOnAs(boat.OwnWriter())
+	twin.CommitLines(Put("b", ""))
+	twin.CommitLines(Put("c", ""))
+	boat.CommitLines(Put("d", ""))
+	short, long := boat.OwnWriter().Tip, twin.OwnWriter().Tip
 	lists("a pending root", boat, boat.Head(), short)
 	lists("another peer's", station, twin.Head(), long)
 
-	newer := must(station.Merge(ctx, boat.Head()))
+	newer := Must(station.Merge(ctx, boat.Head()))
 	lists("a tip inside its base", station, history.Settled(newer.Hash).With(first), short)
 	lists("a root on two bases", station, history.Version{Bases: []chunk.Hash{old.Hash, newer.Hash}}, short)
-	forked := history.Settled(must(station.Merge(ctx, boat.Head(), twin.Head())).Hash)
+	forked := history.Settled(Must(station.Merge(ctx, boat.Head(), twin.Head())).Hash)
 	lists("a fork", station, forked, short, long)
 	lists("a fork and one of its tips", station, forked.With(long), short, long)
-	twin.commit(put("e", ""))
-	lists("a fork that goes on", twin, forked.With(twin.state.Own.Tip), short, twin.state.Own.Tip)
+	twin.CommitLines(Put("e", ""))
+	lists("a fork that goes on", twin, forked.With(twin.OwnWriter().Tip), short, twin.OwnWriter().Tip)
 }

@@ -1,0 +1,120 @@
+package atlas
+
+import (
+	"context"
+	"io"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// The tests are an external package, so that they can use those over atlas. This is all that they see of its inside.
+
+const (
+	SmallCommitBytes = smallCommitBytes
+	PartBytes        = partBlocks * blockBytes
+	StartsAtOnce     = startsAtOnce
+	MaxSearched      = maxSearched
+	MaxCompared      = maxCompared
+	LongTrail        = longTrail
+	MisreadTimeout   = misreadTimeout
+
+	StateKey, KeepPrefix, PinsKey, TagPrefix, ImportLogKey = stateKey, keepPrefix, pinsKey, tagPrefix, importLogKey
+)
+
+var (
+	KeepKey     = keepKey
+	TellsOfPast = tellsOfPast
+	ErrMisread  = errMisread
+	RescueLine  = Rescue.line
+)
+
+type Inside struct{ db *DB }
+
+func (db *DB) Inside() Inside { return Inside{db} }
+
+// OwnWriter returns the last commit of this folder's writer of edits.
+func (db *DB) OwnWriter() own { return db.state.Own }
+
+// GoOnAs has this folder continue a writer, as a copy of a machine with its memory would.
+func (db *DB) GoOnAs(last own) { db.state.Own, db.continuity.last = last, last.Tip }
+
+func (in Inside) SetHead(v history.Version)    { in.db.state.Head = v }
+func (in Inside) SetSigner(s history.Signer)   { in.db.cfg.Signer = s }
+func (in Inside) WriteMu() *op.Lock            { return &in.db.writeMu }
+func (in Inside) KeepMu() *op.Lock             { return &in.db.keepMu }
+func (in Inside) Ancestry() history.Ancestry   { return in.db.ancestry }
+func (in Inside) AwaitDisk(misread bool) error { return in.db.awaitDisk(misread) }
+
+// FreshAncestry returns one that remembers no runs.
+func (in Inside) FreshAncestry() history.Ancestry {
+	return history.NewAncestry(in.db.reader, in.db.store, library{in.db})
+}
+
+func (in Inside) ImportLog() chunk.Hash { return must(in.db.importLog()).root }
+
+func (in Inside) Base(ctx context.Context, v history.Version) (history.Root, error) {
+	return in.db.base(ctx, v)
+}
+
+func (in Inside) HashOf(ctx context.Context, v history.Version) (chunk.Hash, error) {
+	return in.db.hashOf(ctx, v)
+}
+
+func (in Inside) MergeRoots(ctx context.Context, a, b history.Root) (history.Root, error) {
+	return in.db.mergeRoots(ctx, a, b)
+}
+
+func (in Inside) FetchPriors(ctx context.Context, v history.Version) error {
+	return in.db.fetchPriors(ctx, v)
+}
+
+func (in Inside) StandIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	return in.db.standIn(ctx, h)
+}
+
+func (in Inside) CoverLocally(ctx context.Context, base history.Root, tips []history.Tip) ([]history.Part, []history.Stretch, error) {
+	return in.db.coverLocally(ctx, base, tips, nil)
+}
+
+func (in Inside) PrepareParent(ctx context.Context, parent history.Version) error {
+	return in.db.prepareParent(ctx, parent, func() error { return nil })
+}
+
+// CommitUnchecked commits edits whether or not they make sense, or the head can then be read.
+func (in Inside) CommitUnchecked(ctx context.Context, parent history.Version, edits [][]byte) (chunk.Hash, error) {
+	return in.db.commitSmall(ctx, parent, history.Header{Kind: history.Edit}, "", edits)
+}
+
+func (in Inside) CommitOnCollected(ctx context.Context, edits io.Reader, parent history.Version) (Written, error) {
+	return in.db.commit(ctx, edits, &parent, true, "", nil)
+}
+
+func (in Inside) AbsentFrom(ctx context.Context, v history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {
+	return in.db.absentFrom(ctx, v, ids, atOnce)
+}
+
+func (in Inside) AllParts(ctx context.Context, v history.Version) ([]history.Part, error) {
+	return in.db.allParts(ctx, v)
+}
+
+func (in Inside) FetchLogged(ctx context.Context, runs []history.Info, limit int) error {
+	return in.db.fetchLogged(ctx, runs, limit)
+}
+
+func (in Inside) History(ctx context.Context, v history.Version, id string, most uint64) ([]Change, bool, error) {
+	return in.db.history(ctx, v, id, most)
+}
+
+func (in Inside) Trace(ctx context.Context, v history.Version, id string) ([]Change, bool, error) {
+	return in.db.trace(ctx, v, id)
+}
+
+func (in Inside) Search(ctx context.Context, parts []history.Part, id []byte) ([]Change, error) {
+	return in.db.search(ctx, parts, id)
+}
+
+func (in Inside) LastEdits(ctx context.Context, parts []history.Part, ids map[string]bool) (map[string][]Change, error) {
+	return in.db.searchBack(ctx, parts, backSearch{ids: ids, isFinal: func(Change) bool { return true }})
+}

@@ -1,0 +1,79 @@
+package atlas
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+)
+
+func TestAClaimNeverWaitsForAPausedProcess(t *testing.T) {
+	c := &continuity{dir: t.TempDir()}
+	stuck, other := history.Tip{Writer: record.Writer{1}, Seq: 1}, history.Tip{Writer: record.Writer{2}, Seq: 1}
+	c.note(stuck)
+	c.note(other)
+	paused := flock.New(c.path(stuck))
+	if err := paused.Lock(); err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	if !c.claim(stuck) || !c.claim(other) {
+		t.Fatal("a lock that another process holds stood in the way of a claim")
+	}
+}
+
+func TestOnlyOneFolderClaimsANote(t *testing.T) {
+	dir := t.TempDir()
+	for n := range byte(100) {
+		tip := history.Tip{Seq: uint64(n) + 1, Hash: [32]byte{n + 1}}
+		(&continuity{dir: dir}).note(tip)
+		var wins atomic.Int64
+		var wg sync.WaitGroup
+		for range 8 {
+			wg.Go(func() {
+				c := &continuity{dir: dir}
+				if c.claim(history.Tip{Seq: uint64(n), Hash: [32]byte{n}}) {
+					t.Error("an earlier commit was continued")
+				}
+				if c.claim(tip) {
+					wins.Add(1)
+				}
+			})
+		}
+		if wg.Wait(); wins.Load() != 1 {
+			t.Fatalf("%d folders claimed one note", wins.Load())
+		}
+	}
+}
+
+func TestOldNotesAreRemoved(t *testing.T) {
+	c, now := &continuity{dir: t.TempDir()}, time.Now()
+	old, recent := history.Tip{Writer: record.Writer{1}}, history.Tip{Writer: record.Writer{2}}
+	for tip, age := range map[history.Tip]time.Duration{old: noteLife + time.Hour, recent: noteLife - time.Hour} {
+		c.note(tip)
+		check(t, os.Chtimes(c.path(tip), now, now.Add(-age)))
+	}
+	if c.tidy(now); c.claim(old) || !c.claim(recent) {
+		t.Error("just the old note should be gone")
+	}
+}
+
+func FuzzJournalEntry(f *testing.F) {
+	edit := record.Edit{Op: record.Delete, ID: []byte("a")}.Append(nil)
+	f.Add(history.Marshal(journalEntry{Start: &history.Run{First: 1}, Message: "m", Edits: [][]byte{edit}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entry, err := decodeJournalEntry(data)
+		if err != nil {
+			return
+		}
+		if open, err := (*openRun)(nil).with(entry); err == nil && (len(open.hashes) != len(open.run.Commits) || len(open.dots) != len(open.edits)) {
+			t.Fatalf("one entry gave the run %+v", open)
+		}
+	})
+}
