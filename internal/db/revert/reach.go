@@ -1,0 +1,261 @@
+package revert
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// In port every record is read whole. At sea, one that is not aboard may still show a pending import's row, as that
+// hides whatever the shore has under its id. An edit of such a row can be undone without knowing what is hidden.
+// The import itself can't, but if it removed nothing it can be withdrawn, and then whatever it hid shows again.
+
+// ErrAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
+var ErrAtSea = op.Unreachable("it is not aboard")
+
+// A reach says how much of a record could be read.
+type reach int
+
+const (
+	outOfReach reach = iota
+	shownOnly        // all but what a pending import hides
+	whole
+)
+
+// The roots at which a record is read.
+const (
+	before = iota
+	after
+	now
+	roots
+)
+
+// A reading is one record at those roots. Even one that is out of reach has what it shows now, if that is known.
+type reading struct {
+	stored [roots]record.State
+	reach  reach
+}
+
+var (
+	wholeStates = atlas.SnapshotOptions{Conflicts: true, Tombstones: true}
+	shownStates = atlas.SnapshotOptions{Tombstones: true}
+)
+
+// A reader reads a target's records. It opens the roots only once there is a record to read. It must be closed.
+type reader struct {
+	db     *atlas.DB
+	target *target
+	head   history.Version
+	probe  func(context.Context) context.Context // nil once it has been called
+	probed context.Context                       // what it returned
+
+	snapshots [roots]*atlas.Snapshot // at sea, before and after may be nil
+}
+
+func (r *reader) close() {
+	for i, s := range r.snapshots {
+		if r.snapshots[i] = nil; s != nil {
+			s.Close()
+		}
+	}
+}
+
+// context returns what the revert is to go on under.
+func (r *reader) context(ctx context.Context) context.Context { return cmp.Or(r.probed, ctx) }
+
+// read returns a reading for each key. It skips the rows that an import has only seen.
+func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]reading, error) {
+	readings := make([]reading, len(keys))
+	var places []int
+	for i, e := range edits {
+		if e.op != record.Seen {
+			places = append(places, i)
+		}
+	}
+	if len(places) == 0 {
+		return readings, nil
+	}
+	if r.probe != nil {
+		if err := r.readWhole(atlas.Offline(ctx), keys, places, readings); !errors.Is(err, op.ErrUnreachable) {
+			return readings, err
+		}
+		r.probed, r.probe = r.probe(ctx), nil
+	}
+	if ctx = r.context(ctx); atlas.IsOffline(ctx) {
+		return readings, r.readAboard(ctx, keys, places, readings)
+	}
+	return readings, r.readWhole(ctx, keys, places, readings)
+}
+
+// open opens the roots that are not open yet, the head first.
+func (r *reader) open(ctx context.Context) (err error) {
+	open := func(root int, v history.Version) {
+		if err == nil && r.snapshots[root] == nil {
+			r.snapshots[root], err = r.db.Snapshot(ctx, v, wholeStates)
+		}
+	}
+	if open(now, r.head); err != nil || r.snapshots[after] != nil {
+		return err
+	}
+	first, second, err := r.target.versions(ctx, r.db)
+	open(before, first)
+	open(after, second)
+	return err
+}
+
+func keysAt(keys prolly.Keys, places []int) prolly.Keys {
+	some := make(prolly.Keys, len(places))
+	for n, i := range places {
+		some[n] = keys[i]
+	}
+	return some
+}
+
+// readWhole fills in the readings at the given places, or fails.
+func (r *reader) readWhole(ctx context.Context, keys prolly.Keys, places []int, readings []reading) error {
+	if err := r.open(ctx); err != nil {
+		return err
+	}
+	var states [roots][]record.State
+	for root, s := range r.snapshots {
+		var err error
+		if states[root], err = s.States(ctx, keysAt(keys, places)); err != nil {
+			return err
+		}
+	}
+	for n, i := range places {
+		readings[i] = reading{[roots]record.State{states[before][n], states[after][n], states[now][n]}, whole}
+	}
+	return nil
+}
+
+// readAboard is readWhole at sea, where each record is read as far as it can be.
+func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, places []int, readings []reading) error {
+	if err := r.open(ctx); err != nil && (r.snapshots[now] == nil || !errors.Is(err, op.ErrUnreachable)) {
+		return err
+	}
+	places, err := r.readHeld(ctx, wholeStates, whole, keys, places, readings)
+	if err == nil && len(places) > 0 {
+		_, err = r.readHeld(ctx, shownStates, shownOnly, keys, places, readings)
+	}
+	return err
+}
+
+// readHeld gives a reach to the records that are aboard at all three roots, and returns the places of the others.
+func (r *reader) readHeld(ctx context.Context, o atlas.SnapshotOptions, got reach, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
+	found := make([]int, len(places))
+	for root, s := range r.snapshots {
+		if s == nil {
+			continue
+		}
+		states, held, err := s.With(o).HeldStates(ctx, keysAt(keys, places))
+		if err != nil {
+			return nil, err
+		}
+		for n, i := range places {
+			if readings[i].stored[root] = states[n]; held[n] {
+				found[n]++
+			}
+		}
+	}
+	for n, i := range places {
+		if found[n] == roots {
+			readings[i].reach = got
+		} else {
+			lacked = append(lacked, i)
+		}
+	}
+	return lacked, nil
+}
+
+// states takes a reading apart. If the record is crowded at any root, it is compared as a crowd at all three.
+func (r *reader) states(ctx context.Context, key []byte, read reading) (undoing, error) {
+	var states [roots]state
+	crowded := slices.ContainsFunc(read.stored[:], record.State.Crowded)
+	for root, stored := range read.stored {
+		var err error
+		switch {
+		case crowded:
+			states[root], err = readCrowd(stored, func(f func(record.Share) error) error {
+				return r.snapshots[root].EachShare(ctx, key, f)
+			})
+		case root == now && string(stored) == string(read.stored[after]):
+			states[now] = states[after]
+		default:
+			states[root], err = readState(stored)
+		}
+		if err != nil {
+			return undoing{}, err
+		}
+	}
+	return undoing{before: states[before], after: states[after], now: states[now]}, nil
+}
+
+// hiddenDoesNotMatter reports whether a record can be undone from what it shows. That is so if the target has itself
+// removed all that was hidden in the fields which it changed. Only an import leaves hidden values in them, and
+// only what changes the stamps is an import, or the undoing of one.
+func (u undoing) hiddenDoesNotMatter(did record.Op) bool {
+	return did == record.Put || !disagreeing(u.before, u.after).has(stampField) && did != record.Import
+}
+
+// targetPending reports whether the head's base lacks the target, so that its withdrawal can be read at sea.
+func (r *reader) targetPending() bool {
+	last := r.target.last().Dot
+	return r.head.Seq(last.Writer) >= last.Seq && slices.ContainsFunc(r.snapshots[now].Pending(), func(p history.Part) bool {
+		first := r.target.first().Dot
+		return p.Writer == first.Writer && p.From <= first.Seq && first.Seq <= p.To
+	})
+}
+
+// mayWithdraw reports whether an edit is this member's import that removed nothing, and no later commit has edited
+// the record. Any such commit would have replaced the import's mark, or hidden its stamp.
+func (t *target) mayWithdraw(e edit, shown record.State) bool {
+	c := t.commits[e.part]
+	if !t.own || !e.removesNothing || c.Kind == history.Old {
+		return false
+	}
+	shares, _ := shown.Shares() // a crowded record has none to give
+	return slices.ContainsFunc(shares, func(s record.Share) bool {
+		for range s.Hiders.All() {
+			return false
+		}
+		return s.Origin == c.Origin() && s.Mark == record.MarkLive && s.Stamp == record.Import
+	})
+}
+
+// errOvertaken has a revert start again, on the new head.
+var errOvertaken = errors.New("a record was edited during its revert")
+
+// checkNotOvertaken runs under the write lock. If a row were withdrawn beside an edit of it that has come meanwhile,
+// the record would depend on what the shore has, and no query could be answered until the boat is in port.
+func (r *reverter) checkNotOvertaken(ctx context.Context, _ *chunk.Batch, _ []atlas.Logged) error {
+	if !r.withdrawn || r.db.Head().Equal(r.head) {
+		return nil
+	}
+	head, err := r.db.Snapshot(ctx, r.db.Head(), shownStates)
+	if err != nil {
+		return err
+	}
+	defer head.Close()
+	return r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
+		was, _, errWas := r.reader.snapshots[now].With(shownStates).HeldStates(ctx, keys)
+		is, _, err := head.HeldStates(ctx, keys)
+		if err = cmp.Or(errWas, err); err != nil {
+			return err
+		}
+		for i, e := range edits {
+			if r.target.mayWithdraw(e, was[i]) && !r.target.mayWithdraw(e, is[i]) {
+				return errOvertaken
+			}
+		}
+		return nil
+	})
+}

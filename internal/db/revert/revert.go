@@ -1,0 +1,245 @@
+// Package revert commits the undoing of a command: a commit, an import or another revert.
+//
+// Each record that the command edits is read before it, after it and at the head, and those three states alone decide
+// what is written (undo.go). No later commit is read, so the cost doesn't grow with what has happened since.
+// At sea a record may be out of reach; reach.go says what can be done for it even so.
+package revert
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// Options say how to revert.
+type Options struct {
+	Message string
+	// Ask refuses, with atlas.ErrUnconfirmed, to delete many records that other members have written to.
+	Ask bool
+	// Anyway takes a root that may have been printed by another command than the one that it stands for.
+	Anyway bool
+	// Probe, unless it is nil, is called once a record is not aboard. It returns an atlas.Offline context at sea.
+	Probe func(context.Context) context.Context
+}
+
+// A Result describes a revert's commits.
+type Result struct {
+	Root    chunk.Hash
+	Records int64 // that it changed
+	// Left has the first MaxListed records in which some of the command stays, in order of id.
+	Left       []Left
+	LeftCount  int64
+	OutOfReach int64 // of those
+}
+
+// Left is a record that was not undone, or not wholly.
+type Left struct {
+	ID     string
+	Fields []string
+}
+
+// MaxListed bounds Result.Left.
+const MaxListed = 1000
+
+// OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
+const OutOfReachField = "_out_of_reach"
+
+// Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
+// undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
+func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {
+	_, tooLong := message(root.Hash, o.Message)
+	if err := cmp.Or(db.MayWrite(""), tooLong); err != nil {
+		return Result{}, err
+	}
+	defer db.Work()()
+	t, err := readTarget(ctx, db, root, o.Anyway)
+	if err != nil {
+		return Result{}, err
+	}
+	defer t.close()
+	for {
+		if result, err := attempt(ctx, db, t, o); !errors.Is(err, errOvertaken) {
+			return result, err
+		}
+	}
+}
+
+// A reverter works out one revert's edits, on one head.
+type reverter struct {
+	db      *atlas.DB
+	target  *target
+	options Options
+	head    history.Version
+	reader  *reader
+	authors *atlas.Authors
+
+	edits     *extsort.Set // by id
+	writer    *extsort.Writer
+	withdrawn bool         // some edit is a withdrawal
+	credits   credit.Tally // the commits whose values come back
+	deleted   int          // other members' records, if Ask is set
+	result    Result
+}
+
+func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, error) {
+	head, release := db.HoldHead()
+	defer release()
+	if err := t.checkHeldBy(ctx, db, head); err != nil {
+		return Result{}, err
+	}
+	r := &reverter{db: db, target: t, options: o, head: head, authors: atlas.NewAuthors(db), credits: credit.Tally{}}
+	r.reader, r.edits = &reader{db: db, target: t, head: head, probe: o.Probe}, db.Config().Space.NewSet()
+	defer r.reader.close()
+	defer r.edits.Close()
+	r.writer = r.edits.NewWriter()
+	if err := cmp.Or(r.undoAll(ctx), r.writer.Close()); err != nil {
+		return Result{}, err
+	}
+	if r.result.Records == 0 && r.result.OutOfReach > 0 {
+		return Result{}, ErrAtSea
+	}
+	if err := atlas.Unconfirmed(r.deleted, 0); err != nil {
+		return Result{}, err
+	}
+	return r.commit(r.reader.context(ctx))
+}
+
+// undoAll goes through the target's records, as many at a time as one lookup takes.
+func (r *reverter) undoAll(ctx context.Context) error {
+	var done int64
+	return r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
+		readings, err := r.reader.read(ctx, keys, edits)
+		for i := 0; i < len(keys) && err == nil; i++ {
+			err = r.undo(r.reader.context(ctx), keys[i], edits[i], readings[i])
+		}
+		if err != nil {
+			return err
+		}
+		done += int64(len(keys))
+		op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: r.target.edits.Rows()})
+		return context.Cause(ctx)
+	})
+}
+
+// undo decides on one record.
+func (r *reverter) undo(ctx context.Context, key []byte, e edit, read reading) error {
+	id := index.ID(key)
+	if e.op == record.Seen {
+		return r.answerSeen(id)
+	}
+	if read.reach != outOfReach {
+		u, err := r.reader.states(ctx, key, read)
+		if err != nil {
+			return err
+		}
+		if u.origin, u.pin = r.target.origin(e), !r.target.own; read.reach == whole || u.hiddenDoesNotMatter(e.op) {
+			return r.apply(ctx, id, u, u.undo())
+		}
+	}
+	if r.target.mayWithdraw(e, read.stored[now]) && r.reader.targetPending() {
+		r.withdrawn, r.result.Records = true, r.result.Records+1
+		return r.add(record.NewWithdraw(id, r.target.origin(e)))
+	}
+	r.result.OutOfReach++
+	r.list(id, []string{OutOfReachField})
+	return nil
+}
+
+// answerSeen has the member's ledger of imports turn off a row for which the import changed no record.
+func (r *reverter) answerSeen(id []byte) error {
+	if !r.target.inLedger() {
+		return nil
+	}
+	return r.add(record.NewSeen(id, nil))
+}
+
+func (r *reverter) apply(ctx context.Context, id []byte, u undoing, o outcome) error {
+	if o.restore == nil {
+		if o.listed {
+			r.list(id, o.left.strings())
+		}
+		return nil
+	}
+	e, err := o.restore.Edit(id)
+	if errors.Is(err, op.ErrBadInput) { // it has more marks than an edit can hold
+		r.list(id, []string{record.DeletedField})
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if o.listed {
+		r.list(id, o.left.strings())
+	}
+	if r.options.Ask && u.now.live() && !u.before.live() && r.isOthers(ctx, u.now.stored) {
+		r.deleted++
+	}
+	u.tallyRestored(o.restore, r.credits)
+	r.result.Records++
+	return r.add(e)
+}
+
+func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
+	s.Dots(func(d record.Dot) { is = is || !r.authors.IsOwn(ctx, d) })
+	return is
+}
+
+func (r *reverter) add(e record.Edit) error { return r.writer.Add(e.ID, e.Append(nil)) }
+
+func (r *reverter) list(id []byte, fields []string) {
+	if r.result.LeftCount++; len(r.result.Left) < MaxListed {
+		r.result.Left = append(r.result.Left, Left{string(id), fields})
+	}
+}
+
+// commit writes the edits on the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
+func (r *reverter) commit(ctx context.Context) (Result, error) {
+	last := r.target.last()
+	text, err := message(last.Hash, r.options.Message)
+	if err != nil {
+		return Result{}, err
+	}
+	// Restored values get this commit's dot, by which credits go, so its message takes over theirs.
+	finder := credit.Finder{Reader: r.db.Reader(), FindRuns: r.db.FindRuns, Past: history.NewPast(ctx, r.db.Reader(), r.head)}
+	credits, err := finder.PassOn(ctx, r.credits, text)
+	if err != nil {
+		return Result{}, err
+	}
+	c := atlas.Command{
+		Parent: r.head, Header: history.Header{Kind: history.Revert, Target: last.Origin()}, Messages: credits.Messages,
+		Edits: r.eachEdit, DraftOptions: atlas.DraftOptions{InParts: true, Count: r.edits.Rows()}, Also: r.checkNotOvertaken,
+	}
+	if r.target.inLedger() {
+		c.Writer = atlas.ImportWriter
+	}
+	commits, err := r.db.Write(ctx, c)
+	if err != nil {
+		return Result{}, err
+	}
+	r.result.Root = commits[len(commits)-1].Hash
+	return r.result, nil
+}
+
+func (r *reverter) eachEdit(f func(record.Edit) error) error {
+	it := r.edits.Read(nil, nil)
+	defer it.Close()
+	for it.Next() {
+		e, err := record.DecodeEdit(it.Value())
+		if err == nil {
+			err = f(e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return it.Err()
+}

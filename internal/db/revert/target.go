@@ -1,0 +1,190 @@
+package revert
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A target is the command to undo. It must be closed.
+type target struct {
+	commits []atlas.Logged // newest first; only a large command has several
+	edits   *extsort.Set   // key of a document → an edit
+	own     bool           // this member made it
+	imports bool           // it has an import edit
+}
+
+// An edit is what a target did to one record.
+type edit struct {
+	op   record.Op
+	part int // its place in target.commits
+	// removesNothing is set for an import that lists no writer, if the target has no other edit of that record.
+	removesNothing bool
+}
+
+func (e edit) append(dst []byte) []byte {
+	flag := byte(0)
+	if e.removesNothing {
+		flag = 1
+	}
+	return binary.AppendUvarint(append(dst, byte(e.op), flag), uint64(e.part))
+}
+
+func decodeEdit(b []byte) edit {
+	part, _ := binary.Uvarint(b[2:])
+	return edit{op: record.Op(b[0]), removesNothing: b[1] == 1, part: int(part)}
+}
+
+func (t *target) close()                   { t.edits.Close() }
+func (t *target) last() atlas.Logged       { return t.commits[0] }
+func (t *target) first() atlas.Logged      { return t.commits[len(t.commits)-1] }
+func (t *target) origin(e edit) record.Dot { return t.commits[e.part].Origin() }
+
+// inLedger reports whether the member's ledger of imports must learn of the revert, which it does from a marked
+// writer. The oldest imports had none, and can't be told from edits.
+func (t *target) inLedger() bool { return t.own && (t.last().Marked || t.last().Kind == history.Old) }
+
+// readTarget reads the command that a root stands for, or says why it stands for none.
+func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) (_ *target, err error) {
+	tip, isCommit := root.Tip()
+	if !isCommit {
+		if tip, err = newestOf(ctx, db, root); err != nil {
+			return nil, err
+		}
+	}
+	t := &target{edits: db.Config().Space.NewSet()}
+	w := t.edits.NewWriter()
+	err = cmp.Or(t.readCommits(ctx, db, tip, w, func() error { return t.checkMeant(ctx, db, root, anyway) }), w.Close())
+	if err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// readCommits reads a command from its last commit back. check is called once that one is read.
+func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, w *extsort.Writer, check func() error) error {
+	var key, value []byte
+	add := func(e record.Edit) error {
+		_, listed := record.CutReplaced(e.Fields)
+		t.imports = t.imports || e.Op == record.Import
+		key = index.DocKey(key[:0], e.ID)
+		value = edit{e.Op, len(t.commits), e.Op == record.Import && len(listed) == 0}.append(value[:0])
+		return w.Add(key, value)
+	}
+	for found := true; found; {
+		c, err := db.ReadCommit(ctx, tip, add)
+		if t.commits = append(t.commits, c); err == nil && len(t.commits) == 1 {
+			t.own = c.Author == db.Config().Signer.PublicKey()
+			err = check()
+		}
+		if err == nil {
+			tip, found, err = previousPart(ctx, db, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newestOf returns the commit of a settled root that has seen all its others, if a station made it. The only station of
+// an atlas settles each import at once, so its head, or a tag of that, may well be meant for the import.
+func newestOf(ctx context.Context, db *atlas.DB, root history.Named) (history.Tip, error) {
+	newest, err := db.Log(ctx, root.Version, 1)
+	if errors.Is(err, atlas.ErrPartial) {
+		return history.Tip{}, ErrAtSea
+	}
+	if len(newest) == 1 && atlas.NewAuthors(db).Of(ctx, newest[0].Dot).Role != member.Boat {
+		if all, err := history.NewPast(ctx, db.Reader(), newest[0].Version()).HasVersion(root.Version); all || err != nil {
+			return newest[0].Tip(), err
+		}
+	}
+	return history.Tip{}, cmp.Or(err, errNoOneCommand(root))
+}
+
+func errNoOneCommand(root history.Named) error {
+	return op.BadInput("root %s is not that of one commit, import or revert, so nothing was undone; "+
+		"give the root that the command printed, or find it with log", root.Hash.Short())
+}
+
+// checkMeant refuses a root unless it can only mean the target.
+func (t *target) checkMeant(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) error {
+	last := t.last()
+	isOld, isSettled := last.Kind == history.Old, last.Hash != root.Hash
+	if isSettled && !(last.Kind == history.Import || isOld && (t.imports || last.Marked)) {
+		return errNoOneCommand(root)
+	}
+	if err := checkIsLast(ctx, db, last); err != nil || anyway {
+		return err
+	}
+	switch {
+	case isSettled && !t.own:
+		return op.BadInput("root %s is a settled one, which any sync may have printed, so nothing was undone; "+
+			"to undo its newest commit, which is another member's import, revert %s", root.Hash.Short(), last.Hash)
+	case isOld:
+		return op.BadInput("commit %s is from an older version, in which an import or revert that wrote nothing printed the root "+
+			"before it, so nothing was undone; give --anyway if log shows it as the one to undo", last.Hash.Short())
+	}
+	return nil
+}
+
+func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Version) error {
+	past := history.NewPast(ctx, db.Reader(), head)
+	if past.Has(t.last().Dot) {
+		return nil
+	}
+	return cmp.Or(past.Err(), op.BadInput("this peer's head doesn't hold commit %s, so nothing was undone; "+
+		"sync first or, if a repair has given it a new root, find that with log", t.last().Hash.Short()))
+}
+
+// versions returns the roots before and after the target.
+func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
+	before, err = db.Trusted(ctx, t.first().Parent)
+	after = before
+	for _, c := range slices.Backward(t.commits) {
+		after = after.With(c.Tip())
+	}
+	return before, after, err
+}
+
+// eachBatch passes f the target's records in order; see atlas.EachKeys.
+func (t *target) eachBatch(f func(prolly.Keys, []edit) error) error {
+	return atlas.EachKeys(t.edits, func(keys prolly.Keys) error {
+		edits, err := t.editsOf(keys)
+		if err != nil {
+			return err
+		}
+		return f(keys, edits)
+	})
+}
+
+// editsOf returns the first edit of each of some consecutive records. One that was too large for an edit has several.
+func (t *target) editsOf(keys prolly.Keys) ([]edit, error) {
+	it := t.edits.Read(keys[0], append(slices.Clip(keys[len(keys)-1]), 0))
+	defer it.Close()
+	edits := make([]edit, 0, len(keys))
+	for it.Next() {
+		e, n := decodeEdit(it.Value()), len(edits)
+		if n == 0 || string(keys[n-1]) != string(it.Key()) {
+			edits = append(edits, e)
+			continue
+		}
+		if e.part > edits[n-1].part {
+			edits[n-1] = e
+		}
+		edits[n-1].removesNothing = false
+	}
+	return edits, it.Err()
+}

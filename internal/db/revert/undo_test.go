@@ -1,0 +1,402 @@
+package revert
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/model/record"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A world is all the commits to one record. A root is a set of them, with a bit for each.
+type world struct {
+	t       *testing.T
+	commits []played
+}
+
+type played struct {
+	record.Commit
+	edit   record.Edit
+	parent uint64
+	by     *person
+}
+
+// A person is a member with a head.
+type person struct {
+	*world
+	id   byte
+	head uint64
+	old  bool   // its commits have no header
+	left string // what its last revert listed
+}
+
+func newWorld(t *testing.T) (a, b *person) {
+	w := &world{t: t}
+	return &person{world: w, id: 1}, &person{world: w, id: 2}
+}
+
+func (w *world) at(root uint64) (s record.State) {
+	for n, c := range w.commits {
+		if root>>n&1 == 1 && c.edit.Op != 0 {
+			s = must(record.Apply(nil, s, c.edit, c.Commit, func(d record.Dot) bool { return c.parent>>(d.Time-1)&1 == 1 }))
+		}
+	}
+	return s
+}
+
+// writer gives imports a writer of their own, as a peer does.
+func (p *person) writer(imports bool) record.Writer {
+	if imports {
+		return record.Writer{p.id, 1}
+	}
+	return record.Writer{p.id}
+}
+
+func (p *person) commit(parent uint64, e record.Edit) int {
+	n := len(p.commits)
+	dot := record.Dot{Time: int64(n + 1), Writer: p.writer(e.Op == record.Import), Seq: uint64(n + 1)}
+	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old}, e, parent, p})
+	p.head |= 1 << n
+	return n
+}
+
+// editOf reads fields such as "x=1 y=", in order. The second is unset.
+func editOf(kind record.Op, fields string) record.Edit {
+	e := record.Edit{Op: kind, ID: []byte("r")}
+	for field := range strings.FieldsSeq(fields) {
+		name, value, _ := strings.Cut(field, "=")
+		e.Fields = record.AppendField(e.Fields, record.NameOf(name), record.Text{Bytes: []byte(value)})
+	}
+	return e
+}
+
+func (p *person) put(fields string) int   { return p.commit(p.head, editOf(record.Put, fields)) }
+func (p *person) patch(fields string) int { return p.commit(p.head, editOf(record.Patch, fields)) }
+func (p *person) delete() int             { return p.commit(p.head, editOf(record.Delete, "")) }
+
+func (p *person) imports(fields string) int {
+	return p.commit(p.head, editOf(record.Import, fields).Replacing(p.writer(true)))
+}
+
+func (p *person) revert(n int) int {
+	target := p.commits[n]
+	read := func(root uint64) state { return must(readState(p.at(root))) }
+	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p}.undo()
+	if p.left = strings.Join(o.left.strings(), " "); o.listed != (p.left != "") {
+		p.t.Errorf("it lists the fields %q, and the record: %t", p.left, o.listed)
+	}
+	if o.restore == nil {
+		return p.commit(p.head, record.Edit{})
+	}
+	return p.commit(p.head, must(o.restore.Edit([]byte("r"))))
+}
+
+func swap(a, b *person) { a.head, b.head = a.head|b.head, a.head|b.head }
+
+// view is all that a user can see of each field: its value, and after a bar those of its conflict.
+func (w *world) view(root uint64) map[string]string {
+	s, fields := w.at(root), map[string]string{}
+	if !s.Live() {
+		return nil
+	}
+	for it := record.Iterate(s.AppendShown(nil)); it.Next(); {
+		if !it.Value.IsNull() {
+			fields[it.Name.String()] = string(it.Value.Bytes)
+		}
+	}
+	for _, c := range s.Conflicts() {
+		values := map[string]bool{}
+		for _, v := range c.Values {
+			values[string(v.JSON)] = true
+		}
+		fields[c.Field] += "|" + strings.Join(slices.Sorted(maps.Keys(values)), ",")
+	}
+	return fields
+}
+
+func (p *person) sees() string {
+	fields := p.view(p.head)
+	if fields == nil {
+		return "nothing"
+	}
+	var words []string
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		words = append(words, name+"="+fields[name])
+	}
+	return strings.Join(words, " ")
+}
+
+func TestUndo(t *testing.T) {
+	for name, c := range map[string]struct {
+		play       func(a, b *person)
+		sees, left string // a does, at the end
+	}{
+		"patch":    {func(a, _ *person) { a.put("x=1"); a.revert(a.patch("x=2 y=2")) }, "x=1", ""},
+		"put":      {func(a, _ *person) { a.put("x=1 y=1"); a.revert(a.put("x=2 z=2")) }, "x=1 y=1", ""},
+		"delete":   {func(a, _ *person) { a.put("x=1"); a.revert(a.delete()) }, "x=1", ""},
+		"creation": {func(a, _ *person) { a.revert(a.put("x=1")) }, "nothing", ""},
+		"revert":   {func(a, _ *person) { a.revert(a.revert(a.imports("x=1"))) }, "x=1", ""},
+		"twice": {func(a, _ *person) {
+			a.imports("x=1")
+			n := a.imports("x=2")
+			a.revert(n)
+			a.revert(n)
+		}, "x=1", ""},
+		"after_an_earlier_commit_was_undone": {func(a, _ *person) {
+			a.put("x=1 y=1")
+			first, second := a.patch("x=2"), a.patch("y=2")
+			a.revert(first)
+			a.revert(second)
+		}, "x=1 y=1", ""},
+		"anothers_equal_write_stays": {func(a, b *person) {
+			a.put("x=1")
+			n := a.patch("x=5")
+			swap(a, b)
+			b.patch("x=5")
+			b.revert(b.patch("x=6"))
+			swap(a, b)
+			a.revert(n)
+		}, "x=5", "x"},
+		"import_after_two_were_undone": {func(a, _ *person) {
+			first, second := a.imports("x=1"), a.put("x=2")
+			a.revert(second)
+			a.revert(first)
+			a.imports("x=3")
+		}, "x=3", ""},
+		"import_after_two_were_undone_contests_anothers_delete": {func(a, b *person) {
+			a.imports("x=1")
+			swap(a, b)
+			b.delete()
+			swap(a, b)
+			n := a.put("x=2")
+			a.revert(a.imports("x=3"))
+			a.revert(n)
+			a.imports("x=3")
+		}, "_deleted=|false,true x=3", ""},
+		"creation_after_later_commits_were_undone": {func(a, _ *person) {
+			n, first, second := a.put("x=1"), a.patch("x=2"), a.patch("y=2")
+			a.revert(first)
+			a.revert(second)
+			a.revert(n)
+		}, "nothing", ""},
+		"creation_leaves_an_unset_under_an_undone_patch": {func(a, _ *person) {
+			n := a.put("x=1")
+			a.patch("y=")
+			a.revert(a.patch("y=1"))
+			a.revert(n)
+		}, "x=1", "y"},
+		"creation_beside_an_edit_keeps_the_whole_record": {func(a, b *person) {
+			n := a.imports("x=1 y=1")
+			swap(a, b)
+			b.patch("x=5")
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=5 y=1", ""},
+		"import_that_agreed_with_an_edit": {func(a, b *person) {
+			a.imports("x=1")
+			swap(a, b)
+			b.patch("x=3")
+			swap(a, b)
+			a.imports("x=2")
+			a.revert(a.imports("x=3"))
+		}, "x=2|2,3", ""},
+		"import_that_hid_anothers_record": {func(a, b *person) {
+			b.put("x=7 z=7")
+			swap(a, b)
+			a.revert(a.imports("x=1"))
+		}, "x=7 z=7", ""},
+		"removal_beside_anothers_patch": {func(a, b *person) {
+			a.put("x=1 y=1")
+			n := a.put("x=1")
+			swap(a, b)
+			b.patch("x=2")
+			swap(a, b)
+			a.revert(n)
+		}, "x=2 y=1", ""},
+		"removal_beside_anothers_put": {func(a, b *person) {
+			a.put("x=1 y=1")
+			swap(a, b)
+			n := a.put("x=1")
+			b.put("x=1")
+			swap(a, b)
+			a.revert(n)
+		}, "x=1", "y"},
+		"removal_under_a_put_without_a_stamp": {func(a, _ *person) {
+			a.old = true
+			a.put("x=1 y=1")
+			n := a.put("x=1")
+			a.put("x=9")
+			a.old = false
+			a.revert(n)
+		}, "x=9", "y"},
+		"old_import_over_anothers_edit": {func(a, b *person) {
+			a.old, b.old = true, true
+			a.imports("x=1 y=1")
+			swap(a, b)
+			b.patch("x=2")
+			swap(a, b)
+			n := a.imports("x=3")
+			a.old = false
+			a.revert(n)
+		}, "x=2 y=1", ""},
+		"delete_and_resolve_bring_the_conflict_back": {func(a, b *person) {
+			a.put("x=1")
+			swap(a, b)
+			a.patch("x=10")
+			b.patch("x=20")
+			swap(a, b)
+			a.revert(a.delete())
+			a.revert(a.patch("x=20"))
+		}, "x=20|10,20", ""},
+		"one_side_of_a_conflict": {func(a, b *person) {
+			a.put("x=1")
+			swap(a, b)
+			b.patch("x=10")
+			n := a.patch("x=20")
+			swap(a, b)
+			a.revert(n)
+		}, "x=20|10,20", "x"},
+		"patch_beside_a_delete": {func(a, b *person) {
+			a.put("x=1")
+			swap(a, b)
+			b.delete()
+			n := a.patch("x=2")
+			swap(a, b)
+			a.revert(n)
+		}, "_deleted=|false,true x=2", "x"},
+		"delete_over_an_undone_creation": {func(a, _ *person) {
+			made, deleted := a.put("x=1"), a.delete()
+			a.revert(deleted)
+			a.revert(made)
+			a.revert(deleted)
+		}, "nothing", "_deleted"},
+		"anothers_revert_holds_against_the_next_import": {func(a, b *person) {
+			a.imports("x=1 y=1")
+			n := a.imports("x=2 y=1")
+			swap(a, b)
+			b.revert(n)
+			swap(a, b)
+			a.imports("x=2 y=1")
+		}, "x=2|1,2 y=1", ""},
+		"anothers_revert_of_a_creation_holds_too": {func(a, b *person) {
+			n := a.imports("x=1")
+			swap(a, b)
+			b.revert(n)
+			swap(a, b)
+			a.imports("x=2")
+		}, "_deleted=|false,true x=2", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newWorld(t)
+			if c.play(a, b); a.sees() != c.sees || a.left != c.left {
+				t.Errorf("the record is %q and the list %q, want %q and %q", a.sees(), a.left, c.sees, c.left)
+			}
+		})
+	}
+}
+
+// act makes any commit. There are few values, so that equal writes are common.
+func (p *person) act(dice *rand.Rand) int {
+	var row []string
+	for _, name := range []string{"x", "y", "z"} {
+		if dice.IntN(2) == 0 {
+			row = append(row, fmt.Sprint(name, "=", 2+dice.IntN(2)))
+		}
+	}
+	switch roll := dice.IntN(100); {
+	case roll < 30:
+		return p.imports(strings.Join(row, " "))
+	case roll < 50 && p.head != 0:
+		return p.revert(p.any(dice))
+	case roll < 65 || !p.at(p.head).Live():
+		return p.put(strings.Join(row, " "))
+	case roll < 75:
+		return p.delete()
+	}
+	return p.patch(fmt.Sprintf("%c=%.*d", 'x'+dice.IntN(3), 0, dice.IntN(3)))
+}
+
+// any returns one of the head's commits.
+func (p *person) any(dice *rand.Rand) int {
+	for {
+		if n := dice.IntN(len(p.commits)); p.head>>n&1 == 1 {
+			return n
+		}
+	}
+}
+
+// randomWorld has two members who have worked apart and together, and now have one head.
+func randomWorld(t *testing.T, dice *rand.Rand) (a, b *person, either func() *person) {
+	a, b = newWorld(t)
+	either = func() *person { return []*person{a, b}[dice.IntN(2)] }
+	for range 8 {
+		if either().act(dice); dice.IntN(3) == 0 {
+			swap(a, b)
+		}
+	}
+	swap(a, b)
+	return a, b, either
+}
+
+func TestUndoNewestFirstLeadsBack(t *testing.T) {
+	type step struct {
+		was    string
+		commit int
+	}
+	for seed := range uint64(500) {
+		dice := rand.New(rand.NewPCG(seed, 1))
+		a, b, either := randomWorld(t, dice)
+		var steps []step
+		for range 10 {
+			steps = append(steps, step{a.sees(), either().act(dice)})
+			swap(a, b)
+		}
+		for range 2 { // and then forth again
+			var reverts []step
+			for _, s := range slices.Backward(steps) {
+				p := either()
+				reverts = append(reverts, step{p.sees(), p.revert(s.commit)})
+				if swap(a, b); p.sees() != s.was || p.left != "" {
+					t.Fatalf("seed %d: undoing commit %d gives %q and lists %q, want %q", seed, s.commit, p.sees(), p.left, s.was)
+				}
+			}
+			steps = reverts
+		}
+	}
+}
+
+func TestUndoOfAnyCommitRestoresOrLists(t *testing.T) {
+	for seed := range uint64(3000) {
+		dice := rand.New(rand.NewPCG(seed, 2))
+		a, _, _ := randomWorld(t, dice)
+		n := a.any(dice)
+		parent := a.commits[n].parent
+		before, after, was := a.view(parent), a.view(parent|1<<n), a.view(a.head)
+		a.revert(n)
+		is := a.view(a.head)
+		for _, field := range []string{"x", "y", "z"} {
+			// Whether a conflict has a null depends on the other fields' writers too.
+			at := func(view map[string]string) string {
+				shown, others, _ := strings.Cut(view[field], "|")
+				values := slices.DeleteFunc(strings.Split(others, ","), func(v string) bool { return v == "" || v == "null" || v == shown })
+				return fmt.Sprint(view != nil, shown, values)
+			}
+			if at(is) != at(was) && at(is) != at(before) {
+				t.Fatalf("seed %d: %s was %s before commit %d, and the revert makes it %s", seed, field, at(before), n, at(is))
+			}
+			if at(before) != at(after) && at(is) != at(before) && a.left == "" {
+				t.Fatalf("seed %d: %s is %s and not %s, and nothing is listed", seed, field, at(is), at(before))
+			}
+		}
+	}
+}
