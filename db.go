@@ -25,7 +25,7 @@ type DB interface {
 	// Resolve ends a conflict by committing one value for the field.
 	Resolve(ctx context.Context, r Resolution) (CommitResult, error)
 
-	// Revert commits the undoing of the commit or import that returned a root.
+	// Revert commits the undoing of the commit, import or revert that returned a root. It makes a commit even if nothing is left to undo.
 	Revert(ctx context.Context, o RevertOptions) (RevertResult, error)
 
 	// Query writes matching records to w as NDJSON while it finds them. What

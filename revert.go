@@ -7,35 +7,37 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/revert"
 )
 
 // RevertOptions say what to undo.
 // The switches that the command line has too are explained at their flags, in cmd/tidewater/revert.go.
 type RevertOptions struct {
-	Root    string `json:"root"` // that the commit or import returned
+	Root    string `json:"root"` // that the commit, import or revert returned
 	Message string `json:"message,omitempty"`
 	Ask     bool   `json:"ask,omitempty"` // as in CommitOptions
-	// Anyway undoes the commit even if a command that wrote nothing has returned its root too.
+	// Anyway takes a root that another command may have returned too: that of a commit which an older version made,
+	// or the settled root of another station's import.
 	Anyway bool `json:"anyway,omitempty"`
 }
 
-// RevertResult describes the commit that undoes another. If there was nothing to undo, it has no edits, and names the head.
+// RevertResult describes the commit that undoes another. Edits counts the records that it changed, and may be 0.
 type RevertResult struct {
 	CommitResult
 	LeftAlone      []LeftAlone `json:"left_alone"` // the first thousand
 	LeftAloneCount int64       `json:"left_alone_count"`
-	// Ended is how many of LeftAlone, at its end, are conflicts that the commit had ended. Only the value that was shown comes back,
-	// and not even that if an import ended the conflict by agreeing with another edit, which stays. The field is then listed as left alone too.
+	// OutOfReach is how many of those were left because no station is in reach. The same revert in port undoes them.
+	OutOfReach int64 `json:"out_of_reach,omitempty"`
+	// Ended is always 0, as a revert brings back the conflicts that a commit had ended.
 	Ended int `json:"ended,omitempty"`
 }
 
-// LeftAlone is the fields of a record that were not reverted, as they have been written since or hold a conflict, or were reverted without their conflict.
+// LeftAlone is the fields of a record that were not reverted, as they or the whole record have been written since.
 type LeftAlone struct {
-	ID     string   `json:"id"`
-	Fields []string `json:"fields"` // "_deleted" if it has been deleted or brought back
+	ID string `json:"id"`
+	// Fields has "_deleted" if the record has been deleted or brought back, and only "_out_of_reach" if it is that.
+	Fields []string `json:"fields"`
 }
-
-const maxLeftAlone = 1000
 
 // Revert implements DB.
 func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error) {
@@ -47,36 +49,40 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		return RevertResult{}, err
 	}
 	ctx = p.core.OfflineIfAtSea(ctx, o.Root)
-	result := RevertResult{LeftAlone: []LeftAlone{}}
-	var w atlas.Reverted
-	target, err := p.core.DB.Resolve(ctx, o.Root)
+	options := revert.Options{Message: o.Message, Ask: o.Ask, Anyway: o.Anyway}
+	if op.Timeout(ctx) > 0 && !p.core.IsStation() { // to find out takes the whole timeout, so it waits until it must know
+		options.Probe = func(reading context.Context) context.Context {
+			ctx = p.core.OfflineIfAtSea(reading, "")
+			return ctx
+		}
+	}
+	var done revert.Result
+	root, err := p.core.DB.Resolve(ctx, o.Root)
 	if err == nil {
-		w, err = atlas.Revert(askIf(ctx, o.Ask), p.core.DB, target, o.Message, func(id string, fields []string) {
-			if result.LeftAloneCount++; len(result.LeftAlone) < maxLeftAlone {
-				result.LeftAlone = append(result.LeftAlone, LeftAlone{id, fields})
-			}
-		})
-	}
-	if errors.Is(err, ErrUnreachable) && atlas.IsOffline(ctx) {
-		err = op.Unreachable("no station is in reach, and what the atlas held before %s is not all aboard, so nothing was undone; "+
-			"revert it in port, or delete or correct its records, which pending lists", o.Root)
-	}
-	if errors.Is(err, atlas.ErrCollected) {
-		err = fmt.Errorf("what the atlas held before %s %w after the retention period, so nothing was undone; "+
-			"history still shows each record's earlier values", o.Root, atlas.ErrCollected)
+		done, err = revert.Run(ctx, p.core.DB, root, options)
 	}
 	if err != nil {
-		return RevertResult{}, err
-	}
-	for _, ended := range w.Ended[:min(len(w.Ended), maxLeftAlone-len(result.LeftAlone))] {
-		result.LeftAlone, result.Ended = append(result.LeftAlone, LeftAlone(ended)), result.Ended+1
-	}
-	if result.LeftAloneCount += w.EndedCount; w.Root.IsZero() {
-		head, err := p.core.DB.Resolve(ctx, "")
-		result.Root = head.Hash.String()
-		return result, err
+		return RevertResult{}, explainRevert(err, o.Root, atlas.IsOffline(ctx))
 	}
 	p.core.NoteWrite()
-	result.CommitResult = CommitResult{Root: w.Root.String(), Edits: w.Edits}
+	result := RevertResult{
+		CommitResult: CommitResult{Root: done.Root.String(), Edits: done.Records},
+		LeftAlone:    []LeftAlone{}, LeftAloneCount: done.LeftCount, OutOfReach: done.OutOfReach,
+	}
+	for _, left := range done.Left {
+		result.LeftAlone = append(result.LeftAlone, LeftAlone(left))
+	}
 	return result, nil
+}
+
+func explainRevert(err error, root string, atSea bool) error {
+	switch {
+	case errors.Is(err, ErrUnreachable) && atSea:
+		return op.Unreachable("no station is in reach, and what the atlas held before %s is not all aboard, so nothing was undone; "+
+			"revert it in port, or delete or correct its records, which pending lists", root)
+	case errors.Is(err, atlas.ErrCollected):
+		return fmt.Errorf("what the atlas held before %s %w after the retention period, so nothing was undone; "+
+			"history still shows each record's earlier values", root, atlas.ErrCollected)
+	}
+	return err
 }

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/revert"
 )
 
 func (a *app) revertCommand() *cobra.Command {
@@ -18,19 +20,23 @@ func (a *app) revertCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revert ROOT",
 		Short: "Undo a commit or an import, and print the new root",
-		Long: `Revert commits the undoing of the commit or import that returned ROOT, whoever made
-it; log lists them. Fields that have been written since are left alone, and listed
-on stderr. A record that it added stays whole if any of its fields has been.
-So are fields with a value that an import displaced or agreed with, which it would write over.
-Open conflicts stay open. One that the commit ended and that can't be brought back is listed.
+		Long: `Revert commits the undoing of the commit, import or revert that printed ROOT, whoever
+made it; log lists them. What it replaced comes back, with its conflicts and credits.
 
-An import or revert that writes nothing prints the root of the command before it. That
-root is then refused, unless you give --anyway: on other peers, once this one has synced.
-So in port, undoing another member's commit needs most witnesses, or --anyway.
-A part of a large import is refused too.
+Fields that have been written since are left alone, and listed on stderr. A record is
+left whole if it has been put, imported or deleted since, and so is one that the commit
+added or deleted if any of its fields has been written. Undo the later commits first.
 
-The commit's message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)",
-with the root that log lists for that commit.
+A revert always makes a commit, even if there is nothing to undo. Revert that to redo.
+Its message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
+
+At sea it undoes the records that are aboard, and new rows that you have imported or
+added since the last sync. It lists any others: give the same command again in port.
+If it can undo none of them, it makes no commit and exits 3.
+
+A large import is several commits, and only the last can be given. The root that a sync
+printed is no command's, and is refused. A commit that an older version made needs
+--anyway, as an import that wrote nothing may have printed its root too.
 
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,
@@ -40,9 +46,9 @@ After you revert an import of your own, importing the file again adds its rows.`
 			return a.askingFirst("", &o.Ask, func() error { return a.revert(o) })
 		},
 	}
-	// Off, as it may undo another commit than was meant. Turn it on once log shows that the commit is the right one, or if that is known
-	// and the witnesses are out of reach. The gain was not measured. See journal/bugs/revert-undoes-another-commit.md.
-	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo the commit even if a command that wrote nothing returned its root too")
+	// It lets a commit from before there were headers be undone. It is off, as the root may have been printed by a later command
+	// that wrote nothing. Turn it on once log shows that the commit is the right one. See journal/revert-by-states.md.
+	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo the commit even if another command may have printed its root too")
 	addMessageFlag(cmd, &o.Message)
 	return cmd
 }
@@ -52,16 +58,20 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	if err != nil {
 		return err
 	}
-	// An import can end a conflict by agreeing with the other side, whose value is then not its own to undo.
-	alone := "Left alone, as written since" + either(r.Ended > 0, " or by an earlier edit too", "")
-	for i, left := range r.LeftAlone {
-		why := either(i < len(r.LeftAlone)-r.Ended, alone, "The conflict that it ended can't be brought back; history has its values")
-		a.hint("%s: %s: %s", why, printable(left.ID), printable(strings.Join(left.Fields, ", ")))
+	for _, left := range r.LeftAlone {
+		if slices.Equal(left.Fields, []string{revert.OutOfReachField}) {
+			a.hint("Left alone, as out of reach: %s", printable(left.ID))
+		} else {
+			a.hint("Left alone, as written since: %s: %s", printable(left.ID), printable(strings.Join(left.Fields, ", ")))
+		}
 	}
 	if more := r.LeftAloneCount - int64(len(r.LeftAlone)); more > 0 {
 		a.hint("So were fields of %s more.", count(more, "record"))
 	}
-	a.hint("%s", either(r.Edits == 0, "There was nothing to undo, so no commit was made.", "Reverted "+count(r.Edits, "record")+"."))
+	a.hint("%s", either(r.Edits == 0, "There was nothing to undo.", "Reverted "+count(r.Edits, "record")+"."))
+	if r.OutOfReach > 0 {
+		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
+	}
 	return a.reportLine(r, "%s", r.Root)
 }
 

@@ -157,14 +157,18 @@ func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) er
 		}
 		return count()
 	})
-	deleted, replaced := 0, 0
 	if err == nil {
 		err = count()
-		deleted, replaced = counts[record.Delete], counts[record.Put]
 	}
+	return cmp.Or(err, Unconfirmed(counts[record.Delete], counts[record.Put]))
+}
+
+// Unconfirmed returns the refusal of a commit that asks first, and deletes and replaces so many records of other
+// members. It is nil if they are few.
+func Unconfirmed(deleted, replaced int) error {
 	switch {
-	case err != nil || deleted+replaced < manyRecords:
-		return err
+	case deleted+replaced < manyRecords:
+		return nil
 	case replaced == 0:
 		return unconfirmed{op.BadInput("this deletes %d records that other members have written", deleted)}
 	case deleted == 0:

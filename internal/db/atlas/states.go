@@ -3,6 +3,7 @@ package atlas
 import (
 	"context"
 
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -84,4 +85,9 @@ func (s *Snapshot) Edited(keys prolly.Keys) ([]bool, error) {
 		}
 		return nil
 	})
+}
+
+// EachShare passes f the shares of one record, crowded or not, in bounded memory. Each is valid during its call.
+func (s *Snapshot) EachShare(ctx context.Context, key []byte, f func(record.Share) error) error {
+	return s.view.withCrowd(ctx, key, func(c *settle.Crowd) error { return c.Each(f) })
 }

@@ -95,7 +95,7 @@ func (u undoing) leaveWhole(changed, since names) outcome {
 	switch {
 	case !was && !u.now.live(), len(disagreeing(u.before, u.now)) == 0:
 		return outcome{}
-	case !u.now.live() || !u.after.live():
+	case !u.now.live() || !u.after.live() || since.has(markField):
 	case !was:
 		if written := since.where(isField); len(written) > 0 {
 			left = written

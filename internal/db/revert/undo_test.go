@@ -273,7 +273,7 @@ func TestUndo(t *testing.T) {
 			n := a.patch("x=2")
 			swap(a, b)
 			a.revert(n)
-		}, "_deleted=|false,true x=2", "x"},
+		}, "_deleted=|false,true x=2", "_deleted"},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)

@@ -394,17 +394,17 @@ paths:
   /api/revert:
     post:
       operationId: revert
-      summary: Commit the undoing of the commit or import that returned a root.
+      summary: Commit the undoing of the commit, import or revert that returned a root.
       parameters: [*timeout]
       requestBody:
         required: true
         content:
           application/json:
             schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask,
-              anyway: {type: boolean, description: "Undo the commit even if an import or revert that wrote nothing has returned its root too."}}}
+              anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import."}}}
       responses:
         "200":
-          description: The commit, or the head if there was nothing to undo.
+          description: The commit, which is made even if there was nothing to undo.
           content:
             application/json:
               schema:
@@ -415,10 +415,10 @@ paths:
                   root: *hash
                   edits: {type: integer}
                   left_alone_count: *count
-                  ended: {type: integer, description: "How many of left_alone, at its end, are conflicts that the commit had ended, and that can't be brought back."}
+                  out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
                   left_alone:
                     type: array
-                    description: The first thousand records with fields that have been written since, and were not touched.
+                    description: The first thousand records with fields that have been written since, and were not touched. One that is out of reach has only the field _out_of_reach.
                     items: {type: object, required: [id, fields], properties: {id: {type: string}, fields: {type: array, items: {type: string}}}}
         default: *error
   /api/tag:

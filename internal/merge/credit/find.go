@@ -83,16 +83,8 @@ func (t Tally) Add(s record.State) {
 	s.Dots(func(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) })
 }
 
-// AddReplaced counts the commits of an earlier state of a record that its state now no longer has.
-func (t Tally) AddReplaced(earlier, now record.State) {
-	earlier.Dots(func(d record.Dot) {
-		gone := true
-		now.Dots(func(still record.Dot) { gone = gone && still != d })
-		if gone {
-			t.add(source{d.Writer, d.Seq}, 1)
-		}
-	})
-}
+// AddDot counts one record for one commit.
+func (t Tally) AddDot(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) }
 
 func (t Tally) add(s source, records int64) {
 	if t[s.Writer] == nil {

@@ -97,6 +97,14 @@ type Named struct {
 	Hearsay bool `cbor:",omitempty"`
 }
 
+// Tip returns the commit that the root names, if it is that of a commit.
+func (n Named) Tip() (Tip, bool) {
+	if i := slices.IndexFunc(n.Version.Tips, func(t Tip) bool { return t.Hash == n.Hash }); i >= 0 {
+		return n.Version.Tips[i], true
+	}
+	return Tip{}, false
+}
+
 // MergedHere reports whether a listed root is one that this peer merged, and not one that the shore has settled.
 func (n Named) MergedHere() bool { return n.MadeOf != nil || n.Hearsay }
 
