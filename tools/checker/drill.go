@@ -36,6 +36,7 @@ func drills() []drill {
 		{"text", 3, false, false, (*exercise).text},
 		{"imports", 5, false, false, (*exercise).imports},
 		{"reverts", 5, false, false, (*exercise).reverts},
+		{"reverts-at-sea", 3, true, false, (*exercise).revertsAtSea},
 		{"resolves", 5, false, false, (*exercise).resolves},
 		{"rescue", 3, false, false, (*exercise).rescue},
 		{"older-root", 3, true, false, (*exercise).olderRoot},
@@ -95,6 +96,8 @@ type exercise struct {
 	ledger map[string]string
 	// past has what the ledger was, by the roots and tags that must stay readable.
 	past map[string][]string
+	// printed counts the edits, imports and reverts that have printed each root.
+	printed map[string]int
 	// destroyed is true if some data has no copy left, so that the fleet can't heal.
 	destroyed bool
 
@@ -115,7 +118,7 @@ func (d drill) record(ctx context.Context, o options) error {
 	w.Note(history.Drill, "%s", d.name)
 	r := newRig(ctx, o, w)
 	r.traffic.Forgetful = d.forgetful
-	x := &exercise{blow: r.newBlow(d.name, nil), ledger: map[string]string{}, past: map[string][]string{}, over: make(chan struct{})}
+	x := &exercise{blow: r.newBlow(d.name, nil), ledger: map[string]string{}, past: map[string][]string{}, printed: map[string]int{}, over: make(chan struct{})}
 	r.found()
 	x.a, x.b, x.stranger = x.visitor(fleet.Boat), x.visitor(fleet.Boat), x.visitor(fleet.Boat)
 	x.load(x.visitor(fleet.Boat))
@@ -217,10 +220,14 @@ func (x *exercise) do(m *machine, want history.Want, args ...string) *history.Ca
 
 // feed makes a call. One that may exit 3 gets a brief timeout.
 func (x *exercise) feed(m *machine, want history.Want, stdin []string, args ...string) *history.Call {
-	call, timeout := &history.Call{Args: args, Stdin: stdin, Want: &want, Exit: history.Unknown}, traffic.Patient
 	if slices.Contains(want.Exits, 3) {
-		timeout = traffic.Brief
+		return x.within(traffic.Brief, m, want, stdin, args...)
 	}
+	return x.within(traffic.Patient, m, want, stdin, args...)
+}
+
+func (x *exercise) within(timeout time.Duration, m *machine, want history.Want, stdin []string, args ...string) *history.Call {
+	call := &history.Call{Args: args, Stdin: stdin, Want: &want, Exit: history.Unknown}
 	if x.ctx.Err() != nil {
 		return call
 	}

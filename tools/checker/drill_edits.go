@@ -4,12 +4,14 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"tidewater/tools/checker/history"
+	"tidewater/tools/checker/traffic"
 	"tidewater/tools/internal/fleet"
 )
 
@@ -18,11 +20,17 @@ import (
 func record(id, members string) string { return fmt.Sprintf(`{"occurrenceID":%q,%s}`, id, members) }
 
 func (x *exercise) edit(m *machine, args ...string) (root string) {
-	return x.do(m, done(6, "the edit is good"), append(args, "--json")...).Report().Root
+	return x.wrote(x.do(m, done(6, "the edit is good"), append(args, "--json")...))
+}
+
+// wrote returns the root that a command has printed.
+func (x *exercise) wrote(c *history.Call) (root string) {
+	x.printed[c.Report().Root]++
+	return c.Report().Root
 }
 
 func (x *exercise) upload(m *machine, rows []string, flags ...string) (root string) {
-	return x.feed(m, done(33, "the file is good"), rows, append([]string{"import", "-", "--json"}, flags...)...).Report().Root
+	return x.wrote(x.feed(m, done(33, "the file is good"), rows, append([]string{"import", "-", "--json"}, flags...)...))
 }
 
 // shows demands all the records under "e/" at a peer's head.
@@ -73,7 +81,7 @@ func (x *exercise) imports() {
 	x.edit(x.b, "delete", "e/c")
 	x.settle(x.b)
 	x.settle(x.a)
-	x.upload(x.a, file)
+	x.isNewest(x.a, x.upload(x.a, file))
 	x.shows(x.a, 33, "the same file again changes nothing", record("e/a", `"n":1,"sex":"f"`), record("e/b", `"n":20`))
 
 	file[0], file[1] = record("e/a", `"n":5`), record("e/b", `"n":6`)
@@ -93,37 +101,103 @@ func (x *exercise) imports() {
 	x.do(x.b, prints(33, "--replace leaves no conflicts"), "conflicts")
 }
 
+// isNewest demands that a command has made a commit, and printed that commit's root, which no other command has.
+func (x *exercise) isNewest(m *machine, root string) string {
+	const why = "every import and revert makes a commit, and prints its root"
+	log := x.do(m, done(93, why), "log", "--json", "--limit=1", "--root="+root).Report().Commits
+	if x.ctx.Err() == nil && (len(log) != 1 || log[0].Root != root || x.printed[root] > 1) {
+		x.abort(fmt.Errorf("%s, but %s was printed %d times, and its log starts with %v", why, root, x.printed[root], log))
+	}
+	return root
+}
+
+func (x *exercise) undo(m *machine, root string) (undone string) {
+	return x.isNewest(m, x.wrote(x.do(m, done(59, "the root is that of one command"), "revert", root, "--json")))
+}
+
 func (x *exercise) reverts() {
 	x.unrest()
-	undo := done(59, "the root is that of a commit or an import")
 	file := []string{record("e/a", `"n":1`), record("e/b", `"n":2`)}
 	x.upload(x.a, file)
 	x.settle(x.a)
-	x.do(x.a, undo, "revert", x.edit(x.a, "patch", "e/a", "n=300"))
+	x.undo(x.a, x.edit(x.a, "patch", "e/a", "n=300"))
 	x.shows(x.a, 59, "the patch was undone", file...)
 	x.edit(x.a, "patch", "e/a", "n=30")
-	nothing := x.upload(x.a, file)
+	nothing := x.isNewest(x.a, x.upload(x.a, file))
 	docs := []string{record("e/a", `"n":30`), file[1]}
 	x.shows(x.a, 33, "the same file again changes nothing", docs...)
-	x.do(x.a, exits(93, "the import wrote nothing", 0, 2), "revert", nothing)
-	x.shows(x.a, 93, "undoing an import that wrote nothing undoes nothing", docs...)
+	x.do(x.a, exits(59, "the root of a sync is no command's", 2), "revert", x.settle(x.a))
+	x.settle(x.b)
+	for _, m := range []*machine{x.a, x.b} {
+		x.undo(m, x.undo(m, nothing))
+		x.shows(m, 93, "undoing an import that wrote nothing undoes nothing, and nor does undoing that", docs...)
+	}
 
 	patch := x.edit(x.a, "patch", "e/b", "n=4", "m=4")
 	x.settle(x.a)
 	x.settle(x.b)
 	x.edit(x.b, "patch", "e/b", "m=5")
-	x.do(x.b, undo, "revert", patch)
+	x.undo(x.b, patch)
 	docs[1] = record("e/b", `"n":2,"m":5`)
 	x.shows(x.b, 59, "what was written since is left alone", docs...)
 
 	wrong := []string{record("e/x", `"n":1`), record("e/y", `"n":1`)}
 	root := x.upload(x.b, wrong)
 	x.settle(x.b)
-	x.do(x.b, undo, "revert", root)
+	undone := x.undo(x.b, root)
 	x.shows(x.b, 59, "the import was undone", docs...)
+	redone := x.undo(x.b, undone)
+	x.shows(x.b, 59, "the revert was undone", slices.Concat(docs, wrong)...)
+	x.undo(x.b, redone)
 	x.upload(x.b, wrong)
 	x.settle(x.b)
 	x.shows(x.b, 93, "an import that was undone can be made again", slices.Concat(docs, wrong)...)
+
+	x.settle(x.a)
+	x.edit(x.a, "patch", "e/x", "n=2")
+	x.edit(x.b, "patch", "e/x", "n=3")
+	x.settle(x.b)
+	x.settle(x.a)
+	x.undo(x.a, x.edit(x.a, "patch", "e/x", "n=4"))
+	x.do(x.a, prints(59, "the patch that ended the conflict was undone", "e/x n 2 3"), "conflicts")
+
+	was := maps.Clone(x.ledger)
+	slip := x.write(x.a, 0, ledgerRecords)
+	x.settle(x.a)
+	x.settle(x.b)
+	x.undo(x.b, slip)
+	x.ledger = was
+	x.settle(x.b)
+	x.read(x.b, 59, "another member's large commit was undone")
+}
+
+// revertsAtSea undoes an import of new rows without a link. One of them has the id of a record that the boat has never seen.
+func (x *exercise) revertsAtSea() {
+	row := func(id string, n int) string { return record(id, fmt.Sprintf(`"scientificName":"Mola mola","n":%d`, n)) }
+	theirs := record("e/b", `"n":0`)
+	x.upload(x.b, []string{row("e/a", 1)})
+	x.settle(x.b)
+	x.edit(x.a, "put", theirs)
+	x.settle(x.a)
+	x.settle(x.b)
+	x.do(x.b, done(75, undisturbed), "keep", "--json", "--species=Mola mola")
+	kept := func(why string, docs ...string) { x.do(x.b, prints(59, why, docs...), "query", "--species=Mola mola") }
+
+	heal := x.cut(x.b)
+	file := []string{row("e/a", 2), row("e/b", 2), row("e/c", 2)}
+	for range 2 {
+		root := x.upload(x.b, file)
+		kept("the rows were imported", file...)
+		x.within(traffic.Brief, x.b, done(59, "each row is new, or its record is kept"), nil, "revert", root)
+		x.do(x.b, done(60, "pending needs no link"), "pending")
+		x.do(x.b, done(75, "gc needs no link"), "gc")
+		x.kill(x.b)()
+		kept("the import was undone", row("e/a", 1))
+	}
+	heal()
+	x.settle(x.b)
+	x.shows(x.b, 59, "the imports were undone at sea", row("e/a", 1), theirs)
+	x.do(x.b, prints(59, "the imports were undone at sea"), "conflicts")
 }
 
 func (x *exercise) resolves() {

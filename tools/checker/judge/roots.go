@@ -106,7 +106,7 @@ func (j *judge) checkRoots() {
 		if c.Args[0] == "merge" {
 			j.checkMerge(c, s)
 		}
-		if slices.Contains([]string{"sync", "recompute", "status", "merge", "commit"}, c.Args[0]) {
+		if slices.Contains([]string{"sync", "recompute", "status", "merge", "commit", "import"}, c.Args[0]) {
 			key := content{r.Settled || c.Args[0] == "merge", s.Text(62), j.foreign[r.Root]}
 			if others := first[key]; slices.ContainsFunc(others, func(other *history.Call) bool { return j.reports[other].Root == r.Root }) {
 				continue
