@@ -297,7 +297,7 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 			continue
 		}
 		if len(e.Fields) > 0 {
-			r.restored.AddReplaced(u.before, u.now)
+			r.restored.Add(u.before)
 		}
 		if err := cmp.Or(r.lines.Add(id, append(e.AppendJSON(nil), '\n')), r.noteUndone(ctx, key, u, e.Op == record.Delete, len(left) == 0)); err != nil {
 			return err

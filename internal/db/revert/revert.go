@@ -189,7 +189,13 @@ func (r *reverter) apply(ctx context.Context, id []byte, u undoing, o outcome) e
 }
 
 func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
-	s.Dots(func(d record.Dot) { is = is || !r.authors.IsOwn(ctx, d) })
+	s.Dots(func(d record.Dot) {
+		if d.Writer == r.target.last().Dot.Writer {
+			is = is || !r.target.own
+		} else {
+			is = is || !r.authors.IsOwn(ctx, d)
+		}
+	})
 	return is
 }
 
