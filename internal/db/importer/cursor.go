@@ -1,0 +1,69 @@
+package importer
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A cursor reads a plain tree of the store, from one goroutine. It holds the path to the last leaf that it read, so
+// that ids near each other cost a search of that leaf.
+type cursor struct {
+	store *chunk.Store
+	root  chunk.Hash
+	path  []pathNode
+}
+
+type pathNode struct {
+	prolly.Subtree
+	node     *prolly.Node // nil if it is lost
+	children []prolly.Subtree
+}
+
+// get returns a key's value, or nil. It fails with errDamaged if a node on the way is lost.
+func (c *cursor) get(ctx context.Context, key []byte) (_ []byte, err error) {
+	if c.root.IsZero() {
+		return nil, nil
+	}
+	for len(c.path) > 0 && !c.path[len(c.path)-1].Span.Contains(key) {
+		c.path = c.path[:len(c.path)-1]
+	}
+	if len(c.path) == 0 {
+		err = c.descend(ctx, prolly.Subtree{Hash: c.root})
+	}
+	for err == nil {
+		at := &c.path[len(c.path)-1]
+		if at.node == nil {
+			return nil, errDamaged
+		}
+		i, found := at.node.Search(key)
+		switch leaf := at.node.Kind() == prolly.Leaf; {
+		case leaf && found:
+			return at.node.Value(i), nil
+		case leaf || !found && i == 0:
+			return nil, nil
+		case !found:
+			i--
+		}
+		err = c.descend(ctx, at.children[i])
+	}
+	return nil, err
+}
+
+func (c *cursor) descend(ctx context.Context, s prolly.Subtree) error {
+	at := pathNode{Subtree: s}
+	var read chunk.Chunk
+	err := c.store.Steadily(func() (err error) { read, err = chunk.GetOne(ctx, c.store, s.Hash); return err })
+	if err == nil {
+		if at.node, err = s.Open(read); err == nil {
+			at.children = at.node.Children(s)
+		}
+	}
+	if _, lost := errors.AsType[*chunk.MissingError](err); err != nil && !lost {
+		return err
+	}
+	c.path = append(c.path, at)
+	return nil
+}

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Many publishers number their records from 1. A row replaces what this member has imported under its id, so it must
+// be known not to be of another data set. The row's fields tell that, and so does the name that its import had.
+
+// datasetFields name a row's data set. Their order is stored in fingerprints.
+var datasetFields = [...]string{
+	"datasetKey", "datasetID", "datasetName", "institutionID", "institutionCode", "collectionID", "collectionCode",
+}
+
+// identifiers is how many of those are identifiers, which outlast a change of the others.
+const identifiers = 2
+
+// A provenance is all that says which data set a row is of.
+type provenance struct {
+	names   datasetNames
+	dataset string // of its Table
+}
+
+// differsFrom says what shows that a row is of another data set than an earlier one, or returns "". The most
+// trustworthy name that both have decides. A correction may add names, but not drop or swap them all.
+func (p provenance) differsFrom(earlier provenance) string {
+	shared := false
+	for i, field := range datasetFields {
+		if i == identifiers && p.dataset != "" && earlier.dataset != "" {
+			if strings.EqualFold(p.dataset, earlier.dataset) {
+				return ""
+			}
+			return fmt.Sprintf("that was imported as %q, and this is %q", earlier.dataset, p.dataset)
+		}
+		switch is, was := p.names[i], earlier.names[i]; {
+		case is == 0 || was == 0:
+		case is != was:
+			return "their " + field + " differs"
+		case i < identifiers:
+			return ""
+		default:
+			shared = true
+		}
+	}
+	for i, field := range datasetFields {
+		if !shared && earlier.names[i] != 0 {
+			return "that has a " + field + ", and this has none"
+		}
+	}
+	return ""
+}
+
+// A Table says where an import's rows are from, as far as their ids and fields may not.
+type Table struct {
+	// Version and Sheet are what made ids leave out of the file's name. A version may be a voyage's number.
+	Version string `json:"version,omitempty"`
+	Sheet   string `json:"sheet,omitempty"`
+	// Dataset is the archive's own name for the data set, or the one that the user gave.
+	Dataset string `json:"dataset,omitempty"`
+}
+
+// maxTableName keeps a label within history.MaxTable, though JSON may spell a byte with six.
+const maxTableName = 52
+
+// bounded returns t with each long name cut short, and ended with a hash of it all.
+func (t Table) bounded() Table {
+	for _, name := range []*string{&t.Version, &t.Sheet, &t.Dataset} {
+		if *name = strings.ToValidUTF8(*name, "?"); len(*name) > maxTableName {
+			sum := fmt.Sprintf("…%08x", uint32(xxh3.HashString(strings.ToLower(*name))))
+			*name = strings.ToValidUTF8((*name)[:maxTableName-len(sum)], "") + sum
+		}
+	}
+	return t
+}
+
+// A label is the table in an import's header, where it is JSON, or empty if it has nothing to say.
+type label struct {
+	Table
+	// Numbered is set if an id such as "a#2" may be one that only numbers like rows.
+	Numbered bool `json:"numbered,omitempty"`
+}
+
+func (l label) encode() string {
+	if l == (label{}) {
+		return ""
+	}
+	text, _ := json.Marshal(l) // it has only strings and a flag
+	return string(text)
+}
+
+// decodeLabel takes what it can't read, which another program wrote, for the version of a table.
+func decodeLabel(text string) (l label) {
+	if text != "" && json.Unmarshal([]byte(text), &l) != nil {
+		return label{Table: Table{Version: text}}
+	}
+	return l
+}

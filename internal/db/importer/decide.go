@@ -1,0 +1,167 @@
+package importer
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+)
+
+// For each row:
+//
+//  1. If its id has last imports, all with this row and none in doubt, write nothing. Replace skips this.
+//  2. If it may be of another table or data set than those, refuse it, unless the import corrects or replaces.
+//  3. If its record is in reach, has no pending edits and shows this row, write that it was seen.
+//  4. Otherwise write an import that lists the writers of the id's earlier imports, or a put for Replace.
+
+// leavesOut reports whether the ledger alone says that a row is unchanged.
+func (p *plan) leavesOut(r *row) bool { return !p.Replace && !r.surplus && r.isLastOf(&r.past) }
+
+// refusal returns why a row that has been looked up stops the import, if it does.
+func (p *plan) refusal(r *row) error {
+	if p.Replace {
+		return nil
+	}
+	if !p.Corrects && r.marks&markMade != 0 && !p.isOfSameTable(&r.past) {
+		return op.BadInput("record %q may be from another file or sheet, whose ids start alike, so nothing was imported; "+
+			"if this is another table, give --dataset a new name; if it corrects that one, give --corrects", r.id())
+	}
+	if r.same {
+		return nil
+	}
+	if why := p.otherDataset(r); why != "" && !p.Corrects {
+		return op.BadInput("you have imported a record %q of another data set (%s), so nothing was imported; "+
+			"if they are different records, give --id-prefix; if this one corrects it, give --corrects", r.id(), why)
+	}
+	switch large := r.marks&markLarge != 0; {
+	case r.surplus:
+	case r.others:
+		return op.BadInput("another member has written a record %q that differs from this one, so nothing was imported; "+
+			"if they are different records, give --id-prefix; to overwrite theirs, give --replace", r.id())
+	case r.unchecked && r.past.restsOnOld:
+		return op.Unreachable("record %q was last imported by an older build, and its correction must be checked against it, "+
+			"so nothing was imported; import the file with a station in reach", r.id())
+	// Merges can make a record too large for one edit. Patches write most of it, and would replace values without a conflict.
+	case large && r.unchecked:
+		return op.Unreachable("line %d: record %q is larger than %d MiB, which it may be only if it is known to be new; "+
+			"import it with a station in reach", r.line, r.id(), record.MaxSize>>20)
+	case large && (r.live || r.contested):
+		return op.BadInput("line %d: record %q is larger than %d MiB, which it may be only if it is new or you give --replace",
+			r.line, r.id(), record.MaxSize>>20)
+	}
+	return nil
+}
+
+// isOfSameTable reports whether all of an id's last imports are known to have had this one's version and sheet.
+func (p *plan) isOfSameTable(h *idHistory) bool {
+	if len(h.last) == 0 {
+		return h.old == nil || h.old.standing() == 0 || h.old.standingTable() == p.oldHash
+	}
+	return !slices.ContainsFunc(h.last, func(e entry) bool {
+		return e.op != record.Delete && (e.Kind == history.Old || e.label.Version != p.Table.Version || e.label.Sheet != p.Table.Sheet)
+	})
+}
+
+// otherDataset says what shows that a row is of another data set than its id's last imports, or returns "".
+func (p *plan) otherDataset(r *row) string {
+	if !r.past.known {
+		return ""
+	}
+	is := provenance{r.print.names(), p.Table.Dataset}
+	if len(r.past.last) == 0 && r.oldFinds != nil {
+		return is.differsFrom(provenance{names: r.oldFinds.names})
+	}
+	for _, e := range r.past.last {
+		if why := is.differsFrom(provenance{e.print.names(), e.label.Dataset}); why != "" && len(e.print) > 0 {
+			return why
+		}
+	}
+	return ""
+}
+
+// decide counts a row, and notes its edit. The caller holds mu.
+func (p *plan) decide(r *row) error {
+	switch {
+	case r.surplus:
+		return p.decideCopy(r)
+	case p.leavesOut(r):
+		if p.result.Unchanged++; !p.relabels(r) {
+			return p.amender.Drop(r.line)
+		}
+	default:
+		if p.count(r); !r.same || r.pending && r.marks&markLarge == 0 {
+			return p.write(r)
+		}
+	}
+	if err := p.amender.Replace(r.line, record.NewSeen(r.id(), r.print)); err != nil {
+		return err
+	}
+	return p.addEntry(r, record.Seen, r.print)
+}
+
+// relabels reports whether an unchanged row is to be noted as this table's, so that it needs Corrects only once.
+func (p *plan) relabels(r *row) bool {
+	if !p.Corrects || r.print.digest() != r.past.digest {
+		return false
+	}
+	return r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != ""
+}
+
+func (p *plan) count(r *row) {
+	switch n := &p.result; {
+	case r.same:
+		n.Unchanged++
+	case r.unchecked:
+		n.Unchecked++
+	case r.contested:
+		n.Changed, n.Contested = n.Changed+1, n.Contested+1
+	case r.live:
+		n.Changed++
+	default:
+		n.New++
+	}
+}
+
+func (p *plan) write(r *row) error {
+	o, writers := record.Import, r.past.writers
+	if p.Replace {
+		o, writers = record.Put, nil
+	}
+	if len(writers) > 0 || r.moved {
+		if err := p.amender.Redirect(r.line, r.id(), writers); err != nil {
+			return err
+		}
+	}
+	if r.oldFinds != nil && r.oldFinds.replacedBy != nil {
+		now := record.Edit{Op: record.Patch, ID: r.id(), Fields: r.oldFinds.replacedBy}
+		if err := p.newReplaced.Add(binary.BigEndian.AppendUint64(nil, r.line), now.Append(nil)); err != nil {
+			return err
+		}
+	}
+	return p.addEntry(r, o, r.print)
+}
+
+// decideCopy deletes a surplus copy. A delete leaves no conflict, so it must be sure to hide nobody's edit.
+// A copy that is out of reach stays in the ledger, so the next import finds it again.
+func (p *plan) decideCopy(r *row) error {
+	switch {
+	case r.unchecked && !p.Replace:
+		p.result.NotRemoved++
+		return nil
+	case !r.unchecked && (r.contested || !r.live):
+		return nil
+	}
+	p.result.Removed++
+	if err := p.newRemovals.Add(r.id(), nil); err != nil {
+		return err
+	}
+	return p.addEntry(r, record.Delete, nil)
+}
+
+func (p *plan) addEntry(r *row, o record.Op, print fingerprint) error {
+	p.edits, p.numbered = p.edits+1, p.numbered || r.repeat
+	p.entry = appendEntry(p.entry[:0], 0, o, print)
+	return p.newEntries.Add(r.id(), p.entry)
+}

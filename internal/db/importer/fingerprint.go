@@ -1,0 +1,125 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/model/record"
+)
+
+// A fingerprint is what the ledger keeps of a row, and what a [record.Seen] carries. It is empty if there is no row.
+//
+//	fingerprint = digest, [mask, a hash for each bit of mask]
+//
+// The digest is the 64-bit XXH3 of the row's fields. The rest says which data set the row names: bit i is set if it has
+// datasetFields[i].
+type fingerprint []byte
+
+const (
+	digestSize = 8
+	hashSize   = 3 // so that a fingerprint with all of them fits in a record.Seen
+)
+
+// appendFingerprint appends that of a row with the given fields.
+func appendFingerprint(dst fingerprint, fields []byte) fingerprint {
+	dst = binary.BigEndian.AppendUint64(dst, xxh3.Hash(fields))
+	var names datasetNames
+	if names.read(fields); names == (datasetNames{}) {
+		return dst
+	}
+	mask := len(dst)
+	dst = append(dst, 0)
+	for i, h := range names {
+		if h != 0 {
+			dst[mask] |= 1 << i
+			dst = append(dst, byte(h>>16), byte(h>>8), byte(h))
+		}
+	}
+	return dst
+}
+
+// appendFingerprintOf appends that of the row that an edit has, if any.
+func appendFingerprintOf(dst fingerprint, e record.Edit) fingerprint {
+	switch e.Op {
+	case record.Put, record.Import:
+		return appendFingerprint(dst, e.Plain())
+	case record.Seen:
+		return append(dst, e.Digest()...)
+	}
+	return dst
+}
+
+// digest returns 0 if there is no row.
+func (f fingerprint) digest() uint64 {
+	if len(f) < digestSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(f)
+}
+
+// dataset returns the bytes that say which data set the row names.
+func (f fingerprint) dataset() []byte { return f[min(len(f), digestSize):] }
+
+func (f fingerprint) names() (names datasetNames) {
+	b := f.dataset()
+	if len(b) == 0 || len(b) != 1+hashSize*bits.OnesCount8(b[0]) {
+		return names
+	}
+	mask, b := b[0], b[1:]
+	for i := range names {
+		if mask&(1<<i) != 0 {
+			names[i], b = uint32(b[0])<<16|uint32(b[1])<<8|uint32(b[2]), b[hashSize:]
+		}
+	}
+	return names
+}
+
+// datasetNames has a hash of a row's value for each of datasetFields, or 0 where it has none.
+type datasetNames [len(datasetFields)]uint32
+
+var datasetFieldNames = func() (names [len(datasetFields)]record.Name) {
+	for i, field := range datasetFields {
+		names[i] = record.NameOf(field)
+	}
+	return names
+}()
+
+// mayNameDataset tells by its first byte that a name is none of those.
+var mayNameDataset = func() (may [256]bool) {
+	for _, name := range datasetFieldNames {
+		may[name[0]] = true
+	}
+	return may
+}()
+
+// read takes the names that a list of fields has. The case of ASCII letters, and space around a value, don't count.
+func (n *datasetNames) read(fields []byte) {
+	var scratch [128]byte
+	for it := record.Iterate(fields); it.Next(); {
+		if !mayNameDataset[it.Name[0]] {
+			continue
+		}
+		for i, name := range datasetFieldNames {
+			if !bytes.Equal(it.Name, name) {
+				continue
+			}
+			if text := bytes.TrimSpace(it.Value.Unescaped(scratch[:0])); len(text) > 0 {
+				n[i] = max(uint32(xxh3.Hash(appendLower(scratch[:0], text))>>(64-8*hashSize)), 1)
+			}
+		}
+	}
+}
+
+// appendLower may write over text, as long as dst does not start after it.
+func appendLower(dst, text []byte) []byte {
+	for _, c := range text {
+		if 'A' <= c && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		dst = append(dst, c)
+	}
+	return dst
+}

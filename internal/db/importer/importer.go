@@ -1,0 +1,170 @@
+// Package importer writes the rows of a file as records.
+//
+// An import must be safe without the records that it may overwrite, as a boat at sea doesn't have them. Two things
+// make it so. The ledger, a local index of this member's own imports, tells which rows it has imported before: those
+// are left out, whatever has become of their records. And every other row is written as a [record.Import], which
+// removes only what those earlier imports wrote, and turns all other values into conflicts. Looking records up, where
+// that can be done, only adds to this: it counts, saves writes, and refuses an id that is another member's.
+package importer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// lookupTimeout is how long an import waits for other peers, unless its command has a timeout.
+const lookupTimeout = 3 * time.Second
+
+// An Importer makes the imports of one folder, and keeps its ledger. It is safe for concurrent use.
+type Importer struct {
+	db    *atlas.DB
+	store *chunk.Store
+	// importMu has each import decide its rows with the last in the ledger. Take it before ledgerMu.
+	importMu op.Lock
+	// ledgerMu is held to change the ledger. Take it before any lock of db's but that of a sync.
+	ledgerMu op.Lock
+}
+
+// New returns the importer of db, whose configuration should have [Importer.BeforeHeadMoves] and [Trees].
+func New(db *atlas.DB) *Importer { return &Importer{db: db, store: db.Config().Store} }
+
+// Options are the optional parts of an import.
+type Options struct {
+	Message  string
+	Table    Table
+	Replace  bool // write puts, over anything that differs
+	Corrects bool // the rows are corrections of whatever table or data set had their ids
+	DryRun   bool
+}
+
+// A Result describes an import. Each id of its input is in one of the first four counts.
+type Result struct {
+	Root  chunk.Hash // of the last commit; zero for a dry run
+	Lines int64      // records read
+
+	New, Changed, Unchanged int64
+	Unchecked               int64 // written without reaching the record
+	Contested               int64 // changed, and the record has values that no import of this member wrote
+	Removed                 int64 // copies that the input no longer has
+	NotRemoved              int64 // those that were out of reach
+}
+
+// Import writes NDJSON records on the head, as a chain of bounded commits that joins it only when whole. It makes a
+// commit even if it has no edit to write. A line may start with [RepeatPrefix], [MadePrefix] and [WasPrefix].
+func (im *Importer) Import(ctx context.Context, records io.Reader, o Options) (Result, error) {
+	if err := im.db.MayWrite(o.Message); err != nil && !o.DryRun {
+		return Result{}, err
+	}
+	in := im.db.NewInput()
+	defer in.Close()
+	if err := in.Read(ctx, records, o.parseLine); err != nil {
+		return Result{}, err
+	}
+	ctx, err := im.importMu.Take(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	defer im.importMu.Unlock()
+	defer im.db.Work()()
+	head, release := im.db.HoldHead()
+	defer release()
+
+	p, err := im.planOnLedger(withLookupTimeout(ctx), head, in, o)
+	if err != nil {
+		return Result{}, err
+	}
+	defer p.close()
+	if in.Rows().Close(); o.DryRun {
+		return p.result, nil
+	}
+	if err = in.AskFirst(ctx, im.db, head, p.edits); err == nil {
+		p.result.Root, err = im.commit(ctx, p)
+	}
+	return p.result, err
+}
+
+func withLookupTimeout(ctx context.Context) context.Context {
+	if op.Timeout(ctx) == 0 {
+		return op.WithTimeout(ctx, lookupTimeout)
+	}
+	return ctx
+}
+
+// planOnLedger decides the rows with a ledger that has all of head's imports. It rebuilds one that it finds damaged.
+func (im *Importer) planOnLedger(ctx context.Context, head history.Version, in atlas.Input, o Options) (*plan, error) {
+	for damaged := false; ; damaged = true {
+		l, err := im.catchUp(ctx, head, damaged)
+		if errors.Is(err, op.ErrUnreachable) {
+			return nil, op.Unreachable("this folder must first read what its member has imported before, so nothing was "+
+				"imported; run sync with a station in reach, and import again: %w", err)
+		} else if err != nil {
+			return nil, err
+		}
+		p, err := makePlan(ctx, im.db, l, head, in, o)
+		if damaged || !errors.Is(err, errDamaged) {
+			return p, err
+		}
+	}
+}
+
+// commit saves a plan's edits together with their entries in the ledger. The rows were decided without a lock, as that
+// may wait for peers. So the parent is the head that was read, and whatever came since is concurrent with the import.
+func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
+	ctx, err := im.ledgerMu.Take(ctx)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	defer im.ledgerMu.Unlock()
+	// If the ledger can't take the import now, it reads the commits when it next catches up.
+	l, err := loadLedger(im.store)
+	indexed := err == nil && l.Epoch == p.ledger.Epoch
+	var tree chunk.Hash
+	commits, err := im.db.Write(ctx, atlas.Command{
+		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit,
+		Header:       history.Header{Kind: history.Import, Table: label{Table: p.Table, Numbered: p.numbered}.encode()},
+		DraftOptions: atlas.DraftOptions{InParts: true, Count: p.edits},
+		Beside: func(ctx context.Context, _ *chunk.Batch, _ record.Dot) (err error) {
+			if indexed {
+				tree, err = l.treeWith(ctx, p.entries, []int{len(l.commits)})
+			}
+			if errors.Is(err, errDamaged) {
+				indexed, err = false, nil
+			}
+			return err
+		},
+		Also: func(ctx context.Context, b *chunk.Batch, commits []atlas.Logged) error {
+			if err := im.checkStillHeld(ctx, p.head); err != nil || !indexed {
+				return err
+			}
+			c := noteOf(commits[len(commits)-1])
+			c.First = commits[0].Dot.Seq
+			past := history.NewPast(ctx, im.db.Reader(), p.head)
+			c.Behind = behind(l.firsts(), past)
+			l.save(b, ledgerState{Tree: tree, Until: l.Until, Epoch: l.Epoch}, c)
+			return past.Err()
+		},
+	})
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	return commits[len(commits)-1].Hash, nil
+}
+
+// checkStillHeld refuses a parent of which a repair has meanwhile given up a commit.
+func (im *Importer) checkStillHeld(ctx context.Context, parent history.Version) error {
+	inHead := history.NewPast(ctx, im.db.Reader(), im.db.Head())
+	lost := slices.ContainsFunc(parent.Tips, func(t history.Tip) bool { return inHead.Seq(t.Writer) < t.Seq })
+	if err := inHead.Err(); err != nil || !lost {
+		return err
+	}
+	return errors.New("a pending commit was given up meanwhile, so nothing was imported; import again")
+}

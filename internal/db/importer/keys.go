@@ -1,0 +1,25 @@
+package importer
+
+// The package's keys in the store's metadata.
+const (
+	// ledgerKey holds the ledgerState.
+	ledgerKey = "ledger/state"
+	// commitPrefix, and a number in hex, holds a commitNote.
+	commitPrefix = "ledger/commit/"
+	// strangerPrefix lists the writers that have this member's mark by chance, so that each is asked about once.
+	strangerPrefix = "ledger/stranger/"
+	// oldLogKey holds the oldLog.
+	oldLogKey = "ledger/old-log"
+	// madePrefix holds, for each writer, the number of the last commit that the old log knows of. Older builds wrote it.
+	madePrefix = "made/"
+)
+
+// The keys of folder versions 1 to 5, which Migrate reads and deletes.
+const (
+	formerLogKey   = "imported"
+	formerUntilKey = "imported-until"
+)
+
+var formerKeys = []string{
+	formerLogKey, formerUntilKey, "imported-since", "imported-on", "spare-copies", "unchecked-rows", "unchecked-rows-root",
+}

@@ -1,0 +1,226 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+)
+
+// A revert turns an import off for the ids that it edits, and a revert of that turns it on. The latest decides, and
+// concurrent ones that disagree leave it in doubt. An id's last imports are those that are on or in doubt, and that
+// no other such has seen.
+
+// A heldCommit is a note of the ledger whose commit the head holds.
+type heldCommit struct {
+	commitNote
+	number int
+	label  label
+	partly bool // the head lacks some of its commits, which leaves all its rows in doubt
+}
+
+func (c *heldCommit) saw(earlier *heldCommit) bool {
+	return earlier.number < c.number &&
+		!slices.ContainsFunc(c.Behind, func(b writerSeq) bool { return b.Writer == earlier.Writer && b.Seq < earlier.First })
+}
+
+// An entry is what one commit did to an id.
+type entry struct {
+	*heldCommit
+	op    record.Op
+	print fingerprint
+}
+
+// An idHistory is what this member's imports have done to an id, as far as the head holds them.
+type idHistory struct {
+	last    []entry         // its last imports, newest first; if there is none, old.standing counts
+	digest  uint64          // of their row, or 0 unless they agree and none is in doubt
+	writers []record.Writer // whose values the next import replaces
+	old     *oldEntry       // or nil
+
+	exists   bool // it has an entry
+	known    bool // of an import that was not withdrawn, though it may have been reverted
+	numbered bool // it may be an id that only numbers like rows
+	// restsOnOld is set if an older build made the last import that wrote the row, or may have.
+	restsOnOld bool
+}
+
+// isOld reports whether the digest is of a row that an older build read.
+func (h *idHistory) isOld() bool { return len(h.last) == 0 || h.last[0].Kind == history.Old }
+
+// replaces reports whether the next import of the id removes a source.
+func (h *idHistory) replaces(s record.Source) bool {
+	return !s.Pinned && slices.Contains(h.writers, s.Origin.Writer)
+}
+
+// dataset returns the bytes that name the data set of the id's last row, if it has one and they are known.
+func (h *idHistory) dataset() (_ string, known bool) {
+	if len(h.last) == 0 || len(h.last[0].print) == 0 {
+		return "", false
+	}
+	return string(h.last[0].print.dataset()), true
+}
+
+// historyOf works out an id's history from its entries, which ascend by number, and its entry in the old log.
+func historyOf(entries []entry, old oldEntry) (h idHistory) {
+	reverts := revertsAmong(entries)
+	doubt, written := false, false
+	for _, e := range slices.Backward(entries) {
+		if e.Kind == history.Revert {
+			continue
+		}
+		v := reverts.verdictOn(e.Command)
+		h.exists, h.numbered = true, h.numbered || e.label.Numbered
+		if h.known = h.known || !v.withdrawn; !v.withdrawn && e.op != record.Seen && (e.Kind != history.Old || e.op.Whole()) {
+			h.addWriters(e.Command.Writer)
+		}
+		if !v.on {
+			continue
+		}
+		if !written && e.op != record.Seen {
+			written, h.restsOnOld = true, e.Kind == history.Old
+		}
+		if !slices.ContainsFunc(h.last, func(later entry) bool { return later.saw(e.heldCommit) }) {
+			h.last = append(h.last, e)
+			doubt = doubt || v.off || e.partly || e.print.digest() != h.last[0].print.digest()
+		}
+	}
+	if len(h.last) > 0 && !doubt {
+		h.digest = h.last[0].print.digest()
+	}
+	if old.exists() {
+		h.addOld(old.after(reverts.undoneOutside()), written)
+	}
+	return h
+}
+
+// addOld counts the old log's entry as the oldest import.
+func (h *idHistory) addOld(old oldEntry, writtenSince bool) {
+	h.old, h.exists, h.known, h.numbered = &old, true, h.known || !old.takenBack(), h.numbered || old.numbered()
+	h.addWriters(h.old.replaceable()...)
+	standing := h.old.standing()
+	if h.restsOnOld = h.restsOnOld || !writtenSince && standing != 0; len(h.last) == 0 && standing != unknownRow {
+		h.digest = standing
+	}
+}
+
+func (h *idHistory) addWriters(writers ...record.Writer) {
+	for _, w := range writers {
+		if len(h.writers) < record.MaxReplaced && !slices.Contains(h.writers, w) {
+			h.writers = append(h.writers, w)
+		}
+	}
+}
+
+// A word is an entry that turns a command on or off: one of its own, or of a revert that leads back to it.
+type word struct {
+	entry
+	about record.Dot
+	on    bool
+}
+
+// revertWords has the words about an id's commands, oldest first. It is nil if there is no revert.
+type revertWords []word
+
+func revertsAmong(entries []entry) (words revertWords) {
+	if !slices.ContainsFunc(entries, func(e entry) bool { return e.Kind == history.Revert }) {
+		return nil
+	}
+	said := map[record.Dot]word{}
+	for _, e := range entries {
+		w := word{entry: e, about: e.Command, on: true}
+		if e.Kind == history.Revert {
+			target, found := said[e.Target]
+			if !found {
+				target, found = said[record.Dot{Time: e.Target.Time, Writer: e.Target.Writer}]
+			}
+			if w.about, w.on = target.about, !target.on; !found { // it undoes a commit that only the old log knows of
+				w.about, w.on = e.Target, false
+			}
+		}
+		said[e.Command], words = w, append(words, w)
+	}
+	return words
+}
+
+// A verdict is what the latest words say of a command. With both on and off, it is in doubt.
+type verdict struct{ on, off, withdrawn bool }
+
+func (words revertWords) verdictOn(command record.Dot) verdict {
+	if words == nil {
+		return verdict{on: true}
+	}
+	v, latest := verdict{withdrawn: true}, make([]word, 0, 2)
+	for _, w := range slices.Backward(words) {
+		if w.about == command && !slices.ContainsFunc(latest, func(later word) bool { return later.saw(w.heldCommit) }) {
+			latest = append(latest, w)
+			v = verdict{on: v.on || w.on, off: v.off || !w.on, withdrawn: v.withdrawn && w.op == record.Withdraw}
+		}
+	}
+	return v
+}
+
+// undoneOutside returns the commands that may be off, of those that have no entry for the id.
+func (words revertWords) undoneOutside() (undone []record.Dot) {
+	for _, w := range words {
+		inside := slices.ContainsFunc(words, func(o word) bool { return o.Command == w.about })
+		if !inside && !slices.Contains(undone, w.about) && words.verdictOn(w.about).off {
+			undone = append(undone, w.about)
+		}
+	}
+	return undone
+}
+
+// A ledgerReader reads the ledger as it counts at one head, from one goroutine.
+type ledgerReader struct {
+	tree, oldTree cursor
+	commits       []*heldCommit // nil for those that the head lacks
+	lastOld       func(record.Writer) uint64
+	entries       []entry
+}
+
+func (l *ledger) at(head *history.Past) (*ledgerReader, error) {
+	r := &ledgerReader{tree: cursor{store: l.store, root: l.Tree}, oldTree: cursor{store: l.store, root: l.old.Tree},
+		commits: make([]*heldCommit, len(l.commits))}
+	known := map[record.Writer]uint64{}
+	r.lastOld = func(w record.Writer) uint64 {
+		if _, ok := known[w]; !ok {
+			known[w] = l.old.lastKnown(l.store, w)
+		}
+		return known[w]
+	}
+	for n, c := range l.commits {
+		if seq := head.Seq(c.Writer); seq >= c.First {
+			r.commits[n] = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last}
+		}
+	}
+	return r, head.Err()
+}
+
+func (r *ledgerReader) history(ctx context.Context, id []byte) (idHistory, error) {
+	value, err := r.tree.get(ctx, id)
+	if err != nil {
+		return idHistory{}, err
+	}
+	r.entries = r.entries[:0]
+	for in := wire.NewReader(value); in.Len() > 0; {
+		n, o, print := readEntry(&in)
+		if in.Err() != nil || n < 0 || n >= len(r.commits) {
+			return idHistory{}, errDamaged
+		} else if r.commits[n] != nil {
+			r.entries = append(r.entries, entry{r.commits[n], o, print})
+		}
+	}
+	// What is lost of the old log can't be read from the commits. Those rows count as new.
+	if value, err = r.oldTree.get(ctx, id); err != nil && !errors.Is(err, errDamaged) {
+		return idHistory{}, err
+	}
+	old := readOldEntry(value)
+	if old.exists() {
+		old.lastSeq = r.lastOld(old.writer)
+	}
+	return historyOf(r.entries, old), nil
+}

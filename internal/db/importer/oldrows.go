@@ -1,0 +1,125 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// Old commits have no stamps, and the old log no names of data sets. So a row that an older build imported is
+// corrected only with its record in reach, which must make up for them.
+
+// oldFinds is what that record tells.
+type oldFinds struct {
+	names datasetNames // in the values that the row is to replace
+	// replacedBy has the record's fields, and is not nil, if an old put may have replaced it since the import.
+	replacedBy []byte
+}
+
+// noteOldFinds reads a record whose row an older build imported. shown is the digest of what it shows.
+func (r *row) noteOldFinds(state record.State, shares []record.Share, shown uint64) {
+	h := &r.past
+	unedited := r.live && !state.HasConflict() && shown == h.digest
+	writer, apart := h.oldWriter()
+	if unedited && !apart && writer != (record.Writer{}) {
+		h.addWriters(writer) // it made edits too, but none of them is left to lose
+	}
+	r.oldFinds = new(oldFinds)
+	stamped, remains, foreign := false, false, false
+	for _, s := range shares {
+		if h.replaces(s.Source) || s.Origin.Writer == writer {
+			r.oldFinds.names.read(s.Fields)
+		}
+		stamped, foreign = stamped || s.Stamp != 0, foreign || !h.replaces(s.Source)
+		remains = remains || s.Origin.Writer == writer && (apart || len(shares) > 1)
+	}
+	// A delete becomes a conflict with the whole row, and a put that has a stamp with the fields that it lacks.
+	if r.live && !r.surplus && !unedited && foreign && !remains && !stamped {
+		_, fields := state.Cut()
+		r.oldFinds.replacedBy = append([]byte{}, fields...)
+	}
+}
+
+// oldWriter returns the writer of the old import that wrote the id last, and whether it made only imports.
+func (h *idHistory) oldWriter() (w record.Writer, apart bool) {
+	if len(h.last) > 0 && h.last[0].Kind == history.Old && h.last[0].op.Whole() {
+		return h.last[0].Command.Writer, true
+	} else if h.old != nil {
+		return h.old.writer, h.old.apart()
+	}
+	return w, false
+}
+
+// checkRemovedFields refuses a row that may bring back a field which an old put has removed.
+// Such a put stores nothing for that field, so there is nothing for the row to conflict with.
+func (p *plan) checkRemovedFields() error {
+	it := p.replaced.Read(nil, nil)
+	defer it.Close()
+	more := it.Next()
+	err := p.in.Each(func(e record.Edit) error {
+		if !more {
+			return nil
+		}
+		now, err := record.DecodeEdit(it.Value())
+		if err != nil || !bytes.Equal(now.ID, e.ID) {
+			return err
+		}
+		has := map[string]bool{}
+		for field := record.Iterate(now.Fields); field.Next(); {
+			has[string(field.Name)] = true
+		}
+		for field := record.Iterate(e.Plain()); field.Next(); {
+			if !has[string(field.Name)] {
+				return op.BadInput("record %q has been replaced since you imported it, by one without %q, so nothing was imported; "+
+					"patch that field to set or unset it, and import again; to overwrite all edits, give --replace", e.ID, field.Name.String())
+			}
+		}
+		more = it.Next()
+		return nil
+	})
+	return cmp.Or(err, it.Err())
+}
+
+// The oldest builds gave a row its event's date even if it had a year, month and day of its own. An id that is made of
+// a date was then another, so a file that they imported would now double its records.
+
+// readOldID keeps a row's oldID only if the row is new, and one of those builds has imported that id.
+func (p *plan) readOldID(ctx context.Context, r *row) error {
+	if len(r.oldID) == 0 || r.past.known {
+		r.oldID = nil
+		return nil
+	}
+	past, err := p.reader.history(ctx, r.oldID)
+	if past.old == nil || past.old.standing() == 0 || past.old.apart() {
+		r.oldID = nil
+	}
+	return err
+}
+
+// checkOldIDs refuses the rows that still have an oldID, unless its record is known to be deleted.
+func (p *plan) checkOldIDs(ctx context.Context, rows []*row) error {
+	var keys prolly.Keys
+	for _, r := range rows {
+		if r.oldID != nil {
+			keys = append(keys, index.DocKey(nil, r.oldID))
+		}
+	}
+	keys = slices.CompactFunc(settle.SortKeys(keys), bytes.Equal)
+	states, reached, err := p.records.states(ctx, keys)
+	for i := range states {
+		if err == nil && (!reached[i] || states[i].Live()) {
+			return op.BadInput("an older build has imported these rows with their event's date in their ids, as in %q, in place of their own. "+
+				"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have "+
+				"a date of their own, and import again", index.ID(keys[i]))
+		}
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
+)
+
+// A batch has so many rows, or so many bytes of their edits, and so many batches are checked at once.
+const (
+	batchRows     = 16 << 10
+	batchBytes    = 8 << 20
+	batchesAtOnce = 8
+)
+
+// A plan is what an import is to do with each of its rows. It must be closed.
+type plan struct {
+	Options
+	head    history.Version
+	in      atlas.Input
+	ledger  *ledger
+	reader  *ledgerReader
+	records *records
+	oldHash uint32 // of the table, as the old log has it
+	probe   []byte // a buffer of leftOver's
+
+	entries  *extsort.Set // id → its entry in the ledger
+	removals *extsort.Set // the ids of surplus copies to delete
+	// replaced maps a line to its id and its record's fields, where those are what an old put left of an old import.
+	replaced *extsort.Set
+
+	mu                                   sync.Mutex // guards what follows
+	amender                              atlas.Amender
+	newEntries, newRemovals, newReplaced *extsort.Writer
+	entry                                []byte // a buffer
+	result                               Result
+	edits                                int64
+	numbered                             bool // one of them is of a repeat
+}
+
+// makePlan amends the input to the edits to commit on head, and gathers their entries for the ledger.
+func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version, in atlas.Input, o Options) (p *plan, err error) {
+	space := db.Config().Space
+	p = &plan{Options: o, head: head, in: in, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
+	p.Table = o.Table.bounded()
+	if p.reader, err = l.at(history.NewPast(ctx, db.Reader(), head)); err != nil {
+		return nil, err
+	}
+	p.records = openRecords(ctx, db, head, o.Message)
+	defer p.records.close()
+	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
+	p.amender, p.newEntries, p.newRemovals, p.newReplaced = in.Amend(db), p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
+
+	checks, checkCtx := errgroup.WithContext(ctx)
+	checks.SetLimit(min(op.Workers(), batchesAtOnce))
+	err = p.eachBatch(checkCtx, func(rows []row) {
+		checks.Go(func() error {
+			return atlas.InPieces(rows, func(rows []row) error { return p.check(checkCtx, rows) })
+		})
+	})
+	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
+	if err == nil && p.replaced.Rows() > 0 {
+		err = p.checkRemovedFields()
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *plan) close() {
+	p.entries.Close()
+	p.removals.Close()
+	p.replaced.Close()
+}
+
+// eachEdit is the plan's atlas.Edits.
+func (p *plan) eachEdit(f func(record.Edit) error) error {
+	if p.edits > p.removals.Rows() {
+		if err := p.in.Each(f); err != nil {
+			return err
+		}
+	}
+	it := p.removals.Read(nil, nil)
+	defer it.Close()
+	for it.Next() {
+		if err := f(record.Edit{Op: record.Delete, ID: it.Key()}); err != nil {
+			return err
+		}
+	}
+	return it.Err()
+}
+
+// eachBatch passes on the rows, each with its id and that id's history.
+func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
+	it := p.in.Rows().Read(nil, nil)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	var group, batch []row
+	var size int
+	var done int64
+	for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
+		key, values := groups.Take()
+		var err error
+		if group, err = p.readGroup(ctx, group[:0], key, values); err != nil {
+			return err
+		}
+		done += int64(len(values))
+		for i := range group {
+			if batch, size = append(batch, group[i]), size+group[i].size; len(batch) < batchRows && size < batchBytes {
+				continue
+			}
+			check(batch)
+			batch, size = make([]row, 0, len(batch)), 0
+			op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: p.in.Rows().Rows()})
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+		}
+	}
+	check(batch)
+	return it.Err()
+}
+
+// readGroup appends the like rows that were sorted under one key. Of lines with one id, the last counts.
+func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
+	slices.SortFunc(values, bytes.Compare)
+	first := -1
+	for _, value := range values {
+		r := readRow(key, value)
+		if r.past, err = p.reader.history(ctx, r.id()); err != nil {
+			return nil, err
+		}
+		if err := p.readOldID(ctx, &r); err != nil {
+			return nil, err
+		}
+		switch {
+		case r.repeat:
+			group = append(group, r)
+		case first < 0:
+			first, group = len(group), append(group, r)
+		default:
+			if err := p.supersede(&group[first], r); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return p.withEarlierIDs(ctx, key, group)
+}
+
+// supersede puts a later line in the place of one with the same id, unless they are of different data sets.
+func (p *plan) supersede(earlier *row, later row) error {
+	if why := (provenance{names: later.print.names()}).differsFrom(provenance{names: earlier.print.names()}); why != "" {
+		return op.BadInput("lines %d and %d have the id %q, and are of different data sets (%s), so nothing was imported; "+
+			"import each data set by itself with an --id-prefix of its own, or remove the line that is wrong",
+			earlier.line, later.line, later.id(), why)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	line := earlier.line
+	*earlier = later
+	return p.amender.Drop(line)
+}
+
+// check looks up the records of the rows that need it, and decides each row.
+func (p *plan) check(ctx context.Context, rows []row) error {
+	var unsure []*row
+	for i := range rows {
+		if r := &rows[i]; !p.leavesOut(r) {
+			unsure = append(unsure, r)
+		}
+	}
+	if err := p.checkOldIDs(ctx, unsure); err != nil {
+		return err
+	}
+	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
+		return err
+	}
+	for _, r := range unsure {
+		if err := p.refusal(r); err != nil {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range rows {
+		if err := p.decide(&rows[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// found is what is known of a row's record.
+type found struct {
+	oldFinds  *oldFinds // if its id's history rests on an old import
+	unchecked bool      // it is out of reach
+	live      bool
+	same      bool // it shows the row
+	pending   bool // and that may be the work of commits that are yet to settle
+	contested bool // it has values that the row's import would not replace
+	others    bool // some are another member's, and this one has never imported the id
+}
+
+// records reads the head's records for one import, as far as they are in reach. It is safe for concurrent use.
+type records struct {
+	db       *atlas.DB
+	head     history.Version
+	snapshot func() (*atlas.Snapshot, error)
+	opened   *atlas.Snapshot
+	blind    atomic.Bool // peers have been waited for in vain
+	authors  *atlas.Authors
+	credit   credit.Credit // of the import
+	credits  sync.Map      // dot → func() bool, which says whether its commit has that
+}
+
+func openRecords(ctx context.Context, db *atlas.DB, head history.Version, message string) *records {
+	rs := &records{db: db, head: head, authors: atlas.NewAuthors(db)}
+	rs.credit, _ = credit.Parse(message)
+	rs.snapshot = sync.OnceValues(func() (_ *atlas.Snapshot, err error) {
+		rs.opened, err = db.Snapshot(ctx, head, atlas.SnapshotOptions{Conflicts: true})
+		return rs.opened, err
+	})
+	return rs
+}
+
+func (rs *records) close() {
+	if rs.opened != nil {
+		rs.opened.Close()
+	}
+}
+
+// within returns ctx, or one that asks no peer if they have been waited for already.
+func (rs *records) within(ctx context.Context) context.Context {
+	if rs.blind.Load() {
+		return atlas.Offline(ctx)
+	}
+	return ctx
+}
+
+// states looks up records, and says which it could reach. Once peers have failed it, it makes do with what is aboard.
+func (rs *records) states(ctx context.Context, keys prolly.Keys) (states []record.State, reached []bool, err error) {
+	reached = slices.Repeat([]bool{true}, len(keys))
+	if len(keys) == 0 || rs.head.Equal(history.Settled(rs.db.Empty().Hash)) {
+		return make([]record.State, len(keys)), reached, nil
+	}
+	s, err := rs.snapshot()
+	if err == nil && !rs.blind.Load() {
+		if states, err = s.States(ctx, keys); !errors.Is(err, op.ErrUnreachable) {
+			return states, reached, err
+		}
+		rs.blind.Store(true)
+	}
+	if s != nil {
+		states, reached, err = s.HeldStates(ctx, keys)
+	}
+	if errors.Is(err, op.ErrUnreachable) {
+		return make([]record.State, len(keys)), make([]bool, len(keys)), nil
+	}
+	return states, reached, err
+}
+
+// lookUp notes in each row what its record has. It sorts rows.
+func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error {
+	slices.SortFunc(rows, func(a, b *row) int { return bytes.Compare(a.key, b.key) })
+	keys := make(prolly.Keys, len(rows))
+	for i, r := range rows {
+		if keys[i] = r.key; i > 0 && bytes.Equal(keys[i-1], r.key) {
+			return errTwoRows(r.id())
+		}
+	}
+	states, reached, err := rs.states(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var same []*row
+	var buf []byte
+	for i, r := range rows {
+		state := states[i]
+		r.found = found{unchecked: !reached[i], live: state.Live()}
+		var shown uint64
+		if r.live {
+			buf = state.AppendShown(buf[:0])
+			shown = xxh3.Hash(buf)
+		}
+		r.same = r.live && !r.surplus && shown == r.print.digest() && !(replace && (state.HasConflict() || rs.lacksCredit(ctx, state)))
+		if r.same {
+			same = append(same, r)
+		} else if state != nil && !replace {
+			rs.compare(ctx, r, state, shown)
+		}
+	}
+	return rs.notePending(same)
+}
+
+// notePending notes which of the rows' records have pending edits. If a repair gives those up, they show the rows no longer.
+func (rs *records) notePending(rows []*row) error {
+	if len(rows) == 0 || len(rs.head.Tips) == 0 {
+		return nil
+	}
+	keys := make(prolly.Keys, len(rows))
+	for i, r := range rows {
+		keys[i] = r.key
+	}
+	edited, err := rs.opened.Edited(keys)
+	for i := range edited {
+		rows[i].pending = edited[i]
+	}
+	return err
+}
+
+// compare notes what would be left of a record under a row. shown is the digest of what it shows.
+func (rs *records) compare(ctx context.Context, r *row, state record.State, shown uint64) {
+	shares, err := state.Shares()
+	if err != nil { // it is crowded
+		r.contested, r.others = true, !r.past.known
+		return
+	}
+	if r.past.restsOnOld {
+		r.noteOldFinds(state, shares, shown)
+	}
+	for _, s := range shares {
+		if r.past.replaces(s.Source) || s.Mark == record.MarkWithdrawn {
+			continue
+		}
+		r.contested = r.contested || len(s.Fields) > 0 || s.Stamp != 0 || s.Mark == record.MarkDeleted
+		if r.past.known || r.others {
+			continue
+		}
+		switch author := rs.authors.Of(rs.within(ctx), s.Dot).ID; {
+		case author == [32]byte{}:
+			r.unchecked = true
+		case rs.db.Config().Signer == nil || author != rs.db.Config().Signer.PublicKey():
+			r.others = true
+		}
+	}
+}
+
+// lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.
+func (rs *records) lacksCredit(ctx context.Context, state record.State) bool {
+	has := rs.credit == credit.Credit{}
+	state.Dots(func(d record.Dot) {
+		if has {
+			return
+		}
+		answer, ok := rs.credits.Load(d)
+		if !ok {
+			answer, _ = rs.credits.LoadOrStore(d, sync.OnceValue(func() bool { return rs.mayHaveCredit(ctx, d) }))
+		}
+		has = answer.(func() bool)()
+	})
+	return !has
+}
+
+func (rs *records) mayHaveCredit(ctx context.Context, d record.Dot) bool {
+	finder := credit.Finder{Reader: rs.db.Reader(), FindRuns: rs.db.FindRuns}
+	c, err := finder.Find(rs.within(ctx), credit.Tally{d.Writer: {d.Seq: 1}})
+	if err != nil || c.Incomplete {
+		rs.blind.Store(true)
+		return true
+	}
+	return c.Joined() == rs.credit
+}

@@ -1,0 +1,165 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+)
+
+// A line may start with these, in this order. The first takes the place of its opening brace, and the others lose theirs.
+const (
+	// RepeatPrefix says that the record's id is a repeat: "a#2" is only the second row with the id "a". Such numbers
+	// shift when a row is added or removed, so an import gives each of these like rows the id that it had before.
+	RepeatPrefix = `{"_repeat":true,`
+	// MadePrefix says that the id was made, and that another table's row may have got the same.
+	MadePrefix = `{"_made":true,`
+	// WasPrefix, an object and a comma say how an older build read the row, and may be repeated. The object has the
+	// fields that it read otherwise, with null for one that it didn't have. A row that it imported so counts as
+	// unchanged. Or else the object has just the occurrenceID that the oldest builds made for the row.
+	WasPrefix = `{"_was":`
+)
+
+// The marks of a row.
+const (
+	markMade  = 1 << iota
+	markLarge // it is more than one edit may write
+)
+
+// A row is one record of an import, without its fields.
+type row struct {
+	key   []byte // of its document
+	line  uint64
+	size  int // of its edit
+	print fingerprint
+	past  idHistory
+	was   []byte // the digests of older builds' readings
+	oldID []byte // that the oldest builds made for it, if that is another
+
+	marks   byte
+	repeat  bool
+	moved   bool // it has the id of a like row, not that of its line
+	surplus bool // it is no row, but the record of an exact copy that is gone from the input
+
+	found // if it was looked up
+}
+
+func (r *row) id() []byte { return index.ID(r.key) }
+
+// isLastOf reports whether the row is the one that an id's last imports had.
+func (r *row) isLastOf(h *idHistory) bool {
+	if h.digest == 0 || h.digest == r.print.digest() {
+		return h.digest != 0
+	}
+	return h.isOld() && slices.Contains(r.earlierDigests(), h.digest)
+}
+
+func (r *row) earlierDigests() (digests []uint64) {
+	for digest := range slices.Chunk(r.was, digestSize) {
+		digests = append(digests, binary.BigEndian.Uint64(digest))
+	}
+	return digests
+}
+
+// parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
+//
+//	line (64 bits), size (32 bits), marks, bytes(fingerprint), bytes(was), bytes(oldID), the rest of its id
+func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
+	var marks byte
+	text, repeat := cutPrefix(text, RepeatPrefix)
+	text, made := cutPrefix(text, MadePrefix)
+	text, readings := cutReadings(text)
+	e, err := p.LargeDoc(text)
+	if err != nil {
+		return e, s, err
+	}
+	if made {
+		marks |= markMade
+	}
+	if len(text) > record.MaxSize && e.TooLarge() != nil {
+		marks |= markLarge
+	}
+	end := len(e.ID)
+	if repeat {
+		if end = bytes.LastIndexByte(e.ID, '#'); end < 1 {
+			return e, s, op.BadInput("the id of a repeat must end in # and a number")
+		}
+	}
+	was, oldID := earlierReadings(e, readings)
+	s.Key = index.DocKey(s.Key[:0], e.ID[:end])
+	s.Value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.Value[:0], line), uint32(e.Size()))
+	var print [32]byte
+	s.Value = wire.AppendBytes(append(s.Value, marks), appendFingerprint(print[:0], e.Fields))
+	s.Value = append(wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID), e.ID[end:]...)
+	if !o.Replace {
+		e.Op = record.Import
+	}
+	return e, s, nil
+}
+
+// readRow reads what parseLine sorted. The row has its own copy of the bytes.
+func readRow(key, value []byte) (r row) {
+	own := append(append(make([]byte, 0, len(key)+2*len(value)-sortedHead), value[sortedHead:]...), key...)
+	in := wire.NewReader(own[:len(value)-sortedHead])
+	r = row{line: binary.BigEndian.Uint64(value), marks: value[sortedHead-1], print: in.Bytes(), was: in.Bytes(), oldID: in.Bytes()}
+	r.size, r.repeat = int(binary.BigEndian.Uint32(value[8:])), in.Len() > 0
+	r.key = append(own[len(value)-sortedHead:], in.Rest()...)
+	return r
+}
+
+// sortedHead is the length of the fixed part of a sorted row.
+const sortedHead = 8 + 4 + 1
+
+// cutPrefix takes a prefix off a line, in place.
+func cutPrefix(text []byte, prefix string) ([]byte, bool) {
+	if !bytes.HasPrefix(text, []byte(prefix)) {
+		return text, false
+	}
+	text = text[len(prefix)-1:]
+	text[0] = '{'
+	return text, true
+}
+
+// cutReadings takes each WasPrefix off a line, in place. One that is malformed stays, to be refused as a reserved name.
+func cutReadings(text []byte) (_ []byte, readings []gjson.Result) {
+	for bytes.HasPrefix(text, []byte(WasPrefix+"{")) {
+		reading := gjson.GetBytes(text, "_was")
+		end := len(WasPrefix) + len(reading.Raw)
+		if end >= len(text) || text[end] != ',' {
+			break
+		}
+		text, readings = text[end:], append(readings, reading)
+		text[0] = '{'
+	}
+	return text, readings
+}
+
+// earlierReadings returns the digests that a row had in those readings, and its id in the oldest.
+func earlierReadings(put record.Edit, readings []gjson.Result) (digests, oldID []byte) {
+	for _, reading := range readings {
+		if id := reading.Get(record.IDField); id.Exists() {
+			oldID = []byte(id.Str)
+			continue
+		}
+		patch, err := new(record.Parser).Edit([]byte(`{"op":"patch","id":"-","set":` + reading.Raw + `}`))
+		if err == nil {
+			patch, err = record.Fold(put, patch)
+		}
+		if err == nil { // or else that build refused the row
+			digests = binary.BigEndian.AppendUint64(digests, xxh3.Hash(patch.Fields))
+		}
+	}
+	return digests, oldID
+}
+
+func errTwoRows(id []byte) error {
+	return op.BadInput("the id %q is used for a repeat and for another record; give the rows ids of their own", id)
+}
