@@ -19,8 +19,8 @@ type DB interface {
 	// Commit makes one atomic commit of NDJSON edits.
 	Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error)
 	// Import adds NDJSON records, as a chain of commits that joins the head only when whole.
-	// It leaves out those that this peer has imported before. What other members wrote is
-	// never just overwritten: the import is refused, or the differences become conflicts.
+	// It leaves out those that this member has imported before, and makes a commit even if that is all of them.
+	// What other members wrote is never just overwritten: the import is refused, or the differences become conflicts.
 	Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error)
 	// Resolve ends a conflict by committing one value for the field.
 	Resolve(ctx context.Context, r Resolution) (CommitResult, error)

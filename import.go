@@ -7,7 +7,7 @@ import (
 	"io"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 )
 
 // Import implements DB. The only station of an atlas also settles the records,
@@ -17,7 +17,9 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return ImportResult{}, err
 	}
-	w, err := p.core.DB.Import(askIf(ctx, o.Ask), records, atlas.ImportOptions{Message: o.Message, Replace: o.Replace, DryRun: o.DryRun, NamedAfter: o.NamedAfter, Corrects: o.Corrects})
+	w, err := p.core.Importer.Import(askIf(ctx, o.Ask), records, importer.Options{
+		Message: o.Message, Table: o.NamedAfter, Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
+	})
 	if err != nil {
 		return ImportResult{}, err
 	}
@@ -25,7 +27,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if w.Unchecked == 0 {
 		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
 	}
-	if o.DryRun || w.Root.IsZero() {
+	if o.DryRun {
 		head, err := p.core.DB.Resolve(ctx, "")
 		result.Root = head.Hash.String()
 		return result, err
@@ -35,7 +37,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		return result, nil
 	}
 	_, err = p.Sync(ctx, SyncOptions{})
-	if errors.Is(err, op.ErrUnreachable) { // to pass that on would say that nothing was imported
+	if errors.Is(err, op.ErrUnreachable) || err != nil && ctx.Err() != nil { // to pass that on would say that nothing was imported
 		p.core.Log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
 		p.core.NoteWrite()
 		return result, nil

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
 )
 
@@ -133,6 +134,10 @@ type CommitOptions struct {
 	// It is off as a script has nobody to ask. Turn it on where a person can confirm. The gain was not measured, and there is no journal
 	// entry.
 	Ask bool `json:"ask,omitempty"`
+	// Add says that the edits are one put, of a record that is new. An id that is known to be taken is refused. If it is
+	// taken by a record out of reach, the differences become conflicts, and unlike a put's the commit can be reverted at sea.
+	// It is off as a put is meant to replace. Turn it on where a person enters a record. See journal/import-ledger.md.
+	Add bool `json:"add,omitempty"`
 }
 
 // CommitResult names a saved commit.
@@ -150,24 +155,28 @@ type ImportOptions struct {
 	// DryRun returns the counts or the refusal that an import would, and writes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	Ask    bool `json:"ask,omitempty"` // as in CommitOptions
-	// NamedAfter tells apart the tables whose made ids start alike.
+	// NamedAfter tells apart the tables whose made ids start alike, and the data sets that use the same ids.
 	NamedAfter FileName `json:"named_after,omitzero"`
-	// Corrects says that the records are corrections, whichever table had their ids before.
+	// Corrects says that the records are corrections, whichever table or data set had their ids before.
 	Corrects bool `json:"corrects,omitempty"`
 }
 
-// A FileName is the version and sheet of a table. Without Replace or Corrects, an import
-// is refused if a line with MadePrefix would replace a record that came from another.
-type FileName = atlas.FileName
+// A FileName is the version, sheet and data set of a table. Without Replace or Corrects, an import is refused if
+// it would replace a record of another data set, or if a line with MadePrefix would replace one from another table.
+type FileName = importer.Table
 
-// MadePrefix says that a line's id was made. ShortPrefix says that it lacks joined rows that older builds gave it, so that it needs
-// Corrects to replace their record. Either takes the place of the opening brace, or follows RepeatPrefix without its own.
-const MadePrefix, ShortPrefix = atlas.MadePrefix, atlas.ShortPrefix
-
-// RepeatPrefix, in place of the opening brace of a line to import, says that an id
-// such as "a#2" only numbers the rows that share the id "a". Each of those rows then
-// keeps the id that it had in this peer's last import, wherever it now stands.
-const RepeatPrefix = atlas.RepeatPrefix
+// A line to import may start with these, in this order. The first takes the place of its opening brace, and the
+// others lose theirs.
+const (
+	// RepeatPrefix says that an id such as "a#2" only numbers the rows that share the id "a". Each of those rows then
+	// keeps the id that it had in this member's last import, wherever it now stands.
+	RepeatPrefix = importer.RepeatPrefix
+	// MadePrefix says that the line's id was made.
+	MadePrefix = importer.MadePrefix
+	// WasPrefix, an object and a comma give the fields that an older build read otherwise from the same row, with null
+	// for one that it didn't have. A row that it imported so counts as unchanged.
+	WasPrefix = importer.WasPrefix
+)
 
 // ImportResult describes a finished import.
 type ImportResult struct {
@@ -177,7 +186,7 @@ type ImportResult struct {
 	*ImportCounts
 	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
-	// NotRemoved counts such records that were out of reach. The next sync with a station removes them.
+	// NotRemoved counts such records that were out of reach. The next import of the file with a station in reach removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 )
 
@@ -16,9 +17,15 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	ctx = op.Begin(ctx)
 	var w atlas.Written
 	var err error
-	if ctx = askIf(ctx, o.Ask); o.Parent == "" {
+	switch ctx = askIf(ctx, o.Ask); {
+	case o.Add && o.Parent != "":
+		err = op.BadInput("a record is added on the head, so give no parent")
+	case o.Add:
+		w.Edits = 1
+		w.Root, err = importer.Add(ctx, p.core.DB, edits, o.Message)
+	case o.Parent == "":
 		w, err = p.core.DB.Commit(ctx, edits, nil, o.Message)
-	} else {
+	default:
 		bases := p.core.DB.Head().Bases
 		if w, err = p.core.DB.CommitOn(ctx, edits, o.Parent, o.Message); err == nil && !slices.Equal(bases, p.core.DB.Head().Bases) {
 			p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root

@@ -37,6 +37,8 @@ Rows that you have imported before are left out, and corrected ones replace your
 earlier import. Where anyone has edited the record since, the differences become
 conflicts. If another member has a different record with the same id, the import is
 refused; at sea, where that can't be seen, the differences become conflicts too.
+A row is also refused if you have imported another data set's record with its id.
+Every import makes a commit, even if no record changes, and prints its root.
 docs/formats.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip
   tidewater import occurrence.csv --events event.csv --dry-run
@@ -65,7 +67,7 @@ docs/formats.md has the details.`,
 	flags.BoolVar(&f.how.Replace, "replace", false, "make the records exactly as in the file, even over other members' work")
 	// Off, as a table could replace another's records. Turn it on when a refusal says so, and the file is a correction. It changes no id.
 	// The gain was not measured. See journal/bugs/a-table-replaces-another.md.
-	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version or sheet")
+	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version, sheet or data set")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and
@@ -141,7 +143,7 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before, which deletes %s.", count(r.Removed, "record"))
 	}
 	if r.NotRemoved > 0 {
-		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before. The next sync with a station deletes %s, unless edited; --replace would do so now.", count(r.NotRemoved, "record"))
+		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before. Importing it again with a station in reach deletes %s, unless edited; --replace would do so now.", count(r.NotRemoved, "record"))
 	}
 	return text
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -88,6 +89,8 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
+	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
+	cfg.BeforeHeadMoves = p.indexImports
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
 		return nil, err
 	}
@@ -97,6 +100,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
 		return nil, err
 	}
+	p.Importer = importer.New(p.DB)
 	if err := migrate.Run(p.Ctx, p.DB); err != nil {
 		return nil, err
 	}
@@ -109,6 +113,14 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	p.Exchange.Serve(p.DB)
 	p.Boat.Serve()
 	return p, p.Boat.Recall()
+}
+
+// indexImports has the ledger read the imports that are about to join the head. A sync or a swap goes on without that.
+func (p *Peer) indexImports(ctx context.Context, next history.Version) error {
+	if err := p.Importer.CatchUp(ctx, next); err != nil && ctx.Err() == nil {
+		p.Log.Warn("what this member has imported or reverted could not be read; the next sync or import tries again", "error", err)
+	}
+	return context.Cause(ctx)
 }
 
 // A Signer signs commits as a member.

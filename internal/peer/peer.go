@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -51,6 +52,7 @@ type Peer struct {
 	Node       *link.Node
 	Exchange   *exchange.Exchange
 	DB         *atlas.DB
+	Importer   *importer.Importer
 	Boat       boat.Boat
 	Directory  *directory.Directory
 	marker     station.RestartMarker // of a station

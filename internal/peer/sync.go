@@ -245,19 +245,11 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 
 // finishImports does what imports at sea, or a repair, had to leave until their records were in reach, and has that settled too.
 func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult, calls *boat.Report) (SyncResult, error) {
-	if err := p.DB.CatchUpImportLog(ctx); err != nil {
-		p.Log.Warn("what another copy of this folder has imported could not be read; the next sync tries again", "error", err)
-	}
-	w, err := p.DB.RemoveSpareCopies(ctx)
-	contested, contestErr := p.DB.ContestRemovedFields(ctx)
-	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded
-		p.Log.Warn("rows imported at sea could not be checked; the next sync tries again", "error", err)
-	}
 	reconciled, err := p.DB.Reconcile(ctx)
 	if err != nil {
 		p.Log.Warn("commits that repair gave up have settled, and their records could not be checked; the next sync tries again", "error", err)
 	}
-	if w.Root.IsZero() && contested.IsZero() && reconciled.IsZero() {
+	if reconciled.IsZero() {
 		return first, nil
 	}
 	caller.Prefetcher = nil // it serves one call

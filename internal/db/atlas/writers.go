@@ -75,6 +75,9 @@ func (tx *Tx) NewChain(ctx context.Context, choice WriterChoice, parent history.
 	if noted := tx.next.lastOf(choice); noted != nil {
 		last = *noted
 	}
+	if choice == ImportWriter && !HasMark(last.Tip.Writer, tx.db.cfg.Signer.PublicKey()) { // as before folder version 4
+		last = own{}
+	}
 	run, err := tx.db.startRunAfter(ctx, parent, last)
 	if err != nil {
 		return nil, err

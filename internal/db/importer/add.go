@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,6 +25,9 @@ const addTimeout = time.Second
 func Add(ctx context.Context, db *atlas.DB, line io.Reader, message string) (root chunk.Hash, err error) {
 	e, err := readOnePut(line)
 	if err != nil {
+		return root, err
+	}
+	if err := cmp.Or(db.MayWrite(message), db.Config().AwaitHead(ctx)); err != nil {
 		return root, err
 	}
 	defer db.Work()()

@@ -24,9 +24,9 @@ const (
 	runsAtOnce    = 4  // whose edits are being read, which bounds the memory
 )
 
-// BeforeHeadMoves brings the ledger up to the commits that a sync or a swap is about to add to the head, while they
+// CatchUp brings the ledger up to the commits that a sync or a swap is about to add to the head, while they
 // are in reach. If that fails, the next sync or import tries again.
-func (im *Importer) BeforeHeadMoves(ctx context.Context, next history.Version) error {
+func (im *Importer) CatchUp(ctx context.Context, next history.Version) error {
 	if im.db.Config().Ashore {
 		return nil // its imports always have the commits in reach
 	}

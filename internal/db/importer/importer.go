@@ -8,6 +8,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -34,7 +35,7 @@ type Importer struct {
 	ledgerMu op.Lock
 }
 
-// New returns the importer of db, whose configuration should have [Importer.BeforeHeadMoves] and [Trees].
+// New returns the importer of db, whose configuration should have [Importer.CatchUp] and [Trees] as hooks.
 func New(db *atlas.DB) *Importer { return &Importer{db: db, store: db.Config().Store} }
 
 // Options are the optional parts of an import.
@@ -142,7 +143,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			return err
 		},
 		Also: func(ctx context.Context, b *chunk.Batch, commits []atlas.Logged) error {
-			if err := im.checkStillHeld(ctx, p.head); err != nil || !indexed {
+			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
 			}
 			c := noteOf(commits[len(commits)-1])

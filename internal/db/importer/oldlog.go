@@ -25,8 +25,9 @@ type oldLog struct {
 	Head history.Version // when it was frozen
 }
 
-// Migrate has b freeze the import log of a folder of version 5 or earlier, whose head is given. It may be repeated.
-func Migrate(store *chunk.Store, b *chunk.Batch, head history.Version) error {
+// Migrate starts the ledger of a folder that has none, and freezes its import log if it has one.
+func Migrate(ctx context.Context, db *atlas.DB) error {
+	store, head, b := db.Config().Store, db.Head(), new(chunk.Batch)
 	if _, done, err := store.Meta(ledgerKey); done || err != nil {
 		return err
 	}
@@ -36,7 +37,7 @@ func Migrate(store *chunk.Store, b *chunk.Batch, head history.Version) error {
 		return err
 	}
 	if until.IsZero() && len(head.Bases) > 0 { // the upgrade may be at sea, where settled commits are out of reach
-		base, _ := history.LoadRoot(context.Background(), store, head.Bases[0]) // without it, all writers are looked at
+		base, _ := history.LoadRoot(ctx, store, head.Bases[0]) // without it, all writers are looked at
 		until = base.Log
 	}
 	if !tree.IsZero() {
@@ -46,7 +47,7 @@ func Migrate(store *chunk.Store, b *chunk.Batch, head history.Version) error {
 	for _, key := range formerKeys {
 		b.Delete(key)
 	}
-	return nil
+	return store.Apply(b)
 }
 
 // isHeld reports whether v has all the commits that the log may rest on. It doesn't say on which a row does.

@@ -359,6 +359,7 @@ paths:
                 edits: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Edit"}}
                 message: {type: string}
                 parent: {type: string, description: The root that the edits were made on. The head by default.}
+                add: {type: boolean, description: "The edits are one put, of a new record, on the head. An id that is known to be taken is refused. The commit can be reverted at sea."}
                 ask: &ask {type: boolean, description: Answer 409 and write nothing if this would delete or replace 10 or more records of other members.}
           application/x-ndjson: {} # one edit a line, on the head, of any length
       responses: &committed

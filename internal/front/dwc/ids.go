@@ -138,7 +138,7 @@ func nameFromPath(path string, upload bool) (name, version string) {
 func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
 	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {
-		name.Sheet, name.Chosen = toUTF8(t.sheetName()), o.Sheet != ""
+		name.Sheet = toUTF8(t.sheetName())
 	}
 	return name
 }

@@ -336,8 +336,6 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	if rw.line = append(rw.line, '\n'); rw.ids.options.markRepeats {
 		if made {
 			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.MadePrefix)...)
-		} else if r.short {
-			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.ShortPrefix)...)
 		}
 		if repeat {
 			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.RepeatPrefix)...)

@@ -118,7 +118,6 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil}
-	c.hello.Prefetch = c.hello.Prefetch || b.DB.HasUncheckedRows() // which has the station name its head
 	for i, p := range c.parts {
 		c.hello.Runs, c.hello.Edits = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()}), c.hello.Edits+int64(p.Edits)
 		if carried[p.Hash] || i >= len(parts) {
@@ -429,9 +428,6 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if n.Held != nil {
 			up.hear(n.Held)
 			c.early = c.early || len(n.Held.Settled) > 0
-		}
-		if n.Head != nil && n.Held != nil && len(c.parts) > 0 && slices.Equal(c.hello.Bases, c.DB.Head().Bases) {
-			c.DB.NoteShoreRoot(n.Head.Hash, len(n.Held.Settled) == 0)
 		}
 		if n.Head != nil && c.Prefetcher != nil {
 			c.prefetch(ctx, *n.Head)

@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/version"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -55,6 +56,7 @@ type step struct {
 // steps are in the order in which they run.
 var steps = []step{
 	{"unused metadata", dropUnusedKeys},
+	{"log of imports", importer.Migrate},
 }
 
 // Run rewrites what earlier builds stored, unless that has been done. It comes before any other use of db.
