@@ -200,12 +200,6 @@ func (p *peer) at(root chunk.Hash) history.Version {
 	return must(p.Resolve(ctx, root.String())).Version
 }
 
-func (p *peer) verify(v history.Version) {
-	p.sea.t.Helper()
-	if report, err := p.Verify(ctx, v, p.CheckTrees); err != nil || len(report.Problems) > 0 {
-		p.sea.t.Fatalf("verify: %v, %v", report.Problems, err)
-	}
-}
 
 // A link is one peer's Network.
 type link struct{ *peer }

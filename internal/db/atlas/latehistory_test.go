@@ -55,7 +55,7 @@ func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
 	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
 	sea := NewSea(t, 4)
 	station, reader := sea.Add(), sea.Add()
-	fading := &fadingLink{Link: Link{reader}}
+	fading := &fadingLink{Link: Link{Peer: reader}}
 	reader.Cfg.Network = fading
 	reader.Restart()
 	station.CommitLines(Put("a", `"n":1`))
@@ -109,7 +109,7 @@ func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
 	}
 	Check(t, reader.Seal())
 	Check(t, reader.Inside().FetchLogged(ctx, history.RunsOf(Must(reader.Inside().AllParts(ctx, reader.Head()))), 0))
-	dead := deadLink{Link{reader}, new(atomic.Int64)}
+	dead := deadLink{Link{Peer: reader}, new(atomic.Int64)}
 	reader.Cfg.Network = dead
 	reader.Restart()
 	_, _, _ = reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
@@ -159,7 +159,7 @@ func afterACollection(t *testing.T) (*Peer, history.Version) {
 	if station.Cfg.Store.Has(first.Top) {
 		t.Fatal("the old root is still there")
 	}
-	reader.Cfg.Network = longLink{Link{reader}}
+	reader.Cfg.Network = longLink{Link{Peer: reader}}
 	reader.Restart()
 	return reader, history.Settled(root.Hash)
 }
@@ -201,7 +201,7 @@ func (l lateWord) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
 
 func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
 	reader, root := afterACollection(t)
-	reader.Cfg.Network = lateWord{longLink{Link{reader}}, new(atomic.Bool)}
+	reader.Cfg.Network = lateWord{longLink{Link{Peer: reader}}, new(atomic.Bool)}
 	reader.Restart()
 	if changes, whole, err := reader.History(op.WithTimeout(ctx, 10*time.Second), root, "a"); err != nil || !whole || len(changes) != 3 {
 		t.Errorf("history has %d of 3 edits: %v", len(changes), err)
@@ -232,7 +232,7 @@ func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
 	const timeout = 3 * time.Second
 	sea := NewSea(t, 4)
 	station, other := sea.Add(), sea.Add()
-	split := &splitLink{Link: Link{other}, search: timeout - 200*time.Millisecond}
+	split := &splitLink{Link: Link{Peer: other}, search: timeout - 200*time.Millisecond}
 	other.Cfg.Network = split
 	other.Restart()
 	station.CommitLines(Put("a", ""))
@@ -264,7 +264,7 @@ func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 		Must(reader.Get(ctx, Must(reader.Inside().StandIn(ctx, parent.Hash)), "a"))
 	}
 	Check(t, reader.Inside().FetchLogged(ctx, history.RunsOf(Must(reader.Inside().AllParts(ctx, reader.Head()))), 0))
-	dead := deadLink{Link{reader}, new(atomic.Int64)}
+	dead := deadLink{Link{Peer: reader}, new(atomic.Int64)}
 	reader.Cfg.Network = dead
 	reader.Restart()
 	changes, _, err := reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
@@ -319,7 +319,7 @@ func (l *lastCopyLink) Locate(_ context.Context, prefix string) ([]history.Named
 func TestAReadThatRunsOutOfTimeDoesNotCallARootCollectedThatABoatRetains(t *testing.T) {
 	sea := NewSea(t, 4)
 	_, reader := sea.Add(), sea.Add()
-	network := &lastCopyLink{Link: Link{reader}}
+	network := &lastCopyLink{Link: Link{Peer: reader}}
 	reader.Cfg.Network = network
 	reader.Restart()
 	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: atlas.ErrCollected} {

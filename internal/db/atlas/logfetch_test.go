@@ -45,7 +45,7 @@ func TestALogFetchesItsRunsSideBySide(t *testing.T) {
 		Check(t, writer.Seal())
 	}
 	Must(reader.Log(ctx, writer.Head(), 1)) // brings the base
-	c := &convoy{Link: Link{reader}, full: make(chan struct{})}
+	c := &convoy{Link: Link{Peer: reader}, full: make(chan struct{})}
 	c.lacking.Store(runs - 1)
 	reader.Cfg.Network = c
 	reader.Restart()
@@ -62,7 +62,7 @@ func TestRunsAreShelvedSideBySideHoweverFewTheCores(t *testing.T) {
 		writer.CommitLines(Put(fmt.Sprint(n), ""))
 		Check(t, writer.Seal())
 	}
-	c := &convoy{Link: Link{reader}, full: make(chan struct{})}
+	c := &convoy{Link: Link{Peer: reader}, full: make(chan struct{})}
 	c.lacking.Store(atlas.StartsAtOnce)
 	reader.Cfg.Network = c
 	reader.Restart()
@@ -100,7 +100,7 @@ func TestASearchFetchesLargeRunsOneAfterAnother(t *testing.T) {
 		writer.CommitLines(edits...)
 		Check(t, writer.Seal())
 	}
-	reader.Cfg.Network = &singleFile{Link: Link{reader}}
+	reader.Cfg.Network = &singleFile{Link: Link{Peer: reader}}
 	reader.Restart()
 	if absent, err := reader.Inside().AbsentFrom(ctx, writer.Head(), map[string]bool{"0-0": true}, atlas.MaxSearched); err != nil || absent["0-0"] {
 		t.Errorf("the search gives %v, %v", absent, err)

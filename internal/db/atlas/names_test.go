@@ -163,7 +163,7 @@ func TestAnyRootOnWhichABoatHasCommittedCanBeAParentAtSea(t *testing.T) {
 	for _, kind := range []string{"another boat's union", "another boat's merge", "collected ashore", "collected aboard too", "a rescue's"} {
 		sea := NewSea(t, 5)
 		station, boat, other := sea.Add(), sea.Add(), sea.Add()
-		boat.Cfg.Network = vouchless{Link{boat}}
+		boat.Cfg.Network = vouchless{Link{Peer: boat}}
 		boat.Restart()
 		empty := station.Head()
 		station.CommitLines(Put("a", `"n":0`))

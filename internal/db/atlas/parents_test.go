@@ -132,7 +132,7 @@ func (s shoreline) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 func TestAQueryAtARootMergedAboardNeedsNoEstimate(t *testing.T) {
 	station, _ := Port(t, 0)
 	boat := station.Sea.Add()
-	boat.Cfg.Network = shoreline{Link{boat}}
+	boat.Cfg.Network = shoreline{Link{Peer: boat}}
 	boat.Restart()
 	Check(t, boat.Advance(ctx, station.Settle()))
 	boat.CommitLines(Put("haul", ""))

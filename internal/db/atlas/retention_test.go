@@ -49,7 +49,7 @@ func TestRunsStayShelvedWhileOthersAreFetched(t *testing.T) {
 	sea := NewSea(t, 4)
 	custodian, p := sea.Add(), sea.Unstarted(vfs.NewMem())
 	var own []history.Info
-	p.Cfg.Network = slowLink{Link{p}, func() { Check(t, p.Unshelve(own)) }}
+	p.Cfg.Network = slowLink{Link{Peer: p}, func() { Check(t, p.Unshelve(own)) }}
 	Check(t, p.Start())
 	p.CommitLines(Put("a", ""))
 	Check(t, p.Seal())

@@ -54,7 +54,7 @@ func boatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
 		puts = append(puts, Put(fmt.Sprint("r", i), fmt.Sprintf(`"scientificName":"Species %d"`, i%4)))
 	}
 	station.CommitLines(puts...)
-	boat.Cfg.Network = withoutRecipes{Link{boat}}
+	boat.Cfg.Network = withoutRecipes{Link{Peer: boat}}
 	Check(t, boat.Start())
 	Check(t, boat.Advance(ctx, station.Settle()))
 	other := index.Filter{Species: []string{"Species 2"}}

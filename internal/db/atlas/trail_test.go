@@ -41,7 +41,7 @@ const trailWriters = 4
 func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
 	sea := NewSea(t, 4)
 	station, reader := sea.Add(), sea.Add()
-	meeting := &meetingLink{Link: Link{reader}, joined: make(chan struct{})}
+	meeting := &meetingLink{Link: Link{Peer: reader}, joined: make(chan struct{})}
 	reader.Cfg.Network = meeting
 	reader.Restart()
 	const each = atlas.LongTrail/trailWriters + 4

@@ -34,7 +34,7 @@ func TestBugADiffFailsIfTheCacheIsTrimmedMeanwhile(t *testing.T) {
 	station.CommitLines(Patch(IDOf(500), `"x":1`))
 	boat := sea.Add()
 	var meanwhile func()
-	boat.Cfg.Network = meddler{Link{boat}, &meanwhile}
+	boat.Cfg.Network = meddler{Link{Peer: boat}, &meanwhile}
 	boat.Restart()
 	Check(t, boat.Advance(ctx, station.Settle()))
 

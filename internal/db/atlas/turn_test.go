@@ -38,7 +38,7 @@ func (l lookout) Runs(ctx context.Context, want []history.Stretch) ([]history.In
 // watchTurn fails the test if p asks anything of other peers while writes are locked out. It counts the requests.
 func watchTurn(t *testing.T, p *Peer) *atomic.Int64 {
 	requests, alone := new(atomic.Int64), make(chan struct{}, 1)
-	p.Cfg.Network = lookout{Link{p}, func() {
+	p.Cfg.Network = lookout{Link{Peer: p}, func() {
 		requests.Add(1)
 		alone <- struct{}{}
 		defer func() { <-alone }()
@@ -110,7 +110,7 @@ func TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable(t *testing.T)
 	boat.Offline.Store(false)
 	far := boat.FarOff()
 	var meanwhile atomic.Pointer[func()]
-	boat.Cfg.Network = lookout{Link{boat}, func() {
+	boat.Cfg.Network = lookout{Link{Peer: boat}, func() {
 		if f := meanwhile.Swap(nil); f != nil {
 			(*f)()
 		}
