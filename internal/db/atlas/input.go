@@ -59,7 +59,9 @@ func (in Input) Amend(db *DB) Amender {
 func (a Amender) Drop(line uint64) error { return a.w.Add(lineKey(line), nil) }
 
 // Replace puts another edit, which is no import, in the place of a line's.
-func (a Amender) Replace(line uint64, e record.Edit) error { return a.w.Add(lineKey(line), e.Append(nil)) }
+func (a Amender) Replace(line uint64, e record.Edit) error {
+	return a.w.Add(lineKey(line), e.Append(nil))
+}
 
 // Redirect gives a line's edit an id and, if it is an import, the writers whose values it replaces.
 func (a Amender) Redirect(line uint64, id []byte, writers []record.Writer) error {

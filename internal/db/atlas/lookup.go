@@ -334,7 +334,7 @@ func (db *DB) eachHeldPrior(ctx context.Context, f func(places prolly.Keys) erro
 	}
 	for _, p := range parts {
 		add := func(_ record.Dot, e record.Edit) error {
-			if e.Op == record.Patch || !slices.Equal(p.Parent.Bases, s.Head.Bases) {
+			if readsBase(e) || !slices.Equal(p.Parent.Bases, s.Head.Bases) {
 				if keys = append(keys, index.DocKey(nil, e.ID)); len(keys) == lookupKeys {
 					return flush()
 				}

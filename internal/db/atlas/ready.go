@@ -140,39 +140,45 @@ func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Versi
 	if err != nil {
 		return err
 	}
-	var keys prolly.Keys
+	wanted := map[string]bool{}
 	err = edits(func(e record.Edit) error {
-		if !holding || e.Op == record.Patch {
-			keys = append(keys, index.DocKey(nil, e.ID))
+		// A withdraw on the head is read with its import, as if neither had been made.
+		if e.Op != record.Seen && (!holding || readsBase(e) && e.Op != record.Withdraw) {
+			key := string(index.DocKey(nil, e.ID))
+			wanted[key] = wanted[key] || e.Op == record.Restore && record.EffectOf(record.Commit{}, e).Stamps
 		}
-		if len(keys) < lookupKeys {
+		if len(wanted) < lookupKeys {
 			return nil
 		}
-		batch := keys
-		keys = nil
-		return v.holdBaseOf(ctx, batch)
+		defer clear(wanted)
+		return v.holdBaseOf(ctx, wanted)
 	})
 	if err != nil {
 		return err
 	}
-	return v.holdBaseOf(ctx, keys)
+	return v.holdBaseOf(ctx, wanted)
 }
 
-// holdBaseOf fetches the base's state of those of the documents that no pending edit has replaced.
-func (v *view) holdBaseOf(ctx context.Context, keys prolly.Keys) error {
-	if len(keys) == 0 {
+// holdBaseOf fetches the base's state of those of the wanted documents that no pending edit
+// covers. The value for a key is true if an import won't do, as it may be taken back.
+func (v *view) holdBaseOf(ctx context.Context, wanted map[string]bool) error {
+	if len(wanted) == 0 {
 		return nil
 	}
+	var keys prolly.Keys
+	for key := range wanted {
+		keys = append(keys, []byte(key))
+	}
 	keys = settle.SortKeys(keys)
-	replaced := map[string]bool{}
+	covered := map[string]bool{}
 	err := v.eachEdited(keys, func(batch []edited) error {
 		for _, e := range batch {
-			replaced[string(e.key)] = e.replaced
+			covered[string(e.key)] = e.put || e.imported && !wanted[string(e.key)]
 		}
 		return nil
 	})
 	if err == nil {
-		_, err = v.priorPlaces(ctx, slices.DeleteFunc(keys, func(key []byte) bool { return replaced[string(key)] }))
+		_, err = v.priorPlaces(ctx, slices.DeleteFunc(keys, func(key []byte) bool { return covered[string(key)] }))
 	}
 	return err
 }

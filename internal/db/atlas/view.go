@@ -22,6 +22,7 @@ type view struct {
 
 	parts    []history.Part
 	batch    *settle.Batch
+	settled  *history.Past  // of base
 	holding  []bool         // for each part, whether its parent holds all of base
 	sealed   []*extsort.Set // the edits of the parts' runs, by id
 	open     *openRun       // nil unless one of the parts is in it
@@ -53,6 +54,7 @@ func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err e
 		return v, nil
 	}
 	v.batch = settle.NewBatch(ctx, db.reader, v.base, history.Plan{Parts: v.parts})
+	v.settled = history.NewPast(ctx, db.reader, history.Settled(v.base.Hash))
 	if v.holding, err = v.batch.Holding(v.base.Hash); err != nil {
 		return nil, err
 	}
@@ -90,7 +92,7 @@ type edited struct {
 	// needsBase is false if what the document shows doesn't depend on its state
 	// in the base, which is why a put or an import can be made and read offline.
 	needsBase bool
-	replaced  bool // so that no further edit can make it need the base
+	coverage
 }
 
 // eachEdited passes f the documents with pending edits, in order, in batches.
@@ -178,32 +180,30 @@ func (v *view) openRows(only prolly.Keys) (*extsort.Set, error) {
 	return lot.Rows, nil
 }
 
-// edited takes the next document's rows, and returns their size: 0 if none belongs to this version.
+// edited takes the next document's rows, and returns their size: 0 if none counts in this version.
 func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, size int, err error) {
 	var key []byte
 	var rows [][]byte
 	var few [2]settle.Step
-	some, replaced, onlyDeleted, pieces := false, false, true, 0
+	pieces, undone := 0, false
 	for more := true; more; pieces++ {
 		key, rows, more = groups.TakeEdits()
 		steps, err := v.batch.Steps(few[:0], index.ID(key), rows)
 		if err != nil {
 			return e, 0, err
 		}
-		for _, s := range steps {
-			whole := s.Edit.Op == record.Put || s.Edit.Op == record.Import && !v.conflicts
-			some, replaced = true, replaced || whole && v.holding[s.Part]
-			onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
-		}
+		undone = v.cover(&e.coverage, steps, pieces == 0 && !more) || undone
 	}
-	if !some {
+	if !e.edited {
 		return e, 0, nil
 	}
+	onlyDeleted := !e.writes
 	if onlyDeleted && len(v.tombstones) > 0 {
 		next := append(slices.Clip(key), 0)
 		onlyDeleted = !slices.ContainsFunc(v.tombstones, func(sel prolly.Selector) bool { return sel.Overlaps(key, next) })
 	}
-	e = edited{key: bytes.Clone(key), sets: sets, needsBase: !replaced && !onlyDeleted, replaced: replaced}
+	e.imported = e.imported && !(undone && pieces > 1) // the pieces are in no order
+	e.key, e.sets, e.needsBase = bytes.Clone(key), sets, !e.put && !e.imported && !onlyDeleted
 	if pieces > 1 {
 		return e, lookupBytes, nil
 	}

@@ -214,18 +214,22 @@ func (w *writer) oldValue(key []byte) ([]byte, error) {
 
 // isOwn reports whether the boat has worked out this row itself: its pending
 // commits wrote to the record, and no commit that it doesn't know has left a dot.
-// Outside what it keeps, it doesn't know the fields under a tombstone.
+// Outside what it keeps, it doesn't know the fields under a tombstone. Nor does it work out
+// what an import leaves of the settled values, or a record that it has withdrawn.
 func (w *writer) isOwn(key []byte, state record.State) bool {
 	if len(w.known.Tips) == 0 {
 		return false
 	}
-	pending, unseen := false, false
-	state.Dots(func(d record.Dot) {
-		if !w.settled.Has(d) {
-			pending, unseen = true, unseen || w.known.Seq(d.Writer) < d.Seq
+	var pending, unseen, settled, imported bool
+	state.Sources(func(s record.Source) {
+		if w.settled.Has(s.Dot) {
+			settled = true
+			return
 		}
+		pending, imported = true, imported || s.Stamp == record.Import
+		unseen = unseen || w.known.Seq(s.Dot.Writer) < s.Dot.Seq || s.Mark == record.MarkWithdrawn
 	})
-	return pending && !unseen && (state.Live() || w.sel.Overlaps(key, append(slices.Clip(key), 0)))
+	return pending && !unseen && !(imported && settled) && (state.Live() || w.sel.Overlaps(key, append(slices.Clip(key), 0)))
 }
 
 func (w *writer) send(key, value []byte) {

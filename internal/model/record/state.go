@@ -152,16 +152,23 @@ func appendSet(dst, fields []byte) []byte {
 
 // Dots calls f with each distinct dot, in ascending order. A summary has only the greatest.
 func (s State) Dots(f func(Dot)) {
-	var buf [fewDots / 2]source
-	_, history, _ := s.split()
-	sources, _, _ := readSources(buf[:0], history, 0)
-	if len(sources) > 1 {
-		slices.SortFunc(sources, func(a, b source) int { return a.Dot.Compare(b.Dot) })
+	var buf [fewDots]Dot
+	dots := buf[:0]
+	if s.Sources(func(src Source) { dots = append(dots, src.Dot) }); len(dots) > 1 {
+		slices.SortFunc(dots, Dot.Compare)
 	}
+	for _, d := range slices.Compact(dots) {
+		f(d)
+	}
+}
+
+// Sources calls f with each source, in their order. A summary has one, of which only the dot counts.
+func (s State) Sources(f func(Source)) {
+	var buf [fewDots / 2]source
+	flags, history, _ := s.split()
+	sources, _, _ := readSources(buf[:0], history, flags)
 	for i := range sources {
-		if i == 0 || sources[i].Dot != sources[i-1].Dot {
-			f(sources[i].Dot)
-		}
+		f(sources[i].Source)
 	}
 }
 

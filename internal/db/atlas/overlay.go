@@ -1,0 +1,94 @@
+package atlas
+
+import (
+	"slices"
+
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/record"
+)
+
+// A record can be read at sea, without its state in the base, if its pending edits leave nothing of that to show.
+
+// A coverage says how far a document's pending edits cover its state in the base. The zero value is that of no edits.
+type coverage struct {
+	edited   bool // some edit counts
+	put      bool // all of that state is removed, for good
+	imported bool // or it is hidden, until that import is taken back
+	writes   bool // some edit is more than a delete of all that state
+}
+
+// cover adds some edits of one document to c, or all of them. It reports whether one is a restore or a withdraw.
+func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
+	undoes = slices.ContainsFunc(steps, isUndoing)
+	if undoes && all && !v.conflicts {
+		steps = v.withoutWithdrawn(steps)
+	}
+	for i := range steps {
+		s, holding := &steps[i], v.holding[steps[i].Part]
+		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
+		c.writes = c.writes || !holding || s.Edit.Op != record.Delete
+		c.imported = c.imported || holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps))
+	}
+	return undoes
+}
+
+func isUndoing(s settle.Step) bool {
+	return s.Edit.Op == record.Restore || s.Edit.Op == record.Withdraw
+}
+
+// withoutWithdrawn drops each withdraw, with the import that it takes back, if that removed nothing. The record then shows
+// what it would without the two: the hiders that the import leaves do nothing without its stamp.
+func (v *view) withoutWithdrawn(steps []settle.Step) []settle.Step {
+	imports := map[record.Dot][]int{} // by origin
+	for i, s := range steps {
+		if effect := record.EffectOf(s.Commit, s.Edit); effect.Stamps {
+			return steps // it may bring that stamp back
+		} else if effect.Op == record.Import {
+			imports[effect.Origin] = append(imports[effect.Origin], i)
+		}
+	}
+	dropped := make([]bool, len(steps))
+	for i, s := range steps {
+		if s.Edit.Op != record.Withdraw {
+			continue
+		}
+		if named := imports[s.Edit.Withdrawn()]; len(named) == 1 && v.cancels(&steps[i], &steps[named[0]]) {
+			dropped[i], dropped[named[0]] = true, true
+		}
+	}
+	var left []settle.Step
+	for i, s := range steps {
+		if !dropped[i] {
+			left = append(left, s)
+		}
+	}
+	return left
+}
+
+// cancels reports whether a withdraw leaves nothing of the import that it names. The base may hold the original of a copy.
+func (v *view) cancels(withdraw, imp *settle.Step) bool {
+	_, listed := record.CutReplaced(imp.Edit.Fields)
+	if imp.Old || len(listed) > 0 || !v.batch.Saw(withdraw, imp.Dot) {
+		return false
+	}
+	return imp.Origin().Writer == imp.Writer || !v.settled.Has(imp.Origin()) && v.settled.Err() == nil
+}
+
+// stands reports whether an import still hides all that it saw after the other steps, and the base decides nothing else.
+func (v *view) stands(imp *settle.Step, steps []settle.Step) bool {
+	own := record.StampsOf(record.Written(imp.Commit, imp.Edit))
+	// A stamp in the base may decide whether a restored value is displaced.
+	unsure := func(s record.Share) bool { return len(s.Hiders) > 0 && !own.Displaces(s.Source) }
+	return !slices.ContainsFunc(steps, func(s settle.Step) bool {
+		if !isUndoing(s) || v.batch.Saw(imp, s.Dot) {
+			return false
+		}
+		r, isRestore := s.Edit.Restoration()
+		return !isRestore || r.Stamps || slices.ContainsFunc(r.Shares, unsure)
+	})
+}
+
+// readsBase reports whether an edit on the head can make a document need its state in the base.
+func readsBase(e record.Edit) bool {
+	return e.Op == record.Patch || e.Op == record.Restore || e.Op == record.Withdraw
+}
