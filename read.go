@@ -174,10 +174,14 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 }
 
 func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
-	return CommitInfo{
+	info := CommitInfo{
 		Root: c.Hash.String(), Author: p.author(member.Member{ID: c.Author, Invite: c.Invite}), Writer: c.Dot.Writer.String(), Seq: c.Dot.Seq,
-		Time: dotTime(c.Dot), Message: c.Message, Edits: int64(c.Edits),
+		Time: dotTime(c.Dot), Message: c.Message, Edits: int64(c.Edits - c.Seen), Kind: c.Kind.String(), Copy: c.IsCopy(),
 	}
+	if c.Before > 0 || c.After > 0 {
+		info.Part, info.Parts = int(c.Before)+1, int(c.Before)+1+int(c.After)
+	}
+	return info
 }
 
 // Log implements DB.
@@ -235,7 +239,7 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	}
 	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.core.DB)
 	for i, c := range found {
-		if changes[i] = (Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.AppendJSON(nil)}); c.Hash.IsZero() {
+		if changes[i] = (Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.Simplified().AppendJSON(nil)}); c.Hash.IsZero() {
 			changes[i].Root, changes[i].Author = "", p.author(authors.Of(ctx, c.Dot))
 		}
 	}

@@ -239,7 +239,14 @@ type CommitInfo struct {
 	Seq     uint64    `json:"seq"`
 	Time    time.Time `json:"time"`
 	Message string    `json:"message,omitempty"`
-	Edits   int64     `json:"edits"`
+	Edits   int64     `json:"edits"` // without the rows that an import found unchanged
+	// Kind is "edit", "import" or "revert". It is empty for a commit that a version before protocol 7 made.
+	Kind string `json:"kind,omitempty"`
+	// Part counts from 1 to Parts if the command took several commits. The last has the root that Revert takes.
+	Part  int `json:"part,omitempty"`
+	Parts int `json:"parts,omitempty"`
+	// Copy says that a repair or a rescue made it again. It has its original's time, and another root.
+	Copy bool `json:"copy,omitempty"`
 }
 
 // WriterTip is a writer's latest commit. One that has forked has a tip for each branch.
@@ -250,6 +257,7 @@ type WriterTip struct {
 }
 
 // Change is one commit's edit of one record, in the form that Commit takes.
+// An import's is given as a put, and a revert's as the patch or delete that shows the same.
 type Change struct {
 	CommitInfo
 	Edit json.RawMessage `json:"edit"`

@@ -24,9 +24,12 @@ func (a *app) logCommand() *cobra.Command {
 	var limit int
 	var writers bool
 	cmd := &cobra.Command{
-		Use:     "log",
-		Short:   "List commits, newest first",
-		Long:    "Log lists commits, newest first.\n\n" + atSeaHelp,
+		Use:   "log",
+		Short: "List commits, newest first",
+		Long: `Log lists commits, newest first. It marks imports and reverts, the parts of a large
+one, and the copies that a repair or a rescue has made, which keep their times.
+
+` + atSeaHelp,
 		Example: "  tidewater log --limit 5",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -90,5 +93,23 @@ func describeCommit(c tidewater.CommitInfo) string {
 	if dataset, message := credit.Parse(c.Message); dataset != (credit.Credit{}) {
 		c.Message = cmp.Or(message, dataset.Title, dataset.Licence)
 	}
-	return strings.TrimSpace(fmt.Sprintf("%s  %s  %s  %s  %s", short(c.Root), when, who, count(c.Edits, "edit"), printable(c.Message)))
+	return strings.TrimSpace(fmt.Sprintf("%s  %s  %s  %s  %s", short(c.Root), when, who, describeEdits(c), printable(c.Message)))
+}
+
+// describeEdits counts a commit's edits, and says what it is unless it is an ordinary one.
+func describeEdits(c tidewater.CommitInfo) string {
+	var notes []string
+	if c.Kind != "" && c.Kind != "edit" {
+		notes = append(notes, c.Kind)
+	}
+	if c.Parts > 0 {
+		notes = append(notes, fmt.Sprintf("part %d of %d", c.Part, c.Parts))
+	}
+	if c.Copy {
+		notes = append(notes, "copy")
+	}
+	if notes == nil {
+		return count(c.Edits, "edit")
+	}
+	return fmt.Sprintf("%s (%s)", count(c.Edits, "edit"), strings.Join(notes, ", "))
 }

@@ -75,7 +75,7 @@ func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) ([]Ch
 // changesIn reads a part, and returns the edits that are wanted.
 func (db *DB) changesIn(ctx context.Context, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
 	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-		if p.From <= d.Seq && d.Seq <= p.To && wanted(e) {
+		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
 			changes = append(changes, Change{Logged{Dot: d}, e.Clone()})
 		}
 		return nil
@@ -323,7 +323,7 @@ func (db *DB) change(ctx context.Context, on dotOn, id []byte) (Change, error) {
 	for _, info := range runs {
 		var change Change
 		commits, err := db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
-			if d == dot && bytes.Equal(e.ID, id) {
+			if d == dot && e.Op != record.Seen && bytes.Equal(e.ID, id) {
 				change.Edit = e.Clone()
 			}
 			return nil

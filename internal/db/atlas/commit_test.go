@@ -212,7 +212,7 @@ func TestAHistoryThatIsCutShortSaysSo(t *testing.T) {
 	p := NewSea(t, 6).Add()
 	p.CommitLines(Put("a", `"n":1`))
 	first := p.Settle()
-	p.CommitLines(Patch("a", `"n":2`))
+	p.CommitLines(Put("a", `"n":2`)) // which leaves nothing of the first
 	p.Settle()
 	named, _, err := (history.Names{Store: p.Cfg.Store}).Get(first.Hash)
 	Check(t, err)

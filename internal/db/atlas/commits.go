@@ -19,6 +19,7 @@ type Logged struct {
 	Invite member.ID // of the author
 	Dot    record.Dot
 	Parent history.Version
+	Seen   uint64        // how many of its edits are a record.Seen, if it was read
 	Marked bool          // see [IsMarked]
 	Run    *history.Info // that it was read from, or written in
 }
@@ -49,14 +50,24 @@ func loggedOf(h chunk.Hash, run *history.Run, hashes []chunk.Hash) []Logged {
 // ReadRun returns the commits of a run, and passes each of its edits to f, unless that is nil.
 // What f saw is only known to be what the author signed if the error is nil.
 func (db *DB) ReadRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
-	if f == nil {
-		f = func(record.Dot, record.Edit) error { return nil }
-	}
-	run, hashes, err := db.merger.ReadRun(ctx, info, f)
+	seen := map[uint64]uint64{}
+	run, hashes, err := db.merger.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+		if e.Op == record.Seen {
+			seen[d.Seq]++
+		}
+		if f == nil {
+			return nil
+		}
+		return f(d, e)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return loggedOf(info.Hash, run, hashes), nil
+	commits := loggedOf(info.Hash, run, hashes)
+	for seq, n := range seen {
+		commits[seq-run.First].Seen = n
+	}
+	return commits, nil
 }
 
 // ReadCommit is ReadRun for one commit, from here or from other peers.

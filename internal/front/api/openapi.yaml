@@ -705,7 +705,9 @@ components:
       required: [writer, seq, time, edits]
       properties:
         {root: *hash, peer: *string, name: *string, yours: &yours {type: boolean, description: The member is this peer.}, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
-         message: *string, edits: *integer, edit: {$ref: "#/components/schemas/Edit"}}
+         message: *string, edits: *integer, kind: {type: string, enum: [edit, import, revert], description: A commit of a version before protocol 7 has none.},
+         part: {type: integer, description: "From 1 to parts, if the command took several commits. Revert takes the last."}, parts: *integer,
+         copy: {type: boolean, description: A repair or a rescue made it again. It has its original's time.}, edit: {$ref: "#/components/schemas/Edit"}}
     PendingRecord:
       type: object
       additionalProperties: false

@@ -111,6 +111,7 @@ type note struct {
 	First, Last uint64
 	Credit      Credit
 	Sources     []source `cbor:",omitempty"` // whose credits they have instead
+	Copy        bool     `cbor:",omitempty"` // of a commit whose sources may have been lost since
 }
 
 // Find returns the credits of the tallied records, the largest data set first.
@@ -164,9 +165,10 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 				if delete(t[w], seq); records == 0 {
 					continue
 				}
-				if len(n.Sources) == 0 {
+				if len(n.Sources) == 0 || n.Copy && slices.ContainsFunc(n.Sources, f.madeUp) {
 					found.records[n.Credit], found.sources[n.Credit] = found.records[n.Credit]+records, at
-				} else if !followed[at] {
+				}
+				if len(n.Sources) > 0 && !followed[at] {
 					followed[at] = true
 					for _, s := range n.Sources {
 						next.add(s, records)
@@ -217,9 +219,7 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 		g.Go(func() (err error) {
 			n := note{First: info.First, Last: info.Last}
 			if info.First == info.Last { // a commit with a credit has a run to itself
-				var message string
-				message, err = f.read(ctx, info)
-				n.Credit, n.Sources = parseWithSources(message)
+				n, err = f.read(ctx, info)
 			}
 			if mu.Lock(); err == nil {
 				take(info.Writer, n)
@@ -235,17 +235,40 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 	return err
 }
 
-func (f Finder) read(ctx context.Context, info history.Info) (message string, err error) {
+// read returns the note of a run of one commit.
+func (f Finder) read(ctx context.Context, info history.Info) (n note, err error) {
 	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Key()), info.Hash)
 	if err != nil {
-		return "", err
+		return n, err
 	}
 	run, err := history.DecodeRun(c)
 	if err != nil {
-		return "", err
+		return n, err
 	}
 	if run.Writer() != info.Writer || run.First != info.First {
-		return "", op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
+		return n, op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
 	}
-	return run.Commits[0].Message, nil
+	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy()}
+	if n.Credit, n.Sources = parseWithSources(run.Commits[0].Message); n.Copy && len(n.Sources) > 0 {
+		err = f.renameCopied(ctx, run.Parent, n.Sources)
+	}
+	return n, err
+}
+
+// renameCopied replaces the sources that were copied together with the commit that names them. A copy keeps its
+// original's message, and has the other copies among the pending commits of its parent.
+func (f Finder) renameCopied(ctx context.Context, parent history.Version, sources []source) error {
+	var want []history.Stretch
+	for _, t := range parent.Tips {
+		want = append(want, history.StretchTo(0, t))
+	}
+	runs, err := f.FindRuns(ctx, want)
+	for i, s := range sources {
+		for _, r := range runs {
+			if at := s.Seq - r.OriginFirst; r.OriginFirst > 0 && r.OriginWriter == s.Writer && at <= r.Last-r.First {
+				sources[i] = source{r.Writer, r.First + at}
+			}
+		}
+	}
+	return err
 }

@@ -16,7 +16,8 @@ import (
 )
 
 // A commit that brings back the values of several data sets has no room for all their credits.
-// So the line before its own credit names commits that have them. Its own is for people, and for older peers.
+// So the line before its own credit names commits that have them. Its own is for people, and stands in for those
+// that a copy names in vain.
 // If there is no room to name them all either, commits without edits come before it and name some, and it names those.
 
 const sourcesHeading = "Credits of:"
