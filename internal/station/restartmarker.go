@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
@@ -167,7 +170,7 @@ func replaceFile(path string, content func(inode uint64) []byte) (ok bool) {
 	if err == nil {
 		_, err = draft.Write(content(inode(info)))
 	}
-	return draft.Close() == nil && err == nil && os.Rename(draft.Name(), path) == nil
+	return atomicfile.Rename(vfs.Default, draft, draft.Name(), path, err) == nil
 }
 
 func (m *RestartMarker) write(content quorum.RestartMarker) {

@@ -26,14 +26,21 @@ func Finish(disk vfs.FS, draft Draft, draftPath, path string, err error) error {
 	if err == nil {
 		err = draft.Sync()
 	}
+	if err := Rename(disk, draft, draftPath, path, err); err != nil {
+		return err
+	}
+	return SyncFolderOf(disk, path)
+}
+
+// Rename is Finish for a caller that does its own syncing, or needs none.
+func Rename(disk vfs.FS, draft io.Closer, draftPath, path string, err error) error {
 	if err = errors.Join(err, draft.Close()); err == nil {
 		err = disk.Rename(draftPath, path)
 	}
 	if err != nil {
-		_ = disk.Remove(draftPath) // err says more
-		return err
+		_ = disk.Remove(draftPath) // to give its space back; err says more
 	}
-	return SyncFolderOf(disk, path)
+	return err
 }
 
 // SyncFolderOf makes it last that a file was made, renamed or removed. It does nothing for a folder that can't be

@@ -117,7 +117,7 @@ func FuzzPack(f *testing.F) {
 		disk, rec := vfs.NewMem(), appendRecord(nil, kind(k), payload)
 		seal(rec, 0, 0)
 		check(t, disk.MkdirAll(testDir, 0o700))
-		check(t, writeSynced(disk, testDir+"/00000001-00000000.pack", append(rec, junk...)))
+		check(t, replaceFile(disk, testDir+"/00000001-00000000.pack", append(rec, junk...)))
 		s, err := tryOpen(disk, crashLimits)
 		if err != nil {
 			return

@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -277,17 +276,6 @@ func (j *Journal) replace(entries [][]byte) error {
 		j.file = file
 	}
 	return writeError(j.path, err)
-}
-
-func writeSynced(disk vfs.FS, path string, b []byte) error {
-	f, err := disk.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = f.WriteAt(b, 0); err == nil {
-		err = f.Sync()
-	}
-	return cmp.Or(err, f.Close())
 }
 
 func (j *Journal) closeFile() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/atomicfile"
 	"tidewater/internal/base/wire"
 )
 
@@ -175,12 +176,13 @@ func (s *Store) Lost() (lines []string) {
 // replaceFile swaps a file for one with these bytes, atomically. The caller syncs the folder.
 func replaceFile(disk vfs.FS, path string, b []byte) error {
 	temp := path + ".tmp"
-	err := writeSynced(disk, temp, b)
-	if err == nil {
-		err = disk.Rename(temp, path)
-	}
+	f, err := disk.Create(temp, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		_ = disk.Remove(temp) // to give its space back; the next try replaces it anyway
+		_ = disk.Remove(temp) // it may exist after all
+		return writeError(path, err)
 	}
-	return writeError(path, err)
+	if _, err = f.WriteAt(b, 0); err == nil {
+		err = f.Sync()
+	}
+	return writeError(path, atomicfile.Rename(disk, f, temp, path, err))
 }
