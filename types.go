@@ -318,10 +318,12 @@ type SyncResult struct {
 	Edits         int64    `json:"edits"`
 	SentBytes     int64    `json:"sent_bytes"`
 	ReceivedBytes int64    `json:"received_bytes"`
-	Conflicts     int64    `json:"conflicts"`              // handed-over records that are now in conflict
+	Conflicts     int64    `json:"conflicts"`              // at Root, in the records of commits that no sync has reported on
 	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
-	LateTags      []string `json:"late_tags,omitempty"`    // whose roots the stations had collected before they heard of them
-	Lost          []string `json:"lost,omitempty"`         // what this peer's disk has lost for good, as Status says it
+	// ConflictsError says why the conflicts could not be counted. Conflicts is then 0, and null in JSON. The next sync counts them.
+	ConflictsError string   `json:"conflicts_error,omitempty"`
+	LateTags       []string `json:"late_tags,omitempty"` // whose roots the stations had collected before they heard of them
+	Lost           []string `json:"lost,omitempty"`      // what this peer's disk has lost for good, as Status says it
 	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
 	PrefetchError string `json:"prefetch_error,omitempty"`
 }

@@ -53,6 +53,9 @@ to hand over, it syncs as usual. It is refused with a boat as --peer.
 				return err
 			}
 			a.noteLost(result.Lost)
+			if result.ConflictsError != "" {
+				a.note("The sync is done, but whether your edits met conflicts is not known; run conflicts, or sync again: %s", printable(result.ConflictsError))
+			}
 			if result.PrefetchError != "" {
 				a.note("The sync is done, but the query's data is not all aboard, so the query will need a link: %s", printable(result.PrefetchError))
 			}

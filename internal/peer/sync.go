@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,22 +30,23 @@ type SyncOptions struct {
 
 // SyncResult has the fields of tidewater.SyncResult, which explains them.
 type SyncResult struct {
-	Root          string
-	Settled       bool
-	Fresh         bool
-	Recomputed    bool
-	Carried       int64
-	HandedOver    bool
-	Peer          string
-	Commits       int64
-	Edits         int64
-	SentBytes     int64
-	ReceivedBytes int64
-	Conflicts     int64
-	ConflictIDs   []string
-	LateTags      []string
-	Lost          []string
-	PrefetchError string
+	Root           string
+	Settled        bool
+	Fresh          bool
+	Recomputed     bool
+	Carried        int64
+	HandedOver     bool
+	Peer           string
+	Commits        int64
+	Edits          int64
+	SentBytes      int64
+	ReceivedBytes  int64
+	Conflicts      int64
+	ConflictIDs    []string
+	ConflictsError string
+	LateTags       []string
+	Lost           []string
+	PrefetchError  string
 }
 
 // A Syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -143,13 +143,24 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	if s := p.WorkingStation(); err == nil && s != nil && peer.ID == p.Self.ID() {
 		err = s.AwaitIntact(ctx)
 	}
+	var calls boat.Report
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
-		var calls boat.Report
 		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
 			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
+		}
+		if err == nil && result.Settled && !automatic { // nobody reads an automatic sync's result
+			if result.Conflicts, result.ConflictIDs, err = caller.Conflicts(ctx, &calls); err != nil {
+				result.ConflictsError, err = err.Error(), nil
+			} else {
+				defer func() {
+					if err == nil && ctx.Err() == nil {
+						caller.Reported(&calls)
+					}
+				}()
+			}
 		}
 		if err == nil {
 			finish()
@@ -232,14 +243,11 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if report.Include(*calls); report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
-	if p.noteSynced(began); !caller.Casual { // nobody reads an automatic sync's result
-		caller.Recount(ctx, &report)
-	}
+	p.noteSynced(began)
 	*calls = report
 	return SyncResult{
 		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,
-		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil
 }
 

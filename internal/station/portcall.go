@@ -92,6 +92,11 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
+	if stream.Peer().Role != member.Station && !slices.Contains(c.hello.Bases, result.Root.Hash) {
+		if err := s.awaitChecked(ctx); err != nil {
+			return err
+		}
+	}
 	s.lease(result.Root, stream.Peer())
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err
@@ -258,19 +263,22 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	result.Root, result.Fresh = answer.root, answer.fresh
-	result.Conflicts, result.ConflictIDs = countConflicts(answer.conflicts.Conflicts)
+	if answer.counted && len(runs) == len(c.hello.Runs) {
+		result.Suspects, result.Listed = listConflicts(answer.conflicts)
+	}
 	return result, nil
 }
 
-// countConflicts counts a record once, though several of a call's writers are party to its conflict, as far as the ids are listed.
-func countConflicts(byWriter []settle.Conflicts) (n int64, ids []string) {
+// listConflicts returns the ids of the records, unless some are only counted.
+func listConflicts(byWriter []settle.Conflicts) (ids []string, all bool) {
 	for _, found := range byWriter {
-		n, ids = n+found.Count, append(ids, found.IDs...)
+		if found.Count > int64(len(found.IDs)) {
+			return nil, false
+		}
+		ids = append(ids, found.IDs...)
 	}
-	listed := len(ids)
 	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	return n - int64(listed-len(ids)), ids
+	return slices.Compact(ids), true
 }
 
 // A submission is a call's request, under way.

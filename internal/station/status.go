@@ -47,10 +47,7 @@ func (s *Station) Status(ctx context.Context) Status {
 	if !caughtUp {
 		wait("%s", s.whyNotCaughtUp())
 	}
-	if missing := readWitness(s, (*quorum.Witness).Missing); len(missing) > 0 {
-		wait("no sync is fresh, as witnesses that were retired out of reach may alone have the newest root; "+
-			"start those of %v that can be started, and revoke any that is lost for good", missing)
-	}
+	st.Waiting = append(st.Waiting, s.doubts()...)
 	if !peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) {
 		wait("most witnesses are down, so no sync is fresh and nothing is collected")
 	}

@@ -36,7 +36,8 @@ type request struct {
 type reply struct {
 	root      history.Root
 	fresh     bool
-	conflicts settle.Outcome
+	conflicts []settle.Conflicts
+	counted   bool // as in epoch.Settled
 }
 
 // A waiter is a request at the intake. One that is nil has been withdrawn.
@@ -103,7 +104,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		select {
 		case f := <-w.finished:
 			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
-			r.conflicts.Add(settle.Outcome{Conflicts: f.Conflicts})
+			r.conflicts, r.counted = f.Conflicts, f.Counted
 			taking := op.WithTimeout(ctx, peers.FetchTimeout(d.x))
 			if w.state().Waiting == "" { // else it may be the same root again
 				advanced()

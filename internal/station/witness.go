@@ -77,7 +77,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 			if w.forgot {
 				w.recoveries++
 				w.behind.Store(true)
-				w.forgot = s.saveNote(behindKey, a.Marker.Heads) != nil
+				w.forgot = s.savePast() != nil || s.saveNote(behindKey, a.Marker.Heads) != nil
 			}
 			if !w.forgot {
 				s.marker.Level(s.store)
@@ -119,6 +119,9 @@ func (s *Station) quorumRoster(roster *member.Roster) quorum.Roster {
 	r.Others = slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
 	for _, e := range roster.Former() {
 		r.Retired = append(r.Retired, e.ID)
+	}
+	for _, m := range roster.RevokedStations() {
+		r.Revoked = append(r.Revoked, m.ID)
 	}
 	return r
 }
@@ -162,6 +165,7 @@ func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
 func (s *Station) startWitness() {
 	heard := s.witness.heard.Listen()
 	s.spawn(s.witnessLoop)
+	s.spawn(s.checkRestoredHeads)
 	task.Await(s.ctx, 2*peers.PingTimeout+s.x.Slack(), heard, nil)
 	s.stepWitness((*quorum.Witness).Retry) // the first often only makes the others' lives known
 }

@@ -750,8 +750,9 @@ components:
         edits: *integer
         sent_bytes: *integer
         received_bytes: *integer
-        conflicts: {type: integer, description: Handed-over records that are now in conflict.}
+        conflicts: {type: integer, nullable: true, description: "Records that are in conflict at the root, among those of commits that no sync has reported on. Null if they could not be read."}
         conflict_ids: *strings
+        conflicts_error: {type: string, description: Why the conflicts could not be counted. The next sync counts them.}
         late_tags: *strings
         lost: *strings
         prefetch_error: {type: string, description: Why the filter's data is not all aboard. The sync succeeded all the same.}

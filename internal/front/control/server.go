@@ -127,6 +127,9 @@ func routes(db tidewater.DB) http.Handler {
 	handle(mux, "retire", noResult(db.Retire))
 	handle(mux, "collect", noArgs(db.Collect))
 	handle(mux, "repair", noArgs(db.Repair))
+	if witness, ok := db.(LossAcceptor); ok {
+		handle(mux, "accept-loss", noArgs(witness.AcceptLoss))
+	}
 	return mux
 }
 

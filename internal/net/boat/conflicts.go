@@ -6,50 +6,72 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
-// recountTimeout is how long a recount may get nowhere. It outlasts a silent station.
-const recountTimeout = 10 * time.Second
+// A sync reports the conflicts that the root which it returns has in the records of all commits that no sync has reported on yet.
+// They are always read from that root. The stations only narrow the search, when they can list every record that may have one.
+// Mostly that list is empty, and nothing is read.
 
-// Include adds what an earlier call of the same sync handed over, and its conflicts.
+// suspectsKey notes the records that are still to be looked at. It is written before the head leaves their commits behind.
+const suspectsKey = "conflict-suspects"
+
+// countTimeout is how long a count may get nowhere. It outlasts a silent station.
+const countTimeout = 10 * time.Second
+
+// Include adds what an earlier call of the same sync handed over.
 func (r *Report) Include(earlier Report) {
-	r.Commits, r.Edits, r.parts = r.Commits+earlier.Commits, r.Edits+earlier.Edits, append(r.parts, earlier.parts...)
-	r.addConflicts(earlier)
+	r.Commits, r.Edits = r.Commits+earlier.Commits, r.Edits+earlier.Edits
+	r.follow(earlier)
 }
 
-// count finds the conflicts that no station has named. Once the head has moved, no later sync looks for them.
-func (b Boat) count(ctx context.Context, r *Report) error {
-	if !r.uncounted || b.Casual {
-		return nil
-	}
-	count, ids, err := b.DB.ConflictsOf(fetch.ForReading(ctx), r.Root.Hash, r.parts) // a full disk can count too
-	if err != nil {
-		return fmt.Errorf("the commits have settled, but whether they met conflicts could not be read; run conflicts to see: %w", err)
-	}
-	r.Conflicts, r.ConflictIDs, r.uncounted = count, ids, false
-	return nil
+// follow makes r answer for the commits of an earlier call too. What the stations listed then was of an earlier root.
+func (r *Report) follow(earlier Report) {
+	r.unlisted = append(append(r.unlisted, earlier.unlisted...), earlier.parts...)
 }
 
-// Recount gives a report the conflicts that its root has. The commits have settled whether or
-// not that can be read. If it can't, the report keeps those that its calls have found.
-func (b Boat) Recount(ctx context.Context, r *Report) {
-	if r.Conflicts == 0 && !r.uncounted {
+// noteSuspects adds the records of a report's commits to those that are still to be looked at.
+func (b Boat) noteSuspects(ctx context.Context, r *Report) {
+	r.suspects, _, _ = history.ReadMeta[atlas.Suspects](b.X.Store, suspectsKey) // `conflicts` lists what an unreadable note had
+	if len(r.parts) == 0 || r.Listed && len(r.Suspects) == 0 {
 		return
 	}
-	ctx = op.Within(fetch.ForReading(ctx), recountTimeout)
-	var count int64
-	var ids []string
-	var err error
-	if !r.uncounted && r.Conflicts == int64(len(r.ConflictIDs)) {
-		ids, err = b.DB.StillInConflict(ctx, r.Root.Hash, r.ConflictIDs)
-		count = int64(len(ids))
+	if r.Listed {
+		r.suspects.Add(r.parts, r.Suspects)
 	} else {
-		count, ids, err = b.DB.ConflictsOf(ctx, r.Root.Hash, r.parts)
+		b.DB.Suspect(fetch.ForReading(ctx), &r.suspects, r.parts)
 	}
-	if err != nil {
-		b.X.Log.Warn("the conflicts that the commits met could not be read, so their count may be wrong; conflicts lists them", "error", err)
-		return
+	b.saveSuspects(r.suspects)
+}
+
+func (b Boat) saveSuspects(suspects atlas.Suspects) {
+	var batch chunk.Batch
+	batch.Set(suspectsKey, history.Marshal(suspects))
+	_ = b.X.Store.Apply(&batch) // this sync counts without it
+}
+
+// Conflicts counts the conflicts of a sync that has settled, and lists the first of them. Until Reported is called, later syncs count them too.
+func (b Boat) Conflicts(ctx context.Context, r *Report) (count int64, ids []string, err error) {
+	defer b.DB.Work()()
+	ctx = op.Within(fetch.ForReading(ctx), countTimeout) // a full disk can count too
+	if len(r.unlisted) > 0 {
+		b.DB.Suspect(ctx, &r.suspects, r.unlisted)
+		b.saveSuspects(r.suspects)
 	}
-	r.Conflicts, r.ConflictIDs = count, ids
+	if count, ids, err = b.DB.ConflictsAmong(ctx, r.Root.Hash, r.suspects); err != nil {
+		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", r.Root.Hash.Short(), err)
+	}
+	return count, ids, nil
+}
+
+// Reported says that a user is being told of the conflicts that Conflicts has counted.
+func (b Boat) Reported(r *Report) {
+	if !r.suspects.Empty() {
+		var batch chunk.Batch
+		batch.Delete(suspectsKey)
+		_ = b.X.Store.Apply(&batch) // or they are told again
+	}
 }

@@ -17,8 +17,8 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // cutAtConflicts is a link that fails just when conflicts are asked for.
@@ -32,28 +32,6 @@ func (n cutAtConflicts) Fetch(ctx context.Context, w fetch.Want, got func(chunk.
 		return op.ErrUnreachable
 	}
 	return n.Network.Fetch(ctx, w, got)
-}
-
-func TestASyncThatCannotCountItsConflictsLeavesThemToTheNext(t *testing.T) {
-	ctx := op.WithTimeout(t.Context(), time.Minute)
-	shore, join := newShore(ctx, t)
-	cut, station := new(atomic.Bool), shore.X.Self.ID()
-	b := join(func(x *exchange.Exchange) atlas.Network { return cutAtConflicts{x, cut} })
-	for x, p := range []Boat{shore, b} {
-		got(p.DB.Commit(ctx, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","x":%d}}`, x)), nil, ""))
-	}
-	got(shore.Sync(ctx, station, false))
-	hasty := b
-	hasty.NoWait = true
-	got(hasty.Sync(ctx, station, false))
-	cut.Store(true)
-	if r, err := b.Sync(ctx, station, true); !errors.Is(err, op.ErrUnreachable) {
-		t.Errorf("with no way to count them, it reports %d conflicts: %v", r.Conflicts, err)
-	}
-	cut.Store(false)
-	if r := got(b.Sync(ctx, station, true)); r.Conflicts != 1 || !slices.Equal(r.ConflictIDs, []string{"a"}) {
-		t.Errorf("the next sync counts %d conflicts, and names %q", r.Conflicts, r.ConflictIDs)
-	}
 }
 
 // cutAtBorrowing is a link that fails when a full disk asks for what it only wants to read.
@@ -82,39 +60,51 @@ func (d *brimmingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
 }
 
-func TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn(t *testing.T) { failToCount(t) }
-
-func TestKnownBugNoLaterSyncCountsWhatAFullBoatCouldNot(t *testing.T) {
-	knownbug.Expect(t, "counts 0 conflicts", func(t *testing.T) {
-		if r := got(failToCount(t)()); r.Conflicts != 1 {
-			t.Errorf("the next sync counts %d conflicts", r.Conflicts)
-		}
-	})
+// syncAndCount does what a sync that a user has asked for does.
+func syncAndCount(ctx context.Context, b Boat, station member.ID) ([]string, error) {
+	r := got(b.Sync(ctx, station, true))
+	_, ids, err := b.Conflicts(ctx, &r)
+	if err == nil {
+		b.Reported(&r)
+	}
+	return ids, err
 }
 
-// failToCount returns a sync with room, and a link that works.
-func failToCount(t *testing.T) (next func() (Report, error)) {
-	ctx := op.WithTimeout(t.Context(), time.Minute)
-	disk := &brimmingDisk{FS: vfs.Default}
-	shore, join := newShoreOn(ctx, t, disk)
-	station := shore.X.Self.ID()
-	b := join(func(x *exchange.Exchange) atlas.Network { return cutAtBorrowing{x, &disk.full} })
-	for x, p := range []Boat{shore, b} {
-		got(p.DB.Commit(ctx, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","x":%d}}`, x)), nil, ""))
-	}
-	got(shore.Sync(ctx, station, false))
-	hasty := b
-	hasty.NoWait = true
-	got(hasty.Sync(ctx, station, false))
-	disk.full.Store(true)
-	if r, err := b.Sync(ctx, station, true); !errors.Is(err, op.ErrUnreachable) {
-		t.Errorf("with no way to count them, it reports %d conflicts: %v", r.Conflicts, err)
-	}
-	if !b.DB.Head().IsSettled() {
-		t.Error("its commit is still pending")
-	}
-	return func() (Report, error) {
-		disk.full.Store(false)
-		return b.Sync(ctx, station, true)
+func TestConflictsThatCannotBeCountedAreLeftToTheNextSync(t *testing.T) {
+	for name, c := range map[string]struct{ full, leftBefore bool }{
+		"first_call":          {},
+		"handed_over_earlier": {leftBefore: true},
+		"full_disk":           {full: true, leftBefore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := op.WithTimeout(t.Context(), time.Minute)
+			disk, cut := &brimmingDisk{FS: vfs.Default}, new(atomic.Bool)
+			shore, join := newShoreOn(ctx, t, disk)
+			station := shore.X.Self.ID()
+			b := join(func(x *exchange.Exchange) atlas.Network { return cutAtBorrowing{cutAtConflicts{x, cut}, &disk.full} })
+			for x, p := range []Boat{shore, b} {
+				got(p.DB.Commit(ctx, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","x":%d}}`, x)), nil, ""))
+			}
+			got(shore.Sync(ctx, station, false))
+			if hasty := b; c.leftBefore {
+				hasty.NoWait = true
+				got(hasty.Sync(ctx, station, false))
+			}
+			disk.full.Store(c.full)
+			cut.Store(!c.full)
+			if ids, err := syncAndCount(ctx, b, station); !errors.Is(err, op.ErrUnreachable) {
+				t.Errorf("with no way to count them, it names %q: %v", ids, err)
+			}
+			if !b.DB.Head().IsSettled() {
+				t.Error("its commit is still pending")
+			}
+			disk.full.Store(false)
+			cut.Store(false)
+			for _, want := range [][]string{{"a"}, nil} {
+				if ids := got(syncAndCount(ctx, b, station)); !slices.Equal(ids, want) {
+					t.Errorf("a later sync names %q, and not %q", ids, want)
+				}
+			}
+		})
 	}
 }

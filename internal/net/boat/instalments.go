@@ -3,10 +3,8 @@ package boat
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/exchange"
@@ -41,8 +39,6 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		}
 	}
 	sum.Commits, sum.Edits, sum.parts = commits, edits, slices.Clip(parts)
-	// Another call may settle them just before this one, and after the station has said what it holds.
-	sum.uncounted = b.DB.MayBeElsewhere(ctx, parts) || resuming && b.X.Self.Role() == member.Station
 	rest, bases := history.PastFirst(append(pending, others...)), holdings.Head.Bases
 	var held []history.Tip
 	for _, instalment := range history.Instalments(rest, b.instalmentBytes()) {
@@ -52,41 +48,31 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		c.more, c.NoWait = len(rest) > 0, b.NoWait && len(rest) == 0 && len(sum.Refused) == 0
 		report, err := c.run(ctx, first, resuming)
 		if heirs := b.heirs(ctx, report.Refused, rest); err == nil && len(heirs) > 0 {
-			sum.addConflicts(report)
 			c = b.newCall(bases, instalment, carried, heirs)
 			c.more = true
 			report, err = c.run(ctx, report.Station, true)
 		}
 		if sum.Station, sum.Left = report.Station, report.Left; err != nil || report.Left {
+			if c.handedOver { // the head may move on without another call, in a swap or if it is a station's
+				b.noteSuspects(ctx, &sum)
+			}
 			return sum, err
 		}
 		settled, err := c.settled(ctx, report)
 		if err != nil {
 			return sum, err
 		}
-		sum.addConflicts(report)
+		sum.Suspects, sum.Listed = report.Suspects, report.Listed && len(instalment) == len(parts)
 		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
 	}
-	// Only a failure that may pass keeps the commits pending, for the next sync to count.
-	// A full disk keeps nothing that a count has read, so on a bad link every one might fail. It counts last.
-	full := b.X.Store.Room() != nil
-	var countErr error
-	if !full {
-		if countErr = b.count(ctx, &sum); errors.Is(countErr, op.ErrUnreachable) || countErr != nil && ctx.Err() != nil {
-			return sum, countErr
-		}
-	}
+	b.noteSuspects(ctx, &sum)
 	if err := b.disown(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
-	if full && err == nil {
-		countErr = b.count(ctx, &sum)
-	}
-	return sum, cmp.Or(err, countErr)
+	return sum, b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
 }
 
 // uncountLeftOut takes the parts that a call's root lacks off those that count as handed over.
@@ -103,18 +89,6 @@ func (b Boat) uncountLeftOut(ctx context.Context, sum *Report, call exchange.Res
 }
 
 func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }
-
-func (r *Report) addConflicts(call Report) {
-	r.uncounted = r.uncounted || call.uncounted
-	for _, id := range call.ConflictIDs {
-		if at, listed := slices.BinarySearch(r.ConflictIDs, id); listed {
-			r.Conflicts--
-		} else {
-			r.ConflictIDs = slices.Insert(r.ConflictIDs, at, id)
-		}
-	}
-	r.Conflicts += call.Conflicts
-}
 
 // heirs returns runs of current members, among those of later calls, that build on refused commits. A station
 // takes a revoked member's commits only along with such a run, and without them that run could never settle.

@@ -44,9 +44,9 @@ type Report struct {
 	Commits, Edits int64 // handed over
 	Left           bool  // the call ended at the hand-over, so there is no Result
 
-	parts []history.Part // handed over
-	// uncounted says that some of the parts may have settled by another call, so that no station has named their conflicts.
-	uncounted bool
+	parts    []history.Part // handed over
+	unlisted []history.Part // handed over by earlier calls of the same sync
+	suspects atlas.Suspects
 }
 
 // A call is one port call, over as many attempts as it takes.
@@ -60,7 +60,6 @@ type call struct {
 	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
 	last       member.ID   // the station of the last attempt
 	handedOver bool
-	early      bool              // a station has said that some parts had settled before
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
 	toldLost   int               // how often a station has said so
@@ -100,8 +99,8 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		before := b.DB.Head()
 		report, err := b.handOver(ctx, first, resuming)
 		if sum.Commits > 0 { // an earlier call handed them over
-			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
-			report.parts, report.uncounted = sum.parts, report.uncounted || sum.uncounted
+			report.Commits, report.Edits = sum.Commits, sum.Edits
+			report.follow(sum)
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another sequencer's root meanwhile; the next root will hold both.
@@ -142,7 +141,6 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		c.last = report.Station
 		repeated := c.uploaded.Load()
 		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
-		report.uncounted = report.uncounted || c.early || err != nil
 		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
@@ -428,7 +426,6 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.Held != nil {
 			up.hear(n.Held)
-			c.early = c.early || len(n.Held.Settled) > 0
 		}
 		if n.Head != nil && n.Held != nil && len(c.parts) > 0 && slices.Equal(c.hello.Bases, c.DB.Head().Bases) {
 			c.DB.NoteShoreRoot(n.Head.Hash, len(n.Held.Settled) == 0)

@@ -76,10 +76,11 @@ type Result struct {
 	Root        history.Root
 	Attestation *Attestation `cbor:",omitempty"` // for the root
 	Fresh       bool         `cbor:",omitempty"`
-	Conflicts   int64        `cbor:",omitempty"`
-	ConflictIDs []string     `cbor:",omitempty"`
-	Refused     []Refusal    `cbor:",omitempty"`
-	Roster      []byte       `cbor:",omitempty"` // if the boat's differs
+	// Suspects is, if Listed, all the records in which the call's commits may have a conflict at the root.
+	Suspects []string  `cbor:",omitempty"`
+	Listed   bool      `cbor:",omitempty"`
+	Refused  []Refusal `cbor:",omitempty"`
+	Roster   []byte    `cbor:",omitempty"` // if the boat's differs
 	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`

@@ -14,8 +14,9 @@ import (
 const (
 	// Copies is the number of custodians of a segment or a run.
 	Copies = 3
-	// MaxWitnesses is the most stations that vote on a root.
-	MaxWitnesses = 5
+	// MaxWitnesses is the most stations that vote on a root. A majority of six outlasts two that are down, as one of
+	// five does. But any two such majorities share two witnesses, so one that has forgotten unawares does no harm.
+	MaxWitnesses = 6
 )
 
 // placement is the active stations, oldest first, in the form that ranking needs.
@@ -104,9 +105,8 @@ func (r *Roster) Rank(key []byte) []ID {
 	return slices.AppendSeq(make([]ID, 0, len(r.active)), r.Order(key))
 }
 
-// Witnesses returns up to five stations, oldest first. With three sites or
-// more, losing any one site leaves a majority of them, even if that takes
-// having fewer than five.
+// Witnesses returns up to six stations, oldest first. With three sites or more,
+// losing any one site leaves a majority of them, even if that takes having fewer.
 func (r *Roster) Witnesses() []ID { return slices.Clone(r.witnesses) }
 
 // SmallFleet is the most stations that a fleet may have for its sequencer to work like any other.
@@ -137,25 +137,52 @@ func (r *Roster) Succession() []ID {
 }
 
 func (p placement) witnesses() []ID {
-	if p.sites < 3 {
-		return p.oldest(MaxWitnesses, MaxWitnesses)
+	seats := p.firstWitnesses()
+	if len(seats) == MaxWitnesses-1 {
+		seats = p.withSixth(seats)
 	}
-	for n := MaxWitnesses; ; n-- {
-		if ids := p.oldest(n, (n-1)/2); len(ids) == n {
-			return ids
+	var ids []ID
+	for _, s := range seats {
+		ids = append(ids, s.id)
+	}
+	return ids
+}
+
+// firstWitnesses returns the first five witnesses, or as many as there can be.
+func (p placement) firstWitnesses() []seat {
+	if p.sites < 3 {
+		return p.oldest(MaxWitnesses-1, MaxWitnesses)
+	}
+	for n := MaxWitnesses - 1; ; n-- {
+		if seats := p.oldest(n, (n-1)/2); len(seats) == n {
+			return seats
 		}
 	}
 }
 
-// oldest returns up to n stations, with at most perSite from any site.
-func (p placement) oldest(n, perSite int) []ID {
-	var ids []ID
+// withSixth adds the oldest station with which the witnesses still outlast each site that the five do.
+// Five and six can both lose two, so a site that has just two gets no third.
+func (p placement) withSixth(five []seat) []seat {
 	taken := make([]int, p.sites)
+	for _, s := range five {
+		taken[s.site]++
+	}
 	for _, s := range p.seats {
-		if len(ids) < n && taken[s.site] < perSite {
-			taken[s.site]++
-			ids = append(ids, s.id)
+		if taken[s.site] != 2 && !slices.Contains(five, s) {
+			return append(five, s)
 		}
 	}
-	return ids
+	return five
+}
+
+// oldest returns up to n stations, with at most perSite from any site.
+func (p placement) oldest(n, perSite int) (seats []seat) {
+	taken := make([]int, p.sites)
+	for _, s := range p.seats {
+		if len(seats) < n && taken[s.site] < perSite {
+			taken[s.site]++
+			seats = append(seats, s)
+		}
+	}
+	return seats
 }

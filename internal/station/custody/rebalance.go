@@ -213,8 +213,7 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 	roster := cu.roster()
 	copies := min(member.Copies, len(roster.Stations()))
 	for batch := range slices.Chunk(sur.segments, holdsBatch) {
-		counts := cu.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Anchor },
-			func(req *holdsRequest, i int) { req.Segments = append(req.Segments, batch[i].Hash) })
+		counts := cu.countSegmentHolders(ctx, roster, batch)
 		for i, seg := range batch {
 			if counts[i] == copies && copies > 0 || counts[i] >= 2 && !cu.HoldsWhole(seg.Hash) {
 				safe.segments = append(safe.segments, seg)
@@ -233,6 +232,11 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 		}
 	}
 	return safe
+}
+
+func (cu *Custodian) countSegmentHolders(ctx context.Context, roster *member.Roster, segments []prolly.Subtree) []int {
+	return cu.countHolders(ctx, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
+		func(req *holdsRequest, i int) { req.Segments = append(req.Segments, segments[i].Hash) })
 }
 
 // countHolders returns how many other custodians hold each of n segments, or n runs.

@@ -160,6 +160,8 @@ const RowsLinger = 30 * time.Second
 type Settled struct {
 	Call      uint64
 	Conflicts []settle.Conflicts `cbor:",omitempty"`
+	// Counted says that Conflicts has those of the epoch that brought in all the call's commits, and of every later one up to the root.
+	Counted bool `cbor:",omitempty"`
 }
 
 // PassedOver is a station that gets no work, although it follows the sequencer.

@@ -98,7 +98,7 @@ func (w *Witness) toAsk() []member.ID {
 	}
 	ids := sorted(others, w.roster.Witnesses, w.standing.Served, w.last.awaited)
 	if slices.Contains(w.roster.Witnesses, w.config.Self) {
-		ids = sorted(ids, w.past.InForce, slices.Concat(w.past.Since...), w.Missing())
+		ids = sorted(ids, w.past.InForce, slices.Concat(w.past.Since...), w.Loss().Retired)
 	}
 	remove(&ids, w.config.Self)
 	return ids
@@ -167,14 +167,21 @@ func (h *hearing) judge(final bool) (v verdict) {
 	return v
 }
 
-// covered reports whether so many of a set have answered and remember that one of them was in any majority.
+// covered reports whether so many of a set have answered and remember that they share enough with any majority.
 func (h *hearing) covered(set []member.ID) bool {
 	active := slices.DeleteFunc(slices.Clone(set), func(id member.ID) bool { return id != h.self && !slices.Contains(h.roster.Others, id) })
 	return h.coveredBy(set, func(s Standing) bool { return len(s.strangers(active)) == 0 })
 }
 
 func (h *hearing) coveredBy(set []member.ID, counts func(Standing) bool) bool {
-	return count(set, func(id member.ID) bool { return h.remembers(id) && counts(h.answers[id].Standing) }) > len(set)-Majority(len(set))
+	return count(set, func(id member.ID) bool { return h.remembers(id) && counts(h.answers[id].Standing) }) >= h.cover(set)
+}
+
+// cover is how many of a set it takes to cover it. The margin of the present witnesses applies to earlier sets too.
+// Otherwise a witness that is resumed from before the change could make a majority with those that have missed it.
+func (h *hearing) cover(set []member.ID) int {
+	n := len(set)
+	return max(min(n-Majority(n)+max(shared(n), shared(len(h.roster.Witnesses))), n), 1)
 }
 
 // accountedFor returns the [Standing.Heard] of a witness that has just got back what it may have forgotten.

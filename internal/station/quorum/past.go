@@ -10,11 +10,15 @@ import (
 // Every station keeps it on its disk, whether or not it has a vote. Its slices must not be changed.
 type Past struct {
 	InForce []member.ID   `cbor:",omitempty"` // the last set that it knew a witness to have caught up with
-	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force
+	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force, and each time that all were restored
 	Since   [][]member.ID `cbor:",omitempty"` // the sets that its roster has named since then
-	// Owed is the earlier sets of which a majority were retired and have not been heard. Those may alone have a fresh root.
-	// So may a single one, if others of its set are known to have lost their disks. It is then a set by itself.
+	// Owed is the earlier sets of which so many were given up unheard, by retiring or revoking them, that those may alone have a fresh root.
+	// So may a single one while too few of its set remember, if it was revoked or others are known to have lost their disks. It is then a set by itself.
 	Owed [][]member.ID `cbor:",omitempty"`
+	// Restored says that every station that answered a hearing knew its disk to be old or empty.
+	Restored bool `cbor:",omitempty"`
+	// Unchecked says that those were several, whose disks may be of different times, and that none has found their heads readable since.
+	Unchecked bool `cbor:",omitempty"`
 }
 
 func hasSet(sets [][]member.ID, set []member.ID) bool {
@@ -32,19 +36,11 @@ func (w *Witness) noteWitnesses() {
 
 func (w *Witness) setPast(p Past) {
 	old := w.past
-	if p.Term != old.Term || !slices.Equal(p.InForce, old.InForce) ||
+	if p.Term != old.Term || p.Restored != old.Restored || p.Unchecked != old.Unchecked || !slices.Equal(p.InForce, old.InForce) ||
 		!slices.EqualFunc(p.Since, old.Since, slices.Equal) || !slices.EqualFunc(p.Owed, old.Owed, slices.Equal) {
 		w.past = p
 		w.do(SavePast{p})
 	}
-}
-
-// Missing lists the retired witnesses for want of which this one calls no root fresh.
-func (w *Witness) Missing() []member.ID {
-	if !slices.Contains(w.roster.Witnesses, w.config.Self) {
-		return nil
-	}
-	return slices.DeleteFunc(sorted(w.past.Owed...), func(id member.ID) bool { return !slices.Contains(w.roster.Retired, id) })
 }
 
 // latest returns the pasts that have the greatest term. There is at least one.
@@ -82,22 +78,23 @@ func (h *hearing) earlier() (sets [][]member.ID) {
 func (h *hearing) past() Past {
 	latest := h.latest()
 	past := Past{InForce: h.roster.Witnesses, Term: latest[0].Term}
-	// Whoever is rid of a debt has heard what was owed, and passed it on with this answer.
+	// Whoever is rid of a debt has heard what was owed, and passed it on with this answer, or was told to accept the loss.
+	all := func(is func(Past) bool) bool {
+		return !slices.ContainsFunc(latest, func(p Past) bool { return !is(p) })
+	}
 	owed := slices.DeleteFunc(slices.Clone(latest[0].Owed), func(set []member.ID) bool {
-		return slices.ContainsFunc(latest, func(p Past) bool { return !hasSet(p.Owed, set) })
+		return !all(func(p Past) bool { return hasSet(p.Owed, set) })
 	})
+	past.Restored, past.Unchecked = all(func(p Past) bool { return p.Restored }), all(func(p Past) bool { return p.Unchecked })
 	inForce := slices.ContainsFunc(latest, func(p Past) bool { return slices.Equal(p.InForce, past.InForce) && len(p.Since) == 0 })
 	if !inForce && len(h.leaders()) == 0 {
-		past.Term, owed = past.Term+1, append(owed, h.earlier()...)
-		for _, set := range h.earlier() {
-			if !h.covered(set) && slices.ContainsFunc(set, func(id member.ID) bool { return h.answers[id].Restored }) {
-				owed = slices.AppendSeq(owed, slices.Chunk(set, 1))
-			}
-		}
+		past.Term, owed = past.Term+1, append(owed, h.newDebts()...)
 	}
-	unheard := func(id member.ID) bool { return !h.heard(id) && slices.Contains(h.roster.Retired, id) }
+	if h.allRestored() { // the later term keeps the others' pasts from passing for ones that are rid of this
+		past.Term, past.Restored, past.Unchecked = latest[0].Term+1, true, len(h.answers) > 1
+	}
 	for _, set := range owed {
-		if count(set, unheard) >= Majority(len(set)) && !hasSet(past.Owed, set) {
+		if count(set, h.givenUp) > len(set)-h.cover(set) && !hasSet(past.Owed, set) {
 			past.Owed = append(past.Owed, set)
 		}
 	}

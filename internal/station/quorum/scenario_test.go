@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -19,7 +20,7 @@ import (
 // result is what the stations did. Stations are named by letters, and a root by the digits
 // of its commits. Messages take no time, and a call of a stopped station fails at once.
 //
-//	fleet abcde     makes a fleet, whose five oldest are the witnesses, and lets it catch up unseen
+//	fleet abcde     makes a fleet, whose five oldest are the witnesses, and lets it catch up unseen; "fleet abcdef 6" has up to six
 //	stop ab         stops stations, and "start ab" starts them together
 //	reboot ab       stops them and loses their memos
 //	backup a        copies a disk, and "restore a" stops the station and puts the copy back
@@ -28,7 +29,8 @@ import (
 //	find-out a      has a stopped station see, until it has caught up, that its disk is not its last
 //	forget a        tells a running station that its disk has lost something
 //	retire a de     has a retire d and e, and "join a f" has it admit f; rosters spread with recalls
-//	revoke a de     has a revoke retired stations
+//	revoke a de     has a revoke stations
+//	accept a        has a accept the loss of what may be missing
 //	reorder a fgabc has a put the stations in another order, and so change the witnesses as a new site does
 //	hold ab cd      delays what a and b send to c and d, until "release ab cd", or "release" for all
 //	repeat          delivers every answer twice from now on
@@ -142,6 +144,7 @@ type fleet struct {
 	clock    int64 // goes up with each start
 	stations []*station
 	rosters  []string // each lists the stations that have not retired, oldest first
+	seats    int      // for witnesses
 	queue    []message
 	held     map[string]bool
 	repeat   bool
@@ -155,7 +158,7 @@ type fleet struct {
 func (f *fleet) command(verb, who, arg string) {
 	switch verb {
 	case "fleet":
-		*f = fleet{t: f.t, rosters: []string{who}, held: map[string]bool{}}
+		*f = fleet{t: f.t, rosters: []string{who}, seats: int(cmp.Or(arg, "5")[0] - '0'), held: map[string]bool{}}
 		f.command("start", who, "")
 		f.run(time.Second)
 		f.now = 0 // nothing is due any more
@@ -218,7 +221,13 @@ func (f *fleet) stationCommand(verb string, s *station, arg string) {
 		f.do(s, s.witness.Forget(f.now))
 	case "revoke":
 		f.revoked += arg
+		if strings.ContainsAny(f.rosters[len(f.rosters)-1], arg) {
+			f.stationCommand("retire", s, arg)
+		}
 		f.do(s, s.witness.SetRoster(f.now, f.rosterOf(s)))
+	case "accept":
+		f.fresh = history.Root{}
+		f.do(s, s.witness.AcceptLoss())
 	case "retire", "join", "reorder":
 		roster := f.rosters[len(f.rosters)-1] + arg
 		if verb == "reorder" {
@@ -249,7 +258,7 @@ func (f *fleet) rosterOf(s *station) quorum.Roster {
 	others := ids(strings.ReplaceAll(all, names(s.id), ""))
 	slices.Reverse(others) // so that the first of them are not the witnesses
 	retired := slices.DeleteFunc(ids(strings.Join(f.rosters[:s.roster], "")), func(id member.ID) bool { return strings.Contains(all+f.revoked, names(id)) })
-	return quorum.Roster{Witnesses: ids(all[:min(5, len(all))]), Others: others, Retired: retired}
+	return quorum.Roster{Witnesses: ids(all[:min(f.seats, len(all))]), Others: others, Retired: retired, Revoked: ids(f.revoked)}
 }
 
 func (f *fleet) learnRoster(s *station, roster int) {

@@ -25,11 +25,21 @@ const (
 // Majority is the least number that is more than half of n.
 func Majority(n int) int { return n/2 + 1 }
 
+// shared is how many witnesses any two majorities of a set of n are relied on to have in common. Where that is two,
+// one witness may have forgotten without knowing it. A set of four or two has the margin too, but none to spare for a reboot.
+func shared(n int) int {
+	if n == member.MaxWitnesses {
+		return 2
+	}
+	return 1
+}
+
 // A Roster is what one station knows of the fleet. Its slices must not be changed.
 type Roster struct {
 	Witnesses []member.ID // in the same order on every station
 	Others    []member.ID // the other stations that have not retired, in the order in which to turn to them
-	Retired   []member.ID // those that have, unless they are revoked, and so can never be heard again
+	Retired   []member.ID // those that have, unless they are revoked
+	Revoked   []member.ID // those that can never be heard again
 }
 
 // Lives gives the number of each witness's latest known life.
@@ -257,10 +267,8 @@ func (w *Witness) CaughtUp() bool { return w.caughtUp }
 func (w *Witness) Intact() bool { return w.intact && w.standing.Trusts(w.roster) }
 
 // listening reports whether there is cause for another hearing.
-func (w *Witness) listening() bool { return !w.caughtUp || len(w.past.Since) > 0 || w.owes() }
-
-func (w *Witness) owes() bool {
-	return len(w.past.Owed) > 0 && slices.Contains(w.roster.Witnesses, w.config.Self)
+func (w *Witness) listening() bool {
+	return !w.caughtUp || len(w.past.Since) > 0 || w.past.Unchecked || w.withholds()
 }
 
 // Awaited lists the stations that the last hearing needed and did not hear from.
@@ -313,8 +321,8 @@ func (w *Witness) castVotes(now time.Duration) {
 		}
 		w.saveMarker()
 		w.do(Cast{vote.id, Ballot{
-			Counts: w.caughtUp && !w.owes() && slices.Equal(vote.witnesses, w.roster.Witnesses),
-			Stuck:  !w.caughtUp && now-w.since > StuckAfter || w.owes(),
+			Counts: w.caughtUp && !w.withholds() && slices.Equal(vote.witnesses, w.roster.Witnesses),
+			Stuck:  !w.caughtUp && now-w.since > StuckAfter || w.withholds(),
 			Lives:  w.Lives(),
 		}})
 	}

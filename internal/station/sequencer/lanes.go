@@ -44,6 +44,7 @@ type call struct {
 	ticket    uint64
 	company   int // the most calls in its epoch, since one failed; 0 for any number
 	conflicts settle.Outcome
+	counted   bool       // as in epoch.Settled, once it is due
 	staleAt   epoch.Time // when to stop trying for a fresh root; 0 before its first vote
 }
 
@@ -312,6 +313,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 		}
 	}
 	s.sortOut(f, e.Verdicts[len(f.carried):])
+	noteCounted(f.calls, e.Plan)
 	commits := epoch.Commits{Plan: e.Plan, Stored: e.Stored, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}
 	if e.From != nil {
 		commits.Base, commits.Partial = *e.From, false
@@ -398,11 +400,10 @@ func (s *Sequencer) moveTip(f *flight) {
 		}
 	}
 	for _, g := range landed {
-		noteConflicts(g.calls, g)
-		if g != f {
-			noteConflicts(g.calls, f) // with the small offers of the meantime
-		}
 		s.due = append(s.due, g.calls...)
+	}
+	for _, g := range landed {
+		s.noteConflicts(g)
 	}
 	s.landed = append(s.landed, landed...)
 }
@@ -418,22 +419,6 @@ func (s *Sequencer) trimRecent(n int) {
 	s.recent = slices.Clone(s.recent[n:])
 	for _, f := range s.large.flights {
 		f.upTo -= n
-	}
-}
-
-// noteConflicts tells calls of the conflicts in an epoch to which their writers are party.
-func noteConflicts(calls []*call, f *flight) {
-	if len(calls) == 0 {
-		return
-	}
-	conflicts := f.assembler.Conflicts()
-	for _, c := range calls {
-		for _, found := range conflicts {
-			if slices.ContainsFunc(c.Runs, func(r history.Info) bool { return r.Writer == found.Writer }) {
-				c.conflicts.Add(settle.Outcome{Conflicts: []settle.Conflicts{found}})
-			}
-		}
-		settle.TrimIDs(c.conflicts.Conflicts, nil)
 	}
 }
 

@@ -87,6 +87,9 @@ func (s *Sequencer) Compared(now epoch.Time, e epoch.Compared) {
 // the heads is then in doubt. Calls that were due may find their commits missing, and be offered again.
 func (s *Sequencer) replaceTip(root history.Root) {
 	s.tip, s.held = root, nil
+	for _, c := range slices.Concat(s.due, s.voters) {
+		c.counted = false
+	}
 	s.notePublished(root)
 	if s.current != nil && !s.current.gathering {
 		s.current = nil

@@ -78,7 +78,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 		case !e.Safe:
 			s.giveBack(c, epoch.Failure{Why: "no second station has taken the root"})
 		case e.Fresh || !e.Hopeful || c.Casual || now >= c.staleAt:
-			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts}); c.Via.IsZero() {
+			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts, Counted: c.counted}); c.Via.IsZero() {
 				answers[c.Station] = append(answers[c.Station], settled)
 			} else {
 				s.send(c.Reply(answer(false, settled))) // its station may get no broadcast, and fetches the root from the relay

@@ -29,7 +29,9 @@ func TestCountingABoatsConflictsDoesNotReadThoseOfOthers(t *testing.T) {
 		check(t, err)
 		root := station.settle(boat.Head())
 		before := boat.fetched.Load()
-		count, _, err := boat.ConflictsOf(ctx, root.Hash, parts)
+		var suspects Suspects
+		boat.Suspect(ctx, &suspects, parts)
+		count, _, err := boat.ConflictsAmong(ctx, root.Hash, suspects)
 		if fetched := boat.fetched.Load() - before; err != nil || count != want || edits == 2 && fetched > 12 {
 			t.Errorf("of %d edits, it fetches %d chunks and counts %d conflicts: %v", edits, fetched, count, err)
 		}

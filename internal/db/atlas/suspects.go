@@ -1,0 +1,122 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// Suspects is the records in which some commits may have met a conflict.
+type Suspects struct {
+	Since map[record.Writer]uint64 `cbor:",omitempty"` // each writer's first such commit
+	// Keys has the records' keys in the range of conflicts, in order. If they are too many, Span has them all instead.
+	Keys prolly.Keys  `cbor:",omitempty"`
+	Span *prolly.Span `cbor:",omitempty"`
+}
+
+// Empty reports whether there is no record.
+func (s Suspects) Empty() bool { return len(s.Keys) == 0 && s.Span == nil }
+
+// Add adds some of the records that the parts have edited.
+func (s *Suspects) Add(parts []history.Part, ids []string) {
+	for _, id := range ids {
+		s.addKey(conflictKey([]byte(id)))
+	}
+	if s.Keys = settle.SortKeys(s.Keys); s.Since == nil {
+		s.Since = map[record.Writer]uint64{}
+	}
+	for _, p := range parts {
+		if from, ok := s.Since[p.Writer]; !ok || p.From < from {
+			s.Since[p.Writer] = p.From
+		}
+	}
+}
+
+func (s *Suspects) addKey(key []byte) {
+	if s.Keys = append(s.Keys, key); s.Span == nil && len(s.Keys) <= lookupKeys {
+		return // other members' conflicts between these ids may be all the atlas's
+	}
+	if s.Span == nil {
+		s.Span = &prolly.Span{Lo: key, Hi: key}
+	}
+	for _, key := range s.Keys {
+		if bytes.Compare(key, s.Span.Lo) < 0 {
+			s.Span.Lo = key
+		}
+		if bytes.Compare(key, s.Span.Hi) >= 0 {
+			s.Span.Hi = append(slices.Clip(key), 0)
+		}
+	}
+	s.Keys = s.Keys[:0]
+}
+
+func (s Suspects) selection() (_ index.Selection, wanted func(key []byte) bool) {
+	if s.Span != nil {
+		return index.Selection{Spans: prolly.Spans{*s.Span}}, s.Span.Contains
+	}
+	return index.Selection{Keys: s.Keys}, func(key []byte) bool {
+		_, found := slices.BinarySearchFunc(s.Keys, key, bytes.Compare)
+		return found
+	}
+}
+
+func conflictKey(id []byte) []byte { return append([]byte{byte(index.Conflicts)}, id...) }
+
+// Suspect adds all the records that some parts have edited. If a part can't be read, that may be any.
+func (db *DB) Suspect(ctx context.Context, s *Suspects, parts []history.Part) {
+	for _, p := range parts {
+		_, _, err := db.merger.ReadRun(ctx, p.Info, func(_ record.Dot, e record.Edit) error {
+			s.addKey(conflictKey(e.ID))
+			return nil
+		})
+		if err != nil {
+			s.Keys, s.Span = nil, &prolly.Span{Lo: conflictKey(nil), Hi: []byte{byte(index.Conflicts) + 1}}
+			break
+		}
+	}
+	s.Add(parts, nil)
+}
+
+// ConflictsAmong counts the suspects that their commits have edited, and in which one of those
+// commits' writers is party to a conflict at a settled root. It lists the first of them.
+func (db *DB) ConflictsAmong(ctx context.Context, root chunk.Hash, s Suspects) (count int64, ids []string, err error) {
+	if s.Empty() {
+		return 0, nil, nil
+	}
+	base, err := history.LoadRoot(ctx, db.reader, root)
+	if err != nil {
+		return 0, nil, err
+	}
+	since := s.Since
+	isParty := func(c record.Conflict) bool {
+		return slices.ContainsFunc(c.Values, func(v record.Value) bool { return since[v.Dot.Writer] > 0 })
+	}
+	selection, wanted := s.selection()
+	err = db.reader.Scan(ctx, fetch.Want{From: history.Tree(base.Top), Select: selection}, func(key, value []byte) error {
+		if !wanted(key) {
+			return nil
+		}
+		state := record.State(value)
+		dots, err := db.dots(ctx, history.Settled(root), string(index.ID(key)), state)
+		edited := slices.ContainsFunc(dots, func(d record.Dot) bool { return since[d.Writer] > 0 && d.Seq >= since[d.Writer] })
+		found := edited && slices.ContainsFunc(state.Conflicts(), isParty)
+		if edited && err == nil && state.Crowded() { // its summary takes any displaced value for a conflict
+			err = db.EachConflict(ctx, history.Settled(root), string(index.ID(key)), func(string, record.Value) error { found = true; return nil })
+		}
+		if found {
+			if count++; len(ids) < settle.MaxConflictIDs {
+				ids = append(ids, string(index.ID(key)))
+			}
+		}
+		return err
+	})
+	return count, ids, err
+}

@@ -1,0 +1,116 @@
+package station
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
+	"tidewater/internal/station/task"
+)
+
+// What a station does while a root that was fresh may be gone from all that can be heard. Package quorum finds that out.
+
+// checkInterval is the pause between two looks at heads that can't be read.
+const checkInterval = time.Second
+
+const uncheckedHeads = "all stations were restored, and some segments of their head have not been found, so no boat is moved to it; " +
+	"if this lasts, their backups are of different times: stop them all, and run repair --back-to on each"
+
+// doubts says why this station calls no root fresh, and what to do.
+func (s *Station) doubts() (lines []string) {
+	const accept = "run repair --accept-loss here"
+	loss := readWitness(s, (*quorum.Witness).Loss)
+	if len(loss.Retired) > 0 {
+		lines = append(lines, fmt.Sprintf("no sync is fresh, as witnesses that were retired out of reach may alone have the newest root; "+
+			"start those of %v that can be started or, if they are lost for good, %s", loss.Retired, accept))
+	}
+	if len(loss.Revoked) > 0 {
+		lines = append(lines, fmt.Sprintf("no sync is fresh, as the revoked witnesses %v may alone have had the newest root; "+
+			"have the boats sync, which brings back what they have, and then %s", loss.Revoked, accept))
+	}
+	if readWitness(s, (*quorum.Witness).Unchecked) {
+		lines = append(lines, uncheckedHeads)
+	} else if loss.Restored {
+		lines = append(lines, "no sync is fresh, as every station that this one knows of has been restored or copied, and may lack later roots; "+
+			"start any other station that the atlas has had or, if there is none, "+accept)
+	}
+	return lines
+}
+
+// AcceptLoss gives up the roots for want of which none is called fresh, and reports whether there were any. It returns once most
+// witnesses have heard of that, or at once if the station is not at work. One that is only open must then be closed.
+func (s *Station) AcceptLoss(ctx context.Context) (accepted bool, err error) {
+	if witnesses := s.roster().Witnesses(); !slices.Contains(witnesses, s.self) {
+		return false, op.BadInput("this station is no witness; run repair --accept-loss on one of %v", witnesses)
+	}
+	working := s.witness.started.Load()
+	if err := s.Witnessing(ctx, func() error { return s.awaitCaughtUp(ctx) }); err != nil {
+		return false, err
+	}
+	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action {
+		accepted = m.Loss().Any()
+		return m.AcceptLoss()
+	})
+	s.witness.mu.Lock()
+	err = s.savePast()
+	s.witness.mu.Unlock()
+	if err != nil || !working {
+		return accepted, err
+	}
+	return accepted, s.awaitAcceptance(ctx)
+}
+
+// awaitCaughtUp returns once the station has caught up with the present witnesses, and so knows what may be lost.
+func (s *Station) awaitCaughtUp(ctx context.Context) error {
+	return exchange.Retry(ctx, "catch up", func(context.Context, func()) (bool, error) {
+		if s.caughtUp() {
+			return true, nil
+		}
+		return false, op.Unreachable("%s", s.whyNotCaughtUp())
+	})
+}
+
+// awaitAcceptance returns once most witnesses withhold nothing.
+func (s *Station) awaitAcceptance(ctx context.Context) error {
+	return exchange.Retry(ctx, "tell the witnesses", func(ctx context.Context, _ func()) (bool, error) {
+		lives, witnesses := readWitness(s, (*quorum.Witness).Lives), peers.Up(s.x, s.roster().Witnesses())
+		answers := peers.AskEach[quorum.Lives, recollection](ctx, s.x, witnesses, recallMethod, lives)
+		if peers.IsMajority(s.x, func(id member.ID) bool { a, heard := answers[id]; return heard && !a.Past.Withholds() }) {
+			return true, nil
+		}
+		return false, op.Unreachable("this station has accepted the loss, but most witnesses have yet to hear of it")
+	})
+}
+
+// checkRestoredHeads finds out when the heads of stations that were all restored can be read. Backups that
+// were taken in turn can have a head whose segments and commits are in none of them.
+func (s *Station) checkRestoredHeads(ctx context.Context) {
+	for {
+		heard := s.witness.heard.Listen()
+		if !readWitness(s, (*quorum.Witness).Unchecked) {
+			if !task.Await(ctx, quorum.Never, heard, nil) {
+				return
+			}
+		} else if s.custody.Readable(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.heads.list()) {
+			s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action { return m.Check() })
+		} else if op.Sleep(ctx, checkInterval) != nil {
+			return
+		}
+	}
+}
+
+// awaitChecked holds up a result, briefly, that would move a boat to a root which it may be unable to read.
+func (s *Station) awaitChecked(ctx context.Context) error {
+	for waited := time.Duration(0); readWitness(s, (*quorum.Witness).Unchecked); waited += checkInterval / 10 {
+		if waited >= quorum.VoteWait || op.Sleep(ctx, checkInterval/10) != nil {
+			return op.Unreachable("%s", uncheckedHeads)
+		}
+	}
+	return nil
+}
