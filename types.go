@@ -102,7 +102,8 @@ type QueryResult struct {
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
-// as it isn't serving, syncs manually, is at sea, or is a station that can't reach most witnesses. The stations may have a newer root.
+// as it isn't serving, syncs manually, is at sea, is a station that can't reach most witnesses, or
+// is the only one and has been restored from a backup. The stations may have a newer root.
 type Stale struct {
 	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
 }

@@ -78,6 +78,9 @@ func (p *Peer) IsStation() bool { return p.Self.Role() == member.Station }
 // IsOnlyStation reports whether this peer settles by itself.
 func (p *Peer) IsOnlyStation() bool { return p.Rosters.IsOnly(p.Self.ID()) }
 
+// IsRestoredAlone reports whether this peer takes itself for the only station, and may have been one of more since its backup.
+func (p *Peer) IsRestoredAlone() bool { return p.IsOnlyStation() && p.marker.WasRestored(p.Store) }
+
 // startStation has this peer work as a station from now on.
 func (p *Peer) startStation() (err error) {
 	p.Upkeep.idle.Lock()

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
+	"tidewater/internal/store/chunk"
 )
 
 // What a station does while a root that was fresh may be gone from all that can be heard. Package quorum finds that out.
@@ -21,6 +23,19 @@ const checkInterval = time.Second
 
 const uncheckedHeads = "all stations were restored, and some segments of their head have not been found, so no boat is moved to it; " +
 	"if this lasts, their backups are of different times: stop them all, and run repair --back-to on each"
+
+// AllRestored says why stations that were all restored call no root fresh, and what to do.
+const AllRestored = "no sync is fresh, as every station that this one knows of has been restored or copied, and may lack later roots; " +
+	"start any other station that the atlas has had or, if there is none, run repair --accept-loss here"
+
+// WasRestored reports, of a station that knows of no other, whether its store is a copy whose loss has not been accepted.
+func (m *RestartMarker) WasRestored(store *chunk.Store) bool {
+	if m.restored.Load() { // first, as it ends only once the past says so
+		return true
+	}
+	past, _, _ := history.ReadMeta[quorum.Past](store, pastKey)
+	return past.Restored
+}
 
 // doubts says why this station calls no root fresh, and what to do.
 func (s *Station) doubts() (lines []string) {
@@ -37,8 +52,7 @@ func (s *Station) doubts() (lines []string) {
 	if readWitness(s, (*quorum.Witness).Unchecked) {
 		lines = append(lines, uncheckedHeads)
 	} else if loss.Restored {
-		lines = append(lines, "no sync is fresh, as every station that this one knows of has been restored or copied, and may lack later roots; "+
-			"start any other station that the atlas has had or, if there is none, "+accept)
+		lines = append(lines, AllRestored)
 	}
 	return lines
 }

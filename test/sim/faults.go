@@ -34,6 +34,8 @@ var faults = append(slices.Clone(lastingFaults), []fault{
 	{amnesia, (*world).changeSides},
 	{"stream reset", (*world).resetStream},
 	{"station joined", (*world).join},
+	{"snapshot taken", (*world).resumeOne},
+	{"sixth witness came or went", (*world).reseat},
 	{"station retired", (*world).retire},
 	{"only holder destroyed", inWindow((*world).destroy)},
 	{"only holder wiped", inWindow(func(w *world, st *station) func() { return w.forget(st, 0) })},
@@ -137,6 +139,7 @@ func (w *world) forget(st *station, at time.Duration) (end func()) {
 	}
 	end = w.takeDown(w.chance(0.5), st)
 	st.goBack(at)
+	st.restored, st.wentBack = st.restored || w.chance(0.5), true
 	return end
 }
 
@@ -220,7 +223,7 @@ func (w *world) rosterIsSettled() bool {
 }
 
 func (w *world) changeRoster(at *station) {
-	w.rosters = append(w.rosters, newRoster(len(w.rosters), w.fleet))
+	w.rosters = append(w.rosters, w.newRoster())
 	at.process.takeRoster(w.roster())
 }
 

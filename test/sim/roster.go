@@ -13,16 +13,23 @@ import (
 )
 
 // A roster stands in for a member.Roster, whose keys are random. Each station
-// and the two after it are a group, and the five oldest are the witnesses.
+// and the two after it are a group, and the oldest are the witnesses.
 type roster struct {
-	version int
-	ids     []member.ID // of the active stations, oldest first
+	version          int
+	ids              []member.ID // of the active stations, oldest first
+	seats            int         // for witnesses
+	retired, revoked []member.ID
 }
 
-func newRoster(version int, fleet []*station) *roster {
-	r := &roster{version: version}
-	for _, st := range fleet {
-		if !st.retired {
+func (w *world) newRoster() *roster {
+	r := &roster{version: len(w.rosters), seats: w.seats}
+	for _, st := range w.fleet {
+		switch {
+		case st.revoked:
+			r.revoked = append(r.revoked, st.id)
+		case st.retired:
+			r.retired = append(r.retired, st.id)
+		default:
 			r.ids = append(r.ids, st.id)
 		}
 	}
@@ -79,8 +86,8 @@ func (r *roster) custodiansOf(it *item) []member.ID {
 	return it.custodians
 }
 
-func (r *roster) witnesses() []member.ID { return slices.Clip(r.ids[:min(5, len(r.ids))]) }
+func (r *roster) witnesses() []member.ID { return slices.Clip(r.ids[:min(r.seats, len(r.ids))]) }
 
 func (r *roster) forQuorum(self member.ID) quorum.Roster {
-	return quorum.Roster{Witnesses: r.witnesses(), Others: r.firstOf(self[:], len(r.ids), []member.ID{self})}
+	return quorum.Roster{Witnesses: r.witnesses(), Others: r.firstOf(self[:], len(r.ids), []member.ID{self}), Retired: r.retired, Revoked: r.revoked}
 }

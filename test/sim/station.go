@@ -19,6 +19,7 @@ type station struct {
 	process *process // nil while none runs
 	off     bool     // the machine doesn't even refuse a stream
 	retired bool
+	revoked bool // and retired
 	gone    bool // for good, with its disk
 	slow    int  // how many times longer its work takes
 	hung    bool // its disk
@@ -32,6 +33,8 @@ type station struct {
 	calls  uint64               // numbered so far
 	busy   time.Duration
 
+	restored    bool // it knows its disk to be old, until it has caught up
+	wentBack    bool // it has been restarted on an old disk
 	pasts       []savedPast
 	markerPasts int          // how many of them the restart marker vouches for
 	checkpoints []savedHeads // of which it has found that it has its share

@@ -45,6 +45,11 @@ func (st *station) goBack(to time.Duration) {
 			it.copies--
 		}
 	}
+	st.forgetRoots(to)
+}
+
+// forgetRoots is goBack for all but the runs and trees.
+func (st *station) forgetRoots(to time.Duration) {
 	st.pasts = slices.DeleteFunc(st.pasts, func(p savedPast) bool { return p.at >= to })
 	later := func(s savedHeads) bool { return s.at >= to }
 	st.saved, st.checkpoints = slices.DeleteFunc(st.saved, later), slices.DeleteFunc(st.checkpoints, later)

@@ -68,6 +68,7 @@ func (s *storm) blow() {
 	if !s.noSums { // only the sums keep a station that loses rows from making a wrong root
 		s.flawOne(pick(s.dice, flaws...), s.victim())
 	}
+	s.loseRoot()
 }
 
 // hamperSequencer checks that work goes on while the sequencer's disk stays hung, or one station can't reach it.

@@ -23,9 +23,12 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	// Seeds that never came to these would prove little.
 	wanted := append([]string{"victim was the sequencer", "pull resumed from a key", "job too early", "repair planned", "recomputation planned", "gathered another root",
-		"only holder struck", "only holder struck with the sequencer", "old segment late", "checkpoint checked", "replay checked"}, minorFaults...)
+		"only holder struck", "only holder struck with the sequencer", "old segment late", "checkpoint checked", "replay checked", "snapshot resumed"}, minorFaults...)
 	for _, f := range faults {
 		wanted = append(wanted, f.name)
+	}
+	for _, l := range rootLosses {
+		wanted = append(wanted, l.name)
 	}
 	for _, name := range wanted {
 		if !strings.Contains(out.String(), "  "+name+"\n") || strings.Contains(out.String(), " 0  "+name+"\n") {

@@ -31,7 +31,9 @@ func (p *process) startWitness() {
 	upFirst := func(ids []member.ID) []member.ID {
 		return append(slices.DeleteFunc(slices.Clone(ids), p.seemsDown), ids...)
 	}
-	p.witness = quorum.NewWitness(quorum.Config{Self: p.id, Past: p.past(), Heads: func() []history.Root { return p.heads }, UpFirst: upFirst}, p.roster.forQuorum(p.id))
+	config := quorum.Config{Self: p.id, Past: p.past(), Heads: func() []history.Root { return p.heads }, UpFirst: upFirst}
+	config.Restored = func() bool { return p.restored }
+	p.witness = quorum.NewWitness(config, p.roster.forQuorum(p.id))
 	held := len(p.pasts) >= p.markerPasts && !slices.ContainsFunc(p.marker.Heads, func(root history.Root) bool { return !p.knows(root) })
 	p.witnessDoes(p.witness.Start(0, int64(p.w.now)+1, p.marker, held))
 }
@@ -41,7 +43,7 @@ func (p *process) witnessDoes(actions []quorum.Action) {
 		p.w.record(p.station, ">", action)
 		switch a := action.(type) {
 		case quorum.SaveMarker:
-			p.marker, p.markerPasts = a.Marker, len(p.pasts)
+			p.marker, p.markerPasts, p.restored = a.Marker, len(p.pasts), false
 		case quorum.EraseMarker:
 			p.marker = quorum.RestartMarker{}
 		case quorum.SavePast:

@@ -50,16 +50,18 @@ type world struct {
 	pulling   time.Duration // for how long any long pull of rows has been moving; those side by side count once
 	pulled    time.Duration // when one last moved
 	traps     []*trap
+	seats     int  // for witnesses, in the next roster
+	resumed   bool // a snapshot has been taken
 }
 
 func newWorld(c config) *world {
-	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}}
+	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}, seats: member.MaxWitnesses}
 	w.history.out, w.checker.answerer = c.trace, map[*epoch.Answer]*process{}
 	w.publish(w.model.empty)
 	for range c.stations {
 		w.addStation()
 	}
-	w.rosters = []*roster{newRoster(0, w.fleet)}
+	w.rosters = []*roster{w.newRoster()}
 	for _, st := range w.fleet {
 		st.roster = w.rosters[0]
 		st.start()

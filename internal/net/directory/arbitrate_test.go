@@ -1,10 +1,13 @@
 package directory
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 	"tidewater/test/knownbug"
 )
 
@@ -130,7 +133,7 @@ func TestABoatAsksAgainAboutATagIfTheWitnessesWereTooSlow(t *testing.T) {
 	t.Parallel()
 	_, hostile, boat := withAFalseTag(t)
 	boat.checkTimeout = -time.Hour
-	if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.Tags()["cited"] != second {
+	if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.get(tagPrefix+"cited").root() != second.String() {
 		t.Fatal("the witnesses answered in no time")
 	}
 	boat = New(boat.x)
@@ -140,13 +143,68 @@ func TestABoatAsksAgainAboutATagIfTheWitnessesWereTooSlow(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag(t *testing.T) {
-	knownbug.Expect(t, "the tag names another root", func(t *testing.T) {
-		stations, hostile, boat := withAFalseTag(t)
-		check(t, stations[0].x.Node.Close())
-		check(t, stations[1].x.Node.Close())
-		if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.Tags()["cited"] == second {
-			t.Error("the tag names another root")
+func TestABoatThatReachesOneWitness(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		reached int
+		want    chunk.Hash
+	}{
+		"reads_a_true_tag":        {0, first},
+		"believes_no_hostile_one": {2, chunk.Hash{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stations, hostile, boat := withAFalseTag(t)
+			hostile.endorse()
+			for i, d := range stations {
+				if i != c.reached {
+					check(t, d.x.Node.Close())
+				}
+			}
+			if check(t, boat.Pull(patient, stations[c.reached].x.Self.ID())); boat.Tags()["cited"] != c.want {
+				t.Errorf("the boat has the tags %v", boat.Tags())
+			}
+			if err := boat.Seek(op.WithTimeout(patient, time.Second), "cited"); errors.Is(err, op.ErrUnreachable) != c.want.IsZero() {
+				t.Errorf("the search for the tag ends with %v", err)
+			}
+		})
+	}
+}
+
+func TestEndorsement(t *testing.T) {
+	t.Parallel()
+	tag := Entry{Key: tagPrefix + "cited", Value: first.String(), Version: 1}
+	t.Run("in_anothers_name_is_refused", func(t *testing.T) {
+		stations := stationsOf(t, 3)
+		forged := signed(stations[2].x.Self, Entry{Key: endorsementKey(stations[1].x.Self.ID(), tag), Version: 2})
+		if _, err := stations[0].merge(forged); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("it is taken: %v", err)
+		}
+	})
+	t.Run("is_given_to_a_tag_that_has_none", func(t *testing.T) {
+		stations := stationsOf(t, 3)
+		for _, d := range stations {
+			d.plant(t, signed(stations[0].x.Self, tag))
+			go d.Follow(t.Context())
+		}
+		for deadline := time.Now().Add(time.Minute); !stations[0].endorsed(tag); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("most witnesses never signed for it")
+			}
+		}
+	})
+	t.Run("ends_an_even_split", func(t *testing.T) {
+		stations := stationsOf(t, 4)
+		check(t, stations[0].Share(patient, "cited", first))
+		for _, d := range stations[2:] { // the last is hostile, and has misled the third
+			d.plant(t, signed(stations[3].x.Self, Entry{Key: tag.Key, Value: second.String(), Version: 9}))
+			d.endorse()
+		}
+		hearAll(t, stations[:3], stations)
+		for i, d := range stations[:3] {
+			if d.Tags()["cited"] != first {
+				t.Errorf("station %d has the tags %v", i, d.Tags())
+			}
 		}
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 // A hostile station can sign any root for a tag that a peer has yet to hear of. A station soon hears
 // the true one from a witness, but a boat may never call at another. So it asks the witnesses about each new tag.
-// It holds the tag meanwhile, as it may be unable to reach them.
+// It may be unable to reach them, so it uses the tag meanwhile if most have endorsed it.
 
 // uncheckedPrefix and its key name the note of a tag that the witnesses are still to be asked about.
 const uncheckedPrefix = "unconfirmed/"

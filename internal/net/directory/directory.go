@@ -79,6 +79,9 @@ func (e Entry) genuine(atlas member.ID) bool {
 		return len(e.Credential) == 0 && atlas.Verify(e.message(), e.Signature)
 	}
 	station, err := member.Verify(atlas, e.Credential)
+	if strings.HasPrefix(e.Key, endorsementPrefix) && !strings.HasPrefix(e.Key, endorsementsOf(station.ID)) {
+		return false
+	}
 	return err == nil && station.Role == member.Station && station.ID.Verify(e.message(), e.Signature)
 }
 
@@ -91,6 +94,7 @@ type Directory struct {
 
 	joined   func() ([]member.Member, error) // nil unless this peer is a station
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
+	restored atomic.Pointer[func() bool]     // nil until this peer is opened as one
 
 	mu      sync.Mutex
 	entries map[string]Entry
@@ -113,6 +117,9 @@ func New(x *exchange.Exchange) *Directory {
 
 // SetCaughtUp gives a station's directory the function behind CaughtUp, or nil while it is not at work.
 func (d *Directory) SetCaughtUp(f func() bool) { d.caughtUp.Store(&f) }
+
+// SetRestored gives a station's directory a function that reports whether all stations were restored, and so may have forgotten tags.
+func (d *Directory) SetRestored(f func() bool) { d.restored.Store(&f) }
 
 // CaughtUp reports whether this peer is a station that has all that it ever acknowledged, so that it may
 // count towards a majority. An answer asks it before it reads the entries.
@@ -289,11 +296,11 @@ func (d *Directory) SetName(invite member.ID, name string) (e Entry, err error) 
 	return e, err
 }
 
-// Tags returns the settled root of each shared tag.
+// Tags returns the settled root of each shared tag that can be believed.
 func (d *Directory) Tags() map[string]chunk.Hash {
 	tags := map[string]chunk.Hash{}
 	for _, e := range d.list(tagPrefix) {
-		if root, err := chunk.ParseHash(e.Value); err == nil {
+		if root, err := chunk.ParseHash(e.Value); err == nil && !d.unproved(e) {
 			tags[strings.TrimPrefix(e.Key, tagPrefix)] = root
 		}
 	}

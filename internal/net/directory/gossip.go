@@ -59,6 +59,7 @@ func orAskAnother[Q, A any](serve func(context.Context, member.Member, Q) (A, er
 // Follow keeps a station's copy up to date until ctx ends.
 func (d *Directory) Follow(ctx context.Context) {
 	for pause := time.Second; ; pause = min(2*pause, gossipInterval) {
+		d.endorse()
 		if witnesses := d.x.Rosters.Roster().Witnesses(); len(witnesses) > 0 {
 			_ = d.poll(ctx, []member.ID{witnesses[rand.N(len(witnesses))]}, 0, stationTimeout, func(ctx context.Context, id member.ID) (bool, error) {
 				return d.exchange(ctx, id)
@@ -97,6 +98,9 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 	}
 	if len(news) > 0 && from.Role != member.Station {
 		d.spread(ctx, news...)
+	}
+	if len(news) > 0 {
+		d.endorse()
 	}
 	entries, digest := d.fingerprints(from.Role)
 	for _, wanted := range q.Known {
@@ -243,10 +247,20 @@ func (d *Directory) arbitrate(ctx context.Context, disputed []Entry) error {
 		}
 		return false, err
 	})
+	endorsed := map[[2]string]bool{} // by key and root; save holds the lock
+	for _, e := range disputed {
+		for _, tag := range []Entry{e, d.get(e.Key)} {
+			endorsed[[2]string{tag.Key, tag.root()}] = d.endorsed(tag)
+		}
+	}
 	return d.save(disputed, func(e, held Entry) bool {
 		n := holders[string(e.Signature)]
-		// A tie goes against a revoked signer or, between two, against the entry that was made to beat the other.
+		// A tie goes to the only root that most witnesses have signed for. Otherwise it goes against
+		// a revoked signer or, between two, against the entry that was made to beat the other.
 		winsTie := d.signerRevoked(held) && (!d.signerRevoked(e) || held.beats(e))
+		if ours, theirs := endorsed[[2]string{held.Key, held.root()}], endorsed[[2]string{e.Key, e.root()}]; ours != theirs {
+			winsTie = theirs
+		}
 		return e.moves(held) && (n >= majority(witnesses) || 2*n == len(witnesses) && winsTie)
 	})
 }
@@ -270,7 +284,12 @@ func (d *Directory) hear(ctx context.Context) error {
 
 // Seek asks ashore for a shared tag that this peer doesn't know. If it returns nil and Tags lacks the name, there is no such tag.
 func (d *Directory) Seek(ctx context.Context, name string) error {
-	return d.seek(ctx, "find out whether there is a shared tag "+strconv.Quote(name), func() bool { _, known := d.Tags()[name]; return known })
+	known := func() bool { _, known := d.Tags()[name]; return known }
+	err := d.seek(ctx, "find out whether there is a shared tag "+strconv.Quote(name), known)
+	if tag := d.get(tagPrefix + name); err == nil && tag.Value == tag.root() && d.unproved(tag) {
+		return op.Unreachable("too few witnesses in reach confirm the shared tag %q; sync and try again, or give the root's hash", name)
+	}
+	return err
 }
 
 // SeekMember is Seek for a member's name, and Find.

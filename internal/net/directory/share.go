@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -82,12 +83,27 @@ func (d *Directory) serveShare(ctx context.Context, from member.Member, q share)
 		err = op.Unreachable("the stations differ on the tag %q", q.Name)
 	}
 	if err == nil {
-		err = d.tell(ctx, majority(d.x.Rosters.Roster().Witnesses()), min(cmp.Or(q.Linger, stationTimeout), stationTimeout), e)
+		err = d.announce(ctx, e, min(cmp.Or(q.Linger, stationTimeout), stationTimeout))
 	}
 	if err == nil && !q.Root.IsZero() && e.Value != q.Root.String() {
 		err = errTaken(q.Name)
 	}
 	return e, err
+}
+
+// announce has most witnesses endorse a tag, and then tells every station of it all.
+func (d *Directory) announce(ctx context.Context, tag Entry, linger time.Duration) error {
+	d.endorse()
+	if err := d.tellWitnesses(ctx, tag); err != nil {
+		return err
+	}
+	return d.tell(ctx, majority(d.x.Rosters.Roster().Witnesses()), linger, append(d.endorsements(tag), tag)...)
+}
+
+// tellWitnesses has most witnesses save an entry, and then takes in all of theirs.
+func (d *Directory) tellWitnesses(ctx context.Context, e Entry) error {
+	witnesses := d.x.Rosters.Roster().Witnesses()
+	return d.poll(ctx, witnesses, majority(witnesses), 0, func(ctx context.Context, id member.ID) (bool, error) { return d.exchange(ctx, id, e) })
 }
 
 func errTaken(name string) error {
@@ -127,6 +143,9 @@ func (d *Directory) tagging(ctx context.Context, name, root string, owner member
 	case old.Key == "" && len(slices.DeleteFunc(d.list(tagPrefix), func(t Entry) bool { return t.Owner != owner })) >= maxSharedTags:
 		return old, op.BadInput("a member can share at most %d tags", maxSharedTags)
 	}
+	if restored := d.restored.Load(); restored != nil && (*restored)() {
+		return Entry{}, fmt.Errorf("the name %q may have been shared since the stations' backup, so it is not given again; status on a station says what to do", name)
+	}
 	e := d.successor(tagPrefix+name, "") // before the vote, so that it undoes no deletion that comes after that
 	agreed, err := d.agree(ctx, name, root, owner)
 	e.Value = agreed.Value
@@ -163,9 +182,8 @@ func (d *Directory) agree(ctx context.Context, name, root string, owner member.I
 
 // vote has most witnesses save an entry, and reports whether none of them then had a better ballot.
 func (d *Directory) vote(ctx context.Context, ballot, e Entry) (won bool, err error) {
-	witnesses := d.x.Rosters.Roster().Witnesses()
 	if _, err = d.merge(e); err == nil {
-		err = d.poll(ctx, witnesses, majority(witnesses), 0, func(ctx context.Context, id member.ID) (bool, error) { return d.exchange(ctx, id, e) })
+		err = d.tellWitnesses(ctx, e)
 	}
 	return err == nil && bytes.Equal(d.get(ballot.Key).Signature, ballot.Signature), err
 }
