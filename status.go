@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/peer"
 )
 
 // Status implements DB.
@@ -79,6 +80,9 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		st.Waiting = append(st.Waiting, atlas.ErrStranded.Error())
 	}
 	if st.Waiting = append(st.Waiting, p.core.Troubles()...); station == nil {
+		if p.core.IsRestoredAlone() {
+			st.Waiting = append(st.Waiting, peer.AllRestored)
+		}
 		return st, nil
 	}
 	shore := station.Status(ctx)

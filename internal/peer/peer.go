@@ -80,6 +80,9 @@ func (p *Peer) IsStation() bool { return p.Self.Role() == member.Station }
 // IsOnlyStation reports whether this peer settles by itself.
 func (p *Peer) IsOnlyStation() bool { return p.Rosters.IsOnly(p.Self.ID()) }
 
+// AllRestored says what follows from IsRestoredAlone.
+const AllRestored = station.AllRestored
+
 // IsRestoredAlone reports whether this peer takes itself for the only station, and may have been one of more since its backup.
 func (p *Peer) IsRestoredAlone() bool { return p.IsOnlyStation() && p.marker.WasRestored(p.Store) }
 

@@ -59,6 +59,23 @@ func (p *TestPeer) BackUp() (restore func()) {
 	}
 }
 
+// Image is BackUp for a disk that goes back block by block, so that the station can't tell: its store's directory stays the same.
+func (p *TestPeer) Image() (rollBack func()) {
+	backup, store := p.T.TempDir(), filepath.Join(p.Dir, "store")
+	Check(p.T, os.CopyFS(backup, os.DirFS(p.Dir)))
+	return func() {
+		Stop(p)
+		for _, dir := range []string{store, p.Dir} {
+			for _, entry := range Must(os.ReadDir(dir)) {
+				if path := filepath.Join(dir, entry.Name()); path != store {
+					Check(p.T, os.RemoveAll(path))
+				}
+			}
+		}
+		Check(p.T, os.CopyFS(p.Dir, os.DirFS(backup)))
+	}
+}
+
 // Witnesses returns a fleet of n, all caught up, and its stations, oldest first.
 func Witnesses(t *testing.T, n int) (*Fleet, []*TestPeer) {
 	f := NewFleet(t, n, 6)

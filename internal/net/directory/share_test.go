@@ -129,7 +129,7 @@ func TestOfManyThatShareOneNameAtOnceJustOneGetsIt(t *testing.T) {
 		t.Errorf("%d were told that they have it", winners.Load())
 	}
 	boat := stations[0].newBoat(t)
-	if check(t, boat.Refresh(patient, time.Minute)); len(boat.list("")) > 1 {
+	if check(t, boat.Refresh(patient, time.Minute)); len(boat.list(""))-len(boat.list(endorsementPrefix)) > 1 {
 		t.Errorf("a boat was sent the votes: %v", boat.list(""))
 	}
 }

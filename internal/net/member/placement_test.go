@@ -143,8 +143,9 @@ func TestWitnessesOutliveAnyOneSite(t *testing.T) {
 		sizes []int
 		want  int
 	}{
-		{nil, 0}, {[]int{2}, 2}, {[]int{9}, 5}, {[]int{9, 9}, 5}, {[]int{1, 1, 1}, 3}, {[]int{9, 1, 1}, 3},
-		{[]int{1, 1, 1, 1}, 4}, {[]int{9, 9, 1}, 5}, {[]int{9, 1, 1, 1}, 5}, {[]int{9, 9, 9, 9, 9, 9}, 5},
+		{nil, 0}, {[]int{2}, 2}, {[]int{5}, 5}, {[]int{9}, 6}, {[]int{9, 9}, 6}, {[]int{3, 3}, 5}, {[]int{4, 2}, 6}, {[]int{1, 1, 1}, 3},
+		{[]int{9, 1, 1}, 3}, {[]int{1, 1, 1, 1}, 4}, {[]int{9, 9, 1}, 5}, {[]int{2, 2, 2}, 6}, {[]int{9, 1, 1, 1}, 5},
+		{[]int{1, 1, 1, 1, 1, 1}, 6}, {[]int{9, 9, 9, 9, 9, 9}, 6},
 	} {
 		r := shore(c.sizes...)
 		witnesses := r.Witnesses()
@@ -152,7 +153,8 @@ func TestWitnessesOutliveAnyOneSite(t *testing.T) {
 			t.Errorf("sites %v: witnesses %v", c.sizes, witnesses)
 		}
 		for site, lost := range perSite(r, witnesses) {
-			if len(c.sizes) >= 3 && 2*lost >= len(witnesses) {
+			// Of two sites, only one can be spared.
+			if len(c.sizes) >= 3 && 2*lost >= len(witnesses) || len(c.sizes) == 2 && 2*lost == len(witnesses) {
 				t.Errorf("sites %v: site %s has %d of %d witnesses", c.sizes, site, lost, len(witnesses))
 			}
 		}

@@ -201,33 +201,44 @@ func TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent(t *testing.T) {
 	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) { rollBackAWitness(t, (*TestPeer).FreezeMarker) })
 }
 
+func TestSixWitnesses(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ oldDisk bool }{
+		"a_snapshot_and_two_that_missed_a_root": {},
+		"and_one_on_an_old_disk":                {oldDisk: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, s := Witnesses(t, 6)
+			Stop(s[0], s[1], s[4], s[5])
+			restore, thaw, restoreOther := s[0].BackUp(), s[0].FreezeMarker(), s[1].BackUp()
+			Start(s[:2]...)
+			awaitCaughtUp(s[:4]...)
+			settleFresh(s[2], 1) // with two down
+			Stop(s[:4]...)
+			restore()
+			thaw()
+			up := []*TestPeer{s[0], s[4], s[5]}
+			if c.oldDisk {
+				restoreOther()
+				up = append(up, s[1])
+			}
+			Start(up...)
+			awaitCaughtUp(s[0])
+			if result := s[4].MustSync(); result.Fresh {
+				t.Fatalf("%+v is called fresh", result)
+			}
+			Start(s[2:4]...)
+			Eventually(t, "a fresh root had the commit", func() bool { lacksNothingIfFresh(s[4], 1); return s[4].MustSync().Fresh })
+		})
+	}
+}
+
 // lacksNothingIfFresh checks a sync against an earlier fresh one, which held sighting n.
 func lacksNothingIfFresh(p *TestPeer, n int) {
 	if result, _ := p.Sync(Patient, SyncOptions{}); result.Fresh && !p.Has(IDOf(n)) {
 		p.T.Fatal("a root is called fresh, and lacks the commit of an earlier fresh sync")
 	}
-}
-
-func TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
-		s, _, restore := grownFleet(t)
-		Stop(s...)
-		s[0].ChangeMachine()
-		restore()
-		Start(s[0])
-		lacksNothingIfFresh(s[0], 1)
-	})
-}
-
-func TestKnownBugGivingUpTheLastWitnessThatHasARootMakesAStaleOneFresh(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
-		s := oneWitnessHasTheRoot(t, func(*TestPeer) {})
-		Check(t, s[0].Revoke(Patient, s[1].Core().Self.ID().String()))
-		awaitCaughtUp(s[0], s[2])
-		lacksNothingIfFresh(s[2], 1)
-	})
 }
 
 func TestKnownBugAStationThatMissedARevocationLetsThatBoatRead(t *testing.T) {

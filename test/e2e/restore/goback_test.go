@@ -23,9 +23,15 @@ const settledSince, importedSince = 5000, 6000
 // restoredInTurn returns four stopped stations, restored from backups. The last backup has a later head than the others,
 // with an import of its own, and lacks one of that head's commits and some of its segments. The boat has made that commit.
 func restoredInTurn(t *testing.T) (f *Fleet, s []*TestPeer, boat *TestPeer) {
+	return restoredInTurnAfter(t, func(*Fleet) {})
+}
+
+// restoredInTurnAfter does something before the first backup.
+func restoredInTurnAfter(t *testing.T, first func(*Fleet)) (f *Fleet, s []*TestPeer, boat *TestPeer) {
 	f, s = Witnesses(t, 4)
 	f.Load(2000)
 	f.AwaitAllCopies()
+	first(f)
 	var restores []func()
 	for _, p := range s[:3] {
 		Stop(p)

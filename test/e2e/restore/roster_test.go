@@ -15,15 +15,18 @@ import (
 	. "tidewater"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // grownFleet returns three stations with sighting 1 in a fresh root, a boat that knows of
 // them but not of that, and a function that takes the founder back to when it was alone.
 func grownFleet(t *testing.T) (s []*TestPeer, boat *TestPeer, restore func()) {
+	return grownFleetWith(t, (*TestPeer).BackUp)
+}
+
+func grownFleetWith(t *testing.T, backUp func(*TestPeer) func()) (s []*TestPeer, boat *TestPeer, restore func()) {
 	f := NewFleet(t, 1, 6)
 	Stop(f.Stations[0])
-	restore = f.Stations[0].BackUp()
+	restore = backUp(f.Stations[0])
 	Start(f.Stations[0])
 	for range 2 {
 		f.Stations = append(f.Stations, f.Join("station").MustServe(ServeOptions{ManualSync: true}))
@@ -333,15 +336,16 @@ func TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet(t *testing.T) {
 	Stop(experiment)
 	experiment.LoseSpareRoster() // as with a CACHE_DIRECTORY of its own
 	experiment.OpenAtRest()
+	freshOnlyOnceAccepted(experiment, experiment)
 	settleFresh(experiment, 1)
 }
 
 // oneWitnessHasTheRoot returns three stations. The second is down, and alone has a fresh root with sighting 1, as the first has been restored.
-func oneWitnessHasTheRoot(t *testing.T, then func(restored *TestPeer)) []*TestPeer {
+func oneWitnessHasTheRoot(t *testing.T, backUp func(*TestPeer) func(), then func(restored *TestPeer)) []*TestPeer {
 	_, s := Witnesses(t, 3)
 	s[0].MarkerPath()
 	Stop(s[0], s[2])
-	restore := s[0].BackUp()
+	restore := backUp(s[0])
 	Start(s[0])
 	awaitCaughtUp(s[0])
 	settleFresh(s[1], 1)
@@ -361,7 +365,7 @@ func TestRetiringTheLastWitnessThatHasARootMakesNoStaleOneFresh(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := oneWitnessHasTheRoot(t, then)
+			s := oneWitnessHasTheRoot(t, (*TestPeer).BackUp, then)
 			Check(t, s[0].Retire(Patient, s[1].Core().Self.ID().String()))
 			awaitCaughtUp(s[0], s[2])
 			lacksNothingIfFresh(s[2], 1)
@@ -439,6 +443,7 @@ func TestAnExperimentWithACopyLeavesALoneFounderAsItWas(t *testing.T) {
 	if _, err := os.Stat(member.SparePath(s[0].Core().Self.ID())); err == nil {
 		t.Error("the copy's spare roster is left to mislead the original once that is moved")
 	}
+	freshOnlyOnceAccepted(boat, s[0]) // the copy has gone further, and may have served boats
 	settleFresh(boat, 1)
 }
 
@@ -530,10 +535,10 @@ func TestARevokedStationSaysThatItsHeadIsStale(t *testing.T) {
 }
 
 // twoOfFiveGoBack restores two stations to when they were the whole fleet, and starts only those.
-func twoOfFiveGoBack(t *testing.T, lose func(*TestPeer)) []*TestPeer {
+func twoOfFiveGoBack(t *testing.T, backUp func(*TestPeer) func(), lose func(*TestPeer)) []*TestPeer {
 	f, s := Witnesses(t, 2)
 	Stop(s...)
-	restores := []func(){s[0].BackUp(), s[1].BackUp()}
+	restores := []func(){backUp(s[0]), backUp(s[1])}
 	Start(s...)
 	for range 3 {
 		f.Stations = append(f.Stations, f.Join("station").MustServe(ServeOptions{ManualSync: true}))
@@ -551,22 +556,13 @@ func twoOfFiveGoBack(t *testing.T, lose func(*TestPeer)) []*TestPeer {
 
 func TestStationsThatAreRestoredToWhenTheyWereTheFleetWaitForTheOthers(t *testing.T) {
 	t.Parallel()
-	s := twoOfFiveGoBack(t, (*TestPeer).LosePower)
+	s := twoOfFiveGoBack(t, (*TestPeer).BackUp, (*TestPeer).LosePower)
 	if result, err := s[0].Sync(AWhile, SyncOptions{}); !errors.Is(err, ErrUnreachable) {
 		t.Fatalf("two of five stations answered: %+v, %v", result, err)
 	}
 	Start(s[2:]...)
 	awaitCaughtUp(s...)
 	syncsFresh(s[0], 1)
-}
-
-func TestKnownBugStationsThatAreRestoredOnOtherMachinesTakeThemselvesForTheFleet(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
-		s := twoOfFiveGoBack(t, (*TestPeer).ChangeMachine)
-		awaitCaughtUp(s[:2]...)
-		lacksNothingIfFresh(s[0], 1)
-	})
 }
 
 func TestAnOnlyStationDeniesARootOnlyIfNoOtherWriterHasJoined(t *testing.T) {

@@ -16,13 +16,14 @@ import (
 	. "tidewater"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
 	. "tidewater/test/harness"
 )
 
 func TestRootsSpreadByFeedsAlsoOnceAFeederIsLost(t *testing.T) {
-	f := NewFleet(t, 7, 4)
+	f := NewFleet(t, member.MaxWitnesses+2, 4)
 	f.Load(300)
 	boat, next := f.Join("boat"), 300
 	// A station that had to fetch a root would ask the sequencer. A busy machine may make one do so now and then.
@@ -52,7 +53,7 @@ func TestRootsSpreadByFeedsAlsoOnceAFeederIsLost(t *testing.T) {
 // If its followers turned to the sequencer instead, that would have a quarter of a large fleet to serve.
 func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 	t.Parallel()
-	f := NewFleet(t, 7, 4)
+	f := NewFleet(t, member.MaxWitnesses+2, 4)
 	f.Load(300)
 	var feeder *TestPeer
 	Eventually(t, "a witness fed the two stations that are none", func() bool {
@@ -62,7 +63,7 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 	})
 	refuse := func(context.Context, *link.Stream) error { return errors.New("no") }
 	feeder.Core().Node.Handle(link.Method{Name: "vote"}, refuse)
-	follower := f.Stations[6]
+	follower := f.Stations[len(f.Stations)-1]
 	feed := Must(follower.Core().Node.Open(t.Context(), link.Target{ID: feeder.Core().Self.ID()}, link.Method{Name: "feed", Idle: link.Forever}))
 	defer feed.Close()
 	Check(t, feed.CloseSend())

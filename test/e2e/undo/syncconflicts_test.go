@@ -1,6 +1,9 @@
 package undo_test
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,8 +11,10 @@ import (
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/peer"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestASyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
@@ -77,26 +82,66 @@ func TestASyncNamesTheConflictsOfCommitsThatHadSettledBefore(t *testing.T) {
 	}
 }
 
-func TestKnownBugASyncMissesAConflictThatIsMadeBeforeItEnds(t *testing.T) {
+func TestASyncNamesAConflictThatIsMadeBeforeItEnds(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "its root has a conflict, and", func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		shore, boat := desk{f.Stations[0].Peer, t}, f.Join("boat")
-		base := boat.MustSync().Root
-		boat.Core().Boat.InstalmentBytes = 1 // so that the commits settle one after another
-		boat.MustCommit(PutA(`"x":1`))
-		Check(t, boat.Core().DB.Seal())
-		boat.MustCommit(Photo(1, 200<<10))
-		var once sync.Once
-		r := Must(boat.Sync(WithProgress(Patient, func(Progress) {
-			if sightOf(shore.Peer).docs["a"] != nil {
-				once.Do(func() { shore.on(base, PutA(`"x":2`)); f.Stations[0].MustSync() })
-			}
-		}), SyncOptions{}))
-		if sightOf(boat.Peer).inConflict("a", "x") && r.Conflicts != 1 {
-			t.Errorf("its root has a conflict, and the sync counts %d", r.Conflicts)
+	f := NewFleet(t, 1, 4)
+	shore, boat := desk{f.Stations[0].Peer, t}, f.Join("boat")
+	base := boat.MustSync().Root
+	boat.Core().Boat.InstalmentBytes = 1 // so that the commits settle one after another
+	boat.MustCommit(PutA(`"x":1`))
+	Check(t, boat.Core().DB.Seal())
+	boat.MustCommit(Photo(1, 200<<10))
+	var once sync.Once
+	r := Must(boat.Sync(WithProgress(Patient, func(Progress) {
+		if sightOf(shore.Peer).docs["a"] != nil {
+			once.Do(func() { shore.on(base, PutA(`"x":2`)); f.Stations[0].MustSync() })
 		}
-	})
+	}), SyncOptions{}))
+	if sightOf(boat.Peer).inConflict("a", "x") && r.Conflicts != 1 {
+		t.Errorf("its root has a conflict, and the sync counts %d", r.Conflicts)
+	}
+}
+
+// inConflictAshore returns a boat whose pending commit will meet a conflict in record a.
+func inConflictAshore(t *testing.T) (station, boat *TestPeer) {
+	f := NewFleet(t, 1, 4)
+	station, boat = f.Stations[0], f.Join("boat")
+	station.MustCommit(PutA(`"x":1`))
+	station.MustSync()
+	boat.MustCommit(PutA(`"x":2`))
+	return station, boat
+}
+
+func TestASyncNamesOnceWhatAnAutomaticOneHasSettled(t *testing.T) {
+	t.Parallel()
+	_, boat := inConflictAshore(t)
+	Must(boat.Core().RunSync(Patient, peer.SyncOptions{}, true))
+	Stop(boat)
+	boat.OpenAtRest()
+	for _, want := range [][]string{{"a"}, nil} {
+		if r := boat.MustSync(); r.Conflicts != int64(len(want)) || !slices.Equal(r.ConflictIDs, want) {
+			t.Errorf("the sync reports %+v, and should name %q", r, want)
+		}
+	}
+}
+
+func TestASyncThatCannotReadItsConflictsCountsNull(t *testing.T) {
+	t.Parallel()
+	station, boat := inConflictAshore(t)
+	for _, name := range []string{"deliver", "parcel", "walk"} {
+		station.Core().Node.Handle(link.Method{Name: name, Least: member.Reader}, func(context.Context, *link.Stream) error {
+			return errors.New("no")
+		})
+	}
+	r := Must(boat.Sync(AWhile, SyncOptions{}))
+	if text := string(Must(json.Marshal(r))); !r.Settled || r.ConflictsError == "" || !strings.Contains(text, `"conflicts":null`) {
+		t.Errorf("the sync reports %s", text)
+	}
+	Stop(station)
+	Start(station)
+	if text := string(Must(json.Marshal(boat.MustSync()))); !strings.Contains(text, `"conflicts":1,"conflict_ids":["a"]`) {
+		t.Errorf("the next sync reports %s", text)
+	}
 }
 
 func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
