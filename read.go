@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/datum"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
@@ -54,7 +55,8 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
-	tally := credit.Tally{}
+	tally, rights, datums := credit.Tally{}, credit.Rights{}, datum.Counter{}
+	placesMatter := q.Credits || q.BBox != "" || q.WKT != ""
 	reading, err := p.core.DB.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -65,6 +67,10 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 		if q.Credits {
 			tally.Add(state)
+			rights.Add(state)
+		}
+		if placesMatter {
+			datums.Add(state)
 		}
 		switch {
 		case q.Count:
@@ -93,8 +99,11 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	if err == nil && q.Credits {
 		ctx, finder := p.core.CreditFinder(ctx, root.Version)
-		result.Credits, err = finder.Find(ctx, tally)
+		if result.Credits, err = finder.Find(ctx, tally); err == nil {
+			result.Credits.AddRights(rights)
+		}
 	}
+	result.OtherDatums = datums.Others
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
 		PendingEdits: reading.PendingEdits, Fetched: reading.Fetched.Nodes, FetchedBytes: reading.Fetched.Bytes,

@@ -100,6 +100,9 @@ type QueryResult struct {
 	Plan    Plan     `json:"plan"`
 	Credits *Credits `json:"credits,omitempty"` // if the query asked for them
 	Stale   *Stale   `json:"stale,omitempty"`
+	// OtherDatums counts the records whose geodeticDatum is not known to agree with WGS 84, if the query has an area or
+	// asked for Credits. An area is compared with their coordinates as they are, which may be hundreds of metres off.
+	OtherDatums int64 `json:"other_datums,omitempty"`
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,

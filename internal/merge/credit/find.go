@@ -127,9 +127,7 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 			c.Datasets = append(c.Datasets, Dataset{credit, n})
 		}
 	}
-	slices.SortFunc(c.Datasets, func(a, b Dataset) int {
-		return cmp.Or(cmp.Compare(b.Records, a.Records), cmp.Compare(a.String(), b.String()))
-	})
+	slices.SortFunc(c.Datasets, largestFirst)
 	return c, nil
 }
 
