@@ -16,8 +16,9 @@ func (a *app) creditsCommand() *cobra.Command {
 		Use:   "credits [FILTERS]",
 		Short: "List the data sets of the records that match, with licences and citations",
 		Long: `Credits lists the title, licence and citation of each data set that a matching
-record was imported with. Export puts the same into its files. If some may be
-missing, as can happen at sea, credits says so and exits 3.
+record was imported with, and then the terms that records state themselves, in
+license, rights, accessRights and rightsHolder. Export puts the same into its
+files. If some may be missing, as can happen at sea, credits says so and exits 3.
 
 ` + filterHelp,
 		Example: "  tidewater credits --bbox=2,54,6,57",

@@ -17,8 +17,9 @@ func (a *app) flawsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "flaws [FILTERS]",
 		Short: "List the values that can't be right",
-		Long: `Flaws prints a line of NDJSON for each impossible date, position or count among
-the matching records, for each position at 0,0, and for each field whose name
+		Long: `Flaws prints a line of NDJSON for each impossible date, position, depth or count
+among the matching records, for each position at 0,0 or on another datum than
+WGS 84, for each scientific name with odd spaces, and for each field whose name
 differs from a standard one only in case:
 
   {"id", "field", "value", "kind", "problem"}
@@ -47,6 +48,13 @@ so leave those filters out to see them all.
 	addFilterFlags(cmd, &filter)
 	addRootFlag(cmd, &root)
 	return cmd
+}
+
+func (a *app) noteDatums(r tidewater.QueryResult) {
+	if r.OtherDatums > 0 {
+		a.note("tidewater: warning: another datum than WGS 84 is named by %s (`tidewater flaws` lists them). %s",
+			count(r.OtherDatums, "record"), dwc.DatumRemark)
+	}
 }
 
 // checkedBytes is how much of a commit is checked for flaws. Checking more would slow the largest commits.

@@ -76,7 +76,7 @@ type edit struct {
 
 const valueHelp = `A VALUE that is valid JSON is taken as JSON, and any other as a string: depth=12
 is a number, name=cod a string, and 'code="12"' a string of digits. A position
-such as "decimalLatitude=55°30.2'N" becomes decimal degrees.`
+such as "decimalLatitude=55°30.2'N", or a GPS's 5530.2N, becomes decimal degrees.`
 
 // parseAssignment reads FIELD=VALUE as valueHelp describes.
 func parseAssignment(arg string) (field string, value json.RawMessage, err error) {

@@ -123,6 +123,7 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 		return encodeJSON(a.stderr, r)
 	}
 	a.noteStale(r.Stale)
+	a.noteDatums(r)
 	a.note("root %s", r.Root)
 	if explain {
 		p := r.Plan

@@ -77,6 +77,9 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if a.Next != "" {
 		out.header.Set("Tidewater-Next", a.Next)
 	}
+	if a.OtherDatums > 0 {
+		out.header.Set("Tidewater-Other-Datums", strconv.FormatInt(a.OtherDatums, 10))
+	}
 	if name == "json" {
 		return writeRecords(out, a)
 	}

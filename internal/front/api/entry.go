@@ -13,14 +13,16 @@ import (
 // fileType is that of a file to import. Like JSON's, no other site can send it without asking first.
 const fileType = "application/octet-stream"
 
-var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation"}
+var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
+	"decimal", "date_format", "positions"}
 
 func (s *server) importFile(out *reply, r *http.Request) error {
 	p := r.URL.Query()
 	how := tidewater.ImportOptions{Message: p.Get("message")}
 	o := dwc.Options{
 		Stdin: r.Body, Name: p.Get("name"), Sheet: p.Get("sheet"), Dataset: p.Get("dataset"), IDPrefix: p.Get("id_prefix"),
-		Credit: tidewater.Credit{Title: p.Get("title"), Licence: p.Get("licence"), Citation: p.Get("citation")},
+		Credit:   tidewater.Credit{Title: p.Get("title"), Licence: p.Get("licence"), Citation: p.Get("citation")},
+		Spelling: dwc.Spelling{Decimal: p.Get("decimal"), DateFormat: p.Get("date_format"), Positions: p.Get("positions")},
 	}
 	if strings.ContainsAny(o.Name, `/\`) {
 		return op.BadInput("name must be a file's name without its folder, not %q", o.Name)

@@ -66,6 +66,7 @@ paths:
             Tidewater-Stale: &staleHeader {description: "As JSON, what the member stale has in other answers.", schema: {type: string}}
             Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
             Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
+            Tidewater-Other-Datums: {description: "Of a search by area or a file, how many records name another datum than WGS 84.", schema: {type: integer}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
             application/geo+json: {schema: {$ref: "#/components/schemas/FeatureCollection"}}
@@ -131,7 +132,7 @@ paths:
   /api/credits:
     get:
       operationId: credits
-      summary: The title, licence and citation of each data set that a matching record was imported with.
+      summary: The title, licence and citation of each data set that a matching record was imported with, and the terms that records state.
       parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         &partial {name: partial, in: query, description: "Take a part of the answer, which says that it is one, in place of 503.", schema: {type: boolean}}]
       responses:
@@ -195,6 +196,9 @@ paths:
         - {name: title, in: query, schema: {type: string}}
         - {name: licence, in: query, schema: {type: string}}
         - {name: citation, in: query, schema: {type: string}}
+        - {name: decimal, in: query, description: "The decimal mark, if the table leaves it in doubt.", schema: {type: string, enum: [point, comma]}}
+        - {name: date_format, in: query, description: "A pattern such as DD/MM/YYYY or MM/DD/20YY, or excel, or none.", schema: {type: string}}
+        - {name: positions, in: query, description: "With gps, 5530.2 is 55°30.2'.", schema: {type: string, enum: [degrees, gps]}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -668,7 +672,7 @@ components:
         type: object
         additionalProperties: false
         required: [field, value, kind, problem]
-        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, count, field_name]}, problem: *string}
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, datum, depth, count, name, field_name]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object

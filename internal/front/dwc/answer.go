@@ -14,6 +14,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/datum"
 )
 
 // A Format is a way to write an answer.
@@ -97,6 +98,9 @@ func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format)
 	}
 	q.Credits = q.Credits || format != NDJSON && format != Table
 	a := &Answer{format: format, query: q}
+	if len(q.Fields) > 0 && (format == GeoJSON || format == GeoParquet || format == Archive) && !slices.Contains(q.Fields, datum.Field) {
+		q.Fields = append(slices.Clip(q.Fields), datum.Field) // it gets a column only if some record has it
+	}
 	var err error
 	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {
 		a.Close()

@@ -119,3 +119,31 @@ func TestLooseTablesAreJoined(t *testing.T) {
 	wantRecords(t, got, `{"occurrenceID":"a","eventID":"e","eventDate":"2020-05-02","habitat":"reef",
 		"measurements":[{"measurementType":"length","measurementValue":4.50}]}`)
 }
+
+func TestEmptyLinesNeitherHideARecordNorMakeOneOfTheHeadings(t *testing.T) {
+	archive := func(table string) string {
+		return writeFile(t, "a.zip", zipped(t, map[string]string{"o.txt": table, "meta.xml": `<archive><core rowType="Occurrence" ignoreHeaderLines="2">` +
+			`<files><location>o.txt</location></files><field index="0" term="occurrenceID"/><field index="1" term="genus"/><field index="2" term="taxonRank"/></core></archive>`}))
+	}
+	if _, err := Convert(t.Context(), archive("occurrenceID,genus,taxonRank\n\na,Gadus,genus\nb,Molva,genus\n"), Options{}, io.Discard); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("a record of the rank genus passes for headings: %v", err)
+	}
+	got, _ := converted(t, archive("\nSurvey\noccurrenceID,genus,taxonRank\na,Gadus,genus\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"a","genus":"Gadus","taxonRank":"genus"}`)
+}
+
+func TestAZipOfSeveralArchivesIsRefused(t *testing.T) {
+	const meta = `<archive><core rowType="Occurrence"><files><location>o.txt</location></files><field index="0" term="occurrenceID"/></core></archive>`
+	for _, c := range []struct {
+		files   map[string]string
+		refused bool
+	}{
+		{map[string]string{"2020/meta.xml": meta, "2020/o.txt": "a\n", "2021/meta.xml": meta, "2021/o.txt": "b\n"}, true},
+		{map[string]string{"2020/meta.xml": meta, "2020/o.txt": "a\n"}, false},
+		{map[string]string{"meta.xml": meta, "o.txt": "a\n", "old/meta.xml": meta, "older/meta.xml": meta}, false},
+	} {
+		if _, err := Convert(t.Context(), writeFile(t, "a.zip", zipped(t, c.files)), Options{}, io.Discard); errors.Is(err, op.ErrBadInput) != c.refused {
+			t.Errorf("%q: %v", c.files, err)
+		}
+	}
+}

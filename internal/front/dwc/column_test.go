@@ -1,10 +1,7 @@
 package dwc
 
 import (
-	"strings"
 	"testing"
-
-	"tidewater/test/knownbug"
 )
 
 func TestAColumnDoesNotTakeTheNameOfALaterOne(t *testing.T) {
@@ -23,13 +20,4 @@ func TestAColumnDoesNotTakeTheNameOfALaterOne(t *testing.T) {
 	if _, sum := converted(t, writeFile(t, "a.csv", "dwc:occurrenceID,prey:sex\na,male\n"), Options{}); noted(sum, "renamed_column") != 1 {
 		t.Errorf("the summary is %v", sum)
 	}
-}
-
-func TestKnownBugANoBreakSpaceOfWindows1252IsKept(t *testing.T) {
-	knownbug.Expect(t, "the space is kept", func(t *testing.T) {
-		got, _ := converted(t, writeFile(t, "a.csv", "occurrenceID,scientificName\na,Cod\xa0\n"), Options{})
-		if !strings.Contains(got[0], `"Cod"`) {
-			t.Errorf("the space is kept: %s", got[0])
-		}
-	})
 }

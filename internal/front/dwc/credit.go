@@ -21,11 +21,12 @@ const CreditsSuffix = ".credits.txt"
 
 // exportedCredit returns the credits that an export carries, as one: the file doesn't say which record has which.
 // It leaves a file's faults to the reading of its rows.
-func (s *source) exportedCredit(path string) (tidewater.Credit, error) {
+func (s *source) exportedCredit() (tidewater.Credit, error) {
 	var found *tidewater.Credits
 	switch s.format {
 	case formatNDJSON:
-		if path == "-" {
+		path := s.name
+		if !s.named {
 			break
 		}
 		if info, err := os.Stat(path + CreditsSuffix); err != nil || !info.Mode().IsRegular() {
@@ -55,7 +56,8 @@ func (s *source) lookAhead(f func(*bufio.Reader)) {
 }
 
 func creditsOfCSV(r *bufio.Reader) *tidewater.Credits {
-	split := newSplitter(r, "", sniffDialect(r))
+	head, _ := r.Peek(r.Size())
+	split := newSplitter(r, "", sniffDialect(head, ""))
 	headings, _, _ := split.next()
 	column := slices.Index(headings, creditsColumn)
 	if column < 0 {

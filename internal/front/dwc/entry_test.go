@@ -33,7 +33,12 @@ func TestFlaws(t *testing.T) {
 		`"year":2025,"month":2,"day":29`: "date", `"month":2,"day":29`: "", `"day":31`: "", `"month":13`: "date",
 		`"individualCount":-3`: "count", `"individualCount":2.5`: "count", `"individualCount":"0"`: "",
 		`"decimalLatitude":0,"decimalLongitude":0.0`: "position", `"decimalLatitude":0,"decimalLongitude":180`: "",
-		`"decimalLatitude":90.1,"decimalLongitude":"3E"`: "positionposition", `"IndividualCount":1,"myOwn":1,"sex":null`: "field_name",
+		`"decimalLatitude":90.1,"decimalLongitude":"3E"`:      "positionposition",
+		`"minimumDepthInMeters":80,"maximumDepthInMeters":30`: "depth", `"minimumDepthInMeters":20,"maximumDepthInMeters":-999`: "depth",
+		`"maximumDepthInMeters":99999`: "depth", `"depth":9999.9`: "depth", `"minimumDepthInMeters":"deep"`: "depth", `"depth":"shallow"`: "",
+		`"minimumDepthInMeters":0,"maximumDepthInMeters":10935`: "", `"geodeticDatum":"ED50"`: "datum", `"geodeticDatum":"WGS 84"`: "",
+		`"scientificName":"Gadus\u00a0morhua"`: "name", `"scientificName":"Abra Müller"`: "",
+		`"IndividualCount":1,"myOwn":1,"sex":null`: "field_name",
 	} {
 		got := ""
 		for _, f := range EditFlaws(`{"op":"patch","id":"a","set":{` + set + `}}`) {
@@ -173,5 +178,31 @@ func TestReplacingGivesACreditToRecordsThatLackIt(t *testing.T) {
 		if got, _ := exported(t, p, tidewater.Query{}, GeoJSON, Layout{}); res.Changed != c.changed || !strings.Contains(got, c.licence) {
 			t.Errorf("import %d changed %d records, and the export is %s", i, res.Changed, got)
 		}
+	}
+}
+
+func TestRecordsOwnTermsAreCredited(t *testing.T) {
+	p := newPeer(t, `{"occurrenceID":"a","license":"CC_BY_NC_4_0","rightsHolder":"Havforskning"}`, `{"occurrenceID":"b","license":"CC0_1_0"}`)
+	for _, f := range []Format{CSV, GeoJSON, GeoParquet, Archive} {
+		for from, restricted := range map[string]bool{"": true, "b": false} {
+			content, _ := exported(t, p, tidewater.Query{Filter: tidewater.Filter{IDFrom: from}, Fields: []string{idField}}, f, Layout{RootColumn: true})
+			_, sum := converted(t, writeFile(t, "a"+f.Extension(), content), Options{})
+			got := sum.Credit.String()
+			if !strings.Contains(got, "CC0_1_0") || strings.Contains(got, "CC_BY_NC_4_0") != restricted || strings.Contains(got, "Havforskning") != restricted {
+				t.Errorf("%s from %q credits %s", f, from, got)
+			}
+		}
+	}
+}
+
+func TestRecordsOwnTermsAreBounded(t *testing.T) {
+	var records []string
+	for i := range 1000 {
+		records = append(records, fmt.Sprintf(`{"occurrenceID":"%04d","license":"L%d","rightsHolder":"H%[1]d"}`, i, i/999))
+	}
+	res, err := newPeer(t, records...).Query(t.Context(), tidewater.Query{Count: true, Credits: true}, io.Discard)
+	must(t, err)
+	if lines := res.Credits.Lines(); len(lines) != 202 || !strings.Contains(strings.Join(lines, "\n"), "Licence: L1") {
+		t.Errorf("there are %d lines, which end in %q", len(lines), lines[len(lines)-1])
 	}
 }

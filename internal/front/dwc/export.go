@@ -24,10 +24,18 @@ type citation struct {
 	Records int64              `json:"records"`
 	Partial bool               `json:"partial,omitempty"` // a limit left some matches out
 	Credits *tidewater.Credits `json:"credits,omitempty"`
+	Datums  string             `json:"datums,omitempty"`
 }
 
+// DatumRemark says what becomes of positions on other datums.
+const DatumRemark = "Their coordinates are stored, and compared with areas, as they were given. " +
+	"The geometries of GeoJSON and GeoParquet are shifted to WGS 84 where the datum is a common one."
+
 func (a *Answer) citation() string {
-	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil}
+	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil, ""}
+	if a.OtherDatums > 0 {
+		c.Datums = fmt.Sprintf("The geodeticDatum of %d of the records is not WGS 84. %s", a.OtherDatums, DatumRemark)
+	}
 	if len(a.Credits.Lines()) > 0 && a.format != Archive { // which has better places for them
 		c.Credits = a.Credits
 	}
@@ -100,7 +108,7 @@ func Feature(record string) json.RawMessage {
 
 func appendFeature(dst []byte, o object, record string) []byte {
 	dst = append(append(dst, `{"type":"Feature","id":`...), o.get(idField)...)
-	if lon, lat, ok := o.position(); ok {
+	if lon, lat, ok := o.wgs84(); ok {
 		dst = append(append(dst, `,"geometry":{"type":"Point","coordinates":[`...), float(lon, 64)...)
 		dst = append(append(append(dst, ','), float(lat, 64)...), "]}"...)
 	} else {

@@ -106,7 +106,7 @@ func parquetValue(value string, t shape) parquet.Value {
 }
 
 func pointValue(o object) parquet.Value {
-	lon, lat, ok := o.position()
+	lon, lat, ok := o.wgs84()
 	if !ok {
 		return parquet.NullValue()
 	}

@@ -124,7 +124,7 @@ func TestImportingAgainChangesOnlyWhatDiffers(t *testing.T) {
 	must(t, err)
 	again, err := load("Cod,1,1\nLing,1,2\nCod,2,3\n")
 	must(t, err)
-	if first.New != 3 || again.Changed != 0 || again.Root != first.Root {
+	if first.New != 3 || again.Unchanged != 3 || again.Root == first.Root {
 		t.Errorf("first %+v, again %+v", first.ImportResult, again.ImportResult)
 	}
 	if _, err := load("Hake,1,1\nCod,1,5,5\n"); !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), "trawl.csv, line 3") {
@@ -141,7 +141,7 @@ func TestImportingAgainChangesOnlyWhatDiffers(t *testing.T) {
 
 func TestSummaryAgreesWithQueries(t *testing.T) {
 	rows := "occurrenceID,eventDate,decimalLatitude,decimalLongitude\n" +
-		"a,2020-01-01T10:00+02,90,-180\nb,2020/03/04,90.1,0\nc,1986-04/05,12°ish,0\nd,31.12.2020,,0\ne,2021-02-29,1e1,-0\n"
+		"a,2020-01-01T10:00+02,90,-180\nb,2020/13/04,90.1,0\nc,1986-04/05,12°ish,0\nd,32.12.2020,,0\ne,2021-02-29,1e1,-0\n"
 	p := newPeer(t)
 	res, err := Import(t.Context(), p, writeFile(t, "a.csv", rows), tidewater.ImportOptions{}, Options{})
 	must(t, err)

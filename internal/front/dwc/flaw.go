@@ -10,6 +10,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/datum"
 )
 
 // A Flaw is a value that can't be right. It is stored all the same, as only its writer can correct it.
@@ -17,7 +19,7 @@ type Flaw struct {
 	ID      string `json:"id,omitempty"`
 	Field   string `json:"field"`
 	Value   string `json:"value"`
-	Kind    string `json:"kind"` // "date", "position", "count" or "field_name"
+	Kind    string `json:"kind"` // "date", "position", "datum", "depth", "count", "name" or "field_name"
 	Problem string `json:"problem"`
 }
 
@@ -78,9 +80,7 @@ func (o object) problem(f field) (kind, problem string) {
 		if !usableDate(f.value) {
 			return "date", "is not a date that exists, written year first"
 		}
-		text, tomorrow := plain(f.value), time.Now().UTC().Add(24*time.Hour).Format(time.DateOnly) // as it already is in some zone
-		day := text[:min(len(text), len(tomorrow))]
-		return unless(day[:4] <= tomorrow[:4] && (day <= tomorrow || strings.Count(day, "-") == 0), "date", "is in the future")
+		return unless(!inFuture(plain(f.value)), "date", "is in the future")
 	case "month":
 		return unless(within(1, 12, true), "date", "is not from 1 to 12")
 	case "day":
@@ -92,12 +92,23 @@ func (o object) problem(f field) (kind, problem string) {
 		last := time.Date(int(year), time.Month(month)+1, 0, 0, 0, 0, 0, time.UTC).Day()
 		return unless(within(1, float64(last), true), "date", "is not a day of that month")
 	case "decimalLatitude":
-		if lon, lat, ok := o.position(); ok && lon == 0 && lat == 0 {
-			return "position", "with longitude 0 usually means that the position is missing"
+		lat, ok := o.number(f.name)
+		if ok && lat == 0 {
+			if lon, ok := o.number("decimalLongitude"); ok && lon == 0 {
+				return "position", "with longitude 0 usually means that the position is missing"
+			}
 		}
-		return unless(within(-90, 90, false), "position", "is not a number from -90 to 90")
+		return unless(ok && math.Abs(lat) <= 90, "position", "is not a number from -90 to 90")
 	case "decimalLongitude":
 		return unless(within(-180, 180, false), "position", "is not a number from -180 to 180")
+	case datum.Field:
+		return unless(!datum.IsOther(plain(f.value)), datumFlaw, "is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
+	case "minimumDepthInMeters", "maximumDepthInMeters", "depth":
+		problem := o.depthProblem(f.name)
+		return unless(problem == "", "depth", problem)
+	case "scientificName":
+		name := plain(f.value)
+		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name misses it")
 	case "individualCount":
 		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number of 0 or more")
 	}
@@ -107,4 +118,37 @@ func (o object) problem(f field) (kind, problem string) {
 		return "field_name", "is under a name that differs from the standard " + t.name + " only in case"
 	}
 	return "", ""
+}
+
+// startYear spares older dates a look at the clock.
+var startYear = strconv.Itoa(time.Now().Year())
+
+func inFuture(date string) bool {
+	if date[:4] < startYear {
+		return false
+	}
+	tomorrow := time.Now().UTC().Add(24 * time.Hour).Format(time.DateOnly) // as it already is in some zone
+	day := date[:min(len(date), len(tomorrow))]
+	return day[:4] > tomorrow[:4] || day > tomorrow && strings.Contains(day, "-")
+}
+
+const datumFlaw = "datum"
+
+// deepestSea is a little more than the depth of the Challenger Deep, in metres.
+const deepestSea = 11_000
+
+func (o object) depthProblem(name string) string {
+	depth, ok := o.number(name)
+	switch {
+	case !ok && name == "depth": // which is no standard term, and may hold anything
+		return ""
+	case !ok || depth < 0 || depth > deepestSea:
+		return "is not a number from 0 to 11,000"
+	case math.Trunc(depth) == 9999:
+		return "usually means that the depth is missing"
+	}
+	if most, ok := o.number("maximumDepthInMeters"); ok && name == "minimumDepthInMeters" && depth > most && most >= 0 {
+		return "is more than maximumDepthInMeters"
+	}
+	return ""
 }

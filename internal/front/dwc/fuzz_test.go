@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/record"
 )
 
@@ -63,7 +64,7 @@ func FuzzNumber(f *testing.F) {
 		f.Add(s)
 	}
 	f.Fuzz(func(t *testing.T, s string) {
-		n := number(s, false)
+		n := spelling.Decimal(s, false)
 		if n == "" || len(s) > 8 { // longer exponents take the check too long
 			return
 		}

@@ -6,9 +6,10 @@ import (
 	"encoding/hex"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater"
 	"tidewater/internal/base/op"
@@ -20,6 +21,7 @@ type identifier struct {
 	metadata string // the data set's name in its metadata, if any
 	fileName string // the data set's name of last resort
 	scratch  *scratch
+	seen     map[[16]byte]uint32
 	sum      *Summary
 	found    map[string]bool // for each of the options' IDColumns that was looked for, whether any row had it
 }
@@ -43,8 +45,7 @@ func (d *identifier) identify(r row, key string) (id string, repeat bool, err er
 // unique numbers the second and later uses of an id: "a", "a#2", "a#3".
 func (d *identifier) unique(id string) string {
 	for {
-		uses, _ := strconv.Atoi(d.scratch.get(seenKey + id))
-		d.scratch.set(seenKey+id, strconv.Itoa(uses+1))
+		uses := d.use(id)
 		if uses == 0 {
 			return id
 		}
@@ -52,13 +53,26 @@ func (d *identifier) unique(id string) string {
 	}
 }
 
+// idBytes is more than an id takes in the map of those that were seen.
+const idBytes = 64
+
+// use returns how often an id has come up before. The first million or so are known by their hashes, which spares most
+// files the scratch.
+func (d *identifier) use(id string) int {
+	hash := xxh3.HashString128(id).Bytes()
+	if uses := d.seen[hash]; uses > 0 || len(d.seen) < d.options.Memory/idBytes {
+		d.seen[hash]++
+		return int(uses)
+	}
+	uses, _ := strconv.Atoi(d.scratch.get(seenKey + id))
+	d.scratch.set(seenKey+id, strconv.Itoa(uses+1))
+	return uses
+}
+
 // make builds an id from the data set's name and the steadiest thing that the
 // row has. Row numbers are never used: one inserted row would shift them all.
 func (d *identifier) make(r row, key string) (string, error) {
-	o := r.joinedAsBefore()
-	if len(r.misread) > 0 {
-		o = slices.Concat(r.misread, o) // the first of a name counts
-	}
+	o := r.fieldsForID()
 	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
 	if scope == "" {
 		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+
@@ -136,6 +150,9 @@ func nameFromPath(path string, upload bool) (name, version string) {
 
 // namedAfter returns what made ids leave out of the table's name.
 func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
+	if name.Dataset = o.Dataset; o.Dataset == "" && !in.data.exported { // whose package id names a root
+		name.Dataset = in.data.name
+	}
 	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {
 		name.Sheet = toUTF8(t.sheetName())

@@ -9,19 +9,10 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/model/record"
-)
-
-// The limits of a record, checked here so that the error can name the row.
-const (
-	maxRecord = 1 << 20
-	maxID     = 1024
 )
 
 // Options say how to read a file. The zero value suits most.
@@ -42,9 +33,10 @@ type Options struct {
 	IDPrefix     string            // goes before every id
 	Memory       int               // bytes that joins may hold before they spill to disk; 0 for 64 MiB
 
-	markRepeats bool // with tidewater.RepeatPrefix, and lines with the other prefixes
-	sample      bool
-	renamed     *renamed // nil unless ids may have changed
+	Spelling
+
+	marked bool // lines start with tidewater.RepeatPrefix and its like
+	sample bool
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -72,7 +64,7 @@ func (o *Options) validate() error {
 	if o.Memory == 0 {
 		o.Memory = defaultMemory
 	}
-	return nil
+	return o.Spelling.validate()
 }
 
 // Result describes a finished import.
@@ -83,8 +75,8 @@ type Result struct {
 
 // Import adds the records of a file to db: all of them, or none if it fails.
 func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
-	failure := new(misread)
-	ctx = context.WithValue(ctx, misreadKey{}, failure)
+	failure := new(ioWatch)
+	ctx = context.WithValue(ctx, ioWatchKey{}, failure)
 	defer func() { err = failure.or(err) }()
 	src, err := open(ctx, path, &o)
 	if err != nil {
@@ -98,18 +90,11 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
 		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
-		o.markRepeats, o.sample = true, how.DryRun
-		if o.namesADate() {
-			o.renamed = new(renamed)
-			o.renamed.checkRows = func() error { return o.renamed.check(ctx, db) }
-		}
+		o.marked, o.sample = true, how.DryRun
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
 			err := convert(ctx, src, path, o, sum, w)
-			if err == nil && o.renamed != nil { // the database is still reading, and holds no lock
-				err = o.renamed.flush()
-			}
 			done <- err // before the database can see the failure
 			w.CloseWithError(err)
 		}()
@@ -163,15 +148,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet = o.Sheet
 	rename := &renamer{mapping: o.Map, used: map[string]bool{}, named: map[string]bool{}}
-	exported, err := src.exportedCredit(path)
-	if err != nil {
-		return nil, errors.Join(err, src.Close())
-	}
 	data, err := src.dataset(rename, o.Measurements != "")
-	if t, ok := data.occurrences.(parquetTable); ok && err == nil {
-		exported = t.credit()
-	}
-	data.credit = cmp.Or(data.credit, exported)
 	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
 		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+
 			"(if this copy was imported before and got ids made, their part before the colon is the name to give)", src.name, data.unreadable)
@@ -195,14 +172,17 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	fileName, _ := nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum, found: map[string]bool{}},
+		ids: identifier{
+			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum,
+			seen: map[[16]byte]uint32{}, found: map[string]bool{},
+		},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error
 	if o.EventRecords {
 		orphan = out.event
 	}
-	j := join{dataset: data, scratch: memory, sum: sum, oldest: o.renamed != nil && data.events != nil}
+	j := newJoin(data, o, memory, sum)
 	if err := j.run(out.occurrence, orphan); err != nil {
 		return err
 	}
@@ -219,7 +199,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 
 // addTables adds the tables that the options name. They are closed with src.
 func addTables(ctx context.Context, data *dataset, src *source, o Options, rename *renamer) error {
-	if src.format == formatArchive && (o.Events != "" || o.Measurements != "") {
+	if (data.described || data.events != nil || data.extensions != nil) && (o.Events != "" || o.Measurements != "") {
 		return op.BadInput("%s is an archive, which brings its own events and measurements", src.name)
 	}
 	side := func(path string) (table, error) {
@@ -240,157 +220,4 @@ func addTables(ctx context.Context, data *dataset, src *source, o Options, renam
 		data.extensions = append(data.extensions, x)
 	}
 	return err
-}
-
-// A recordWriter turns complete rows into lines of NDJSON.
-type recordWriter struct {
-	ctx      context.Context
-	w        *bufio.Writer
-	sum      *Summary
-	ids      identifier
-	verbatim bool // the rows are records already: only a date is added unasked
-	keyed    bool // a row's link is its publisher's key for it
-	line     []byte
-}
-
-func (rw *recordWriter) occurrence(r row) error {
-	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
-	if r.fields.text(idField) == "" {
-		switch was := rw.ids.options.madeDate(r.joinedAsBefore(), rw.sum.Format, strconv.Atoi); {
-		case r.inherited != nil && was != "":
-			r.inherited = r.inherited.set("eventDate", quoted(was))
-		case r.inherited == nil && was != date:
-			r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(was)})
-		}
-	}
-	if date != "" {
-		r.fields = r.fields.set("eventDate", quoted(date))
-		rw.sum.noteAt(madeDate, r.at, "eventDate", date)
-	}
-	if rw.verbatim {
-		return rw.record(r)
-	}
-	if !rw.keyed {
-		r.link = ""
-	}
-	return rw.identified(r, r.link)
-}
-
-// record writes a row of NDJSON. As in a plain import, it must bring its own id
-// unless the options say how to make one, and a later use of an id wins.
-func (rw *recordWriter) record(r row) error {
-	if !r.fields.has(idField) && rw.ids.options.makesIDs() {
-		return rw.identified(r, "")
-	}
-	id := r.fields.text(idField)
-	if id == "" || id == r.fields.get(idField) && !rw.ids.options.changesRecords() {
-		return op.BadInput("%v: occurrenceID must be a string that isn't empty; --dataset NAME makes ids for records without", r.at)
-	}
-	if rw.ids.unique(id) != id {
-		rw.sum.noteAt(replacedID, r.at, idField, id)
-	}
-	return errors.Join(rw.ids.scratch.err, rw.write(r, rw.ids.options.IDPrefix+id, false))
-}
-
-// event writes an event as a record of its own.
-func (rw *recordWriter) event(r row) error {
-	r.fields = r.fields.without(idField).set("basisOfRecord", `"Event"`)
-	ids := rw.ids
-	ids.options.IDColumns = nil // they name columns of occurrences
-	id, repeat, err := ids.identify(r, "event:"+r.link)
-	if err != nil {
-		return err
-	}
-	return rw.write(r, id, repeat)
-}
-
-func (rw *recordWriter) identified(r row, key string) error {
-	id, repeat, err := rw.ids.identify(r, key)
-	if err != nil {
-		return err
-	}
-	rw.noteRenamed(r, id)
-	return rw.write(r, id, repeat)
-}
-
-func (rw *recordWriter) write(r row, id string, repeat bool) error {
-	if len(id) > maxID {
-		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
-	}
-	made := r.fields.text(idField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == ""
-	fields := r.fields.set(idField, quoted(toUTF8(id)))
-	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord && !restorable(fields, id) {
-		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))
-	}
-	if rw.ids.options.sample && len(rw.sum.Sample) < sampleSize {
-		rw.sum.Sample = append(rw.sum.Sample, slices.Clone(rw.line))
-	}
-	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 {
-		if rw.ctx.Err() != nil {
-			return context.Cause(rw.ctx)
-		}
-		if rw.sum.Format == formatArchive || rw.sum.Format == formatParquet { // others report their bytes
-			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.sum.Checked})
-		}
-	}
-	if rw.line = append(rw.line, '\n'); rw.ids.options.markRepeats {
-		if made {
-			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.MadePrefix)...)
-		}
-		if repeat {
-			rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.RepeatPrefix)...)
-		}
-	}
-	_, err := rw.w.Write(rw.line)
-	return err
-}
-
-// restorable reports whether a record that is too large for one edit could have been merged from several.
-func restorable(fields object, id string) bool {
-	size := 0
-	for _, f := range fields {
-		if size += len(f.name) + len(f.value); size > record.MaxShown+maxRecord || len(f.value) > maxRecord/2 &&
-			len(object{{idField, quoted(id)}, f}.appendJSON(nil)) > maxRecord {
-			return false
-		}
-	}
-	return true
-}
-
-// madeDate returns the eventDate to give a record that lacks one, if any. A record
-// of NDJSON is expected back as it went in, so it gets one only if it names the very day.
-func (o *Options) madeDate(fields object, format string, read func(string) (int, error)) string {
-	date := dateFromParts(fields, read)
-	if o.NoMadeDates || format == formatNDJSON && len(date) < len(time.DateOnly) {
-		return ""
-	}
-	return date
-}
-
-// dateFromParts spells year, month and day as a date, as far as they go, if there is no eventDate.
-func dateFromParts(o object, read func(string) (int, error)) string {
-	year, err := read(o.text("year"))
-	if err != nil || year < 1000 || o.has("eventDate") { // "98" is no year of the first century
-		return ""
-	}
-	date := strconv.Itoa(year)
-	for _, name := range []string{"month", "day"} {
-		n, err := read(o.text(name))
-		if err != nil || n < 1 {
-			break
-		}
-		date += fmt.Sprintf("-%02d", n)
-	}
-	if !usableDate(quoted(date)) {
-		return ""
-	}
-	return date
-}
-
-// wholeNumber reads "3", and also "3.0", as pandas writes it in a column that has an empty cell.
-func wholeNumber(text string) (int, error) {
-	if whole, fraction, _ := strings.Cut(text, "."); strings.Trim(fraction, "0") == "" {
-		text = whole
-	}
-	return strconv.Atoi(text)
 }

@@ -3,7 +3,6 @@ package dwc
 import (
 	"cmp"
 	"hash/crc32"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +21,20 @@ type dataset struct {
 	extensions  []extension
 	// occurrenceCore says that a row's link names an occurrence, not an event.
 	occurrenceCore bool
+	described      bool // by a meta.xml
+	exported       bool // by Tidewater
+}
+
+// respelt returns the data set with its cells read as their writers meant them.
+func (d dataset) respelt(s Spelling) dataset {
+	d.occurrences, d.extensions = respelt{d.occurrences, s}, slices.Clone(d.extensions)
+	if d.events != nil {
+		d.events = respelt{d.events, s}
+	}
+	for i, x := range d.extensions {
+		d.extensions[i].table = respelt{x.table, s}
+	}
+	return d
 }
 
 // An extension's rows become a list in one field of the records they belong to.
@@ -41,17 +54,25 @@ const (
 	orphanKey     = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
 	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
 	eventOfKey    = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
-	shortKey      = "t" // + a record's key: present if a row that names it is left out as another event's
+	strayKey      = "t" // + a list's key: that list with its strays (literal.go), if it has any
+	strayMarkKey  = "m" // + a list's key: "1" if it has strays
 	seenKey       = "s" // + id: how often it has come up
+	literalKey    = "w" // + any of those: the same, for the join of the literal reading
 )
 
 // A join streams a data set's occurrences in file order, each completed by
 // lookups in its other tables, which are loaded into scratch first.
 type join struct {
 	dataset
-	scratch *scratch
+	scratch keyspace
 	sum     *Summary
 	oldest  bool // rows are to have their oldest form too
+
+	// literal joins the literal reading of the same tables. It is loaded only if that can give other results.
+	literal *join
+	differs bool // some row of the other tables, or some key, is respelt
+	loaded  bool
+	strays  bool // some list has them
 
 	lineage   []event // of the last occurrence, which the next usually shares
 	lineageOf string
@@ -63,6 +84,14 @@ type event struct {
 	fields object
 }
 
+func newJoin(d dataset, o Options, memory *scratch, sum *Summary) *join {
+	oldest := o.marked && o.namesADate() && d.events != nil
+	return &join{
+		dataset: d.respelt(o.Spelling), scratch: keyspace{memory, ""}, sum: sum, oldest: oldest,
+		literal: &join{dataset: d, scratch: keyspace{memory, literalKey}, sum: new(Summary), oldest: oldest},
+	}
+}
+
 // run calls emit with every occurrence, and orphan, unless it is nil, with
 // every event that has no occurrence under it.
 func (j *join) run(emit, orphan func(row) error) error {
@@ -70,20 +99,17 @@ func (j *join) run(emit, orphan func(row) error) error {
 		return err
 	}
 	err := j.occurrences.each(j.sum, func(r row) error {
-		owner, event := j.keyOf(r)
-		r.short = len(j.extensions) > 0 && j.scratch.get(shortKey+owner) != ""
-		if len(j.extensions) > 0 && j.times(owner) > 1 {
-			owner = inEvent(owner, event)
-		}
-		link := ""
-		if !j.occurrenceCore {
-			link = event
-		}
 		if j.events == nil && r.fields.has("eventID") && !r.fields.has("eventDate") && !r.fields.has("decimalLatitude") {
 			j.sum.noteAt(eventsElsewhere, r.at, "", "")
 		}
-		if err := j.complete(&r, ownedByRecord+owner, link); err != nil {
+		if j.events == nil && len(j.extensions) == 0 {
+			return emit(r)
+		}
+		if err := j.bothReadings(&r, (*join).completeOccurrence); err != nil {
 			return err
+		}
+		if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
+			j.sum.noteAt(unknownEvent, r.at, "eventID", j.lineageOf)
 		}
 		return emit(r)
 	})
@@ -91,6 +117,42 @@ func (j *join) run(emit, orphan func(row) error) error {
 		return err
 	}
 	return j.sweep(orphan)
+}
+
+// bothReadings completes a row, and its literal reading if that may differ.
+func (j *join) bothReadings(r *row, complete func(*join, *row) error) (err error) {
+	switch {
+	case j.differs || j.keyDiffers(*r):
+		if r.keepLiteral(); !j.literal.loaded {
+			err = j.literal.load()
+		}
+		if err == nil {
+			err = complete(j.literal, r.literal)
+		}
+	case r.literal != nil:
+		err = complete(j, r.literal)
+	}
+	return cmp.Or(err, complete(j, r))
+}
+
+func (j *join) keyDiffers(r row) bool {
+	return r.literal != nil && (r.link != r.literal.link || r.fields.get("eventID") != r.literal.fields.get("eventID"))
+}
+
+func (j *join) completeOccurrence(r *row) error {
+	owner, event := j.keyOf(*r)
+	if len(j.extensions) > 0 && j.times(owner) > 1 {
+		owner = inEvent(owner, event)
+	}
+	if j.occurrenceCore {
+		event = ""
+	}
+	return j.complete(r, ownedByRecord+owner, event)
+}
+
+func (j *join) completeEvent(r *row) error {
+	r.link = eventLink(*r)
+	return j.complete(r, ownedByRecord, r.link)
 }
 
 func eventLink(r row) string { return cmp.Or(r.link, r.fields.text("eventID")) }
@@ -110,6 +172,7 @@ func (j *join) times(key string) int { return len(j.scratch.get(timesKey + key))
 
 // countKeys finds the ids that repeat.
 func (j *join) countKeys(r row) error {
+	j.differs = j.differs || j.keyDiffers(r)
 	if key, event := j.keyOf(r); key != "" {
 		if event != "" && j.times(key) == 0 {
 			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
@@ -124,6 +187,7 @@ func (j *join) countKeys(r row) error {
 }
 
 func (j *join) load() error {
+	j.loaded = true
 	if len(j.extensions) > 0 {
 		if err := j.occurrences.each(new(Summary), j.countKeys); err != nil {
 			return err
@@ -135,24 +199,32 @@ func (j *join) load() error {
 		}
 	}
 	for i, x := range j.extensions {
-		err := x.table.each(j.sum, func(r row) error {
-			owner, err := j.ownerOf(r)
-			if owner == "" {
-				if key, _ := j.keyOf(r); key != "" {
-					j.scratch.set(shortKey+key, "1")
-				}
-				return err // or else for sweep to report
-			}
-			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
-				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
-			}
-			return j.addToList(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",", r.at)
-		})
-		if err != nil {
+		if err := x.table.each(j.sum, func(r row) error { return j.loadItem(i, r) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// loadItem adds a row of an extension to its owner's list. One that has no owner is left for sweep to report.
+func (j *join) loadItem(extension int, r row) error {
+	j.differs = j.differs || r.literal != nil
+	owner, err := j.ownerOf(r)
+	key, _ := j.keyOf(r)
+	if err != nil || owner == "" && key == "" {
+		return err
+	}
+	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
+		r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
+	}
+	item := string(r.fields.without(idField).appendJSON(nil)) + ","
+	if owner == "" {
+		j.addStray(list(extension, ownedByRecord+key), item)
+		return j.scratch.err
+	} else if j.strays && j.scratch.get(strayMarkKey+list(extension, owner)) != "" {
+		j.addStray(list(extension, owner), item)
+	}
+	return j.addToList(list(extension, owner), item, r.at)
 }
 
 // addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
@@ -170,6 +242,7 @@ func (j *join) addToList(key, item string, at place) error {
 func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
 
 func (j *join) loadEvent(r row) error {
+	j.differs = j.differs || r.literal != nil
 	link := eventLink(r)
 	if link == "" {
 		return nil // for sweep to report
@@ -244,32 +317,14 @@ func (j *join) linkOf(eventID string) string {
 // complete adds what the row inherits from the event at link and its
 // ancestors, and the extensions' rows that belong to owner or to any of those.
 func (j *join) complete(r *row, owner, link string) error {
-	if j.events == nil && len(j.extensions) == 0 {
-		return nil
-	}
 	if err := j.trace(link, r.at); err != nil {
 		return err
 	}
-	if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
-		j.sum.noteAt(unknownEvent, r.at, "eventID", link)
-	}
-	if hasDecimalPart(r.fields) || slices.ContainsFunc(j.lineage, func(e event) bool { return hasDecimalPart(e.fields) }) {
-		r.inherited = slices.Clone(r.fields)
-		for generation, e := range j.lineage {
-			r.inherited = inherit(r.inherited, e.fields, generation > 0, strconv.Atoi)
-		}
-	}
-	if j.oldest {
-		r.oldest = slices.Clone(r.fields)
+	if r.literal == nil {
+		r.joinForID(j.lineage, j.oldest)
 	}
 	owners := []string{owner}
 	for generation, e := range j.lineage {
-		if j.oldest {
-			r.oldest = inherit(r.oldest, e.fields, generation > 0, readsNoPart)
-		}
-		if r.idDate == "" && !r.fields.has("eventDate") {
-			r.idDate = e.fields.text("eventDate")
-		}
 		r.fields = inherit(r.fields, e.fields, generation > 0, wholeNumber)
 		owners = append(owners, ownedByEvent+e.link)
 	}
@@ -282,11 +337,11 @@ func (j *join) complete(r *row, owner, link string) error {
 				return tooLarge(r.at)
 			}
 		}
+		if j.strays && r.literal == nil {
+			j.noteStrays(r, i, owner, rows.String())
+		}
 		if rows.Len() > 0 {
 			r.fields = extend(r.fields, x.field, strings.TrimSuffix(rows.String(), ","))
-			if j.oldest {
-				r.oldest = r.oldest.set(x.field, r.fields.get(x.field))
-			}
 		}
 	}
 	if len(j.extensions) > 0 {
@@ -344,88 +399,6 @@ func (j *join) trace(link string, at place) error {
 	return nil
 }
 
-// inherit gives o the fields of an event that it lacks. A place, a date or a
-// depth is taken whole or not at all: a sample's latitude with its cruise's
-// longitude would be a place that nobody visited.
-func inherit(o, from object, ancestor bool, read func(string) (int, error)) object {
-	var has [groups]bool
-	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
-	has[dateGroup] = o.has("eventDate") || !sameDate(o, from, read)
-	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
-	taken := o.names()
-	for _, f := range from {
-		identifies := slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, f.name)
-		if f.name != idField && f.name != "id" && !(ancestor && identifies) && !has[groupOf(f.name)] && !taken(f.name) {
-			o = append(o, f)
-		}
-	}
-	return o
-}
-
-// sameDate reports whether an event's date agrees with as much of year, month and day as o has.
-func sameDate(o, event object, read func(string) (int, error)) bool {
-	date := event.text("eventDate")
-	start, end, interval := strings.Cut(date, "/")
-	for i, name := range []string{"year", "month", "day"} {
-		own, err := read(o.text(name))
-		if err != nil {
-			continue
-		}
-		if n, err := read(event.text(name)); err == nil && n != own {
-			return false
-		}
-		// A day is never traded for a date that is vaguer, such as a cruise's weeks.
-		n, known := datePart(start, i)
-		if known && n != own || date != "" && name == "day" && (!known || interval && !endsOnItsDay(start, end)) {
-			return false
-		}
-	}
-	return true
-}
-
-func hasDecimalPart(o object) bool {
-	return strings.Contains(o.get("year")+o.get("month")+o.get("day"), ".")
-}
-
-var calendarDate = regexp.MustCompile(`^(\d{4})(?:-?(\d\d)(?:-?(\d\d))?)?(?:\D|$)`)
-
-// datePart returns the year (0), month (1) or day (2) that a date is written with.
-func datePart(date string, i int) (n int, known bool) {
-	parts := calendarDate.FindStringSubmatch(date)
-	if parts == nil {
-		return 0, false
-	}
-	n, err := strconv.Atoi(parts[1+i])
-	return n, err == nil
-}
-
-// endsOnItsDay reports whether an interval that starts on a whole day ends on the same one.
-func endsOnItsDay(start, end string) bool {
-	day, _, _ := strings.Cut(strings.Replace(start, " ", "T", 1), "T")
-	return strings.HasPrefix(end, day) || strings.Index(end, ":") == len("15")
-}
-
-const (
-	noGroup = iota
-	placeGroup
-	dateGroup
-	depthGroup
-	groups
-)
-
-func groupOf(name string) int {
-	switch name {
-	case "decimalLatitude", "decimalLongitude", "coordinateUncertaintyInMeters", "coordinatePrecision", "footprintWKT",
-		"verbatimCoordinates", "verbatimLatitude", "verbatimLongitude":
-		return placeGroup
-	case "eventDate", "eventTime", "year", "month", "day", "startDayOfYear", "endDayOfYear", "verbatimEventDate":
-		return dateGroup
-	case "minimumDepthInMeters", "maximumDepthInMeters", "verbatimDepth":
-		return depthGroup
-	}
-	return noGroup
-}
-
 // sweep reads the other tables again, to account for the rows that no record took.
 func (j *join) sweep(orphan func(row) error) error {
 	noted := new(Summary)                 // their oddities were noted while loading
@@ -450,9 +423,8 @@ func (j *join) sweep(orphan func(row) error) error {
 				j.sum.noteAt(unusedEvent, r.at, "eventID", link)
 				return nil
 			}
-			r.link = link
 			j.scratch.set(orphanKey+link, "0")
-			if err := j.complete(&r, ownedByRecord, link); err != nil {
+			if err := j.bothReadings(&r, (*join).completeEvent); err != nil {
 				return err
 			}
 			return orphan(r)

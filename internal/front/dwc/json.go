@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -33,7 +33,9 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 	limited := &io.LimitedReader{R: decodeBOM(bufio.NewReader(in)), N: maxRow}
 	d := json.NewDecoder(limited)
 	features, err := t.findArray(d)
-	if err != nil {
+	if errors.Is(err, op.ErrBadInput) {
+		return fmt.Errorf("%s: %w", t.file, err)
+	} else if err != nil {
 		return op.BadInput("%s is neither a JSON array of records nor a GeoJSON FeatureCollection: %w", t.file, err)
 	}
 	r := row{at: place{file: t.file, unit: "record"}}
@@ -48,6 +50,11 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 		if features {
 			if gjson.Get(text, "type").Str != "Feature" && !gjson.Get(text, "properties").Exists() {
 				return op.BadInput("%v: not a GeoJSON feature, which has its fields in \"properties\"", r.at)
+			}
+			if strings.Contains(text, `"crs"`) {
+				if err := cmp.Or(checkCRS(gjson.Get(text, "crs")), checkCRS(gjson.Get(text, "geometry.crs"))); err != nil {
+					return op.BadInput("%v: %w", r.at, err)
+				}
 			}
 			properties = strings.TrimPrefix(gjson.Get(text, "properties").Raw, "null")
 		}
@@ -66,6 +73,8 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 		var again bool
 		if again, err = skipTo(d, "features"); again {
 			return op.BadInput("%s has two lists of features; make them one", t.file)
+		} else if errors.Is(err, op.ErrBadInput) {
+			return fmt.Errorf("%s: %w", t.file, err)
 		} else if err == nil {
 			_, err = d.Token()
 		}
@@ -101,8 +110,10 @@ func skipTo(d *json.Decoder, name string) (found bool, err error) {
 		if err := d.Decode(&value); err != nil {
 			return false, err
 		}
-		if key == "crs" && !regexp.MustCompile(`^null$|CRS84|\b4326\b`).Match(value) {
-			return false, errors.New("its coordinates are not longitudes and latitudes; save it in WGS 84 (EPSG:4326)")
+		if key == "crs" {
+			if err := checkCRS(gjson.ParseBytes(value)); err != nil {
+				return false, op.BadInput("%w", err)
+			}
 		}
 	}
 	return false, nil

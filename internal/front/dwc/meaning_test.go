@@ -93,7 +93,7 @@ func TestAnArchiveWhoseLinesAreNotAsDescribedIsRefused(t *testing.T) {
 		{`ignoreHeaderLines="1"`, "\nid,scientificName\na,Cod\nb,Ling\n", false},
 		{`ignoreHeaderLines="2"`, "id,name\n\na,Cod\nb,Ling\n", true},
 		{`ignoreHeaderLines="1"`, "\na,Cod\nb,Ling\n", true},
-		{`linesTerminatedBy="|"`, "a,Cod|b,Ling|", true},
+		{`linesTerminatedBy="|"`, "a,Cod|b,Ling|", false},
 		{`linesTerminatedBy="\r\n"`, "a,Cod\r\nb,Ling\r\n", false},
 	} {
 		path := writeFile(t, "a.zip", zipped(t, map[string]string{"o.txt": c.table, "meta.xml": `<archive><core rowType="Occurrence" ` + c.attributes +

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/datum"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -78,10 +80,21 @@ func (o object) position() (lon, lat float64, ok bool) {
 	return lon, lat, hasLon && hasLat && lon >= -180 && lon <= 180 && lat >= -90 && lat <= 90
 }
 
+// wgs84 is position for a geometry, which must be in WGS 84 whatever the record's datum.
+func (o object) wgs84() (lon, lat float64, ok bool) {
+	if lon, lat, ok = o.position(); ok {
+		lon, lat = datum.ToWGS84(o.text(datum.Field), lon, lat)
+	}
+	return lon, lat, ok
+}
+
 // number returns a field that is a number, or a string that holds one.
 func (o object) number(name string) (float64, bool) {
 	text := o.text(name)
-	n, err := strconv.ParseFloat(number(text, false), 64)
+	if text == "" {
+		return 0, false
+	}
+	n, err := strconv.ParseFloat(spelling.Decimal(text, false), 64)
 	return n, err == nil && !strings.HasPrefix(text, "−") // a table's cell may have a typesetter's minus, but no filter reads one
 }
 
@@ -97,6 +110,9 @@ func dateText(value string) record.Text {
 func plain(value string) string {
 	if !strings.HasPrefix(value, `"`) {
 		return value
+	}
+	if len(value) > 1 && strings.IndexByte(value, '\\') < 0 && strings.IndexByte(value[1:], '"') == len(value)-2 {
+		return value[1 : len(value)-1]
 	}
 	return gjson.Parse(value).Str
 }
@@ -129,14 +145,14 @@ func appendQuoted(dst []byte, s string) []byte {
 	return append(append(dst, s[start:]...), '"')
 }
 
-// names returns o.has, for asking about many names: it doesn't go through a long object each time.
-func (o object) names() func(name string) bool {
+// values returns o.get, for asking about many names: it doesn't go through a long object each time.
+func (o object) values() func(name string) string {
 	if len(o) < 256 {
-		return o.has
+		return o.get
 	}
-	set := make(map[string]bool, len(o))
+	byName := make(map[string]string, len(o))
 	for _, f := range o {
-		set[f.name] = true
+		byName[f.name] = f.value
 	}
-	return func(name string) bool { return set[name] }
+	return func(name string) string { return byName[name] }
 }

@@ -68,19 +68,7 @@ func (a *assembler) unreadable(c *parquet.Column) string {
 	return ""
 }
 
-// isGeometry reports whether a column has Parquet's own type for WKB, in degrees.
-func isGeometry(e element) bool {
-	crs := "none"
-	switch t := e.LogicalType.Value.(type) {
-	case *format.GeometryType:
-		crs = t.CRS
-	case *format.GeographyType:
-		crs = t.CRS
-	}
-	return crs == "" || crs == "OGC:CRS84" || crs == "EPSG:4326"
-}
-
-// special returns "" unless a value is one that scalar misreads. Made ids still go by that reading.
+// special returns "" unless a value is one that scalar misreads. Ids go by that reading (literal.go).
 func special(v parquet.Value, c *parquet.Column, e element) string {
 	sign := func(negative bool) string {
 		if negative {

@@ -105,6 +105,16 @@ func (s *scratch) close() {
 	}
 }
 
+// A keyspace is the part of a scratch whose keys have a prefix.
+type keyspace struct {
+	*scratch
+	prefix string
+}
+
+func (k keyspace) get(key string) string    { return k.scratch.get(k.prefix + key) }
+func (k keyspace) set(key, value string)    { k.scratch.set(k.prefix+key, value) }
+func (k keyspace) append(key, value string) { k.scratch.append(k.prefix+key, value) }
+
 type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}

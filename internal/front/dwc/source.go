@@ -1,12 +1,10 @@
 package dwc
 
 import (
-	"archive/zip"
 	"bufio"
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -35,17 +33,28 @@ type source struct {
 	ctx    context.Context
 	name   string
 	format string
-	file   *os.File // if the content is this file's own bytes, at any offset
+	file   *os.File // if it is a regular one
 	in     *bufio.Reader
 	close  []func() error
 	sheet  string // of a workbook
+	named  bool   // name is a path
+	depth  int    // how many zips it is inside
+
+	// For another reading than that of in:
+	raw     func() (io.ReadCloser, error) // the bytes from their start
+	gzipped bool
+	replay  *replay // nil unless they come from a stream
+	started bool    // in has been handed out
 }
 
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
 // format is guessed. A name, if given, is that of the file that stdin holds.
 func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
-	s := &source{ctx: ctx, name: path}
-	in := &meter{Reader: stdin, ctx: ctx, misread: misreadOf(ctx), progress: op.Progress{Stage: "reading", Unit: "bytes"}}
+	if strings.EqualFold(filepath.Base(path), metaFile) { // stands for its folder
+		path = filepath.Dir(path)
+	}
+	s := &source{ctx: ctx, name: path, named: path != "-"}
+	in := &meter{Reader: stdin, ctx: ctx, watch: ioWatchOf(ctx), progress: op.Progress{Stage: "reading", Unit: "bytes"}}
 	if path == "-" {
 		s.name, path = cmp.Or(name, "stdin"), cmp.Or(name, path)
 	} else {
@@ -61,17 +70,97 @@ func openSource(ctx context.Context, path, name, format string, stdin io.Reader)
 			s.file, in.progress.Total = f, info.Size()
 		}
 	}
-	s.in = bufio.NewReader(in) // small, so that large reads bypass it
-	if head, _ := s.in.Peek(2); string(head) == "\x1f\x8b" {
-		z, err := gzip.NewReader(s.in)
-		if err != nil {
-			return nil, errors.Join(op.BadInput("%s: %w", s.name, err), s.Close())
+	if s.file != nil {
+		s.raw = func() (io.ReadCloser, error) {
+			return io.NopCloser(io.NewSectionReader(watchedFile{s.file, in.watch}, 0, math.MaxInt64)), nil
 		}
-		s.in, s.file = bufio.NewReader(z), nil
+	} else {
+		s.replay = &replay{in: in.Reader}
+		in.Reader, s.raw, s.close = s.replay, s.replay.again, append(s.close, s.replay.held.Close)
 	}
-	s.format = cmp.Or(format, s.guessFormat(path))
+	if err := s.start(in, path, format); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	in.on = true
 	return s, nil
+}
+
+// start takes a gzip layer off the bytes, and finds out their format.
+func (s *source) start(in io.Reader, path, format string) error {
+	var err error
+	if s.in, s.gzipped, err = gunzip(in); err != nil {
+		return op.BadInput("%s: %w", s.name, err)
+	}
+	s.format = cmp.Or(format, s.guessFormat(path))
+	return nil
+}
+
+func gunzip(in io.Reader) (_ *bufio.Reader, gzipped bool, err error) {
+	r := bufio.NewReader(in) // small, so that large reads bypass it
+	if head, _ := r.Peek(2); string(head) != "\x1f\x8b" {
+		return r, false, nil
+	}
+	z, err := gzip.NewReader(r)
+	return bufio.NewReader(z), true, err
+}
+
+// open returns the content from its start.
+func (s *source) open() (io.ReadCloser, error) {
+	if !s.started {
+		s.started = true
+		return io.NopCloser(s.in), nil
+	}
+	raw, err := s.raw()
+	if err != nil {
+		return nil, fmt.Errorf("reading %s again: %w", s.name, err)
+	}
+	content, _, err := gunzip(raw)
+	if err != nil {
+		return nil, errors.Join(op.BadInput("%s: %w", s.name, err), raw.Close())
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{content, raw}, nil
+}
+
+// A replay keeps what is read of a stream, in case it has to be read again.
+type replay struct {
+	in    io.Reader
+	held  Spool
+	whole *io.SectionReader // once the stream has been read to its end
+	off   bool
+}
+
+func (r *replay) Read(b []byte) (int, error) {
+	n, err := r.in.Read(b)
+	if !r.off {
+		_, _ = r.held.Write(b[:n]) // a failure sticks, and matters only to again
+	}
+	return n, err
+}
+
+// stop says that one reading will do. r may be nil.
+func (r *replay) stop() {
+	if r != nil {
+		r.off = true
+	}
+}
+
+// again returns the stream from its start. The first reading goes on from where it is.
+func (r *replay) again() (io.ReadCloser, error) {
+	if r.whole == nil {
+		read := r.held.size
+		if _, err := io.Copy(&r.held, r.in); err != nil {
+			return nil, err
+		}
+		whole, err := r.held.Reader()
+		if err != nil {
+			return nil, err
+		}
+		r.whole, r.in, r.off = whole, io.NewSectionReader(whole, read, whole.Size()-read), true
+	}
+	return io.NopCloser(io.NewSectionReader(r.whole, 0, r.whole.Size())), nil
 }
 
 // A meter reports how far a stream has been read, once it is on: a peek at a
@@ -81,11 +170,11 @@ type meter struct {
 	ctx      context.Context
 	progress op.Progress
 	on       bool
-	misread  *misread
+	watch    *ioWatch
 }
 
 func (m *meter) Read(b []byte) (int, error) {
-	n, err := m.misread.read(func() (int, error) { return m.Reader.Read(b) })
+	n, err := m.watch.read(func() (int, error) { return m.Reader.Read(b) })
 	if m.progress.Done += int64(n); m.on {
 		op.Report(m.ctx, m.progress)
 	}
@@ -99,7 +188,7 @@ func (s *source) guessFormat(path string) string {
 	switch {
 	case ext == ".xlsx" || ext == ".xlsm" || ext == ".xls":
 		return formatWorkbook
-	case string(head) == "PK\x03\x04" || ext == ".zip":
+	case string(head) == "PK\x03\x04" || ext == ".zip" || s.isTar():
 		return formatArchive
 	case string(head) == "PAR1" || ext == ".parquet":
 		return formatParquet
@@ -115,10 +204,17 @@ func (s *source) guessFormat(path string) string {
 	switch {
 	case startsJSONTable(start):
 		return formatJSON
-	case start == "" || start[0] == '{' || path == "-" || ext == ".json":
+	case start == "" || start[0] == '{' || path == "-" && !namesATerm(start) || ext == ".json":
 		return formatNDJSON
 	}
 	return formatText
+}
+
+// namesATerm tells a table in a pipe from NDJSON that is damaged.
+func namesATerm(start string) bool {
+	first, _, _ := strings.Cut(strings.ToLower(start), "\n")
+	return !strings.Contains(first, "{") && !strings.Contains(first, `":`) &&
+		(strings.Contains(first, "occurrenceid") || strings.Contains(first, "scientificname"))
 }
 
 func (s *source) Close() error {
@@ -131,12 +227,12 @@ func (s *source) Close() error {
 
 // seekable returns the content for random access, spooling it if it is a stream.
 func (s *source) seekable() (*io.SectionReader, error) {
-	if s.file != nil {
+	if s.replay.stop(); s.file != nil && !s.gzipped {
 		info, err := s.file.Stat()
 		if err != nil {
 			return nil, err
 		}
-		return io.NewSectionReader(watchedFile{s.file, misreadOf(s.ctx)}, 0, info.Size()), nil
+		return io.NewSectionReader(watchedFile{s.file, ioWatchOf(s.ctx)}, 0, info.Size()), nil
 	}
 	held := new(Spool)
 	s.close = append(s.close, held.Close)
@@ -148,91 +244,50 @@ func (s *source) seekable() (*io.SectionReader, error) {
 	return held.Reader()
 }
 
-// dataset describes the tables in the source. Unless again is set, they may be good for only one reading.
+// dataset describes the tables in the source, and their credit. Unless again is set, JSON may be good for only one reading.
 func (s *source) dataset(rename *renamer, again bool) (dataset, error) {
-	if s.format != formatArchive {
-		t, err := s.table(rename, checkOccurrences, again)
-		return dataset{occurrences: t}, err
+	if s.format == formatArchive {
+		files, err := s.unpack()
+		if err != nil {
+			return dataset{}, err
+		} else if s.in != nil && exists(files, workbookFile) {
+			return dataset{occurrences: workbookTable{s.name, files, s.sheet, rename, checkOccurrences}}, nil
+		}
+		return s.openArchive(files, rename)
 	}
-	if s.in == nil {
-		return openArchive(s.name, os.DirFS(s.name), rename)
-	}
-	files, err := s.unzip("was the download cut short?")
+	credit, err := s.exportedCredit()
 	if err != nil {
 		return dataset{}, err
 	}
-	if exists(files, workbookFile) {
-		return dataset{occurrences: workbookTable{s.name, files, s.sheet, rename, checkOccurrences}}, nil
+	t, err := s.table(rename, checkOccurrences, again)
+	if t, ok := t.(parquetTable); ok {
+		credit = t.credit()
 	}
-	return openArchive(s.name, files, rename)
+	return dataset{occurrences: t, credit: credit}, err
 }
 
-func (s *source) unzip(advice string) (*zip.Reader, error) {
-	content, err := s.seekable()
-	if err != nil {
-		return nil, err
-	}
-	files, err := zip.NewReader(content, content.Size())
-	if err != nil {
-		return nil, op.BadInput("%s: %w; %s", s.name, err, advice)
-	}
-	for _, f := range files.File {
-		if !namedAlike(content, f) {
-			return nil, op.BadInput("%s is damaged: its list of files doesn't match %q; get another copy", s.name, clip(f.Name, 80))
-		}
-	}
-	return files, nil
-}
-
-// namedAlike reports whether a file of a zip has the same name in its own header as in the zip's directory.
-// No checksum covers names, and a file that may be missing, such as eml.xml, would seem so if its name were damaged.
-func namedAlike(content io.ReaderAt, f *zip.File) bool {
-	const fixed, lengthsAt = 30, 26 // a header is so many bytes, then the name, then extras
-	end, err := f.DataOffset()
-	for _, extras := range []int{256, math.MaxUint16} {
-		before := make([]byte, max(0, min(end, int64(fixed+len(f.Name)+extras))))
-		if err == nil {
-			_, err = content.ReadAt(before, end-int64(len(before)))
-		}
-		for at := len(before) - fixed - len(f.Name); at >= 0 && err == nil; at-- {
-			h := before[at:]
-			name, rest := int(binary.LittleEndian.Uint16(h[lengthsAt:])), int(binary.LittleEndian.Uint16(h[lengthsAt+2:]))
-			if string(h[:4]) == "PK\x03\x04" && fixed+name+rest == len(h) {
-				return string(h[fixed:][:name]) == f.Name
-			}
-		}
-	}
-	return false
-}
-
-// table returns the source as one table. Unless again is set, that may be good
-// for only one reading.
-func (s *source) table(rename *renamer, check func(string, []column) error, again bool) (table, error) {
-	if s.format == formatArchive {
-		return nil, op.BadInput("%s is an archive, where a single table is needed", s.name)
-	}
-	if s.format == formatWorkbook {
+// table returns the source as one table. Unless again is set, JSON may be good for only one reading.
+func (s *source) table(rename *renamer, check tableCheck, again bool) (table, error) {
+	switch s.format {
+	case formatArchive:
+		return s.onlyTable(rename, check)
+	case formatWorkbook:
 		files, err := s.unzip("save it as .xlsx without a password, or as CSV")
 		return workbookTable{s.name, files, s.sheet, rename, check}, err
-	}
-	open := func() (io.ReadCloser, error) { return io.NopCloser(s.in), nil }
-	if again || s.format == formatParquet {
+	case formatParquet:
 		content, err := s.seekable()
 		if err != nil {
 			return nil, fmt.Errorf("reading %s: %w", s.name, err)
 		}
-		if s.format == formatParquet {
-			return parquetTable{s.ctx, s.name, content, rename, check}, nil
-		}
-		open = func() (io.ReadCloser, error) {
-			return io.NopCloser(io.NewSectionReader(content, 0, content.Size())), nil
-		}
+		return parquetTable{s.ctx, s.name, content, rename, check}, nil
+	case formatText:
+		return textTable{s.name, s.open, rename, check}, nil
 	}
-	switch s.format {
-	case formatNDJSON:
-		return ndjsonTable{s.name, open, rename}, nil
-	case formatJSON:
-		return jsonTable{ndjsonTable{s.name, open, rename}}, nil
+	if !again {
+		s.replay.stop()
 	}
-	return textTable{s.name, open, rename, check}, nil
+	if s.format == formatJSON {
+		return jsonTable{ndjsonTable{s.name, s.open, rename}}, nil
+	}
+	return ndjsonTable{s.name, s.open, rename}, nil
 }

@@ -26,6 +26,8 @@ type dialect struct {
 	// lax is for tab-separated files that don't say whether they quote: a cell
 	// is quoted only if its quotes close properly on the same line.
 	lax bool
+	// lineEnd is empty if lines end in line breaks of any kind.
+	lineEnd string
 }
 
 // A splitter cuts text into rows of cells. encoding/csv won't do: it can't turn
@@ -45,7 +47,9 @@ type splitter struct {
 func newSplitter(r io.Reader, file string, d dialect) *splitter {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, 64<<10), maxRow)
-	lines.Split(scanLine)
+	if lines.Split(scanLine); d.lineEnd != "" {
+		lines.Split(d.scanToLineEnd)
+	}
 	return &splitter{dialect: d, lines: lines, at: place{file: file, unit: "line"}}
 }
 
@@ -66,6 +70,16 @@ func scanLine(data []byte, atEOF bool) (int, []byte, error) {
 		return 0, nil, nil
 	}
 	return end, data[:end], nil
+}
+
+// scanToLineEnd is scanLine for a dialect with an ending of its own.
+func (d dialect) scanToLineEnd(data []byte, atEOF bool) (int, []byte, error) {
+	if end := bytes.Index(data, []byte(d.lineEnd)); end >= 0 {
+		return end + len(d.lineEnd), append(data[:end:end], '\n'), nil
+	} else if atEOF && len(data) > 0 {
+		return len(data), data, nil
+	}
+	return 0, nil, nil
 }
 
 func (s *splitter) line() (string, error) {
@@ -155,6 +169,9 @@ func (s *splitter) quotedCell(text string) (cell, rest string, err error) {
 	var earlier strings.Builder
 	end := s.closingQuote(text)
 	for ; end < 0; end = s.closingQuote(text) {
+		if s.lineEnd != "" {
+			text = strings.TrimSuffix(text, "\n") + s.lineEnd
+		}
 		earlier.WriteString(text)
 		if text, err = s.line(); err == io.EOF || earlier.Len() > maxCell {
 			return "", "", op.BadInput("%v: a quote opens and never closes", start)

@@ -46,7 +46,9 @@ type oddity int
 const (
 	noPlace oddity = iota
 	noDate
+	notData
 	flawed
+	otherDatum
 	unusedEvent
 	unusedRow
 	repeatedEvent
@@ -58,6 +60,9 @@ const (
 	hashedID
 	madeDate
 	madeDegrees
+	respeltNumber
+	respeltDate
+	respeltName
 	notNumber
 	notUTF8
 	shortRow
@@ -70,6 +75,11 @@ func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
 		noPlace:         {"no_place", "No usable place, so no search by area finds them"},
 		noDate:          {"no_date", "No usable date, so no search by time finds them"},
+		notData:         {"not_data", "Lines that are no records, such as titles, comments, units and totals, skipped"},
+		otherDatum:      {"other_datum", "Positions on another datum than WGS 84, imported as they are. Searches by area compare them unshifted"},
+		respeltNumber:   {"respelled_number", "Numbers in a local spelling, converted"},
+		respeltDate:     {"respelled_date", "Dates in another spelling than ISO 8601, converted"},
+		respeltName:     {"respelled_name", "Texts with no-break or invisible spaces, or loose accents, spelled plainly"},
 		flawed:          {"flaw", "Values that can't be right, imported as they are (`tidewater flaws` lists them)"},
 		unusedEvent:     {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
 		unusedRow:       {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
@@ -141,6 +151,13 @@ func (s *Summary) noteAt(o oddity, at place, name, value string) {
 	}
 }
 
+// noteRead notes what a cell was read as.
+func (s *Summary) noteRead(o oddity, at place, name, text, value string) {
+	if n := s.count(o); n != nil {
+		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q is %s", at, name, clip(text, 80), clip(value, 80)))
+	}
+}
+
 // check counts a record, and notes what would hide it from a search.
 func (s *Summary) check(o object, at place) {
 	s.Checked++
@@ -151,7 +168,9 @@ func (s *Summary) check(o object, at place) {
 		s.noteAt(noDate, at, "eventDate", o.text("eventDate"))
 	}
 	for _, flaw := range o.flaws() {
-		if n := s.count(flawed); n != nil {
+		if flaw.Kind == datumFlaw {
+			s.noteAt(otherDatum, at, flaw.Field, flaw.Value)
+		} else if n := s.count(flawed); n != nil {
 			n.Examples = append(n.Examples, fmt.Sprintf("%v: %v", at, flaw))
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"tidewater/internal/front/spelling"
 )
 
 const (
@@ -98,26 +100,60 @@ func localName(uri string) string { return uri[strings.LastIndexAny(uri, "/#:")+
 type kind byte
 
 const (
-	textual   kind = iota
-	numeric        // a number, however it is spelled
-	quantity       // a number if it is spelled as one: "12", but not "many" or "007"
-	code           // text in which NA means something: Namibia
-	structure      // the JSON text that an export wrote
+	textual kind = iota
+	latitude
+	longitude
+	numeric   // a number, however it is spelled
+	whole     // likewise, of a term that has no fractions
+	quantity  // a number if it is spelled as one: "12", but not "many" or "007"
+	dated     // a date in ISO 8601, however it is spelled
+	taxonName // text that searches compare, so that its spaces matter
+	label     // the name of a place, a person or a data set
+	code      // text in which NA means something: Namibia
+	structure // the JSON text that an export wrote
 )
 
 func kindOf(name string) kind {
 	switch name {
-	case "decimalLatitude", "decimalLongitude", "coordinateUncertaintyInMeters", "coordinatePrecision",
+	case "decimalLatitude":
+		return latitude
+	case "decimalLongitude":
+		return longitude
+	case "coordinateUncertaintyInMeters", "coordinatePrecision", "sampleSizeValue",
 		"minimumDepthInMeters", "maximumDepthInMeters", "minimumElevationInMeters", "maximumElevationInMeters",
-		"minimumDistanceAboveSurfaceInMeters", "maximumDistanceAboveSurfaceInMeters", "individualCount",
-		"year", "month", "day", "startDayOfYear", "endDayOfYear", "namePublishedInYear", "sampleSizeValue":
+		"minimumDistanceAboveSurfaceInMeters", "maximumDistanceAboveSurfaceInMeters":
 		return numeric
+	case "individualCount", "year", "month", "day", "startDayOfYear", "endDayOfYear", "namePublishedInYear":
+		return whole
 	case "organismQuantity", "measurementValue", "measurementAccuracy", "pointRadiusSpatialFit", "footprintSpatialFit":
 		return quantity
+	case "eventDate", "dateIdentified", "modified", "georeferencedDate", "measurementDeterminedDate":
+		return dated
+	case "scientificName", "scientificNameAuthorship", "acceptedNameUsage", "parentNameUsage", "originalNameUsage",
+		"kingdom", "phylum", "class", "order", "superfamily", "family", "subfamily", "tribe", "subtribe", "genus",
+		"genericName", "subgenus", "specificEpithet", "infraspecificEpithet", "species":
+		return taxonName
+	case "vernacularName", "organismName", "datasetName", "recordedBy", "identifiedBy", "rightsHolder", "continent",
+		"waterBody", "islandGroup", "island", "country", "stateProvince", "county", "municipality", "locality",
+		"institutionCode", "collectionCode", "measurementType":
+		return label
 	case "countryCode":
 		return code
 	case measurementsField:
 		return structure
 	}
 	return textual
+}
+
+func (k kind) isNumeric() bool { return k >= latitude && k <= whole }
+
+// axis returns "" unless the kind is that of a coordinate.
+func (k kind) axis() spelling.Axis {
+	switch k {
+	case latitude:
+		return spelling.Latitude
+	case longitude:
+		return spelling.Longitude
+	}
+	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,14 +13,18 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
 )
 
-// A textTable is a CSV or TSV file whose first row names its columns.
+// textAhead is how much of a text is searched for its headings.
+const textAhead = 256 << 10
+
+// A textTable is a CSV or TSV file with a row of headings.
 type textTable struct {
 	file   string
 	open   func() (io.ReadCloser, error)
 	rename *renamer
-	check  func(file string, cols []column) error // refuses a table of the wrong kind
+	check  tableCheck
 }
 
 func (t textTable) each(sum *Summary, f func(row) error) error {
@@ -28,31 +33,30 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 		return err
 	}
 	defer in.Close()
-	text := decodeBOM(bufio.NewReaderSize(in, 64<<10))
-	split := newSplitter(text, t.file, sniffDialect(text))
-	headings, _, err := split.next()
+	text := decodeBOM(bufio.NewReaderSize(in, textAhead))
+	split, above := t.atHeadings(text)
+	headings, at, err := split.next()
 	if err == io.EOF {
 		return op.BadInput("%s is empty: its first line should name the columns", t.file)
 	} else if err != nil {
 		return err
 	}
-	cols, err := t.rename.columns(t.file, headings, sum)
+	h, err := readHeader(line{at, headings}, above, t.rename, t.check, sum)
 	if err != nil {
 		return err
 	}
-	if err := t.check(t.file, cols); err != nil {
-		return err
-	}
-	numbered, first, later := hasRowNumbers(cols, headings), headings[0], slices.Clone(headings[1:])
+	h.delimiter, h.exported = split.delimiter, split.delimiter == "," && slices.Contains(headings, rootColumn)
+	numbered := hasRowNumbers(h.cols)
+	headings = slices.Clone(headings)
 	var r row
-	return eachRow(split, len(cols), true, cols, sum, func(cells []string, at place) error {
-		if len(later) > 0 && slices.Equal(cells[1:], later) && strings.TrimPrefix(cells[0], "\ufeff") == first {
-			return op.BadInput("%v: the headings come again, as when files are joined; remove this line", at)
+	return eachRow(split, len(h.cols), true, h.cols, sum, func(cells []string, at place) error {
+		if err := checkNotHeadings(cells, headings, at); err != nil {
+			return err
 		}
-		r = row{at: at, fields: r.fields[:0]}
+		r.next(at, h)
 		for i, cell := range cells {
-			if i > 0 || !numbered || !allDigits(cell) {
-				if err := cols[i].add(&r, cell, split.delimiter == ";", sum); err != nil {
+			if i > 0 || !numbered || !spelling.Digits(cell) {
+				if err := h.cols[i].add(&r, cell, split.delimiter == ";", sum); err != nil {
 					return err
 				}
 			}
@@ -61,153 +65,48 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	})
 }
 
+// separatorLine is a first line that tells Excel the delimiter.
+var separatorLine = regexp.MustCompile(`(?i)^"?sep=([^"\r\n])"?[,;\t]*[\r\n]`)
+
+// atHeadings returns a splitter whose next row is the headings, and the lines above those.
+func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
+	head, _ := text.Peek(text.Size())
+	declared := ""
+	if m := separatorLine.FindSubmatch(head); m != nil {
+		declared = string(m[1])
+	}
+	search := headingSearch{rename: t.rename, check: t.check}
+	var starts []int
+	for start, n := 0, int64(1); start < len(head); n++ {
+		size, text, _ := scanLine(head[start:], true)
+		if len(bytes.TrimRight(text, "\r\n")) > 0 {
+			cells, _, err := newSplitter(bytes.NewReader(head[start:]), "", sniffDialect(text, declared)).next()
+			if err != nil && len(starts) == 0 && len(head) >= textAhead {
+				break // the first row may go on beyond what can be seen
+			} else if err != nil {
+				cells = []string{string(text)}
+			}
+			if starts = append(starts, start); !search.add(line{place{t.file, "line", n}, cells}) {
+				break
+			}
+		}
+		start += size
+	}
+	start, before := 0, int64(0)
+	if search.best > 0 {
+		start, before = starts[search.best], search.lines[search.best].at.n-1
+	}
+	split := newSplitter(text, t.file, sniffDialect(head[start:], declared))
+	_, _ = text.Discard(start) // can't fail after Peek
+	split.at.n = before
+	return split, search.lines[:search.best]
+}
+
 // hasRowNumbers reports whether the first column is unnamed. R and pandas put row numbers there.
 // Kept, they would change every record after an inserted row.
-func hasRowNumbers(cols []column, headings []string) bool {
-	return cols[0].name == "column1" && !filled(headings[0])
-}
+func hasRowNumbers(cols []column) bool { return cols[0].name == "column1" && cols[0].heading == "" }
 
 func filled(cell string) bool { return strings.TrimSpace(cell) != "" }
-
-// eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.
-// If the width isn't exact, the first row may raise it. cols is nil unless they are in the order of the cells.
-func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary, f func([]string, place) error) error {
-	extra := surplus{cols: cols}
-	var short shortage
-	var opened place // the row before, if a cell of it opens a quote that its line doesn't close
-	for {
-		cells, at, err := split.next()
-		switch {
-		case err == io.EOF:
-			return cmp.Or(extra.verdict(), short.verdict())
-		case err != nil:
-			return err
-		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
-			return op.BadInput("%v: the file ends in zero bytes, as a copy does that was never finished; get another", at)
-		case !slices.ContainsFunc(cells, filled):
-			sum.noteAt(emptyRow, at, "", "")
-			continue
-		case !exact:
-			width, exact = max(width, len(cells)), true
-		}
-		if split.unclosed {
-			opened = at
-		}
-		switch {
-		case len(cells) >= width:
-		case opened.n > 0:
-			return op.BadInput("%v: a quote opens, and its cell seems to go on in the next line; "+
-				"if it does, put quotes around the first heading, which says that cells are quoted", opened)
-		case !split.ended:
-			return op.BadInput("%v: the file ends after %d of the row's %d cells; was it cut short? If not, end the line", at, len(cells), width)
-		default:
-			sum.noteAt(shortRow, at, "", "")
-		}
-		if !split.unclosed {
-			opened = place{}
-		}
-		if split.unclosed && len(cells) > width && filled(cells[width]) {
-			return op.BadInput("%v: %d cells under %d headings; if a quoted cell has a tab, put quotes around the first heading, which says that cells are quoted", at, len(cells), width)
-		}
-		short.add(len(cells), width, at)
-		if err := extra.add(cells, width, at, split.delimiter); err != nil {
-			return err
-		}
-		if err := f(cells[:min(width, len(cells))], at); err != nil {
-			return err
-		}
-	}
-}
-
-// A shortage judges rows with fewer cells than headings. Some programs leave out the empty cells at a row's end.
-// But where lines add up to exactly one row, a cell has a line break and no quotes.
-type shortage struct {
-	whole, split, ragged int   // how many rows were whole, were split, and were just short
-	lines, cells         int   // the short lines that may be the start of a row, and the cells that they would make
-	start, previous      place // the first of those, and the line before if it ended a row
-	first                place // of the first split row
-}
-
-func (s *shortage) add(cells, width int, at place) {
-	switch {
-	case cells >= width:
-		s.whole, s.ragged, s.lines, s.previous = s.whole+1, s.ragged+s.lines, 0, at
-		return
-	case cells == 1 && s.previous.n > 0: // the rest of its last cell
-		s.split, s.first, s.previous = s.split+1, cmp.Or(s.first, s.previous), at
-		return
-	case s.lines > 0 && s.cells+cells-1 <= width:
-		s.lines, s.cells = s.lines+1, s.cells+cells-1
-	default:
-		s.ragged, s.lines, s.cells, s.start = s.ragged+s.lines, 1, cells, at
-	}
-	if s.previous = (place{}); s.cells == width {
-		s.split, s.first, s.lines, s.previous = s.split+1, cmp.Or(s.first, s.start), 0, at
-	}
-}
-
-// verdict allows for lines that add up by chance, as they do where short rows are the habit.
-func (s *shortage) verdict() error {
-	if s.split <= s.ragged+s.lines || s.whole == 0 && s.split > 1 {
-		return nil
-	}
-	return op.BadInput("%v: this row seems to go on in the next line; put quotes around a cell with a line break, or else give every row all its cells, as a spreadsheet does when it saves", s.first)
-}
-
-// A surplus judges rows with more cells than headings. Even if those are empty, a stray delimiter has probably
-// shifted the rest. They are harmless only as a habit of the program that wrote the file, and then every row has them.
-type surplus struct {
-	rows, cells int   // how many rows there were, and how many extra cells each had
-	refusal     error // of the first long row
-	doubtful    bool  // the rows so far may all have shifted alike
-	unnumbered  bool  // some row starts with what is no row number. R's write.table gives those no heading
-	cols        []column
-
-	first, last string // what the first and the last row started with, as no row number comes twice
-}
-
-func (s *surplus) add(cells []string, width int, at place, delimiter string) error {
-	n := max(len(cells)-width, 0)
-	if n > 0 {
-		overflows := slices.ContainsFunc(cells[width:], filled)
-		if s.refusal == nil || overflows {
-			s.refusal = op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted, and every column needs a heading; "+
-				"if nothing has shifted, add %[4]q to the line of headings: at its start for R's row numbers, or else at its end",
-				at, len(cells), width, delimiter)
-		}
-		if overflows {
-			return s.refusal
-		}
-	}
-	if s.rows++; s.rows > 1 && n != s.cells {
-		return s.refusal
-	}
-	// A row that has shifted by n had n empty cells at its end, and at least one other. One row alone shows no habit.
-	s.cells, s.doubtful = n, n > 0 && n < width && (s.rows == 1 || s.doubtful && delimiter == "," && s.hasSplitNumber(cells))
-	s.unnumbered = s.unnumbered || n != 1 || s.cols == nil || !isWhole(cells[0]) || len(cells[0]) > len("1000000") || cells[0] == s.first || cells[0] == s.last
-	s.first, s.last = cmp.Or(s.first, cells[0]), cells[0]
-	return nil
-}
-
-func (s *surplus) verdict() error {
-	if s.doubtful || !s.unnumbered {
-		return s.refusal
-	}
-	return nil
-}
-
-func isWhole(cell string) bool { return cell != "" && allDigits(cell) }
-
-// hasSplitNumber reports whether two cells could be the halves of a number with a decimal comma.
-func (s *surplus) hasSplitNumber(cells []string) bool {
-	for i := 1; i < len(cells); i++ {
-		neverDecimal := i <= len(s.cols) && slices.Contains([]string{idField, "eventID", "year", "month", "day"}, s.cols[i-1].name)
-		if !neverDecimal && isWhole(strings.TrimPrefix(cells[i-1], "-")) && isWhole(cells[i]) {
-			return true
-		}
-	}
-	return false
-}
 
 // decodeBOM drops a byte-order mark, and decodes the UTF-16 that one announces.
 func decodeBOM(r *bufio.Reader) *bufio.Reader {
@@ -220,10 +119,9 @@ func decodeBOM(r *bufio.Reader) *bufio.Reader {
 	return r
 }
 
-// sniffDialect picks the delimiter that the heading line has most of. File
+// sniffDialect picks the delimiter that the first line has most of, unless one is declared. File
 // names are no guide: GBIF's ".csv" has tabs, and a European one semicolons.
-func sniffDialect(r *bufio.Reader) dialect {
-	head, _ := r.Peek(r.Size())
+func sniffDialect(head []byte, declared string) dialect {
 	head = bytes.TrimLeft(head, "\r\n")
 	if end := bytes.IndexAny(head, "\r\n"); end >= 0 {
 		head = head[:end]
@@ -237,40 +135,7 @@ func sniffDialect(r *bufio.Reader) dialect {
 			d.delimiter, most = delimiter, n
 		}
 	}
+	d.delimiter = cmp.Or(declared, d.delimiter)
 	d.lax = d.delimiter == "\t" && !bytes.HasPrefix(head, []byte(`"`))
 	return d
-}
-
-// checkOccurrences refuses a table that can't be one of occurrences.
-func checkOccurrences(file string, cols []column) error {
-	switch {
-	case hasColumn(cols, idField, "scientificName", "scientificNameID", "taxonID"):
-		return nil
-	case hasColumn(cols, "measurementType", "measurementValue"):
-		return op.BadInput("%s holds measurements, not occurrences: import the occurrences, and add --measurements %[1]s", file)
-	case hasColumn(cols, "eventID"):
-		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", file)
-	}
-	var names, shown []string
-	for i, c := range cols {
-		if names = append(names, c.name); i < 12 {
-			shown = append(shown, clip(c.name, 30))
-		}
-	}
-	mapping, advice := suggestMap(names), "say which is with --map COLUMN=scientificName"
-	if flags := mapFlags(mapping); strings.Contains(flags, "=scientificName") {
-		advice = "try " + flags
-	} else if flags != "" {
-		advice += ", and add " + flags
-	}
-	return &HeadingError{op.BadInput("%s, line 1: no column is occurrenceID or scientificName (found %q); %s", file, shown, advice), mapping}
-}
-
-// checkLinked refuses a table of events or measurements that can't be joined.
-func checkLinked(file string, cols []column) error {
-	if hasColumn(cols, "eventID", idField) {
-		return nil
-	}
-	return op.BadInput("%s, line 1: no column is eventID or occurrenceID, so its rows can't be joined; "+
-		"say which is with --map COLUMN=eventID", file)
 }

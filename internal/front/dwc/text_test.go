@@ -27,8 +27,8 @@ func TestQuirksOfTables(t *testing.T) {
 		{name: "numbers", text: "occurrenceID,decimalLatitude,individualCount,catalogNumber,organismQuantity\n1,+07.50,\"3\",007,007\n2,−.5,NaN,NA,1e3\n",
 			want: []string{`{"occurrenceID":"1","decimalLatitude":7.50,"individualCount":3,"catalogNumber":"007","organismQuantity":"007"}`,
 				`{"occurrenceID":"2","decimalLatitude":-0.5,"organismQuantity":1e3}`}},
-		{name: "not a number", text: "occurrenceID,individualCount\na,\"1,000\"\n", note: "not_a_number",
-			want: []string{`{"occurrenceID":"a","individualCount":"1,000"}`}},
+		{name: "not a number", text: "occurrenceID,individualCount\na,\"1,00,0\"\n", note: "not_a_number",
+			want: []string{`{"occurrenceID":"a","individualCount":"1,00,0"}`}},
 		{name: "European spreadsheet", text: "occurrenceID;maximumDepthInMeters;locality\r\na;5,5;Troms\xf8\r\n", note: "not_utf8",
 			want: []string{`{"occurrenceID":"a","maximumDepthInMeters":5.5,"locality":"Tromsø"}`}},
 		{name: "UTF-16", text: utf16, want: []string{`{"occurrenceID":"a","locality":"Ø"}`}},
@@ -112,7 +112,7 @@ func TestMadeIDsSurviveInsertionsAndCorrections(t *testing.T) {
 }
 
 func TestManyRepeatsOfOneID(t *testing.T) {
-	lines, _ := converted(t, writeFile(t, "a.csv", "occurrenceID\n"+strings.Repeat("a\n", 600)), Options{})
+	lines, _ := converted(t, writeFile(t, "a.csv", "occurrenceID\n"+strings.Repeat("a\n", 600)), Options{Memory: 300 * idBytes})
 	for i, line := range lines[1:] {
 		if want := fmt.Sprintf(`{"occurrenceID":"a#%d"}`, i+2); line != want {
 			t.Fatalf("got %s, want %s", line, want)

@@ -7,16 +7,15 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"path"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf16"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
 )
 
 const (
@@ -25,39 +24,16 @@ const (
 	maxStrings   = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
 )
 
-// A workbookTable is one sheet of an Excel workbook (ECMA-376), whose first row names the columns.
+var excelDayZero = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
+
+// A workbookTable is one sheet of an Excel workbook (ECMA-376).
 // journal/entry-and-credit.md says why no library reads it.
 type workbookTable struct {
 	file   string
 	files  fs.FS
 	sheet  string // empty for the first
 	rename *renamer
-	check  func(file string, cols []column) error
-}
-
-// richText is a string that may be in pieces, each with a font of its own.
-type richText struct {
-	Whole  string   `xml:"t"`
-	Pieces []string `xml:"r>t"`
-}
-
-func (t richText) String() string { return t.Whole + strings.Join(t.Pieces, "") }
-
-var cellEscapes = regexp.MustCompile(`(_x[0-9A-Fa-f]{4}_)+`)
-
-// unescapeCell decodes what XML can't hold, which is written as units of UTF-16: _x000D_ is a carriage return.
-func unescapeCell(text string) string {
-	if !strings.Contains(text, "_x") {
-		return text
-	}
-	return cellEscapes.ReplaceAllStringFunc(text, func(escapes string) string {
-		var units []uint16
-		for ; escapes != ""; escapes = escapes[len("_x000D_"):] {
-			unit, _ := strconv.ParseUint(escapes[2:6], 16, 16) // the pattern has checked it
-			units = append(units, uint16(unit))
-		}
-		return string(utf16.Decode(units))
-	})
+	check  tableCheck
 }
 
 // sheetName returns the name of the sheet to read. If the workbook is damaged, reading it will say so.
@@ -72,33 +48,6 @@ func (t workbookTable) sheetName() string {
 	}
 	return index.Sheets[0].Name
 }
-
-type sheetCell struct {
-	Ref     string    `xml:"r,attr"` // such as "B7"
-	Type    string    `xml:"t,attr"`
-	Style   int       `xml:"s,attr"`
-	Value   string    `xml:"v"`
-	Inline  richText  `xml:"is"`
-	Formula *struct{} `xml:"f"`
-}
-
-// uncomputed reports whether the cell is a formula whose result wasn't saved. Only text can be an empty result.
-// Programs that can't compute may save 0, and ask for the workbook to be computed when it is opened.
-func (b workbook) uncomputed(c sheetCell) bool {
-	return c.Formula != nil && (c.Value == "" || c.Value == "0" && b.toCompute) && c.Type != "str" && c.Type != "inlineStr"
-}
-
-// noResult stands for such a cell. No text of a cell is like it, as XML has only valid UTF-8.
-const noResult = "\xff"
-
-// A numberStyle is what a number is shown as.
-type numberStyle byte
-
-const (
-	asNumber numberStyle = iota
-	asDate               // or a time of day
-	asDuration
-)
 
 // A sheetRow is a row, or else one of the ranges of merged cells that follow the rows.
 type sheetRow struct {
@@ -115,6 +64,7 @@ type workbook struct {
 	dayZero   time.Time
 	leap1900  bool // its days are counted as Excel does, with a 29 February 1900
 	toCompute bool
+	sheets    []string
 }
 
 func (t workbookTable) each(sum *Summary, f func(row) error) error {
@@ -122,54 +72,100 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	if err != nil {
 		return err
 	}
-	var cols []column
-	var numbered bool
+	headings, above, err := t.findHeadings(book)
+	if err != nil {
+		return err
+	}
+	h, err := readHeader(headings, above, t.rename, t.check, sum)
+	if err != nil && t.sheet == "" && len(book.sheets) > 1 {
+		return fmt.Errorf("%w; or, if the table is on another sheet, choose one of %q with --sheet", err, book.sheets[1:])
+	} else if err != nil {
+		return err
+	}
 	var first, last int64 // of the rows that make records
-	var unheeded Summary
-	r := row{at: place{file: t.file, unit: "row"}}
-	err = eachElement(t, book.sheetFile, []string{"row", "mergeCell"}, func(raw sheetRow) error {
+	var r row
+	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.n}, len(above)+1
+	return t.eachLine(book, func(raw sheetRow, l line, forID map[int]string) error {
 		if raw.Merged != "" {
-			return t.checkMerged(raw.Merged, cols, first, last)
+			return t.checkMerged(raw.Merged, h.cols, first, last)
 		}
-		r.at.n = cmp.Or(raw.Number, r.at.n+1)
-		cells, misread, ok := book.cells(raw)
-		switch {
-		case !ok:
-			return op.BadInput("%v: a cell is damaged; try saving the sheet as CSV", r.at)
-		case !slices.ContainsFunc(cells, filled):
+		padded := append(l.cells, make([]string, max(0, len(h.cols)-len(l.cells)))...)
+		if before--; before >= 0 || remarks.skip(padded, l.at, l.at.n) {
 			return nil
-		case cols == nil && slices.Contains(cells, noResult):
-			return refuseFormula(r.at, "a heading")
-		case cols == nil:
-			if cols, err = t.rename.columns(t.file, cells, sum); err != nil {
-				return err
-			}
-			numbered = hasRowNumbers(cols, cells)
-			return t.check(t.file, cols)
-		case len(cells) > len(cols) && slices.ContainsFunc(cells[len(cols):], filled):
-			return op.BadInput("%v: a cell is under no heading; the first row must name every column", r.at)
+		} else if slices.ContainsFunc(padded[len(h.cols):], filled) {
+			return op.BadInput("%v: a cell is under no heading; row %d must name every column", l.at, headings.at.n)
 		}
-		r, first, last = row{at: r.at, fields: r.fields[:0]}, cmp.Or(first, r.at.n), r.at.n
-		once := row{at: r.at}
-		for i, cell := range cells[:min(len(cols), len(cells))] {
-			if cell == noResult && cols[i].name != "" {
-				return refuseFormula(r.at, clip(cols[i].name, 80))
-			}
-			was := misread[i]
-			if i == 0 && numbered && allDigits(cell) {
-				cell, was = "", cell
-			}
-			if err := cmp.Or(cols[i].add(&r, cell, false, sum), cols[i].add(&once, was, false, &unheeded)); err != nil {
-				return err
-			}
+		r.next(l.at, h)
+		first, last = cmp.Or(first, l.at.n), l.at.n
+		if err := cmp.Or(checkNotHeadings(l.cells, headings.cells, l.at), r.addSheetCells(raw, padded, forID, sum)); err != nil {
+			return err
 		}
-		r.misread = once.fields
 		return f(r)
 	})
-	if err == nil && cols == nil {
-		return op.BadInput("%s: the sheet is empty: its first row should name the columns", t.file)
+}
+
+// eachLine calls f with every row that has something in it, and then with the ranges of merged cells.
+func (t workbookTable) eachLine(book workbook, f func(raw sheetRow, l line, forID map[int]string) error) error {
+	at := place{file: t.file, unit: "row"}
+	return eachElement(t, book.sheetFile, []string{"row", "mergeCell"}, func(raw sheetRow) error {
+		if raw.Merged != "" {
+			return f(raw, line{}, nil)
+		}
+		at.n = cmp.Or(raw.Number, at.n+1)
+		cells, forID, ok := book.cells(raw)
+		if !ok {
+			return op.BadInput("%v: a cell is damaged; try saving the sheet as CSV", at)
+		} else if !slices.ContainsFunc(cells, filled) {
+			return nil
+		}
+		return f(raw, line{at, cells}, forID)
+	})
+}
+
+func (t workbookTable) findHeadings(book workbook) (headings line, above []line, err error) {
+	search, size := headingSearch{rename: t.rename, check: t.check}, 0
+	err = t.eachLine(book, func(raw sheetRow, l line, _ map[int]string) error {
+		for _, text := range l.cells {
+			size += len(text) + 1
+		}
+		if raw.Merged != "" || size > textAhead && len(search.lines) > 0 || size <= maxCell && !search.add(l) {
+			return errEnough
+		} else if size > maxCell {
+			return op.BadInput("%s: its headings are too many, or too long", t.file)
+		}
+		return nil
+	})
+	switch {
+	case err != nil && err != errEnough:
+		return line{}, nil, err
+	case len(search.lines) == 0:
+		return line{}, nil, op.BadInput("%s: the sheet is empty: its first row should name the columns", t.file)
+	case slices.Contains(search.lines[search.best].cells, noResult):
+		return line{}, nil, refuseFormula(search.lines[search.best].at, "a heading")
 	}
-	return err
+	return search.lines[search.best], search.lines[:search.best], nil
+}
+
+func (r *row) addSheetCells(raw sheetRow, cells []string, forID map[int]string, sum *Summary) error {
+	seenByID := row{at: r.at}
+	var unheeded Summary
+	for i, c := range r.header.cols {
+		text, was, spelt := cells[i], forID[i], len(r.cells)
+		if text == noResult && c.name != "" {
+			return refuseFormula(r.at, clip(c.name, 80))
+		}
+		if i == 0 && hasRowNumbers(r.header.cols) && spelling.Digits(text) {
+			text, was = "", text
+		}
+		if err := cmp.Or(c.add(r, text, false, sum), c.add(&seenByID, was, false, &unheeded)); err != nil {
+			return err
+		}
+		if len(r.cells) > spelt && (c.kind.isNumeric() || c.kind == quantity) && raw.isNumber(i) && r.fields[len(r.fields)-1].value[0] != '"' {
+			r.cells = r.cells[:spelt]
+		}
+	}
+	r.idCells = seenByID.fields
+	return nil
 }
 
 // checkMerged refuses a cell that stands beside several records. Only the first has its value,
@@ -220,7 +216,7 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 			Target string `xml:"Target,attr"`
 		} `xml:"Relationship"`
 	}
-	book := workbook{dayZero: time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)}
+	book := workbook{dayZero: excelDayZero}
 	if err := cmp.Or(readXML(t.files, workbookFile, &index), readXML(t.files, "xl/_rels/workbook.xml.rels", &links)); err != nil {
 		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
 	}
@@ -240,7 +236,7 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 			}
 		}
 	}
-	if book.sheetFile == "" {
+	if book.sheets = names; book.sheetFile == "" {
 		return book, op.BadInput("%s has no sheet %q; choose one of %q", t.file, t.sheet, names)
 	}
 	var err error
@@ -331,96 +327,4 @@ func eachElement[T any](t workbookTable, file string, names []string, f func(T) 
 			return op.BadInput("%s: %s: %w", t.file, file, err)
 		}
 	}
-}
-
-// cells returns a row as the text that a CSV file should have had, and by index what earlier builds read instead.
-func (b workbook) cells(r sheetRow) (cells []string, misread map[int]string, ok bool) {
-	for _, c := range r.Cells {
-		column, _ := parseRef(c.Ref)
-		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
-			return nil, nil, false
-		}
-		text, was, style := c.Value, "", asNumber
-		if c.Style >= 0 && c.Style < len(b.styles) {
-			style = b.styles[c.Style]
-		}
-		switch n, err := strconv.ParseFloat(c.Value, 64); {
-		case b.uncomputed(c):
-			text = noResult
-		case c.Type == "str":
-			text, was = unescapeCell(text), text
-		case c.Type == "inlineStr":
-			was = c.Inline.String()
-			text = unescapeCell(was)
-		case text == "" && c.Type == "b":
-			was = "false"
-		case text == "":
-		case c.Type == "s" && !(err == nil && n >= 0 && n < float64(len(b.strings))):
-			return nil, nil, false
-		case c.Type == "s":
-			was = b.strings[int(n)]
-			text = unescapeCell(was)
-		case c.Type == "b":
-			text = strconv.FormatBool(n != 0 || text == "true")
-		case err != nil || c.Type != "" && c.Type != "n":
-		case style == asDuration && math.Abs(n) < 3e6:
-			text, was = duration(n), b.misreadDays(n)
-		case style == asDate && (n >= 0 && n < 3e6 || n <= -1 && n > -6e5):
-			text, was = b.date(n), b.misreadDays(n)
-		case !allDigits(text):
-			text = rounded(n)
-		}
-		if was != "" && was != text {
-			if misread == nil {
-				misread = map[int]string{}
-			}
-			misread[column-1] = was
-		}
-		cells = append(append(cells, make([]string, column-1-len(cells))...), text)
-	}
-	return cells, misread, true
-}
-
-// rounded spells a number with the 15 digits that Excel keeps. It writes 55.1 as 55.100000000000001.
-func rounded(n float64) string {
-	n, _ = strconv.ParseFloat(strconv.FormatFloat(n, 'g', 15, 64), 64)
-	return strconv.FormatFloat(n, 'f', -1, 64)
-}
-
-// misreadDays spells a date or a duration as earlier builds did.
-func (b workbook) misreadDays(days float64) string {
-	if days < 0 {
-		return rounded(days)
-	}
-	b.leap1900 = false
-	return b.date(days)
-}
-
-// date spells a number of days in ISO 8601.
-func (b workbook) date(days float64) string {
-	at := time.Unix(b.dayZero.Unix()+int64(math.Round(days*86400)), 0).UTC()
-	day := at.Format(time.DateOnly)
-	switch {
-	case !b.leap1900 || days < 0: // Excel has no days before 1900
-	case day == "1900-02-28":
-		day = "1900-02-29" // which never was. It stays, for the summary to report
-	case day < "1900-02-28":
-		day = at.AddDate(0, 0, 1).Format(time.DateOnly)
-	}
-	switch {
-	case days >= 0 && days < 1:
-		return at.Format(time.TimeOnly)
-	case days == math.Trunc(days):
-		return day
-	}
-	return day + "T" + at.Format(time.TimeOnly)
-}
-
-// duration spells a number of days as hours, minutes and seconds.
-func duration(days float64) string {
-	sign, seconds := "", int64(math.Round(days*86400))
-	if seconds < 0 {
-		sign, seconds = "-", -seconds
-	}
-	return fmt.Sprintf("%s%02d:%02d:%02d", sign, seconds/3600, seconds/60%60, seconds%60)
 }

@@ -4,50 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"unicode"
 
 	"tidewater/internal/base/op"
 )
-
-var angleSyntax = sync.OnceValue(func() *regexp.Regexp {
-	const n = `(\d+(?:[.,]\d+)?)`
-	return regexp.MustCompile(`(?i)^([-+NSEW]?)\s*` + n + `(?:\s*[°º:]\s*|\s+|\b)(?:` + n + `(?:\s*['′’:]\s*|\s+|\b)(?:` + n + `\s*(?:["″”]|'')?\s*)?)?([NSEW]?)$`)
-})
-
-// Degrees reads a latitude or a longitude as a chart gives it, such as 55°30.2'N or W 3 15 20, and returns
-// decimal degrees to six places. It returns "" for other fields and for anything doubtful.
-func Degrees(field, text string) string {
-	letters := map[string]string{"decimalLatitude": "NS", "decimalLongitude": "EW"}[field]
-	if letters == "" || number(text, true) != "" {
-		return ""
-	}
-	text = strings.ToUpper(strings.TrimSpace(text))
-	if i := len(text) - 1; i > 0 && strings.Contains(letters, text[i:]) {
-		text = text[:i] + " " + text[i:] // so that a number ends at a word's end
-	}
-	m := angleSyntax().FindStringSubmatch(text)
-	if m == nil || m[1] != "" && m[5] != "" || !strings.Contains("+-"+letters, m[1]+m[5]) {
-		return ""
-	}
-	degrees := 0.0
-	for i, part := range m[2:5] {
-		n, _ := strconv.ParseFloat(strings.Replace(part, ",", ".", 1), 64)
-		if i > 0 && (n >= 60 || part != "" && !allDigits(m[1+i])) {
-			return ""
-		}
-		degrees += n / math.Pow(60, float64(i))
-	}
-	if degrees = math.Round(degrees*1e6) / 1e6; strings.ContainsAny(m[1]+m[5], "-SW") && degrees > 0 {
-		degrees = -degrees
-	}
-	return strconv.FormatFloat(degrees, 'f', -1, 64)
-}
 
 // usualHeadings are what logbooks call the terms that searches need, without case, spaces and punctuation.
 var usualHeadings = [...][2]string{
@@ -60,17 +22,29 @@ var usualHeadings = [...][2]string{
 
 // suggestMap returns the --map that would give a record with these fields the terms that it lacks.
 func suggestMap(names []string) map[string]string {
-	mapping := map[string]string{}
+	mapping, has := map[string]string{}, map[string]bool{}
+	for _, name := range names {
+		has[name] = true
+	}
+	for _, name := range names { // a term that is written as words, such as "Life stage"
+		if t, ok := terms()[letters(name)]; ok && !has[t.name] && !strings.ContainsAny(name, "0123456789") && name[0] != '_' {
+			mapping[name], has[t.name] = t.name, true
+		}
+	}
 	for _, usual := range usualHeadings {
 		i := slices.IndexFunc(names, func(name string) bool {
-			words := strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) })
-			return strings.Contains(usual[1], " "+strings.Join(words, "")+" ")
+			return strings.Contains(usual[1], " "+letters(name)+" ")
 		})
-		if i >= 0 && !slices.Contains(names, usual[0]) {
+		if i >= 0 && !has[usual[0]] {
 			mapping[names[i]] = usual[0]
 		}
 	}
 	return mapping
+}
+
+// letters returns a heading without case, spaces, digits and punctuation.
+func letters(heading string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) }), "")
 }
 
 // mapFlags spells a mapping for a shell.

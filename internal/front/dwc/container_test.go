@@ -1,0 +1,78 @@
+package dwc
+
+import (
+	"archive/tar"
+	"bytes"
+	"io"
+	"testing"
+)
+
+func tarred(t *testing.T, files map[string]string) string {
+	var b bytes.Buffer
+	w := tar.NewWriter(&b)
+	for name, content := range files {
+		must(t, w.WriteHeader(&tar.Header{Name: name, Size: int64(len(content))}))
+		_, err := io.WriteString(w, content)
+		must(t, err)
+	}
+	must(t, w.Close())
+	return b.String()
+}
+
+func metaOf(attributes, location string) string {
+	return `<archive><core ` + attributes + `><files><location>` + location + `</location></files>` +
+		`<field index="0" term="occurrenceID"/><field index="1" term="eventDate"/></core></archive>`
+}
+
+func TestContainers(t *testing.T) {
+	type files = map[string]string
+	const table, row, usual = "occurrenceID,eventDate\na,1978-12-02\n", "a,1978-12-02\n", `rowType="Occurrence"`
+	for name, content := range map[string]files{
+		"simple records":      {"meta.xml": metaOf(`rowType="http://rs.tdwg.org/dwc/xsd/simpledarwincore/SimpleDarwinRecord"`, "o.txt"), "o.txt": row},
+		"two folders down":    {"a/b/meta.xml": metaOf(usual, "./data/o.txt"), "a/b/data/o.txt": row, "__MACOSX/a/meta.xml": "\x00"},
+		"an address":          {"meta.xml": metaOf(usual, "http://example.org/d/my%20o.txt"), "my o.txt": row},
+		"Windows' names":      {"META.XML": metaOf(usual, `data\O.TXT`), "data/o.txt": row},
+		"a gzipped table":     {"meta.xml": metaOf(usual, "o.txt.gz"), "o.txt.gz": gzipped(t, row)},
+		"day first":           {"meta.xml": metaOf(usual+` dateFormat="DDMMYYYY"`, "o.txt"), "o.txt": "a,02121978\n"},
+		"month first":         {"meta.xml": metaOf(usual+` dateFormat="MM-DD-YYYY"`, "o.txt"), "o.txt": "a,12-02-1978\n"},
+		"a hint that is idle": {"meta.xml": metaOf(usual+` dateFormat="DD/MM/YYYY" encoding="Shift_JIS"`, "o.txt"), "o.txt": row},
+		"a table from a Mac":  {"d/o.csv": table, "d/.DS_Store": "", "d/._o.csv": "\x00", "__MACOSX/d/._o.csv": "\x00"},
+		"with a note":         {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
+		"gzipped in a zip":    {"o.csv.gz": gzipped(t, table)},
+		"a workbook":          {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02")},
+		"JSON":                {"o.json": `[{"occurrenceID":"a","eventDate":"1978-12-02"}]`},
+		"a zip in a zip":      {"dwca.zip": zipped(t, files{"meta.xml": metaOf(usual, "o.txt"), "o.txt": row})},
+	} {
+		for file, packed := range map[string]string{"a.zip": zipped(t, content), "a.tgz": gzipped(t, tarred(t, content))} {
+			t.Run(name+"/"+file, func(t *testing.T) {
+				got, _ := converted(t, writeFile(t, file, packed), Options{})
+				wantRecords(t, got, `{"occurrenceID":"a","eventDate":"1978-12-02"}`)
+			})
+		}
+	}
+	for want, content := range map[string]files{
+		"its 2 tables":       {"2020.csv": table, "2021.csv": table},
+		"no file that is":    {"notes.pdf": ""},
+		"put it beside":      {"meta.xml": metaOf(usual, "http://example.org/o.txt")},
+		`"20111012" is no d`: {"meta.xml": metaOf(usual+` dateFormat="DDMMYYYY"`, "o.txt"), "o.txt": "a,20111012\n"},
+	} {
+		refused(t, "a.zip", zipped(t, content), Options{}, want)
+	}
+}
+
+func TestContainersOfSeveralTables(t *testing.T) {
+	const want = `{"occurrenceID":"a","eventID":"e","eventDate":"2020","measurements":[{"measurementType":"sex"}]}`
+	tables := map[string]string{"o.csv": "occurrenceID,eventID\na,e\n", "e.csv": "eventID,eventDate\ne,2020\n", "m.txt": "occurrenceID\tmeasurementType\na\tsex\n"}
+	got, _ := converted(t, writeFile(t, "a.zip", zipped(t, tables)), Options{})
+	wantRecords(t, got, want)
+	alone := func(name string) string {
+		return writeFile(t, name+".zip", zipped(t, map[string]string{name: tables[name]}))
+	}
+	got, _ = converted(t, alone("o.csv"), Options{Events: alone("e.csv"), Measurements: alone("m.txt")})
+	wantRecords(t, got, want)
+
+	got, _ = converted(t, "testdata/literal/archive/meta.xml", Options{})
+	if dates := columnOf(got, "eventDate"); dates != `"1978-12-21"` {
+		t.Errorf("an extension with a coreId has the dates %s", dates)
+	}
+}

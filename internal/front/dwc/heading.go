@@ -1,0 +1,121 @@
+package dwc
+
+import (
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/op"
+)
+
+// A line is a row of a text or a sheet whose meaning isn't known yet.
+type line struct {
+	at    place
+	cells []string
+}
+
+const (
+	// maxAbove is how many lines of titles and comments may stand above the headings.
+	maxAbove = 200
+	// sureTerms is how many standard terms end the search for the headings. A title may name one or two.
+	sureTerms = 3
+)
+
+// A headingSearch finds the headings among a table's first lines. They are the first line with the most standard
+// terms, of those that would pass as headings. If none would, it is the one to name in the refusal.
+type headingSearch struct {
+	rename *renamer
+	check  tableCheck
+	lines  []line
+	best   int
+	score  int
+}
+
+// add reports whether later lines are of interest.
+func (s *headingSearch) add(l line) bool {
+	cols, names, known := make([]column, len(l.cells)), make([]string, len(l.cells)), 0
+	for i, heading := range l.cells {
+		heading = strings.TrimSpace(toUTF8(heading))
+		name, mapped := s.rename.mapping[heading]
+		if !mapped {
+			name = standardName(heading)
+		}
+		if cols[i].name, names[i] = name, name; mapped || name != "" && terms()[name].name == name {
+			known++
+		}
+	}
+	passes, score := s.check(l.at, cols) == nil, 1+known
+	switch {
+	case passes && !isComment(l.cells):
+		score += 2 * maxFields
+	case passes:
+		score += maxFields
+	default:
+		score += len(suggestMap(names)) + min(countFilled(l.cells)-1, 1)
+	}
+	if s.lines = append(s.lines, l); score > s.score {
+		s.best, s.score = len(s.lines)-1, score
+	}
+	return s.score <= 2*maxFields+sureTerms && len(s.lines) <= maxAbove
+}
+
+// readHeader names the columns. The lines above are noted, and refused if one looks like a record.
+func readHeader(headings line, above []line, rename *renamer, check tableCheck, sum *Summary) (*header, error) {
+	cols, err := rename.columns(headings.at.file, headings.cells, sum)
+	if err == nil {
+		err = check(headings.at, cols)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range above {
+		if !isComment(l.cells) && looksLikeRecord(l.cells, cols) {
+			return nil, op.BadInput("%v: this looks like a record, but the headings are in %s %d; move it below them, or remove it",
+				l.at, headings.at.unit, headings.at.n)
+		}
+		if countFilled(l.cells) > 0 {
+			noteRemark(sum, l)
+		}
+	}
+	return &header{cols: cols}, nil
+}
+
+func checkNotHeadings(cells, headings []string, at place) error {
+	if len(headings) > 1 && slices.Equal(cells[1:], headings[1:]) && strings.TrimPrefix(cells[0], "\ufeff") == headings[0] {
+		return op.BadInput("%v: the headings come again, as when files are joined; remove this %s", at, at.unit)
+	}
+	return nil
+}
+
+// checkOccurrences refuses a table that can't be one of occurrences.
+func checkOccurrences(at place, cols []column) error {
+	switch {
+	case hasColumn(cols, idField, "scientificName", "scientificNameID", "taxonID"):
+		return nil
+	case hasColumn(cols, "measurementType", "measurementValue"):
+		return op.BadInput("%s holds measurements, not occurrences: import the occurrences, and add --measurements %[1]s", at.file)
+	case hasColumn(cols, "eventID"):
+		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", at.file)
+	}
+	var names, shown []string
+	for i, c := range cols {
+		if names = append(names, c.name); i < 12 {
+			shown = append(shown, clip(c.name, 30))
+		}
+	}
+	mapping, advice := suggestMap(names), "say which is with --map COLUMN=scientificName"
+	if flags := mapFlags(mapping); strings.Contains(flags, "=scientificName") || strings.Contains(flags, "="+idField) {
+		advice = "try " + flags
+	} else if flags != "" {
+		advice += ", and add " + flags
+	}
+	return &HeadingError{op.BadInput("%v: no column is occurrenceID or scientificName (found %q); %s", at, shown, advice), mapping}
+}
+
+// checkLinked refuses a table of events or measurements that can't be joined.
+func checkLinked(at place, cols []column) error {
+	if hasColumn(cols, "eventID", idField) {
+		return nil
+	}
+	return op.BadInput("%v: no column is eventID or occurrenceID, so its rows can't be joined; "+
+		"say which is with --map COLUMN=eventID", at)
+}

@@ -1,0 +1,139 @@
+package dwc
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/encoding/wkb"
+	"github.com/paulmach/orb/encoding/wkt"
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/datum"
+)
+
+// A geometry is the column that places a Parquet file's rows.
+type geometry struct {
+	column   int    // or -1
+	crs      string // its name or code, or "" for WGS 84
+	native   bool   // it has GeoParquet's points of an x and a y, and not WKB
+	literal  bool   // the literal reading takes it for a geometry too, and not for a plain column
+	declared bool   // in GeoParquet's metadata, and not by Parquet's own type
+}
+
+func findGeometry(geo string, top []*parquet.Column, elements map[*parquet.Column]element) geometry {
+	if geo == "" {
+		return typedGeometry(top, elements)
+	}
+	name := gjson.Get(geo, "primary_column").Str
+	about := gjson.Get(geo, "columns").Map()[name]
+	crs, encoding := about.Get("crs"), about.Get("encoding").Str
+	g := geometry{column: slices.IndexFunc(top, func(c *parquet.Column) bool { return c.Name() == name }), declared: true}
+	if g.native = encoding == "point"; g.column < 0 || !g.native && (encoding != "WKB" || !top[g.column].Leaf()) {
+		return geometry{column: -1}
+	}
+	code := crs.Get("id.code").String()
+	if g.literal = !g.native && (!crs.Exists() || code == "CRS84" || code == "4326"); crs.Exists() {
+		g.crs = crsName(crs)
+	}
+	return g
+}
+
+// typedGeometry finds a column of Parquet's own types for WKB, and prefers one in WGS 84.
+func typedGeometry(top []*parquet.Column, elements map[*parquet.Column]element) geometry {
+	found := geometry{column: -1}
+	for i, c := range top {
+		g := geometry{column: i}
+		switch t := elements[c].LogicalType.Value.(type) {
+		case *format.GeometryType:
+			g.crs = t.CRS
+		case *format.GeographyType:
+			g.crs = t.CRS
+		default:
+			continue
+		}
+		if g.literal = g.crs == "" || g.crs == "OGC:CRS84" || g.crs == "EPSG:4326"; strings.HasPrefix(g.crs, "{") {
+			g.crs = crsName(gjson.Parse(g.crs))
+		}
+		if c.Leaf() && !c.Repeated() && (found.column < 0 || g.literal && !found.literal) {
+			found = g
+		}
+	}
+	return found
+}
+
+// check refuses a geometry in another system than WGS 84, unless the rows have positions of their own.
+func (g geometry) check(file string, cols []column) error {
+	if g.column < 0 || !datum.IsOther(g.crs) || cols[g.column].name == "" || hasColumn(cols, "decimalLatitude", "decimalLongitude") {
+		return nil
+	}
+	return op.BadInput("%s: %w, or leave the geometry out with --map %q", file, errOtherCRS(g.crs), cols[g.column].heading+"=")
+}
+
+// place fills in what a row's geometry says. shape is its WKB, if it has that.
+func (g geometry) place(r *row, column string, shape []byte) {
+	placed := r.fields.has("decimalLongitude") || r.fields.has("decimalLatitude")
+	switch {
+	case g.literal:
+		r.fields = addGeometry(r.fields, shape)
+		if _, _, deep := pointWithDepth(shape); !placed && r.fields.has("decimalLongitude") && (deep || !g.declared) {
+			r.idCells = append(r.idCells, field{"decimalLongitude", `""`}, field{"decimalLatitude", `""`})
+		}
+	case datum.IsOther(g.crs):
+	case g.native:
+		point := parseObject(nil, r.fields.get(column))
+		if x, y := point.get("x"), point.get("y"); !placed && startsAsValue(x) && startsAsValue(y) {
+			r.amended = object{{"decimalLongitude", x}, {"decimalLatitude", y}}
+		}
+		if len(point) <= 2 { // one with a z or an m stays as well
+			r.amended = append(r.amended, field{column, ""})
+		}
+	default:
+		r.amended = append(addGeometry(slices.Clone(r.fields), shape)[len(r.fields):], field{column, ""})
+	}
+}
+
+const maxCollections = 1000
+
+// addGeometry fills in the position or the footprint, if the record has none.
+func addGeometry(o object, data []byte) object {
+	// The library recurses into each collection, and makes room for members that it may not have.
+	shape, err := orb.Geometry(nil), wkb.ErrNotWKB
+	if bytes.Count(data, []byte("\x01\x07\x00\x00"))+bytes.Count(data, []byte("\x00\x00\x00\x07")) <= maxCollections {
+		shape, err = wkb.Unmarshal(data)
+	}
+	if lon, lat, ok := pointWithDepth(data); ok && err != nil && !o.has("decimalLongitude") && !o.has("decimalLatitude") {
+		o = o.set("decimalLongitude", lon).set("decimalLatitude", lat) // and the footprint keeps the rest
+	}
+	point, isPoint := shape.(orb.Point)
+	switch {
+	case len(data) == 0:
+	case err != nil && !o.has("footprintWKB"):
+		return o.set("footprintWKB", quoted(base64.StdEncoding.EncodeToString(data)))
+	case isPoint && !o.has("decimalLongitude") && !o.has("decimalLatitude"):
+		if lon, lat := float(point.Lon(), 64), float(point.Lat(), 64); lon != "null" && lat != "null" {
+			return o.set("decimalLongitude", lon).set("decimalLatitude", lat)
+		}
+	case err == nil && !isPoint && !o.has("footprintWKT"):
+		return o.set("footprintWKT", quoted(wkt.MarshalString(shape)))
+	}
+	return o
+}
+
+// pointWithDepth reads a WKB point that has a Z or an M as well, which the library doesn't.
+func pointWithDepth(data []byte) (lon, lat string, ok bool) {
+	if len(data) < 29 || data[0] > 1 {
+		return "", "", false
+	}
+	order := []binary.ByteOrder{binary.BigEndian, binary.LittleEndian}[data[0]]
+	coordinate := func(at int) string { return float(math.Float64frombits(order.Uint64(data[at:])), 64) }
+	lon, lat = coordinate(5), coordinate(13)
+	return lon, lat, slices.Contains([]uint32{1001, 2001, 3001}, order.Uint32(data[1:])) && lon != "null" && lat != "null"
+}

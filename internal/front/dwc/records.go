@@ -1,0 +1,169 @@
+package dwc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
+)
+
+// The limits of a record, checked here so that the error can name the row.
+const (
+	maxRecord = 1 << 20
+	maxID     = 1024
+)
+
+// A recordWriter turns complete rows into lines of NDJSON.
+type recordWriter struct {
+	ctx      context.Context
+	w        *bufio.Writer
+	sum      *Summary
+	ids      identifier
+	verbatim bool // the rows are records already: only a date is added unasked
+	keyed    bool // a row's link is its publisher's key for it
+	line     []byte
+}
+
+func (rw *recordWriter) occurrence(r row) error {
+	if r.literal != nil {
+		rw.addDate(r.literal)
+	}
+	if date := rw.addDate(&r); date != "" {
+		rw.sum.noteAt(madeDate, r.at, "eventDate", date)
+	}
+	if rw.verbatim {
+		return rw.record(r)
+	}
+	if !rw.keyed {
+		return rw.identified(r, "")
+	}
+	return rw.identified(r, r.asLiteral().link)
+}
+
+// addDate gives a row without an eventDate the one that its year, month and day make, if any.
+func (rw *recordWriter) addDate(r *row) string {
+	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
+	if r.literal == nil && r.fields.text(idField) == "" {
+		r.dateForID(date, rw.ids.options.madeDate(r.joinedForID(), rw.sum.Format, strconv.Atoi))
+	}
+	if date != "" {
+		r.fields = r.fields.set("eventDate", quoted(date))
+	}
+	return date
+}
+
+// record writes a row of NDJSON. As in a plain import, it must bring its own id
+// unless the options say how to make one, and a later use of an id wins.
+func (rw *recordWriter) record(r row) error {
+	if !r.fields.has(idField) && rw.ids.options.makesIDs() {
+		return rw.identified(r, "")
+	}
+	id := r.fields.text(idField)
+	if id == "" || id == r.fields.get(idField) && !rw.ids.options.changesRecords() {
+		return op.BadInput("%v: occurrenceID must be a string that isn't empty; --dataset NAME makes ids for records without", r.at)
+	}
+	if rw.ids.unique(id) != id {
+		rw.sum.noteAt(replacedID, r.at, idField, id)
+	}
+	return errors.Join(rw.ids.scratch.err, rw.write(r, rw.ids.options.IDPrefix+id, false, ""))
+}
+
+// event writes an event as a record of its own.
+func (rw *recordWriter) event(r row) error {
+	for each := &r; each != nil; each = each.literal {
+		each.fields = each.fields.without(idField).set("basisOfRecord", `"Event"`)
+	}
+	ids, literal := rw.ids, r.asLiteral()
+	ids.options.IDColumns = nil // they name columns of occurrences
+	id, repeat, err := ids.identify(*literal, "event:"+literal.link)
+	if err != nil {
+		return err
+	}
+	return rw.write(r, id, repeat, "")
+}
+
+func (rw *recordWriter) identified(r row, key string) error {
+	id, repeat, err := rw.ids.identify(*r.asLiteral(), key)
+	if err != nil {
+		return err
+	}
+	return rw.write(r, id, repeat, rw.ids.oldestID(*r.asLiteral()))
+}
+
+func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) error {
+	if len(id) > maxID {
+		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
+	}
+	rw.line = rw.line[:0]
+	if rw.ids.options.marked {
+		rw.mark(r, repeat, oldestID)
+	}
+	start := len(rw.line)
+	fields := r.fields.set(idField, quoted(toUTF8(id)))
+	rw.line = fields.appendJSON(rw.line)
+	if size := len(rw.line) - start; size > maxRecord && !restorable(fields, id) {
+		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, size)
+	}
+	if rw.ids.options.sample && len(rw.sum.Sample) < sampleSize {
+		rw.sum.Sample = append(rw.sum.Sample, slices.Clone(rw.line[start:]))
+	}
+	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 {
+		if rw.ctx.Err() != nil {
+			return context.Cause(rw.ctx)
+		}
+		if rw.sum.Format == formatArchive || rw.sum.Format == formatParquet { // others report their bytes
+			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.sum.Checked})
+		}
+	}
+	if start > 0 { // the marks have opened the object
+		rw.line = slices.Delete(rw.line, start, start+1)
+	}
+	rw.line = append(rw.line, '\n')
+	_, err := rw.w.Write(rw.line)
+	return err
+}
+
+// mark starts a line with what the database needs to know a row that it has imported before.
+func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
+	prefix := func(text string) { rw.line = append(rw.line, text[min(1, len(rw.line)):]...) }
+	was := func(fields object) {
+		prefix(tidewater.WasPrefix)
+		rw.line = append(fields.appendJSON(rw.line), ',')
+	}
+	if repeat {
+		prefix(tidewater.RepeatPrefix)
+	}
+	if r.fields.text(idField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == "" {
+		prefix(tidewater.MadePrefix)
+	}
+	differences := r.literalDifferences()
+	if len(differences) > 0 {
+		was(differences)
+	}
+	if lists := r.asLiteral().withStrays; len(lists) > 0 {
+		for _, f := range lists {
+			differences = differences.set(f.name, f.value)
+		}
+		was(differences)
+	}
+	if oldestID != "" {
+		was(object{{idField, quoted(toUTF8(oldestID))}})
+	}
+}
+
+// restorable reports whether a record that is too large for one edit could have been merged from several.
+func restorable(fields object, id string) bool {
+	size := 0
+	for _, f := range fields {
+		if size += len(f.name) + len(f.value); size > record.MaxShown+maxRecord || len(f.value) > maxRecord/2 &&
+			len(object{{idField, quoted(id)}, f}.appendJSON(nil)) > maxRecord {
+			return false
+		}
+	}
+	return true
+}

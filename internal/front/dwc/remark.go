@@ -1,0 +1,145 @@
+package dwc
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewater/internal/front/spelling"
+)
+
+// remarks picks out the lines among a table's rows that are no data: comments, a row of units, totals and footers.
+// It errs towards taking a line for a record, and the summary counts and quotes those that it doesn't.
+type remarks struct {
+	cols []column
+	sum  *Summary
+	end  int64 // the last line so far that had something in it
+	rows int64 // that were data
+}
+
+var (
+	totalWord  = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|summe|somme|gesamt|totaal|totalt|totale|average|mean)(:|$| \(| of )`)
+	footerText = regexp.MustCompile(`(?i)^(` +
+		`(sources?|notes?|licen[cs]e|citation|contact|comments?) ?(:|$)|` +
+		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
+		`©|\*+ |\(?\d+ (rows?|records?)\b|(end|eof)$|` + "```" + `|[-=_*]{3,}$)`)
+	unitText = regexp.MustCompile(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?(n|e|north|east|c))?|dd|` +
+		`[ckm]?m|met(er|re)s?|k?g|utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|` +
+		`n|no\.?|count|number|ind(ividuals|\.)?|units?|unitless|none|n/a|text|string|date|id|name)$`)
+)
+
+// skip reports whether a row that ends at a line is a remark, and notes it if so.
+func (r *remarks) skip(cells []string, at place, end int64) bool {
+	apart := at.n > r.end+1
+	r.end = end
+	if r.rows == 0 && r.areUnits(cells) || r.isRemark(cells, apart) {
+		noteRemark(r.sum, line{at, cells})
+		return true
+	}
+	r.rows++
+	return false
+}
+
+func noteRemark(sum *Summary, l line) {
+	text := toUTF8(strings.Join(slices.DeleteFunc(slices.Clone(l.cells), func(c string) bool { return !filled(c) }), " | "))
+	sum.note(notData, fmt.Sprintf("%v: %q", l.at, clip(strings.TrimSpace(text), 80)))
+}
+
+// isRemark judges a row. apart says that an empty one comes before it.
+func (r *remarks) isRemark(cells []string, apart bool) bool {
+	first, whole := slices.IndexFunc(cells, filled), len(cells) == len(r.cols)
+	if len(r.cols) < 2 || first >= len(r.cols) || whole && r.cols[len(cells)-1].heading == rootColumn && filled(cells[len(cells)-1]) {
+		return false
+	} else if isComment(cells) {
+		return !looksLikeRecord(cells, r.cols)
+	}
+	text, named := strings.TrimSpace(cells[first]), r.identified(cells, first)
+	if named && whole { // as nearly all are
+		return false
+	}
+	alone := countFilled(cells) == 1
+	switch {
+	case !named && totalWord.MatchString(text):
+		return !slices.ContainsFunc(cells, func(c string) bool { return len(c) > len("20060102") && usableDate(quoted(c)) })
+	case first > 0 && !alone || looksLikeRecord(cells, r.cols):
+		return false
+	case footerText.MatchString(text):
+		return true
+	}
+	// Any other text by itself is one only where it can be neither a name, nor the rest of the line before.
+	words := len(strings.Fields(text))
+	return alone && r.cols[first].kind != taxonName && (apart && words > 1 || whole && words > 3)
+}
+
+// identified reports whether a cell, other than the given one, says what was seen or which row this is.
+func (r *remarks) identified(cells []string, but int) bool {
+	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
+		if i != but && identifies(c) && filled(cells[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+func identifies(c column) bool {
+	switch c.name {
+	case idField, "scientificName", "scientificNameID", "taxonID", "eventID", "measurementType":
+		return true
+	}
+	return false
+}
+
+// areUnits reports whether a row has units, and no value where a record would have its id, name, place or date.
+func (r *remarks) areUnits(cells []string) bool {
+	found := false
+	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
+		text := strings.TrimSpace(toUTF8(cells[i]))
+		typed, unit := c.kind.isNumeric() || c.kind == quantity || c.kind == dated, unitText.MatchString(text)
+		if text != "" && !unit && (identifies(c) || typed && startsAsValue(text)) {
+			return false
+		}
+		found = found || unit && (typed || !identifies(c) && !r.identified(cells, -1))
+	}
+	return found
+}
+
+// isComment doesn't take "#12" or "# 12" for one, which may be ids, nor a heading "#" or "#id".
+func isComment(cells []string) bool {
+	text := strings.TrimLeft(cells[0], " ")
+	rest, marked := strings.CutPrefix(text, "#")
+	switch {
+	case !marked:
+		return strings.HasPrefix(text, "// ") || strings.HasPrefix(text, "/*")
+	case isWhole(strings.TrimSpace(rest)):
+		return false
+	}
+	return strings.HasPrefix(rest, "#") || strings.Contains(rest, " ") || countFilled(cells) == 1
+}
+
+// looksLikeRecord reports whether a row says what was seen, and has a value in a column of numbers or dates.
+func looksLikeRecord(cells []string, cols []column) bool {
+	named, values := false, 0
+	for i, c := range cols[:min(len(cells), len(cols))] {
+		text := strings.TrimSpace(cells[i])
+		named = named || identifies(c) && text != ""
+		if (c.kind.isNumeric() || c.kind == quantity || c.kind == dated) && startsAsValue(text) {
+			values++
+		}
+	}
+	return named && values > 0 && countFilled(cells) > min(2, len(cols)-1)
+}
+
+func startsAsValue(text string) bool {
+	text = strings.TrimLeft(text, "+-−.")
+	return text != "" && spelling.Digits(text[:1])
+}
+
+func countFilled(cells []string) (n int) {
+	for _, c := range cells {
+		if filled(c) {
+			n++
+		}
+	}
+	return n
+}

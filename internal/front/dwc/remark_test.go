@@ -1,0 +1,76 @@
+package dwc
+
+import (
+	"strings"
+	"testing"
+)
+
+// sheetOf returns a workbook of rows whose cells are set off by "|". One that starts with "=" is a number.
+func sheetOf(t *testing.T, rows ...string) string {
+	sheet := ""
+	for _, r := range rows {
+		sheet += "<row>"
+		for text := range strings.SplitSeq(r, "|") {
+			if n, ok := strings.CutPrefix(text, "="); ok {
+				sheet += "<c><v>" + n + "</v></c>"
+			} else {
+				sheet += `<c t="str"><v>` + text + "</v></c>"
+			}
+		}
+		sheet += "</row>"
+	}
+	return zipped(t, map[string]string{
+		workbookFile:                 `<workbook><sheets><sheet name="a" id="a"/></sheets></workbook>`,
+		"xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="a" Target="a.xml"/></Relationships>`,
+		"xl/a.xml":                   "<worksheet>" + sheet + "</worksheet>",
+	})
+}
+
+func TestLinesThatAreNoData(t *testing.T) {
+	const head, a, b = "occurrenceID|scientificName|decimalLatitude|individualCount", "a|Cod|55|1", "b|Ling|56|2"
+	for name, c := range map[string]struct {
+		rows    []string
+		ids     string
+		skipped int64
+	}{
+		"a title":               {[]string{"Trawl survey", "|||", head, a}, `"a"`, 1},
+		"details":               {[]string{"Vessel|Skua", "Sorted by|scientificName", "Year|2021", head, a}, `"a"`, 3},
+		"groups of headings":    {[]string{"Record||Values|", head, a}, `"a"`, 1},
+		"comments":              {[]string{"# columns|occurrenceID|scientificName|sex|year", head, a, "# by Ann| Bob", b, "#end"}, `"a" "b"`, 3},
+		"units":                 {[]string{head, "||degrees_north|n", a}, `"a"`, 1},
+		"units in brackets":     {[]string{head, "-|(Latin)|[°N]|-", a}, `"a"`, 1},
+		"a total":               {[]string{head, a, b, "Total||111|3"}, `"a" "b"`, 1},
+		"a total under a name":  {[]string{head, a, "|Total||1"}, `"a"`, 1},
+		"footers":               {[]string{head, a, "", "Checked on board", "Source: IMR", "(1 row)"}, `"a"`, 3},
+		"a fence":               {[]string{"```csv", head, a, "```"}, `"a"`, 2},
+		"records that look odd": {[]string{head, "#1|Cod||", "Total|Cod|55|1", "Note: x|Cod||", "Haul 3|||", "# 4|Cod|55|1"}, `"#1" "Total" "Note: x" "Haul 3" "# 4"`, 0},
+		"a record like units":   {[]string{head, "a|Cod|-|n", b}, `"a" "b"`, 0},
+	} {
+		text := strings.Join(c.rows, "\n") + "\n"
+		for file, content := range map[string]string{
+			"a.csv": strings.ReplaceAll(text, "|", ","), "a.txt": strings.ReplaceAll(text, "|", "\t"), "a.xlsx": sheetOf(t, c.rows...),
+		} {
+			t.Run(name+"/"+file, func(t *testing.T) {
+				got, sum := converted(t, writeFile(t, file, content), Options{})
+				if ids := columnOf(got, idField); ids != c.ids || noted(sum, "not_data") != c.skipped {
+					t.Errorf("got %s, and the summary\n%v", ids, sum)
+				}
+			})
+		}
+	}
+}
+
+func TestHeadings(t *testing.T) {
+	got, _ := converted(t, writeFile(t, "a.csv", "\ufeffsep=;\r\noccurrenceID;a,b,c\r\nx;1,2\r\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"x","a,b,c":"1,2"}`)
+	got, _ = converted(t, writeFile(t, "a.csv", "Catch, 2021\nart;n\nCod;1\n\nGadus morhua Linnaeus, 1758;\n"), Options{Map: map[string]string{"art": "scientificName"}})
+	if names := columnOf(got, "scientificName"); names != `"Cod" "Gadus morhua Linnaeus, 1758"` {
+		t.Errorf("got %s", names)
+	}
+	const head = "occurrenceID,scientificName,decimalLatitude\n"
+	refused(t, "a.csv", "a,Cod,55\n"+head+"b,Cod,56\n", Options{}, "line 1: this looks like a record")
+	refused(t, "a.csv", "Title\n\n"+head+"b,Cod,56,x\n", Options{}, "line 4: 4 cells")
+	refused(t, "a.csv", "Title\n\nspecies,lat\nCod,55\n", Options{}, "line 3: no column is occurrenceID")
+	refused(t, "a.csv", "Occurrence Id,Life Stage\n", Options{}, `try --map "Life Stage=lifeStage" --map "Occurrence Id=occurrenceID"`)
+	refused(t, "a.xlsx", sheetOf(t, "occurrenceID|sex", "a|f", "occurrenceID|sex"), Options{}, "row 3: the headings come again")
+}

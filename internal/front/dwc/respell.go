@@ -1,0 +1,241 @@
+package dwc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
+)
+
+// Spelling says how a table's numbers, dates and positions are written, where the table itself leaves that in doubt.
+// All are off by default, as a wrong one misreads values in silence. Give one when a refusal asks for it.
+// See journal/local-spellings.md.
+type Spelling struct {
+	Decimal    string // the decimal mark: "point" or "comma"
+	DateFormat string // a pattern such as DD/MM/YYYY or DD.MM.20YY; "excel" for its serial days; "none" to leave dates as they are
+	Positions  string // what a coordinate that is one number counts: "degrees", or "gps" for ddmm.m
+}
+
+const (
+	serialDates, keptDates     = "excel", "none"
+	gpsPositions, degreesAlone = "gps", "degrees"
+)
+
+var decimalMarks = map[string]spelling.Mark{"point": spelling.Point, "comma": spelling.Comma}
+
+func (s Spelling) validate() error {
+	_, isPattern := spelling.ParseDateFormat(s.DateFormat)
+	switch {
+	case s.Decimal != "" && decimalMarks[s.Decimal] == 0:
+		return op.BadInput("--decimal %q: choose point or comma", s.Decimal)
+	case !isPattern && !slices.Contains([]string{"", serialDates, keptDates}, s.DateFormat):
+		return op.BadInput("--date-format %q: give a pattern such as DD/MM/YYYY, MM/DD/YYYY or DD.MM.20YY, or excel, or none", s.DateFormat)
+	case !slices.Contains([]string{"", gpsPositions, degreesAlone}, s.Positions):
+		return op.BadInput("--positions %q: choose degrees or gps", s.Positions)
+	}
+	return nil
+}
+
+// A respelt table reads the cells of another as their writer meant them, in any local spelling. A cell that can be
+// read in two ways is settled by an option, or else by the cells that can be read in only one, or else is refused.
+// Rows of JSON have no cells, and pass unchanged.
+type respelt struct {
+	literal table
+	Spelling
+}
+
+// mayRespell reports whether a cell may mean something else than its literal reading.
+func (k kind) mayRespell(text string) bool {
+	switch k {
+	case latitude, longitude, dated:
+		return true
+	case numeric, whole, quantity:
+		return !spelling.Digits(text)
+	case taxonName:
+		return spelling.Name(text) != text
+	case label:
+		return spelling.Label(text) != text
+	}
+	return (text[0]-1 >= utf8.RuneSelf-1 || text[len(text)-1]-1 >= utf8.RuneSelf-1) && spelling.Trim(text) != text // a zero wraps round
+}
+
+// A respeller is one reading of a respelt table.
+type respeller struct {
+	respelt
+	sum       *Summary
+	columns   map[string]*habit
+	marks     spelling.Mark // that the table's numbers and coordinates show
+	surveyed  bool          // the habits are those of the whole table
+	positions positions
+	dates     dateReader
+	rows      int64
+}
+
+// A habit is what a column's cells show of how it is written.
+type habit struct {
+	marks  spelling.Mark
+	orders spelling.Order
+	// relied is the first cell that was read by the habit so far. A later cell that breaks the habit makes it doubtful.
+	relied *quote
+	// For the refusal: the first cell that showed the habit, and the first that broke it.
+	shown, broken *quote
+}
+
+// A quote is a cell that a refusal may have to name.
+type quote struct {
+	at         place
+	name, text string
+}
+
+func (r *row) quote(c cell) *quote { return &quote{r.at, r.fields[c.field].name, c.text} }
+
+func (q *quote) String() string { return fmt.Sprintf("%v: %s %q", q.at, q.name, clip(q.text, 60)) }
+
+// mixed says, for a refusal, why a column settles nothing.
+func (h *habit) mixed() string {
+	if h.broken == nil {
+		return "and nothing else in the table settles which"
+	}
+	return fmt.Sprintf("and the column has both spellings (%q in %s %d, %q in %[2]s %[5]d)",
+		clip(h.shown.text, 40), h.shown.at.unit, h.shown.at.n, clip(h.broken.text, 40), h.broken.at.n)
+}
+
+// show notes a cell that shows something new of the column.
+func (h *habit) show(q *quote) {
+	if h.shown == nil {
+		h.shown = q
+	} else {
+		h.broken = cmp.Or(h.broken, q)
+	}
+}
+
+func (t respelt) each(sum *Summary, f func(row) error) error {
+	s := &respeller{respelt: t, sum: sum, columns: map[string]*habit{}}
+	s.dates.given, _ = spelling.ParseDateFormat(t.DateFormat)
+	err := t.literal.each(sum, func(r row) error {
+		if r.header != nil {
+			if err := s.respell(&r); err != nil {
+				return err
+			}
+		}
+		return f(r)
+	})
+	return cmp.Or(err, s.positions.verdict(s.rows), s.dates.verdict(s.rows))
+}
+
+func (s *respeller) respell(r *row) error {
+	s.rows++
+	if err := s.observe(r); err != nil {
+		return err
+	}
+	for _, c := range r.cells {
+		if c.kind.axis() != "" {
+			continue
+		}
+		value, change, err := s.read(r, c)
+		if err != nil {
+			return err
+		}
+		if f := r.fields[c.field]; value != f.value && f.name != idField { // an id is never respelt
+			s.sum.noteRead(change, r.at, f.name, c.text, cmp.Or(value, "empty"))
+			r.change(c.field, value)
+		}
+		if c.kind.isNumeric() && strings.HasPrefix(value, `"`) {
+			s.sum.noteAt(notNumber, r.at, r.fields[c.field].name, c.text)
+		}
+	}
+	if err := s.readPosition(r); err != nil {
+		return err
+	}
+	r.amend()
+	return nil
+}
+
+// read returns a cell's value as JSON, or "" if it has none, and the kind of change that this may be.
+func (s *respeller) read(r *row, c cell) (value string, change oddity, err error) {
+	switch c.text = spelling.Trim(c.text); {
+	case c.kind.isAbsent(c.text):
+		return "", respeltName, nil
+	case c.kind == dated:
+		value, err = s.readDate(r, c)
+		return value, respeltDate, err
+	case c.kind.isNumeric() || c.kind == quantity:
+		value, err = s.readNumber(r, c)
+		return value, respeltNumber, err
+	case c.kind == taxonName:
+		c.text = spelling.Name(c.text)
+	case c.kind == label:
+		c.text = spelling.Label(c.text)
+	}
+	return c.kind.literal(c.text, false), respeltName, nil
+}
+
+// change sets a field by its index. One that is left with no value is removed by amend.
+func (r *row) change(field int, value string) {
+	r.keepLiteral()
+	r.fields[field].value = value
+}
+
+// amend makes the changes that the table has asked for.
+func (r *row) amend() {
+	if len(r.amended) > 0 || r.coreID != "" {
+		r.keepLiteral()
+	}
+	for _, f := range r.amended {
+		r.fields = r.fields.set(f.name, f.value)
+	}
+	if r.link = cmp.Or(r.coreID, r.link); r.literal != nil {
+		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return f.value == "" })
+	}
+}
+
+func (s *respeller) habit(r *row, c cell) *habit {
+	name := r.fields[c.field].name
+	h := s.columns[name]
+	if h == nil {
+		h = new(habit)
+		s.columns[name] = h
+	}
+	return h
+}
+
+// observe learns from a row's cells. It refuses an earlier cell whose reading they put in doubt.
+func (s *respeller) observe(r *row) (err error) {
+	for _, c := range r.cells {
+		switch c.kind {
+		case latitude, longitude:
+			s.marks |= markOfAngle(c.text)
+		case numeric, whole, quantity:
+			err = s.observeNumber(r, c)
+		case dated:
+			err = s.observeDate(r, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// survey reads ahead until the table has shown enough, or has ended. So that takes one more reading at most for each
+// column, and none in a table without doubtful cells.
+func (s *respeller) survey(enough func() bool) error {
+	if s.surveyed || enough() {
+		return nil
+	}
+	err := s.literal.each(new(Summary), func(r row) error {
+		if err := s.observe(&r); err != nil || !enough() {
+			return err
+		}
+		return errEnough
+	})
+	if s.surveyed = err == nil; errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}

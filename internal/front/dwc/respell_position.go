@@ -1,0 +1,245 @@
+package dwc
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
+)
+
+// positions is what a respeller remembers of coordinates.
+type positions struct {
+	header *header
+	beside [2]companions // of the latitude and the longitude
+
+	// A GPS writes 0°30.2' as 0030.2, of which a spreadsheet makes 30.2. So a table may not have both of these.
+	gps, short *quote
+
+	bares int64 // rows whose coordinates look like a GPS's, but name no hemisphere
+	bare  *quote
+}
+
+// companions name the other columns that a coordinate is spread over, if any.
+type companions struct{ hemisphere, minutes, seconds string }
+
+var hemisphereHeadings = map[spelling.Axis]*regexp.Regexp{
+	spelling.Latitude:  hemisphereHeading("lat(itude)?", "ns|northsouth"),
+	spelling.Longitude: hemisphereHeading("(lon(g|gitude)?|lng)", "ew|we|eastwest"),
+}
+
+func hemisphereHeading(axis, letters string) *regexp.Regexp {
+	word := "(" + letters + "|h|hem|hemi|hemis|hemisphere|dir|direction|ref|ind|indicator)"
+	return regexp.MustCompile("^((" + letters + ")" + word + "?|(decimal|gps)?" + axis + word + "|" + word + axis + ")$")
+}
+
+func findCompanions(cols []column, k kind) (found companions) {
+	at := slices.IndexFunc(cols, func(c column) bool { return c.kind == k })
+	if at < 0 {
+		return found
+	}
+	// "lat_min" is minutes only beside "lat_deg". Elsewhere it is a minimum.
+	stem, inDegrees := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(letters(cols[at].heading), "rees"), "ree"), "deg")
+	for i, c := range cols {
+		heading := letters(c.heading)
+		part, ofStem := strings.CutPrefix(heading, stem)
+		switch {
+		case hemisphereHeadings[k.axis()].MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
+			found.hemisphere = c.name
+		case inDegrees && ofStem && slices.Contains([]string{"min", "mins", "minute", "minutes", "decmin"}, part):
+			found.minutes = c.name
+		case inDegrees && ofStem && slices.Contains([]string{"sec", "secs", "second", "seconds"}, part):
+			found.seconds = c.name
+		}
+	}
+	return found
+}
+
+// markOfAngle returns the decimal mark that a coordinate has. It has no thousands.
+func markOfAngle(text string) spelling.Mark {
+	if strings.IndexByte(text, '.') >= 0 {
+		return spelling.Point
+	} else if at := strings.IndexByte(text, ','); at >= 0 && startsAsValue(text[at+1:]) {
+		return spelling.Comma
+	}
+	return 0
+}
+
+// A coordinate is one of a row's two.
+type coordinate struct {
+	cell
+	spelling.Angle
+	given bool // by the row
+}
+
+func (s *respeller) readPosition(r *row) error {
+	p := &s.positions
+	if p.header != r.header {
+		p.header, p.beside = r.header, [2]companions{findCompanions(r.header.cols, latitude), findCompanions(r.header.cols, longitude)}
+	}
+	both := r.coordinates()
+	if s.Positions != gpsPositions && p.beside == [2]companions{} && both[0].isPlainDegrees() && both[1].isPlainDegrees() {
+		return nil
+	}
+	for i := range both {
+		if c := &both[i]; c.given {
+			text, err := p.beside[i].complete(r, c.cell)
+			if err != nil {
+				return err
+			}
+			c.Angle = c.kind.axis().Read(text)
+		}
+	}
+	gps, err := s.isGPS(r, both)
+	for _, c := range both {
+		if c.given && err == nil {
+			err = s.setCoordinate(r, c, gps)
+		}
+	}
+	return err
+}
+
+// coordinates returns a row's latitude and longitude. Those that are typed as numbers have no cell, and get one.
+func (r *row) coordinates() (both [2]coordinate) {
+	for _, c := range r.cells {
+		if c.kind.axis() != "" {
+			both[c.kind-latitude] = coordinate{cell: c, given: true}
+		}
+	}
+	for i := 0; i < len(r.fields) && !(both[0].given && both[1].given); i++ {
+		if k := kindOf(r.fields[i].name); k.axis() != "" && !both[k-latitude].given && startsAsValue(r.fields[i].value) {
+			both[k-latitude] = coordinate{cell: cell{i, r.fields[i].value, k}, given: true}
+		}
+	}
+	return both
+}
+
+func (c coordinate) isPlainDegrees() bool {
+	whole, _, _ := spelling.Plain(c.text)
+	return !c.given || whole != "" && len(whole) <= len("180")
+}
+
+// complete returns a coordinate's text with what its other columns add.
+func (b companions) complete(r *row, c cell) (string, error) {
+	text, axis := spelling.Trim(c.text), c.kind.axis()
+	if minutes := r.fields.text(b.minutes); b.minutes != "" && minutes != "" {
+		text = strings.TrimSuffix(text, ".0") + " " + minutes
+		if b.seconds != "" {
+			text = strings.TrimSuffix(text, ".0") + " " + r.fields.text(b.seconds)
+		}
+	}
+	letter := ""
+	if b.hemisphere != "" {
+		letter = axis.Hemisphere(r.fields.text(b.hemisphere))
+	}
+	if letter == "" {
+		return text, nil
+	}
+	own := axis.Read(text)
+	negative, lettered := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-"), strings.ContainsAny(strings.ToUpper(text), string(axis))
+	if (negative || lettered) && negative != (letter == string(axis[1:])) && own.Degrees != "0" && !r.header.exported {
+		return "", op.BadInput("%v disagrees with %s %q; correct one of them, or leave that column out with --map %q",
+			r.quote(c), b.hemisphere, letter, b.hemisphere+"=")
+	} else if negative || lettered {
+		return text, nil
+	}
+	return strings.TrimPrefix(text, "+") + " " + letter, nil
+}
+
+// isGPS reports whether a row's coordinates are degrees and minutes that run together.
+func (s *respeller) isGPS(r *row, both [2]coordinate) (bool, error) {
+	if s.Positions != "" || r.header.exported {
+		return s.Positions == gpsPositions, nil
+	}
+	p := &s.positions
+	for _, c := range both {
+		if c.Long && c.Letter {
+			p.gps = cmp.Or(p.gps, r.quote(c.cell))
+			return true, p.mixed()
+		}
+	}
+	for _, c := range both {
+		if c.Long && strings.HasPrefix(strings.TrimLeft(c.text, "+-"), "0") { // which would pass for degrees
+			return false, refuseBare(r.quote(c.cell))
+		} else if c.Long && markOfAngle(c.text) != 0 {
+			p.bares, p.bare = p.bares+1, cmp.Or(p.bare, r.quote(c.cell))
+			return false, nil
+		}
+	}
+	if both[0].Letter && both[0].GPS != "" && (!both[1].given || both[1].GPS != "") {
+		p.short = cmp.Or(p.short, r.quote(both[0].cell))
+	}
+	return false, p.mixed()
+}
+
+func (p *positions) mixed() error {
+	if p.gps == nil || p.short == nil {
+		return nil
+	}
+	return op.BadInput("%v may be degrees, or minutes that have lost their leading zeros, as %s %d has a GPS's %q; "+
+		"give --positions gps if all are ddmm.m, or else write this one with °", p.short, p.gps.at.unit, p.gps.at.n, clip(p.gps.text, 40))
+}
+
+// verdict refuses a table whose positions mostly look like a GPS's. A few are more likely slips, which flaws lists.
+func (p *positions) verdict(rows int64) error {
+	if 2*p.bares <= rows {
+		return nil
+	}
+	return refuseBare(p.bare)
+}
+
+func refuseBare(q *quote) error {
+	return op.BadInput("%v looks like a GPS's degrees and minutes (ddmm.m), but names no hemisphere; give --positions gps "+
+		"if it is, and south and west have a minus, or else --positions degrees", q)
+}
+
+func (s *respeller) setCoordinate(r *row, c coordinate, gps bool) error {
+	f, value, text := r.fields[c.field], c.Degrees, spelling.Trim(c.text)
+	alone := spelling.Decimal(text, true) // without its other columns
+	switch {
+	case gps && c.GPS != "":
+		value = c.GPS
+	case gps && (alone != "" || c.Letter):
+		return op.BadInput("%v should be a GPS's degrees and minutes (ddmm.m), but is out of range for that; correct it, "+
+			"or write it with ° if it is degrees", r.quote(c.cell))
+	case alone != "" && value == "":
+		return op.BadInput("%v makes no position with the minutes and seconds in its other columns; correct them", r.quote(c.cell))
+	case alone != "" && c.Letter && sameSize(alone, value): // its digits stay, whatever its hemisphere
+		value = strings.TrimRight(value, "0123456789.") + strings.TrimPrefix(alone, "-")
+	case value == "" && !c.kind.isAbsent(text):
+		value = quoted(text)
+		s.sum.noteAt(notNumber, r.at, f.name, text)
+	}
+	if value != f.value {
+		r.change(c.field, value)
+	}
+	if value != alone && !strings.HasPrefix(value, `"`) {
+		s.sum.noteRead(madeDegrees, r.at, f.name, text, value)
+	}
+	return nil
+}
+
+// sameSize reports whether two numbers differ only in sign, and by the rounding of an angle.
+func sameSize(a, b string) bool {
+	m, _ := strconv.ParseFloat(a, 64)
+	n, _ := strconv.ParseFloat(b, 64)
+	return math.Abs(math.Abs(m)-math.Abs(n)) < 1e-6
+}
+
+// Degrees reads a latitude or a longitude as a chart or a GPS gives it, such as 55°30.2'N, W 3 15 20 or 5530.2N, and
+// returns decimal degrees. It returns "" for other fields, for plain numbers and for anything doubtful.
+func Degrees(field, text string) string {
+	axis := kindOf(field).axis()
+	if axis == "" || spelling.Decimal(text, false) != "" {
+		return ""
+	}
+	angle := axis.Read(text)
+	if angle.Long && angle.Letter {
+		return angle.GPS
+	}
+	return angle.Degrees
+}

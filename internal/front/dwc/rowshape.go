@@ -1,0 +1,154 @@
+package dwc
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
+)
+
+// eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.
+// If the width isn't exact, the first row may raise it.
+// cols is nil unless they are in the order of the cells; only then are remarks passed over.
+func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary, f func([]string, place) error) error {
+	extra, remarks := surplus{cols: cols}, remarks{cols: cols, sum: sum, end: split.at.n}
+	var short shortage
+	var opened place // the row before, if a cell of it opens a quote that its line doesn't close
+	for {
+		cells, at, err := split.next()
+		switch {
+		case err == io.EOF:
+			return cmp.Or(extra.verdict(), short.verdict())
+		case err != nil:
+			return err
+		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
+			return op.BadInput("%v: the file ends in zero bytes, as a copy does that was never finished; get another", at)
+		case !slices.ContainsFunc(cells, filled):
+			sum.noteAt(emptyRow, at, "", "")
+			continue
+		case cols != nil && opened.n == 0 && remarks.skip(cells, at, split.at.n):
+			continue
+		case !exact:
+			width, exact = max(width, len(cells)), true
+		}
+		if split.unclosed {
+			opened = at
+		}
+		switch {
+		case len(cells) >= width:
+		case opened.n > 0:
+			return op.BadInput("%v: a quote opens, and its cell seems to go on in the next line; "+
+				"if it does, put quotes around the first heading, which says that cells are quoted", opened)
+		case !split.ended:
+			return op.BadInput("%v: the file ends after %d of the row's %d cells; was it cut short? If not, end the line", at, len(cells), width)
+		default:
+			sum.noteAt(shortRow, at, "", "")
+		}
+		if !split.unclosed {
+			opened = place{}
+		}
+		if split.unclosed && len(cells) > width && filled(cells[width]) {
+			return op.BadInput("%v: %d cells under %d headings; if a quoted cell has a tab, put quotes around the first heading, which says that cells are quoted", at, len(cells), width)
+		}
+		short.add(len(cells), width, at)
+		if err := extra.add(cells, width, at, split.delimiter); err != nil {
+			return err
+		}
+		if err := f(cells[:min(width, len(cells))], at); err != nil {
+			return err
+		}
+	}
+}
+
+// A shortage judges rows with fewer cells than headings. Some programs leave out the empty cells at a row's end.
+// But where lines add up to exactly one row, a cell has a line break and no quotes.
+type shortage struct {
+	whole, split, ragged int   // how many rows were whole, were split, and were just short
+	lines, cells         int   // the short lines that may be the start of a row, and the cells that they would make
+	start, previous      place // the first of those, and the line before if it ended a row
+	first                place // of the first split row
+}
+
+func (s *shortage) add(cells, width int, at place) {
+	switch {
+	case cells >= width:
+		s.whole, s.ragged, s.lines, s.previous = s.whole+1, s.ragged+s.lines, 0, at
+		return
+	case cells == 1 && s.previous.n > 0: // the rest of its last cell
+		s.split, s.first, s.previous = s.split+1, cmp.Or(s.first, s.previous), at
+		return
+	case s.lines > 0 && s.cells+cells-1 <= width:
+		s.lines, s.cells = s.lines+1, s.cells+cells-1
+	default:
+		s.ragged, s.lines, s.cells, s.start = s.ragged+s.lines, 1, cells, at
+	}
+	if s.previous = (place{}); s.cells == width {
+		s.split, s.first, s.lines, s.previous = s.split+1, cmp.Or(s.first, s.start), 0, at
+	}
+}
+
+// verdict allows for lines that add up by chance, as they do where short rows are the habit.
+func (s *shortage) verdict() error {
+	if s.split <= s.ragged+s.lines || s.whole == 0 && s.split > 1 {
+		return nil
+	}
+	return op.BadInput("%v: this row seems to go on in the next line; put quotes around a cell with a line break, or else give every row all its cells, as a spreadsheet does when it saves", s.first)
+}
+
+// A surplus judges rows with more cells than headings. Even if those are empty, a stray delimiter has probably
+// shifted the rest. They are harmless only as a habit of the program that wrote the file, and then every row has them.
+type surplus struct {
+	rows, cells int   // how many rows there were, and how many extra cells each had
+	refusal     error // of the first long row
+	doubtful    bool  // the rows so far may all have shifted alike
+	unnumbered  bool  // some row starts with what is no row number. R's write.table gives those no heading
+	cols        []column
+
+	first, last string // what the first and the last row started with, as no row number comes twice
+}
+
+func (s *surplus) add(cells []string, width int, at place, delimiter string) error {
+	n := max(len(cells)-width, 0)
+	if n > 0 {
+		overflows := slices.ContainsFunc(cells[width:], filled)
+		if s.refusal == nil || overflows {
+			s.refusal = op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted, and every column needs a heading; "+
+				"if nothing has shifted, add %[4]q to the line of headings: at its start for R's row numbers, or else at its end",
+				at, len(cells), width, delimiter)
+		}
+		if overflows {
+			return s.refusal
+		}
+	}
+	if s.rows++; s.rows > 1 && n != s.cells {
+		return s.refusal
+	}
+	// A row that has shifted by n had n empty cells at its end, and at least one other. One row alone shows no habit.
+	s.cells, s.doubtful = n, n > 0 && n < width && (s.rows == 1 || s.doubtful && delimiter == "," && s.hasSplitNumber(cells))
+	s.unnumbered = s.unnumbered || n != 1 || s.cols == nil || !isWhole(cells[0]) || len(cells[0]) > len("1000000") || cells[0] == s.first || cells[0] == s.last
+	s.first, s.last = cmp.Or(s.first, cells[0]), cells[0]
+	return nil
+}
+
+func (s *surplus) verdict() error {
+	if s.doubtful || !s.unnumbered {
+		return s.refusal
+	}
+	return nil
+}
+
+func isWhole(cell string) bool { return cell != "" && spelling.Digits(cell) }
+
+// hasSplitNumber reports whether two cells could be the halves of a number with a decimal comma.
+func (s *surplus) hasSplitNumber(cells []string) bool {
+	for i := 1; i < len(cells); i++ {
+		neverDecimal := i <= len(s.cols) && slices.Contains([]string{idField, "eventID", "year", "month", "day"}, s.cols[i-1].name)
+		if !neverDecimal && isWhole(strings.TrimPrefix(cells[i-1], "-")) && isWhole(cells[i]) {
+			return true
+		}
+	}
+	return false
+}
