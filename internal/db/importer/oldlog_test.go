@@ -1,0 +1,253 @@
+package importer_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
+	"tidewater/internal/db/importer/importertest"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// Folders that real builds wrote are migrated in internal/base/version. These tests write the old log's bytes by hand.
+
+const held, repeat, apart = 1, 2, 16 // an entry's flags
+
+func parsed(line string) record.Edit { return Must(new(record.Parser).Edit([]byte(line))) }
+
+func digestOf(fields string) []byte {
+	return binary.BigEndian.AppendUint64(nil, xxh3.Hash(parsed(Put("h", fields)).Fields))
+}
+
+// oldImport has boat a import rows, by id, as an older build would have, replacing the values of some writers.
+func (h *harbour) oldImport(rows map[string]string, writers ...record.Writer) atlas.Logged {
+	var edits []record.Edit
+	for id, fields := range rows {
+		e := parsed(Put(id, fields))
+		e.Op = record.Import
+		edits = append(edits, e.Replacing(writers...))
+	}
+	h.tick()
+	return importertest.OldCommit(h, h.a.DB, atlas.NewMarkedWriter, edits...)
+}
+
+// oldEdit has a peer commit an edit as an older build would have.
+func (h *harbour) oldEdit(p *Peer, line string) atlas.Logged {
+	h.tick()
+	return importertest.OldCommit(h, p.DB, atlas.NewWriter, parsed(line))
+}
+
+// upgrade gives boat a an old log that knows of some commits, and migrates its folder.
+func (h *harbour) upgrade(entries map[string][]byte, commits ...atlas.Logged) {
+	store, b := h.a.Cfg.Store, new(chunk.Batch)
+	Check(h, store.ScanMeta("ledger/", func(key string, _ []byte) error { b.Delete(key); return nil }))
+	var changes []prolly.Change
+	for id, entry := range entries {
+		changes = append(changes, prolly.Change{Key: []byte(id), Value: entry})
+	}
+	slices.SortFunc(changes, func(a, b prolly.Change) int { return slices.Compare(a.Key, b.Key) })
+	b.Set("imported", history.Marshal(Must(prolly.Edit(ctx, store, store, chunk.Hash{}, prolly.Changes(changes))).Hash))
+	for _, c := range commits {
+		b.Set("made/"+c.Dot.Writer.String(), history.Marshal(c.Dot.Seq))
+	}
+	Check(h, store.Save(b))
+	Check(h, importer.Migrate(ctx, h.a.DB))
+	Check(h, importer.Migrate(ctx, h.a.DB))
+}
+
+func oldEntry(flags byte, fields string, by atlas.Logged, rest ...[]byte) []byte {
+	return slices.Concat([]byte{flags}, digestOf(fields), by.Dot.Writer[:], slices.Concat(rest...))
+}
+
+// upgradeWith has an older build import rows, and then migrates the folder. Each entry ends with rest.
+func (h *harbour) upgradeWith(flags byte, rows map[string]string, rest ...[]byte) atlas.Logged {
+	c, entries := h.oldImport(rows), map[string][]byte{}
+	for id, fields := range rows {
+		entries[id] = oldEntry(flags, fields, c, rest...)
+	}
+	h.upgrade(entries, c)
+	h.call(h.a)
+	return c
+}
+
+func TestOldLog(t *testing.T) {
+	const v1, v2 = `"n":1,"y":1`, `"n":2,"y":1`
+	first := map[string]string{"h": v1}
+	noUndoer, noDot, noEarlier, noTables := make([]byte, 12), make([]byte, 28), make([]byte, 9), make([]byte, 6)
+	stories := map[string]story{}
+	for name, rest := range map[string][][]byte{
+		"shortest": nil, "undoer": {noUndoer}, "dot": {noUndoer, noDot}, "earlier": {noEarlier}, "tables": {noTables},
+		"undoer_and_tables": {noUndoer, noEarlier, noTables}, "commits_that_showed_it": {noUndoer, noDot, noEarlier, noTables, make([]byte, 40)},
+	} {
+		stories["entry/"+name] = func(h *harbour) {
+			h.upgradeWith(held|apart, first, rest...)
+			h.correct(Put("h", `"n":5`))
+			h.leavesOut(one(v1)...)
+		}
+	}
+	stories["correction_needs_the_record"] = func(h *harbour) {
+		h.upgradeWith(held|apart, first)
+		if h.atSea {
+			h.refuses(h.a, corrects, op.ErrUnreachable, "older build", one(v2)...)
+		}
+		was := h.atSea
+		h.atSea = false
+		h.bring(h.a, plain, one(v2)...)
+		h.atSea = was
+		h.bring(h.a, plain, one(`"n":3`)...)
+		h.shows(one(`"n":3`))
+	}
+	stories["revert_turns_an_entry_off"] = func(h *harbour) {
+		h.undo(h.upgradeWith(held|apart, first).Hash)
+		h.bring(h.a, plain, one(v1)...)
+		h.shows(one(v1))
+	}
+	stories["revert_of_that_turns_it_on"] = func(h *harbour) {
+		h.undo(h.undo(h.upgradeWith(held|apart, first).Hash))
+		h.call(h.a)
+		h.correct(Patch("h", `"n":5`))
+		h.leavesOut(one(v1)...)
+	}
+	stories["revert_of_a_correction"] = func(h *harbour) {
+		a := h.oldImport(first)
+		b := h.oldImport(map[string]string{"h": v2}, a.Dot.Writer)
+		h.upgrade(map[string][]byte{"h": oldEntry(held|apart, v2, b, digestOf(v1), []byte{0})}, a, b)
+		h.undo(b.Hash)
+		h.leavesOut(one(v1)...)
+		h.undo(a.Hash)
+		h.atSea = false
+		h.bring(h.a, plain, one(v1)...)
+		if got := h.station.All(h.station.Head())["h"]; got != one(v1)[0] {
+			h.Errorf("the atlas shows %s", got)
+		}
+	}
+	stories["revert_of_a_patch"] = func(h *harbour) {
+		h.upgradeWith(held|apart, first)
+		h.a.Online(func() { Must(h.a.Get(ctx, h.a.Head(), "h")) })
+		h.undo(h.oldEdit(h.a, Patch("h", `"y":2`)).Hash)
+		h.leavesOut(one(v1)...)
+	}
+	stories["older_builds_revert"] = func(h *harbour) {
+		c := h.oldImport(first)
+		undoer := h.oldEdit(h.a, Remove("h"))
+		h.upgrade(map[string][]byte{"h": oldEntry(apart, v1, c, undoer.Dot.Writer[:])}, c, undoer)
+		h.bring(h.a, plain, one(v1)...)
+		h.shows(one(v1))
+	}
+	stories["entry_that_names_no_undoer_keeps_a_delete"] = func(h *harbour) {
+		c := h.oldImport(first)
+		h.oldEdit(h.a, Remove("h"))
+		h.upgrade(map[string][]byte{"h": oldEntry(0, v1, c)}, c)
+		h.bring(h.a, plain, one(v1)...)
+		h.shows(one(v1), "h._deleted true false")
+	}
+	stories["import_since_the_backup"] = func(h *harbour) {
+		c := h.upgradeWith(held|apart, first)
+		h.afterABackup(func() { h.oldImport(map[string]string{"h": v2}, c.Dot.Writer) })
+		h.leavesOut(one(v2)...)
+		h.atSea = false
+		h.bring(h.a, plain, one(v1)...)
+		h.shows(one(v1))
+	}
+	stories["like_rows"] = func(h *harbour) {
+		h.upgradeWith(held|apart|repeat, map[string]string{"h": `"n":1`, "h#2": `"n":2`, "h#3": `"n":2`})
+		h.leavesOut(likeRows("2 2")...)
+		h.atSea = false
+		h.bring(h.a, plain, likeRows("2 1")...)
+		h.shows(numbered("1 2"))
+	}
+	stories["survives_damage_to_the_ledger"] = func(h *harbour) {
+		h.upgradeWith(held|apart, first)
+		h.damage("state")
+		h.correct(Patch("h", `"n":5`))
+		h.leavesOut(one(v1)...)
+	}
+	stories["other_reading"] = func(h *harbour) {
+		h.upgradeWith(held|apart|repeat, map[string]string{"h": `"a":"1 ","y":1`, "h#2": `"a":"2 ","y":1`})
+		h.correct(Patch("h#2", `"y":2`))
+		was := func(a string) string { return importer.WasPrefix + `{"b":1},"_was":{"a":"` + a + ` ","b":null},` }
+		file := []string{was("2") + Doc("h", `"a":2,"b":0,"y":1`)[1:], importer.RepeatPrefix + was("1")[1:] + Doc("h#2", `"a":1,"b":0,"y":1`)[1:]}
+		h.leavesOut(file...)
+		h.bring(h.a, replace, file...)
+		h.shows(asRecords(like(`"a":1,"b":0,"y":1`, `"a":2,"b":0,"y":1`)))
+		// A row that this build imported is corrected by another reading.
+		h.bring(h.a, plain, Doc("h9", `"a":"1 "`))
+		if w := h.bring(h.a, plain, was("1")+Doc("h9", `"a":1`)[1:]); w.Unchanged != 0 {
+			h.Errorf("it reports %+v", w)
+		}
+	}
+	stories["oldest_id"] = func(h *harbour) {
+		row := func(id string) string {
+			return importer.WasPrefix + `{"occurrenceID":"` + id + `"},` + Doc("h2", v1)[1:]
+		}
+		h.upgradeWith(held, first)
+		h.refuses(h.a, replace, op.ErrBadInput, "twice", row("h"))
+		Must(h.try(h.a, options{DryRun: true}, row("h3")))
+		h.edit(Remove("h"))
+		Must(h.now(h.a, plain, row("h")))
+		h.leavesOut(row("h"))
+	}
+	inBothPlaces(t, stories)
+}
+
+func TestOldLogInPort(t *testing.T) {
+	first := map[string]string{"h1": `"n":1,"x":1`, "h2": `"n":1,"x":1`}
+	inPort(t, map[string]story{
+		"field_that_an_old_put_removed": func(h *harbour) {
+			h.upgradeWith(held|apart, first)
+			h.oldEdit(h.station, Put("h1", `"n":1`))
+			h.correct(Patch("h2", `"n":2`))
+			file := rows(`"n":2,"x":1`, `"n":2,"x":1,"y":1`)
+			h.refuses(h.a, plain, op.ErrBadInput, `without "x"`, file...)
+			h.correct(Patch("h1", `"x":null`)) // as the refusal advises
+			h.bring(h.a, plain, file...)
+			h.shows(file, "h1.n 1 2", "h1.x null 1")
+		},
+		"field_that_an_old_put_removed_since_the_backup": func(h *harbour) {
+			h.afterABackup(func() { h.oldImport(first) })
+			h.oldEdit(h.station, Put("h1", ""))
+			h.refuses(h.a, plain, op.ErrBadInput, `without "n"`, Doc("h1", `"n":2`))
+		},
+		"field_that_a_new_put_removed": func(h *harbour) {
+			h.upgradeWith(held|apart, first)
+			h.correct(Put("h1", `"n":2`))
+			h.bring(h.a, plain, Doc("h1", `"n":2,"x":1`))
+			h.shows(rows(`"n":2,"x":1`, `"n":1,"x":1`), "h1.x null 1")
+		},
+		"writer_that_made_edits_too": func(h *harbour) {
+			h.upgradeWith(held, first)
+			h.edit(Patch("h2", `"x":2`))
+			h.bring(h.a, plain, rows(`"n":2`, `"n":1,"x":3`)...)
+			h.shows(rows(`"n":2`, `"n":1,"x":3`), "h2.x 2 3")
+		},
+		"made_id_without_a_table": func(h *harbour) {
+			h.upgradeWith(held|apart, first)
+			h.leavesOut(made(rows(`"n":1,"x":1`)...)...)
+			h.refuses(h.a, plain, op.ErrBadInput, "--corrects", made(rows(`"n":2`)...)...)
+			h.bring(h.a, corrects, made(rows(`"n":2`, `"n":1,"x":1`)...)...)
+			h.bring(h.a, plain, made(rows(`"n":3`, `"n":3`)...)...)
+			h.shows(rows(`"n":3`, `"n":3`))
+		},
+		"made_id_with_a_table": func(h *harbour) {
+			hash := binary.BigEndian.AppendUint32(nil, uint32(xxh3.HashString("V01/"))|1)[1:]
+			h.upgradeWith(held|apart, first, hash, hash)
+			h.refuses(h.a, table("V02", false), op.ErrBadInput, "--corrects", made(rows(`"n":2`)...)...)
+			h.bring(h.a, table("V01", false), made(rows(`"n":2`)...)...)
+		},
+		"other_data_set": func(h *harbour) {
+			h.upgradeWith(held|apart, map[string]string{"h": `"datasetID":"a","n":1`})
+			h.refuses(h.a, plain, op.ErrBadInput, "another data set", one(`"datasetID":"b","n":2`)...)
+			h.bring(h.a, plain, one(`"datasetID":"a","n":2`)...)
+			h.shows(one(`"datasetID":"a","n":2`))
+		},
+	})
+}
