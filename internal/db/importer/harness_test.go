@@ -174,7 +174,16 @@ func (h *harbour) undo(root chunk.Hash) (undone chunk.Hash) {
 
 func (h *harbour) undoAtSea(root chunk.Hash) chunk.Hash {
 	h.tick()
-	return Must(revert.Run(ctx, h.a.DB, Must(h.a.Resolve(ctx, root.String())), revert.Options{Anyway: true})).Root
+	return Must(revertOn(h.a, Must(h.a.Resolve(ctx, root.String())))).Root
+}
+
+func revertOn(p *Peer, root history.Named) (revert.Result, error) {
+	return revert.Run(ctx, p.DB, root, revert.Options{Anyway: true, Probe: func(ctx context.Context) context.Context {
+		if p.Offline.Load() {
+			return atlas.Offline(ctx)
+		}
+		return ctx
+	}})
 }
 
 // backUp copies boat a's disk, and returns a function that puts the copy back.

@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/importer"
-	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -255,7 +254,7 @@ func (s *season) step() {
 	case roll < 13 && len(s.roots) > 0:
 		root := s.roots[max(0, len(s.roots)-1-s.rng.IntN(2)*s.rng.IntN(4))]
 		if named, err := p.Resolve(ctx, root.String()); err == nil {
-			if w, err := revert.Run(ctx, p.DB, named, revert.Options{}); s.did(w.Root, err, p == s.a, "reverts", root.Short()) && p == s.a {
+			if w, err := revertOn(p, named); s.did(w.Root, err, p == s.a, "reverts", root.Short()) && p == s.a {
 				s.last = ""
 			}
 		}

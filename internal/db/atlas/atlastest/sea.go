@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 )
@@ -66,7 +67,15 @@ func NewSigner(n byte) Signer {
 }
 
 func (s Signer) PublicKey() [32]byte { return [32]byte(s.key[32:]) }
-func (s Signer) Credential() []byte  { return []byte("member") }
+
+// Credential names the member, by which a command tells its own values from others'. No atlas has signed it.
+func (s Signer) Credential() []byte {
+	credential, key := make([]byte, member.CredentialSize), s.PublicKey()
+	credential[0], credential[1] = 1, byte(member.Boat)
+	copy(credential[len(credential)-ed25519.SignatureSize-len(key):], key[:])
+	return credential
+}
+
 func (s Signer) Sign(msg []byte) []byte {
 	return ed25519.Sign(s.key, append([]byte("tidewater message\x00"), msg...))
 }
