@@ -1,49 +1,149 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"slices"
 
-	"tidewater/internal/base/wire"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
-// Sealing puts many small commits into one block, so one lost sector would take them all.
-// Until they have settled, a boat keeps a spare: a chunk with a copy of the run and its block.
+// A boat's unsettled commits may be nowhere else, and one that is lost holds up all that follow it. So each run aboard
+// has a spare: a file with the run's chunk and blocks. It is written once the head holds the run, so it never brings
+// back a commit that failed, and it is dropped once the run has settled.
 
-// sparePrefix and a run's hash name the note that holds the hash of its spare.
-const sparePrefix = "spare/"
+const spareFormat = "%x-%x-%x"
 
-// putSpare stores a spare, and notes it as part of b.
-func (db *DB) putSpare(b *chunk.Batch, run, block chunk.Chunk) error {
-	spare := chunk.New(append(wire.AppendBytes(nil, run.Data), block.Data...))
-	b.Set(sparePrefix+run.Hash.String(), history.Marshal(spare.Hash))
-	return errors.Join(db.store.PutInReserve(spare), db.store.EndSector())
+// spareName has all that the run's listing is found by.
+func spareName(run history.Info) string {
+	return fmt.Sprintf(spareFormat, run.Writer[:], run.Last, run.Hash[:])
 }
 
-// useSpare stores a run's chunks again, if it has a spare that can be read.
-func (db *DB) useSpare(ctx context.Context, run chunk.Hash) error {
-	h, ok, err := history.ReadMeta[chunk.Hash](db.store, sparePrefix+run.String())
-	if !ok {
-		return history.SkipUnreadable(err)
+func runOfSpare(name string) (run history.Info, ok bool) {
+	var writer, hash []byte
+	_, err := fmt.Sscanf(name, spareFormat, &writer, &run.Last, &hash)
+	copy(run.Writer[:], writer)
+	copy(run.Hash[:], hash)
+	return run, err == nil && spareName(run) == name
+}
+
+// keepSpares writes the spares that are missing, and drops those that have served. The caller holds writeMu.
+// A commit is saved without its spare, so a failure waits for the next change of the head.
+func (db *DB) keepSpares() {
+	if db.cfg.Ashore {
+		return
 	}
-	spare, err := chunk.GetOne(ctx, db.store, h)
-	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
-		return nil
-	} else if err != nil {
+	ctx := Offline(context.Background())
+	names, err := db.store.Spares()
+	tips := Holdings{Head: db.state.Head, Carried: db.state.Carried}.Tips()
+	if err != nil || len(names)+len(tips) == 0 {
+		return
+	}
+	base, err := history.LoadRoot(ctx, db.store, db.state.Head.Bases[0])
+	if err != nil {
+		return
+	}
+	parts, lacking, err := db.coverLocally(ctx, base, tips, db.open)
+	if err != nil {
+		return
+	}
+	spared, aboard := map[string]bool{}, map[string]bool{}
+	for _, name := range names {
+		spared[name] = true
+	}
+	for _, p := range parts {
+		name := spareName(p.Info)
+		if aboard[name] = true; !spared[name] && !p.Hash.IsZero() {
+			_ = db.putSpare(ctx, p.Info)
+		}
+	}
+	_ = db.store.DropSpares(slices.DeleteFunc(names, func(name string) bool {
+		run, ok := runOfSpare(name)
+		beforeGap := slices.ContainsFunc(lacking, func(s history.Stretch) bool { return s.Writer == run.Writer && s.From <= run.Last })
+		return !ok || aboard[name] || beforeGap || !db.runIndex.Has(run) // one that is not listed was lost with its listing
+	}))
+}
+
+func (db *DB) putSpare(ctx context.Context, run history.Info) error {
+	return db.store.PutSpare(spareName(run), func(put func(chunk.Chunk) error) error {
+		return eachChunkOf(ctx, db.store, run, put)
+	})
+}
+
+// DropSpares lets go of the spares of runs that are about to be given up, which would otherwise bring them back.
+func (db *DB) DropSpares(runs []history.Info) error {
+	names := make([]string, len(runs))
+	for i, run := range runs {
+		names[i] = spareName(run)
+	}
+	return db.store.DropSpares(names)
+}
+
+// restore stores again what the store has lost of a run's chunks, as far as its spare has them.
+func (db *DB) restore(run history.Info) (spareIsIntact bool, err error) {
+	return db.store.ReadSpare(spareName(run), db.store.PutInReserve)
+}
+
+// UseSpares brings back what the store has lost of the commits aboard: their chunks, their runs' listings, and their
+// place in the head. With check it reads every spare, and writes again those that are damaged.
+func (db *DB) UseSpares(ctx context.Context, check bool) error {
+	defer db.Work()()
+	names, err := db.store.Spares()
+	var unlisted []history.Info
+	var damaged []string
+	for _, name := range names {
+		run, ok := runOfSpare(name)
+		listed := db.runIndex.Has(run)
+		if !ok || !check && listed && db.holdsRun(ctx, run) {
+			continue
+		}
+		intact, restoreErr := db.restore(run)
+		if err = cmp.Or(err, restoreErr); !db.holdsRun(ctx, run) {
+			continue
+		}
+		if !listed {
+			unlisted = append(unlisted, run)
+		} else if !intact {
+			damaged = append(damaged, name)
+		}
+	}
+	if err = cmp.Or(err, db.store.Sync(), db.store.DropSpares(damaged)); err == nil && len(unlisted) > 0 {
+		err = db.adopt(Offline(ctx), unlisted)
+	}
+	if err != nil || !check {
 		return err
 	}
-	r := wire.NewReader(spare.Data)
-	return errors.Join(db.store.PutInReserve(chunk.New(r.Bytes())), db.store.PutInReserve(chunk.New(r.Rest())))
+	if _, err := db.writeMu.Take(ctx); err != nil {
+		return err
+	}
+	defer db.writeMu.Unlock()
+	db.keepSpares()
+	return nil
 }
 
-func (db *DB) markSpares(m Marker) error {
-	return history.SkipUnreadable(history.ScanMeta(db.store, sparePrefix, func(_ string, h chunk.Hash) error { m.keep(h); return nil }))
+// holdsRun reports whether the store has a run's chunk and blocks, as far as it knows without reading the blocks.
+func (db *DB) holdsRun(ctx context.Context, run history.Info) bool {
+	chunks, err := db.runChunks(ctx, db.store, run)
+	return err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) })
 }
 
-// dropSpares lets go of them all, and of the notes of what was sent, as part of b. Nothing may be unsettled.
-func (db *DB) dropSpares(b *chunk.Batch) error {
-	drop := func(key string, _ []byte) error { b.Delete(key); return nil }
-	return errors.Join(db.store.ScanMeta(sparePrefix, drop), db.store.ScanMeta(sentPrefix, drop))
+// adopt lists runs that are in the store, and takes them on as a swap does, unless the head holds them.
+func (db *DB) adopt(ctx context.Context, found []history.Info) error {
+	runs, err := db.checkRuns(ctx, found, func(context.Context, history.Info) error { return nil })
+	if err != nil {
+		return err
+	}
+	head := db.Head()
+	held := history.NewPast(ctx, db.store, head) // if its log is lost too, all are carried
+	tips := slices.DeleteFunc(history.LastTips(runs), func(t history.Tip) bool { return held.Seq(t.Writer) >= t.Seq })
+	// They are carried before they are listed, as a run that is listed and not aboard loses its spare.
+	if err := cmp.Or(db.takeOn(ctx, head, head, tips), db.ShelveChecked(new(chunk.Batch), runs)); err != nil {
+		return err
+	}
+	if err := db.Unpack(ctx, Parcel{}); !notAboard(ctx, err) {
+		return err
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -121,20 +122,29 @@ func readWhatIsThere(disk vfs.FS, path string) (data []byte, whole bool, err err
 		return nil, false, err
 	}
 	defer f.Close()
-	if data = make([]byte, info.Size()); readFull(f, data, 0) == nil {
-		return data, true, nil
+	data = make([]byte, info.Size())
+	if whole, err = readOrZero(f, data, 0); err != nil {
+		return nil, false, err
 	}
-	whole = true
-	for at := 0; at < len(data); at += sectorSize {
-		sector := data[at:min(at+sectorSize, len(data))]
-		if err := readFull(f, sector, int64(at)); errors.Is(err, syscall.EIO) {
+	return data, whole, nil
+}
+
+// readOrZero fills b from a file, with zeros for any sector that can't be read, and reports whether there was none.
+func readOrZero(f io.ReaderAt, b []byte, offset int64) (whole bool, err error) {
+	if readFull(f, b, offset) == nil {
+		return true, nil
+	}
+	for whole = true; len(b) > 0; {
+		sector := b[:min(int64(len(b)), sectorSize-offset%sectorSize)]
+		if err := readFull(f, sector, offset); errors.Is(err, syscall.EIO) {
 			clear(sector)
 			whole = false
 		} else if err != nil {
-			return nil, false, err
+			return false, err
 		}
+		b, offset = b[len(sector):], offset+int64(len(sector))
 	}
-	return data, whole, nil
+	return whole, nil
 }
 
 // losses are the lines that have yet to reach the loss file.

@@ -1,0 +1,59 @@
+package atlas
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// A lost commit can be given up safely only if no other peer has it. So each run that this folder writes has a note,
+// which goes, durably, before the run does. A run without one may be anywhere.
+
+// unsentPrefix, a writer and the number of a run's first commit hold that run's hash.
+const unsentPrefix = "unsent/"
+
+func unsentKey(w record.Writer, first uint64) string {
+	return fmt.Sprintf("%s%s/%012x", unsentPrefix, w, first)
+}
+
+// NoteUnsent says, as part of b, that no other peer has a run.
+func NoteUnsent(b *chunk.Batch, run history.Info) {
+	b.Set(unsentKey(run.Writer, run.First), history.Marshal(run.Hash))
+}
+
+// IsUnsent reports whether this folder wrote the run that starts with a writer's commit, and has never given it away.
+// Another peer can do nothing with that writer's later commits, then.
+func (db *DB) IsUnsent(w record.Writer, first uint64) bool {
+	_, noted, err := db.store.Meta(unsentKey(w, first))
+	return noted && err == nil
+}
+
+// noteLeaving comes before runs go to another peer. If one of them is unsent, all that can be read count as sent
+// from here on: they go together, and so a call waits for one fsync. One that can't be read can't leave.
+func (db *DB) noteLeaving(ctx context.Context, runs ...history.Info) {
+	unsent := false
+	for _, run := range runs {
+		unsent = unsent || db.IsUnsent(run.Writer, run.First)
+	}
+	if !unsent {
+		return
+	}
+	var b chunk.Batch
+	err := history.ScanMeta(db.store, unsentPrefix, func(key string, h chunk.Hash) error {
+		if eachChunkOf(ctx, db.store, history.Info{Hash: h}, func(chunk.Chunk) error { return nil }) == nil {
+			b.Delete(key)
+		}
+		return nil
+	})
+	if history.SkipUnreadable(err) == nil {
+		_ = db.persistFacts(&b) // a disk that takes no writes must not keep the commits aboard
+	}
+}
+
+// forgetUnsent drops all the notes as part of b. Nothing may be unsettled.
+func (db *DB) forgetUnsent(b *chunk.Batch) error {
+	return db.store.ScanMeta(unsentPrefix, func(key string, _ []byte) error { b.Delete(key); return nil })
+}

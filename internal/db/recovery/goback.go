@@ -1,0 +1,105 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// ErrPending matches a GoBack that would give up pending commits, and was not allowed to.
+var ErrPending = errors.New("this station has pending commits that would be given up")
+
+// ShoreRoot returns the retained root of the shore that a hash, or the start of one, stands for. It asks no other peer.
+func ShoreRoot(ctx context.Context, db *atlas.DB, prefix string) (history.Root, error) {
+	found, err := db.Known(atlas.Offline(ctx), prefix)
+	switch {
+	case err != nil:
+		return history.Root{}, err
+	case len(found) > 1:
+		return history.Root{}, op.BadInput("%q could be root %s or %s; give more digits", prefix, found[0].Hash, found[1].Hash)
+	case len(found) == 0 || !found[0].Version.IsSettled() || found[0].MergedHere() || found[0].Collected:
+		return history.Root{}, op.BadInput("this folder retains no settled root %s; give one that every station retains", prefix)
+	}
+	return history.LoadRoot(ctx, db.Config().Store, found[0].Hash)
+}
+
+// GoBack forgets the settled roots that root doesn't hold, together with the metadata that also writes, and returns how
+// many. If the head is on one of them it becomes root, without its pending commits. No run is unlisted, so any can still
+// settle again. Nothing else may be using the DB.
+func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bool, also func(*chunk.Batch)) (forgotten int64, err error) {
+	_, pending, _ := db.Outgoing(atlas.Offline(ctx)) // if they are damaged, no file can have saved them
+	back := goingBack{db.Config().Store, root}
+	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+		h := tx.Holdings()
+		if later, err := back.isLater(ctx, h.Head); err != nil {
+			return err
+		} else if later {
+			if len(h.Tips()) > 0 && !dropPending {
+				return ErrPending
+			}
+			if err := tx.Reset(root); err != nil {
+				return err
+			}
+			back.noteGivenUp(ctx, tx.Batch, history.BasesOf(history.RunsOf(pending)))
+		}
+		also(tx.Batch)
+		forgotten, err = back.forgetLater(ctx, tx.Batch)
+		return err
+	}, nil)
+	return forgotten, err
+}
+
+type goingBack struct {
+	store *chunk.Store
+	root  history.Root
+}
+
+// isLater reports whether a version is on a base that the root doesn't hold.
+func (g goingBack) isLater(ctx context.Context, v history.Version) (bool, error) {
+	for _, h := range v.Bases {
+		base, err := history.LoadRoot(ctx, g.store, h)
+		if err != nil {
+			return false, err
+		}
+		if held, err := g.root.Contains(ctx, g.store, base); !held || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (g goingBack) noteGivenUp(ctx context.Context, b *chunk.Batch, bases []chunk.Hash) {
+	for _, h := range bases {
+		if later, err := g.isLater(ctx, history.Settled(h)); later || err != nil {
+			b.Set(givenUpPrefix+h.String(), history.Marshal(g.root.Hash))
+		}
+	}
+}
+
+// WentBackTo returns the root that this station went back to, if that took the given one from under pending commits.
+func WentBackTo(db *atlas.DB, givenUp chunk.Hash) (root chunk.Hash, ok bool) {
+	root, ok, _ = history.ReadMeta[chunk.Hash](db.Config().Store, givenUpPrefix+givenUp.String())
+	return root, ok
+}
+
+// forgetLater unlists the later roots, and counts those that are settled.
+func (g goingBack) forgetLater(ctx context.Context, b *chunk.Batch) (forgotten int64, err error) {
+	names := history.Names{Store: g.store}
+	err = names.Each("", func(named history.Named) error {
+		later, err := g.isLater(ctx, named.Version)
+		if isMissing(err) {
+			later, err = !named.Collected, nil // any station that has its log, and keeps it, lists it again
+		}
+		if later && err == nil {
+			if names.Delete(b, named.Hash); named.Version.IsSettled() {
+				forgotten++
+			}
+		}
+		return err
+	})
+	return forgotten, err
+}

@@ -1,0 +1,216 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+)
+
+// A held is what a head has of a script already: originals that have arrived, and copies that an earlier replay made.
+// It goes by edits as well as by origins. A copy may have only some of its original's, as a file of them can be
+// filtered or changed by hand, and a false one must not keep the true one out.
+type held struct {
+	db      *atlas.DB
+	script  *Script
+	head    history.Version
+	past    *history.Past
+	origins map[record.Dot]int // the script's commits
+
+	commits map[int][]standIn // for a commit of the script, those of the head with its origin
+	edits   *extsort.Members            // their edits: see editKey
+	tips    map[history.Tip]history.Tip // for a tip of the script's parents, the last commit up to it that the head holds
+}
+
+func editKey(i int, e record.Edit) []byte {
+	sum := chunk.Sum(e.Append(nil))
+	return append(indexKey(i), sum[:]...)
+}
+
+// findHeld compares a script with a head. Under an offline context it goes by what is aboard.
+func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version) (*held, error) {
+	h := &held{
+		db: db, script: s, head: head, past: history.NewPast(ctx, db.Reader(), head), origins: map[record.Dot]int{},
+		commits: map[int][]standIn{}, edits: db.Config().Space.NewMembers(), tips: map[history.Tip]history.Tip{},
+	}
+	err := h.findCommits(ctx)
+	if err == nil {
+		err = h.findTips(ctx)
+	}
+	if err = errors.Join(err, h.past.Err(), h.edits.Seal()); err != nil {
+		h.edits.Close()
+		return nil, fmt.Errorf("find out which of the commits this peer has already: %w", err)
+	}
+	return h, nil
+}
+
+// mayGoOn reports whether a search has succeeded, or failed only for what is not aboard.
+func mayGoOn(ctx context.Context, err error) bool {
+	return err == nil || atlas.IsOffline(ctx) && errors.Is(err, op.ErrUnreachable)
+}
+
+func (h *held) findCommits(ctx context.Context) error {
+	want, err := h.candidates(ctx)
+	if err != nil || len(want) == 0 {
+		return err
+	}
+	runs, err := h.db.FindRuns(ctx, want)
+	if lacking := history.Uncovered(want, runs); err == nil && len(lacking) > 0 {
+		err = op.Unreachable("no peer in reach has the commits of writer %s", lacking[0].Writer)
+	}
+	if !mayGoOn(ctx, err) {
+		return err
+	}
+	for _, info := range runs {
+		if err := h.read(ctx, info); !mayGoOn(ctx, err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// candidates returns the head's commits that may have the origin of one of the script's.
+func (h *held) candidates(ctx context.Context) (want []history.Stretch, err error) {
+	originals := map[record.Writer]history.Stretch{}
+	days := map[[dayBytes]byte][]record.Writer{}
+	for i, c := range h.script.commits {
+		if c.Anonymous {
+			continue
+		}
+		origin := c.Origin()
+		h.origins[origin] = i
+		s, known := originals[origin.Writer]
+		if !known {
+			s = history.Stretch{Writer: origin.Writer, From: origin.Seq}
+		}
+		s.From, s.To = min(s.From, origin.Seq), max(s.To, min(origin.Seq, h.past.Seq(origin.Writer)))
+		if originals[origin.Writer] = s; known {
+			continue
+		}
+		day := [dayBytes]byte(origin.Writer[:])
+		if days[day] == nil {
+			if days[day], err = writersOfDay(ctx, h.db, h.head, origin.Writer); err != nil {
+				return nil, err
+			}
+		}
+		for _, w := range days[day] {
+			if w != origin.Writer && mayHaveCopied(w, c.Original, h.db.Config().Signer.PublicKey()) {
+				want = append(want, history.Stretch{Writer: w, From: 1, To: h.past.Seq(w)})
+			}
+		}
+	}
+	for _, s := range originals {
+		want = append(want, s)
+	}
+	return slices.Concat(history.JoinByWriter(want)...), nil
+}
+
+// read notes those of a run's commits that the head holds, and that have an origin of the script.
+func (h *held) read(ctx context.Context, info history.Info) error {
+	run, err := h.db.LoadRun(ctx, info)
+	if err != nil {
+		return err
+	}
+	alike := map[uint64]int{} // by number
+	for k, c := range run.Commits {
+		d := record.Dot{Time: c.Time, Writer: info.Writer, Seq: run.First + uint64(k)}
+		if i, ok := h.origins[c.Origin(d)]; ok && run.Writer() == info.Writer && h.past.Has(d) {
+			alike[d.Seq] = i
+		}
+	}
+	if len(alike) == 0 {
+		return nil
+	}
+	commits, err := h.db.ReadRun(ctx, info, nil)
+	commits = slices.DeleteFunc(commits, func(c atlas.Logged) bool { _, ok := alike[c.Dot.Seq]; return !ok })
+	if err == nil {
+		commits, err = h.proven(ctx, commits)
+	}
+	if err != nil || len(commits) == 0 {
+		return err
+	}
+	for _, c := range commits {
+		i, found := alike[c.Dot.Seq], standIn{c.Parent, c.Tip()}
+		if c.Tip() == h.script.commits[i].Tip {
+			found.parent = history.Version{} // the script has it
+		}
+		for _, base := range found.parent.Bases {
+			if err := h.db.CheckBase(ctx, base); err != nil { // which brings its log aboard
+				return err
+			}
+		}
+		h.commits[i] = append(h.commits[i], found)
+	}
+	_, err = h.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+		if i, ok := alike[d.Seq]; ok && d.Seq <= commits[len(commits)-1].Dot.Seq {
+			return h.edits.Add(editKey(i, e))
+		}
+		return nil
+	})
+	return err
+}
+
+// proven returns those of a run's commits that the head holds by hash, and not just by number.
+func (h *held) proven(ctx context.Context, commits []atlas.Logged) ([]atlas.Logged, error) {
+	tips := make([]history.Tip, len(commits))
+	for i, c := range commits {
+		tips[i] = c.Tip()
+	}
+	strangers, err := h.db.Lacks(ctx, h.head, tips)
+	return commits[:len(history.WithoutTips(tips, strangers))], err // a fork leaves the run's start
+}
+
+// findTips works out what the head has of each commit that a parent names, and that is not in the script.
+func (h *held) findTips(ctx context.Context) error {
+	var reached []history.Tip
+	for i, c := range h.script.commits {
+		for _, t := range c.Parent.Tips {
+			if _, done := h.tips[t]; c.follows || done || h.script.Has(t.Hash) {
+				continue
+			}
+			switch {
+			case h.past.Seq(t.Writer) >= t.Seq:
+				h.tips[t], reached = t, append(reached, t)
+			case h.script.latest(t, i) >= 0: // which has all that counts of that writer
+				h.tips[t] = history.Tip{}
+			default:
+				last, err := h.lastOf(ctx, t.Writer)
+				if h.tips[t] = last; err != nil {
+					return err
+				}
+			}
+		}
+	}
+	strangers, err := h.db.Lacks(ctx, h.head, reached)
+	if err != nil && mayGoOn(ctx, err) {
+		return nil // only a peer's own commits are replayed offline, and its head has held their past
+	}
+	for _, t := range strangers {
+		h.tips[t] = history.Tip{}
+	}
+	return err
+}
+
+// lastOf returns the head's last commit of a writer. Its number is 0 if there is none.
+func (h *held) lastOf(ctx context.Context, w record.Writer) (history.Tip, error) {
+	last := h.head.Tip(w)
+	for _, hash := range h.head.Bases {
+		base, err := history.LoadRoot(ctx, h.db.Reader(), hash)
+		if err != nil {
+			return last, err
+		}
+		if t, err := base.Tip(ctx, h.db.Reader(), w); err != nil {
+			return last, err
+		} else if t.Seq > last.Seq {
+			last = t
+		}
+	}
+	return last, nil
+}

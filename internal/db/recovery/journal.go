@@ -1,0 +1,42 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/record"
+)
+
+// ReplayJournal is [atlas.Config.ReplayJournal]. A journal's commits have never left the peer, so they need no repair.
+// Nor can the opening of a folder wait for a record that is out of reach, which it reports instead.
+func ReplayJournal(ctx context.Context, db *atlas.DB, j atlas.DamagedJournal) error {
+	script := NewScript(db.Config().Space)
+	defer script.Close()
+	for i, c := range j.Commits {
+		o := OriginalOf(c)
+		o.Anonymous = c.Dot.Writer == record.Writer{}
+		script.Add(o)
+		for _, e := range j.Edits[i] {
+			if err := script.AddEdit(e); err != nil {
+				return err
+			}
+		}
+	}
+	store := db.Config().Store
+	store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); "+
+		"the %d intact ones after them were committed again, with new roots", j.Lost, today(db), len(j.Commits)))
+	err := db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
+		tx.SetHoldings(tx.Holdings()) // the lost commits' numbers must not be used again
+		_, err := replayScript(ctx, db, tx, script, tx.Holdings().Head)
+		return err
+	}, nil)
+	if err != nil {
+		return err
+	}
+	if ids, count := db.LackedRecords(ctx, db.Head(), nil); count > 0 {
+		store.NoteLoss(fmt.Sprintf("pending commits edit %s (found %s): queries fail out of reach of a station, "+
+			"until each is put again with all its fields", someRecords(ids, count), today(db)))
+	}
+	return nil
+}

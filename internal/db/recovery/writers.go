@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// A replay must find the copies that any member has made of a commit, and a root's log lists only writers. So a copy's
+// writer starts with the day of its origin's, and is drawn until it is tied to that writer. A copy that must have its
+// member's mark is found by that instead, as drawing for both would take a minute.
+
+// tieOdds is how many of a day's writers there are for each that is tied to a given one by chance.
+const tieOdds = 1 << 14
+
+// dayBytes start a nonce, and its writer.
+const dayBytes = 2
+
+func isTied(w, origin record.Writer) bool {
+	return xxh3.HashSeed(w[:], xxh3.Hash(origin[:]))%tieOdds == 0
+}
+
+// nonceFor draws the nonce of a new writer for o's copy.
+func nonceFor(cfg atlas.Config, o Original) history.Nonce {
+	nonce, self, origin := history.NewNonce(cfg.Now()), cfg.Signer.PublicKey(), o.Origin().Writer
+	if o.Anonymous {
+		return nonce
+	}
+	if copy(nonce[:dayBytes], origin[:]); o.Marked && o.Author == self {
+		return atlas.WithMark(nonce, self)
+	}
+	for counter := nonce[len(nonce)-4:]; !isTied(nonce.Writer(self), origin); {
+		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
+	}
+	return nonce
+}
+
+// mayHaveCopied reports whether w, a writer of the same day as o's origin, may have made a copy of it.
+func mayHaveCopied(w record.Writer, o Original, self [32]byte) bool {
+	return isTied(w, o.Origin().Writer) || o.Marked && (atlas.HasMark(w, o.Author) || atlas.HasMark(w, self))
+}
+
+// writersOfDay returns the writers in a version that start with the same day as w.
+func writersOfDay(ctx context.Context, db *atlas.DB, v history.Version, w record.Writer) ([]record.Writer, error) {
+	var writers []record.Writer
+	add := func(key, _ []byte) error {
+		if len(key) == len(w) && bytes.HasPrefix(key, w[:dayBytes]) {
+			writers = append(writers, record.Writer(key))
+		}
+		return nil
+	}
+	for _, t := range v.Tips {
+		_ = add(t.Writer[:], nil)
+	}
+	day := prolly.Span{Lo: w[:dayBytes], Hi: binary.BigEndian.AppendUint16(nil, binary.BigEndian.Uint16(w[:])+1)}
+	for _, h := range v.Bases {
+		base, err := history.LoadRoot(ctx, db.Reader(), h)
+		if err == nil {
+			err = prolly.Scan(ctx, db.Reader(), history.Tree(base.Log), prolly.Spans{day}, add)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return writers, nil
+}
