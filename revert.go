@@ -43,15 +43,15 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if o.Root == "" {
 		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
 	}
-	if err := p.awaitHead(ctx); err != nil {
+	if err := p.core.AwaitHead(ctx); err != nil {
 		return RevertResult{}, err
 	}
-	ctx = p.offlineIfAtSea(ctx, o.Root)
+	ctx = p.core.OfflineIfAtSea(ctx, o.Root)
 	result := RevertResult{LeftAlone: []LeftAlone{}}
 	var w atlas.Reverted
-	target, err := p.db.Resolve(ctx, o.Root)
+	target, err := p.core.DB.Resolve(ctx, o.Root)
 	if err == nil {
-		w, err = atlas.Revert(askIf(ctx, o.Ask), p.db, target, o.Message, func(id string, fields []string) {
+		w, err = atlas.Revert(askIf(ctx, o.Ask), p.core.DB, target, o.Message, func(id string, fields []string) {
 			if result.LeftAloneCount++; len(result.LeftAlone) < maxLeftAlone {
 				result.LeftAlone = append(result.LeftAlone, LeftAlone{id, fields})
 			}
@@ -72,11 +72,11 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		result.LeftAlone, result.Ended = append(result.LeftAlone, LeftAlone(ended)), result.Ended+1
 	}
 	if result.LeftAloneCount += w.EndedCount; w.Root.IsZero() {
-		head, err := p.db.Resolve(ctx, "")
+		head, err := p.core.DB.Resolve(ctx, "")
 		result.Root = head.Hash.String()
 		return result, err
 	}
-	p.noteWrite()
+	p.core.NoteWrite()
 	result.CommitResult = CommitResult{Root: w.Root.String(), Edits: w.Edits}
 	return result, nil
 }
