@@ -66,6 +66,8 @@ type Config struct {
 	BeforeHeadMoves func(context.Context, history.Version) error
 	// Trees, unless it is nil, returns more plain trees that a collection must keep whole.
 	Trees func() ([]chunk.Hash, error)
+	// ReplayJournal commits again what follows a lost entry of the journal. Without it, such a folder doesn't open.
+	ReplayJournal func(context.Context, *DB, DamagedJournal) error
 	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
 	Now func() time.Time
 }
@@ -103,11 +105,15 @@ type DB struct {
 	journal    *chunk.Journal
 	continuity *continuity
 	headListed bool // see keepNames
+	// replayingJournal keeps the journal's entries while the folder opens, until their copies are saved.
+	replayingJournal bool
 
 	mu    sync.Mutex // guards what follows; a holder of writeMu may read state and open without it
 	state state
 	open  *openRun
 	runs  map[history.Stretch][]history.Info // the shelf's answers, until it changes
+	// staged has runs that are in the store, and about to be listed; see viewWithStaged.
+	staged map[chunk.Hash]history.Info
 }
 
 // state is what a peer must not forget. Commits in the journal come on top of it.
@@ -229,9 +235,11 @@ func (db *DB) save(b *chunk.Batch, s state) error {
 	b.Set(stateKey, history.Marshal(s))
 	err := db.persist(b)
 	db.mu.Lock()
-	defer db.mu.Unlock()
 	if db.runs = nil; err == nil {
 		db.state = s
+	}
+	if db.mu.Unlock(); err == nil {
+		db.keepSpares()
 	}
 	return err
 }

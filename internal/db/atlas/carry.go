@@ -242,7 +242,14 @@ func byWriter(tips []history.Tip) map[record.Writer][]history.Tip {
 
 // EachRunChunk passes f a run's chunk, and then its blocks, to be sent to another peer.
 func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.Chunk) error) error {
-	src := db.reader.Source(info.Key())
+	if db.noteLeaving(ctx, info); !db.cfg.Ashore && !db.holdsRun(ctx, info) {
+		_, _ = db.restore(info) // or else another peer may have it
+		db.noteLeaving(ctx, info)
+	}
+	return eachChunkOf(ctx, db.reader.Source(info.Key()), info, f)
+}
+
+func eachChunkOf(ctx context.Context, src chunk.Source, info history.Info, f func(chunk.Chunk) error) error {
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return err
@@ -262,7 +269,6 @@ func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.
 			return err
 		}
 	}
-	db.noteSent(info)
 	return nil
 }
 

@@ -120,7 +120,7 @@ func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
 		err = m.Keep(ctx, tops(own)...)
 	}
 	if err == nil {
-		err = errors.Join(db.markRuns(ctx, m), db.markSpares(m))
+		err = db.markRuns(ctx, m)
 	}
 	if err != nil {
 		return err

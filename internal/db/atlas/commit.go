@@ -31,14 +31,70 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 // CommitOn is Commit on the root that ref stands for. If that has been collected, as
 // the root of a boat that is rescued may be, the edits are checked against the head and that root's commits.
 func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
-	named, parent, collected, err := db.ResolveParent(ctx, ref)
-	if err == nil && collected {
-		err = db.cfg.AwaitHead(ctx)
-	}
+	l, err := db.ReadLines(ctx, edits, message)
 	if err != nil {
 		return Written{}, err
 	}
-	w, err := db.commit(ctx, edits, &parent, collected, message, nil)
+	defer l.Close()
+	return l.Commit(ctx, ref)
+}
+
+// commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.
+func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, collected bool, message string, r *reverter) (Written, error) {
+	l, err := db.ReadLines(ctx, edits, message)
+	if err != nil {
+		return Written{}, err
+	}
+	defer l.Close()
+	l.folder.reviving = r != nil
+	return l.commit(ctx, parent, collected, r)
+}
+
+// Lines is the NDJSON edits and the message of a commit, which have been parsed, but not checked against any root.
+type Lines struct {
+	folder  editFolder
+	message string
+	reads   atomic.Bool // a put reads nothing
+	release func()
+}
+
+// ReadLines parses the edits of a commit. The result must be closed.
+func (db *DB) ReadLines(ctx context.Context, edits io.Reader, message string) (*Lines, error) {
+	if err := db.MayWrite(message); err != nil {
+		return nil, err
+	}
+	l := &Lines{folder: editFolder{db: db, in: newInput(db.cfg.Space)}, message: message, release: func() {}}
+	err := l.folder.in.read(ctx, edits, func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+		e, err := parseEdit(p, line, text)
+		if e.Op != record.Put && !l.reads.Load() {
+			l.reads.Store(true)
+		}
+		return e, err
+	})
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// Close frees the lines' scratch space.
+func (l *Lines) Close() {
+	l.release()
+	l.folder.in.close()
+}
+
+// Commit is [DB.CommitOn], or commits on the head if ref is empty.
+func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
+	db := l.folder.db
+	if ref == "" {
+		return l.commit(ctx, nil, false, nil)
+	}
+	named, parent, collected, err := db.ResolveParent(ctx, ref)
+	if err != nil {
+		return Written{}, err
+	}
+	w, err := l.commit(ctx, &parent, collected, nil)
 	if err == nil {
 		db.NoteParent(named)
 	}
@@ -48,60 +104,50 @@ func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string
 	return w, err
 }
 
-// commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.
-func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, collected bool, message string, r *reverter) (Written, error) {
-	if err := db.MayWrite(message); err != nil {
-		return Written{}, err
+// Fold checks the lines as a commit on parent would, and returns their edits, one for each id. collected is said of parent.
+func (l *Lines) Fold(ctx context.Context, parent history.Version, collected bool) (Edits, error) {
+	if err := l.prepare(ctx, &parent, collected); err != nil {
+		return nil, err
 	}
-	f := editFolder{db: db, in: newInput(db.cfg.Space), reviving: r != nil}
-	defer f.in.close()
-	rescue := newRescue(db)
-	defer rescue.close()
-	f.rescue = rescue
-	var reads atomic.Bool // a put reads nothing
-	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
-		e, err := rescue.parse(p, line, text)
-		if e.Op != record.Put && !reads.Load() {
-			reads.Store(true)
-		}
-		return e, err
-	}
-	if err := f.in.read(ctx, edits, parse); err != nil {
-		return Written{}, err
-	}
-	if parent == nil && (reads.Load() || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+	return l.folder.in.each, l.folder.foldOn(ctx, parent)
+}
+
+// prepare readies the head for a commit on parent, and finds the version that the lines are to be checked against.
+func (l *Lines) prepare(ctx context.Context, parent *history.Version, collected bool) error {
+	f, db, reads := &l.folder, l.folder.db, l.reads.Load()
+	if collected || parent == nil && (reads || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
 		if err := db.cfg.AwaitHead(ctx); err != nil {
-			return Written{}, err
+			return err
 		}
 	}
-	beforeMoving := sync.OnceValue(func() error {
+	if parent == nil {
+		return nil
+	}
+	err := db.prepareParent(ctx, *parent, sync.OnceValue(func() error {
 		if collected {
 			return nil // its edits are checked against the head
 		}
-		return f.try(ctx, *parent, reads.Load())
-	})
-	if err := rescue.prepare(ctx, parent, beforeMoving); err != nil {
+		return f.try(ctx, *parent, reads)
+	}))
+	var trusted history.Version
+	if err == nil && collected {
+		trusted, l.release = db.HoldHead()
+		f.trusted, f.later, f.absent = &trusted, true, map[string]bool{}
+	} else if err == nil && !parent.IsSettled() && reads {
+		trusted, err = db.Trusted(ctx, *parent)
+		f.trusted = &trusted
+	}
+	return err
+}
+
+func (l *Lines) commit(ctx context.Context, parent *history.Version, collected bool, r *reverter) (Written, error) {
+	if err := l.prepare(ctx, parent, collected); err != nil {
 		return Written{}, err
 	}
-	if parent != nil {
-		if err := db.prepareParent(ctx, *parent, beforeMoving); err != nil {
-			return Written{}, err
-		}
-	}
-	if collected {
-		head, release := db.HoldHead()
-		defer release()
-		f.trusted, f.later, f.absent = &head, true, map[string]bool{}
-	} else if parent != nil && !parent.IsSettled() && reads.Load() {
-		trusted, err := db.Trusted(ctx, *parent)
-		if f.trusted = &trusted; err != nil {
-			return Written{}, err
-		}
-	}
-
+	f, db, message := &l.folder, l.folder.db, l.message
 	defer db.Work()()
 	w := Written{Lines: f.in.byID.Rows()}
-	if collected && reads.Load() { // even a search of commits that are all here may be too long to lock out puts
+	if collected && l.reads.Load() { // even a search of commits that are all here may be too long to lock out puts
 		if err := f.foldOn(ctx, *parent); err != nil {
 			return w, err
 		}
@@ -114,13 +160,6 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	defer unlock()
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case len(rescue.sides) > 0:
-		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
-		if w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in); err == nil {
-			for _, named := range rescue.named {
-				db.NoteParent(named)
-			}
-		}
 	case r != nil && r.imports.entries.Rows() > 0:
 		if r.imports.log, err = db.importLog(); err == nil {
 			w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, r.imports)

@@ -55,10 +55,6 @@ func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []recor
 			goes[p.Writer], own = false, append(own, p.Writer)
 		}
 	}
-	if ctx, err = db.importMu.Take(ctx); err != nil { // or an import under way would rely on them
-		return nil, err
-	}
-	defer db.importMu.Unlock()
 	if ctx, err = db.writeMu.Take(ctx); err != nil {
 		return nil, err
 	}
@@ -68,11 +64,7 @@ func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []recor
 		return nil, err
 	}
 	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
-	var b chunk.Batch
-	if !next.Head.Equal(db.state.Head) {
-		db.dropBorrowedRows(context.WithoutCancel(ctx), &b, next.Head, nil)
-	}
-	return own, db.save(&b, next)
+	return own, db.save(new(chunk.Batch), next)
 }
 
 // Run reads a run's chunk.

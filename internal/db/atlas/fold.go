@@ -32,8 +32,6 @@ type editFolder struct {
 	later bool
 	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
 	reviving bool
-	// rescue, unless it is nil, has more edits, which are committed beside these.
-	rescue *rescue
 
 	folded, read bool // on parent; and that took reading it
 

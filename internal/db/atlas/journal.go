@@ -133,7 +133,7 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		err = db.reopenRun(ctx, open)
 	}
 	if err == nil && len(entries) > 0 {
-		err = db.salvageJournal(ctx, entries)
+		err = db.replayDamagedJournal(ctx, entries)
 	}
 	if err == nil && failed {
 		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
@@ -305,6 +305,9 @@ func (db *DB) seal() error {
 		db.open = nil
 		db.mu.Unlock()
 	}
+	if db.replayingJournal {
+		return nil
+	}
 	return db.journal.Reset()
 }
 
@@ -313,11 +316,7 @@ func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
 	run := open.run
 	if len(open.edits) > 0 {
 		block := chunk.New(editblock.Encode(open.edits))
-		if run.Blocks = []chunk.Hash{block.Hash}; len(open.hashes) > 1 && !db.cfg.Ashore {
-			if err := db.putSpare(b, run.Sign(db.cfg.Signer), block); err != nil {
-				return err
-			}
-		}
+		run.Blocks = []chunk.Hash{block.Hash}
 		if err := db.store.PutInReserve(block); err != nil {
 			return err
 		}
@@ -333,7 +332,11 @@ func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
 // putRun signs and stores a run whose blocks are stored, and shelves it as part of b.
 func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
 	c := run.Sign(db.cfg.Signer)
-	db.runIndex.Add(b, history.NewInfo(c.Hash, run, commits))
+	info := history.NewInfo(c.Hash, run, commits)
+	if !db.runIndex.Has(info) { // a journal can be sealed twice
+		NoteUnsent(b, info)
+	}
+	db.runIndex.Add(b, info)
 	noteMade(b, run.Writer(), run.Last())
 	return db.store.PutInReserve(c)
 }

@@ -245,8 +245,8 @@ func (db *DB) moveBase(ctx context.Context, old history.Version, root history.Ro
 	if len(next.Head.Tips) == 0 {
 		b.Delete(pinsKey)
 	}
-	if len(next.Head.Tips)+len(next.Carried) == 0 && !db.cfg.Ashore {
-		if err := db.dropSpares(&b); err != nil {
+	if len(next.Head.Tips)+len(next.Carried) == 0 {
+		if err := db.forgetUnsent(&b); err != nil {
 			return err
 		}
 	}

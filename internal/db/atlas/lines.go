@@ -28,9 +28,6 @@ const (
 // A parseFunc returns the edit of a line, and leaves in p the key and row under which to sort it.
 type parseFunc func(p *lineParser, line uint64, text []byte) (record.Edit, error)
 
-// errSetAside is how a parseFunc says that it has taken a line out of the input.
-var errSetAside = errors.New("the line is set aside")
-
 type lineParser struct {
 	record.Parser
 	key, row []byte
@@ -134,9 +131,7 @@ func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error
 			continue
 		}
 		e, err := p.parse(&p.lineParser, line, text)
-		if err == errSetAside {
-			continue
-		} else if err != nil {
+		if err != nil {
 			bad.note(line, err)
 			return 0, nil
 		}

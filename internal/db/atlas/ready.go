@@ -19,14 +19,8 @@ import (
 // that is nil, and the store holds all that committing them and reading them takes.
 func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unlock func(), err error) {
 	db := f.db
-	ready := func(ctx context.Context, seal sealer) error {
-		if err := f.ready(ctx, parent, seal); err != nil || f.rescue == nil {
-			return err
-		}
-		return f.rescue.ready(ctx, f.parent, seal)
-	}
 	fetch := func(ctx context.Context) error {
-		return ready(ctx, func() (history.Version, error) {
+		return f.ready(ctx, parent, func() (history.Version, error) {
 			h, err := db.sealedHoldings(ctx)
 			return h.Head, err
 		})
@@ -40,7 +34,7 @@ func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unl
 		}
 	}
 	err = db.takeWriteTurn(ctx, func(ctx context.Context) error {
-		return ready(ctx, func() (history.Version, error) {
+		return f.ready(ctx, parent, func() (history.Version, error) {
 			if db.open == nil {
 				return db.state.Head, nil
 			}
@@ -74,35 +68,6 @@ func (f *editFolder) ready(ctx context.Context, parent *history.Version, seal se
 	return f.db.HoldPriors(ctx, head, on, f.in.each)
 }
 
-// ready is folder.ready for the sides of a rescue. Those without a parent of their own are made on parent.
-func (r *rescue) ready(ctx context.Context, parent history.Version, seal sealer) error {
-	if len(r.sides) == 0 {
-		return nil
-	}
-	head, err := seal()
-	if err != nil {
-		return err
-	}
-	for s, at := range r.sides {
-		f := editFolder{db: r.db, in: newInput(r.db.cfg.Space), parent: parent}
-		if on, ok := r.parents[s.root]; ok {
-			f.parent = on
-		}
-		joined, err := r.db.join(ctx, head, f.parent)
-		if err == nil {
-			err = r.fill(f.in, at)
-		}
-		if err == nil {
-			err = r.db.holdPriors(ctx, head, joined, f.parent, f.in.each)
-		}
-		if f.in.close(); err != nil {
-			return err
-		}
-		head = joined
-	}
-	return nil
-}
-
 // holdPriors makes sure that a boat can read joined, which is head with the
 // parent added, once the edits are in it. Every query reads all pending edits.
 func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Version, edits Edits) (err error) {
@@ -121,13 +86,7 @@ func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Versi
 	}
 	defer v.close()
 	if !slices.Equal(joined.Bases, head.Bases) {
-		kept, err := db.Kept()
-		for _, k := range kept {
-			if err == nil {
-				err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
-			}
-		}
-		if db.refreshes.Add(1); err != nil {
+		if err := v.holdKept(ctx); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ import (
 // unreadablePrefix and a key hold a note that could not be decoded and was replaced, for a build that can.
 const unreadablePrefix = "unreadable/"
 
-// repairNotes replaces those of a boat's notes that hold up its commits and can't be decoded. A run without its note counts as lost.
-func (db *DB) repairNotes() error {
+// RepairMetadata replaces those of a boat's notes that hold up its commits and can't be decoded. A run without its note counts as lost.
+func (db *DB) RepairMetadata() error {
 	if db.cfg.Ashore {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (db *DB) rebuildHead(ctx context.Context) error {
 	}
 	b.Set(unreadablePrefix+stateKey, note)
 	db.store.NoteLoss(fmt.Sprintf("the note of this peer's head could not be read (found %s), so the head was made again from the roots and commits aboard; "+
-		"any that are now carried join it at the next sync", db.today()))
+		"any that are now carried join it at the next sync", db.cfg.Now().UTC().Format(time.DateOnly)))
 	return db.save(&b, state{Head: a.head, Carried: db.outermost(a.head, history.EndsOf(lasts))})
 }
 

@@ -25,8 +25,8 @@ func (db *DB) runChunks(ctx context.Context, src chunk.Source, info history.Info
 	return append(run.Blocks, info.Hash), nil
 }
 
-// secureRun makes the store hold all of a run, and saves it from a collection under way.
-func (db *DB) secureRun(ctx context.Context, info history.Info) error {
+// SecureRun makes the store hold all of a run, and saves it from a collection under way.
+func (db *DB) SecureRun(ctx context.Context, info history.Info) error {
 	src := db.reader.Source(info.Key())
 	chunks, err := db.runChunks(ctx, src, info)
 	for _, h := range chunks {
@@ -41,13 +41,12 @@ func (db *DB) secureRun(ctx context.Context, info history.Info) error {
 
 // RepairRuns fetches whatever is damaged or missing of the shelved runs.
 func (db *DB) RepairRuns(ctx context.Context) error {
-	var failure error
+	failure := db.UseSpares(ctx, false)
 	err := db.runIndex.Each(func(info history.Info) error {
-		chunks, err := db.runChunks(ctx, db.store, info)
-		if err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) }) {
+		if db.holdsRun(ctx, info) {
 			return nil
 		}
-		if err := errors.Join(db.useSpare(ctx, info.Hash), db.secureRun(ctx, info)); err != nil {
+		if err := db.SecureRun(ctx, info); err != nil {
 			failure = fmt.Errorf("commits %d to %d of writer %s: %w", info.First, info.Last, info.Writer, err)
 		}
 		return context.Cause(ctx)

@@ -94,6 +94,13 @@ func (db *DB) runsWith(w record.Writer, from uint64, open *openRun) ([]history.I
 	if open != nil {
 		runs = append(slices.Clip(runs), open.info)
 	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, staged := range db.staged {
+		if staged.Writer == w {
+			runs = append(slices.Clip(runs), staged)
+		}
+	}
 	return runs, err
 }
 
@@ -121,7 +128,7 @@ func (db *DB) runsFrom(w record.Writer, from uint64) ([]history.Info, error) {
 func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 	defer db.Work()()
 	for _, instalment := range history.Instalments(runs, history.InstalmentBytes) {
-		checked, err := db.checkRuns(fetch.ForKeeping(ctx), instalment, db.secureRun)
+		checked, err := db.checkRuns(fetch.ForKeeping(ctx), instalment, db.SecureRun)
 		if err == nil {
 			err = db.ShelveChecked(new(chunk.Batch), checked)
 		}
@@ -198,8 +205,14 @@ func (db *DB) ShelveChecked(b *chunk.Batch, runs []history.Info) error {
 	return err
 }
 
-// HeldRuns returns this peer's runs that overlap the stretches, each once.
+// HeldRuns returns this peer's runs that overlap the stretches, each once, for another peer that may then fetch them.
 func (db *DB) HeldRuns(want []history.Stretch) ([]history.Info, error) {
+	held, err := db.heldRuns(want)
+	db.noteLeaving(context.Background(), held...)
+	return held, err
+}
+
+func (db *DB) heldRuns(want []history.Stretch) ([]history.Info, error) {
 	var held []history.Info
 	for _, stretches := range history.JoinByWriter(want) {
 		last := stretches[len(stretches)-1]
@@ -224,7 +237,7 @@ func (db *DB) HeldRuns(want []history.Stretch) ([]history.Info, error) {
 // FindRuns describes runs that hold the stretches, from here or from other peers, without
 // fetching them. Descriptions from other peers are unchecked. With an error, it returns those that it found.
 func (db *DB) FindRuns(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
-	held, err := db.HeldRuns(want)
+	held, err := db.heldRuns(want)
 	if err != nil {
 		return nil, err
 	}

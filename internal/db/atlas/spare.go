@@ -72,15 +72,6 @@ func (db *DB) putSpare(ctx context.Context, run history.Info) error {
 	})
 }
 
-// DropSpares lets go of the spares of runs that are about to be given up, which would otherwise bring them back.
-func (db *DB) DropSpares(runs []history.Info) error {
-	names := make([]string, len(runs))
-	for i, run := range runs {
-		names[i] = spareName(run)
-	}
-	return db.store.DropSpares(names)
-}
-
 // restore stores again what the store has lost of a run's chunks, as far as its spare has them.
 func (db *DB) restore(run history.Info) (spareIsIntact bool, err error) {
 	return db.store.ReadSpare(spareName(run), db.store.PutInReserve)

@@ -32,8 +32,8 @@ func IsMarked(run *history.Run) bool {
 	return HasMark(run.Writer(), run.Author) && bytes.HasPrefix(run.Nonce[2:], []byte(markedNonce))
 }
 
-// withMark turns a new nonce into one whose writer has the author's mark.
-func withMark(n history.Nonce, author [32]byte) history.Nonce {
+// WithMark turns a new nonce into one whose writer has the author's mark.
+func WithMark(n history.Nonce, author [32]byte) history.Nonce {
 	copy(n[2:], markedNonce)
 	for counter := n[len(n)-4:]; !HasMark(n.Writer(author), author); {
 		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
@@ -80,7 +80,7 @@ func (tx *Tx) NewChain(ctx context.Context, choice WriterChoice, parent history.
 		return nil, err
 	}
 	if run.First == 1 && (choice == ImportWriter || choice == NewMarkedWriter) {
-		run.Nonce = withMark(run.Nonce, run.Author)
+		run.Nonce = WithMark(run.Nonce, run.Author)
 	}
 	last = own{Nonce: run.Nonce, Tip: history.Tip{Writer: run.Writer(), Seq: run.First - 1, Hash: run.Prev}}
 	return &Chain{tx: tx, choice: choice, last: last}, nil
