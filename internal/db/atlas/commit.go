@@ -78,6 +78,9 @@ func (db *DB) ReadLines(ctx context.Context, edits io.Reader, message string) (*
 	return l, nil
 }
 
+// Len returns how many edits there are, before those of one record are folded.
+func (l *Lines) Len() int64 { return l.folder.in.byID.Rows() }
+
 // Close frees the lines' scratch space.
 func (l *Lines) Close() {
 	l.release()

@@ -1,17 +1,10 @@
 package atlas
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"encoding/binary"
 	"slices"
 
-	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/extsort"
 )
 
 // Once the shore has lost a commit, those that had settled on top of it are orphans: they are in
@@ -39,4 +32,3 @@ func (db *DB) LostBase(v history.Version) (lacks []history.Stretch, err error) {
 	}
 	return lost.Lacks, nil
 }
-

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"

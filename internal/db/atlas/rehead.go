@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"

@@ -106,6 +106,11 @@ func (db *DB) UseSpares(ctx context.Context, check bool) error {
 	if err != nil || !check {
 		return err
 	}
+	return db.KeepSpares(ctx)
+}
+
+// KeepSpares writes the spares that are missing, as far as the disk allows. Every change of the head does too.
+func (db *DB) KeepSpares(ctx context.Context) error {
 	if _, err := db.writeMu.Take(ctx); err != nil {
 		return err
 	}

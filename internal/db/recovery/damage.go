@@ -112,6 +112,12 @@ func IsOwn(ctx context.Context, db *atlas.DB, info history.Info) bool {
 	return own
 }
 
+// IsAnothers reports whether a run can be read here, and is another member's.
+func IsAnothers(ctx context.Context, db *atlas.DB, info history.Info) bool {
+	_, other := authorOf(ctx, db, info)
+	return other
+}
+
 // authorOf says whether a run is known to be this member's, or known to be another's.
 func authorOf(ctx context.Context, db *atlas.DB, info history.Info) (own, other bool) {
 	run, err := db.LoadRun(atlas.Offline(ctx), info)

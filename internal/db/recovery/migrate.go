@@ -24,31 +24,23 @@ type oldCopy struct {
 	Checked uint64
 }
 
-// firstToNoteSent is the first version of folder in which a boat noted what it had sent.
-const firstToNoteSent = 2
-
 // Migrate upgrades what a folder of a version from 0 to 5 kept about its unsettled commits. It may be repeated, until
 // the folder is used in any other way. A lost base needs nothing, and edits that were set aside stay carried.
-func Migrate(ctx context.Context, db *atlas.DB, from int) error {
+func Migrate(ctx context.Context, db *atlas.DB) error {
 	ctx = atlas.Offline(ctx)
 	defer db.Work()()
 	if err := useOldSpares(ctx, db.Config().Store); err != nil {
 		return err
 	}
-	if len(db.Holdings().Tips()) == 0 && !hasKeys(db.Config().Store, oldCopiedPrefix) {
-		return nil
-	}
-	if from >= firstToNoteSent && !db.Config().Ashore {
+	if !db.Config().Ashore && len(db.Holdings().Tips()) > 0 {
 		if err := noteUnsent(ctx, db); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(dropCopyNotes(ctx, db), db.UseSpares(ctx, true))
-}
-
-func hasKeys(store *chunk.Store, prefix string) bool {
-	found := errors.New("found")
-	return store.ScanMeta(prefix, func(string, []byte) error { return found }) == found
+	if err := dropCopyNotes(ctx, db); err != nil {
+		return err
+	}
+	return db.KeepSpares(ctx)
 }
 
 // useOldSpares stores again each run that has a spare in a pack, and lets go of the spare.
@@ -78,14 +70,18 @@ func useOldSpares(ctx context.Context, store *chunk.Store) error {
 			}
 		}
 	}
-	return store.Save(&b)
+	return store.Apply(&b)
 }
 
 // noteUnsent notes this member's unsettled runs that come after the last that the boat had sent of their writer.
 func noteUnsent(ctx context.Context, db *atlas.DB) error {
 	store, h := db.Config().Store, db.Holdings()
+	if _, done, err := store.Meta(unsentNotedKey); done || err != nil {
+		return err
+	}
 	settled := history.NewPast(ctx, store, history.Version{Bases: h.Head.Bases})
 	var b chunk.Batch
+	b.Set(unsentNotedKey, history.Marshal(true))
 	for _, tip := range h.Tips() {
 		sent, _, err := history.ReadMeta[uint64](store, oldSentPrefix+tip.Writer.String())
 		if err != nil {
@@ -93,12 +89,12 @@ func noteUnsent(ctx context.Context, db *atlas.DB) error {
 		}
 		runs, _ := db.RunsOf(tip.Writer, settled.Seq(tip.Writer)+1) // without their listings, they count as sent
 		for _, run := range runs {
-			if run.First > sent && IsOwn(ctx, db, run) {
+			if run.IsOld() && run.First > sent && IsOwn(ctx, db, run) {
 				atlas.NoteUnsent(&b, run)
 			}
 		}
 	}
-	return store.Save(&b)
+	return store.Apply(&b)
 }
 
 // dropCopyNotes deletes the notes of copies. They served a later commit that replaced again what a lost commit, or an
@@ -118,11 +114,11 @@ func dropCopyNotes(ctx context.Context, db *atlas.DB) error {
 	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
 		return cmp.Or(pruneSetAside(ctx, db, tx, notes), drop(tx.Batch))
 	}, nil)
-	if !errors.Is(err, op.ErrUnreachable) && !isMissing(err) {
+	if !errors.Is(err, op.ErrUnreachable) && !isMissing(err) && !errors.Is(err, chunk.ErrDiskFull) {
 		return err
 	}
-	var b chunk.Batch // the folder is damaged, and must open to be repaired
-	return cmp.Or(drop(&b), store.Save(&b))
+	var b chunk.Batch // the folder must open, to be repaired or to hand its commits over
+	return cmp.Or(drop(&b), store.Apply(&b))
 }
 
 // pruneSetAside replays the commits that were set aside without their edits of records that this member has put since.
@@ -143,7 +139,7 @@ func pruneSetAside(ctx context.Context, db *atlas.DB, tx *atlas.Tx, notes []oldC
 		return err
 	}
 	tx.SetHoldings(atlas.Holdings{Head: was.Head, Carried: history.WithoutTips(was.Carried, own)})
-	keep := func(d record.Dot, e record.Edit) bool { return !superseded[editOf{d, string(e.ID)}] }
+	keep := func(d record.Dot, e record.Edit) (bool, error) { return !superseded[editOf{d, string(e.ID)}], nil }
 	if _, err := replayParts(ctx, db, tx, history.PastFirst(aside), keep, was); err != nil {
 		return err
 	}

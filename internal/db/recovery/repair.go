@@ -129,8 +129,7 @@ func (r *repair) giveUp(ctx context.Context, tx *atlas.Tx) error {
 		return errFitfulDisk
 	}
 	own := slices.DeleteFunc(slices.Clone(damage.stranded), func(p history.Part) bool {
-		_, other := authorOf(ctx, r.db, p.Info)
-		return other // its author holds all that it builds on
+		return IsAnothers(ctx, r.db, p.Info) // its author holds all that it builds on
 	})
 	left := r.mayBeElsewhere(ctx, damage, len(own) > 0)
 	if len(left) > 0 && !r.options.GiveUp {
@@ -173,7 +172,7 @@ func (r *repair) mayBeElsewhere(ctx context.Context, damage *damageReport, repla
 		}
 	}
 	for _, p := range damage.broken {
-		if _, other := authorOf(ctx, r.db, p.Info); !r.db.IsUnsent(p.Writer, p.First) && (replays || !other) {
+		if !r.db.IsUnsent(p.Writer, p.First) && (replays || !IsAnothers(ctx, r.db, p.Info)) {
 			left = append(left, stretchOf(p))
 		}
 	}

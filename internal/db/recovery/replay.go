@@ -175,13 +175,12 @@ func (r *Replay) mayShareRun(i int, run []history.Commit) bool {
 
 // Replayed describes the copies that a replay has appended.
 type Replayed struct {
-	Commits, Edits int64
+	Edits int64
 	Runs           []history.Info
 	// Writers has the new writers for each old one.
 	Writers map[record.Writer][]record.Writer
-	// Last stands for the script's last commit and its past, and Tip for that commit alone.
-	Last history.Version
-	Tip  history.Tip
+	// Root is the commit that stands for the script's last, if that has seen all the others. Otherwise it is zero.
+	Root chunk.Hash
 }
 
 // Append signs the copies, and adds them to a transaction's head. It may be called again for another transaction.
@@ -200,10 +199,25 @@ func (r *Replay) Append(ctx context.Context, tx *atlas.Tx) (Replayed, error) {
 			return Replayed{}, err
 		}
 	}
-	if last := len(r.plans) - 1; last >= 0 {
-		a.done.Last, a.done.Tip = a.versionOf(last), a.tipOf(last)
+	if last := len(r.plans) - 1; last >= 0 && a.standsForAll(ctx, last) {
+		a.done.Root = a.tipOf(last).Hash
 	}
 	return a.done, nil
+}
+
+// standsForAll reports whether one commit stands for commit i, and that has seen what stands for all the others.
+func (a *appender) standsForAll(ctx context.Context, i int) bool {
+	own := a.stands[i]
+	if held := a.held.commits[i]; !a.plans[i].copied {
+		if own.tip = held[0].tip; held[0].parent.Bases != nil {
+			own.parent = held[0].parent
+		}
+	}
+	past := history.NewPast(ctx, a.db.Reader(), own.parent.With(own.tip))
+	return !slices.ContainsFunc(a.lines, func(l line) bool {
+		has, _ := past.HasVersion(history.Version{Tips: a.versionOf(l.last).Tips})
+		return !has
+	})
 }
 
 // An appender is one attempt to append a replay.
@@ -284,7 +298,7 @@ func (a *appender) appendRun(i int, parent history.Version) error {
 	}
 	for k, c := range commits {
 		a.stands[i+k] = standIn{commits[0].Parent, c.Tip()}
-		a.done.Commits, a.done.Edits = a.done.Commits+1, a.done.Edits+int64(c.Edits)
+		a.done.Edits += int64(c.Edits)
 	}
 	a.done.Runs = append(a.done.Runs, *commits[0].Run)
 	return nil

@@ -127,18 +127,27 @@ func (s *Script) store(i int, e record.Edit) error {
 func indexKey(i int) []byte { return binary.BigEndian.AppendUint32(make([]byte, 0, 12), uint32(i)) }
 
 // An EditFilter reports whether an edit of the commit with a dot is wanted.
-type EditFilter func(record.Dot, record.Edit) bool
+type EditFilter func(record.Dot, record.Edit) (bool, error)
 
-// AddPart appends the commits of a part of a run, with the edits that keep accepts, or all if it is nil.
+// A RunReader is an [atlas.DB], or an [atlas.Unsettled].
+type RunReader interface {
+	ReadRun(context.Context, history.Info, func(record.Dot, record.Edit) error) ([]atlas.Logged, error)
+}
+
+// AddPart appends the commits of a part, on that part's Parent, with the edits that keep accepts, or all if it is nil.
 // It leaves out a recompute request, which has no edits, and which only a station may make.
-func (s *Script) AddPart(ctx context.Context, db *atlas.DB, p history.Part, keep EditFilter) error {
+func (s *Script) AddPart(ctx context.Context, runs RunReader, p history.Part, keep EditFilter) error {
 	if history.Recomputes(p.Writer) {
 		return nil
 	}
 	first, counts := len(s.commits), make([]uint64, p.To-p.From+1)
-	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-		if d.Seq < p.From || d.Seq > p.To || keep != nil && !keep(d, e) {
-			return nil
+	commits, err := runs.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) (err error) {
+		wanted := p.From <= d.Seq && d.Seq <= p.To
+		if wanted && keep != nil {
+			wanted, err = keep(d, e)
+		}
+		if !wanted || err != nil {
+			return err
 		}
 		counts[d.Seq-p.From]++
 		return s.store(first+int(d.Seq-p.From), e)
@@ -146,23 +155,25 @@ func (s *Script) AddPart(ctx context.Context, db *atlas.DB, p history.Part, keep
 	if err != nil {
 		return err
 	}
-	for i, c := range commits[p.From-p.First : p.To-p.First+1] {
-		s.Add(OriginalOf(c))
-		s.commits[first+i].Edits = counts[i]
+	parent := p.Parent
+	for _, c := range commits[:p.To-p.First+1] {
+		if c.Parent, parent = parent, parent.With(c.Tip()); c.Dot.Seq >= p.From {
+			s.Add(OriginalOf(c))
+			s.commits[len(s.commits)-1].Edits = counts[c.Dot.Seq-p.From]
+		}
 	}
 	return nil
 }
 
 // MapParents replaces each commit's parent by another way of writing it.
-func (s *Script) MapParents(f func(history.Version) (history.Version, error)) (err error) {
-	for i := 0; i < len(s.commits) && err == nil; i++ {
+func (s *Script) MapParents(f func(history.Version) history.Version) {
+	for i := range s.commits {
 		if c := &s.commits[i]; c.follows {
 			c.Parent = s.commits[i-1].Parent
 		} else {
-			c.Parent, err = f(c.Parent)
+			c.Parent = f(c.Parent)
 		}
 	}
-	return err
 }
 
 // Bases returns the settled roots that the commits build on.

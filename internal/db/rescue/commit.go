@@ -1,0 +1,259 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// Options are those of a commit.
+type Options struct {
+	// Parent is the root to commit on, or empty for the head. A file of [Write] names its own parents, and
+	// this one only stands in for those that no peer knows.
+	Parent  string
+	Message string
+}
+
+// A Result describes what Commit has saved.
+type Result struct {
+	// Root is that of the commit. For several, it is that of the last if it has seen all the others, or else the head's.
+	Root  chunk.Hash
+	Edits int64
+	// Skipped counts the commits of a file that the head had already, or had copies of.
+	Skipped int64
+}
+
+// Commit commits NDJSON edits, all or none. It replays a file of [Write], and makes one commit of ordinary lines.
+func Commit(ctx context.Context, db *atlas.DB, edits io.Reader, o Options) (Result, error) {
+	if err := db.MayWrite(o.Message); err != nil {
+		return Result{}, err
+	}
+	in, err := newLineReader(edits)
+	if err != nil {
+		return Result{}, err
+	}
+	c := committer{db: db, options: o}
+	if isFile, err := in.startsFile(); err != nil {
+		return Result{}, err
+	} else if isFile {
+		return c.commitFile(ctx, in)
+	}
+	s := sides{in: in}
+	defer s.close()
+	take := func(line []byte) error { return s.take(db.Config().Space, line) }
+	lines, err := db.ReadLines(ctx, &sifter{in: in, take: take}, o.Message)
+	if err != nil {
+		return Result{}, err
+	}
+	defer lines.Close()
+	if len(s.indexes) > 0 {
+		defer db.Work()()
+		return c.commitSides(ctx, lines, &s)
+	}
+	w, err := lines.Commit(ctx, o.Parent)
+	return Result{Root: w.Root, Edits: w.Edits}, err
+}
+
+// turn lets a process replay one file at a time, as two would not find each other's copies.
+var turn op.Lock
+
+// A committer replays one file.
+type committer struct {
+	db      *atlas.DB
+	options Options
+	parents []history.Version // that the copies build on
+	named   []history.Named   // their roots
+}
+
+// resolve returns the version of a root, or of the head if ref is empty, and notes it as a parent.
+func (c *committer) resolve(ctx context.Context, ref string) (parent history.Version, collected bool, err error) {
+	if ref == "" {
+		if err := c.db.Config().AwaitHead(ctx); err != nil {
+			return parent, false, err
+		}
+		return c.db.Head(), false, c.db.Seal()
+	}
+	named, parent, collected, err := c.db.ResolveParent(ctx, ref)
+	if err == nil {
+		c.parents, c.named = append(c.parents, parent), append(c.named, named)
+	}
+	return parent, collected, err
+}
+
+func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, error) {
+	f, err := readFile(ctx, in, c.db.Config().Space)
+	if err != nil {
+		return Result{}, err
+	}
+	defer f.close()
+	if f.script.Len() == 0 {
+		return Result{}, op.BadInput("the file has no commits left")
+	}
+	if err := c.db.Config().AwaitHead(ctx); err != nil {
+		return Result{}, err
+	}
+	defer c.db.Work()()
+	replaced, err := c.resolveBases(ctx, f)
+	if err != nil {
+		return Result{}, err
+	}
+	head, err := c.joinedHead(ctx)
+	if err == nil {
+		err = f.check(ctx, c.db, head)
+	}
+	if err == nil {
+		err = c.db.Confirm(ctx, head, f.lastEdits, f.byID.Rows())
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return c.replay(ctx, f.script, recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Note: c.options.Message})
+}
+
+// resolveBases finds the roots that a file's commits build on, and reports whether another had to stand in for any.
+func (c *committer) resolveBases(ctx context.Context, f *file) (replaced bool, err error) {
+	if c.options.Parent != "" { // even if it is not needed, as it may be a slip
+		if _, _, _, err := c.db.ResolveParent(ctx, c.options.Parent); err != nil {
+			return false, err
+		}
+	}
+	versions := map[chunk.Hash]history.Version{}
+	for _, h := range f.script.Bases() {
+		if versions[h], err = c.resolveBase(ctx, h); errors.Is(err, op.ErrUnreachable) || errors.Is(err, op.ErrBadInput) {
+			replaced = true
+			versions[h], err = c.standIn(ctx, h, f.baseLost, err)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	f.script.MapParents(func(v history.Version) history.Version {
+		pieces := []history.Version{{Tips: v.Tips}}
+		for _, h := range v.Bases {
+			pieces = append(pieces, versions[h])
+		}
+		return history.Union(pieces...)
+	})
+	return replaced, nil
+}
+
+// resolveBase returns the version of a settled root that a station stands behind.
+func (c *committer) resolveBase(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	if slices.Contains(c.db.Head().Bases, h) {
+		return history.Settled(h), nil
+	}
+	named, parent, _, err := c.db.ResolveParent(ctx, h.String())
+	if err == nil && named.MadeOf == nil && !named.Version.IsSettled() {
+		err = op.BadInput("root %s is not a settled one", h.Short())
+	}
+	if err == nil && named.MadeOf == nil {
+		err = c.db.CheckKnown(ctx, named)
+	}
+	if err == nil {
+		c.parents, c.named = append(c.parents, parent), append(c.named, named)
+	}
+	return parent, err
+}
+
+// standIn returns what takes the place of a base that can't be found. The copies replace what that holds, with no
+// conflict, so it must be known that the base is lost, and not just out of reach.
+func (c *committer) standIn(ctx context.Context, h chunk.Hash, baseLost bool, cause error) (history.Version, error) {
+	ref := c.options.Parent
+	if root, ok := recovery.WentBackTo(c.db, h); ok && ref == "" {
+		ref = root.String()
+	} else if ref == "" && !baseLost {
+		const advice = "the file's commits build on root %s: %v. If the stations have lost that root for good, " +
+			"give --root with the newest one that they have from before the loss"
+		if errors.Is(cause, op.ErrBadInput) {
+			return history.Version{}, op.BadInput(advice, h.Short(), cause)
+		}
+		return history.Version{}, op.Unreachable(advice, h.Short(), cause)
+	}
+	parent, _, err := c.resolve(ctx, ref)
+	return parent, err
+}
+
+// joinedHead returns the head as it will be with the parents.
+func (c *committer) joinedHead(ctx context.Context) (history.Version, error) {
+	return history.Join(ctx, c.db.Reader(), append(slices.Clip(c.parents), c.db.Head())...)
+}
+
+// replay saves the copies of a sealed script.
+func (c *committer) replay(ctx context.Context, script *recovery.Script, o recovery.ReplayOptions) (Result, error) {
+	for _, parent := range c.parents {
+		if err := c.db.PrepareParent(ctx, parent); err != nil {
+			return Result{}, err
+		}
+	}
+	ctx, err := turn.Take(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	defer turn.Unlock()
+	head, err := c.joinedHead(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	replay, err := recovery.NewReplay(ctx, c.db, script, head, o)
+	if err != nil {
+		return Result{}, err
+	}
+	done, err := c.save(ctx, replay)
+	if err != nil {
+		return Result{}, err
+	}
+	for _, named := range c.named {
+		c.db.NoteParent(named)
+	}
+	result := Result{Root: done.Root, Edits: done.Edits, Skipped: replay.Skipped}
+	if result.Root.IsZero() {
+		named, err := c.db.Name(ctx, c.db.Head())
+		result.Root = named.Hash
+		return result, err
+	}
+	return result, nil
+}
+
+func (c *committer) save(ctx context.Context, replay *recovery.Replay) (done recovery.Replayed, err error) {
+	var next history.Version
+	step := func(ctx context.Context, tx *atlas.Tx) (err error) {
+		next = history.Version{}
+		for _, parent := range c.parents {
+			if err := tx.Join(ctx, parent); err != nil {
+				return err
+			}
+		}
+		if done, err = replay.Append(ctx, tx); err != nil {
+			return err
+		}
+		next = tx.Holdings().Head
+		return c.db.HoldRecords(ctx, next, done.Runs)
+	}
+	fetch := func(ctx context.Context) (err error) {
+		if next.Bases != nil {
+			return explainLack(c.db.HoldRecords(ctx, next, done.Runs))
+		}
+		for _, parent := range c.parents {
+			err = cmp.Or(err, c.db.HoldPriors(ctx, c.db.Head(), parent, func(func(record.Edit) error) error { return nil }))
+		}
+		return err
+	}
+	err = c.db.Update(ctx, step, fetch)
+	return done, err
+}
+
+func explainLack(err error) error {
+	if !errors.Is(err, op.ErrUnreachable) {
+		return err
+	}
+	return op.Unreachable("the file's commits need records that are not aboard; commit it on a station, or in port: %w", err)
+}

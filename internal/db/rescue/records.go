@@ -1,0 +1,210 @@
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/credit"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
+)
+
+// A Record is one that unsettled commits touch.
+type Record struct {
+	ID    []byte
+	State record.State // nil unless a commit of the head touches it
+	Last  record.Dot
+	Op    string // of the last edit: put, patch or delete
+	// Edits are lines which, committed on the head's base, do to the record what those commits did. Where no lines
+	// can do that without their commits' headers, a commit refuses them.
+	Edits [][]byte
+}
+
+// EachRecord passes f, in order of id, the records that the commits of [Write] touch. Each is valid during the call.
+func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
+	defer db.Work()()
+	outside, err := readOutside(ctx, db)
+	if err != nil {
+		return err
+	}
+	defer outside.close()
+	pass := func(r atlas.PendingRecord) error { return f(recordOf(r)) }
+	err = atlas.EachPending(ctx, db, func(r atlas.PendingRecord) error {
+		if err := outside.eachBefore(r.ID, pass); err != nil {
+			return err
+		}
+		if outside.more && bytes.Equal(outside.id(), r.ID) {
+			earlier, err := outside.take()
+			if err != nil {
+				return err
+			}
+			if r.Serial = r.Serial && earlier.Serial; r.Edits != nil {
+				r.Edits = append(earlier.Edits, r.Edits...)
+			}
+		}
+		return pass(r)
+	})
+	if err != nil {
+		return err
+	}
+	return outside.eachBefore(nil, pass)
+}
+
+func recordOf(p atlas.PendingRecord) Record {
+	r := Record{ID: p.ID, State: p.State, Edits: linesOf(p)}
+	var last record.Op
+	if n := len(p.Edits); n > 0 {
+		r.Last, last = p.Edits[n-1].Dot, p.Edits[n-1].Op
+	} else {
+		p.State.Dots(func(d record.Dot) { r.Last = d })
+	}
+	switch {
+	case last == record.Patch, last == record.Restore && p.State.Live():
+		r.Op = "patch"
+	case last.Whole(), last == 0 && p.State.Live():
+		r.Op = "put"
+	default:
+		r.Op = "delete"
+	}
+	return r
+}
+
+func linesOf(r atlas.PendingRecord) (lines [][]byte) {
+	n := len(r.Edits)
+	if r.Serial && n == 1 && r.Edits[0].Op == record.Import {
+		return [][]byte{importSide(r.Edits[0]).line(r.Edits[0].Edit)}
+	}
+	if !r.Serial || !foldsWell(r.Edits) {
+		for _, e := range r.Edits {
+			lines = append(lines, withKey([]byte(`"`+listedLine+`"`), e.AppendExactJSON(nil)))
+		}
+		if n == 0 {
+			lines = [][]byte{[]byte(keyPrefix + `"` + listedLine + `"}`)}
+		}
+		return lines
+	}
+	for _, e := range r.Edits {
+		lines = append(lines, e.AppendJSON(nil))
+	}
+	if n > 1 && r.Edits[n-1].Op == record.Delete { // in one commit with the others, it would leave no values to come back
+		lines[n-1] = side{After: true}.line(r.Edits[n-1].Edit)
+	}
+	return lines
+}
+
+// foldsWell reports whether serial edits do the same as one commit's lines.
+func foldsWell(edits []atlas.PendingEdit) bool {
+	size, afterPut := 0, false
+	for i, e := range edits {
+		afterPut, size = e.Op == record.Put || afterPut && e.Op == record.Patch, size+e.Size()
+		switch {
+		case e.Op > record.Delete, e.Credit != credit.Credit{}, i > 0 && size > record.MaxSize/2:
+			return false
+		case i > 0 && edits[i-1].Op == record.Delete && e.Op != record.Put:
+			return false
+		case afterPut && unsetsAField(e.Edit): // folded into the put, that would leave nothing to conflict with
+			return false
+		}
+	}
+	return true
+}
+
+func unsetsAField(e record.Edit) bool {
+	for it := record.Iterate(e.Fields); it.Next(); {
+		if it.Value.IsNull() {
+			return true
+		}
+	}
+	return false
+}
+
+// An outside reads the edits of the commits of outsideHead, a record at a time.
+type outside struct {
+	edits *extsort.Set // an id, a zero and a serial number → the index of the edit's commit, and the edit
+	it    *extsort.Iter
+	more  bool
+	dots  []record.Dot
+	// serial is set for orphans, whose edits can only be made again on whatever the stations have.
+	serial bool
+}
+
+const placeBytes = 1 + 8
+
+func readOutside(ctx context.Context, db *atlas.DB) (*outside, error) {
+	h := db.Holdings()
+	lacks, err := db.LostBase(h.Head)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := outsideHead(ctx, db, h, lacks)
+	if err == nil && len(lacks) > 0 {
+		err = restateParents(ctx, db, parts, lacks)
+	}
+	if err != nil {
+		return nil, err
+	}
+	o := &outside{edits: db.Config().Space.NewSet(), serial: len(h.Carried) == 0}
+	w := o.edits.NewWriter()
+	var serial uint64
+	for _, p := range history.PastFirst(parts) {
+		if err != nil || p.Hash.IsZero() {
+			continue
+		}
+		_, err = db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+			if d.Seq < p.From || d.Seq > p.To || e.Op == record.Seen {
+				return nil
+			}
+			if serial++; len(o.dots) == 0 || o.dots[len(o.dots)-1] != d {
+				o.dots = append(o.dots, d)
+			}
+			key := binary.BigEndian.AppendUint64(append(slices.Clip(e.ID), 0), serial)
+			return w.Add(key, e.Append(binary.BigEndian.AppendUint32(nil, uint32(len(o.dots)-1))))
+		})
+	}
+	err = cmp.Or(err, w.Close())
+	o.it = o.edits.Read(nil, nil)
+	o.more = o.it.Next()
+	if err = cmp.Or(err, o.it.Err()); err != nil {
+		o.close()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *outside) close() {
+	o.it.Close()
+	o.edits.Close()
+}
+
+func (o *outside) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }
+
+// eachBefore passes f the records before an id, or all that are left if it is nil.
+func (o *outside) eachBefore(id []byte, f func(atlas.PendingRecord) error) error {
+	for o.more && (id == nil || bytes.Compare(o.id(), id) < 0) {
+		r, err := o.take()
+		if err == nil {
+			err = f(r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *outside) take() (atlas.PendingRecord, error) {
+	r := atlas.PendingRecord{ID: bytes.Clone(o.id()), Serial: o.serial}
+	for ; o.more && bytes.Equal(o.id(), r.ID); o.more = o.it.Next() {
+		e, err := record.DecodeEdit(bytes.Clone(o.it.Value()[4:]))
+		if err != nil {
+			return r, err
+		}
+		r.Edits = append(r.Edits, atlas.PendingEdit{Edit: e, Dot: o.dots[binary.BigEndian.Uint32(o.it.Value())]})
+	}
+	return r, o.it.Err()
+}

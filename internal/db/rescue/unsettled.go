@@ -1,0 +1,111 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// outsideHead returns this member's commits that are not pending, and yet may never settle: those that it carries, and
+// its orphans. Those are in the head's base, but the stations lack them, and have lost a commit that they build on.
+func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []history.Stretch) (parts []history.Part, err error) {
+	for _, t := range recovery.OwnCarried(ctx, db, h) {
+		lacks = append(slices.Clip(lacks), history.StretchTo(0, t))
+	}
+	for _, stretches := range history.JoinByWriter(lacks) {
+		from, to := stretches[0].From, stretches[len(stretches)-1].To
+		runs, err := db.RunsOf(stretches[0].Writer, from)
+		if err != nil {
+			return nil, err
+		}
+		for _, run := range history.Distinct(runs) { // which may overlap
+			p := history.Part{Info: run, From: max(run.First, from), To: min(run.Last, to)}
+			if p.From > p.To || !run.Hash.IsZero() && recovery.IsAnothers(ctx, db, run) {
+				continue
+			}
+			parts, from = append(parts, p), p.To+1
+		}
+	}
+	return parts, nil
+}
+
+// A restater writes versions without the settled roots that the stations have lost. It names the same commits as tips
+// over an earlier root, so that a replay can tell which of them are left.
+type restater struct {
+	store  *chunk.Store
+	empty  history.Root
+	lacks  []history.Stretch
+	known  []history.Named // newest first
+	stated map[chunk.Hash]history.Version
+}
+
+func newRestater(db *atlas.DB, lacks []history.Stretch) (*restater, error) {
+	r := &restater{store: db.Config().Store, empty: db.Empty(), lacks: lacks, stated: map[chunk.Hash]history.Version{}}
+	err := history.Names{Store: r.store}.Each("", func(named history.Named) error {
+		if named.Version.IsSettled() && !named.MergedHere() {
+			r.known = append(r.known, named)
+		}
+		return nil
+	})
+	slices.SortFunc(r.known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	return r, history.SkipUnreadable(err)
+}
+
+func (r *restater) restate(ctx context.Context, v history.Version) (history.Version, error) {
+	pieces := []history.Version{{Tips: v.Tips}}
+	for _, h := range v.Bases {
+		if _, done := r.stated[h]; !done {
+			stated, err := r.restateRoot(ctx, h)
+			if r.stated[h] = stated; err != nil {
+				return v, err
+			}
+		}
+		pieces = append(pieces, r.stated[h])
+	}
+	return history.Union(pieces...), nil
+}
+
+func (r *restater) restateRoot(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	if lost, err := r.isLost(ctx, h); !lost || err != nil {
+		return history.Settled(h), err
+	}
+	root, err := history.LoadRoot(ctx, r.store, h)
+	if err != nil {
+		return history.Version{}, err
+	}
+	base := r.empty
+	for _, named := range r.known {
+		earlier, usable, err := r.isUnder(ctx, root, named.Hash)
+		if _, missing := errors.AsType[*chunk.MissingError](err); err != nil && !missing {
+			return history.Version{}, err
+		} else if usable {
+			base = earlier
+			break
+		}
+	}
+	tips, err := history.Beyond(ctx, r.store, base, root)
+	return history.Settled(base.Hash).With(tips...), err
+}
+
+// isUnder reports whether root holds the one with hash h, and the stations have all of that.
+func (r *restater) isUnder(ctx context.Context, root history.Root, h chunk.Hash) (earlier history.Root, ok bool, err error) {
+	if lost, err := r.isLost(ctx, h); lost || err != nil {
+		return earlier, false, err
+	}
+	if earlier, err = history.LoadRoot(ctx, r.store, h); err == nil {
+		ok, err = root.Contains(ctx, r.store, earlier)
+	}
+	return earlier, ok, err
+}
+
+func (r *restater) isLost(ctx context.Context, h chunk.Hash) (bool, error) {
+	past := history.NewPast(ctx, r.store, history.Settled(h))
+	lost := slices.ContainsFunc(r.lacks, func(s history.Stretch) bool { return past.Seq(s.Writer) >= s.From })
+	return lost, past.Err()
+}

@@ -1,0 +1,139 @@
+package rescue
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"unicode/utf8"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+)
+
+// Write prints the file of the head's pending commits, and of this member's others that may never settle. If there are
+// none, it prints nothing. match, unless it is nil, selects the records whose edits are wanted.
+func Write(ctx context.Context, db *atlas.DB, match func(id []byte, state record.State) bool, w io.Writer) error {
+	defer db.Work()()
+	var keep recovery.EditFilter
+	if match != nil {
+		ids := db.Config().Space.NewMembers()
+		defer ids.Close()
+		err := atlas.EachPending(ctx, db, func(r atlas.PendingRecord) error {
+			if !match(r.ID, r.State) {
+				return nil
+			}
+			return ids.Add(r.ID)
+		})
+		if err = cmp.Or(err, ids.Seal()); err != nil {
+			return err
+		}
+		keep = func(_ record.Dot, e record.Edit) (bool, error) { return ids.Has(e.ID) }
+	}
+	script := recovery.NewScript(db.Config().Space)
+	defer script.Close()
+	baseLost, err := fill(ctx, db, script, keep)
+	if err != nil {
+		return err
+	}
+	p := printer{out: bufio.NewWriter(w), script: script, baseLost: baseLost, filtered: match != nil}
+	return p.print()
+}
+
+// fill adds the commits to a script, and seals it.
+func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter) (baseLost bool, err error) {
+	aboard, err := db.Unsettled(ctx)
+	if err != nil {
+		return false, err
+	}
+	lacks, err := db.LostBase(aboard.Head)
+	if err != nil {
+		return false, err
+	}
+	parts, err := outsideHead(ctx, db, aboard.Holdings, lacks)
+	if err != nil {
+		return false, err
+	}
+	if parts = append(parts, aboard.Pending...); len(lacks) > 0 {
+		if err := restateParents(ctx, db, parts, lacks); err != nil {
+			return false, err
+		}
+	}
+	for _, p := range history.PastFirst(parts) {
+		if err := script.AddPart(ctx, aboard, p, keep); err != nil {
+			return false, err
+		}
+	}
+	return len(lacks) > 0, script.Seal()
+}
+
+func restateParents(ctx context.Context, db *atlas.DB, parts []history.Part, lacks []history.Stretch) error {
+	r, err := newRestater(db, lacks)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		parts[i].Parent, err = r.restate(ctx, parts[i].Parent)
+	}
+	return err
+}
+
+// A printer writes a script as a file.
+type printer struct {
+	out                *bufio.Writer
+	script             *recovery.Script
+	baseLost, filtered bool
+
+	next     int // the first commit that has been neither printed nor passed over
+	begun    bool
+	notASCII bool
+	sum      history.EditDigest
+}
+
+func (p *printer) print() error {
+	var line []byte
+	err := p.script.EachEdit(0, p.script.Len(), func(i int, e record.Edit) error {
+		p.headersUpTo(i + 1)
+		p.sum.Add(e)
+		line = e.AppendExactJSON(line[:0])
+		return p.line(line)
+	})
+	if err != nil {
+		return err
+	}
+	if p.headersUpTo(p.script.Len()); p.begun {
+		last := end{Rescue: endLine, Sum: p.sum.Sum().String()}
+		if p.notASCII {
+			last.Letters = testLetters
+		}
+		p.object(last)
+	}
+	return p.out.Flush()
+}
+
+func (p *printer) headersUpTo(n int) {
+	for ; p.next < n; p.next++ {
+		o := p.script.At(p.next)
+		if p.filtered && o.Edits == 0 {
+			continue
+		}
+		if !p.begun {
+			p.begun = true
+			p.object(begin{Rescue: beginLine, Format: format, BaseLost: p.baseLost})
+		}
+		p.object(headerOf(o))
+	}
+}
+
+// object prints one of this package's lines, which can always be encoded. A failure to write sticks.
+func (p *printer) object(v any) {
+	text, _ := json.Marshal(v)
+	_ = p.line(text)
+}
+
+func (p *printer) line(text []byte) error {
+	p.notASCII = p.notASCII || slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf })
+	_, _ = p.out.Write(text)
+	return p.out.WriteByte('\n')
+}
