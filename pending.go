@@ -4,12 +4,16 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"reflect"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -22,8 +26,10 @@ type PendingRecord struct {
 	Op   string    `json:"op"`
 	Time time.Time `json:"time"`
 	Author
-	Doc   json.RawMessage   `json:"doc,omitempty"` // as it now stands, unless it is deleted
-	Edits []json.RawMessage `json:"edits"`         // in order, in the form that Commit takes
+	Doc json.RawMessage `json:"doc,omitempty"` // as it now stands, unless it is deleted
+	// Edits are in order, in the form that Commit takes. It refuses those that would do the wrong thing without their
+	// commits, such as concurrent ones. To commit a peer's work elsewhere, use DB.PendingEdits.
+	Edits []json.RawMessage `json:"edits"`
 }
 
 // showAboard passes see the records that a filter selects in any taxon, until it has had enough or the next is not aboard.
@@ -37,35 +43,36 @@ func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record
 	})
 }
 
-// Pending implements DB.
-func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
-	ctx = op.Begin(ctx)
+// pendingMatcher returns the test of a filter for pending records, which is nil if all pass.
+func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, record.State) bool, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	m, err := index.Compile(index.Filter(f))
-	if err != nil {
-		return err
+	if err != nil || reflect.ValueOf(f).IsZero() {
+		return nil, err
 	}
-	ctx = fetch.ForReading(ctx)
-	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+	return m.Match, m.SettleTaxa(func(see func([]byte, record.State) bool) error {
 		err := atlas.EachPending(ctx, p.core.DB, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
 		p.showAboard(ctx, f, see)
 		return err
 	})
+}
+
+// Pending implements DB.
+func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
+	ctx = fetch.ForReading(op.Begin(ctx))
+	match, err := p.pendingMatcher(ctx, f)
 	if err != nil {
 		return p.core.Explain(ctx, err)
 	}
 	out := bufio.NewWriterSize(w, peer.OutputBytes)
-	encoder, authors, all := newEncoder(out), atlas.NewAuthors(p.core.DB), reflect.ValueOf(f).IsZero()
-	err = atlas.EachPending(ctx, p.core.DB, func(r atlas.PendingRecord) error {
-		if !all && !m.Match(r.ID, r.State) {
+	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
+	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
+		if match != nil && !match(r.ID, r.State) {
 			return nil
 		}
-		line := PendingRecord{ID: string(r.ID), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
-		if line.Op, line.Edits = r.LastOp.String(), []json.RawMessage{}; r.LastOp.Whole() {
-			line.Op = "put"
-		}
+		line := PendingRecord{ID: string(r.ID), Op: r.Op.String(), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
 		for _, e := range r.Edits {
 			line.Edits = append(line.Edits, e)
 		}
@@ -78,4 +85,19 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		return p.core.Explain(ctx, err)
 	}
 	return out.Flush()
+}
+
+// PendingEdits implements DB.
+func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
+	ctx = fetch.ForReading(op.Begin(ctx))
+	match, err := p.pendingMatcher(ctx, f)
+	if err == nil {
+		err = rescue.Write(ctx, p.core.DB, match, w)
+	}
+	if errors.Is(err, op.ErrUnreachable) {
+		if _, stranded := recovery.Stranded(ctx, p.core.DB); stranded {
+			return fmt.Errorf("%w; %v", err, recovery.ErrStranded)
+		}
+	}
+	return p.core.Explain(ctx, err)
 }

@@ -5,13 +5,18 @@ import (
 	"errors"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
 )
 
 // Repair implements DB.
-func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
+func (p *Peer) Repair(ctx context.Context) (RepairResult, error) {
+	return p.RepairWith(ctx, RepairOptions{})
+}
+
+// RepairWith implements DB.
+func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairResult, err error) {
 	if !p.core.IsStation() { // a station's vain waits are how it finds what to rebuild, and its custody keeps count of them
 		ctx = op.Begin(ctx)
 	}
@@ -20,7 +25,7 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 		return result, err
 	}
 	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
-	err = p.core.DB.Salvage(ctx, p.core.Exchange.NoStationHas)
+	err = recovery.Repair(ctx, p.core.DB, recovery.RepairOptions{GiveUp: o.GiveUp})
 	if result.Lost = p.core.Lost(); err == nil && p.core.IsStation() {
 		err = p.core.WithStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
 	}
@@ -40,7 +45,7 @@ func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result
 	} else if p.core.WorkingStation() != nil {
 		return result, op.BadInput("this station is at work; stop all stations first")
 	}
-	root, err := p.core.DB.ShoreRoot(ctx, ref)
+	root, err := recovery.ShoreRoot(ctx, p.core.DB, ref)
 	if err != nil {
 		return result, err
 	}
@@ -49,7 +54,7 @@ func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result
 		result.Forgotten, err = s.GoBack(ctx, root, dropPending)
 		return err
 	})
-	if p.core.Level.Store(nil); errors.Is(err, atlas.ErrPending) {
+	if p.core.Level.Store(nil); errors.Is(err, recovery.ErrPending) {
 		err = op.BadInput("%v, so nothing was changed; save their edits with `pending --edits`, and repeat with --drop-pending", err)
 	}
 	return result, err

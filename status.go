@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/version"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 )
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
-	holdings, stranded := p.core.DB.Stranded(ctx)
+	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
 	head, err := p.core.DB.Name(fetch.ForReading(ctx), holdings.Head)
 	if err != nil {
 		return Status{}, err
@@ -76,7 +76,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		st.Waiting = append(st.Waiting, "this peer's root holds commits that no station has, so nothing that builds on it can settle; sync says what to do")
 	}
 	if stranded {
-		st.Waiting = append(st.Waiting, atlas.ErrStranded.Error())
+		st.Waiting = append(st.Waiting, recovery.ErrStranded.Error())
 	}
 	if st.Waiting = append(st.Waiting, p.core.Troubles()...); station == nil {
 		return st, nil

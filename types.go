@@ -144,6 +144,8 @@ type CommitOptions struct {
 type CommitResult struct {
 	Root  string `json:"root"`
 	Edits int64  `json:"edits"`
+	// Skipped counts the commits of a rescue that the head had already, as originals or from an earlier rescue.
+	Skipped int64 `json:"skipped,omitempty"`
 }
 
 // ImportOptions are the optional parts of an import.
@@ -396,6 +398,13 @@ type StationStatus struct {
 type CollectResult struct {
 	FreedBytes int64 `json:"freed_bytes"`
 	DiskBytes  int64 `json:"disk_bytes"`
+}
+
+// RepairOptions say what a repair may do.
+type RepairOptions struct {
+	// GiveUp gives up a lost pending commit although another peer may have it, so that the later ones can settle.
+	// If it settles after all, values that those had replaced come back as conflicts.
+	GiveUp bool
 }
 
 // RepairResult describes a repair.

@@ -9,33 +9,33 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
 )
 
 // Commit implements DB.
 func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error) {
 	ctx = op.Begin(ctx)
-	var w atlas.Written
+	var w rescue.Result
 	var err error
+	bases := p.core.DB.Head().Bases
 	switch ctx = askIf(ctx, o.Ask); {
 	case o.Add && o.Parent != "":
 		err = op.BadInput("a record is added on the head, so give no parent")
 	case o.Add:
 		w.Edits = 1
 		w.Root, err = importer.Add(ctx, p.core.DB, edits, o.Message)
-	case o.Parent == "":
-		w, err = p.core.DB.Commit(ctx, edits, nil, o.Message)
 	default:
-		bases := p.core.DB.Head().Bases
-		if w, err = p.core.DB.CommitOn(ctx, edits, o.Parent, o.Message); err == nil && !slices.Equal(bases, p.core.DB.Head().Bases) {
-			p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
-		}
+		w, err = rescue.Commit(ctx, p.core.DB, edits, rescue.Options{Parent: o.Parent, Message: o.Message})
 	}
 	if err != nil {
 		return CommitResult{}, err
 	}
+	if (o.Parent != "" || w.Replayed) && !slices.Equal(bases, p.core.DB.Head().Bases) {
+		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to the commit's root
+	}
 	p.core.NoteWrite()
-	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
+	return CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped}, nil
 }
 
 func askIf(ctx context.Context, ask bool) context.Context {

@@ -22,6 +22,9 @@ They take effect in order, and one bad line rejects them all. Each is a line:
   {"op":"patch","id":"a","set":{...},"unset":["x"]}   either part may be left out
   {"op":"delete","id":"a"}
 
+A file that pending --edits printed has several commits. Each is made again, all or
+none, on the root that the file names. --root then only stands in for one that is lost.
+
 Once the root is printed, the commit survives any crash of this peer. On a terminal,
 it asks before it deletes or replaces ten or more records of other members.`,
 		Example: `  tidewater commit edits.ndjson -m "Tuesday's trawls"`,
@@ -54,7 +57,9 @@ func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.Co
 	if err != nil {
 		return err
 	}
-	a.warnOfFlaws(start.text)
+	if a.warnOfFlaws(start.text); result.Skipped > 0 {
+		a.note("Skipped %s that this peer had already.", count(result.Skipped, "commit"))
+	}
 	return a.reportLine(result, "%s", result.Root)
 }
 

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -25,11 +22,11 @@ touch, offline too, and wherever the record lies:
 
 doc is the record as it now stands. A deleted one has none, and matches no filter.
 
-With --edits it prints only the edits, in the form that commit takes. That rescues
-the work of a revoked boat: another member commits them, on the root that it names.
-A line starts with "rescue" if its edit is an import's, was made on an older root, met a
-concurrent one, or is a delete after other edits. Commit then keeps it apart, so that
-conflicts stay conflicts and no value is lost.
+With --edits it prints the unsettled commits, each as a header line and then its edits.
+That rescues the work of a revoked boat: another member gives the file to commit, which
+makes a copy of each commit in that member's own name. Conflicts stay conflicts, and
+commits that the atlas has already are skipped. You may change or take out edits first.
+With filters, the commits have only the edits of the records that match.
 
 Once sync has found that the stations have lost part of this peer's root, this member's
 commits that were lost with it count as unsettled too. Their records have no doc.`,
@@ -37,46 +34,17 @@ commits that were lost with it count as unsettled too. Their records have no doc
   tidewater pending --edits --dir ./old-laptop > edits.ndjson`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			var status tidewater.Status
-			err := a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
-				if !edits {
-					return db.Pending(ctx, filter, w)
+			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
+				if edits {
+					return db.PendingEdits(ctx, filter, w)
 				}
-				if status, err = db.Status(ctx); err != nil {
-					return err
-				}
-				return printEdits(w, func(w io.Writer) error { return db.Pending(ctx, filter, w) })
+				return db.Pending(ctx, filter, w)
 			})
-			if err == nil && status.BaseLost {
-				a.note("To make these edits in a new folder, run there, without --root: tidewater commit FILE")
-			} else if err == nil && status.Pending > 0 {
-				a.note("To make these edits as another member, run there: tidewater commit FILE --root %s", status.Base)
-			}
-			return err
 		},
 	}
 	addFilterFlags(cmd, &filter)
 	// Off, as most want to see the records. Turn it on to rescue commits that can't be handed over. The gain was not measured. See
-	// journal/bugs/restored-stations-strand-boats.md.
-	cmd.Flags().BoolVar(&edits, "edits", false, "print the edits, for commit")
+	// journal/replay.md.
+	cmd.Flags().BoolVar(&edits, "edits", false, "print the commits and their edits, for commit")
 	return cmd
-}
-
-// printEdits prints the edits of the pending records that list writes.
-func printEdits(w io.Writer, list func(io.Writer) error) error {
-	lines, listed := io.Pipe()
-	defer lines.Close()
-	go func() { listed.CloseWithError(list(listed)) }()
-	out := bufio.NewWriter(w)
-	for records := json.NewDecoder(lines); ; {
-		var r tidewater.PendingRecord
-		if err := records.Decode(&r); err == io.EOF {
-			return out.Flush()
-		} else if err != nil {
-			return err
-		}
-		for _, edit := range r.Edits {
-			fmt.Fprintf(out, "%s\n", edit) // a failure sticks
-		}
-	}
 }

@@ -13,6 +13,7 @@ import (
 func (a *app) repairCommand() *cobra.Command {
 	var backTo string
 	var dropPending bool
+	var options tidewater.RepairOptions
 	cmd := &cobra.Command{
 		Use:   "repair",
 		Short: "Find damage on disk, and fetch what is missing",
@@ -21,12 +22,16 @@ lacks. It exits 3 if something is still missing afterwards. A station that has m
 a root that it can't mend spends only --timeout on the others; without that flag
 it mends all that it can.
 
-A pending commit that is damaged beyond mending, and that no peer in reach has,
-is given up, so that the others can be read and handed over. If another peer may
-have it, that waits until every station has said that it doesn't. This peer's
-later commits keep their edits, but get new roots. Status and sync then say what
-was lost, until you delete the file that they name. If a commit that was given up
-turns up after all, the next sync replaces again what the later ones had replaced.
+A boat has a spare copy of each pending commit. If both are damaged, and no peer
+in reach has the commit, repair gives it up, so that the others can be read and
+handed over. This peer's later commits keep their edits, but get new roots. Status
+and sync then say what was lost, until you delete the file that they name.
+
+If the lost commit has ever left this peer, another may still hand it over. Repair
+then gives nothing up, and exits 3: run it in reach of that peer. So it does if the
+later commits need a record that is out of reach. With --give-up it goes on although
+the commit has left. If that settles after all, values that the later commits had
+replaced come back as conflicts, and records that they had deleted do too.
 
 If all stations were restored from backups of different times, the newest root may
 need commits that none of them has. Stop them all, run repair --back-to on each,
@@ -36,12 +41,16 @@ A station that is left out gives the later roots back to the others.`,
 		Example: "  tidewater repair\n  tidewater repair --back-to 3f9a0c1b2d4e",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if cmd.Flags().Changed("back-to") {
+			if cmd.Flags().Changed("back-to") && options != (tidewater.RepairOptions{}) {
+				return op.BadInput("--back-to does nothing else; repair this peer afterwards")
+			} else if cmd.Flags().Changed("back-to") {
 				return a.goBack(backTo, dropPending)
 			} else if dropPending {
 				return op.BadInput("--drop-pending needs --back-to")
 			}
-			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RepairResult, error) { return db.Repair(ctx) })
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RepairResult, error) {
+				return db.RepairWith(ctx, options)
+			})
 			if err != nil {
 				return err
 			}
@@ -56,6 +65,9 @@ A station that is left out gives the later roots back to the others.`,
 			return nil
 		},
 	}
+	// Off, as a commit that settles after it was given up brings replaced values back, as conflicts. Turn it on if the peers that had
+	// the commit are gone for good, to let the later commits settle. See journal/limits-of-recovery.md.
+	cmd.Flags().BoolVar(&options.GiveUp, "give-up", false, "give up a lost pending commit although another peer may have it")
 	// Off, as it gives up settled roots. Turn it on only when all stations are restored from backups of different times, to get a head
 	// that can be read. The gain was not measured. See journal/bugs/backups-taken-in-turn.md.
 	cmd.Flags().StringVar(&backTo, "back-to", "", "make a stopped station forget the roots after this `root`, and do nothing else")

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
@@ -85,6 +86,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(),
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
+		ReplayJournal:  recovery.ReplayJournal,
 		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
 		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}

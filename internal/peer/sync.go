@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/boat"
@@ -106,8 +107,8 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	result, err := p.RunSync(ctx, o, false)
 	if err == nil {
 		result.Lost = p.Lost()
-	} else if _, stranded := p.DB.Stranded(p.Ctx); stranded {
-		err = fmt.Errorf("%w; %v", err, atlas.ErrStranded)
+	} else if _, stranded := recovery.Stranded(p.Ctx, p.DB); stranded {
+		err = fmt.Errorf("%w; %v", err, recovery.ErrStranded)
 	} else if p.Rosters.Lacks(p.Rosters.Roster()) && p.WorkingStation() == nil {
 		err = fmt.Errorf("%w; %s", err, station.LacksRoster)
 	}
@@ -147,10 +148,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
 		var calls boat.Report
-		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
-			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
-		}
-		if err == nil {
+		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil {
 			finish()
 			p.NoteKeptCredits(ctx, automatic)
 			if automatic {
@@ -240,19 +238,6 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 		Commits: report.Commits, Edits: report.Edits,
 		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil
-}
-
-// finishImports does what imports at sea, or a repair, had to leave until their records were in reach, and has that settled too.
-func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult, calls *boat.Report) (SyncResult, error) {
-	reconciled, err := p.DB.Reconcile(ctx)
-	if err != nil {
-		p.Log.Warn("commits that repair gave up have settled, and their records could not be checked; the next sync tries again", "error", err)
-	}
-	if reconciled.IsZero() {
-		return first, nil
-	}
-	caller.Prefetcher = nil // it serves one call
-	return p.portCall(ctx, caller, station, calls)
 }
 
 // syncedKey notes when a boat or a reader began its last sync with a station, in Unix milliseconds.

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
@@ -14,18 +15,20 @@ import (
 // one whose commits are on a boat at sea, so only the operator gives it up. The folder is then like an older backup, and is trusted
 // no more than one: it catches up at its next start, and takes the later roots back from any station that still has them.
 func (s *Station) GoBack(ctx context.Context, root history.Root, dropPending bool) (forgotten int64, err error) {
-	var b chunk.Batch
+	ahead := false
 	for _, head := range s.heads.list() {
-		if held, err := root.Contains(ctx, s.store, head); err != nil {
+		held, err := root.Contains(ctx, s.store, head)
+		if ahead = ahead || !held; err != nil {
 			return 0, err
-		} else if !held {
-			b.Set(headsKey, history.Marshal([]history.Root{root}))
-			b.Set(placeKey, history.Marshal(place{}))
-			b.Delete(behindKey)
-			custody.ForgetCheckpoint(&b)
-			break
 		}
 	}
 	s.marker.Erase()
-	return s.db.GoBack(ctx, &b, root, dropPending)
+	return recovery.GoBack(ctx, s.db, root, dropPending, func(b *chunk.Batch) {
+		if ahead {
+			b.Set(headsKey, history.Marshal([]history.Root{root}))
+			b.Set(placeKey, history.Marshal(place{}))
+			b.Delete(behindKey)
+			custody.ForgetCheckpoint(b)
+		}
+	})
 }

@@ -107,9 +107,9 @@ type unconfirmed struct{ error }
 
 func (u unconfirmed) Unwrap() []error { return []error{u.error, ErrUnconfirmed} }
 
-// askFirst does what AskFirst says. Records that are out of reach aren't counted.
-func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) error {
-	if ctx.Value(askKey{}) == nil || in.edits < manyRecords {
+// Confirm does what AskFirst says, for at most n edits, of different records. Those out of reach aren't counted.
+func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, n int64) error {
+	if ctx.Value(askKey{}) == nil || n < manyRecords {
 		return nil
 	}
 	ctx = op.Within(ctx, importTimeout)
@@ -149,7 +149,7 @@ func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) er
 		batch, size = nil, 0
 		return InPieces(full, countSome)
 	}
-	err = in.each(func(e record.Edit) error {
+	err = edits(func(e record.Edit) error {
 		if e.Op == record.Put || e.Op == record.Delete {
 			batch, size = append(batch, e.Clone()), size+e.Size()
 		}

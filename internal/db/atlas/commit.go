@@ -203,7 +203,7 @@ func (f *editFolder) try(ctx context.Context, parent history.Version, reads bool
 	if err := f.foldOn(ctx, parent); err != nil {
 		return err
 	}
-	return askFirst(ctx, f.db, parent, f.in)
+	return f.db.Confirm(ctx, parent, f.in.each, f.in.edits)
 }
 
 // prepareParent moves the head to those bases of parent that are newer than its own, unless beforeMoving fails.

@@ -200,7 +200,6 @@ func (p *peer) at(root chunk.Hash) history.Version {
 	return must(p.Resolve(ctx, root.String())).Version
 }
 
-
 // A link is one peer's Network.
 type link struct{ *peer }
 

@@ -148,14 +148,14 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 	case err != nil || m.DryRun:
 	case m.sum.Edits > 0:
 		m.in.edits = m.sum.Edits
-		if err = askFirst(ctx, db, m.was.Head, m.in); err == nil {
-			err = m.save(ctx, nil, func() (err error) {
+		if err = db.Confirm(ctx, m.was.Head, m.in.each, m.in.edits); err == nil {
+			err = m.save(ctx, func() (err error) {
 				m.sum.Root, err = db.commitLarge(ctx, m.was.Head, m.Message, m.in, m)
 				return err
 			})
 		}
 	case m.entries.Rows() > 0:
-		err = m.save(ctx, nil, func() error {
+		err = m.save(ctx, func() error {
 			var b chunk.Batch
 			last := m.was.Imports.Tip
 			if err := m.updateLog(ctx, &b, record.Dot{Writer: last.Writer, Seq: last.Seq + 1}); err != nil {
@@ -174,8 +174,8 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 
 // save calls write under writeMu. The rows were decided without it, as that may wait for
 // peers. So the import's parent is the head that it read, and whatever came since is concurrent with it.
-func (m *importer) save(ctx context.Context, sides *rescue, write func() error) error {
-	f := editFolder{db: m.db, in: m.in, rescue: sides, folded: true}
+func (m *importer) save(ctx context.Context, write func() error) error {
+	f := editFolder{db: m.db, in: m.in, folded: true}
 	unlock, err := f.takeTurn(ctx, &m.was.Head)
 	if err != nil {
 		return err

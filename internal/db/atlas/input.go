@@ -41,8 +41,7 @@ func (in Input) Each(f func(record.Edit) error) error { return in.in.each(f) }
 
 // AskFirst does what the function [AskFirst] says, for a command of so many edits.
 func (in Input) AskFirst(ctx context.Context, db *DB, parent history.Version, edits int64) error {
-	in.in.edits = edits
-	return askFirst(ctx, db, parent, in.in)
+	return db.Confirm(ctx, parent, in.Each, edits)
 }
 
 // An Amender changes the edits of an input's lines, each at most once, from one goroutine at a time. It must be closed.

@@ -28,7 +28,7 @@ func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unl
 		if err := fetch(ctx); err != nil {
 			return nil, err
 		}
-		if err := askFirst(ctx, db, *cmp.Or(f.trusted, &f.parent), f.in); err != nil {
+		if err := db.Confirm(ctx, *cmp.Or(f.trusted, &f.parent), f.in.each, f.in.edits); err != nil {
 			return nil, err
 		}
 	}

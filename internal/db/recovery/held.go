@@ -24,7 +24,7 @@ type held struct {
 	past    *history.Past
 	origins map[record.Dot]int // the script's commits
 
-	commits map[int][]standIn // for a commit of the script, those of the head with its origin
+	commits map[int][]standIn           // for a commit of the script, those of the head with its origin
 	edits   *extsort.Members            // their edits: see editKey
 	tips    map[history.Tip]history.Tip // for a tip of the script's parents, the last commit up to it that the head holds
 }

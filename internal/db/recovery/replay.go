@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // runBytes bounds the edits of a run of several copies, as a journal bounds those of their originals.
@@ -176,7 +177,7 @@ func (r *Replay) mayShareRun(i int, run []history.Commit) bool {
 // Replayed describes the copies that a replay has appended.
 type Replayed struct {
 	Edits int64
-	Runs           []history.Info
+	Runs  []history.Info
 	// Writers has the new writers for each old one.
 	Writers map[record.Writer][]record.Writer
 	// Root is the commit that stands for the script's last, if that has seen all the others. Otherwise it is zero.
@@ -283,16 +284,7 @@ func (a *appender) appendRun(i int, parent history.Version) error {
 		a.chains[p.line] = a.tx.ChainOf(nonceFor(a.db.Config(), o))
 		a.done.Writers[o.Tip.Writer] = append(a.done.Writers[o.Tip.Writer], a.chains[p.line].Last().Writer)
 	}
-	d := *p.draft
-	d.Commits = slices.Clone(d.Commits)
-	d.Commits[0].Message = credit.RenameSources(d.Commits[0].Message, func(w record.Writer, seq uint64) (record.Writer, uint64) {
-		at := a.script.latest(history.Tip{Writer: w, Seq: seq + 1}, i)
-		if at < 0 || a.script.commits[at].Tip.Seq != seq {
-			return w, seq
-		}
-		return a.tipOf(at).Writer, a.tipOf(at).Seq
-	})
-	commits, err := a.chains[p.line].Append(parent, d)
+	commits, err := a.chains[p.line].Append(parent, *p.draft)
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,9 @@ type Result struct {
 	// Root is that of the commit. For several, it is that of the last if it has seen all the others, or else the head's.
 	Root  chunk.Hash
 	Edits int64
-	// Skipped counts the commits of a file that the head had already, or had copies of.
-	Skipped int64
+	// Replayed says that the input was a rescue. Skipped counts its commits that the head had already, or had copies of.
+	Replayed bool
+	Skipped  int64
 }
 
 // Commit commits NDJSON edits, all or none. It replays a file of [Write], and makes one commit of ordinary lines.
@@ -214,7 +215,7 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 	for _, named := range c.named {
 		c.db.NoteParent(named)
 	}
-	result := Result{Root: done.Root, Edits: done.Edits, Skipped: replay.Skipped}
+	result := Result{Root: done.Root, Edits: done.Edits, Replayed: true, Skipped: replay.Skipped}
 	if result.Root.IsZero() {
 		named, err := c.db.Name(ctx, c.db.Head())
 		result.Root = named.Hash

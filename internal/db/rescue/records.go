@@ -19,7 +19,7 @@ type Record struct {
 	ID    []byte
 	State record.State // nil unless a commit of the head touches it
 	Last  record.Dot
-	Op    string // of the last edit: put, patch or delete
+	Op    record.Op // of the last edit: put, patch or delete
 	// Edits are lines which, committed on the head's base, do to the record what those commits did. Where no lines
 	// can do that without their commits' headers, a commit refuses them.
 	Edits [][]byte
@@ -56,20 +56,11 @@ func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 }
 
 func recordOf(p atlas.PendingRecord) Record {
-	r := Record{ID: p.ID, State: p.State, Edits: linesOf(p)}
-	var last record.Op
+	r := Record{ID: p.ID, State: p.State, Op: record.Delete, Edits: linesOf(p)}
 	if n := len(p.Edits); n > 0 {
-		r.Last, last = p.Edits[n-1].Dot, p.Edits[n-1].Op
-	} else {
-		p.State.Dots(func(d record.Dot) { r.Last = d })
-	}
-	switch {
-	case last == record.Patch, last == record.Restore && p.State.Live():
-		r.Op = "patch"
-	case last.Whole(), last == 0 && p.State.Live():
-		r.Op = "put"
-	default:
-		r.Op = "delete"
+		r.Last, r.Op = p.Edits[n-1].Dot, p.Edits[n-1].Simplified().Op
+	} else if p.State.Dots(func(d record.Dot) { r.Last = d }); p.State.Live() {
+		r.Op = record.Put
 	}
 	return r
 }

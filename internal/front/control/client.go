@@ -98,6 +98,10 @@ func (c *Client) Pending(ctx context.Context, f tidewater.Filter, w io.Writer) e
 	return errorOf(exchange[none](ctx, c, "pending", f, nil, w))
 }
 
+func (c *Client) PendingEdits(ctx context.Context, f tidewater.Filter, w io.Writer) error {
+	return errorOf(exchange[none](ctx, c, "pending-edits", f, nil, w))
+}
+
 func (c *Client) Diff(ctx context.Context, a, b string, w io.Writer) error {
 	return errorOf(exchange[none](ctx, c, "diff", pair{a, b}, nil, w))
 }
@@ -183,7 +187,11 @@ func (c *Client) Collect(ctx context.Context) (tidewater.CollectResult, error) {
 }
 
 func (c *Client) Repair(ctx context.Context) (tidewater.RepairResult, error) {
-	return call[tidewater.RepairResult](ctx, c, "repair", none{})
+	return c.RepairWith(ctx, tidewater.RepairOptions{})
+}
+
+func (c *Client) RepairWith(ctx context.Context, o tidewater.RepairOptions) (tidewater.RepairResult, error) {
+	return call[tidewater.RepairResult](ctx, c, "repair", o)
 }
 
 func errorOf(_ none, err error) error { return err }

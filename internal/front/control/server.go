@@ -94,6 +94,9 @@ func routes(db tidewater.DB) http.Handler {
 	handleDownload(mux, "pending", func(ctx context.Context, f tidewater.Filter, w io.Writer) (none, error) {
 		return none{}, db.Pending(ctx, f, w)
 	})
+	handleDownload(mux, "pending-edits", func(ctx context.Context, f tidewater.Filter, w io.Writer) (none, error) {
+		return none{}, db.PendingEdits(ctx, f, w)
+	})
 	handleDownload(mux, "diff", func(ctx context.Context, p pair, w io.Writer) (none, error) {
 		return none{}, db.Diff(ctx, p.First, p.Second, w)
 	})
@@ -126,7 +129,7 @@ func routes(db tidewater.DB) http.Handler {
 	handle(mux, "revoke", noResult(db.Revoke))
 	handle(mux, "retire", noResult(db.Retire))
 	handle(mux, "collect", noArgs(db.Collect))
-	handle(mux, "repair", noArgs(db.Repair))
+	handle(mux, "repair", db.RepairWith)
 	return mux
 }
 

@@ -117,19 +117,3 @@ func cutSources(text string) (rest, line string) {
 	}
 	return text, ""
 }
-
-// RenameSources returns the message of a commit's copy. It names the copies of the commits whose credits it passes on.
-func RenameSources(message string, rename func(record.Writer, uint64) (record.Writer, uint64)) string {
-	c, sources := parseWithSources(message)
-	if len(sources) == 0 {
-		return message
-	}
-	for i, s := range sources {
-		sources[i].Writer, sources[i].Seq = rename(s.Writer, s.Seq)
-	}
-	_, text := Parse(message)
-	if renamed, rest := naming(text, c, sources); len(rest) == 0 && len(renamed) <= history.MaxMessage {
-		return renamed
-	}
-	return message
-}

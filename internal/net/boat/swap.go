@@ -161,7 +161,6 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdi
 	if err := b.DB.Unpack(unpacking, parcel); err != nil {
 		return nil, err
 	}
-	b.DB.ReconcileAtSea(unpacking)
 	return b.DB.Missed(ctx, parcel)
 }
 

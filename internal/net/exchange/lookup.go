@@ -95,12 +95,6 @@ func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found
 	return history.Distinct(found), all && len(history.Uncovered(want, found)) > 0
 }
 
-// NoStationHas reports whether every other station has answered, and none of the stretches is whole among them.
-func (x *Exchange) NoStationHas(ctx context.Context, want []history.Stretch) bool {
-	found, all := x.askEveryStation(ctx, want)
-	return all && len(history.Uncovered(want, found)) == len(want)
-}
-
 // askEveryStation returns what the other stations hold of the stretches, and whether they have all answered.
 func (x *Exchange) askEveryStation(ctx context.Context, want []history.Stretch) (found []history.Info, all bool) {
 	var others []link.Target

@@ -13,6 +13,7 @@ const doneKey = "migrated"
 // unusedPrefixes start the keys that earlier builds wrote, and that nothing reads.
 var unusedPrefixes = []string{
 	"idle/", "untold/", // roots that commands without edits returned
+	"sent/", // the last commits that a boat had sent
 }
 
 // keysAtOnce keeps a batch of deletions far below the store's limit.

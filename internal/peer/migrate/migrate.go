@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/base/version"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -55,6 +56,7 @@ type step struct {
 
 // steps are in the order in which they run.
 var steps = []step{
+	{"unsettled commits", recovery.Migrate},
 	{"unused metadata", dropUnusedKeys},
 	{"log of imports", importer.Migrate},
 }

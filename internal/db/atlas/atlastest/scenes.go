@@ -139,9 +139,18 @@ func (p *Peer) CommitSightings(from, to int) chunk.Hash {
 
 // LoseBlocks drops the edits of a run from a peer's store, and the spares that would bring them back.
 func (p *Peer) LoseBlocks(info history.Info) {
-	var b chunk.Batch
-	b.Delete("spare/" + info.Hash.String())
-	Check(p.Sea.T, p.Cfg.Store.Save(&b))
+	p.LoseSpare(info)
+	p.DamageBlocks(info)
+}
+
+// LoseSpare deletes a run's spare.
+func (p *Peer) LoseSpare(info history.Info) {
+	others := func(name string) bool { return !strings.HasSuffix(name, info.Hash.String()) }
+	Check(p.Sea.T, p.Cfg.Store.DropSpares(slices.DeleteFunc(Must(p.Cfg.Store.Spares()), others)))
+}
+
+// DamageBlocks is LoseBlocks, but leaves the spare.
+func (p *Peer) DamageBlocks(info history.Info) {
 	blocks := Must(p.LoadRun(ctx, info)).Blocks
 	p.Stop()
 	for _, name := range Must(p.Disk.List("/peer")) {
