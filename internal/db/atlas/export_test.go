@@ -27,7 +27,6 @@ var (
 	KeepKey     = keepKey
 	TellsOfPast = tellsOfPast
 	ErrMisread  = errMisread
-	RescueLine  = Rescue.line
 )
 
 type Inside struct{ db *DB }

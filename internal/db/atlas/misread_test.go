@@ -19,6 +19,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/prolly"
 	"tidewater/test/knownbug"
@@ -59,8 +60,8 @@ func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 	boat.LoseBlocks(lost)
 	boat.Stop()
 	for _, burst := range []int64{3, 9, 60} {
-		for first := int64(0); misreading(boat, intact, first, burst, func() { _ = boat.Salvage(ctx, noneAshore) }); first++ {
-			Check(t, boat.Salvage(ctx, noneAshore))
+		for first := int64(0); misreading(boat, intact, first, burst, func() { _ = recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}) }); first++ {
+			Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
 			if got := boat.All(boat.Head()); len(got) != 2 || boat.Inside().ImportLog().IsZero() {
 				t.Errorf("after %d errors from read %d on, the head has %v, and the import log is %v", burst, first, got, boat.Inside().ImportLog())
 			}

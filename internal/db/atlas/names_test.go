@@ -11,9 +11,9 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
@@ -182,7 +182,7 @@ func TestAnyRootOnWhichABoatHasCommittedCanBeAParentAtSea(t *testing.T) {
 				old = Must(other.Merge(ctx, other.Head())).Hash
 			}
 		case "a rescue's":
-			first, parent = string(atlas.RescueLine(atlas.Rescue{Root: old.String()}, Must(new(record.Parser).Edit([]byte(first))))), boat.Head().Bases[0].String()
+			first, parent = `{"rescue":{"side":0,"root":"`+old.String()+`"},`+first[1:], boat.Head().Bases[0].String()
 		default:
 			for _, p := range []*Peer{station, boat} {
 				if named, listed, _ := (history.Names{Store: p.Cfg.Store}).Get(old); listed {
@@ -190,7 +190,7 @@ func TestAnyRootOnWhichABoatHasCommittedCanBeAParentAtSea(t *testing.T) {
 				}
 			}
 		}
-		Must(boat.CommitOn(ctx, Lines(first), cmp.Or(parent, old.String()), ""))
+		Must(rescue.Commit(ctx, boat.DB, Lines(first), rescue.Options{Parent: cmp.Or(parent, old.String())}))
 		boat.All(boat.Head())
 
 		boat.Offline.Store(true)

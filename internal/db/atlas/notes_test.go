@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
@@ -105,7 +106,7 @@ func TestRepairFreesABoatFromAnUnreadableNoteOfARunOrItsBase(t *testing.T) {
 		}))
 		Check(t, boat.Cfg.Store.Save(&b))
 		boat.Restart()
-		Check(t, boat.Salvage(ctx, noneAshore))
+		Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
 		got, err := boat.Ask(boat.Head(), atlas.Query{})
 		if err != nil || got["second"] == "" || got["first"] == "" && len(boat.Cfg.Store.Lost()) == 0 {
 			t.Fatalf("with junk in %s, the head has %v: %v", prefix, got, err)

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -173,7 +174,7 @@ func TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn(t *testing.T) {
 		boat.LoseBlocks(lost)
 		boat.Offline.Store(atSea)
 		watchTurn(t, boat)
-		Check(t, boat.Salvage(ctx, noAnswer))
+		Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
 		if setApart := len(boat.Holdings().Carried) > 0; setApart != atSea {
 			t.Errorf("at sea (%t), the patch is set apart: %t", atSea, setApart)
 		}
