@@ -52,7 +52,7 @@ func (v trip) imports(docs ...string) string {
 }
 
 func (v trip) adds(doc string) string {
-	return Must(v.Commit(Hasty, strings.NewReader(`{"op":"put","doc":`+doc+`}`), CommitOptions{ /*Add: true*/ })).Root
+	return Must(v.Commit(Hasty, strings.NewReader(`{"op":"put","doc":`+doc+`}`), CommitOptions{Add: true})).Root
 }
 
 // undoes reverts a root, and checks how many records that changes and what it lists.

@@ -48,14 +48,6 @@ func holdsValues(t *testing.T, p *Peer, want string) {
 	}
 }
 
-// importsAgain has a peer edit a record that it imported, and import it again. It returns the root of the edit and of that import.
-func importsAgain(t *testing.T, p *TestPeer, id string) string {
-	d, row := desk{p.Peer, t}, `{"occurrenceID":"`+id+`","x":1}`
-	d.bring("", row)
-	d.on("", `{"op":"patch","id":"`+id+`","set":{"x":7}}`)
-	return d.bring("", row)
-}
-
 // crowd writes enough to record a, on one root, to crowd it.
 func (d desk) crowd(parent, fields string) {
 	for range 5 {

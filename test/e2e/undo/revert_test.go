@@ -18,7 +18,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestUndoingADeleteKeepsTheRecordsConflicts(t *testing.T) {
@@ -32,14 +31,17 @@ func TestUndoingADeleteKeepsTheRecordsConflicts(t *testing.T) {
 	holdsValues(t, d.Peer, "a.x=1 a.x=2")
 }
 
-func TestUndoingAResolutionListsTheConflictThatItEnded(t *testing.T) {
+func TestRevertOfAResolutionBringsTheConflictBack(t *testing.T) {
 	d := newDesk(t)
 	base := d.on("", PutA(`"x":0`))
 	d.on(base, SetA(`"x":1`))
 	d.on(base, SetA(`"x":2`))
 	shown := sightOf(d.Peer).docs["a"]["x"]
-	if r := d.undo(Must(d.Resolve(Patient, Resolution{ID: "a", Field: "x", Value: shown})).Root); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" || r.Ended != 1 {
+	if r := d.undo(Must(d.Resolve(Patient, Resolution{ID: "a", Field: "x", Value: shown})).Root); r.LeftAloneCount > 0 {
 		t.Errorf("it reports %+v", r)
+	}
+	if holdsValues(t, d.Peer, "a.x=1 a.x=2"); !bytes.Equal(sightOf(d.Peer).docs["a"]["x"], shown) {
+		t.Error("the other value is shown")
 	}
 }
 
@@ -61,8 +63,8 @@ func TestUndoingAnImportKeepsAConflictThatItLeftAsItWas(t *testing.T) {
 	for sightOf(d.Peer).docs["a"]["y"][0] != '2' { // until the clock has moved on
 		d.on(empty, PutA(`"y":2`))
 	}
-	if r := d.undo(d.bring("", DocA(`"x":2,"y":1`))); fmt.Sprint(r.LeftAlone) != "[{a [y]}]" {
-		t.Errorf("it lists %v", r.LeftAlone)
+	if r := d.undo(d.bring("", DocA(`"x":2,"y":1`))); r.LeftAloneCount > 0 || sightOf(d.Peer).docs["a"]["y"][0] != '2' {
+		t.Errorf("it lists %v, or the other y is shown", r.LeftAlone)
 	}
 	holdsValues(t, d.Peer, "a.x=1 a.y=1 a.y=2")
 }
@@ -138,15 +140,15 @@ func TestARevertLeavesAValueThatALaterCommandWroteAgain(t *testing.T) {
 	third := d.bring("", DocA(`"x":2,"y":3`))
 	leaves := func(root, fields string) {
 		t.Helper()
-		if r := Must(d.Revert(Patient, RevertOptions{Root: root})); fmt.Sprint(r.LeftAlone) != fields {
+		if r := d.undo(root); fmt.Sprint(r.LeftAlone) != fields {
 			t.Errorf("it has left %v alone, not %s", r.LeftAlone, fields)
 		}
 	}
-	undo := func(root string) { Must(d.Revert(Patient, RevertOptions{Root: root, Message: "a slip", Anyway: true})) }
+	undo := func(root string) { Must(d.Revert(Patient, RevertOptions{Root: root, Message: "a slip"})) }
 	leaves(second, "[{a [x y]}]")
 	holdsValues(t, d.Peer, "a.x=2 a.y=3")
 	undo(third) // which writes only y
-	Must(d.Revert(Patient, RevertOptions{Root: second, Anyway: true}))
+	d.undo(second)
 	holdsValues(t, d.Peer, "a.x=1 a.y=1")
 
 	first := d.on("", SetA(`"x":5`))
@@ -212,7 +214,7 @@ func TestAValueIsWrittenAgainOnceTheRevertOfThatIsUndone(t *testing.T) {
 	redone := d.undo(d.undo(d.on("", SetA(`"x":2,"y":2`))).Root).Root
 	d.undo(first)
 	holdsValues(t, d.Peer, "a.x=2 a.y=2")
-	Must(d.Revert(Patient, RevertOptions{Root: redone, Anyway: true}))
+	d.undo(redone)
 	d.undo(first)
 	holdsValues(t, d.Peer, "a.x=1 a.y=1")
 }
@@ -271,16 +273,14 @@ func agreeing(importer, patcher desk, pass func()) (patch, differing, agreed str
 	return patch, differing, agreed
 }
 
-func TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField(t *testing.T) {
-	knownbug.Expect(t, `the values are \[?a.x=2 a.y=1`, func(t *testing.T) {
-		d := newDesk(t)
-		_, _, agreed := agreeing(d, d, func() {})
-		d.undo(agreed)
-		holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1")
-	})
+func TestRevertOfAnImportThatAgreedWithAnEdit(t *testing.T) {
+	d := newDesk(t)
+	_, _, agreed := agreeing(d, d, func() {})
+	d.undo(agreed)
+	holdsValues(t, d.Peer, "a.x=2 a.x=3 a.y=1")
 }
 
-func TestUndoingAnImportThatAgreedWithAnEditBringsBackNoFieldThatAPutRemoved(t *testing.T) {
+func TestRevertBesideAPutContestsTheFieldThatItRemoved(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	a, b := f.Join("boat"), f.Join("boat")
@@ -295,8 +295,8 @@ func TestUndoingAnImportThatAgreedWithAnEditBringsBackNoFieldThatAPutRemoved(t *
 	b.MustSync()
 	d.undo(agreed)
 	a.MustSync()
-	if doc := string(Must(d.Get(Patient, "a", "")).Doc); strings.Contains(doc, "note") {
-		t.Errorf("the record is %s", doc)
+	if seen := sightOf(a.Peer); seen.docs["a"]["note"] != nil && !seen.inConflict("a", "note") {
+		t.Error("the note is back in silence")
 	}
 }
 
@@ -382,16 +382,16 @@ func TestARevertThatTakesItselfToBeAtSeaReadsNothingFromTheShore(t *testing.T) {
 	f := NewFleet(t, 1, 4)
 	f.Load(400)
 	station := f.Stations[0]
-	idle := importsAgain(t, station, "a")
+	edit := station.MustCommit(Patch(1, `"x":7`))
 	station.MustSync()
 	other := f.Join("boat")
 	other.MustSync()
-	Must(other.Log(Patient, idle, 1))
+	Must(other.Log(Patient, edit, 1))
 	link.HandleCall(station.Core().Node, link.Method{Name: "directory", Least: member.Reader}, func(context.Context, member.Member, map[string]any) (bool, error) {
 		return false, op.ErrUnreachable
 	})
-	if r, err := other.Revert(WithTimeout(t.Context(), 2*time.Second), RevertOptions{Root: idle}); !errors.Is(err, ErrUnreachable) {
-		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+	if r, err := other.Revert(WithTimeout(t.Context(), 2*time.Second), RevertOptions{Root: edit}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("the revert made %d edits: %v", r.Edits, err)
 	}
 }
 
@@ -461,7 +461,7 @@ func TestARevertAtSeaLeavesTheValueOfACommitThatAnotherHasPutBack(t *testing.T) 
 	b.MustSync()
 	a.MustSync()
 	f.CutOff(true)
-	if r := Must(a.Revert(t.Context(), RevertOptions{Root: first, Anyway: true})); fmt.Sprint(r.LeftAlone) != "[{a [x y]}]" {
+	if r := Must(a.Revert(t.Context(), RevertOptions{Root: first})); fmt.Sprint(r.LeftAlone) != "[{a [x y]}]" {
 		t.Errorf("it reports %+v", r)
 	}
 }
@@ -474,7 +474,7 @@ func TestABoatUndoesTheOnlyStationsImportsInTurn(t *testing.T) {
 	first, second := shore.bring("", DocA(`"y":1`)), shore.bring("", DocA(`"y":2`))
 	boat.MustSync()
 	for _, root := range []string{second, first} {
-		Must(boat.Revert(Patient, RevertOptions{Root: root, Anyway: true}))
+		Must(boat.Revert(Patient, RevertOptions{Root: root}))
 	}
 	holdsValues(t, boat.Peer, "a.x=1 a.y=0")
 }
@@ -487,7 +487,7 @@ func TestUndoingAnUnsetLeavesAFieldThatALaterImportLacksToo(t *testing.T) {
 	if r := d.undo(unset); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
 		t.Fatalf("it reports %+v", r)
 	}
-	Must(d.Revert(Patient, RevertOptions{Root: imported, Anyway: true}))
+	d.undo(imported)
 	d.undo(unset)
 	holdsValues(t, d.Peer, "a.x=1 a.y=1")
 }
@@ -502,7 +502,7 @@ func TestARevertLeavesWhatTheRevertOfAnEarlierCommitHasWritten(t *testing.T) {
 		t.Errorf("it reports %+v", r)
 	}
 	holdsValues(t, d.Peer, "")
-	Must(d.Revert(Patient, RevertOptions{Root: withdrawn, Anyway: true}))
+	d.undo(withdrawn)
 	holdsValues(t, d.Peer, "a.x=1")
 }
 
@@ -518,40 +518,37 @@ func TestARevertBringsBackAFieldAfterManyPatchesOfOthers(t *testing.T) {
 	holdsValues(t, d.Peer, "a.x=1 a.y=1 a.z=209 b.x=2")
 }
 
-func TestKnownBugARevertAtSeaLeavesARemovedFieldBesideAnothersPatch(t *testing.T) {
+func TestRevertAtSeaBringsBackAFieldBesideAnothersPatch(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `it leaves \[\{a \[x\]\}\]`, func(t *testing.T) {
-		f := NewFleet(t, 1, 4)
-		a, b := f.Join("boat"), f.Join("boat")
-		a.MustCommit(PutA(`"x":1,"y":1`))
-		a.MustSync()
-		Must(a.Keep(Patient, Filter{}))
-		wrong := a.MustCommit(PutA(`"y":1`))
-		a.MustSync()
-		b.MustSync()
-		b.MustCommit(SetA(`"z":1`))
-		b.MustSync()
-		a.MustSync()
-		f.CutOff(true)
-		if r := Must(a.Revert(t.Context(), RevertOptions{Root: wrong, Anyway: true})); len(r.LeftAlone) > 0 {
-			t.Errorf("it leaves %v", r.LeftAlone)
-		}
-	})
+	f := NewFleet(t, 1, 4)
+	a, b := f.Join("boat"), f.Join("boat")
+	a.MustCommit(PutA(`"x":1,"y":1`))
+	a.MustSync()
+	Must(a.Keep(Patient, Filter{}))
+	wrong := a.MustCommit(PutA(`"y":1`))
+	a.MustSync()
+	b.MustSync()
+	b.MustCommit(SetA(`"z":1`))
+	b.MustSync()
+	a.MustSync()
+	f.CutOff(true)
+	if r := Must(a.Revert(t.Context(), RevertOptions{Root: wrong})); len(r.LeftAlone) > 0 {
+		t.Errorf("it leaves %v", r.LeftAlone)
+	}
+	holdsValues(t, a.Peer, "a.x=1 a.y=1 a.z=1")
 }
 
 // The tests of this file are told of in journal/bugs/revert-misjudges-later-commits.md.
 
-func TestKnownBugARevertPassesOverTheRevertOfACommitThatNobodyKnows(t *testing.T) {
-	knownbug.Expect(t, "the values are .*a.x=1", func(t *testing.T) {
-		d := newDesk(t)
-		d.on("", PutA(`"x":1`))
-		deleted := d.on("", deleteA)
-		d.undo(deleted)
-		// This is what a revert of the put leaves, but for the root that it names.
-		Must(d.Commit(Patient, strings.NewReader(deleteA), CommitOptions{Message: "Revert 0123456789ab"}))
-		d.undo(deleted)
-		holdsValues(t, d.Peer, "")
-	})
+func TestRevertTakesNoMessageForARevert(t *testing.T) {
+	d := newDesk(t)
+	d.on("", PutA(`"x":1`))
+	deleted := d.on("", deleteA)
+	d.undo(deleted)
+	// This is what a revert of the put leaves, but for the root that it names.
+	Must(d.Commit(Patient, strings.NewReader(deleteA), CommitOptions{Message: "Revert 0123456789ab"}))
+	d.undo(deleted)
+	holdsValues(t, d.Peer, "")
 }
 
 func TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas(t *testing.T) {
@@ -571,12 +568,8 @@ func TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas(t *testing.T) 
 	}
 }
 
-func TestKnownBugUndoingACreationNeedsTheRootsOfCommitsThatWereUndone(t *testing.T) {
+func TestRevertNeedsNoRootOfALaterCommit(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the record is still there", undoesACreationAfterACollection)
-}
-
-func undoesACreationAfterACollection(t *testing.T) {
 	f := NewFleet(t, 1, 5)
 	f.Load(5)
 	station := f.Stations[0]
