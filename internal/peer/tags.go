@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,7 +75,9 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 		return "", err
 	}
 	named, err := p.DB.Resolve(ctx, root)
-	if err != nil {
+	if settled, ok := p.DB.SettledImport(ctx, named); ok && (err == nil || errors.Is(err, atlas.ErrCollected)) {
+		named = settled
+	} else if err != nil {
 		return "", err
 	}
 	if !named.Version.IsSettled() || named.MadeOf != nil && !p.DB.SettledAshore(ctx, named.Hash) {

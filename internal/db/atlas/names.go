@@ -242,6 +242,10 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 		}
 		named, err := db.Resolve(ctx, ref)
 		if orFromCommits && (err == nil || errors.Is(err, ErrCollected)) {
+			if settled, ok := db.SettledImport(ctx, named); ok {
+				named.Version, named.Collected = settled.Version, false
+				return named, func() {}, nil
+			}
 			if v, ok := db.fromCommits(ctx, named); ok {
 				named.Version = v
 				return named, func() {}, nil
@@ -258,6 +262,30 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 	head, release := db.HoldHead()
 	named, err := db.Name(ctx, head)
 	return named, release, err
+}
+
+// SettledImport returns the retained settled root of the same commits as the root of one of this station's imports,
+// if there is one. The only station of an atlas makes it at once, and its trees spare a reader all the import's edits.
+func (db *DB) SettledImport(ctx context.Context, named history.Named) (history.Named, bool) {
+	tip, isCommit := named.Tip()
+	isOwn := isCommit && db.cfg.Ashore && db.cfg.Signer != nil && HasMark(tip.Writer, db.cfg.Signer.PublicKey())
+	if !isOwn || slices.Equal(db.Head().Bases, named.Version.Bases) { // it is pending
+		return named, false
+	}
+	log, err := history.LogOf(Offline(ctx), db.reader, named.Version)
+	if err != nil {
+		return named, false
+	}
+	found := false
+	_ = db.names.Each("", func(other history.Named) error { // without the list, the root is read from its commits
+		if other.Version.IsSettled() && !other.Collected && !other.MergedHere() && !found {
+			if root, err := history.LoadRoot(Offline(ctx), db.reader, other.Hash); err == nil && root.Log == log {
+				named, found = other, true
+			}
+		}
+		return nil
+	})
+	return named, found
 }
 
 // unmistakablePrefix is how many digits a tag doesn't share with a root by chance, as "2025" may.

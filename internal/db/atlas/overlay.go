@@ -1,10 +1,15 @@
 package atlas
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"slices"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
 )
 
 // A record can be read at sea, without its state in the base, if its pending edits leave nothing of that to show.
@@ -24,7 +29,7 @@ func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 		steps = v.withoutWithdrawn(steps)
 	}
 	for i := range steps {
-		s, holding := &steps[i], v.holding[steps[i].Part]
+		s, holding := &steps[i], steps[i].Part == nextPart || v.holding[steps[i].Part]
 		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
 		c.writes = c.writes || !holding || s.Edit.Op != record.Delete
 		c.imported = c.imported || holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps))
@@ -68,7 +73,7 @@ func (v *view) withoutWithdrawn(steps []settle.Step) []settle.Step {
 // cancels reports whether a withdraw leaves nothing of the import that it names. The base may hold the original of a copy.
 func (v *view) cancels(withdraw, imp *settle.Step) bool {
 	_, listed := record.CutReplaced(imp.Edit.Fields)
-	if imp.Old || len(listed) > 0 || !v.batch.Saw(withdraw, imp.Dot) {
+	if imp.Old || len(listed) > 0 || withdraw.Part != nextPart && !v.batch.Saw(withdraw, imp.Dot) {
 		return false
 	}
 	return imp.Origin().Writer == imp.Writer || !v.settled.Has(imp.Origin()) && v.settled.Err() == nil
@@ -80,7 +85,7 @@ func (v *view) stands(imp *settle.Step, steps []settle.Step) bool {
 	// A stamp in the base may decide whether a restored value is displaced.
 	unsure := func(s record.Share) bool { return len(s.Hiders) > 0 && !own.Displaces(s.Source) }
 	return !slices.ContainsFunc(steps, func(s settle.Step) bool {
-		if !isUndoing(s) || v.batch.Saw(imp, s.Dot) {
+		if !isUndoing(s) || s.Part != nextPart && v.batch.Saw(imp, s.Dot) {
 			return false
 		}
 		r, isRestore := s.Edit.Restoration()
@@ -91,4 +96,41 @@ func (v *view) stands(imp *settle.Step, steps []settle.Step) bool {
 // readsBase reports whether an edit on the head can make a document need its state in the base.
 func readsBase(e record.Edit) bool {
 	return e.Op == record.Patch || e.Op == record.Restore || e.Op == record.Withdraw
+}
+
+// nextPart is the part of a step that is yet to be committed, on the whole version.
+const nextPart = -1
+
+// ReadableAfter reports, for each restore or withdraw, whether the store alone could still answer for its record if
+// it were committed on this version. Every query reads all pending edits, so at sea one that is not would stop them all.
+// The edits must ascend by id.
+func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bool, error) {
+	if len(edits) == 0 {
+		return nil, nil
+	}
+	v, keys, readable := s.With(SnapshotOptions{}).view, make(prolly.Keys, len(edits)), make([]bool, len(edits))
+	for i, e := range edits {
+		keys[i] = index.DocKey(nil, e.ID)
+	}
+	place := func(key []byte) int { i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare); return i }
+	err := v.eachEdited(keys, func(batch []edited) error {
+		for _, e := range batch {
+			steps, err := v.batch.Steps(nil, index.ID(e.key), e.rows)
+			if err != nil {
+				return err
+			}
+			var c coverage
+			v.cover(&c, append(steps, settle.Step{Part: nextPart, Edit: edits[place(e.key)]}), true)
+			readable[place(e.key)] = !c.edited || c.put || c.imported || e.put
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	held, _, err := v.db.heldKeys(Offline(ctx), v.base, slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return readable[place(key)] }))
+	for _, key := range held {
+		readable[place(key)] = true
+	}
+	return readable, cmp.Or(err, v.settled.Err())
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -26,18 +25,15 @@ func message(target chunk.Hash, text string) (string, error) {
 	return text + mark, nil
 }
 
-// tallyRestored counts the commits whose values come back, and whose credits the record would otherwise lose.
-func (u undoing) tallyRestored(r *record.Restoration, t credit.Tally) {
-	var counted []record.Dot
+// restoredDots returns the commits whose values come back, and whose credits the record would otherwise lose.
+func (u undoing) restoredDots(r *record.Restoration) (dots []record.Dot) {
 	for _, share := range r.Shares {
-		if !hasValues(share) || slices.Contains(counted, share.Dot) {
-			continue
-		}
-		counted = append(counted, share.Dot)
-		if !slices.ContainsFunc(u.now.shares, func(s record.Share) bool { return s.Dot == share.Dot && outlasts(s, r) }) {
-			t.AddDot(share.Dot)
+		stays := func(s record.Share) bool { return s.Dot == share.Dot && outlasts(s, r) }
+		if hasValues(share) && !slices.Contains(dots, share.Dot) && !slices.ContainsFunc(u.now.shares, stays) {
+			dots = append(dots, share.Dot)
 		}
 	}
+	return dots
 }
 
 func hasValues(s record.Share) bool { return len(s.Fields) > 0 || s.Stamp != 0 }

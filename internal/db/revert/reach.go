@@ -18,8 +18,8 @@ import (
 // hides whatever the shore has under its id. An edit of such a row can be undone without knowing what is hidden.
 // The import itself can't, but if it removed nothing it can be withdrawn, and then whatever it hid shows again.
 
-// ErrAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
-var ErrAtSea = op.Unreachable("it is not aboard")
+// errAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
+var errAtSea = op.Unreachable("it is not aboard")
 
 // A reach says how much of a record could be read.
 type reach int
@@ -206,15 +206,6 @@ func (u undoing) hiddenDoesNotMatter(did record.Op) bool {
 	return did == record.Put || !disagreeing(u.before, u.after).has(stampField) && did != record.Import
 }
 
-// targetPending reports whether the head's base lacks the target, so that its withdrawal can be read at sea.
-func (r *reader) targetPending() bool {
-	last := r.target.last().Dot
-	return r.head.Seq(last.Writer) >= last.Seq && slices.ContainsFunc(r.snapshots[now].Pending(), func(p history.Part) bool {
-		first := r.target.first().Dot
-		return p.Writer == first.Writer && p.From <= first.Seq && first.Seq <= p.To
-	})
-}
-
 // mayWithdraw reports whether an edit is this member's import that removed nothing, and no later commit has edited
 // the record. Any such commit would have replaced the import's mark, or hidden its stamp.
 func (t *target) mayWithdraw(e edit, shown record.State) bool {
@@ -231,13 +222,34 @@ func (t *target) mayWithdraw(e edit, shown record.State) bool {
 	})
 }
 
-// errOvertaken has a revert start again, on the new head.
-var errOvertaken = errors.New("a record was edited during its revert")
+// keepReadable leaves for port the records that the boat could not read once they were undone. That is so of a row
+// whose import is settled, or hides an earlier patch of a record that is no longer aboard.
+func (r *reader) keepReadable(ctx context.Context, verdicts []verdict) error {
+	var edits []record.Edit
+	var places []int
+	for i, v := range verdicts {
+		if v.changesRecord() {
+			edits, places = append(edits, v.edit), append(places, i)
+		}
+	}
+	if len(edits) == 0 {
+		return nil
+	}
+	readable, err := r.snapshots[now].ReadableAfter(ctx, edits)
+	for n, is := range readable {
+		if !is {
+			verdicts[places[n]] = waitsForPort
+		}
+	}
+	return err
+}
 
-// checkNotOvertaken runs under the write lock. If a row were withdrawn beside an edit of it that has come meanwhile,
-// the record would depend on what the shore has, and no query could be answered until the boat is in port.
-func (r *reverter) checkNotOvertaken(ctx context.Context, _ *chunk.Batch, _ []atlas.Logged) error {
-	if !r.withdrawn || r.db.Head().Equal(r.head) {
+// errOvertaken has a revert start again, on the new head.
+var errOvertaken = errors.New("a record was edited or collected during its revert")
+
+// checkStillReadable runs under the write lock, as an edit or a collection may have come since keepReadable.
+func (r *reverter) checkStillReadable(ctx context.Context, _ *chunk.Batch, _ []atlas.Logged) error {
+	if r.result.Records == 0 {
 		return nil
 	}
 	head, err := r.db.Snapshot(ctx, r.db.Head(), shownStates)
@@ -245,17 +257,29 @@ func (r *reverter) checkNotOvertaken(ctx context.Context, _ *chunk.Batch, _ []at
 		return err
 	}
 	defer head.Close()
-	return r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
-		was, _, errWas := r.reader.snapshots[now].With(shownStates).HeldStates(ctx, keys)
-		is, _, err := head.HeldStates(ctx, keys)
-		if err = cmp.Or(errWas, err); err != nil {
-			return err
+	var batch []record.Edit
+	var size int
+	check := func() error {
+		readable, err := head.ReadableAfter(ctx, batch)
+		if batch, size = nil, 0; err == nil && slices.Contains(readable, false) {
+			return errOvertaken
 		}
-		for i, e := range edits {
-			if r.target.mayWithdraw(e, was[i]) && !r.target.mayWithdraw(e, is[i]) {
-				return errOvertaken
-			}
+		return err
+	}
+	err = r.eachEdit(func(e record.Edit) error {
+		if e.Op != record.Seen {
+			batch, size = append(batch, e.Clone()), size+e.Size()
 		}
-		return nil
+		if size < checkedBytes {
+			return nil
+		}
+		return check()
 	})
+	if err != nil {
+		return err
+	}
+	return check()
 }
+
+// checkedBytes bounds the edits that checkStillReadable holds.
+const checkedBytes = 1 << 20

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -83,12 +84,11 @@ type reverter struct {
 	reader  *reader
 	authors *atlas.Authors
 
-	edits     *extsort.Set // by id
-	writer    *extsort.Writer
-	withdrawn bool         // some edit is a withdrawal
-	credits   credit.Tally // the commits whose values come back
-	deleted   int          // other members' records, if Ask is set
-	result    Result
+	edits   *extsort.Set // by id
+	writer  *extsort.Writer
+	credits credit.Tally // the commits whose values come back
+	deleted int          // other members' records, if Ask is set
+	result  Result
 }
 
 func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, error) {
@@ -106,7 +106,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 		return Result{}, err
 	}
 	if r.result.Records == 0 && r.result.OutOfReach > 0 {
-		return Result{}, ErrAtSea
+		return Result{}, errAtSea
 	}
 	if err := atlas.Unconfirmed(r.deleted, 0); err != nil {
 		return Result{}, err
@@ -118,9 +118,9 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 func (r *reverter) undoAll(ctx context.Context) error {
 	var done int64
 	return r.target.eachBatch(func(keys prolly.Keys, edits []edit) error {
-		readings, err := r.reader.read(ctx, keys, edits)
-		for i := 0; i < len(keys) && err == nil; i++ {
-			err = r.undo(r.reader.context(ctx), keys[i], edits[i], readings[i])
+		verdicts, err := r.decideBatch(ctx, keys, edits)
+		for i := 0; i < len(verdicts) && err == nil; i++ {
+			err = r.record(index.ID(keys[i]), verdicts[i])
 		}
 		if err != nil {
 			return err
@@ -131,61 +131,69 @@ func (r *reverter) undoAll(ctx context.Context) error {
 	})
 }
 
-// undo decides on one record.
-func (r *reverter) undo(ctx context.Context, key []byte, e edit, read reading) error {
-	id := index.ID(key)
-	if e.op == record.Seen {
-		return r.answerSeen(id)
+// A verdict is what is to be written and reported of one record.
+type verdict struct {
+	edit          record.Edit // it has no op if there is none
+	left          []string    // nil unless the record is listed
+	credits       []record.Dot
+	deletesOthers bool
+}
+
+var waitsForPort = verdict{left: []string{OutOfReachField}}
+
+func (v verdict) changesRecord() bool { return v.edit.Op != 0 && v.edit.Op != record.Seen }
+
+func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []edit) ([]verdict, error) {
+	readings, err := r.reader.read(ctx, keys, edits)
+	ctx = r.reader.context(ctx)
+	verdicts := make([]verdict, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i])
 	}
-	if read.reach != outOfReach {
+	if err == nil && atlas.IsOffline(ctx) {
+		err = r.reader.keepReadable(ctx, verdicts)
+	}
+	return verdicts, err
+}
+
+func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading) (verdict, error) {
+	id := index.ID(key)
+	switch {
+	case e.op == record.Seen && r.target.inLedger():
+		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
+	case e.op == record.Seen:
+		return verdict{}, nil
+	case read.reach != outOfReach:
 		u, err := r.reader.states(ctx, key, read)
 		if err != nil {
-			return err
+			return verdict{}, err
 		}
 		if u.origin, u.pin = r.target.origin(e), !r.target.own; read.reach == whole || u.hiddenDoesNotMatter(e.op) {
-			return r.apply(ctx, id, u, u.undo())
+			return r.restore(ctx, id, u), nil
 		}
 	}
-	if r.target.mayWithdraw(e, read.stored[now]) && r.reader.targetPending() {
-		r.withdrawn, r.result.Records = true, r.result.Records+1
-		return r.add(record.NewWithdraw(id, r.target.origin(e)))
+	if r.target.mayWithdraw(e, read.stored[now]) {
+		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
 	}
-	r.result.OutOfReach++
-	r.list(id, []string{OutOfReachField})
-	return nil
+	return waitsForPort, nil
 }
 
-// answerSeen has the member's ledger of imports turn off a row for which the import changed no record.
-func (r *reverter) answerSeen(id []byte) error {
-	if !r.target.inLedger() {
-		return nil
-	}
-	return r.add(record.NewSeen(id, nil))
-}
-
-func (r *reverter) apply(ctx context.Context, id []byte, u undoing, o outcome) error {
-	if o.restore == nil {
-		if o.listed {
-			r.list(id, o.left.strings())
-		}
-		return nil
-	}
-	e, err := o.restore.Edit(id)
-	if errors.Is(err, op.ErrBadInput) { // it has more marks than an edit can hold
-		r.list(id, []string{record.DeletedField})
-		return nil
-	} else if err != nil {
-		return err
-	}
+// restore decides on a record that is in reach.
+func (r *reverter) restore(ctx context.Context, id []byte, u undoing) (v verdict) {
+	o := u.undo()
 	if o.listed {
-		r.list(id, o.left.strings())
+		v.left = o.left.strings()
 	}
-	if r.options.Ask && u.now.live() && !u.before.live() && r.isOthers(ctx, u.now.stored) {
-		r.deleted++
+	if o.restore == nil {
+		return v
 	}
-	u.tallyRestored(o.restore, r.credits)
-	r.result.Records++
-	return r.add(e)
+	var err error
+	if v.edit, err = o.restore.Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
+		return verdict{left: []string{record.DeletedField}}
+	}
+	v.credits = u.restoredDots(o.restore)
+	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && r.isOthers(ctx, u.now.stored)
+	return v
 }
 
 func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
@@ -199,12 +207,28 @@ func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
 	return is
 }
 
-func (r *reverter) add(e record.Edit) error { return r.writer.Add(e.ID, e.Append(nil)) }
-
-func (r *reverter) list(id []byte, fields []string) {
-	if r.result.LeftCount++; len(r.result.Left) < MaxListed {
-		r.result.Left = append(r.result.Left, Left{string(id), fields})
+// record adds a verdict to the commit and to the result.
+func (r *reverter) record(id []byte, v verdict) error {
+	if v.left != nil {
+		if r.result.LeftCount++; len(r.result.Left) < MaxListed {
+			r.result.Left = append(r.result.Left, Left{string(id), slices.Clone(v.left)})
+		}
 	}
+	if slices.Equal(v.left, waitsForPort.left) {
+		r.result.OutOfReach++
+	}
+	if v.deletesOthers {
+		r.deleted++
+	}
+	for _, d := range v.credits {
+		r.credits.AddDot(d)
+	}
+	if v.changesRecord() {
+		r.result.Records++
+	} else if v.edit.Op == 0 {
+		return nil
+	}
+	return r.writer.Add(id, v.edit.Append(nil))
 }
 
 // commit writes the edits on the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
@@ -222,7 +246,10 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	}
 	c := atlas.Command{
 		Parent: r.head, Header: history.Header{Kind: history.Revert, Target: last.Origin()}, Messages: credits.Messages,
-		Edits: r.eachEdit, DraftOptions: atlas.DraftOptions{InParts: true, Count: r.edits.Rows()}, Also: r.checkNotOvertaken,
+		Edits: r.eachEdit, DraftOptions: atlas.DraftOptions{InParts: true, Count: r.edits.Rows()},
+	}
+	if atlas.IsOffline(ctx) {
+		c.Also = r.checkStillReadable
 	}
 	if r.target.inLedger() {
 		c.Writer = atlas.ImportWriter

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -326,5 +327,25 @@ func TestRevertAtSeaWithdrawsNoRowThatIsEditedMeanwhile(t *testing.T) {
 	}
 	if state := Must(boat.Get(ctx, boat.Head(), "a")); !state.Live() {
 		t.Error("the patched record is gone")
+	}
+}
+
+// An import hides an earlier patch, so the boat lets go of the record under that. To withdraw it would stop every query.
+func TestRevertAtSeaLeavesTheHeadReadable(t *testing.T) {
+	t.Parallel()
+	s := NewSea(t, 4)
+	station, boat := s.Add(), s.Add()
+	station.CommitLines(Put("a", `"x":1`))
+	Check(t, boat.Advance(t.Context(), station.Settle()))
+	boat.CommitLines(Patch("a", `"x":2`))
+	boat.Offline.Store(true)
+	root := last(imports(boat, Doc("a", `"x":3`), Doc("b", "")))
+	boat.Restart()
+	Must(boat.Collect(t.Context(), atlas.Policy{Grace: -time.Hour}))
+	if r := undo(boat, root); fmt.Sprint(r.Records, r.Left) != "1 [{a [_out_of_reach]}]" {
+		t.Errorf("it reports %+v", r)
+	}
+	if state, err := boat.Get(atlas.Offline(t.Context()), boat.Head(), "a"); err != nil || !state.Live() {
+		t.Errorf("the record can't be read: %v", err)
 	}
 }

@@ -104,7 +104,7 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 func newestOf(ctx context.Context, db *atlas.DB, root history.Named) (history.Tip, error) {
 	newest, err := db.Log(ctx, root.Version, 1)
 	if errors.Is(err, atlas.ErrPartial) {
-		return history.Tip{}, ErrAtSea
+		return history.Tip{}, errAtSea
 	}
 	if len(newest) == 1 && atlas.NewAuthors(db).Of(ctx, newest[0].Dot).Role != member.Boat {
 		if all, err := history.NewPast(ctx, db.Reader(), newest[0].Version()).HasVersion(root.Version); all || err != nil {

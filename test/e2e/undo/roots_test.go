@@ -143,3 +143,25 @@ func TestRevertOfTheOnlyStationsImport(t *testing.T) {
 		})
 	}
 }
+
+func TestImportOnTheOnlyStationPrintsARootThatStandsForTheSettledOne(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(20)
+	station := f.Stations[0]
+	before := Must(station.Status(Patient)).Root
+	printed := desk{station.Peer, t}.bring("", DocA(`"x":1`))
+	settled := Must(station.Status(Patient)).Root
+	want := station.All(settled)
+	f.Reopen(Options{Retention: Brief})
+	f.AwaitCollected(before)
+	if r, err := station.Query(Patient, Query{Root: printed, Count: true}, nil); err != nil || r.Root != printed || int(r.Records) != len(want) {
+		t.Errorf("once the root before it is collected, a query reports %+v: %v", r, err)
+	}
+	if shared, err := station.ShareTag(Patient, "paper", printed); err != nil || shared != settled {
+		t.Errorf("sharing it gives root %s: %v", shared, err)
+	}
+	if merged, err := station.Merge(Patient, []string{printed}); err != nil || merged != settled {
+		t.Errorf("merging it gives root %s: %v", merged, err)
+	}
+}
