@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -132,5 +131,5 @@ func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bo
 	for _, key := range held {
 		readable[place(key)] = true
 	}
-	return readable, cmp.Or(err, v.settled.Err())
+	return readable, err
 }

@@ -68,17 +68,25 @@ func (v trip) undoes(ctx context.Context, root string, edits int64, left string)
 // has checks that the west has the given records beside those that it had.
 func (v trip) has(docs ...string) {
 	v.t.Helper()
+	docs = withNewlines(docs)
 	got := slices.DeleteFunc(v.inTheWest(), func(doc string) bool { return slices.Contains(v.west, doc) })
 	if len(v.inTheWest()) != len(v.west)+len(docs) || !slices.Equal(got, docs) {
 		v.t.Errorf("the west has %d records for %d, with %v, want %v", len(v.inTheWest()), len(v.west), got, docs)
 	}
 }
 
+func withNewlines(docs []string) (lines []string) {
+	for _, doc := range docs {
+		lines = append(lines, doc+"\n")
+	}
+	return lines
+}
+
 // returns syncs, and checks that the shore then has the records that it had, but for the given new ones, and no conflict.
 func (v trip) returns(docs ...string) {
 	v.t.Helper()
 	v.fleet.CutOff(false)
-	want := slices.Concat(v.station.All(""), docs)
+	want := slices.Concat(v.station.All(""), withNewlines(docs))
 	slices.Sort(want)
 	r := v.MustSync()
 	if v.station.Shows(r.Root, want); len(sightOf(v.Peer).conflicts) > 0 {

@@ -55,7 +55,7 @@ func TestRevertOfAnImportThatChangedNothing(t *testing.T) {
 			root := again()
 			boat.MustSync()
 			f.AwaitAllCopies()
-			f.Stations[1].Wipe()
+			f.Stations[1].Reopen(Options{}, f.Stations[1].Wipe)
 			f.Stations[1].MustSync()
 			return f.Stations[1], root
 		},
