@@ -103,7 +103,8 @@ type QueryResult struct {
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
-// as it isn't serving, syncs manually, is at sea, or is a station that can't reach most witnesses. The stations may have a newer root.
+// as it isn't serving, syncs manually, is at sea, is a station that can't reach most witnesses, or
+// is the only one and has been restored from a backup. The stations may have a newer root.
 type Stale struct {
 	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
 }
@@ -335,10 +336,12 @@ type SyncResult struct {
 	Edits         int64    `json:"edits"`
 	SentBytes     int64    `json:"sent_bytes"`
 	ReceivedBytes int64    `json:"received_bytes"`
-	Conflicts     int64    `json:"conflicts"`              // handed-over records that are now in conflict
+	Conflicts     int64    `json:"conflicts"`              // at Root, in the records of commits that no sync has reported on
 	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
-	LateTags      []string `json:"late_tags,omitempty"`    // whose roots the stations had collected before they heard of them
-	Lost          []string `json:"lost,omitempty"`         // what this peer's disk has lost for good, as Status says it
+	// ConflictsError says why the conflicts could not be counted. Conflicts is then 0, and null in JSON. The next sync counts them.
+	ConflictsError string   `json:"conflicts_error,omitempty"`
+	LateTags       []string `json:"late_tags,omitempty"` // whose roots the stations had collected before they heard of them
+	Lost           []string `json:"lost,omitempty"`      // what this peer's disk has lost for good, as Status says it
 	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
 	PrefetchError string `json:"prefetch_error,omitempty"`
 }
