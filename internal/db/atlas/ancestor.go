@@ -142,3 +142,14 @@ func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]re
 	}
 	return nil, nil
 }
+
+// wholeStates returns the states of documents, with what pending imports displace. The keys must ascend.
+func (db *DB) wholeStates(ctx context.Context, version history.Version, keys prolly.Keys) ([]record.State, error) {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	v.conflicts = true
+	return v.states(ctx, keys)
+}
