@@ -26,7 +26,7 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 		return nil
 	}
 	ctx = fetch.AsBestEffort(ctx, nil) // that a parent is collected says nothing of the caller's root
-	if spare := op.Spare(ctx, importTimeout); spare > 0 {
+	if spare := op.Spare(ctx, LookupTimeout); spare > 0 {
 		ctx = op.WithTimeout(ctx, spare)
 	} else {
 		ctx = Offline(ctx)

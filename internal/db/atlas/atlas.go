@@ -95,8 +95,6 @@ type DB struct {
 
 	// shelfMu is shared by those that count on runs staying shelved. Nobody waits to hold it alone.
 	shelfMu sync.RWMutex
-	// importMu lets one import at a time go by the import log. Take it before writeMu.
-	importMu op.Lock
 	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.
 	keepMu op.Lock
 	// writeMu is held from choosing a commit's parent until the head holds the

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
@@ -17,6 +18,9 @@ import (
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
+
+// LookupTimeout is how long a command waits for what it can do without, such as a record that an import would count.
+const LookupTimeout = 3 * time.Second
 
 // authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
 const authorPrefix = "author/"
@@ -40,7 +44,7 @@ func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
 			if a.blind.Load() {
 				ctx = Offline(ctx)
 			}
-			credential, err := a.credential(op.Within(ctx, importTimeout), d)
+			credential, err := a.credential(op.Within(ctx, LookupTimeout), d)
 			if err != nil {
 				a.blind.Store(true)
 			}
@@ -112,7 +116,7 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 	if ctx.Value(askKey{}) == nil || n < manyRecords {
 		return nil
 	}
-	ctx = op.Within(ctx, importTimeout)
+	ctx = op.Within(ctx, LookupTimeout)
 	v, err := db.view(ctx, parent)
 	if err != nil {
 		return err

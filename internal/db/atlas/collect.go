@@ -125,13 +125,6 @@ func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
 	if err != nil {
 		return err
 	}
-	log, err := db.importLog()
-	if err == nil {
-		err = m.Keep(ctx, history.Tree(log.root)...)
-	}
-	if err != nil {
-		return err
-	}
 	if err := db.markTrees(ctx, m); err != nil {
 		return err
 	}

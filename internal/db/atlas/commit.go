@@ -15,17 +15,22 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// Written describes a saved commit, or chain of commits.
+// Written describes a saved commit.
 type Written struct {
-	Root  chunk.Hash // of the last commit; zero if an import changed nothing
-	Lines int64      // edits or records read
-	Edits int64      // left after folding
+	Root  chunk.Hash
+	Lines int64 // edits read
+	Edits int64 // left after folding
 }
 
 // Commit makes one commit of NDJSON edits on parent, or on the head if that is
 // nil. It is on disk, and in the head, when Commit returns.
 func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Version, message string) (Written, error) {
-	return db.commit(ctx, edits, parent, false, message, nil)
+	l, err := db.ReadLines(ctx, edits, message)
+	if err != nil {
+		return Written{}, err
+	}
+	defer l.Close()
+	return l.commit(ctx, parent, false)
 }
 
 // CommitOn is Commit on the root that ref stands for. If that has been collected, as
@@ -37,17 +42,6 @@ func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string
 	}
 	defer l.Close()
 	return l.Commit(ctx, ref)
-}
-
-// commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.
-func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, collected bool, message string, r *reverter) (Written, error) {
-	l, err := db.ReadLines(ctx, edits, message)
-	if err != nil {
-		return Written{}, err
-	}
-	defer l.Close()
-	l.folder.reviving = r != nil
-	return l.commit(ctx, parent, collected, r)
 }
 
 // Lines is the NDJSON edits and the message of a commit, which have been parsed, but not checked against any root.
@@ -91,13 +85,13 @@ func (l *Lines) Close() {
 func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
 	db := l.folder.db
 	if ref == "" {
-		return l.commit(ctx, nil, false, nil)
+		return l.commit(ctx, nil, false)
 	}
 	named, parent, collected, err := db.ResolveParent(ctx, ref)
 	if err != nil {
 		return Written{}, err
 	}
-	w, err := l.commit(ctx, &parent, collected, nil)
+	w, err := l.commit(ctx, &parent, collected)
 	if err == nil {
 		db.NoteParent(named)
 	}
@@ -143,7 +137,7 @@ func (l *Lines) prepare(ctx context.Context, parent *history.Version, collected 
 	return err
 }
 
-func (l *Lines) commit(ctx context.Context, parent *history.Version, collected bool, r *reverter) (Written, error) {
+func (l *Lines) commit(ctx context.Context, parent *history.Version, collected bool) (Written, error) {
 	if err := l.prepare(ctx, parent, collected); err != nil {
 		return Written{}, err
 	}
@@ -163,19 +157,13 @@ func (l *Lines) commit(ctx context.Context, parent *history.Version, collected b
 	defer unlock()
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case r != nil && r.imports.entries.Rows() > 0:
-		if r.imports.log, err = db.importLog(); err == nil {
-			w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, r.imports)
-		}
-	case r != nil && dataset != credit.Credit{}:
-		w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, nil)
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
 			w.Root, err = db.commitSmall(ctx, f.parent, history.Header{Kind: history.Edit}, message, edits)
 		}
 	default:
-		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, nil)
+		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in)
 	}
 	return w, err
 }
@@ -234,25 +222,10 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeM
 	return nil
 }
 
-// commitLarge writes the edits straight into runs of one commit each: a single
-// one, or for an import, whose log it saves too, as many as it takes.
-// The caller holds writeMu.
-func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input, m *importer) (chunk.Hash, error) {
-	return db.commitChain(ctx, parent, func(record.Writer, uint64) []string { return []string{message} }, edits, m)
-}
-
-// commitChain is commitLarge with messages that depend on the first commit's writer and number.
-func (db *DB) commitChain(ctx context.Context, parent history.Version, messages func(record.Writer, uint64) []string, edits *input, m *importer) (root chunk.Hash, err error) {
-	c := Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Messages: messages}
-	if c.Count = edits.edits; m != nil {
-		c.Writer, c.InParts = ImportWriter, !m.undoing
-		c.Beside = m.updateLog
-		if m.undoing {
-			c.Writer = NewMarkedWriter
-			db.continuity.claim(db.state.Imports.Tip) // or a backup's log would pass for current
-		}
-	}
-	c.Edits = edits.each
+// commitLarge writes the edits straight into a run of one commit. The caller holds writeMu.
+func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input) (root chunk.Hash, err error) {
+	c := Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Message: message, Edits: edits.each}
+	c.Count = edits.edits
 	drafts, stop := db.startDrafts(ctx, c)
 	defer stop()
 	var commits []Logged

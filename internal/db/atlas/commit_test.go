@@ -12,14 +12,16 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
+	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
 )
 
 func TestFromImportToSettledRoot(t *testing.T) {
 	p := NewSea(t, 6).Add()
 	docs, want := Sightings(0, 2000)
-	imported := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{Message: "first"}))
-	if imported.Lines != 2000 || imported.Edits != 2000 {
+	imported := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{Message: "first"}))
+	if imported.Lines != 2000 || imported.New != 2000 {
 		t.Fatalf("imported %+v", imported)
 	}
 	before := maps.Clone(want)
@@ -113,19 +115,19 @@ func TestImportSkipsWhatTheHeadShows(t *testing.T) {
 	p := NewSea(t, 6).Add()
 	docs, want := Sightings(0, 3000)
 	id, _ := Sighting(5)
-	first := Must(p.Import(ctx, Lines(append([]string{Doc(id, `"replaced":true`)}, docs...)...), atlas.ImportOptions{}))
-	if first.Lines != 3001 || first.Edits != 3000 {
+	first := Must(importer.New(p.DB).Import(ctx, Lines(append([]string{Doc(id, `"replaced":true`)}, docs...)...), importer.Options{}))
+	if first.Lines != 3001 || first.New != 3000 {
 		t.Errorf("the first import wrote %+v", first)
 	}
 	for _, state := range []string{"pending", "settled"} {
-		if w := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{})); w.Edits != 0 || !w.Root.IsZero() {
+		if w := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{})); w.Unchanged != 3000 || p.LastRun(w.Root).Edits != 0 {
 			t.Errorf("importing %s records again wrote %+v", state, w)
 		}
 		Same(t, p.All(p.Head()), want)
 		p.Settle()
 	}
 	want[id], want["new"] = Doc(id, `"x":1`), Doc("new", "")
-	if w := Must(p.Import(ctx, Lines(append(docs, want[id], want["new"])...), atlas.ImportOptions{})); w.Edits != 2 {
+	if w := Must(importer.New(p.DB).Import(ctx, Lines(append(docs, want[id], want["new"])...), importer.Options{})); p.LastRun(w.Root).Edits != 2 {
 		t.Errorf("importing two changes wrote %+v", w)
 	}
 	Same(t, p.All(p.Head()), want)
@@ -193,10 +195,10 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 		want[id] = Doc(id, `"x":"`+strings.Repeat("x", 1<<20-100)+`"`)
 		docs = append(docs, want[id])
 	}
-	if _, err := p.Import(ctx, Lines(append(docs, "{")...), atlas.ImportOptions{}); !errors.Is(err, op.ErrBadInput) || !p.Head().IsSettled() {
+	if _, err := importer.New(p.DB).Import(ctx, Lines(append(docs, "{")...), importer.Options{}); !errors.Is(err, op.ErrBadInput) || !p.Head().IsSettled() {
 		t.Fatalf("a bad last line: %v", err)
 	}
-	w := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	w := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{}))
 	p.Restart()
 	if tips := p.Head().Tips; len(tips) != 1 || tips[0].Seq != 2 || tips[0].Hash != w.Root {
 		t.Errorf("the import left the tips %v", tips)
@@ -204,7 +206,7 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 	Same(t, p.All(p.Head()), want)
 	settled := p.Settle().Hash
 	Same(t, p.All(history.Settled(settled)), want)
-	Must(atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, settled.String())), "", nil))
+	Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, settled.String())), revert.Options{}))
 	Same(t, p.All(p.Head()), map[string]string{})
 }
 

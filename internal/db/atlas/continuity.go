@@ -48,15 +48,6 @@ func (c *continuity) claim(t history.Tip) bool {
 	return os.Remove(c.path(t)) == nil
 }
 
-// holds reports whether a claim of t would succeed, where that can be told without making it.
-func (c *continuity) holds(t history.Tip) bool {
-	if c.dir == "" {
-		return false
-	}
-	_, err := os.Stat(c.path(t))
-	return err == nil
-}
-
 // note records t, which is on disk, as its writer's last commit.
 func (c *continuity) note(t history.Tip) {
 	c.last = t

@@ -16,6 +16,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -135,12 +136,14 @@ func (v *voyage) write(name string, records, size int, on *history.Version, impo
 			input = append(input, Put(id, fields))
 		}
 	}
-	var w atlas.Imported
+	var w atlas.Written
 	var err error
 	if importing {
-		w, err = v.Import(ctx, Lines(input...), atlas.ImportOptions{Message: name})
+		var imported importer.Result
+		imported, err = importer.New(v.DB).Import(ctx, Lines(input...), importer.Options{Message: name})
+		w.Root = imported.Root
 	} else {
-		w.Written, err = v.Commit(ctx, Lines(input...), on, name)
+		w, err = v.Commit(ctx, Lines(input...), on, name)
 	}
 	if !v.ok(err) {
 		return

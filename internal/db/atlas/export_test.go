@@ -20,7 +20,7 @@ const (
 	LongTrail        = longTrail
 	MisreadTimeout   = misreadTimeout
 
-	StateKey, KeepPrefix, PinsKey, TagPrefix, ImportLogKey = stateKey, keepPrefix, pinsKey, tagPrefix, importLogKey
+	StateKey, KeepPrefix, PinsKey, TagPrefix = stateKey, keepPrefix, pinsKey, tagPrefix
 )
 
 var (
@@ -50,8 +50,6 @@ func (in Inside) AwaitDisk(misread bool) error { return in.db.awaitDisk(misread)
 func (in Inside) FreshAncestry() history.Ancestry {
 	return history.NewAncestry(in.db.reader, in.db.store, library{in.db})
 }
-
-func (in Inside) ImportLog() chunk.Hash { return must(in.db.importLog()).root }
 
 func (in Inside) Base(ctx context.Context, v history.Version) (history.Root, error) {
 	return in.db.base(ctx, v)
@@ -87,7 +85,12 @@ func (in Inside) CommitUnchecked(ctx context.Context, parent history.Version, ed
 }
 
 func (in Inside) CommitOnCollected(ctx context.Context, edits io.Reader, parent history.Version) (Written, error) {
-	return in.db.commit(ctx, edits, &parent, true, "", nil)
+	l, err := in.db.ReadLines(ctx, edits, "")
+	if err != nil {
+		return Written{}, err
+	}
+	defer l.Close()
+	return l.commit(ctx, &parent, true)
 }
 
 func (in Inside) AbsentFrom(ctx context.Context, v history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {

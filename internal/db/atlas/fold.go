@@ -30,8 +30,6 @@ type editFolder struct {
 	trusted *history.Version
 	// later says that the parent is collected, and that trusted comes after it.
 	later bool
-	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
-	reviving bool
 
 	folded, read bool // on parent; and that took reading it
 
@@ -216,7 +214,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	}
 	for i, e := range edits {
 		switch prior := priors[i]; {
-		case e.firstOp != record.Put && (!prior.live || absent[string(e.ID)]) && !(f.reviving && e.Op == record.Patch):
+		case e.firstOp != record.Put && (!prior.live || absent[string(e.ID)]):
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case prior.outgrown:
 			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))

@@ -332,24 +332,6 @@ func (p *peer) online(f func()) {
 	f()
 }
 
-// port returns a station with settled sightings, and boats that keep the west and are at sea.
-func port(t *testing.T, boats int) (*peer, []*peer) {
-	sea := newSea(t, 7)
-	station := sea.add()
-	docs, _ := sightings(0, 3000)
-	must(station.Import(ctx, lines(docs...), ImportOptions{}))
-	root := station.settle()
-	for range boats {
-		boat := sea.add()
-		check(t, boat.Advance(ctx, root))
-		if _, records, err := boat.Keep(ctx, west); err != nil || records != 750 {
-			t.Fatalf("kept %d records: %v", records, err)
-		}
-		boat.offline.Store(true)
-	}
-	return station, sea.peers[1:]
-}
-
 func swap(from, to *peer) {
 	var missed []record.Writer
 	for again := true; again; again = len(missed) > 0 {

@@ -21,8 +21,9 @@ func tellsOfPast(state record.State, past *history.Past) bool {
 	}
 	unchanged := true // the last commit to edit a record leaves its dot
 	state.Dots(func(d record.Dot) { unchanged = unchanged && past.Has(d) })
-	return unchanged || slices.ContainsFunc(valuesOf(state)[record.DeletedField], func(v record.Value) bool {
-		return string(v.JSON) == "false" && past.Has(v.Dot)
+	isLiveMark := func(v record.Value) bool { return string(v.JSON) == "false" && past.Has(v.Dot) }
+	return unchanged || slices.ContainsFunc(state.Values(), func(f record.Conflict) bool {
+		return f.Field == record.DeletedField && slices.ContainsFunc(f.Values, isLiveMark)
 	})
 }
 
@@ -80,7 +81,7 @@ func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[s
 // noteOnCollected notes the root of a commit that has just been made on a collected one, as NoteParent does that one.
 func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
 	if known, _ := db.Known(ctx, root.String()); len(known) == 1 {
-		if _, isCommit := tipOf(known[0]); isCommit {
+		if _, isCommit := known[0].Tip(); isCommit {
 			var b chunk.Batch
 			known[0].Collected = true
 			b.Set(parentPrefix+root.String(), history.Marshal(known[0]))
@@ -91,7 +92,7 @@ func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
 
 // fromCommits returns such a root as pending commits over one that is retained, unless they are too many or out of reach.
 func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
-	if _, isCommit := tipOf(named); !isCommit || len(named.Version.Bases) > 1 {
+	if _, isCommit := named.Tip(); !isCommit || len(named.Version.Bases) > 1 {
 		return history.Version{}, false
 	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted {
 		return history.Version{}, false

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -114,7 +115,7 @@ func forge(p *Peer, root history.Root, key, value []byte) history.Root {
 func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	p := NewSea(t, 5).Add()
 	docs, _ := Sightings(0, 300)
-	Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{}))
 	older := p.Settle()
 	p.CommitLines(Patch(IDOf(0), `"x":1`))
 	root := p.Settle()

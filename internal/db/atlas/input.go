@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 
-	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
 )
@@ -38,11 +37,6 @@ func (in Input) Rows() *extsort.Set { return in.in.byID }
 
 // Each passes f the amended edits in the order of their lines. It is an [Edits].
 func (in Input) Each(f func(record.Edit) error) error { return in.in.each(f) }
-
-// AskFirst does what the function [AskFirst] says, for a command of so many edits.
-func (in Input) AskFirst(ctx context.Context, db *DB, parent history.Version, edits int64) error {
-	return db.Confirm(ctx, parent, in.Each, edits)
-}
 
 // An Amender changes the edits of an input's lines, each at most once, from one goroutine at a time. It must be closed.
 type Amender struct{ w *extsort.Writer }

@@ -337,6 +337,5 @@ func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) err
 		NoteUnsent(b, info)
 	}
 	db.runIndex.Add(b, info)
-	noteMade(b, run.Writer(), run.Last())
 	return db.store.PutInReserve(c)
 }

@@ -101,9 +101,6 @@ func (in *input) close() {
 	in.amends.Close()
 }
 
-// afterLastLine is the first key for pieces of edits that come from no line.
-const afterLastLine = 1 << 63
-
 func lineKey(line uint64) []byte { return binary.BigEndian.AppendUint64(nil, line) }
 
 // A piece is whole lines of text.

@@ -19,8 +19,10 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	"tidewater/test/knownbug"
 )
@@ -56,14 +58,14 @@ func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 	boat.CommitLines(Put("before", ""))
 	Check(t, boat.Seal())
 	lost := boat.LastRun(boat.CommitLines(Put("lost", "")))
-	Must(boat.Import(ctx, Lines(Doc("after", "")), atlas.ImportOptions{}))
+	Must(importer.New(boat.DB).Import(ctx, Lines(Doc("after", "")), importer.Options{}))
 	boat.LoseBlocks(lost)
 	boat.Stop()
 	for _, burst := range []int64{3, 9, 60} {
 		for first := int64(0); misreading(boat, intact, first, burst, func() { _ = recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}) }); first++ {
 			Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
-			if got := boat.All(boat.Head()); len(got) != 2 || boat.Inside().ImportLog().IsZero() {
-				t.Errorf("after %d errors from read %d on, the head has %v, and the import log is %v", burst, first, got, boat.Inside().ImportLog())
+			if got := boat.All(boat.Head()); len(got) != 2 || Must(importer.Trees(boat.Cfg.Store))[0].IsZero() {
+				t.Errorf("after %d errors from read %d on, the head has %v, and the ledger is %v", burst, first, got, Must(importer.Trees(boat.Cfg.Store))[0])
 			}
 		}
 	}
@@ -76,7 +78,7 @@ func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 		"release": func(p *Peer) error { _, err := p.Release(ctx, &keptArea); return err },
 		"get":     func(p *Peer) error { _, err := p.Get(ctx, p.Head(), "r9"); return err },
 		"import": func(p *Peer) error {
-			_, err := p.Import(ctx, Lines(Doc("first", ""), Doc("third", "")), atlas.ImportOptions{})
+			_, err := importer.New(p.DB).Import(ctx, Lines(Doc("first", ""), Doc("third", "")), importer.Options{})
 			return err
 		},
 	} {
@@ -84,15 +86,16 @@ func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
 			t.Parallel()
 			intact := vfs.NewCrashableMem()
 			_, boat := boatWithAPatch(t, intact)
+			boat.Cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(boat.Cfg.Store) }
 			boat.Offline.Store(true)
-			Must(boat.Import(ctx, Lines(Doc("first", ""), Doc("second", "")), atlas.ImportOptions{}))
+			Must(importer.New(boat.DB).Import(ctx, Lines(Doc("first", ""), Doc("second", "")), importer.Options{}))
 			boat.CommitLines(Patch("r5", `"n":5`))
 			boat.Stop()
 			state := func() string {
 				_, err := boat.Collect(ctx, atlas.Policy{})
 				kept, _ := boat.Ask(boat.Head(), atlas.Query{Filter: keptArea})
 				var logged []string
-				err = cmp.Or(err, boat.Inside().FetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.Cfg.Store, history.Tree(boat.Inside().ImportLog()), nil,
+				err = cmp.Or(err, boat.Inside().FetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.Cfg.Store, history.Tree(Must(importer.Trees(boat.Cfg.Store))[0]), nil,
 					func(id, _ []byte) error { logged = append(logged, string(id)); return nil }))
 				return fmt.Sprint(len(kept), " kept records, the imported rows ", logged, " and the error ", err)
 			}

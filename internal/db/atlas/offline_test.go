@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -34,7 +35,7 @@ func TestAKeptAreaWorksOffline(t *testing.T) {
 		t.Errorf("patching a record that isn't aboard: %v", err)
 	}
 	docs, _ := Sightings(2990, 3010)
-	if w := Must(boat.Import(ctx, Lines(docs...), atlas.ImportOptions{})); w.Edits < 10 {
+	if w := Must(importer.New(boat.DB).Import(ctx, Lines(docs...), importer.Options{})); boat.LastRun(w.Root).Edits < 10 {
 		t.Errorf("an offline import wrote %+v", w)
 	}
 	Agrees(t, boat, station, West)

@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
+	"tidewater/internal/db/revert"
 	"tidewater/internal/store/chunk"
 )
 
@@ -94,13 +96,13 @@ func TestAPartOfAnImportIsNotReverted(t *testing.T) {
 	for i := range docs {
 		docs[i] = Doc(fmt.Sprint("r", i), pad)
 	}
-	whole := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{})).Root
+	whole := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{})).Root
 	log := Must(p.Log(ctx, p.Head(), 0))
-	_, err := atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, log[1].Hash.String())), "", nil)
+	_, err := revert.Run(ctx, p.DB, Must(p.Resolve(ctx, log[1].Hash.String())), revert.Options{})
 	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), whole.String()) {
 		t.Errorf("undoing the first commit gives %v", err)
 	}
-	if Must(atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), "", nil)); len(p.All(p.Head())) > 0 {
+	if Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), revert.Options{})); len(p.All(p.Head())) > 0 {
 		t.Error("undoing the import has left records")
 	}
 }
@@ -110,13 +112,13 @@ func TestAnImportOfARecordTooLargeForOneEditIsRevertedWhole(t *testing.T) {
 	pad := strings.Repeat("x", 700_000)
 	docs := []string{Doc("a", ""), Doc("b", `"x":"`+pad+`","y":"`+pad+`","z":"`+pad+`"`), Doc("c", "")}
 	for _, replace := range []bool{false, true} {
-		whole := Must(p.Import(ctx, Lines(docs...), atlas.ImportOptions{Replace: replace})).Root
+		whole := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{Replace: replace})).Root
 		for _, part := range Must(p.Log(ctx, p.Head(), 3))[1:] {
-			if _, err := atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, part.Hash.String())), "", nil); !errors.Is(err, op.ErrBadInput) {
+			if _, err := revert.Run(ctx, p.DB, Must(p.Resolve(ctx, part.Hash.String())), revert.Options{}); !errors.Is(err, op.ErrBadInput) {
 				t.Fatalf("undoing a part gives %v", err)
 			}
 		}
-		if n := Must(atlas.Revert(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), "", nil)).Edits; n != 3 || len(p.All(p.Head())) > 0 {
+		if n := Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, whole.String())), revert.Options{})).Records; n != 3 || len(p.All(p.Head())) > 0 {
 			t.Fatalf("undoing the import made %d edits", n)
 		}
 	}

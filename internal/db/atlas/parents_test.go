@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -186,7 +187,7 @@ func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
 	for n := range records {
 		rows = append(rows, Doc(fmt.Sprintf("r%03d", n), `"x":2`))
 	}
-	if imported := Must(p.Import(ctx, Lines(rows...), atlas.ImportOptions{Replace: true})); seen != records || imported.Changed != records {
+	if imported := Must(importer.New(p.DB).Import(ctx, Lines(rows...), importer.Options{Replace: true})); seen != records || imported.Changed != records {
 		t.Errorf("of %d records, %d differ and an import changed %d", records, seen, imported.Changed)
 	}
 }

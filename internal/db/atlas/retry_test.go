@@ -18,6 +18,8 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
+	"tidewater/internal/db/revert"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -70,7 +72,7 @@ func boatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
 // notesOfState returns the notes that say what a peer has done, as opposed to what it holds.
 func notesOfState(p *Peer) map[string]string {
 	notes := map[string]string{}
-	for _, prefix := range []string{atlas.KeepPrefix, atlas.PinsKey, atlas.ImportLogKey, atlas.TagPrefix} {
+	for _, prefix := range []string{atlas.KeepPrefix, atlas.PinsKey, "ledger/", atlas.TagPrefix} {
 		Check(p.Sea.T, p.Cfg.Store.ScanMeta(prefix, func(key string, value []byte) error { notes[key] = string(value); return nil }))
 	}
 	return notes
@@ -84,13 +86,13 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 			return err
 		},
 		"import": func(p *Peer, _ history.Root, _ chunk.Hash) error {
-			_, err := p.Import(ctx, Lines(Doc("haul", `"scientificName":"Species 1"`)), atlas.ImportOptions{})
+			_, err := importer.New(p.DB).Import(ctx, Lines(Doc("haul", `"scientificName":"Species 1"`)), importer.Options{})
 			return err
 		},
 		"revert": func(p *Peer, _ history.Root, last chunk.Hash) error {
 			named, err := p.Resolve(ctx, last.String())
 			if err == nil {
-				_, err = atlas.Revert(ctx, p.DB, named, "", func(string, []string) {})
+				_, err = revert.Run(ctx, p.DB, named, revert.Options{})
 			}
 			return err
 		},
@@ -114,8 +116,8 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 				station, boat := boatWithAPatch(t, s.on(vfs.NewMem()))
 				defer boat.Sea.Close()
 				last, settled := boat.CommitLines(Patch("r5", `"n":5`)), history.Root{}
-				if name == "revert" { // of an import, so that the log changes too
-					last = Must(boat.Import(ctx, Lines(Doc("haul", "")), atlas.ImportOptions{})).Root
+				if name == "revert" { // of an import, which has a marked writer
+					last = Must(importer.New(boat.DB).Import(ctx, Lines(Doc("haul", "")), importer.Options{})).Root
 				} else if name == "sync" {
 					settled = station.Settle(boat.Head())
 				}
@@ -234,7 +236,7 @@ func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
 	for n := range 2000 {
 		docs = append(docs, Doc(id(n), `"decimalLongitude":1,"decimalLatitude":1`))
 	}
-	Must(station.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	Must(importer.New(station.DB).Import(ctx, Lines(docs...), importer.Options{}))
 	Check(t, boat.Advance(ctx, station.Settle()))
 	_, _, err := boat.Keep(ctx, West)
 	Check(t, err)

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -29,7 +30,7 @@ func TestBugADiffFailsIfTheCacheIsTrimmedMeanwhile(t *testing.T) {
 	sea := NewSea(t, 14)
 	station := sea.Add()
 	docs, _ := Sightings(0, 1000)
-	Must(station.Import(ctx, Lines(docs...), atlas.ImportOptions{}))
+	Must(importer.New(station.DB).Import(ctx, Lines(docs...), importer.Options{}))
 	old := history.Settled(station.Settle().Hash)
 	station.CommitLines(Patch(IDOf(500), `"x":1`))
 	boat := sea.Add()

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -90,7 +91,9 @@ func TestNoCommandFetchesRecordsWhileItLocksOutPuts(t *testing.T) {
 	fetches("a patch", func() { boat.CommitLines(Patch(far, `"x":1`)) })
 	station.CommitLines(Patch(far, `"y":1`))
 	fetches("a move of the base", func() { Check(t, boat.Advance(ctx, station.Settle())) })
-	fetches("an import", func() { Must(boat.Import(ctx, Lines(Doc(boat.FarOff(), `"x":1`)), atlas.ImportOptions{Replace: true})) })
+	fetches("an import", func() {
+		Must(importer.New(boat.DB).Import(ctx, Lines(Doc(boat.FarOff(), `"x":1`)), importer.Options{Replace: true}))
+	})
 	fetches("a commit on an older root", func() { Must(boat.Commit(ctx, Lines(Put(boat.FarOff(), "")), &old, "")) })
 	boat.Offline.Store(true)
 	Agrees(t, boat, station, West)
@@ -122,7 +125,7 @@ func TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable(t *testing.T)
 		Check(t, boat.Advance(ctx, station.Settle()))
 		boat.CommitLines(Put("haul", `"decimalLongitude":1,"decimalLatitude":1`))
 	}))
-	Must(boat.Import(ctx, Lines(Doc(far, `"decimalLongitude":1,"decimalLatitude":1`)), atlas.ImportOptions{Replace: true}))
+	Must(importer.New(boat.DB).Import(ctx, Lines(Doc(far, `"decimalLongitude":1,"decimalLatitude":1`)), importer.Options{Replace: true}))
 	boat.Offline.Store(true)
 	Agrees(t, boat, station, West)
 	if got := Must(boat.Ask(boat.Head(), atlas.Query{Filter: West})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -21,9 +20,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
-
-// lookupTimeout is how long an import waits for other peers, unless its command has a timeout.
-const lookupTimeout = 3 * time.Second
 
 // An Importer makes the imports of one folder, and keeps its ledger. It is safe for concurrent use.
 type Importer struct {
@@ -87,7 +83,7 @@ func (im *Importer) Import(ctx context.Context, records io.Reader, o Options) (R
 	if in.Rows().Close(); o.DryRun {
 		return p.result, nil
 	}
-	if err = in.AskFirst(ctx, im.db, head, p.edits); err == nil {
+	if err = im.db.Confirm(ctx, head, p.eachEdit, p.edits); err == nil {
 		p.result.Root, err = im.commit(ctx, p)
 	}
 	return p.result, err
@@ -95,7 +91,7 @@ func (im *Importer) Import(ctx context.Context, records io.Reader, o Options) (R
 
 func withLookupTimeout(ctx context.Context) context.Context {
 	if op.Timeout(ctx) == 0 {
-		return op.WithTimeout(ctx, lookupTimeout)
+		return op.WithTimeout(ctx, atlas.LookupTimeout)
 	}
 	return ctx
 }
