@@ -87,17 +87,20 @@ func TestCommitsThatHadSettledOnALostOneAreSavedWithThePendingOnes(t *testing.T)
 	})
 	check(t, boat.Close())
 	boat.adopt(tidewater.Open(boat.dir, tidewater.Options{}))
-	var out, edits bytes.Buffer
-	check(t, boat.Pending(patient, tidewater.Filter{}, &out))
-	for line := range bytes.Lines(out.Bytes()) {
-		var pending tidewater.PendingRecord
-		check(t, json.Unmarshal(line, &pending))
-		for _, e := range pending.Edits {
-			edits.Write(append(e, '\n'))
-		}
+	var listed, file bytes.Buffer
+	check(t, errors.Join(boat.Pending(patient, tidewater.Filter{}, &listed), boat.PendingEdits(patient, tidewater.Filter{}, &file)))
+	if n := bytes.Count(listed.Bytes(), []byte("\n")); n != 4 {
+		t.Errorf("%d records are pending:\n%s", n, &listed)
 	}
+	commit(station, `{"op":"patch","id":"deleted","set":{"since the restore":true}}`)
+	station.sync(station)
 	anew := f.join("boat")
-	commit(anew, edits.String())
+	commit(anew, file.String())
+	var conflicts bytes.Buffer
+	if check(t, anew.Conflicts(patient, anew.sync(station).Root, &conflicts)); bytes.Count(conflicts.Bytes(), []byte("\n")) != 1 {
+		t.Errorf("beside an edit that the boat's delete had not seen, the conflicts are %q", &conflicts)
+	}
+	commit(anew, `{"op":"delete","id":"deleted"}`)
 	station.holds(anew.sync(station).Root, "corrected by another", "imported", "patched", "settled")
 	for _, id := range []string{"corrected by another", "patched"} {
 		if doc := string(must(json.Marshal(must(anew.Get(patient, id, ""))))); !strings.Contains(doc, `"n":`) {

@@ -177,9 +177,8 @@ func TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn(t *testing.T) {
 		boat.LoseBlocks(lost)
 		boat.Offline.Store(atSea)
 		watchTurn(t, boat)
-		Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
-		if setApart := len(boat.Holdings().Carried) > 0; setApart != atSea {
-			t.Errorf("at sea (%t), the patch is set apart: %t", atSea, setApart)
+		if err := recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}); errors.Is(err, op.ErrUnreachable) != atSea || err != nil && !atSea {
+			t.Errorf("at sea (%t), repair gives %v", atSea, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -131,8 +132,10 @@ func TestGoingBackKeepsTheImportsThatItsRootHolds(t *testing.T) {
 			Must(goBack(office, root, false))
 			Start(office)
 			office.MustSync()
-			if _, err := office.Import(Patient, Sightings(0, 4), ImportOptions{}); err != nil || office.MustSync().Root != root {
-				t.Errorf("the same rows were not left out: %v", err)
+			var changes bytes.Buffer
+			again := Must(office.Import(Patient, Sightings(0, 4), ImportOptions{}))
+			if Check(t, office.Diff(Patient, root, office.MustSync().Root, &changes)); again.Unchanged != 4 || changes.Len() > 0 {
+				t.Errorf("the same rows were not left out: %+v, with the changes %s", again.ImportCounts, &changes)
 			}
 			if importSome(office, 9, 10); !office.Has(IDOf(9)) {
 				t.Error("a row that was given up was left out")
@@ -188,15 +191,14 @@ func TestAnImportThatWasGivenUpIsRefusedOverAnothersRecord(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnImportThatWasGivenUpIsRefusedOverAnEarlierPut(t *testing.T) {
-	knownbug.Expect(t, "has been replaced", func(t *testing.T) {
-		office, _ := backFromAnImport(t, func(office *TestPeer) {
-			office.MustCommit(`{"op":"put","doc":{"occurrenceID":"` + IDOf(9) + `","sex":"male"}}`)
-		})
-		if _, err := office.Import(Patient, Sightings(9, 10), ImportOptions{}); err != nil {
-			t.Error(err)
-		}
+func TestAnImportThatWasGivenUpIsTakenOverAnEarlierPut(t *testing.T) {
+	t.Parallel()
+	office, _ := backFromAnImport(t, func(office *TestPeer) {
+		office.MustCommit(`{"op":"put","doc":{"occurrenceID":"` + IDOf(9) + `","sex":"male"}}`)
 	})
+	if _, err := office.Import(Patient, Sightings(9, 10), ImportOptions{}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAReaderIsToldOfARootThatTheStationsWentBackFrom(t *testing.T) {
@@ -347,25 +349,45 @@ func backPast(t *testing.T, more func(office *TestPeer, importRow func(id, versi
 	return func(id, version string) error { _, err := importRow(id, version, ImportOptions{}); return err }
 }
 
-func TestKnownBugGoingBackPastAReplaceLetsThatTableReplaceAgain(t *testing.T) {
-	knownbug.Expect(t, "was not refused", func(t *testing.T) {
-		again := backPast(t, func(_ *TestPeer, importRow func(string, string, ImportOptions) (ImportResult, error)) {
-			Must(importRow("c:1", "V02", ImportOptions{Replace: true}))
-		})
-		if err := again("c:1", "V02"); !errors.Is(err, ErrBadInput) {
-			t.Errorf("another table was not refused: %v", err)
-		}
+func TestGoingBackPastAReplaceRefusesThatTableAgain(t *testing.T) {
+	t.Parallel()
+	again := backPast(t, func(_ *TestPeer, importRow func(string, string, ImportOptions) (ImportResult, error)) {
+		Must(importRow("c:1", "V02", ImportOptions{Replace: true}))
 	})
+	if err := again("c:1", "V02"); !errors.Is(err, ErrBadInput) {
+		t.Errorf("another table was not refused: %v", err)
+	}
 }
 
-func TestKnownBugGoingBackPastARevertRefusesAFileOfWhichNothingIsLeft(t *testing.T) {
-	knownbug.Expect(t, "may be from another file", func(t *testing.T) {
-		again := backPast(t, func(office *TestPeer, importRow func(string, string, ImportOptions) (ImportResult, error)) {
-			Must(importRow("d:1", "V01", ImportOptions{}))
-			Must(office.Revert(Patient, RevertOptions{Root: Must(importRow("e:1", "V01", ImportOptions{})).Root, Anyway: true}))
-		})
-		if err := again("d:1", "V01"); err != nil {
-			t.Error(err)
-		}
+func TestGoingBackPastARevertTakesAFileOfWhichNothingIsLeft(t *testing.T) {
+	t.Parallel()
+	again := backPast(t, func(office *TestPeer, importRow func(string, string, ImportOptions) (ImportResult, error)) {
+		Must(importRow("d:1", "V01", ImportOptions{}))
+		Must(office.Revert(Patient, RevertOptions{Root: Must(importRow("e:1", "V01", ImportOptions{})).Root, Anyway: true}))
 	})
+	if err := again("d:1", "V01"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPendingCommitsThatAStationGaveUpByGoingBackAreRescuedWithoutARoot(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 1)
+	f.Load(10)
+	office, boat := s[0], f.Join("boat")
+	settleFresh(office, settledSince)
+	office.MustCommit(Patch(0, `"count":77`), Remove(1))
+	var file, conflicts bytes.Buffer
+	Check(t, office.PendingEdits(Patient, Filter{}, &file))
+	Stop(office)
+	Must(goBack(office, f.Loaded, true))
+	Start(office)
+	boat.MustCommit(Patch(0, `"count":78`))
+	boat.MustSync()
+	office.MustSync()
+	Must(office.Commit(Patient, &file, CommitOptions{}))
+	Check(t, office.Conflicts(Patient, office.MustSync().Root, &conflicts))
+	if got := conflicts.String(); office.Has(IDOf(1)) || strings.Count(got, "\n") != 1 || !strings.Contains(got, ":77") || !strings.Contains(got, ":78") {
+		t.Errorf("the record is deleted: %v, and the conflicts are %s", !office.Has(IDOf(1)), got)
+	}
 }

@@ -416,13 +416,8 @@ func (v *season) swap(c *crew) {
 
 // rescue loses a boat, and has the station make its edits.
 func (v *season) rescue(c *crew) {
-	var pending, edits bytes.Buffer
-	Check(v.t, c.Pending(Patient, Filter{}, &pending))
-	for _, r := range decodeLines[PendingRecord](&pending) {
-		for _, e := range r.Edits {
-			fmt.Fprintf(&edits, "%s\n", e)
-		}
-	}
+	var edits bytes.Buffer
+	Check(v.t, c.PendingEdits(Patient, Filter{}, &edits))
 	v.tell(c, "is rescued:\n%s", &edits)
 	Must(v.fleet.Stations[0].Commit(Patient, &edits, CommitOptions{Parent: Must(c.Status(Patient)).Base}))
 	v.fleet.Stations[0].MustSync()

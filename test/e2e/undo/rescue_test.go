@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +42,20 @@ func TestARescueKeepsTheConflictOfAFieldThatWasUnsetAfterAPut(t *testing.T) {
 	}
 }
 
+// loseSpare deletes the second copy of a run.
+func loseSpare(p *TestPeer, run history.Info) {
+	spares := Must(filepath.Glob(filepath.Join(p.Dir, "store", "*"+run.Hash.String()+".spare")))
+	if len(spares) != 1 {
+		p.T.Fatalf("the run has the spares %q", spares)
+	}
+	Check(p.T, os.Remove(spares[0]))
+}
+
+func lose(p *TestPeer, run history.Info) {
+	loseSpare(p, run)
+	Check(p.T, p.Core().DB.Unshelve([]history.Info{run}))
+}
+
 func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 	t.Parallel()
 	for _, harm := range []string{"its block", "its run", "its place on the shelf"} {
@@ -64,6 +80,7 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 				Check(t, boat.Core().DB.Seal())
 			}
 			run := Must(history.DecodeRun(Must(chunk.GetOne(Patient, boat.Core().Store, doomed.Hash))))
+			loseSpare(boat, doomed)
 			if harm == "its place on the shelf" {
 				Check(t, boat.Core().DB.Unshelve([]history.Info{doomed}))
 			}
@@ -115,7 +132,7 @@ func TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown(t *testing.T)
 	// The call breaks off when only one station has the first commit.
 	Check(t, boat.Core().DB.EachRunChunk(Patient, parts[0].Info, func(c chunk.Chunk) error { return holder.Core().Store.Put(c, chunk.Chunk{}) }))
 	Check(t, holder.Core().DB.Shelve(Patient, []history.Info{parts[0].Info}))
-	Check(t, boat.Core().DB.Unshelve([]history.Info{parts[0].Info}))
+	lose(boat, parts[0].Info)
 
 	holder.Reopen(Options{}, func() {
 		if r, err := boat.Repair(WithTimeout(Patient, 2*time.Second)); !errors.Is(err, ErrUnreachable) || len(r.Lost) > 0 || !boat.Core().DB.Head().Equal(before.Head) {
@@ -134,7 +151,7 @@ func TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown(t *testing.T)
 	}
 }
 
-func TestADeletedRecordStaysDeletedIfACommitThatWasGivenUpTurnsUp(t *testing.T) {
+func TestADeletedRecordStaysDeletedIfALostCommitTurnsUp(t *testing.T) {
 	t.Parallel()
 	for _, where := range []string{"ashore", "at sea"} {
 		t.Run(where, func(t *testing.T) {
@@ -148,19 +165,22 @@ func TestADeletedRecordStaysDeletedIfACommitThatWasGivenUpTurnsUp(t *testing.T) 
 			Check(t, other.Core().DB.Unpack(Patient, parcel))
 			boat.MustCommit(fmt.Sprintf(`{"op":"delete","id":%q}`, IDOf(0)))
 			Check(t, boat.Core().DB.Seal())
-			Check(t, boat.Core().DB.Unshelve([]history.Info{parts[0].Info}))
-			Eventually(t, "repair gave the commit up", func() bool {
-				r, _ := boat.Repair(WithTimeout(Patient, 2*time.Second))
-				return len(r.Lost) > 0
-			})
+			lose(boat, parts[0].Info)
+			if r, err := boat.Repair(WithTimeout(Patient, 2*time.Second)); !errors.Is(err, ErrUnreachable) || len(r.Lost) > 0 {
+				t.Fatalf("repair gives %+v, %v", r, err)
+			}
 
 			if where == "ashore" {
 				other.MustSync()
 			} else {
-				boat.SyncWith(other.MustServe(ServeOptions{ManualSync: true}).Addr())
-				if boat.Has(IDOf(0)) {
-					t.Error("the record is back aboard")
-				}
+				other.MustServe(ServeOptions{ManualSync: true})
+			}
+			Eventually(t, "repair fetched the commit", func() bool {
+				r, err := boat.Repair(WithTimeout(Patient, 6*time.Second))
+				return err == nil && len(r.Lost) == 0
+			})
+			if boat.Has(IDOf(0)) {
+				t.Error("the record is back aboard")
 			}
 			if got := f.Stations[0].All(boat.MustSync().Root); len(got) != 1 {
 				t.Errorf("the shore has %q", got)
@@ -269,15 +289,10 @@ func TestARescueKeepsTheValuesOfADeletedRecordThatIsCrowdedAndMuchEdited(t *test
 	}
 }
 
-func (d desk) pendingEdits() (edits []string) {
-	var pending bytes.Buffer
-	Check(d.t, d.Pending(Patient, Filter{}, &pending))
-	for _, r := range decodeLines[PendingRecord](&pending) {
-		for _, e := range r.Edits {
-			edits = append(edits, string(e))
-		}
-	}
-	return edits
+func (d desk) pendingEdits() []string {
+	var file bytes.Buffer
+	Check(d.t, d.PendingEdits(Patient, Filter{}, &file))
+	return strings.Split(file.String(), "\n")
 }
 
 func TestARescueKeepsTheConflictsOfARecordWithVeryManyEdits(t *testing.T) {
@@ -368,11 +383,8 @@ func TestARescuedImportIsNotCombinedWithAListThatItLeftOut(t *testing.T) {
 	base := boat.MustSync().Root
 	boat.MustCommit(SetA(`"m":[{"measurementType":"l"},{"measurementType":"w"}]`))
 	desk{boat.Peer, t}.bring("", DocA(`"x":2`))
-	var pending, edits, listed bytes.Buffer
-	Check(t, boat.Pending(Patient, Filter{}, &pending))
-	for _, e := range decodeLines[PendingRecord](&pending)[0].Edits {
-		fmt.Fprintf(&edits, "%s\n", e)
-	}
+	var edits, listed bytes.Buffer
+	Check(t, boat.PendingEdits(Patient, Filter{}, &edits))
 	Must(station.Commit(Patient, &edits, CommitOptions{Parent: base}))
 	Check(t, station.ExplainConflicts(Patient, ConflictQuery{Before: 10}, &listed))
 	if c := decodeLines[Conflict](&listed)[0]; c.Field != "m" || c.Combined != nil {
