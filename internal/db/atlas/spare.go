@@ -42,10 +42,14 @@ func (db *DB) keepSpares() {
 		return
 	}
 	base, err := history.LoadRoot(ctx, db.store, db.state.Head.Bases[0])
-	if err != nil {
-		return
+	var parts []history.Part
+	var lacking []history.Stretch
+	if err == nil {
+		parts, lacking, err = db.coverLocally(ctx, base, tips, db.open)
 	}
-	parts, lacking, err := db.coverLocally(ctx, base, tips, db.open)
+	if err != nil { // the base is damaged, so any run of those writers may be unsettled
+		parts, lacking, err = db.coverLocally(ctx, db.Empty(), tips, db.open)
+	}
 	if err != nil {
 		return
 	}

@@ -2,10 +2,12 @@ package atlas_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/test/knownbug"
 )
 
 // `tag 9f3a61c2` looks as if it tagged that root, but gives its digits to the head.
@@ -19,4 +21,26 @@ func TestATagThatIsTheStartOfAnotherRootIsAmbiguous(t *testing.T) {
 			t.Errorf("%s is root %s, %v", name, got.Hash, err)
 		}
 	}
+}
+
+func TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged(t *testing.T) {
+	knownbug.Expect(t, "its first claim is never withdrawn", func(t *testing.T) {
+		p := NewSea(t, 4).Add()
+		p.Cfg.Place = "the old disk"
+		p.Restart()
+		Check(t, p.Tag("paper", Must(p.Resolve(ctx, ""))))
+		claimed, _, err := p.TagClaims()
+		Check(t, err)
+		p.Cfg.Place = "the new disk"
+		p.Restart()
+		Check(t, p.AdoptTags())
+		Check(t, p.Untag("paper"))
+		_, withdrawn, err := p.TagClaims()
+		Check(t, err)
+		for id := range claimed {
+			if !slices.Contains(withdrawn, id) {
+				t.Error("the tag is gone, but its first claim is never withdrawn")
+			}
+		}
+	})
 }
