@@ -1,6 +1,9 @@
 // Package model is the merge rule in its plainest form, for tests to compare
 // the real thing with: maps and strings, no trees, no bytes, no network.
 // Roots are values: no function changes its arguments.
+//
+// This file has the rule of old commits, a root at a time. It must never change, as their roots don't.
+// cells.go has the whole rule, and random.go draws edits for it.
 package model
 
 import (

@@ -1,0 +1,141 @@
+package model
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"tidewater/internal/model/record"
+)
+
+// A Generator draws any changes at all, sensible or not.
+type Generator struct {
+	Rand    *rand.Rand
+	Fields  []string
+	Values  []string     // JSON text other than null
+	Origins []record.Dot // that changes may name; there must be one
+}
+
+func pick[T any](g *Generator, from ...T) T { return from[g.Rand.IntN(len(from))] }
+
+// Change draws a change for a commit that is old or new. The caller fills in the rest of the commit.
+func (g *Generator) Change(old bool) Change {
+	ops := []record.Op{record.Put, record.Patch, record.Delete, record.Import, record.Import}
+	if !old {
+		ops = append(ops, record.Restore, record.Restore, record.Withdraw, record.Seen)
+	}
+	c := Change{Commit: record.Commit{Old: old}, Op: pick(g, ops...)}
+	switch c.Op {
+	case record.Put, record.Patch:
+		c.Values = g.row(c.Op == record.Patch)
+	case record.Import:
+		c.Values = g.row(false)
+		for range g.Rand.IntN(3) {
+			c.Listed = append(c.Listed, pick(g, g.Origins...).Writer)
+		}
+	case record.Withdraw:
+		c.Target = pick(g, g.Origins...)
+	case record.Restore:
+		g.restore(&c)
+	}
+	return c
+}
+
+func (g *Generator) row(nulls bool) map[string]string {
+	row := map[string]string{}
+	for range g.Rand.IntN(len(g.Fields) + 1) {
+		field := pick(g, g.Fields...)
+		if row[field] = pick(g, g.Values...); nulls && g.Rand.IntN(4) == 0 {
+			row[field] = "null"
+		}
+	}
+	return row
+}
+
+func (g *Generator) restore(c *Change) {
+	if c.Values = g.row(false); g.Rand.IntN(3) == 0 {
+		c.Values[StampField] = ""
+	}
+	for range g.Rand.IntN(4) {
+		row, source, v := g.row(true), map[string]Cell{}, g.cell()
+		if g.Rand.IntN(3) == 0 {
+			row[StampField] = pick(g, "put", "import")
+		}
+		for field, value := range row {
+			v.Value = value
+			source[field], c.Values[field] = v, ""
+		}
+		if len(source) > 0 {
+			c.Sources = append(c.Sources, source)
+		}
+	}
+	for _, value := range pick(g, []string{"false"}, []string{"true"}, []string{Withdrawn}, []string{"true", "false"}, []string{"false", Withdrawn}) {
+		mark := Cell{Origin: pick(g, g.Origins...), Value: value, Pinned: g.Rand.IntN(3) == 0}
+		c.Sources = slices.Insert(c.Sources, g.Rand.IntN(len(c.Sources)+1), map[string]Cell{record.DeletedField: mark})
+	}
+}
+
+func (g *Generator) cell() Cell {
+	v := Cell{Origin: pick(g, g.Origins...), Flagged: g.Rand.IntN(5) == 0, Pinned: g.Rand.IntN(3) == 0}
+	for range g.Rand.IntN(3) {
+		by := pick(g, g.Origins...)
+		v.Hiders = clone(v.Hiders)
+		v.Hiders[by.Writer] = by.Seq
+	}
+	return v
+}
+
+// Edit returns the real edit.
+func (c Change) Edit(id string) (record.Edit, error) {
+	switch c.Op {
+	case record.Seen:
+		return record.NewSeen([]byte(id), []byte("a digest")), nil
+	case record.Withdraw:
+		return record.NewWithdraw([]byte(id), c.Target), nil
+	case record.Restore:
+		var r record.Restoration
+		for field := range c.Values {
+			if field == StampField {
+				r.Stamps = true
+			} else {
+				r.Names = append(r.Names, record.NameOf(field))
+			}
+		}
+		for _, source := range c.Sources {
+			r.Shares = append(r.Shares, shareOf(source))
+		}
+		return r.Edit([]byte(id))
+	}
+	return Edit{c.Op, c.Values, c.Listed}.Edit(id)
+}
+
+func shareOf(source map[string]Cell) (s record.Share) {
+	byName := func(a, b string) int { return record.NameOf(a).Compare(record.NameOf(b)) }
+	for _, field := range slices.SortedFunc(maps.Keys(source), byName) {
+		v := source[field]
+		if s.Origin, s.Pinned = v.Origin, v.Pinned; v.Flagged {
+			s.Mark = record.MarkDisplaced
+		}
+		for w, seq := range v.Hiders {
+			s.Hiders = s.Hiders.Union(record.HiderOf(record.Dot{Writer: w, Seq: seq}))
+		}
+		switch field {
+		case record.DeletedField:
+			s.Mark = map[string]record.Mark{"false": record.MarkLive, "true": record.MarkDeleted, Withdrawn: record.MarkWithdrawn}[v.Value]
+		case StampField:
+			s.Stamp = map[string]record.Op{"put": record.Put, "import": record.Import}[v.Value]
+		default:
+			s.Fields = record.AppendField(s.Fields, record.NameOf(field), textOf(v.Value))
+		}
+	}
+	return s
+}
+
+func textOf(value string) record.Text {
+	if value == "null" {
+		return record.Text{}
+	} else if value[0] == '"' {
+		return record.Text{Bytes: []byte(value[1 : len(value)-1]), Quoted: true}
+	}
+	return record.Text{Bytes: []byte(value)}
+}
