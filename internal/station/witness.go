@@ -54,6 +54,7 @@ func (w *witness) init(s *Station) {
 	_, behind, _ := s.store.Meta(behindKey)
 	w.behind.Store(behind)
 	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}, quorum.Roster{})
+	s.directory.SetRestored(func() bool { return readWitness(s, (*quorum.Witness).Loss).Restored })
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 
@@ -77,7 +78,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 			if w.forgot {
 				w.recoveries++
 				w.behind.Store(true)
-				w.forgot = s.saveNote(behindKey, a.Marker.Heads) != nil
+				w.forgot = s.savePast() != nil || s.saveNote(behindKey, a.Marker.Heads) != nil
 			}
 			if !w.forgot {
 				s.marker.Level(s.store)
@@ -119,6 +120,9 @@ func (s *Station) quorumRoster(roster *member.Roster) quorum.Roster {
 	r.Others = slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
 	for _, e := range roster.Former() {
 		r.Retired = append(r.Retired, e.ID)
+	}
+	for _, m := range roster.RevokedStations() {
+		r.Revoked = append(r.Revoked, m.ID)
 	}
 	return r
 }
@@ -162,6 +166,7 @@ func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
 func (s *Station) startWitness() {
 	heard := s.witness.heard.Listen()
 	s.spawn(s.witnessLoop)
+	s.spawn(s.checkRestoredHeads)
 	task.Await(s.ctx, 2*peers.PingTimeout+s.x.Slack(), heard, nil)
 	s.stepWitness((*quorum.Witness).Retry) // the first often only makes the others' lives known
 }
