@@ -32,18 +32,19 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 		ctx = Offline(ctx)
 	}
 	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
-	pasts := make([]*history.Past, len(c.Values))
-	for i, v := range c.Values {
-		parent, _, err := t.parent(ctx, v.Dot)
+	sides := sidesOf(c)
+	pasts := make([]*history.Past, len(sides))
+	for i, d := range sides {
+		parent, _, err := t.parent(ctx, d)
 		if err != nil {
 			return nil
 		}
 		pasts[i] = history.NewPast(ctx, db.reader, parent)
 	}
 	// Each side is followed back to the first values that another had seen. Those must all be the same.
-	for side, v := range c.Values {
+	for side, d := range sides {
 		others, seen := slices.Delete(slices.Clone(pasts), side, side+1), map[record.Dot]bool{}
-		for todo := []record.Dot{v.Dot}; len(todo) > 0; todo = todo[1:] {
+		for todo := []record.Dot{d}; len(todo) > 0; todo = todo[1:] {
 			replaced, err := t.replaced(ctx, todo[0])
 			if err != nil {
 				return nil
@@ -64,6 +65,24 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 		return nil
 	}
 	return before
+}
+
+// sidesOf returns the commits that made a conflict's values. Values that one restore has brought back together were not
+// made from what it replaced, so the sides of such a conflict are their origins. If it has other values too, it has none.
+func sidesOf(c record.Conflict) []record.Dot {
+	var dots, origins []record.Dot
+	for _, v := range c.Values {
+		if origins = append(origins, v.Origin); !slices.Contains(dots, v.Dot) {
+			dots = append(dots, v.Dot)
+		}
+	}
+	switch len(dots) {
+	case len(c.Values):
+		return dots
+	case 1:
+		return origins
+	}
+	return nil
 }
 
 // A fieldTracer follows one field of one record back.

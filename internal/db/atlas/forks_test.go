@@ -1,12 +1,13 @@
 package atlas_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
-	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +36,7 @@ const neverMade commitSet = 1 << 63
 type sagaCommit struct {
 	history.Tip
 	time   int64
-	edits  map[string]model.Edit
+	edits  map[string]model.Change
 	line   commitSet // itself and its writer's commits before it
 	claims commitSet // what its parent names
 }
@@ -45,14 +46,18 @@ type sagaRun struct {
 	run     history.Run
 	commits []int
 	claims  commitSet
+	lineage history.Lineage
 }
 
 // A saga is one random history in which writers sign whatever they like: forks of
-// forks, several at one number, forks inside a run, equal times, and false claims.
+// forks, several at one number, forks inside a run, equal times, false claims, and old commits and copies among new ones.
 type saga struct {
 	t       *testing.T
 	seed    uint64
 	rng     *rand.Rand
+	changes model.Generator
+	ids     []string
+	heavy   bool     // the first commit is ballast, and no other record is edited
 	peers   [2]*Peer // the first has every run
 	commits []sagaCommit
 	runs    []sagaRun
@@ -91,27 +96,53 @@ func (s *saga) named(set commitSet) (named commitSet) {
 	return named
 }
 
-func (s *saga) edits() map[string]model.Edit {
-	edits := map[string]model.Edit{}
+// newCommit returns a run's commit i, which has no number yet.
+func (s *saga) newCommit(r sagaRun, i int) sagaCommit {
+	c := sagaCommit{time: s.rng.Int64N(2), edits: map[string]model.Change{}, claims: r.claims}
 	for range 1 + s.rng.IntN(2) {
-		e := model.Edit{Op: Pick(s.rng, []record.Op{record.Put, record.Patch, record.Patch, record.Delete, record.Import}), Values: map[string]string{}}
-		if e.Op == record.Import && len(s.commits) > 0 && s.rng.IntN(2) == 0 {
-			e.Own = []record.Writer{Pick(s.rng, s.commits).Writer}
+		change := s.changes.Change(!r.lineage.Headed)
+		if s.heavy && change.Op == record.Put { // it would remove the ballast too often
+			change = s.changes.Change(!r.lineage.Headed)
 		}
-		for i := 0; e.Op != record.Delete && i <= s.rng.IntN(2); i++ {
-			field := Pick(s.rng, storyFields)
-			e.Values[field] = Pick(s.rng, storyValues[field])
+		if s.heavy && len(s.commits) == 0 {
+			change = ballast()
 		}
-		edits[Pick(s.rng, storyIDs)] = e
+		change.Original = r.header(i, c.time).Original
+		c.edits[Pick(s.rng, s.ids)] = change
 	}
-	return edits
+	return c
+}
+
+// ballast returns a restore that leaves its record so nearly crowded that the small edits after it decide.
+func ballast() model.Change {
+	origin := record.Dot{Seq: 1}
+	c := model.Change{Op: record.Restore, Values: map[string]string{"photo": ""}}
+	for range 5 {
+		value := strings.Repeat("1", record.MaxState/5-64)
+		c.Sources = append(c.Sources, map[string]model.Cell{"photo": {Origin: origin, Value: value, Pinned: true}})
+	}
+	c.Sources = append(c.Sources, map[string]model.Cell{record.DeletedField: {Origin: origin, Value: "false"}})
+	return c
+}
+
+func (r sagaRun) header(i int, time int64) (h history.Header) {
+	if r.lineage.Headed {
+		h.Kind = history.Edit
+	}
+	if r.lineage.OriginFirst > 0 {
+		h.Original = record.Dot{Time: time, Writer: r.lineage.OriginWriter, Seq: r.lineage.OriginFirst + uint64(i)}
+	}
+	return h
 }
 
 // start returns a run without commits, after any commit of its writer and on any parent.
 func (s *saga) start() (r sagaRun, line commitSet) {
 	base := Pick(s.rng, s.sets)
 	r.run = history.Run{Author: NewSigner(0).PublicKey(), Nonce: history.Nonce{byte(s.rng.IntN(3))}, First: 1, Parent: history.Settled(s.roots[base].Hash)}
-	r.claims = s.named(base)
+	r.claims, r.lineage.Headed = s.named(base), s.rng.IntN(3) > 0 || s.heavy && len(s.runs) == 0
+	if original := Pick(s.rng, s.changes.Origins); s.rng.IntN(5) == 0 {
+		r.lineage.OriginWriter, r.lineage.OriginFirst = original.Writer, original.Seq
+	}
 	for _, n := range s.rng.Perm(len(s.commits)) {
 		c := s.commits[n]
 		switch own := c.Writer == r.run.Writer(); {
@@ -140,7 +171,7 @@ func (s *saga) sign() {
 	var hashes []chunk.Hash
 	r.run.Commits, r.run.Tip = nil, r.run.Prev
 	for i := range len(r.commits) + more {
-		c := sagaCommit{time: s.rng.Int64N(2), edits: s.edits(), claims: r.claims}
+		c := s.newCommit(r, i)
 		if i < len(r.commits) {
 			c = s.commits[r.commits[i]]
 		}
@@ -156,18 +187,22 @@ func (s *saga) sign() {
 		if i < len(r.commits) {
 			n = r.commits[i]
 		}
-		r.run.Commits = append(r.run.Commits, history.Commit{Time: c.time, Message: fmt.Sprint(n), Edits: uint64(len(c.edits))})
+		r.run.Commits = append(r.run.Commits, history.Commit{Header: r.header(i, c.time), Time: c.time, Message: fmt.Sprint(n), Edits: uint64(len(c.edits))})
 		r.run.Tip = r.run.CommitHash(r.run.Writer(), i, r.run.Tip, digest.Sum())
 		if hashes = append(hashes, r.run.Tip); i == len(r.commits) {
 			line |= 1 << n
 			c.Tip, c.line = history.Tip{Writer: r.run.Writer(), Seq: r.run.First + uint64(i), Hash: r.run.Tip}, line
 			s.commits, r.commits = append(s.commits, c), append(r.commits, n)
+			s.changes.Origins = append(s.changes.Origins, record.Dot{Time: c.time, Writer: c.Writer, Seq: c.Seq})
 		}
 	}
 	p := s.peers[0]
-	block := chunk.New(editblock.EncodeFast(all))
-	Check(s.t, p.Cfg.Store.PutFrame(chunk.Raw(block)))
-	r.run.Blocks = []chunk.Hash{block.Hash}
+	r.run.Blocks = nil
+	for edits := range slices.Chunk(all, 1+s.rng.IntN(2)) {
+		block := chunk.New(editblock.EncodeFast(edits))
+		Check(s.t, p.Cfg.Store.PutFrame(chunk.Raw(block)))
+		r.run.Blocks = append(r.run.Blocks, block.Hash)
+	}
 	c := r.run.Sign(NewSigner(0))
 	Check(s.t, p.Cfg.Store.Put(c, chunk.Chunk{}))
 	r.Info = history.NewInfo(c.Hash, &r.run, hashes)
@@ -176,7 +211,7 @@ func (s *saga) sign() {
 }
 
 // records is the merge rule over ancestry: a value stands unless a commit that had seen it wrote over it.
-func (s *saga) records(set commitSet) map[string]model.Record {
+func (s *saga) records(set commitSet) map[string]model.Cells {
 	past := map[int]commitSet{}
 	for _, m := range s.each(set) {
 		past[m] = s.commits[m].line &^ (1 << m)
@@ -186,36 +221,17 @@ func (s *saga) records(set commitSet) map[string]model.Record {
 			}
 		}
 	}
-	records := map[string]model.Record{}
+	commits := map[int]map[string]model.Change{}
 	for _, n := range s.each(set) {
 		c := s.commits[n]
 		before := slices.DeleteFunc(s.twins(set, n), func(m int) bool { return s.commits[m].Hash.Compare(c.Hash) >= 0 })
-		dot := record.Dot{Time: c.time, Writer: c.Writer, Seq: c.Seq, Twin: uint32(len(before))}
-		for id, e := range c.edits {
-			if records[id] == nil {
-				records[id] = model.Record{}
-			}
-			for field, value := range e.Written() {
-				replaced, displaced := false, false
-				for _, m := range s.each(set) {
-					if later, ok := s.commits[m].edits[id]; ok && past[m].has(n) {
-						r, d := fate(later, s.commits[m].Writer, c.Writer, field, value)
-						replaced, displaced = replaced || r, displaced || d
-					}
-				}
-				if replaced {
-					continue
-				} else if displaced {
-					value = model.Displaced + value
-				}
-				if records[id][field] == nil {
-					records[id][field] = model.Values{}
-				}
-				records[id][field][dot] = value
-			}
+		commits[n] = map[string]model.Change{}
+		for id, change := range c.edits {
+			change.Dot = record.Dot{Time: c.time, Writer: c.Writer, Seq: c.Seq, Twin: uint32(len(before))}
+			commits[n][id] = change
 		}
 	}
-	return records
+	return model.Outcomes(commits, func(later, earlier int) bool { return past[later].has(earlier) })
 }
 
 // founded returns those of the commits whose whole past is among them.
@@ -240,16 +256,41 @@ func (s *saga) note(p *Peer, set commitSet, root history.Root, how string) {
 		return
 	}
 	s.roots[set], s.sets = root, append(s.sets, set)
-	got := map[string]model.Record{}
-	Check(s.t, prolly.Scan(ctx, p.Reader(), history.Tree(root.Top), nil, func(key, state []byte) error {
-		if index.Range(key[0]) == index.Documents {
-			got[string(index.ID(key))] = model.From(record.State(state).Values())
+	want := s.records(set)
+	err := prolly.Scan(ctx, p.Reader(), history.Tree(root.Top), nil, func(key, state []byte) error {
+		if index.Range(key[0]) != index.Documents {
+			return nil
 		}
+		defer delete(want, string(index.ID(key)))
+		return s.compare(p, root, index.ID(key), state, want[string(index.ID(key))])
+	})
+	if err != nil || len(want) > 0 {
+		s.fail("commits %b, by %s, lack %d records: %v", set, how, len(want), err)
+	}
+}
+
+// compare holds a record against the model, both as it is stored and as a crowd.
+func (s *saga) compare(p *Peer, root history.Root, id []byte, state record.State, want model.Cells) error {
+	crowd := Must(p.Merger().CrowdOf(ctx, root, id, state))
+	defer crowd.Close()
+	var shares []record.Share
+	Check(s.t, crowd.Each(func(share record.Share) error {
+		share.Fields, share.Hiders = bytes.Clone(share.Fields), bytes.Clone(share.Hiders)
+		shares = append(shares, share)
 		return nil
 	}))
-	if want := s.records(set); !reflect.DeepEqual(got, want) {
-		s.fail("commits %b, by %s, gave\n%v, want\n%v", set, how, got, want)
+	var conflicts []record.Conflict
+	Check(s.t, crowd.EachConflict(func(field string, v record.Value) error {
+		v.JSON = bytes.Clone(v.JSON)
+		conflicts = append(conflicts, record.Conflict{Field: field, Values: []record.Value{v}})
+		return nil
+	}))
+	if state.Crowded() {
+		s.tally["crowded records"]++
+	} else if err := want.Check(state, shares, state.Conflicts()); err != nil {
+		return err
 	}
+	return want.Check(state, shares, conflicts)
 }
 
 // offer does what a coordinator does with some runs, and returns the set that results.
@@ -325,18 +366,32 @@ func (s *saga) play() {
 }
 
 func TestRandomForks(t *testing.T) {
-	sea, tally := NewSea(t, 2), map[string]int{}
-	for n := range uint64(max(Sample(300), 30)) {
-		s := &saga{t: t, seed: *firstSeed + n, peers: [2]*Peer{sea.Add(), sea.Add()}, tally: tally}
-		s.rng = rand.New(rand.NewPCG(s.seed, 0))
-		s.play()
-		sea.Close()
-	}
-	t.Log(tally)
-	for _, what := range []string{"forks", "claims on another branch", "merges by applying", "merges by diffing"} {
-		if tally[what] == 0 {
-			t.Errorf("the histories had no %s, so they show little", what)
-		}
+	for _, c := range []struct {
+		name  string
+		count int
+		ids   []string
+		met   []string
+	}{
+		{"small", max(Sample(300), 30), storyIDs, []string{"forks", "claims on another branch", "merges by applying", "merges by diffing"}},
+		{"crowded", max(Sample(6), 1), storyIDs[:1], []string{"forks", "crowded records"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			sea, tally := NewSea(t, 2), map[string]int{}
+			for n := range uint64(c.count) {
+				s := &saga{t: t, seed: *firstSeed + n, peers: [2]*Peer{sea.Add(), sea.Add()}, tally: tally, ids: c.ids, heavy: len(c.ids) == 1}
+				s.rng = rand.New(rand.NewPCG(s.seed, 0))
+				s.changes = newGenerator(s.rng)
+				s.play()
+				sea.Close()
+			}
+			t.Log(tally)
+			for _, what := range c.met {
+				if tally[what] == 0 {
+					t.Errorf("the histories had no %s, so they show little", what)
+				}
+			}
+		})
 	}
 }
 

@@ -8,9 +8,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"tidewater/internal/db/atlas"
@@ -24,15 +22,14 @@ import (
 
 var firstSeed = flag.Uint64("first-seed", 0, "of the random histories")
 
-// A replica is a set of commits, as a version and in the model.
+// A replica is a set of commits.
 type replica struct {
 	version history.Version
-	model   model.Root
 	holds   uint64 // a bit for each commit: the truth, kept without dots
 }
 
 type pastCommit struct {
-	model.Commit
+	edits     map[string]model.Change
 	tip       history.Tip
 	ancestors uint64
 }
@@ -42,6 +39,7 @@ type story struct {
 	t       *testing.T
 	seed    uint64
 	rng     *rand.Rand
+	edits   model.Generator
 	peers   [3]*Peer
 	now     [3]replica
 	earlier []replica
@@ -51,12 +49,11 @@ type story struct {
 var (
 	storyIDs    = []string{"a", "b", "c"}
 	storyValues = map[string][]string{
-		"scientificName": {`"Gadus morhua"`, `"Clupea"`, "null"},
-		"eventDate":      {`"1931-05"`, `"2020"`, "null"},
-		"x":              {"0", "1.0", "null"},
+		"scientificName": {`"Gadus morhua"`, `"Clupea"`},
+		"eventDate":      {`"1931-05"`, `"2020"`},
+		"x":              {"0", "1.0"},
 	}
-	storyFields = slices.Sorted(maps.Keys(storyValues))
-	wildClocks  = []int64{0, 0, 1, -1 << 40, 1_800_000_000_000, math.MaxInt64 / 2}
+	wildClocks = []int64{0, 0, 1, -1 << 40, 1_800_000_000_000, math.MaxInt64 / 2}
 )
 
 func (s *story) fail(format string, args ...any) {
@@ -64,93 +61,87 @@ func (s *story) fail(format string, args ...any) {
 	s.t.Fatalf("seed %d: %s", s.seed, fmt.Sprintf(format, args...))
 }
 
-func (s *story) edit(on replica, id string) model.Edit {
-	roll := s.rng.IntN(10)
-	if old := Pick(s.rng, s.earlier).model.Records[id].Visible(); old != nil && roll < 2 {
-		return model.Edit{Op: record.Put, Values: old} // a revert
-	}
-	e := model.Edit{Op: record.Put, Values: map[string]string{}}
-	if on.model.Records[id].Live() && roll >= 8 {
-		return model.Edit{Op: record.Delete}
-	} else if on.model.Records[id].Live() && roll >= 4 {
-		e.Op = record.Patch
-	} else if s.rng.IntN(2) == 0 {
-		if e.Op = record.Import; len(s.commits) > 0 && s.rng.IntN(2) == 0 {
-			e.Own = []record.Writer{Pick(s.rng, s.commits).Dot.Writer}
+func newGenerator(rng *rand.Rand) model.Generator {
+	return model.Generator{Rand: rng, Values: storyValues, Origins: []record.Dot{{Seq: 1}}}
+}
+
+// records returns what the model makes of a replica's commits.
+func (s *story) records(r replica) map[string]model.Cells {
+	commits := map[int]map[string]model.Change{}
+	for n, c := range s.commits {
+		if r.holds&(1<<n) != 0 {
+			commits[n] = c.edits
 		}
 	}
-	for range 1 + s.rng.IntN(2) {
-		field := Pick(s.rng, storyFields)
-		e.Values[field] = Pick(s.rng, storyValues[field])
+	return model.Outcomes(commits, func(later, earlier int) bool { return s.commits[later].ancestors&(1<<earlier) != 0 })
+}
+
+func (s *story) edit(on replica, id string) model.Change {
+	roll, live := s.rng.IntN(14), s.records(on)[id].Visible() != nil
+	if old := s.records(Pick(s.rng, s.earlier))[id].Visible(); old != nil && roll < 2 {
+		return model.Change{Op: record.Put, Values: old}
 	}
-	return e
+	for _, c := range slices.Backward(s.commits) {
+		if last := c.edits[id]; last.Op == record.Import && roll >= 12 {
+			return model.Change{Op: record.Withdraw, Target: last.Origin()}
+		}
+	}
+	for {
+		c := s.edits.Change(false)
+		if needsRecord := c.Op == record.Patch || c.Op == record.Delete; needsRecord == (live && roll >= 8) {
+			return c
+		}
+	}
 }
 
 func (s *story) commit(p *Peer, on replica) replica {
-	edits, text := map[string]model.Edit{}, new(bytes.Buffer)
+	edits := map[string]model.Change{}
 	for _, i := range s.rng.Perm(len(storyIDs))[:1+s.rng.IntN(2)] {
 		edits[storyIDs[i]] = s.edit(on, storyIDs[i])
-		text.Write(append(edits[storyIDs[i]].Line(storyIDs[i]), '\n'))
 	}
 	p.Clock.Store(Pick(s.rng, wildClocks))
-	written, err := s.write(p, on.version, edits, text)
+	root, err := s.write(p, on.version, edits)
 	if err != nil {
 		s.fail("commit: %v", err)
 	}
 	tip := p.OwnWriter().Tip
-	c := model.Commit{Dot: record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}, Past: on.model.Log, Edits: edits}
-	next := replica{on.version.With(tip), model.Apply(on.model, c), on.holds | 1<<len(s.commits)}
-	s.commits = append(s.commits, pastCommit{c, tip, on.holds})
-	if name := Must(p.Inside().HashOf(ctx, next.version)); name != written.Root {
-		s.fail("commit %s is named %s", written.Root, name)
+	dot := record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}
+	for id, c := range edits {
+		c.Dot = dot
+		edits[id] = c
+	}
+	next := replica{on.version.With(tip), on.holds | 1<<len(s.commits)}
+	s.commits, s.edits.Origins = append(s.commits, pastCommit{edits, tip, on.holds}), append(s.edits.Origins, dot)
+	if name := Must(p.Inside().HashOf(ctx, next.version)); name != root {
+		s.fail("commit %s is named %s", root, name)
 	}
 	return next
 }
 
-// write commits the edits of text. Only so can a commit with an import have any parent.
-func (s *story) write(p *Peer, on history.Version, edits map[string]model.Edit, text *bytes.Buffer) (w atlas.Written, err error) {
+// write commits edits as lines, unless one has an op that only commands make.
+func (s *story) write(p *Peer, on history.Version, edits map[string]model.Change) (chunk.Hash, error) {
 	var real [][]byte
-	importing := false
+	var text bytes.Buffer
+	plain := true
 	for _, id := range slices.Sorted(maps.Keys(edits)) {
-		real, importing = append(real, Must(edits[id].Edit(id)).Append(nil)), importing || edits[id].Op == record.Import
+		e := Must(edits[id].Edit(id))
+		real, plain = append(real, e.Append(nil)), plain && e.Op < record.Import
+		text.Write(append(e.AppendJSON(nil), '\n'))
 	}
-	if !importing {
-		return p.Commit(ctx, text, &on, "")
+	if plain {
+		w, err := p.Commit(ctx, &text, &on, "")
+		return w.Root, err
 	}
 	Check(s.t, p.Inside().PrepareParent(ctx, on))
-	w.Root, err = p.Inside().CommitUnchecked(ctx, on, real)
-	return w, err
+	return p.Inside().CommitUnchecked(ctx, on, real)
 }
 
 func (s *story) imports(id string) bool {
-	return slices.ContainsFunc(s.commits, func(c pastCommit) bool { return c.Edits[id].Op == record.Import })
-}
-
-// fate says what a later edit by one writer does to a value of another that it has seen.
-func fate(later model.Edit, by, of record.Writer, field, value string) (replaced, displaced bool) {
-	if later.Op != record.Import || by == of || slices.Contains(later.Own, of) {
-		return later.Op.Whole() || later.Written()[field] != "", false
-	}
-	return field == record.DeletedField && value == "false", field != record.DeletedField
-}
-
-// undisplaced returns what a record holds but for what an import may have left of the base.
-func undisplaced(r model.Record) model.Record {
-	rest := model.Record{}
-	for field, values := range r {
-		values = maps.Clone(values)
-		maps.DeleteFunc(values, func(_ record.Dot, v string) bool {
-			return strings.HasPrefix(v, model.Displaced) || field == record.DeletedField && v == "true"
-		})
-		if len(values) > 0 {
-			rest[field] = values
-		}
-	}
-	return rest
+	return slices.ContainsFunc(s.commits, func(c pastCommit) bool { return c.edits[id].Op == record.Import })
 }
 
 func (s *story) join(p *Peer, a, b replica) replica {
-	return replica{Must(history.Join(ctx, p.Reader(), a.version, b.version)), model.Merge(a.model, b.model), a.holds | b.holds}
+	return replica{Must(history.Join(ctx, p.Reader(), a.version, b.version)), a.holds | b.holds}
 }
 
 func (s *story) settle(p *Peer, r replica) history.Root { return Must(p.Merge(ctx, r.version)) }
@@ -178,53 +169,49 @@ func (s *story) play() {
 }
 
 // read compares a range at r with the model, and returns its records.
-func (s *story) read(p *Peer, r replica, from index.Range) map[string]model.Record {
-	got, want := map[string]model.Record{}, map[string]model.Record{}
+func (s *story) read(p *Peer, r replica, from index.Range) map[string]record.State {
+	got, want := map[string]record.State{}, s.records(r)
+	maps.DeleteFunc(want, func(_ string, rec model.Cells) bool {
+		return rec.Visible() == nil || from == index.Conflicts && len(rec.Conflicts()) == 0
+	})
 	_, err := p.Query(ctx, r.version, atlas.Query{Range: from}, func(key []byte, state record.State) error {
 		id := string(index.ID(key))
-		got[id] = model.From(state.Values())
+		got[id] = bytes.Clone(state)
 		var shown map[string]json.RawMessage
-		err := json.Unmarshal(state.AppendJSON(nil, []byte(id)), &shown)
+		Check(s.t, json.Unmarshal(state.AppendJSON(nil, []byte(id)), &shown))
 		delete(shown, record.IDField)
-		if visible := r.model.Records[id].Visible(); !maps.EqualFunc(shown, visible, func(a json.RawMessage, b string) bool { return string(a) == b }) {
+		if visible := want[id].Visible(); visible == nil || !maps.EqualFunc(shown, visible, func(a json.RawMessage, b string) bool { return string(a) == b }) {
 			return fmt.Errorf("%s shows %s, want %v", id, shown, visible)
 		}
-		return err
-	})
-	for id, rec := range r.model.Records {
-		if rec.Live() && (from == index.Documents || len(rec.Conflicts()) > 0) {
-			want[id] = rec
-		}
 		// Only a query for conflicts reads the base under a pending import.
-		if got[id] != nil && want[id] != nil && from == index.Documents && !r.version.IsSettled() && s.imports(id) {
-			got[id], want[id] = undisplaced(got[id]), undisplaced(rec)
+		if from == index.Conflicts || r.version.IsSettled() || !s.imports(id) {
+			return want[id].Check(state, Must(state.Shares()), state.Conflicts())
+		} else if held := model.CellsOf(Must(state.Shares())); !maps.Equal(held.Undisplaced(), want[id].Undisplaced()) {
+			return fmt.Errorf("%s holds %v, want %v", id, held, want[id])
 		}
-	}
-	if err != nil || !reflect.DeepEqual(got, want) {
-		s.fail("the %v at %v are\n%v, want\n%v: %v", from, r.version, got, want, err)
+		return nil
+	})
+	if err != nil || len(got) != len(want) {
+		s.fail("the %v at %v are %d records, want %v: %v", from, r.version, len(got), want, err)
 	}
 	return got
 }
 
-// checkNothingVanished holds the outcome against ancestry alone: each value is
-// shown, in a conflict, under a tombstone, or replaced by a commit that had seen it.
-func (s *story) checkNothingVanished(live, conflicts map[string]model.Record) {
-	for n, c := range s.commits {
-		for id, e := range c.Edits {
-			for field, value := range e.Written() {
-				replaced := slices.ContainsFunc(s.commits, func(m pastCommit) bool {
-					later, ok := m.Edits[id]
-					replaced, _ := fate(later, m.Dot.Writer, c.Dot.Writer, field, value)
-					return ok && m.ancestors&(1<<n) != 0 && replaced
-				})
-				shown := live[id].Visible()[field]
-				switch {
-				case replaced, strings.TrimPrefix(conflicts[id].Conflicts()[field][c.Dot], model.Displaced) == value:
-				case field == record.DeletedField && (value == "false") == (live[id] != nil):
-				case field != record.DeletedField && (live[id] == nil || shown == value || shown == "" && value == "null"):
-				default:
-					s.fail("commit %d wrote %s=%s to %s, which has vanished", n, field, value, id)
-				}
+// checkNothingVanished checks that each value that no commit has removed is shown, in a conflict, or under a tombstone.
+func (s *story) checkNothingVanished(r replica, live map[string]record.State) {
+	for id, rec := range s.records(r) {
+		state := live[id]
+		for place, v := range rec {
+			listed := slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool {
+				return c.Field == place.Field &&
+					slices.ContainsFunc(c.Values, func(o record.Value) bool { return o.Dot == place.Dot && string(o.JSON) == v.Value })
+			})
+			switch {
+			case listed, place.Field == model.StampField, v.Value == model.Withdrawn:
+			case place.Field == record.DeletedField && (v.Value == "false") == state.Live():
+			case place.Field != record.DeletedField && (!state.Live() || string(state.Lookup(record.NameOf(place.Field)).AppendJSON(nil)) == v.Value):
+			default:
+				s.fail("commit %v wrote %s=%s to %s, which has vanished", place.Dot, place.Field, v.Value, id)
 			}
 		}
 	}
@@ -304,10 +291,10 @@ func (s *story) conclude() bool {
 	s.read(q, pending, index.Conflicts)
 	pending.version = history.Settled(root.Hash)
 	conflicts := s.read(p, pending, index.Conflicts)
-	s.checkNothingVanished(s.read(p, pending, index.Documents), conflicts)
+	s.checkNothingVanished(pending, s.read(p, pending, index.Documents))
+	s.read(q, Pick(s.rng, s.earlier), index.Documents)
 	if s.seed%10 == 0 {
 		p.CheckSound(pending.version)
-		s.read(q, Pick(s.rng, s.earlier), index.Documents)
 	}
 	return len(conflicts) > 0
 }
@@ -322,6 +309,7 @@ func TestRandomHistories(t *testing.T) {
 			for n := range uint64(count) {
 				s := &story{t: t, seed: *firstSeed + n*shares + share, peers: [3]*Peer{sea.Add(), sea.Add(), sea.Add()}}
 				s.rng = rand.New(rand.NewPCG(s.seed, 0))
+				s.edits = newGenerator(s.rng)
 				if s.play(); s.conclude() {
 					conflicts++
 				}

@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"tidewater/internal/merge/fetch"
-	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/chunk"
+	"tidewater/internal/model/record/model"
 	"tidewater/internal/store/extsort"
 )
 
@@ -22,29 +22,17 @@ var crowdedID = []byte("a")
 // series stores a writer's first run, with one commit for each line. A line
 // that is a record is imported, and replaces the values of the writer with half the number.
 func (s Merger) series(writer byte, time int64, parent history.Root, lines ...string) history.Part {
-	run := history.Run{Nonce: history.Nonce{11: writer}, First: 1, Parent: history.Settled(parent.Hash)}
-	var edits []record.Edit
+	var commits [][]record.Edit
 	for _, line := range lines {
 		if strings.HasPrefix(line, `{"occurrenceID"`) {
 			e := must(new(record.Parser).Doc([]byte(line)))
 			e.Op = record.Import
-			edits = append(edits, e.Replacing(history.Nonce{11: writer / 2}.Writer(run.Author)))
+			commits = append(commits, []record.Edit{e.Replacing(writerOf(writer / 2))})
 		} else {
-			edits = append(edits, must(new(record.Parser).Edit([]byte(line))))
+			commits = append(commits, []record.Edit{must(new(record.Parser).Edit([]byte(line)))})
 		}
-		run.Commits = append(run.Commits, history.Commit{Time: time, Edits: 1})
 	}
-	var hashes []chunk.Hash
-	for i, e := range edits {
-		var digest history.EditDigest
-		digest.Add(e)
-		run.Tip = run.CommitHash(run.Writer(), i, run.Tip, digest.Sum())
-		hashes = append(hashes, run.Tip)
-	}
-	for block := range slices.Chunk(edits, max(1, 4<<20/len(lines[0]))) {
-		run.Blocks = append(run.Blocks, s.put(chunk.New(editblock.EncodeFast(block))))
-	}
-	return history.Part{Info: history.NewInfo(s.put(run.Sign(nobody{})), &run, hashes), From: 1, To: uint64(len(lines))}
+	return s.run(writer, history.Commit{Time: time}, parent, commits...)
 }
 
 // stored returns the record's document in root, and how many entries the shares range has.
@@ -170,7 +158,7 @@ func TestALongSeriesOfPatchesThatEachAddAFieldSettles(t *testing.T) {
 // Small records go the way of crowded ones, which must end where Apply and Merge do.
 func TestWorkingOnSharesAgreesWithWorkingOnStates(t *testing.T) {
 	key := index.DocKey(nil, crowdedID)
-	for seed := range uint64(24) {
+	for seed := range uint64(96) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s, empty := newMerger(t, 3, 16<<20)
 		same := func(rule Rule, base, want history.Root, rows *extsort.Set) {
@@ -182,18 +170,23 @@ func TestWorkingOnSharesAgreesWithWorkingOnStates(t *testing.T) {
 			if got := must(crowd.State()); !bytes.Equal(got, state) {
 				t.Fatalf("seed %d: the shares give %v, and the states %v", seed, got.Values(), state.Values())
 			}
-			conflicts := s.conflicts(want)
-			for _, c := range state.Conflicts() {
-				if conflicts[c.Field] != len(c.Values) || len(conflicts) != len(state.Conflicts()) {
-					t.Fatalf("seed %d: the shares have the conflicts %v, and the state %v", seed, conflicts, state.Conflicts())
-				}
+			if got, want := listConflicts(crowd), byLiveness(state.Conflicts()); !reflect.DeepEqual(got, want) {
+				t.Fatalf("seed %d: the shares have the conflicts %v, and the state %v", seed, got, want)
+			}
+			if seed%16 == 1 {
+				s.checkCrowded(t, must(state.Shares()))
 			}
 		}
+		changes := model.Generator{Rand: random, Values: map[string][]string{"x": {"1"}, "y": {"1", "2"}}, Origins: []record.Dot{{Seq: 1}}}
 		roots := []history.Root{empty}
 		var parts []history.Part
 		for writer := range byte(12) {
 			parent := roots[random.IntN(len(roots))]
-			parts = append(parts, s.series(writer, random.Int64N(5)-2, parent, randomEdits(random)...))
+			if time := random.Int64N(5) - 2; seed%4 == 0 || random.IntN(4) == 0 {
+				parts = append(parts, s.series(writer, time, parent, randomEdits(random)...))
+			} else {
+				parts = append(parts, s.randomRun(&changes, writer, time, parent))
+			}
 			root := must(s.Apply(ctx, parent, planOf(parts[writer:]...)))
 			same(NewBatch(ctx, s.Reader, parent, planOf(parts[writer:]...)), parent, root, must(s.Stage(ctx, []history.Info{parts[writer].Info})).Rows)
 
@@ -212,6 +205,65 @@ func TestWorkingOnSharesAgreesWithWorkingOnStates(t *testing.T) {
 		}
 		same(NewBatch(ctx, s.Reader, empty, planOf(parts...)), empty, must(s.Apply(ctx, empty, planOf(parts...))), must(s.Stage(ctx, runs)).Rows)
 	}
+}
+
+// listConflicts returns a crowd's conflicts as State.Conflicts does.
+func listConflicts(c *Crowd) (all []record.Conflict) {
+	must(0, c.EachConflict(func(field string, v record.Value) error {
+		if len(all) == 0 || all[len(all)-1].Field != field {
+			all = append(all, record.Conflict{Field: field})
+		}
+		v.JSON = bytes.Clone(v.JSON)
+		all[len(all)-1].Values = slices.Insert(all[len(all)-1].Values, 0, v)
+		return nil
+	}))
+	return byLiveness(all)
+}
+
+// byLiveness sorts the values of DeletedField, which a state and a crowd order differently.
+func byLiveness(all []record.Conflict) []record.Conflict {
+	if len(all) > 0 && all[0].Field == record.DeletedField {
+		slices.SortStableFunc(all[0].Values, func(a, b record.Value) int { return bytes.Compare(a.JSON, b.JSON) })
+	}
+	return all
+}
+
+// checkCrowded adds so much to some shares that they get a summary, and holds that against the model.
+func (s Merger) checkCrowded(t *testing.T, shares []record.Share) {
+	if len(shares) == 0 {
+		return
+	}
+	heavy := record.AppendField(nil, record.NameOf("photo"), record.Text{Bytes: bytes.Repeat([]byte("1"), 1_000_000)})
+	for n := range uint64(5) {
+		d := record.Dot{Time: int64(n) - 2, Writer: record.Writer{0xee}, Seq: n + 1}
+		shares = append(shares, record.Share{Source: record.Source{Dot: d, Origin: d}, Fields: heavy})
+	}
+	crowd := must(newCrowd(s.Space, func(add func(record.Share) error) error {
+		for _, share := range shares {
+			must(0, add(share))
+		}
+		return nil
+	}))
+	defer crowd.Close()
+	summary := must(crowd.State())
+	if err := model.CellsOf(shares).Check(summary, shares, listConflicts(crowd)); err != nil || !summary.Crowded() {
+		t.Fatalf("the summary of %d bytes is wrong: %v", len(summary), err)
+	}
+}
+
+// randomRun stores a few commits with headers, which may be copies.
+func (s Merger) randomRun(g *model.Generator, writer byte, time int64, parent history.Root) history.Part {
+	first := history.Commit{Time: time, Header: history.Header{Kind: history.Edit}}
+	if g.Rand.IntN(4) == 0 {
+		first.Original = g.Origins[g.Rand.IntN(len(g.Origins))]
+		first.Time = first.Original.Time
+	}
+	var commits [][]record.Edit
+	for n := range 1 + g.Rand.Uint64N(3) {
+		commits = append(commits, []record.Edit{must(g.Change(false).Edit(string(crowdedID)))})
+		g.Origins = append(g.Origins, record.Dot{Time: first.Time, Writer: writerOf(writer), Seq: n + 1})
+	}
+	return s.run(writer, first, parent, commits...)
 }
 
 func randomEdits(random *rand.Rand) (lines []string) {

@@ -127,7 +127,7 @@ func (t *valueTable) survey(scout *extsort.Iter) (field fieldSurvey, more bool) 
 		field.after = []record.Value{null}
 	}
 	field.name = name.String()
-	field.differs = field.differs || t.crowded && name.Compare(t.lastShown) > 0 ||
+	field.differs = field.differs || t.crowded && !first.Displaced && name.Compare(t.lastShown) > 0 ||
 		slices.ContainsFunc(slices.Concat(field.before, field.after), func(v record.Value) bool { return !bytes.Equal(v.JSON, first.JSON) })
 	return field, more
 }

@@ -46,21 +46,43 @@ func (s Merger) put(c chunk.Chunk) chunk.Hash {
 	return must(c.Hash, s.Reader.Store.Put(c, chunk.Chunk{}))
 }
 
-// commit stores the first commit of a writer, whose clock shows its number.
-func (s Merger) commit(writer byte, parent history.Root, lines []string) history.Part {
-	var edits []record.Edit
-	var digest history.EditDigest
+func writerOf(n byte) record.Writer { return history.Nonce{11: n}.Writer(nobody{}.PublicKey()) }
+
+// run stores a writer's first run. Its commits are like the given one, and copies follow on from its original.
+func (s Merger) run(writer byte, like history.Commit, parent history.Root, commits ...[]record.Edit) history.Part {
+	run := history.Run{Nonce: history.Nonce{11: writer}, First: 1, Parent: history.Settled(parent.Hash)}
+	var hashes []chunk.Hash
+	var block []record.Edit
+	size := 0
+	for i, edits := range commits {
+		var digest history.EditDigest
+		for _, e := range edits {
+			digest.Add(e)
+			block, size = append(block, e), size+e.Size()
+		}
+		if size > 2<<20 || i == len(commits)-1 {
+			run.Blocks, block, size = append(run.Blocks, s.put(chunk.New(editblock.EncodeFast(block)))), nil, 0
+		}
+		like.Edits = uint64(len(edits))
+		if run.Commits = append(run.Commits, like); like.IsCopy() {
+			like.Original.Seq++
+		}
+		run.Tip = run.CommitHash(run.Writer(), i, run.Tip, digest.Sum())
+		hashes = append(hashes, run.Tip)
+	}
+	return history.Part{Info: history.NewInfo(s.put(run.Sign(nobody{})), &run, hashes), From: 1, To: uint64(len(commits))}
+}
+
+func editsOf(lines []string) (edits []record.Edit) {
 	for _, line := range lines {
 		edits = append(edits, must(new(record.Parser).Edit([]byte(line))))
-		digest.Add(edits[len(edits)-1])
 	}
-	run := history.Run{
-		Nonce: history.Nonce{11: writer}, First: 1, Parent: history.Settled(parent.Hash),
-		Commits: []history.Commit{{Time: int64(writer), Edits: uint64(len(edits))}},
-		Blocks:  []chunk.Hash{s.put(chunk.New(editblock.EncodeFast(edits)))},
-	}
-	run.Tip = run.CommitHash(run.Writer(), 0, chunk.Hash{}, digest.Sum())
-	return history.Part{Info: history.NewInfo(s.put(run.Sign(nobody{})), &run, []chunk.Hash{run.Tip}), From: 1, To: 1}
+	return edits
+}
+
+// commit stores the first commit of a writer, which is an old one. Its clock shows the writer's number.
+func (s Merger) commit(writer byte, parent history.Root, lines []string) history.Part {
+	return s.run(writer, history.Commit{Time: int64(writer)}, parent, editsOf(lines))
 }
 
 func planOf(parts ...history.Part) history.Plan { return history.Plan{Parts: parts} }
@@ -94,6 +116,65 @@ func TestGoldenRoots(t *testing.T) {
 		diffed := must(s.Merge(ctx, must(s.Apply(ctx, base, planOf(b, c))), must(s.Apply(ctx, base, planOf(a)))))
 		if applied.Hash.String() != want || diffed != applied {
 			t.Errorf("with %d bits, applying gives %s and diffing %s, want %s", bits, applied.Hash, diffed.Hash, want)
+		}
+	}
+}
+
+// These pin stamps, hiders, origins, pins, the withdrawn mark and the shares of a crowded record.
+func TestGoldenRootsWithHeaders(t *testing.T) {
+	const want = "02b4b1a0cc1a8d456e23f5bbaaff9e2d1f9030047907c56bcabc1e30434adc70"
+	s, empty := newMerger(t, 4, 64<<10)
+	origin := func(writer byte) record.Dot { return record.Dot{Time: int64(writer), Writer: writerOf(writer), Seq: 1} }
+	var parts []history.Part
+	add := func(writer byte, original record.Dot, parent history.Root, step int, change func(record.Edit) record.Edit) history.Root {
+		edits := editsOf(append(every(step, 600, puts), setBig("photo", int(writer))))
+		for i := range edits[:len(edits)-1] {
+			edits[i] = change(edits[i])
+		}
+		c := history.Commit{Time: int64(writer), Header: history.Header{Kind: history.Edit, Original: original}}
+		if c.IsCopy() {
+			c.Time = original.Time
+		}
+		if writer > 1 {
+			edits[len(edits)-1].Op = record.Import
+		}
+		parts = append(parts, s.run(writer, c, parent, edits))
+		return must(s.Apply(ctx, parent, planOf(parts[len(parts)-1])))
+	}
+	imports := func(e record.Edit) record.Edit {
+		return record.Edit{Op: record.Import, ID: e.ID, Fields: record.AppendField(e.Fields, record.NameOf("x"), record.Text{Bytes: []byte("1")})}
+	}
+	base := add(1, record.Dot{}, empty, 2, func(e record.Edit) record.Edit { return e })
+	imported := add(2, record.Dot{}, base, 3, imports)
+	roots := []history.Root{
+		add(3, origin(2), base, 5, imports),
+		add(4, record.Dot{}, imported, 9, func(e record.Edit) record.Edit { return record.NewWithdraw(e.ID, origin(2)) }),
+		add(5, record.Dot{}, imported, 7, func(e record.Edit) record.Edit {
+			shares := record.Written(record.Commit{Dot: origin(1)}, e)
+			shares[0].Pinned = true
+			return must(record.Restoration{Shares: shares}.Edit(e.ID))
+		}),
+		add(6, record.Dot{}, imported, 1, func(e record.Edit) record.Edit { return record.NewSeen(e.ID, []byte{1}) }),
+	}
+	applied, diffed := must(s.Apply(ctx, empty, planOf(parts...))), empty
+	for _, root := range roots {
+		diffed = must(s.Merge(ctx, root, diffed))
+	}
+	if _, shares := s.stored(applied); applied.Hash.String() != want || diffed != applied || shares != 6 {
+		t.Errorf("applying gives %s with %d shares, and diffing %s, want %s", applied.Hash, shares, diffed.Hash, want)
+	}
+}
+
+func TestSeenEditsReachNoTree(t *testing.T) {
+	s, empty := newMerger(t, 2, 64<<20)
+	var seen []record.Edit
+	for _, e := range editsOf(every(1, 200, puts)) {
+		seen = append(seen, record.NewSeen(e.ID, []byte("digest")))
+	}
+	for _, base := range []history.Root{empty, must(s.Apply(ctx, empty, planOf(s.commit(1, empty, every(3, 200, puts)))))} {
+		part := s.run(2, history.Commit{Header: history.Header{Kind: history.Import}}, base, seen)
+		if root := must(s.Apply(ctx, base, planOf(part))); root.Top != base.Top || root.Log == base.Log {
+			t.Errorf("they turned %+v into %+v", base, root)
 		}
 	}
 }

@@ -84,8 +84,9 @@ func awkwardEdits(t *rapid.T) []record.Edit {
 	names := []record.Name{record.NameOf("eventDate"), record.NameOf("eventID"), record.NameOf(""), record.NameOf("a\x00b")}
 	pool := rapid.SliceOfN(awkwardValue(), 1, 12).Draw(t, "pool")
 	value := rapid.OneOf(rapid.SampledFrom(pool), awkwardValue())
+	last := rapid.SampledFrom([]record.Op{record.Import, record.Seen}).Draw(t, "last op")
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) record.Edit {
-		e := record.Edit{Op: record.Op(rapid.IntRange(1, 4).Draw(t, "op")), ID: slices.Concat(value.Draw(t, "id"), []byte("0"))}
+		e := record.Edit{Op: record.Op(rapid.IntRange(1, int(last)).Draw(t, "op")), ID: slices.Concat(value.Draw(t, "id"), []byte("0"))}
 		for _, name := range names {
 			if form := rapid.IntRange(0, 5).Draw(t, "form"); form < 5 {
 				e.Fields = record.AppendField(e.Fields, name, record.Text{Bytes: value.Draw(t, "value"), Quoted: form < 4})
@@ -145,16 +146,45 @@ func TestDecodeStopsAtMaxRaw(t *testing.T) {
 	}
 }
 
+// undoEdits returns restores of an observer's rows, and a few withdraws and seens among them.
+func undoEdits(t testing.TB, rows int) []record.Edit {
+	edits, by := parse(t, logbooks[0].write(3, rows)), record.Commit{Dot: record.Dot{Time: 1_700_000_000_000, Writer: record.Writer{1}, Seq: 7}}
+	for i, e := range edits {
+		switch digest := sha256.Sum256(e.Fields); i % 20 {
+		case 0:
+			edits[i] = record.NewWithdraw(e.ID, by.Dot)
+		case 1:
+			edits[i] = record.NewSeen(e.ID, digest[:8])
+		default:
+			var err error
+			if edits[i], err = (record.Restoration{Shares: record.Written(by, e)}).Edit(e.ID); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return edits
+}
+
+func TestRestoresPackAsTheirRowsDo(t *testing.T) {
+	puts, undone := Encode(parse(t, logbooks[0].write(3, 1500))), Encode(undoEdits(t, 1500))
+	if puts[0] != codecTable || undone[0] != codecAnyOps || 10*len(undone) > 11*len(puts) {
+		t.Errorf("puts take %d bytes with codec %d, and restores of them %d with codec %d", len(puts), puts[0], len(undone), undone[0])
+	}
+}
+
 // Off, or no change could fail the test. Turn it on for a new codec byte (journal/edit-blocks.md). It has no gain to measure.
-var update = flag.Bool("update", false, "rewrite the golden blocks; only for a new codec byte")
+var update = flag.Bool("update", false, "write the golden blocks that are missing; only for a new codec byte")
 
 // Blocks are stored for ever, so old ones must decode whatever the encoder now
 // does. A golden file is the SHA-256 of the canonical edits, then their block.
 func TestGoldenBlocksDecode(t *testing.T) {
+	blocks := map[string][]record.Edit{"undo": undoEdits(t, 300)}
 	for book, rows := range map[int]int{0: 300, 1: 300, 2: 300, 3: 10} {
-		name := "testdata/" + logbooks[book].name + ".block"
-		if *update {
-			edits := parse(t, logbooks[book].write(3, rows))
+		blocks[logbooks[book].name] = parse(t, logbooks[book].write(3, rows))
+	}
+	for book, edits := range blocks {
+		name, rows := "testdata/"+book+".block", len(edits)
+		if _, err := os.Stat(name); *update && err != nil {
 			sum := sha256.Sum256(appendRows(edits))
 			if err := os.WriteFile(name, append(sum[:], roundTrip(t, edits)...), 0o644); err != nil {
 				t.Fatal(err)
@@ -197,6 +227,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(roundTrip(f, edits))
 		f.Add(squeeze(appendRows(edits)))
 	}
+	f.Add(roundTrip(f, undoEdits(f, 6)))
 	f.Fuzz(checkBounded)
 }
 

@@ -42,7 +42,7 @@ type world struct {
 
 func newWorld(seed uint64) *world {
 	return &world{Generator: model.Generator{
-		Rand: rand.New(rand.NewPCG(seed, 1)), Fields: []string{"sex", "x", "Y"}, Values: []string{"1", "2", `"3"`},
+		Rand: rand.New(rand.NewPCG(seed, 1)), Values: map[string][]string{"sex": {"1", `"1"`}, "x": {"1", "2", "3"}, "Y": {"1"}},
 		Origins: []record.Dot{{Time: 1, Seq: 1}},
 	}}
 }

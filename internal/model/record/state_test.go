@@ -168,6 +168,11 @@ func BenchmarkRecord(b *testing.B) {
 func FuzzState(f *testing.F) {
 	f.Add([]byte(stateOf(f, always, fish, recount, remove)), []byte(stateOf(f, never, put(`,"x":1`), recount, put(`,"x":[]`), remove)))
 	f.Add([]byte(stateOf(f, always, put(`,"sex":"f"`))), []byte(nil))
+	w := newWorld(2)
+	for range 12 {
+		w.add(false)
+		f.Add([]byte(w.build(w.all(), 0)), []byte(w.build(w.some(w.all()), 0)))
+	}
 	patch := mustEdit(f, recount)
 	even := func(d record.Dot) bool { return d.Time%2 == 0 }
 	f.Fuzz(func(t *testing.T, x, y []byte) {

@@ -118,6 +118,23 @@ func Outcome(changes []Change, saw func(later, earlier int) bool) Cells {
 	return cells
 }
 
+// Outcomes is Outcome for commits that each change some records, by id.
+func Outcomes(commits map[int]map[string]Change, saw func(later, earlier int) bool) map[string]Cells {
+	changes, numbers := map[string][]Change{}, map[string][]int{}
+	for n, edits := range commits {
+		for id, c := range edits {
+			changes[id], numbers[id] = append(changes[id], c), append(numbers[id], n)
+		}
+	}
+	records := map[string]Cells{}
+	for id, ns := range numbers {
+		if r := Outcome(changes[id], func(i, j int) bool { return saw(ns[i], ns[j]) }); len(r) > 0 {
+			records[id] = r
+		}
+	}
+	return records
+}
+
 // CellsOf converts a real record, for comparison.
 func CellsOf(shares []record.Share) Cells {
 	cells := Cells{}
@@ -174,6 +191,17 @@ func (r Cells) displaced(v Cell) bool {
 		seq, hides := v.Hiders[stamp.Origin.Writer]
 		return field == StampField && stamp.Value == "import" && hides && stamp.Origin.Seq >= seq
 	})
+}
+
+// Undisplaced returns the values of the fields that are not displaced.
+func (r Cells) Undisplaced() map[Place]string {
+	values := map[Place]string{}
+	for p, v := range r {
+		if p.Field[0] != '_' && !r.displaced(v) {
+			values[p] = v.Value
+		}
+	}
+	return values
 }
 
 // Visible returns the fields that a query shows, without the id; nil unless the record is live.

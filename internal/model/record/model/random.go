@@ -11,9 +11,8 @@ import (
 // A Generator draws any changes at all, sensible or not.
 type Generator struct {
 	Rand    *rand.Rand
-	Fields  []string
-	Values  []string     // JSON text other than null
-	Origins []record.Dot // that changes may name; there must be one
+	Values  map[string][]string // by field, as JSON text other than null
+	Origins []record.Dot        // that changes may name; there must be one
 }
 
 func pick[T any](g *Generator, from ...T) T { return from[g.Rand.IntN(len(from))] }
@@ -42,10 +41,10 @@ func (g *Generator) Change(old bool) Change {
 }
 
 func (g *Generator) row(nulls bool) map[string]string {
-	row := map[string]string{}
-	for range g.Rand.IntN(len(g.Fields) + 1) {
-		field := pick(g, g.Fields...)
-		if row[field] = pick(g, g.Values...); nulls && g.Rand.IntN(4) == 0 {
+	row, fields := map[string]string{}, slices.Sorted(maps.Keys(g.Values))
+	for range g.Rand.IntN(len(fields) + 1) {
+		field := pick(g, fields...)
+		if row[field] = pick(g, g.Values[field]...); nulls && g.Rand.IntN(4) == 0 {
 			row[field] = "null"
 		}
 	}
