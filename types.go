@@ -100,6 +100,9 @@ type QueryResult struct {
 	Plan    Plan     `json:"plan"`
 	Credits *Credits `json:"credits,omitempty"` // if the query asked for them
 	Stale   *Stale   `json:"stale,omitempty"`
+	// OtherDatums counts the records whose geodeticDatum is not known to agree with WGS 84, if the query has an area or
+	// asked for Credits. An area is compared with their coordinates as they are, which may be hundreds of metres off.
+	OtherDatums int64 `json:"other_datums,omitempty"`
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
@@ -145,6 +148,8 @@ type CommitOptions struct {
 type CommitResult struct {
 	Root  string `json:"root"`
 	Edits int64  `json:"edits"`
+	// Skipped counts the commits of a rescue that the head had already, as originals or from an earlier rescue.
+	Skipped int64 `json:"skipped,omitempty"`
 }
 
 // ImportOptions are the optional parts of an import.
@@ -399,6 +404,13 @@ type StationStatus struct {
 type CollectResult struct {
 	FreedBytes int64 `json:"freed_bytes"`
 	DiskBytes  int64 `json:"disk_bytes"`
+}
+
+// RepairOptions say what a repair may do.
+type RepairOptions struct {
+	// GiveUp gives up a lost pending commit although another peer may have it, so that the later ones can settle.
+	// If it settles after all, values that those had replaced come back as conflicts.
+	GiveUp bool
 }
 
 // RepairResult describes a repair.
