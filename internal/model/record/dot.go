@@ -83,8 +83,8 @@ type Commit struct {
 
 // Origin returns the origin of the values that the commit writes.
 func (c Commit) Origin() Dot {
-	if original := c.Original.untwinned(); original != (Dot{}) {
-		return original
+	if c.Original.Seq != 0 {
+		return c.Original.untwinned()
 	}
 	return c.untwinned()
 }

@@ -65,9 +65,9 @@ func (f *Effect) on(s *Source) loss {
 	return losesNothing
 }
 
-// sourceOf returns the one source that an edit writes, unless it is a Restore or a Seen.
-func sourceOf(c Commit, op Op) Source {
-	s := Source{Dot: c.Dot, Origin: c.Origin(), Mark: MarkLive}
+// set makes the zero s the one source that an edit writes, unless that is a Restore or a Seen.
+func (s *Source) set(c *Commit, op Op) {
+	s.Dot, s.Origin, s.Mark = c.Dot, c.Origin(), MarkLive
 	switch {
 	case op == Delete:
 		s.Mark = MarkDeleted
@@ -76,7 +76,6 @@ func sourceOf(c Commit, op Op) Source {
 	case op.Whole() && !c.Old:
 		s.Stamp = op
 	}
-	return s
 }
 
 // Written returns all that commit c writes with e. It may alias e.
@@ -87,5 +86,7 @@ func Written(c Commit, e Edit) []Share {
 	case Restore:
 		return restored(c, e)
 	}
-	return []Share{{sourceOf(c, e.Op), EffectOf(c, e).Fields}}
+	share := Share{Fields: EffectOf(c, e).Fields}
+	share.set(&c, e.Op)
+	return []Share{share}
 }

@@ -11,45 +11,54 @@ import (
 // The result is appended to dst[:0], which must not overlap old or e. Only a
 // malformed old state is an error, or a summary: that is ErrCrowded.
 func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State, error) {
-	switch e.Op {
-	case Seen:
-		if len(old) == 0 {
-			return nil, nil
-		}
+	switch {
+	case e.Op == Seen && len(old) == 0:
+		return nil, nil
+	case e.Op == Seen:
 		return append(dst[:0], old...), nil
-	case Restore:
+	case e.Op == Restore:
 		return applyRestore(dst, old, e, c, past)
-	}
-	effect, own := EffectOf(c, e), sourceOf(c, e.Op)
-	if len(old) > 0 && (e.Op != Put || !old.within(past)) {
-		return applyOver(dst, old, &effect, own, past)
+	case len(old) > 0 && (e.Op != Put || !old.within(past)):
+		return applyOver(dst, old, e, c, past)
 	}
 	// Nothing old survives, so the edit's fields are the state's.
+	var own Source
 	var flags byte
-	if own.Mark != MarkLive {
+	if own.set(&c, e.Op); own.Mark != MarkLive {
 		flags = flagDeleted
 	}
 	var buf [2*maxDotSize + 2]byte
-	history := own.appendLone(buf[:0])
-	dst = slices.Grow(dst[:0], 2+len(history)+len(effect.Fields))
-	return append(appendHead(dst, flags, history), effect.Fields...), nil
+	history, fields := own.appendLone(buf[:0]), e.Fields
+	if e.Op > Patch {
+		fields = EffectOf(c, e).Fields
+	}
+	dst = slices.Grow(dst[:0], 2+len(history)+len(fields))
+	return append(appendHead(dst, flags, history), fields...), nil
 }
 
-// within reports whether s has dots, and a log covers them all.
+// within reports whether s is a whole state, and a log covers all its dots.
 func (s State) within(covers func(Dot) bool) bool {
-	some, all := false, true
-	s.Dots(func(d Dot) { some, all = true, all && covers(d) })
-	return some && all && !s.Crowded()
+	_, history, _ := s.split()
+	r := readSources(history, 0)
+	for src := (Source{}); r.next(&src); {
+		if !covers(src.Dot) {
+			return false
+		}
+	}
+	return r.Err() == nil
 }
 
 // applyOver is Apply for an edit that writes one source.
-func applyOver(dst []byte, old State, effect *Effect, own Source, past func(Dot) bool) (State, error) {
+func applyOver(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State, error) {
 	var space tableSpace
 	t, ok := decodeTable(space.table(), old)
 	if !ok {
 		return nil, old.whyUndecoded()
 	}
-	t, self := t.withSource(own)
+	var own Source
+	own.set(&c, e.Op)
+	effect := EffectOf(c, e)
+	t, self := t.withSource(&own)
 	var buf [fewDots]loss
 	losses := buf[:0]
 	for i := range t.sources {
@@ -70,10 +79,10 @@ func applyOver(dst []byte, old State, effect *Effect, own Source, past func(Dot)
 }
 
 // withSource adds src to the table's sources unless it is there, and returns its index.
-func (t table) withSource(src Source) (table, int) {
+func (t table) withSource(src *Source) (table, int) {
 	at := len(t.sources)
 	for ; at > 0; at-- {
-		if order := t.sources[at-1].compare(&src); order == 0 {
+		if order := t.sources[at-1].compare(src); order == 0 {
 			return t, at - 1
 		} else if order < 0 {
 			break
@@ -81,7 +90,7 @@ func (t table) withSource(src Source) (table, int) {
 	}
 	t.sources = append(t.sources, source{})
 	copy(t.sources[at+1:], t.sources[at:])
-	t.sources[at] = source{Source: src}
+	t.sources[at] = source{Source: *src}
 	for i := range t.cells {
 		if t.cells[i].source >= at {
 			t.cells[i].source++

@@ -26,7 +26,9 @@ type Source struct {
 }
 
 // storesOrigin reports whether the origin doesn't follow from the dot.
-func (s *Source) storesOrigin() bool { return s.Part > 0 || s.Origin != s.Dot.untwinned() }
+func (s *Source) storesOrigin() bool {
+	return s.Part > 0 || s.Origin.Time != s.Dot.Time || s.Origin.Seq != s.Dot.Seq || s.Origin.Writer != s.Dot.Writer
+}
 
 // compare gives the order of a record's sources. Of a field's values, the last that is not displaced is shown.
 func (s *Source) compare(o *Source) int {
@@ -186,8 +188,11 @@ func (s *Source) readAfterDot(r *wire.Reader) {
 // appendLone appends the history of a state that has only this source, and shows all its values.
 func (s *Source) appendLone(dst []byte) []byte {
 	dst = s.Dot.append(dst)
-	if b := Mark(s.markByte()); b == MarkLive || b == MarkDeleted { // the state's flags say which
+	switch b := s.markByte(); {
+	case Mark(b) == MarkLive, Mark(b) == MarkDeleted: // the state's flags say which
 		return dst
+	case b&(originBit|hidersBit) == 0:
+		return append(dst, b)
 	}
 	return s.appendAfterDot(dst)
 }

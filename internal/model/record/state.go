@@ -154,21 +154,24 @@ func appendSet(dst, fields []byte) []byte {
 func (s State) Dots(f func(Dot)) {
 	var buf [fewDots]Dot
 	dots := buf[:0]
-	if s.Sources(func(src Source) { dots = append(dots, src.Dot) }); len(dots) > 1 {
-		slices.SortFunc(dots, Dot.Compare)
+	_, history, _ := s.split()
+	for r, src := readSources(history, 0), (Source{}); r.next(&src); {
+		dots = append(dots, src.Dot)
 	}
-	for _, d := range slices.Compact(dots) {
+	if len(dots) > 1 {
+		slices.SortFunc(dots, Dot.Compare)
+		dots = slices.Compact(dots)
+	}
+	for _, d := range dots {
 		f(d)
 	}
 }
 
 // Sources calls f with each source, in their order. A summary has one, of which only the dot counts.
 func (s State) Sources(f func(Source)) {
-	var buf [fewDots / 2]source
 	flags, history, _ := s.split()
-	sources, _, _ := readSources(buf[:0], history, flags)
-	for i := range sources {
-		f(sources[i].Source)
+	for r, src := readSources(history, flags), (Source{}); r.next(&src); {
+		f(src)
 	}
 }
 

@@ -42,28 +42,38 @@ type tableSpace struct {
 
 func (s *tableSpace) table() table { return table{s.sources[:0], s.cells[:0]} }
 
-// readSources appends the sources that start a history, and returns the rest, which only a lone source lacks.
-// A lone dot takes its mark from the state's flags. A summary is not ok, though its dot is read.
-func readSources(dst []source, history []byte, flags byte) (_ []source, rest []byte, ok bool) {
-	r := wire.NewReader(history)
-	first := Source{Dot: readDot(&r)}
-	if r.Err() != nil {
-		return dst, nil, false
+// A sourceReader reads the sources that start a history. It fails on a summary, once it has read its dot.
+type sourceReader struct {
+	wire.Reader
+	flags   byte // of the state, which give the mark of a lone dot
+	started bool
+	lone    bool // the history has one source, and nothing else
+	left    int
+}
+
+func readSources(history []byte, flags byte) sourceReader {
+	return sourceReader{Reader: wire.NewReader(history), flags: flags, left: 1}
+}
+
+// next sets s, and reports whether there was another source.
+func (r *sourceReader) next(s *Source) bool {
+	if r.left == 0 {
+		return false
 	}
-	if r.Len() == 0 {
-		first.Origin, first.Mark = first.Dot.untwinned(), MarkLive+Mark(flags&flagDeleted)
+	if *s = (Source{Dot: readDot(&r.Reader)}); r.Err() != nil {
+		return false
+	}
+	if r.Len() == 0 && !r.started {
+		s.Origin, s.Mark = s.Dot.untwinned(), MarkLive+Mark(r.flags&flagDeleted)
 	} else {
-		first.readAfterDot(&r)
+		s.readAfterDot(&r.Reader)
 	}
-	if dst = append(dst, source{Source: first}); r.Len() == 0 {
-		return dst, nil, r.Err() == nil
+	if r.left--; !r.started {
+		if r.started, r.lone = true, r.Len() == 0; !r.lone {
+			r.left = r.Count(minDotSize + 1)
+		}
 	}
-	for n := r.Count(minDotSize + 1); n > 0 && r.Err() == nil; n-- {
-		src := Source{Dot: readDot(&r)}
-		src.readAfterDot(&r)
-		dst = append(dst, source{Source: src})
-	}
-	return dst, history[len(history)-r.Len():], r.Len() > 0
+	return true
 }
 
 // decodeTable fills the empty table t from s. It checks enough that the table
@@ -73,12 +83,15 @@ func decodeTable(t table, s State) (_ table, ok bool) {
 		return t, true
 	}
 	flags, history, shown := s.split()
-	var rest []byte
-	if t.sources, rest, ok = readSources(t.sources, history, flags); !ok {
+	r := readSources(history, flags)
+	for src := (source{}); r.next(&src.Source); {
+		t.sources = append(t.sources, src)
+	}
+	if r.Err() != nil {
 		return t, false
 	}
 	var owners, hidden []byte
-	if len(rest) > 0 {
+	if rest := history[len(history)-r.Len():]; !r.lone {
 		size, n := uvarint(rest)
 		if n == 0 || size > uint64(len(rest)-n) {
 			return t, false
