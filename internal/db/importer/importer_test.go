@@ -380,7 +380,7 @@ func TestNoRowIsLeftOutAfterARevertOutOfTurn(t *testing.T) {
 		"revert_after_a_replace_that_changed_nothing": func(h *harbour) {
 			h.version(1)
 			undone := h.undo(h.version(2).Root)
-			h.bring(h.a, replace, one(`"x":1`)...)
+			Must(h.now(h.a, replace, one(`"x":1`)...))
 			h.undo(undone)
 			h.version(1)
 		},

@@ -172,6 +172,13 @@ func (h *harbour) damage(how string) {
 	Check(h, h.a.Cfg.Store.Save(&b))
 }
 
+// dropSettledCommits has boat a forget the commits that it has handed over, as it does in time.
+func (h *harbour) dropSettledCommits() {
+	var runs []history.Info
+	Check(h, history.RunIndex{Store: h.a.Cfg.Store}.Each(func(info history.Info) error { runs = append(runs, info); return nil }))
+	Check(h, h.a.Unshelve(runs))
+}
+
 func TestDamagedLedger(t *testing.T) {
 	stories := map[string]story{}
 	for how := range damages {
@@ -180,6 +187,7 @@ func TestDamagedLedger(t *testing.T) {
 			h.bring(h.a, plain, Doc("h2", `"n":1`))
 			h.correct(Patch("h1", `"n":2`))
 			h.call(h.a)
+			h.dropSettledCommits()
 			h.damage(how)
 			file := rows(`"n":1`, `"m":2`, `"m":3`)
 			if h.atSea {

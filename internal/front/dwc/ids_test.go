@@ -4,9 +4,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer/importertest"
+	"tidewater/internal/model/record"
+	"tidewater/internal/peer"
 
 	"tidewater"
-	"tidewater/test/knownbug"
 )
 
 func TestATableIsNotTakenForACorrectionOfAnother(t *testing.T) {
@@ -111,11 +114,17 @@ func (s importSite) refuses(file, content string, o Options) {
 // older imports records as an older build made them of a file.
 func (s importSite) older(records string) {
 	s.t.Helper()
-	_, err := s.Import(s.t.Context(), strings.NewReader(records), tidewater.ImportOptions{})
-	must(s.t, err)
+	var edits []record.Edit
+	for line := range strings.Lines(records) {
+		e, err := new(record.Parser).Doc([]byte(line))
+		must(s.t, err)
+		e.Op = record.Import
+		edits = append(edits, e)
+	}
+	importertest.OldCommit(s.t, peer.Of(s.Peer).DB, atlas.NewMarkedWriter, edits...)
 }
 
-func TestNoOtherTableSlipsPastTheImportLog(t *testing.T) {
+func TestNoOtherTableSlipsPastTheLedger(t *testing.T) {
 	const cod, sole, ray = "id,scientificName\n1,Gadus morhua\n", "id,scientificName\n1,Solea solea\n", "id,scientificName\n1,Raja\n"
 	s, plain := newImportSite(t), tidewater.ImportOptions{}
 	book := func(sheet, name string) string {
@@ -130,7 +139,9 @@ func TestNoOtherTableSlipsPastTheImportLog(t *testing.T) {
 	s.refuses("log.xlsx", book("May", "Solea"), Options{})
 	s.takes("log.xlsx", book("January", "Raja"), plain, Options{Sheet: "January"})
 	s.older(`{"occurrenceID":"old:1"}`)
-	s.takes("old.xlsx", book("January", "Raja"), plain, Options{})
+	s.refuses("old.xlsx", book("January", "Raja"), Options{})
+	s.takes("old.xlsx", book("January", "Raja"), tidewater.ImportOptions{Corrects: true}, Options{})
+	s.takes("old.xlsx", book("January", "Molva"), plain, Options{})
 
 	for name, how := range map[string]tidewater.ImportOptions{"a": {Replace: true}, "b": {Corrects: true}} {
 		s.takes(name+"_V01.csv", cod, plain, Options{})
@@ -151,11 +162,45 @@ func TestNoOtherTableSlipsPastTheImportLog(t *testing.T) {
 	s.takes("d_V02.csv", named("Molva"), plain, Options{})
 }
 
-func TestKnownBugAFileWithoutAVersionReplacesWhatAnOlderBuildImportedWithOne(t *testing.T) {
-	knownbug.Expect(t, "was not refused", func(t *testing.T) {
+func TestAFileWithoutAVersionIsRefusedOverWhatAnOlderBuildImported(t *testing.T) {
+	s := newImportSite(t)
+	s.older(`{"occurrenceID":"IN2019:1","id":"1","scientificName":"Gadus morhua"}`) // of IN2019_V01.csv
+	s.refuses("IN2019.csv", "id,scientificName\n1,Solea solea\n", Options{})
+}
+
+func TestAnotherDataSetWithTheSameIDs(t *testing.T) {
+	table := func(name string) string { return "occurrenceID,scientificName\n1," + name + "\n" }
+	archive := func(id, name string) string {
+		return zipped(t, map[string]string{
+			"eml.xml":        `<eml packageId="` + id + `"><dataset><title>Survey</title></dataset></eml>`,
+			"occurrence.txt": table(name),
+			"meta.xml": `<archive metadata="eml.xml"><core rowType="http://rs.tdwg.org/dwc/terms/Occurrence" fieldsTerminatedBy="," ignoreHeaderLines="1">` +
+				`<files><location>occurrence.txt</location></files><id index="0"/>` +
+				`<field index="0" term="http://rs.tdwg.org/dwc/terms/occurrenceID"/>` +
+				`<field index="1" term="http://rs.tdwg.org/dwc/terms/scientificName"/></core></archive>`,
+		})
+	}
+	plain := tidewater.ImportOptions{}
+	t.Run("archive", func(t *testing.T) {
 		s := newImportSite(t)
-		s.older(`{"occurrenceID":"IN2019:1","id":"1","scientificName":"Gadus morhua"}`) // of IN2019_V01.csv
-		s.refuses("IN2019.csv", "id,scientificName\n1,Solea solea\n", Options{})
+		s.takes("a.zip", archive("https://example.org/north/v1.0", "Gadus"), plain, Options{})
+		s.refuses("a.zip", archive("https://example.org/south/v1.0", "Solea"), Options{})
+		s.takes("b.zip", archive("https://example.org/north/v1.1", "Raja"), plain, Options{})
+		s.takes("a.zip", archive("https://example.org/south/v1.0", "Solea"), plain, Options{IDPrefix: "south:"})
+	})
+	t.Run("option", func(t *testing.T) {
+		s := newImportSite(t)
+		s.takes("a.csv", table("Gadus"), plain, Options{Dataset: "north"})
+		s.refuses("a.csv", table("Solea"), Options{Dataset: "south"})
+		s.takes("b.csv", table("Raja"), plain, Options{Dataset: "north"})
+	})
+	t.Run("one_table", func(t *testing.T) {
+		s := newImportSite(t)
+		s.takes("a.csv", "occurrenceID,datasetID,scientificName\n1,north,Gadus\n1,south,Solea\n", plain, Options{})
+		s.takes("a.csv", "occurrenceID,datasetID,scientificName\n1,south,Raja\n1,north,Molva\n", plain, Options{})
+		if r, err := s.Get(t.Context(), "1", ""); err != nil || !strings.Contains(string(r.Doc), "Molva") {
+			t.Errorf("the first data set's record is %s: %v", r.Doc, err)
+		}
 	})
 }
 
@@ -175,8 +220,10 @@ func TestAnImportTakesNoMeasurementAwayUnasked(t *testing.T) {
 	s := newImportSite(t)
 	o := Options{Measurements: writeFile(t, "m.csv", "occurrenceID,eventID,measurementValue\na,H1-lab,41\nb,H2,52\n")}
 	s.older(`{"occurrenceID":"a","eventID":"H1","measurements":[{"eventID":"H1-lab","measurementValue":41}]}`)
-	s.refuses("o.csv", "occurrenceID,eventID\na,H1\n", o)
-	s.takes("o.csv", "occurrenceID,eventID\nb,H1\n", tidewater.ImportOptions{}, o)
-	s.takes("o.csv", "occurrenceID,eventID\na,H1\nb,H1\n", tidewater.ImportOptions{Corrects: true}, o)
-	s.takes("o.csv", "occurrenceID,eventID,sex\na,H1,male\nb,H1,male\n", tidewater.ImportOptions{}, o)
+	if res := s.takes("o.csv", "occurrenceID,eventID\na,H1\nb,H1\n", tidewater.ImportOptions{}, o); res.Unchanged != 1 || res.New != 1 {
+		t.Errorf("the same file reports %+v", res.ImportCounts)
+	}
+	if r, err := s.Get(t.Context(), "a", ""); err != nil || !strings.Contains(string(r.Doc), "H1-lab") {
+		t.Errorf("the record is %s: %v", r.Doc, err)
+	}
 }

@@ -18,7 +18,7 @@ func TestASyncTellsARestoredFolderWhatItHasImportedSince(t *testing.T) {
 	boat, restored := f.Join("boat"), &TestPeer{T: t, Dir: t.TempDir()}
 	d := desk{boat.Peer, t}
 	d.bring("", DocA(`"x":1`))
-	d.undo(d.bring("", `{"occurrenceID":"b"}`)) // which ends the writer, as a reboot does
+	d.undo(d.bring("", `{"occurrenceID":"b"}`))
 	boat.MustSync()
 	Check(t, boat.Close())
 	Check(t, os.CopyFS(restored.Dir, os.DirFS(boat.Dir)))
@@ -36,7 +36,7 @@ func TestASyncTellsARestoredFolderWhatItHasImportedSince(t *testing.T) {
 	holdsValues(t, restored.Peer, "a.x=1")
 }
 
-func TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot(t *testing.T) {
+func TestAnImportInPortRemovesTheCopiesThatOneAtSeaCouldNot(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	f.Load(400)
@@ -51,6 +51,10 @@ func TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot(t *testing.T) {
 		}
 	}
 	f.CutOff(false)
+	boat.MustSync()
+	if r := Must(boat.Import(Patient, strings.NewReader(rows[0]), ImportOptions{})); r.Removed != 1 {
+		t.Errorf("in port, the import reports %+v", r)
+	}
 	if r := boat.MustSync(); !boat.Has("h") || boat.Has("h#2") || !r.Settled || Must(boat.Status(Patient)).Pending > 0 {
 		t.Errorf("the copy is still there, or its removal is not settled: %+v", r)
 	}

@@ -72,6 +72,9 @@ func (s Signer) PublicKey() [32]byte { return [32]byte(s.key[32:]) }
 func (s Signer) Credential() []byte {
 	credential, key := make([]byte, member.CredentialSize), s.PublicKey()
 	credential[0], credential[1] = 1, byte(member.Boat)
+	if key == NewSigner(0).PublicKey() {
+		credential[1] = byte(member.Station)
+	}
 	copy(credential[len(credential)-ed25519.SignatureSize-len(key):], key[:])
 	return credential
 }
