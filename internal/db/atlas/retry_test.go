@@ -72,7 +72,7 @@ func boatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
 // notesOfState returns the notes that say what a peer has done, as opposed to what it holds.
 func notesOfState(p *Peer) map[string]string {
 	notes := map[string]string{}
-	for _, prefix := range []string{atlas.KeepPrefix, atlas.PinsKey, "ledger/", atlas.TagPrefix} {
+	for _, prefix := range []string{atlas.KeepPrefix, atlas.PinsKey, "ledger/commit/", atlas.TagPrefix} {
 		Check(p.Sea.T, p.Cfg.Store.ScanMeta(prefix, func(key string, value []byte) error { notes[key] = string(value); return nil }))
 	}
 	return notes

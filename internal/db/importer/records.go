@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/prolly"
 )
 
@@ -151,16 +152,24 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 			continue
 		}
 		r.contested = r.contested || len(s.Fields) > 0 || s.Stamp != 0 || s.Mark == record.MarkDeleted
-		if r.past.known || r.others {
-			continue
-		}
-		switch author := rs.authors.Of(rs.within(ctx), s.Dot).ID; {
-		case author == [32]byte{}:
-			r.unchecked = true
-		case rs.db.Config().Signer == nil || author != rs.db.Config().Signer.PublicKey():
-			r.others = true
+		if !r.past.known && !r.others {
+			others, known := rs.isOthers(rs.within(ctx), s.Source)
+			r.others, r.unchecked = others, r.unchecked || !known
 		}
 	}
+}
+
+// isOthers reports whether another member wrote a source's values, or restored them.
+func (rs *records) isOthers(ctx context.Context, s record.Source) (others, known bool) {
+	isOther := func(id member.ID) bool {
+		self := rs.db.Config().Signer
+		return id != member.ID{} && (self == nil || id != self.PublicKey())
+	}
+	writer := rs.authors.Of(ctx, s.Dot).ID
+	if isOther(writer) || writer == (member.ID{}) || s.Origin.Writer == s.Dot.Writer {
+		return isOther(writer), writer != member.ID{}
+	}
+	return isOther(rs.authors.Of(ctx, s.Origin).ID), true // a repair may have given that commit up
 }
 
 // lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.
