@@ -24,7 +24,7 @@ None of the rejected options was built; each fails by argument.
 | **An edit that shows what a put would, and keeps other members' values as conflicts** | Chosen |
 
 Only the conflicts of the new edit depend on the old record, so only `conflicts` has to fetch it. It costs a fourth op and a
-fourth mark, *displaced* ([format](../docs/format.md#imports)). A value only ever goes from standing to displaced to gone, each
+fourth mark, *displaced* ([format](../docs/format.md#the-merge-rule)). A value only ever goes from standing to displaced to gone, each
 because some commit saw it, so the order of commits and merges still can't matter. A new record's state has the same bytes as after a put.
 
 A dot names a writer, and nothing in a root says whose that is. Adding members to the log would have changed every root. So the edit

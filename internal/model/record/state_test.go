@@ -91,10 +91,14 @@ func TestAppendShown(t *testing.T) {
 // These bytes are hashed into every root, and docs/format.md explains them.
 func TestFormatIsFrozen(t *testing.T) {
 	first, patch := put(`,"eventDate":"2020","x":1`), `{"op":"patch","id":"a","set":{"x":2}}`
+	stamped := must(record.Apply(nil, nil, mustEdit(t, first), record.Commit{Dot: dot(0)}, never))
 	for want, got := range map[string][]byte{
 		"0101610b030932303230ff01780231":                                 mustEdit(t, first).Append(nil),
 		"4c80a0abfef96200000000000000000000000001030932303230ff01780231": stateOf(t, never, first),
 		"ca0180a0abfef96200000000000000000000000001010182a0abfef962010000000000000000000000010102010100ff01780231030932303230ff01780232": stateOf(t, never, first, patch),
+		"5080a0abfef9620000000000000000000000000109030932303230ff01780231":                                                               stamped,
+		"ca0180a0abfef96200000000000000000000000001090182a0abfef962010000000000000000000000010102010100ff01780231030932303230ff01780232": must(
+			record.Apply(nil, stamped, mustEdit(t, patch), record.Commit{Dot: dot(1)}, never)),
 	} {
 		if fmt.Sprintf("%x", got) != want {
 			t.Errorf("got %x, want %s", got, want)

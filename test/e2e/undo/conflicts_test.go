@@ -155,6 +155,11 @@ func TestEditsAreCombinedFromTheValueThatBothSidesHad(t *testing.T) {
 	if c := explained(); string(c.Before) != list(0, 0, 0) || string(c.Combined) != list(1, 2, 1) {
 		t.Errorf("before was %s, and combined is %s", c.Before, c.Combined)
 	}
+	// The values of a conflict that comes back were not made from the one that had ended it.
+	d.undo(d.on("", SetA(`"m":`+list(1, 2, 1))))
+	if c := explained(); string(c.Before) != list(0, 0, 0) || string(c.Combined) != list(1, 2, 1) {
+		t.Errorf("after an undo, before was %s, and combined is %s", c.Before, c.Combined)
+	}
 	// A file was not made from the edits that it meets.
 	d.on("", SetA(`"m":`+list(1, 2, 1)))
 	if d.bring("", DocA(`"m":`+list(0, 0, 5))); explained().Combined != nil {
