@@ -11,6 +11,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/credit"
@@ -143,13 +145,30 @@ var waitsForPort = verdict{left: []string{OutOfReachField}}
 
 func (v verdict) changesRecord() bool { return v.edit.Op != 0 && v.edit.Op != record.Seen }
 
+// Deciding takes longer than reading, so a batch is shared among a few goroutines, so many records at a time.
+const (
+	maxDeciders   = 8
+	decidedAtOnce = 256
+)
+
 func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []edit) ([]verdict, error) {
 	readings, err := r.reader.read(ctx, keys, edits)
+	if err != nil {
+		return nil, err
+	}
 	ctx = r.reader.context(ctx)
 	verdicts := make([]verdict, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i])
+	var g errgroup.Group
+	g.SetLimit(min(op.Workers(), maxDeciders))
+	for first := 0; first < len(keys); first += decidedAtOnce {
+		g.Go(func() (err error) {
+			for i := first; i < min(first+decidedAtOnce, len(keys)) && err == nil; i++ {
+				verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i])
+			}
+			return err
+		})
 	}
+	err = g.Wait()
 	if err == nil && atlas.IsOffline(ctx) {
 		err = r.reader.keepReadable(ctx, verdicts)
 	}

@@ -20,11 +20,7 @@ var (
 )
 
 func isField(name record.Name) bool {
-	return !slices.ContainsFunc([]record.Name{markField, stampField, crowdField}, sameName(name))
-}
-
-func sameName(name record.Name) func(record.Name) bool {
-	return func(other record.Name) bool { return bytes.Equal(name, other) }
+	return !bytes.Equal(name, markField) && !bytes.Equal(name, stampField) && !bytes.Equal(name, crowdField)
 }
 
 // A cell is one value of a field. It has its origin, and not its dot, so a value that a revert has brought back,
@@ -65,10 +61,14 @@ type state struct {
 	cells  []cell         // in order, and distinct
 }
 
+// usualCells is room for most records.
+const usualCells = 32
+
 // readState takes apart a record that is not crowded.
 func readState(stored record.State) (state, error) {
 	shares, err := stored.Shares()
 	s, stamps := state{stored: stored, shares: shares}, record.StampsOf(shares)
+	s.cells = make([]cell, 0, min(len(stored)/4, usualCells))
 	for _, share := range shares {
 		displaced := stamps.Displaces(share.Source)
 		for it := record.Iterate(share.Fields); it.Next(); {
@@ -163,13 +163,8 @@ func (n names) has(name record.Name) bool {
 	return found
 }
 
-func (n names) where(keep func(record.Name) bool) (kept names) {
-	for _, name := range n {
-		if keep(name) {
-			kept = append(kept, name)
-		}
-	}
-	return kept
+func (n names) where(keep func(record.Name) bool) names {
+	return slices.DeleteFunc(slices.Clone(n), func(name record.Name) bool { return !keep(name) })
 }
 
 func unite(sets ...names) names {

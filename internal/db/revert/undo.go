@@ -36,7 +36,7 @@ func (u undoing) undo() outcome {
 	case changed.has(crowdField):
 		return u.leaveWhole(changed, since)
 	}
-	left := changed.where(since.has).where(u.stillShows)
+	left := since.where(changed.has).where(u.stillShows)
 	o := outcome{listed: len(left) > 0, left: left}
 	if restored := changed.where(func(name record.Name) bool { return !since.has(name) }); len(restored) > 0 {
 		o.restore = u.restoring(restored)
