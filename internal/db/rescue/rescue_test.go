@@ -132,7 +132,6 @@ func TestRescue_Stories(t *testing.T) {
 		want  string
 	}{
 		"an import leaves out a patched field": {func(_, boat, _ *Peer) {
-			boat.CommitLines(Put("h", ""))
 			Import(boat, Doc("h", `"x":1`))
 			boat.CommitLines(Patch("h", `"z":1`))
 			Import(boat, Doc("h", `"x":2`))
