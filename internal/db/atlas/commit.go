@@ -15,30 +15,83 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// Written describes a saved commit, or chain of commits.
+// Written describes a saved commit.
 type Written struct {
-	Root  chunk.Hash // of the last commit; zero if an import changed nothing
-	Lines int64      // edits or records read
-	Edits int64      // left after folding
+	Root  chunk.Hash
+	Lines int64 // edits read
+	Edits int64 // left after folding
 }
 
 // Commit makes one commit of NDJSON edits on parent, or on the head if that is
 // nil. It is on disk, and in the head, when Commit returns.
 func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Version, message string) (Written, error) {
-	return db.commit(ctx, edits, parent, false, message, nil)
+	l, err := db.ReadLines(ctx, edits, message)
+	if err != nil {
+		return Written{}, err
+	}
+	defer l.Close()
+	return l.commit(ctx, parent, false)
 }
 
 // CommitOn is Commit on the root that ref stands for. If that has been collected, as
 // the root of a boat that is rescued may be, the edits are checked against the head and that root's commits.
 func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
-	named, parent, collected, err := db.ResolveParent(ctx, ref)
-	if err == nil && collected {
-		err = db.cfg.AwaitHead(ctx)
-	}
+	l, err := db.ReadLines(ctx, edits, message)
 	if err != nil {
 		return Written{}, err
 	}
-	w, err := db.commit(ctx, edits, &parent, collected, message, nil)
+	defer l.Close()
+	return l.Commit(ctx, ref)
+}
+
+// Lines is the NDJSON edits and the message of a commit, which have been parsed, but not checked against any root.
+type Lines struct {
+	folder  editFolder
+	message string
+	reads   atomic.Bool // a put reads nothing
+	release func()
+}
+
+// ReadLines parses the edits of a commit. The result must be closed.
+func (db *DB) ReadLines(ctx context.Context, edits io.Reader, message string) (*Lines, error) {
+	if err := db.MayWrite(message); err != nil {
+		return nil, err
+	}
+	l := &Lines{folder: editFolder{db: db, in: newInput(db.cfg.Space)}, message: message, release: func() {}}
+	err := l.folder.in.read(ctx, edits, func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+		e, err := parseEdit(p, line, text)
+		if e.Op != record.Put && !l.reads.Load() {
+			l.reads.Store(true)
+		}
+		return e, err
+	})
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// Len returns how many edits there are, before those of one record are folded.
+func (l *Lines) Len() int64 { return l.folder.in.byID.Rows() }
+
+// Close frees the lines' scratch space.
+func (l *Lines) Close() {
+	l.release()
+	l.folder.in.close()
+}
+
+// Commit is [DB.CommitOn], or commits on the head if ref is empty.
+func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
+	db := l.folder.db
+	if ref == "" {
+		return l.commit(ctx, nil, false)
+	}
+	named, parent, collected, err := db.ResolveParent(ctx, ref)
+	if err != nil {
+		return Written{}, err
+	}
+	w, err := l.commit(ctx, &parent, collected)
 	if err == nil {
 		db.NoteParent(named)
 	}
@@ -48,60 +101,50 @@ func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string
 	return w, err
 }
 
-// commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.
-func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, collected bool, message string, r *reverter) (Written, error) {
-	if err := db.MayWrite(message); err != nil {
-		return Written{}, err
+// Fold checks the lines as a commit on parent would, and returns their edits, one for each id. collected is said of parent.
+func (l *Lines) Fold(ctx context.Context, parent history.Version, collected bool) (Edits, error) {
+	if err := l.prepare(ctx, &parent, collected); err != nil {
+		return nil, err
 	}
-	f := editFolder{db: db, in: newInput(db.cfg.Space), reviving: r != nil}
-	defer f.in.close()
-	rescue := newRescue(db)
-	defer rescue.close()
-	f.rescue = rescue
-	var reads atomic.Bool // a put reads nothing
-	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
-		e, err := rescue.parse(p, line, text)
-		if e.Op != record.Put && !reads.Load() {
-			reads.Store(true)
-		}
-		return e, err
-	}
-	if err := f.in.read(ctx, edits, parse); err != nil {
-		return Written{}, err
-	}
-	if parent == nil && (reads.Load() || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+	return l.folder.in.each, l.folder.foldOn(ctx, parent)
+}
+
+// prepare readies the head for a commit on parent, and finds the version that the lines are to be checked against.
+func (l *Lines) prepare(ctx context.Context, parent *history.Version, collected bool) error {
+	f, db, reads := &l.folder, l.folder.db, l.reads.Load()
+	if collected || parent == nil && (reads || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
 		if err := db.cfg.AwaitHead(ctx); err != nil {
-			return Written{}, err
+			return err
 		}
 	}
-	beforeMoving := sync.OnceValue(func() error {
+	if parent == nil {
+		return nil
+	}
+	err := db.prepareParent(ctx, *parent, sync.OnceValue(func() error {
 		if collected {
 			return nil // its edits are checked against the head
 		}
-		return f.try(ctx, *parent, reads.Load())
-	})
-	if err := rescue.prepare(ctx, parent, beforeMoving); err != nil {
+		return f.try(ctx, *parent, reads)
+	}))
+	var trusted history.Version
+	if err == nil && collected {
+		trusted, l.release = db.HoldHead()
+		f.trusted, f.later, f.absent = &trusted, true, map[string]bool{}
+	} else if err == nil && !parent.IsSettled() && reads {
+		trusted, err = db.Trusted(ctx, *parent)
+		f.trusted = &trusted
+	}
+	return err
+}
+
+func (l *Lines) commit(ctx context.Context, parent *history.Version, collected bool) (Written, error) {
+	if err := l.prepare(ctx, parent, collected); err != nil {
 		return Written{}, err
 	}
-	if parent != nil {
-		if err := db.prepareParent(ctx, *parent, beforeMoving); err != nil {
-			return Written{}, err
-		}
-	}
-	if collected {
-		head, release := db.HoldHead()
-		defer release()
-		f.trusted, f.later, f.absent = &head, true, map[string]bool{}
-	} else if parent != nil && !parent.IsSettled() && reads.Load() {
-		trusted, err := db.Trusted(ctx, *parent)
-		if f.trusted = &trusted; err != nil {
-			return Written{}, err
-		}
-	}
-
+	f, db, message := &l.folder, l.folder.db, l.message
 	defer db.Work()()
 	w := Written{Lines: f.in.byID.Rows()}
-	if collected && reads.Load() { // even a search of commits that are all here may be too long to lock out puts
+	if collected && l.reads.Load() { // even a search of commits that are all here may be too long to lock out puts
 		if err := f.foldOn(ctx, *parent); err != nil {
 			return w, err
 		}
@@ -114,26 +157,13 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	defer unlock()
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case len(rescue.sides) > 0:
-		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
-		if w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in); err == nil {
-			for _, named := range rescue.named {
-				db.NoteParent(named)
-			}
-		}
-	case r != nil && r.imports.entries.Rows() > 0:
-		if r.imports.log, err = db.importLog(); err == nil {
-			w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, r.imports)
-		}
-	case r != nil && dataset != credit.Credit{}:
-		w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, nil)
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
 			w.Root, err = db.commitSmall(ctx, f.parent, history.Header{Kind: history.Edit}, message, edits)
 		}
 	default:
-		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, nil)
+		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in)
 	}
 	return w, err
 }
@@ -161,7 +191,7 @@ func (f *editFolder) try(ctx context.Context, parent history.Version, reads bool
 	if err := f.foldOn(ctx, parent); err != nil {
 		return err
 	}
-	return askFirst(ctx, f.db, parent, f.in)
+	return f.db.Confirm(ctx, parent, f.in.each, f.in.edits)
 }
 
 // prepareParent moves the head to those bases of parent that are newer than its own, unless beforeMoving fails.
@@ -192,25 +222,10 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeM
 	return nil
 }
 
-// commitLarge writes the edits straight into runs of one commit each: a single
-// one, or for an import, whose log it saves too, as many as it takes.
-// The caller holds writeMu.
-func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input, m *importer) (chunk.Hash, error) {
-	return db.commitChain(ctx, parent, func(record.Writer, uint64) []string { return []string{message} }, edits, m)
-}
-
-// commitChain is commitLarge with messages that depend on the first commit's writer and number.
-func (db *DB) commitChain(ctx context.Context, parent history.Version, messages func(record.Writer, uint64) []string, edits *input, m *importer) (root chunk.Hash, err error) {
-	c := Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Messages: messages}
-	if c.Count = edits.edits; m != nil {
-		c.Writer, c.InParts = ImportWriter, !m.undoing
-		c.Beside = m.updateLog
-		if m.undoing {
-			c.Writer = NewMarkedWriter
-			db.continuity.claim(db.state.Imports.Tip) // or a backup's log would pass for current
-		}
-	}
-	c.Edits = edits.each
+// commitLarge writes the edits straight into a run of one commit. The caller holds writeMu.
+func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input) (root chunk.Hash, err error) {
+	c := Command{Parent: parent, Header: history.Header{Kind: history.Edit}, Message: message, Edits: edits.each}
+	c.Count = edits.edits
 	drafts, stop := db.startDrafts(ctx, c)
 	defer stop()
 	var commits []Logged
