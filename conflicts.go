@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/combine"
 	"tidewater/internal/model/history"
@@ -90,7 +91,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 				shown.Add(id, c.Field, v)
 			}
 			if q.Before--; q.Before >= 0 {
-				conflict.Before = atlas.ValueBefore(ctx, p.core.DB, id, c)
+				conflict.Before = blame.ValueBefore(ctx, p.core.DB, id, c)
 				conflict.Combined = combined(conflict)
 			}
 			if err := encoder.Encode(conflict); err != nil {

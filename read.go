@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/datum"
@@ -201,7 +202,7 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 	if err != nil {
 		return nil, p.core.ExplainIfOffline(ctx, err)
 	}
-	commits, err := p.core.DB.Log(ctx, named.Version, max(limit, 0))
+	commits, err := blame.Log(ctx, p.core.DB, named.Version, max(limit, 0))
 	log := make([]CommitInfo, len(commits))
 	for i, c := range commits {
 		log[i] = p.commitInfo(c)
@@ -216,7 +217,7 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 	if err != nil {
 		return nil, err
 	}
-	tips, err := p.core.DB.Writers(ctx, named.Version)
+	tips, err := blame.Writers(ctx, p.core.DB, named.Version)
 	writers := make([]WriterTip, len(tips))
 	for i, t := range tips {
 		writers[i] = WriterTip{Root: t.Hash.String(), Writer: t.Writer.String(), Seq: t.Seq}
@@ -242,7 +243,7 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 			return History{}, p.core.DB.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
 		}
 	}
-	found, whole, err := p.core.DB.History(ctx, named.Version, id)
+	found, whole, err := blame.History(ctx, p.core.DB, named.Version, id)
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}

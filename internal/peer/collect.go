@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/model/history"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
@@ -85,10 +85,10 @@ func (p *Peer) CollectWithin(ctx context.Context, l Limits) (stats chunk.Collect
 		})
 		return stats, err
 	}
-	if _, err := p.DB.Expire(ctx, l.Retention, nil); err != nil {
+	if _, err := gc.Expire(ctx, p.DB, l.Retention, nil); err != nil {
 		return stats, err
 	}
-	return p.DB.Collect(ctx, atlas.Policy{CacheBytes: l.CacheBytes})
+	return gc.Collect(ctx, p.DB, gc.Policy{CacheBytes: l.CacheBytes})
 }
 
 // outgrown reports whether the cache may have passed its bound since the last

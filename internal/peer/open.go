@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
@@ -86,6 +87,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(),
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
+		AbsentFrom:     blame.AbsentFrom,
 		ReplayJournal:  recovery.ReplayJournal,
 		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
 		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },

@@ -68,6 +68,9 @@ type Config struct {
 	Trees func() ([]chunk.Hash, error)
 	// ReplayJournal commits again what follows a lost entry of the journal. Without it, such a folder doesn't open.
 	ReplayJournal func(context.Context, *DB, DamagedJournal) error
+	// AbsentFrom returns those ids that had no live record in a version that has been collected. It searches about
+	// atOnce edits at a time. A peer that commits on such a version needs it; package blame has it.
+	AbsentFrom func(ctx context.Context, db *DB, v history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error)
 	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
 	Now func() time.Time
 }
@@ -211,8 +214,9 @@ func (db *DB) Close() error {
 	return db.journal.Close()
 }
 
-// takeBothTurns takes keepMu and writeMu. unlock may be called more than once.
-func (db *DB) takeBothTurns(ctx context.Context) (_ context.Context, unlock func(), err error) {
+// LockOut holds up whatever would change the head or what is kept, until unlock is called.
+// unlock may be called more than once.
+func (db *DB) LockOut(ctx context.Context) (_ context.Context, unlock func(), err error) {
 	if ctx, err = db.keepMu.Take(ctx); err != nil {
 		return ctx, nil, err
 	}
@@ -287,7 +291,7 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 		v.Bases = append(v.Bases, b.Hash)
 	}
 	defer db.Hold(v.Bases...)()
-	base, err := db.base(ctx, v)
+	base, err := db.Base(ctx, v)
 	if err != nil {
 		return history.Root{}, err
 	}
@@ -302,8 +306,8 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 	return root, db.nameMerge(ctx, root, v)
 }
 
-// base returns the settled root under v, merging its bases if it has several.
-func (db *DB) base(ctx context.Context, v history.Version) (history.Root, error) {
+// Base returns the settled root under v, merging its bases if it has several.
+func (db *DB) Base(ctx context.Context, v history.Version) (history.Root, error) {
 	if err := db.uncollected(ctx, v); err != nil {
 		return history.Root{}, err
 	}
@@ -329,4 +333,12 @@ func (db *DB) base(ctx context.Context, v history.Version) (history.Root, error)
 		db.merged.Store(key, base)
 	}
 	return base, nil
+}
+
+// MergedBases returns the roots that Base has merged, and remembers.
+func (db *DB) MergedBases() (roots []chunk.Hash) {
+	for _, root := range db.merged.Range {
+		roots = append(roots, root.(history.Root).Hash)
+	}
+	return roots
 }

@@ -210,7 +210,7 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 		return parcel, err
 	}
 	defer v.close()
-	err = v.eachPrior(op.WithTimeout(ctx, atSea), func(places prolly.Keys) error {
+	err = v.eachPrior(op.WithTimeout(ctx, SeaTimeout), func(places prolly.Keys) error {
 		list, err := db.putPins(places)
 		parcel.Pins = append(parcel.Pins, list.Hash)
 		return errors.Join(err, once(list), db.walkHeld(ctx, v.base, index.Selection{Keys: places}, node))
@@ -272,12 +272,12 @@ func eachChunkOf(ctx context.Context, src chunk.Source, info history.Info, f fun
 	return nil
 }
 
-// atSea is how long a swap waits for anything that neither boat has.
-const atSea = 500 * time.Millisecond
+// SeaTimeout is how long a swap waits for anything that neither boat has.
+const SeaTimeout = 500 * time.Millisecond
 
 // TakeRuns shelves runs of a parcel, whose chunks are in the store.
 func (db *DB) TakeRuns(ctx context.Context, runs []history.Info) error {
-	return db.Shelve(briefly(ctx), runs)
+	return db.Shelve(Briefly(ctx), runs)
 }
 
 // Unpack takes a parcel whose chunks are in the store. Its commits join the
@@ -306,7 +306,7 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		return err
 	}
 
-	search := briefly(ctx)
+	search := Briefly(ctx)
 	a := admission{db: db, head: was.Head, checked: map[chunk.Hash]error{}, unreadable: map[history.Tip]bool{}}
 	lasts, err := a.candidates(search, was.Carried, parcel.Tips)
 	if err != nil {
@@ -359,7 +359,7 @@ type admission struct {
 // candidates returns the last part that leads to each of the tips which the head lacks, and which are worth carrying.
 func (a *admission) candidates(ctx context.Context, carried, offered []history.Tip) (lasts []history.Part, err error) {
 	db := a.db
-	base, err := db.base(ctx, a.head)
+	base, err := db.Base(ctx, a.head)
 	if err != nil {
 		return nil, err
 	}
@@ -477,5 +477,5 @@ func (db *DB) readableWith(ctx context.Context, head history.Version, lasts []hi
 	if err != nil || db.checkBases(ctx, added, checked) != nil {
 		return head, false
 	}
-	return joined, db.fetchPriors(ctx, joined) == nil
+	return joined, db.FetchPriors(ctx, joined) == nil
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
@@ -51,10 +52,10 @@ func TestFromImportToSettledRoot(t *testing.T) {
 	if !slices.Equal(changed, []string{"new false true", gone + " true false"}) {
 		t.Errorf("the diff is %q", changed)
 	}
-	if log := Must(p.Log(ctx, p.Head(), 0)); len(log) != 2 || log[1].Message != "first" || log[1].Hash != imported.Root {
+	if log := Must(blame.Log(ctx, p.DB, p.Head(), 0)); len(log) != 2 || log[1].Message != "first" || log[1].Hash != imported.Root {
 		t.Errorf("the log is %+v", log)
 	}
-	if trail, whole, err := p.History(ctx, p.Head(), gone); err != nil || !whole || len(trail) != 2 || trail[1].Hash != imported.Root {
+	if trail, whole, err := blame.History(ctx, p.DB, p.Head(), gone); err != nil || !whole || len(trail) != 2 || trail[1].Hash != imported.Root {
 		t.Errorf("the history of a deleted record is %+v", trail)
 	}
 }
@@ -179,7 +180,7 @@ func TestWritersReadersAndSettlingAtOnce(t *testing.T) {
 	wg.Wait()
 	p.Settle()
 	p.CheckSound(p.Head())
-	if log := Must(p.Log(ctx, p.Head(), 0)); len(log) != writers*(each+1) {
+	if log := Must(blame.Log(ctx, p.DB, p.Head(), 0)); len(log) != writers*(each+1) {
 		t.Errorf("the log has %d commits", len(log))
 	}
 }
@@ -208,21 +209,4 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 	Same(t, p.All(history.Settled(settled)), want)
 	Must(revert.Run(ctx, p.DB, Must(p.Resolve(ctx, settled.String())), revert.Options{}))
 	Same(t, p.All(p.Head()), map[string]string{})
-}
-
-func TestAHistoryThatIsCutShortSaysSo(t *testing.T) {
-	p := NewSea(t, 6).Add()
-	p.CommitLines(Put("a", `"n":1`))
-	first := p.Settle()
-	p.CommitLines(Put("a", `"n":2`)) // which leaves nothing of the first
-	p.Settle()
-	named, _, err := (history.Names{Store: p.Cfg.Store}).Get(first.Hash)
-	Check(t, err)
-	Must(p.GiveUp(named))
-	if changes, whole, err := p.Inside().History(ctx, p.Head(), "a", 2); err != nil || !whole || len(changes) != 2 {
-		t.Errorf("a search found %d of 2 edits, whole %v: %v", len(changes), whole, err)
-	}
-	if changes, whole, err := p.Inside().History(ctx, p.Head(), "a", 1); err != nil || whole || len(changes) != 1 {
-		t.Errorf("with too many edits to search it found %d, whole %v: %v", len(changes), whole, err)
-	}
 }

@@ -125,3 +125,20 @@ func (db *DB) Lacks(ctx context.Context, v history.Version, commits []history.Ti
 	}
 	return db.ancestry.VersionLacks(ctx, v, commits)
 }
+
+// LogTips returns the tips of a version, and the last commits in each of its bases. Some may follow others.
+func (db *DB) LogTips(ctx context.Context, version history.Version) ([]history.Tip, error) {
+	tips := version.Tips
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return nil, err
+		}
+		ends, err := base.Ends(ctx, db.reader)
+		if err != nil {
+			return nil, err
+		}
+		tips = history.DistinctTips(tips, ends)
+	}
+	return tips, nil
+}

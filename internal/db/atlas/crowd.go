@@ -30,7 +30,7 @@ func (db *DB) askIfCrowded(ctx context.Context, root history.Root) (answer func(
 	}()
 	return func() bool {
 		defer cancel()
-		defer time.AfterFunc(atSea, cancel).Stop()
+		defer time.AfterFunc(SeaTimeout, cancel).Stop()
 		<-done
 		return db.mayBeCrowded(ctx, root)
 	}
@@ -136,8 +136,8 @@ func (db *DB) EachConflict(ctx context.Context, version history.Version, id stri
 	return db.withCrowd(ctx, version, id, func(c *settle.Crowd) error { return c.EachConflict(f) })
 }
 
-// dots returns all the dots of a record whose state at version is given.
-func (db *DB) dots(ctx context.Context, version history.Version, id string, state record.State) (dots []record.Dot, err error) {
+// Dots returns all the dots of a record whose state at version is given.
+func (db *DB) Dots(ctx context.Context, version history.Version, id string, state record.State) (dots []record.Dot, err error) {
 	if !state.Crowded() {
 		state.Dots(func(d record.Dot) { dots = append(dots, d) })
 		return dots, nil

@@ -66,8 +66,3 @@ func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []recor
 	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
 	return own, db.save(new(chunk.Batch), next)
 }
-
-// Run reads a run's chunk.
-func (db *DB) Run(ctx context.Context, info history.Info) (*history.Run, error) {
-	return db.LoadRun(ctx, info)
-}

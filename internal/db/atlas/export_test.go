@@ -15,10 +15,7 @@ const (
 	SmallCommitBytes = smallCommitBytes
 	PartBytes        = partBlocks * blockBytes
 	StartsAtOnce     = startsAtOnce
-	MaxSearched      = maxSearched
-	MaxCompared      = maxCompared
-	LongTrail        = longTrail
-	MisreadTimeout   = misreadTimeout
+	LookupKeys       = lookupKeys
 
 	StateKey, KeepPrefix, PinsKey, TagPrefix = stateKey, keepPrefix, pinsKey, tagPrefix
 )
@@ -26,7 +23,6 @@ const (
 var (
 	KeepKey     = keepKey
 	TellsOfPast = tellsOfPast
-	ErrMisread  = errMisread
 )
 
 type Inside struct{ db *DB }
@@ -39,20 +35,15 @@ func (db *DB) OwnWriter() own { return db.state.Own }
 // GoOnAs has this folder continue a writer, as a copy of a machine with its memory would.
 func (db *DB) GoOnAs(last own) { db.state.Own, db.continuity.last = last, last.Tip }
 
-func (in Inside) SetHead(v history.Version)    { in.db.state.Head = v }
-func (in Inside) SetSigner(s history.Signer)   { in.db.cfg.Signer = s }
-func (in Inside) WriteMu() *op.Lock            { return &in.db.writeMu }
-func (in Inside) KeepMu() *op.Lock             { return &in.db.keepMu }
-func (in Inside) Ancestry() history.Ancestry   { return in.db.ancestry }
-func (in Inside) AwaitDisk(misread bool) error { return in.db.awaitDisk(misread) }
+func (in Inside) SetHead(v history.Version)  { in.db.state.Head = v }
+func (in Inside) SetSigner(s history.Signer) { in.db.cfg.Signer = s }
+func (in Inside) WriteMu() *op.Lock          { return &in.db.writeMu }
+func (in Inside) KeepMu() *op.Lock           { return &in.db.keepMu }
+func (in Inside) Ancestry() history.Ancestry { return in.db.ancestry }
 
 // FreshAncestry returns one that remembers no runs.
 func (in Inside) FreshAncestry() history.Ancestry {
 	return history.NewAncestry(in.db.reader, in.db.store, library{in.db})
-}
-
-func (in Inside) Base(ctx context.Context, v history.Version) (history.Root, error) {
-	return in.db.base(ctx, v)
 }
 
 func (in Inside) HashOf(ctx context.Context, v history.Version) (chunk.Hash, error) {
@@ -61,10 +52,6 @@ func (in Inside) HashOf(ctx context.Context, v history.Version) (chunk.Hash, err
 
 func (in Inside) MergeRoots(ctx context.Context, a, b history.Root) (history.Root, error) {
 	return in.db.mergeRoots(ctx, a, b)
-}
-
-func (in Inside) FetchPriors(ctx context.Context, v history.Version) error {
-	return in.db.fetchPriors(ctx, v)
 }
 
 func (in Inside) StandIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
@@ -91,32 +78,4 @@ func (in Inside) CommitOnCollected(ctx context.Context, edits io.Reader, parent 
 	}
 	defer l.Close()
 	return l.commit(ctx, &parent, true)
-}
-
-func (in Inside) AbsentFrom(ctx context.Context, v history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {
-	return in.db.absentFrom(ctx, v, ids, atOnce)
-}
-
-func (in Inside) AllParts(ctx context.Context, v history.Version) ([]history.Part, error) {
-	return in.db.allParts(ctx, v)
-}
-
-func (in Inside) FetchLogged(ctx context.Context, runs []history.Info, limit int) error {
-	return in.db.fetchLogged(ctx, runs, limit)
-}
-
-func (in Inside) History(ctx context.Context, v history.Version, id string, most uint64) ([]Change, bool, error) {
-	return in.db.history(ctx, v, id, most)
-}
-
-func (in Inside) Trace(ctx context.Context, v history.Version, id string) ([]Change, bool, error) {
-	return in.db.trace(ctx, v, id)
-}
-
-func (in Inside) Search(ctx context.Context, parts []history.Part, id []byte) ([]Change, error) {
-	return in.db.search(ctx, parts, id)
-}
-
-func (in Inside) LastEdits(ctx context.Context, parts []history.Part, ids map[string]bool) (map[string][]Change, error) {
-	return in.db.searchBack(ctx, parts, backSearch{ids: ids, isFinal: func(Change) bool { return true }})
 }

@@ -85,7 +85,7 @@ func (f *editFolder) fold(ctx context.Context) error {
 	if f.read = opened != nil; f.read {
 		opened.close()
 	}
-	if notAboard(ctx, err) {
+	if NotAboard(ctx, err) {
 		return err // an earlier line may turn out bad
 	}
 	return cmp.Or(f.bad.get(), err)
@@ -230,7 +230,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	return nil
 }
 
-// absentFromParent is absentFrom, but asks only once about each id. Only other peers can
+// absentFromParent is Config.AbsentFrom, but asks only once about each id. Only other peers can
 // list a boat's settled commits, so it could not find out again while it holds writeMu.
 func (f *editFolder) absentFromParent(ctx context.Context, ids map[string]bool) (map[string]bool, error) {
 	absent, unknown := map[string]bool{}, map[string]bool{}
@@ -245,7 +245,7 @@ func (f *editFolder) absentFromParent(ctx context.Context, ids map[string]bool) 
 	if len(unknown) == 0 {
 		return absent, nil
 	}
-	found, err := f.db.absentFrom(ctx, f.parent, unknown, maxSearched)
+	found, err := f.db.cfg.AbsentFrom(ctx, f.db, f.parent, unknown, MaxSearched)
 	if err != nil {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func (db *DB) line(ctx context.Context, base *history.Ledger, tip history.Tip, o
 	return parts, ok && parts[0].Agrees(chain.Trunk), err
 }
 
-// leadsTo reports whether a commit is later or comes before it, and whether the runs on this peer can tell.
+// leadsTo is LeadsTo with a given journal, or none.
 func (db *DB) leadsTo(earlier, later history.Tip, open *openRun) (leads, known bool) {
 	if earlier.Writer != later.Writer || earlier.Seq >= later.Seq {
 		return earlier == later, true
@@ -139,10 +139,11 @@ func (db *DB) planTips(ctx context.Context, base history.Root, tips []history.Ti
 	return plan, nil
 }
 
-var errPastMissing = errors.New("builds on commits that this root does not hold")
+// ErrPastMissing matches a read of a version that lacks some of its own commits' past.
+var ErrPastMissing = errors.New("builds on commits that this root does not hold")
 
 func errLacksPast(p history.Part) error {
-	return fmt.Errorf("commit %d of writer %s %w", p.From, p.Writer, errPastMissing)
+	return fmt.Errorf("commit %d of writer %s %w", p.From, p.Writer, ErrPastMissing)
 }
 
 // between returns how since comes to hold all the commits of root.
@@ -201,4 +202,10 @@ func (db *DB) checkBranches(ctx context.Context, root history.Root, held []histo
 	db.continuity.claim(db.state.Own.Tip)
 	db.continuity.claim(db.state.Imports.Tip)
 	return fmt.Errorf("root %s %w of writer %s than this peer does; sync again", root.Hash.Short(), ErrForked, astray[0].Writer)
+}
+
+// LeadsTo reports whether a commit is later or comes before it, and whether the runs on this peer can tell.
+func (db *DB) LeadsTo(earlier, later history.Tip) (leads, known bool) {
+	_, open := db.snapshot()
+	return db.leadsTo(earlier, later, open)
 }

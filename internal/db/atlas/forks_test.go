@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -359,7 +360,7 @@ func (s *saga) play() {
 		Check(s.t, p.Rebuild(ctx, root, nil))
 		Check(s.t, p.Rebuild(ctx, root, Must(p.Merger().Segments(ctx, root))))
 	}
-	if log := Must(p.Log(ctx, history.Settled(s.roots[set].Hash), 0)); len(log) != len(s.each(set)) {
+	if log := Must(blame.Log(ctx, p.DB, history.Settled(s.roots[set].Hash), 0)); len(log) != len(s.each(set)) {
 		s.fail("the log of %b lists %d commits", set, len(log))
 	}
 	p.CheckSound(history.Settled(s.roots[all].Hash))

@@ -57,7 +57,9 @@ func TestOldNotesAreRemoved(t *testing.T) {
 	old, recent := history.Tip{Writer: record.Writer{1}}, history.Tip{Writer: record.Writer{2}}
 	for tip, age := range map[history.Tip]time.Duration{old: noteLife + time.Hour, recent: noteLife - time.Hour} {
 		c.note(tip)
-		check(t, os.Chtimes(c.path(tip), now, now.Add(-age)))
+		if err := os.Chtimes(c.path(tip), now, now.Add(-age)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if c.tidy(now); c.claim(old) || !c.claim(recent) {
 		t.Error("just the old note should be gone")

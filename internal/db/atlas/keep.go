@@ -47,7 +47,7 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64,
 	if err != nil {
 		return 0, false, err
 	}
-	base, err := db.base(ctx, db.Head())
+	base, err := db.Base(ctx, db.Head())
 	if err != nil {
 		return 0, false, err
 	}
@@ -85,7 +85,7 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	}
 	selection := index.Selection{Range: reading.Range, Filter: filter}
 	if crowded {
-		base, err := db.base(ctx, head)
+		base, err := db.Base(ctx, head)
 		if err == nil {
 			err = db.fetchShares(ctx, base, selection)
 		}
@@ -142,7 +142,7 @@ func (db *DB) giveUpRanges(ctx context.Context, b *chunk.Batch) error {
 			return err
 		}
 		return db.persist(b)
-	}, func(ctx context.Context) error { return db.fetchPriors(ctx, db.Head()) })
+	}, func(ctx context.Context) error { return db.FetchPriors(ctx, db.Head()) })
 }
 
 // ErrDiverged matches an Advance to a root that lacks some of the head's settled commits.
@@ -214,7 +214,7 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 		if err != nil || db.cfg.Ashore {
 			return err
 		}
-		return db.fetchPriors(ctx, head)
+		return db.FetchPriors(ctx, head)
 	})
 }
 
@@ -277,16 +277,25 @@ func (db *DB) advanced(ctx context.Context, was history.Version, root history.Ro
 	if db.cfg.Ashore {
 		return next, nil
 	}
-	return next, db.fetchPriors(ctx, next.Head)
+	return next, db.FetchPriors(ctx, next.Head)
 }
 
-// fetchPriors makes sure that the store holds the base's state of every record
+// FetchPriors makes sure that the store holds the base's state of every record
 // that a version's pending edits depend on.
-func (db *DB) fetchPriors(ctx context.Context, version history.Version) error {
+func (db *DB) FetchPriors(ctx context.Context, version history.Version) error {
 	v, err := db.view(ctx, version)
 	if err != nil {
 		return err
 	}
 	defer v.close()
 	return v.eachPrior(ctx, func(prolly.Keys) error { return nil })
+}
+
+// KeptAt selects all that the kept queries need of a root. It fails if one of them can't be read.
+func (db *DB) KeptAt(ctx context.Context, root history.Root) ([]index.Selection, error) {
+	kept, err := db.everyKept()
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(kept, db.keptShares(ctx, root, kept)), nil
 }

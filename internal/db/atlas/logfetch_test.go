@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -44,12 +45,12 @@ func TestALogFetchesItsRunsSideBySide(t *testing.T) {
 		writer.CommitLines(Put(fmt.Sprint(n), ""))
 		Check(t, writer.Seal())
 	}
-	Must(reader.Log(ctx, writer.Head(), 1)) // brings the base
+	Must(blame.Log(ctx, reader.DB, writer.Head(), 1)) // brings the base
 	c := &convoy{Link: Link{Peer: reader}, full: make(chan struct{})}
 	c.lacking.Store(runs - 1)
 	reader.Cfg.Network = c
 	reader.Restart()
-	if log := Must(reader.Log(ctx, writer.Head(), 0)); len(log) != runs {
+	if log := Must(blame.Log(ctx, reader.DB, writer.Head(), 0)); len(log) != runs {
 		t.Errorf("the log has %d of %d commits", len(log), runs)
 	}
 }
@@ -102,7 +103,7 @@ func TestASearchFetchesLargeRunsOneAfterAnother(t *testing.T) {
 	}
 	reader.Cfg.Network = &singleFile{Link: Link{Peer: reader}}
 	reader.Restart()
-	if absent, err := reader.Inside().AbsentFrom(ctx, writer.Head(), map[string]bool{"0-0": true}, atlas.MaxSearched); err != nil || absent["0-0"] {
+	if absent, err := blame.AbsentFrom(ctx, reader.DB, writer.Head(), map[string]bool{"0-0": true}, atlas.MaxSearched); err != nil || absent["0-0"] {
 		t.Errorf("the search gives %v, %v", absent, err)
 	}
 }

@@ -290,7 +290,7 @@ func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) 
 // passPlaces is eachPrior for one batch of documents.
 func (v *view) passPlaces(ctx context.Context, keys prolly.Keys, f func(places prolly.Keys) error) error {
 	places, err := v.priorPlaces(ctx, keys)
-	if v.heldOnly && notAboard(ctx, err) {
+	if v.heldOnly && NotAboard(ctx, err) {
 		if keys, _, err = v.db.heldKeys(ctx, v.base, keys); err == nil {
 			places, err = v.priorPlaces(ctx, settle.SortKeys(keys))
 		}
@@ -371,7 +371,7 @@ func (v *view) priorPlaces(ctx context.Context, keys prolly.Keys) (prolly.Keys, 
 			places = append(places, bytes.Clone(place))
 			return nil
 		})
-		if err != nil && !(v.heldOnly && notAboard(ctx, err)) {
+		if err != nil && !(v.heldOnly && NotAboard(ctx, err)) {
 			return nil, err
 		}
 	}
@@ -406,4 +406,28 @@ func (db *DB) pin(ctx context.Context, b *chunk.Batch) error {
 	})
 	b.Set(pinsKey, history.Marshal(lists))
 	return err
+}
+
+// EachPrior passes f, in batches, the keys of the head's base that its pending edits need, as far as the store holds
+// them. It passes pinned the chunks that list some of those.
+func (db *DB) EachPrior(ctx context.Context, pinned func(chunk.Hash), f func(history.Root, prolly.Keys) error) error {
+	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, pinsKey)
+	if err != nil {
+		return err
+	}
+	base, err := db.Base(ctx, db.Head())
+	if err != nil {
+		return err
+	}
+	for _, list := range pins {
+		var keys prolly.Keys
+		pinned(list)
+		_ = db.eachPin(ctx, []chunk.Hash{list}, func(key []byte) error { keys = append(keys, key); return nil })
+		if len(keys) > 0 {
+			if err := f(base, settle.SortKeys(keys)); err != nil {
+				return err
+			}
+		}
+	}
+	return db.eachHeldPrior(ctx, func(keys prolly.Keys) error { return f(base, keys) })
 }

@@ -176,7 +176,7 @@ func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Name
 	noted, isNoted := db.notedParent(ctx, ref)
 	asking := ctx
 	if isNoted {
-		asking = op.WithTimeout(ctx, op.Share(ctx, askTimeout))
+		asking = op.WithTimeout(ctx, op.Share(ctx, AskTimeout))
 	}
 	if named, err = db.Resolve(asking, ref); isNoted && errors.Is(err, op.ErrUnreachable) {
 		parent, err = db.Parent(ctx, noted)
@@ -359,7 +359,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 
 // collectedMerge resolves a root that this peer has merged and collected. It is merged again if the stations have an alias for it.
 func (db *DB) collectedMerge(ctx context.Context, named history.Named) (history.Named, error) {
-	said := db.askVerdict(op.Within(ctx, askTimeout), named.Hash)
+	said := db.askVerdict(op.Within(ctx, AskTimeout), named.Hash)
 	if said.toMerge != nil && !said.retained {
 		return db.MergeAgain(ctx, *said.toMerge)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -41,11 +42,11 @@ func TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped(t *testing.T) {
 	if len(Must(boat.Kept())) != 1 || len(boat.All(boat.Head())) != 1 {
 		t.Error("the note hides another, or a record")
 	}
-	if _, err := boat.Collect(ctx, atlas.Policy{}); !errors.Is(err, history.ErrUnreadableMeta) {
+	if _, err := gc.Collect(ctx, boat.DB, gc.Policy{}); !errors.Is(err, history.ErrUnreadableMeta) {
 		t.Errorf("a collection that can't know what is kept gives %v", err)
 	}
 	Must(boat.Release(ctx, nil))
-	Must(boat.Collect(ctx, atlas.Policy{}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 }
 
 func TestAHeadThatCannotBeDecodedIsMadeAgain(t *testing.T) {

@@ -35,8 +35,8 @@ func Offline(ctx context.Context) context.Context { return context.WithValue(ctx
 // IsOffline reports whether ctx comes from Offline.
 func IsOffline(ctx context.Context) bool { return ctx.Value(offlineKey{}) != nil }
 
-// notAboard reports whether an offline read failed only for what the store lacks.
-func notAboard(ctx context.Context, err error) bool {
+// NotAboard reports whether an offline read failed only for what the store lacks.
+func NotAboard(ctx context.Context, err error) bool {
 	return IsOffline(ctx) && errors.Is(err, op.ErrUnreachable)
 }
 
@@ -197,7 +197,7 @@ func HeldDiff(ctx context.Context, db *DB, a, b history.Version, f func(id, befo
 	defer suspects.Close()
 	err = db.suspects(ctx, views, suspects)
 	whole := err == nil
-	if notAboard(ctx, err) {
+	if NotAboard(ctx, err) {
 		err = keptSuspects(ctx, db, views, suspects)
 	}
 	if err != nil {
@@ -246,34 +246,9 @@ func keptSuspects(ctx context.Context, db *DB, views []*view, out *extsort.Set) 
 				return w.Add(index.DocKey(nil, index.ID(key)), nil)
 			})
 		}
-		if !notAboard(ctx, diffErr) {
+		if !NotAboard(ctx, diffErr) {
 			err = cmp.Or(err, diffErr)
 		}
 	}
 	return cmp.Or(err, views[0].addEdited(w), views[1].addEdited(w), w.Close())
-}
-
-// withRemains adds what a state still holds of a commit that is not aboard, as a patch, unless an earlier state held more.
-func withRemains(changes []Change, state record.State, id string, dot record.Dot) []Change {
-	change := Change{Logged: Logged{Dot: dot}, Edit: record.Edit{Op: record.Patch, ID: []byte(id)}}
-	for _, field := range state.Values() {
-		for _, v := range field.Values {
-			switch {
-			case v.Dot != dot:
-			case field.Field == record.DeletedField && string(v.JSON) == "true":
-				change.Edit.Op = record.Delete
-			case string(v.JSON) == "null":
-				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{})
-			case field.Field != record.DeletedField:
-				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{Bytes: v.JSON})
-			}
-		}
-	}
-	i := slices.IndexFunc(changes, func(c Change) bool { return c.Dot == dot })
-	if i < 0 {
-		return append(changes, change)
-	} else if len(change.Edit.Fields) > len(changes[i].Edit.Fields) {
-		changes[i] = change
-	}
-	return changes
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -44,7 +45,7 @@ func TestACommitOnAnOlderRootLeavesTheKeptAreaReadable(t *testing.T) {
 	Must(boat.Commit(ctx, Lines(Put("third haul", "")), &pending, "")) // which holds the base
 	for _, edit := range edits {
 		boat.Online(func() { Must(boat.Commit(ctx, Lines(edit), &old, "")) })
-		Must(boat.Collect(ctx, atlas.Policy{}))
+		Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 		Agrees(t, boat, station, West)
 	}
 }
@@ -71,7 +72,7 @@ func TestABoatThatCannotReadItsHeadComesBack(t *testing.T) {
 	}
 	_, err := boat.Release(ctx, &East)
 	Check(t, err)
-	_, err = boat.Collect(ctx, atlas.Policy{})
+	_, err = gc.Collect(ctx, boat.DB, gc.Policy{})
 	Check(t, err)
 
 	// The only station in reach has nothing of the boat's base but what the new root shares.

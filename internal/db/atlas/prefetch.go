@@ -33,7 +33,7 @@ func (db *DB) NewPrefetch(filter index.Filter) (*Prefetch, error) {
 func (p *Prefetch) FetchHead(ctx context.Context) error {
 	head, release := p.db.HoldHead()
 	defer release()
-	base, err := p.db.base(ctx, head)
+	base, err := p.db.Base(ctx, head)
 	if err != nil {
 		return err
 	}

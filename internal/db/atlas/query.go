@@ -106,7 +106,7 @@ func (db *DB) CountHeld(ctx context.Context, version history.Version, q Query, l
 	if err != nil {
 		return nil, err
 	}
-	base, err := db.base(ctx, version)
+	base, err := db.Base(ctx, version)
 	if err != nil {
 		return nil, err
 	}

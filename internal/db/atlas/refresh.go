@@ -69,7 +69,7 @@ func (db *DB) rebuilds(head history.Version) bool {
 
 // rebuild makes the changed segments of k, one of kept, out of the old ones.
 func (db *DB) rebuild(ctx context.Context, old history.Version, root history.Root, kept []index.Selection, k index.Selection) error {
-	base, err := db.base(ctx, old)
+	base, err := db.Base(ctx, old)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -93,7 +94,7 @@ func TestAKeptRecordThatIsCrowdedCanBePatchedAtSea(t *testing.T) {
 				Check(t, err)
 			}
 		})
-		Must(boat.Collect(ctx, atlas.Policy{Grace: -time.Hour}))
+		Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
 		if boat.EachConflict(ctx, boat.Head(), outside, func(string, record.Value) error { return nil }) == nil {
 			t.Error("the shares of a record that is not kept are aboard")
 		}
@@ -128,10 +129,10 @@ func readShares(p *Peer, id string) error {
 func TestACollectionKeepsOnlyTheSharesOfKeptRecords(t *testing.T) {
 	boat, inside, outside := crowdedPort(t)
 	boat.Online(func() { Check(t, readShares(boat, outside)) })
-	Must(boat.Collect(ctx, atlas.Policy{Grace: -time.Hour}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
 	Check(t, readShares(boat, inside))
 	spans := prolly.Spans{index.SharesOf([]byte(outside))}
-	want := fetch.Want{From: history.Tree(Must(boat.Inside().Base(ctx, boat.Head())).Top), Select: index.Selection{Spans: spans}}
+	want := fetch.Want{From: history.Tree(Must(boat.Base(ctx, boat.Head())).Top), Select: index.Selection{Spans: spans}}
 	if boat.Reader().Ensure(ctx, want) == nil {
 		t.Error("the shares of a record that is not kept are still aboard")
 	}
@@ -142,7 +143,7 @@ func TestARepairFetchesTheSharesOfKeptRecords(t *testing.T) {
 	var b chunk.Batch
 	b.Set(atlas.KeepKey(West), history.Marshal(Must(boat.Kept())[0]))
 	Must(boat.Release(ctx, nil))
-	Must(boat.Collect(ctx, atlas.Policy{Grace: -time.Hour}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
 	Check(t, boat.Cfg.Store.Apply(&b)) // the area is kept again, and all of it is lost
 	boat.Online(func() { Check(t, boat.RepairKept(ctx)) })
 	Check(t, readShares(boat, inside))

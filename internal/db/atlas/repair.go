@@ -12,8 +12,8 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// runChunks lists a run's chunk and its blocks.
-func (db *DB) runChunks(ctx context.Context, src chunk.Source, info history.Info) ([]chunk.Hash, error) {
+// RunChunks lists a run's chunk and its blocks.
+func (db *DB) RunChunks(ctx context.Context, src chunk.Source, info history.Info) ([]chunk.Hash, error) {
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func (db *DB) runChunks(ctx context.Context, src chunk.Source, info history.Info
 // SecureRun makes the store hold all of a run, and saves it from a collection under way.
 func (db *DB) SecureRun(ctx context.Context, info history.Info) error {
 	src := db.reader.Source(info.Key())
-	chunks, err := db.runChunks(ctx, src, info)
+	chunks, err := db.RunChunks(ctx, src, info)
 	for _, h := range chunks {
 		for held := false; err == nil && !held; {
 			if held, err = db.store.Renew(h); err == nil && !held {
@@ -81,7 +81,7 @@ func (db *DB) RepairKept(ctx context.Context) error {
 	}
 	defer db.keepMu.Unlock()
 	head := db.Head()
-	base, err := db.base(ctx, head)
+	base, err := db.Base(ctx, head)
 	if err == nil {
 		err = db.reader.Refresh(ctx, history.Tree(base.Log), nil, fetch.Leaves)
 	}
@@ -96,7 +96,7 @@ func (db *DB) RepairKept(ctx context.Context) error {
 	}
 	db.refreshes.Add(1)
 	if err == nil && !db.cfg.Ashore {
-		err = db.fetchPriors(ctx, head)
+		err = db.FetchPriors(ctx, head)
 	}
 	return errors.Join(err, keptErr, db.store.Sync())
 }

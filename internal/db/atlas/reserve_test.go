@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/store/chunk"
 	"tidewater/test/knownbug"
 )
@@ -59,7 +59,7 @@ func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestABoatsOwnCommitsLeaveItRoomToHandThemOver(t *testing.T) {
 	for _, size := range []int{4 << 10, 50 << 10} {
 		disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
-		station, boat := boatWithAPatch(t, disk)
+		station, boat := BoatWithAPatch(t, disk)
 		disk.room.Store(disk.used("/") + 1500<<10)
 		var saved []string
 		for refusals := 0; refusals < 3; {
@@ -77,7 +77,7 @@ func TestABoatsOwnCommitsLeaveItRoomToHandThemOver(t *testing.T) {
 		}
 		boat.Restart()
 		Must(boat.Release(ctx, nil))
-		Must(boat.Collect(ctx, atlas.Policy{}))
+		Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 		h, _, err := boat.Outgoing(ctx)
 		Check(t, err)
 		station.Settle(h.Head)
@@ -128,7 +128,7 @@ func (f allottedFile) WriteAt(b []byte, offset int64) (int, error) {
 
 func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
 	disk := &allottingDisk{FS: vfs.NewMem()}
-	station, boat := boatWithAPatch(t, disk)
+	station, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Put("a", ""))
 	disk.full.Store(true)
 	boat.Restart()
@@ -143,7 +143,7 @@ func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
 func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
 	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
 		disk := newMeteredDisk()
-		_, boat := boatWithAPatch(t, disk)
+		_, boat := BoatWithAPatch(t, disk)
 		boat.CommitLines(Put("a", ""))
 		disk.room.Store(0) // as if another program had taken the rest
 		defer disk.room.Store(16 << 20)
@@ -154,7 +154,7 @@ func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
 
 func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
 	disk := newMeteredDisk()
-	station, boat := boatWithAPatch(t, disk)
+	station, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Put("a", ""))
 	head := Must(boat.Resolve(ctx, ""))
 	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
@@ -170,7 +170,7 @@ func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
 		t.Errorf("only %d tags were taken", tags)
 	}
 	Check(t, boat.Untag("leg0"))
-	Must(boat.Collect(ctx, atlas.Policy{}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 	h, _, err := boat.Outgoing(ctx)
 	Check(t, err)
 	if station.Settle(h.Head); station.All(station.Head())["a"] == "" {

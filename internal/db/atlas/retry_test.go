@@ -1,7 +1,6 @@
 package atlas_test
 
 import (
-	"context"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -18,9 +17,9 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
-	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
@@ -38,35 +37,6 @@ func (s *stumble) on(disk vfs.FS) vfs.FS {
 		s.failed.Add(1)
 		return &fs.PathError{Op: "use", Path: o.Path, Err: syscall.EIO}
 	}))
-}
-
-// withoutRecipes is for a peer whose disk may fail, which a link's recipes would take for a bug.
-type withoutRecipes struct{ Link }
-
-func (withoutRecipes) Rebuild(context.Context, recipe.Order, *extsort.Set) error { return nil }
-
-var keptArea = index.Filter{Species: []string{"Species 1"}}
-
-// boatWithAPatch returns a station, and a boat that keeps an area and has patched a record of another, which it has released.
-func boatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
-	s := NewSea(t, 4)
-	station, boat = s.Add(), s.Unstarted(disk)
-	var puts []string
-	for i := range 120 {
-		puts = append(puts, Put(fmt.Sprint("r", i), fmt.Sprintf(`"scientificName":"Species %d"`, i%4)))
-	}
-	station.CommitLines(puts...)
-	boat.Cfg.Network = withoutRecipes{Link{Peer: boat}}
-	Check(t, boat.Start())
-	Check(t, boat.Advance(ctx, station.Settle()))
-	other := index.Filter{Species: []string{"Species 2"}}
-	for _, f := range []index.Filter{keptArea, other} {
-		_, _, err := boat.Keep(ctx, f)
-		Check(t, err)
-	}
-	boat.CommitLines(Patch("r2", `"n":1`))
-	Must(boat.Release(ctx, &other))
-	return station, boat
 }
 
 // notesOfState returns the notes that say what a peer has done, as opposed to what it holds.
@@ -113,7 +83,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 			var want map[string]string
 			try := func(after, failures int64) (struck bool) {
 				var s stumble
-				station, boat := boatWithAPatch(t, s.on(vfs.NewMem()))
+				station, boat := BoatWithAPatch(t, s.on(vfs.NewMem()))
 				defer boat.Sea.Close()
 				last, settled := boat.CommitLines(Patch("r5", `"n":5`)), history.Root{}
 				if name == "revert" { // of an import, which has a marked writer
@@ -121,7 +91,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 				} else if name == "sync" {
 					settled = station.Settle(boat.Head())
 				}
-				Must(boat.Ask(boat.Head(), atlas.Query{Filter: keptArea}))
+				Must(boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea}))
 				head, notes := boat.Head(), notesOfState(boat)
 				s.after.Store(after)
 				s.failures.Store(failures)
@@ -131,7 +101,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 						t.Fatalf("%d failures after %d operations left a change: %v", failures, after, err)
 					}
 					boat.Offline.Store(true)
-					if _, err := boat.Ask(head, atlas.Query{Filter: keptArea}); err != nil {
+					if _, err := boat.Ask(head, atlas.Query{Filter: KeptArea}); err != nil {
 						t.Fatalf("%d failures after %d operations left the kept area unreadable: %v", failures, after, err)
 					}
 					boat.Offline.Store(false)
@@ -160,7 +130,7 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 
 func TestTheLeafUnderASmallCommitSurvivesAPowerCut(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	_, boat := boatWithAPatch(t, disk)
+	_, boat := BoatWithAPatch(t, disk)
 	var patches []string
 	for i := 0; i < 120; i += 4 {
 		patches = append(patches, Patch(fmt.Sprint("r", i), `"n":1`))
@@ -169,7 +139,7 @@ func TestTheLeafUnderASmallCommitSurvivesAPowerCut(t *testing.T) {
 	boat.Disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	boat.Restart()
 	boat.Offline.Store(true)
-	if got, err := boat.Ask(boat.Head(), atlas.Query{Filter: keptArea}); err != nil || len(got) != 30 {
+	if got, err := boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea}); err != nil || len(got) != 30 {
 		t.Errorf("at sea, the kept area has %d records: %v", len(got), err)
 	}
 }
@@ -189,12 +159,12 @@ func (d *tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 	disk := &tightDisk{FS: vfs.NewMem()}
-	station, boat := boatWithAPatch(t, disk)
+	station, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Patch("r1", `"n":3`))
 	disk.full.Store(true)
 	boat.Restart()
 	Must(boat.Release(ctx, nil))
-	Must(boat.Collect(ctx, atlas.Policy{}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 	h, _, err := boat.Outgoing(ctx)
 	Check(t, err)
 	station.Settle(h.Head)
@@ -205,7 +175,7 @@ func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 
 func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 	disk := &tightDisk{FS: vfs.NewMem()}
-	_, boat := boatWithAPatch(t, disk)
+	_, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Patch("r5", `"n":5`))
 	var haul []string
 	for i := range 2000 {
@@ -220,11 +190,11 @@ func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 	boat.Offline.Store(true)
 	boat.Restart()
 	Must(boat.Release(ctx, nil))
-	Must(boat.Collect(ctx, atlas.Policy{}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 
 	boat.Cfg.Space = roomy
 	boat.Restart()
-	Check(t, boat.Inside().FetchPriors(ctx, boat.Head()))
+	Check(t, boat.FetchPriors(ctx, boat.Head()))
 }
 
 func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
@@ -249,9 +219,9 @@ func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
 	boat.Restart()
 	_, err = boat.Release(ctx, nil)
 	Check(t, err)
-	Must(boat.Collect(ctx, atlas.Policy{}))
+	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 
 	boat.Cfg.Space = roomy
 	boat.Restart()
-	Check(t, boat.Inside().FetchPriors(ctx, boat.Head()))
+	Check(t, boat.FetchPriors(ctx, boat.Head()))
 }

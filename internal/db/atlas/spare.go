@@ -121,7 +121,7 @@ func (db *DB) KeepSpares(ctx context.Context) error {
 
 // holdsRun reports whether the store has a run's chunk and blocks, as far as it knows without reading the blocks.
 func (db *DB) holdsRun(ctx context.Context, run history.Info) bool {
-	chunks, err := db.runChunks(ctx, db.store, run)
+	chunks, err := db.RunChunks(ctx, db.store, run)
 	return err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) })
 }
 
@@ -138,7 +138,7 @@ func (db *DB) adopt(ctx context.Context, found []history.Info) error {
 	if err := cmp.Or(db.takeOn(ctx, head, head, tips), db.ShelveChecked(new(chunk.Batch), runs)); err != nil {
 		return err
 	}
-	if err := db.Unpack(ctx, Parcel{}); !notAboard(ctx, err) {
+	if err := db.Unpack(ctx, Parcel{}); !NotAboard(ctx, err) {
 		return err
 	}
 	return nil

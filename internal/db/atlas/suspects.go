@@ -105,7 +105,7 @@ func (db *DB) ConflictsAmong(ctx context.Context, root chunk.Hash, s Suspects) (
 			return nil
 		}
 		state := record.State(value)
-		dots, err := db.dots(ctx, history.Settled(root), string(index.ID(key)), state)
+		dots, err := db.Dots(ctx, history.Settled(root), string(index.ID(key)), state)
 		edited := slices.ContainsFunc(dots, func(d record.Dot) bool { return since[d.Writer] > 0 && d.Seq >= since[d.Writer] })
 		found := edited && slices.ContainsFunc(state.Conflicts(), isParty)
 		if edited && err == nil && state.Crowded() { // its summary takes any displaced value for a conflict

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -41,9 +41,9 @@ func TestBugADiffFailsIfTheCacheIsTrimmedMeanwhile(t *testing.T) {
 
 	// The boat has cached the record's newer leaf, and the inner nodes of the older root.
 	Must(boat.Get(ctx, boat.Head(), IDOf(500)))
-	Check(t, boat.Reader().Ensure(ctx, fetch.Want{From: history.Tree(Must(boat.Inside().Base(ctx, old)).Top), Depth: fetch.Inner}))
+	Check(t, boat.Reader().Ensure(ctx, fetch.Want{From: history.Tree(Must(boat.Base(ctx, old)).Top), Depth: fetch.Inner}))
 
-	meanwhile = func() { Must(boat.Collect(ctx, atlas.Policy{})) }
+	meanwhile = func() { Must(gc.Collect(ctx, boat.DB, gc.Policy{})) }
 	changed := 0
 	err := boat.Diff(ctx, old, boat.Head(), func(_, _, _ []byte) error { changed++; return nil })
 	if meanwhile != nil {

@@ -88,7 +88,7 @@ func (db *DB) SettledAshore(ctx context.Context, root chunk.Hash) bool {
 	if db.reader.Alone() {
 		return false
 	}
-	claims, _ := db.cfg.Network.Locate(op.Within(ctx, askTimeout), root.String())
+	claims, _ := db.cfg.Network.Locate(op.Within(ctx, AskTimeout), root.String())
 	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root && !c.MergedHere() })
 }
 
@@ -170,7 +170,7 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 		return known.(history.Version), nil
 	}
 	v := history.Settled(h)
-	err := db.vouch(op.Within(ctx, askTimeout), h)
+	err := db.vouch(op.Within(ctx, AskTimeout), h)
 	if errors.Is(err, op.ErrUnreachable) {
 		if v, err = db.standIn(ctx, h); errors.Is(err, errTooFar) {
 			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchTimeout), h)
@@ -237,11 +237,11 @@ func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error
 	runs, err := db.FindRuns(ctx, want)
 	var edits uint64
 	for _, run := range runs {
-		edits += min(run.Edits, maxSearched+1)
+		edits += min(run.Edits, MaxSearched+1)
 	}
 	// Tips can't stand for both branches of a fork.
 	forked, forkErr := claimed.Forked(ctx, db.reader)
-	if err = cmp.Or(err, forkErr); err == nil && (edits > maxSearched || forked && claimed.Log != base.Log) {
+	if err = cmp.Or(err, forkErr); err == nil && (edits > MaxSearched || forked && claimed.Log != base.Log) {
 		err = errTooFar
 	}
 	return v, err

@@ -30,7 +30,7 @@ func (db *DB) Verify(ctx context.Context, version history.Version, checks ...Che
 		return report, err
 	}
 	defer db.Hold(version.Bases...)()
-	base, err := db.base(ctx, version)
+	base, err := db.Base(ctx, version)
 	if err != nil {
 		err = db.asProblem(&report, "the root", err)
 	} else {
@@ -107,7 +107,7 @@ func (db *DB) CheckCommits(trusted chunk.Hash) Check {
 	return func(ctx context.Context, base history.Root, report *Report) error {
 		defer db.Work()()
 		defer db.Hold(trusted)()
-		since, err := db.base(ctx, history.Settled(trusted))
+		since, err := db.Base(ctx, history.Settled(trusted))
 		if err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func (db *DB) CheckCommits(trusted chunk.Hash) Check {
 func (db *DB) CheckOrigin(named history.Named) Check {
 	return func(ctx context.Context, base history.Root, report *Report) error {
 		vouched := func(h chunk.Hash) bool {
-			return slices.Contains(db.Head().Bases, h) || db.hasAttestation(h) || db.vouch(op.Within(ctx, askTimeout), h) == nil
+			return slices.Contains(db.Head().Bases, h) || db.hasAttestation(h) || db.vouch(op.Within(ctx, AskTimeout), h) == nil
 		}
 		if len(report.Problems) > 0 || vouched(base.Hash) {
 			return nil

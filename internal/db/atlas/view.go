@@ -45,7 +45,7 @@ func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err e
 		}
 	}()
 	_, open := db.snapshot()
-	if v.base, err = db.base(ctx, version); err != nil {
+	if v.base, err = db.Base(ctx, version); err != nil {
 		return nil, err
 	}
 	if v.parts, err = db.parts(ctx, v.base, version.Tips, open); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
@@ -71,7 +72,7 @@ func inBothPlaces(t *testing.T, stories map[string]story) {
 func (h *harbour) call(boat *Peer) {
 	boat.Online(func() {
 		boat.Call(h.station)
-		Must(boat.Collect(ctx, atlas.Policy{}))
+		Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 	})
 	boat.Restart()
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -341,7 +342,7 @@ func TestRevertAtSeaLeavesTheHeadReadable(t *testing.T) {
 	boat.Offline.Store(true)
 	root := last(imports(boat, Doc("a", `"x":3`), Doc("b", "")))
 	boat.Restart()
-	Must(boat.Collect(t.Context(), atlas.Policy{Grace: -time.Hour}))
+	Must(gc.Collect(t.Context(), boat.DB, gc.Policy{Grace: -time.Hour}))
 	if r := undo(boat, root); fmt.Sprint(r.Records, r.Left) != "1 [{a [_out_of_reach]}]" {
 		t.Errorf("it reports %+v", r)
 	}

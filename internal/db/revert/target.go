@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -102,7 +103,7 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 // newestOf returns the commit of a settled root that has seen all its others, if a station made it. The only station of
 // an atlas settles each import at once, so its head, or a tag of that, may well be meant for the import.
 func newestOf(ctx context.Context, db *atlas.DB, root history.Named) (history.Tip, error) {
-	newest, err := db.Log(ctx, root.Version, 1)
+	newest, err := blame.Log(ctx, db, root.Version, 1)
 	if errors.Is(err, atlas.ErrPartial) {
 		return history.Tip{}, errAtSea
 	}

@@ -190,3 +190,11 @@ func (r Root) editLog(ctx context.Context, src chunk.Source, sink chunk.Sink, ti
 func (r Root) Forked(ctx context.Context, src chunk.Source) (bool, error) {
 	return NewLedger(ctx, src, r).forked()
 }
+
+// Tops returns where walks of the roots' records start.
+func Tops(roots []Root) (trees []prolly.Subtree) {
+	for _, root := range roots {
+		trees = append(trees, Tree(root.Top)...)
+	}
+	return trees
+}

@@ -111,7 +111,7 @@ func (b Boat) heirs(ctx context.Context, refused []exchange.Refusal, later []his
 			if (head.Seq(p.Writer) >= p.To) != inHead || !slices.ContainsFunc(p.Parent.Tips, claimsMore) {
 				continue
 			}
-			if run, err := b.DB.Run(ctx, p.Info); err == nil {
+			if run, err := b.DB.LoadRun(ctx, p.Info); err == nil {
 				if author, err := exchange.Author(b.X.Self.Atlas(), run); err != nil || roster.Revoked(author) {
 					continue
 				}

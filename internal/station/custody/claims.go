@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -232,7 +233,7 @@ func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted
 	defer cu.records.Unlock()
 	claimed, err := cu.claimed()
 	if err == nil {
-		_, err = cu.db.Expire(ctx, retention, append(claimed, wanted...))
+		_, err = gc.Expire(ctx, cu.db, retention, append(claimed, wanted...))
 	}
 	return err
 }

@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
@@ -135,10 +136,10 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	if err != nil {
 		return stats, err
 	}
-	return cu.db.Collect(ctx, atlas.Policy{
+	return gc.Collect(ctx, cu.db, gc.Policy{
 		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause, Unexpired: c.times, Unshelved: r.runs,
 		Tight: retention < maxGrace, // whoever asks for so short a retention is short of disk
-		Trees: func(ctx context.Context, m atlas.Marker, retained []history.Root) error {
+		Trees: func(ctx context.Context, m gc.Marker, retained []history.Root) error {
 			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},
 	})
@@ -239,7 +240,7 @@ func (cu *Custodian) lessThoseToRebuild(ctx context.Context, roots []chunk.Hash)
 	for _, h := range roots {
 		if !cu.topIsLost(ctx, h) {
 			rest = append(rest, h)
-		} else if err := cu.db.FindCommitsAshore(fetch.ForReading(ctx), h); err != nil {
+		} else if err := blame.FindCommitsAshore(fetch.ForReading(ctx), cu.db, h); err != nil {
 			return nil, fmt.Errorf("root %s has lost its top tree and can't be rebuilt, so nothing is collected while it is retained; make room another way: %w", h.Short(), err)
 		}
 	}
@@ -297,7 +298,7 @@ func (cu *Custodian) recheckAfter(listed []chunk.Hash) {
 
 // markTrees keeps the marked segments, and all that the store holds of the
 // roots apart from the cached segments.
-func (cu *Custodian) markTrees(ctx context.Context, m atlas.Marker, roots []history.Root, r released) error {
+func (cu *Custodian) markTrees(ctx context.Context, m gc.Marker, roots []history.Root, r released) error {
 	// Work that has ended by now has marked what it built, and that is read next.
 	leaving := cu.collector.stillLeaving(cu.db.BusySince())
 	err := cu.eachWhole(func(segment chunk.Hash, _ int64) error { return m.Whole(ctx, prolly.Subtree{Hash: segment}) })

@@ -13,6 +13,7 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
@@ -309,7 +310,7 @@ func TestARevertsMessageBeginsAsItWasGiven(t *testing.T) {
 		t.Errorf("a message that is too long: %v", err)
 	}
 	Must(d.Revert(Patient, RevertOptions{Root: root, Message: text}))
-	if got := Must(CoreOf(d.Peer).DB.Log(Patient, CoreOf(d.Peer).DB.Head(), 1))[0].Message; got != text+mark {
+	if got := Must(blame.Log(Patient, CoreOf(d.Peer).DB, CoreOf(d.Peer).DB.Head(), 1))[0].Message; got != text+mark {
 		t.Errorf("the message is %q", got)
 	}
 }

@@ -1,6 +1,7 @@
 package atlastest
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,10 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
 )
 
 // Same ends the test unless two answers are equal.
@@ -199,4 +202,34 @@ func ConflictsAt(p *Peer) (all []string) {
 		return nil
 	}))
 	return all
+}
+
+// WithoutRecipes is for a peer whose disk may fail, which a link's recipes would take for a bug.
+type WithoutRecipes struct{ Link }
+
+func (WithoutRecipes) Rebuild(context.Context, recipe.Order, *extsort.Set) error { return nil }
+
+// KeptArea is what the boat of BoatWithAPatch keeps.
+var KeptArea = index.Filter{Species: []string{"Species 1"}}
+
+// BoatWithAPatch returns a station, and a boat that keeps an area and has patched a record of another, which it has released.
+func BoatWithAPatch(t *testing.T, disk vfs.FS) (station, boat *Peer) {
+	s := NewSea(t, 4)
+	station, boat = s.Add(), s.Unstarted(disk)
+	var puts []string
+	for i := range 120 {
+		puts = append(puts, Put(fmt.Sprint("r", i), fmt.Sprintf(`"scientificName":"Species %d"`, i%4)))
+	}
+	station.CommitLines(puts...)
+	boat.Cfg.Network = WithoutRecipes{Link{Peer: boat}}
+	Check(t, boat.Start())
+	Check(t, boat.Advance(ctx, station.Settle()))
+	other := index.Filter{Species: []string{"Species 2"}}
+	for _, f := range []index.Filter{KeptArea, other} {
+		_, _, err := boat.Keep(ctx, f)
+		Check(t, err)
+	}
+	boat.CommitLines(Patch("r2", `"n":1`))
+	Must(boat.Release(ctx, &other))
+	return station, boat
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -133,7 +134,7 @@ func (s *Sea) Unstarted(disk vfs.FS) *Peer {
 	p.Cfg = atlas.Config{
 		Space: extsort.NewSpace(filepath.Join(s.scratch, string(rune('a'+n))), s.Memory), Bits: s.Bits, Signer: NewSigner(byte(n)),
 		Ashore: n == 0, Network: Link{p}, Authorize: func(*history.Run) error { return nil },
-		Now: func() time.Time { return time.UnixMilli(p.Clock.Load()) },
+		AbsentFrom: blame.AbsentFrom, Now: func() time.Time { return time.UnixMilli(p.Clock.Load()) },
 	}
 	s.Peers = append(s.Peers, p)
 	return p

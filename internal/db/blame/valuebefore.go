@@ -1,4 +1,4 @@
-package atlas
+package blame
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -21,15 +22,15 @@ var errNoAncestor = errors.New("the values don't come from one value")
 
 // ValueBefore returns, as JSON, the one value from which all of a conflict's values were made: null if the field had
 // none. It returns nil if that can't be reached, or there is no such value, as when one side is an import over the other.
-func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (before []byte) {
+func ValueBefore(ctx context.Context, db *atlas.DB, id string, c record.Conflict) (before []byte) {
 	if len(c.Values) > maxTraced || slices.ContainsFunc(c.Values, func(v record.Value) bool { return v.Displaced }) {
 		return nil
 	}
 	ctx = fetch.AsBestEffort(ctx, nil) // that a parent is collected says nothing of the caller's root
-	if spare := op.Spare(ctx, LookupTimeout); spare > 0 {
+	if spare := op.Spare(ctx, atlas.LookupTimeout); spare > 0 {
 		ctx = op.WithTimeout(ctx, spare)
 	} else {
-		ctx = Offline(ctx)
+		ctx = atlas.Offline(ctx)
 	}
 	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
 	sides := sidesOf(c)
@@ -39,7 +40,7 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 		if err != nil {
 			return nil
 		}
-		pasts[i] = history.NewPast(ctx, db.reader, parent)
+		pasts[i] = history.NewPast(ctx, db.Reader(), parent)
 	}
 	// Each side is followed back to the first values that another had seen. Those must all be the same.
 	for side, d := range sides {
@@ -87,7 +88,7 @@ func sidesOf(c record.Conflict) []record.Dot {
 
 // A fieldTracer follows one field of one record back.
 type fieldTracer struct {
-	db     *DB
+	db     *atlas.DB
 	key    []byte
 	field  string
 	traced int
@@ -109,7 +110,7 @@ func (t *fieldTracer) parent(ctx context.Context, d record.Dot) (history.Version
 }
 
 func (t *fieldTracer) tip(ctx context.Context, info history.Info, seq uint64) (history.Tip, error) {
-	run, hashes, err := t.db.merger.Commits(ctx, info)
+	run, hashes, err := t.db.Merger().Commits(ctx, info)
 	if err != nil {
 		return history.Tip{}, err
 	}
@@ -148,7 +149,12 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 }
 
 func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {
-	states, err := t.db.wholeStates(ctx, version, prolly.Keys{t.key})
+	snapshot, err := t.db.Snapshot(ctx, version, atlas.SnapshotOptions{Conflicts: true})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	states, err := snapshot.States(ctx, prolly.Keys{t.key})
 	if err != nil {
 		return nil, err
 	} else if states[0].Crowded() {
@@ -160,15 +166,4 @@ func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]re
 		}
 	}
 	return nil, nil
-}
-
-// wholeStates returns the states of documents, with what pending imports displace. The keys must ascend.
-func (db *DB) wholeStates(ctx context.Context, version history.Version, keys prolly.Keys) ([]record.State, error) {
-	v, err := db.view(ctx, version)
-	if err != nil {
-		return nil, err
-	}
-	defer v.close()
-	v.conflicts = true
-	return v.states(ctx, keys)
 }

@@ -1,4 +1,6 @@
-package atlas
+// Package gc frees a peer's disk. [Expire] gives up the roots that are old and unused, and [Collect] then drops the
+// chunks that nothing retains.
+package gc
 
 import (
 	"context"
@@ -9,7 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/merge/settle"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
@@ -17,7 +19,7 @@ import (
 )
 
 // A Policy says what a collection keeps, beyond what every peer does: shelved
-// runs, the chunk and log of every root, the trees of roots merged here, and the import log.
+// runs, the chunk and log of every root, the trees of roots merged here, and those of atlas.Config.Trees.
 type Policy struct {
 	Grace      time.Duration // chunks put this long before the oldest work under way stay too
 	CacheBytes int64
@@ -33,47 +35,47 @@ type Policy struct {
 }
 
 // Collect frees the disk of chunks that nothing retains; see Expire.
-func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error) {
-	if db.cfg.Ashore {
-		return db.collect(ctx, p)
+func Collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, error) {
+	if db.Config().Ashore {
+		return collect(ctx, db, p)
 	}
 	// A boat marks with writes locked out, so it fetches before that, if it must.
-	stats, err := db.collect(Offline(ctx), p)
-	if errors.Is(err, op.ErrUnreachable) && !errors.Is(err, op.ErrQueued) && db.fetchPriors(briefly(ctx), db.Head()) == nil {
-		return db.collect(Offline(ctx), p)
+	stats, err := collect(atlas.Offline(ctx), db, p)
+	if errors.Is(err, op.ErrUnreachable) && !errors.Is(err, op.ErrQueued) && db.FetchPriors(atlas.Briefly(ctx), db.Head()) == nil {
+		return collect(atlas.Offline(ctx), db, p)
 	}
 	return stats, err
 }
 
-func (db *DB) collect(ctx context.Context, p Policy) (chunk.CollectStats, error) {
+func collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, error) {
 	// A boat relies on leaves that it has merely read, from the moment that it
 	// keeps or edits their records. So neither may happen between mark and drop.
 	// A station that loses that race fetches them again.
 	unlock := func() {}
-	if !db.cfg.Ashore {
+	if !db.Config().Ashore {
 		var err error
-		if ctx, unlock, err = db.takeBothTurns(ctx); err != nil {
+		if ctx, unlock, err = db.LockOut(ctx); err != nil {
 			return chunk.CollectStats{}, err
 		}
 	}
 	defer unlock()
 	var spent []chunk.Hash
 	for _, info := range p.Unshelved {
-		chunks, _ := db.runChunks(ctx, db.store, info) // those that can't be listed go when their grace ends
+		chunks, _ := db.RunChunks(ctx, db.Config().Store, info) // those that can't be listed go when their grace ends
 		spent = append(spent, chunks...)
 	}
 	// Work that ended before now has written its notes, and mark will read them.
 	busySince := db.BusySince()
-	return db.store.Sweep(ctx, chunk.Sweep{
+	return db.Config().Store.Sweep(ctx, chunk.Sweep{
 		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
 		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince, Tight: p.Tight,
-		Wary: !db.cfg.Ashore && db.store.Room() == nil, // a station can fetch it again, and a full disk must make room
+		Wary: !db.Config().Ashore && db.Config().Store.Room() == nil, // a station can fetch it again, and a full disk must make room
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
-			before := db.store.ReadErrors()
-			if err := db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p); err != nil {
+			before := db.Config().Store.ReadErrors()
+			if err := mark(op.WithTimeout(ctx, atlas.SeaTimeout), db, Marker{db.Config().Store, keep, cache}, p); err != nil {
 				return err
 			}
-			return db.awaitDisk(db.store.ReadErrors() != before)
+			return awaitDisk(db, db.Config().Store.ReadErrors() != before)
 		},
 	})
 }
@@ -86,57 +88,57 @@ const (
 
 // awaitDisk fails a collection whose marking has met a read error: it has missed all under that
 // chunk, which may yet be read. A full disk can't wait. After misreadTimeout any goes on, a boat's warily.
-func (db *DB) awaitDisk(misread bool) error {
+func awaitDisk(db *atlas.DB, misread bool) error {
 	var b chunk.Batch
-	since, noted, _ := history.ReadMeta[int64](db.store, misreadKey)
-	switch now := db.cfg.Now(); {
+	since, noted, _ := history.ReadMeta[int64](db.Config().Store, misreadKey)
+	switch now := db.Config().Now(); {
 	case !misread && !noted:
 		return nil
 	case !misread:
 		b.Delete(misreadKey)
-		return db.store.Apply(&b)
-	case db.store.Room() != nil, noted && now.Sub(time.Unix(since, 0)).Abs() > misreadTimeout:
+		return db.Config().Store.Apply(&b)
+	case db.Config().Store.Room() != nil, noted && now.Sub(time.Unix(since, 0)).Abs() > misreadTimeout:
 		return nil
 	case !noted:
 		b.Set(misreadKey, history.Marshal(now.Unix()))
 	}
-	return errors.Join(errMisread, db.store.Apply(&b))
+	return errors.Join(errMisread, db.Config().Store.Apply(&b))
 }
 
 var errMisread = errors.New("the disk has failed a read, so nothing was dropped; check it, and run repair in reach of a station: " +
 	"after a day, or once the disk is full, gc goes on without what it can't read")
 
-func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
-	shore, own, err := db.markRoots(ctx, m)
+func mark(ctx context.Context, db *atlas.DB, m Marker, p Policy) error {
+	shore, own, err := markRoots(ctx, db, m)
 	if err != nil {
 		return err
 	}
 	if p.Trees != nil {
 		err = p.Trees(ctx, m, shore)
 	} else {
-		err = m.Cache(ctx, tops(shore)...)
+		err = m.Cache(ctx, history.Tops(shore)...)
 	}
 	if err == nil {
-		err = m.Keep(ctx, tops(own)...)
+		err = m.Keep(ctx, history.Tops(own)...)
 	}
 	if err == nil {
-		err = db.markRuns(ctx, m)
+		err = markRuns(ctx, db, m)
 	}
 	if err != nil {
 		return err
 	}
-	if err := db.markTrees(ctx, m); err != nil {
+	if err := markTrees(ctx, db, m); err != nil {
 		return err
 	}
-	return db.markKept(ctx, m)
+	return markKept(ctx, db, m)
 }
 
 // markTrees keeps those of Config.Trees.
-func (db *DB) markTrees(ctx context.Context, m Marker) error {
-	if db.cfg.Trees == nil {
+func markTrees(ctx context.Context, db *atlas.DB, m Marker) error {
+	if db.Config().Trees == nil {
 		return nil
 	}
-	roots, err := db.cfg.Trees()
+	roots, err := db.Config().Trees()
 	for _, h := range roots {
 		if err == nil {
 			err = m.Keep(ctx, history.Tree(h)...)
@@ -145,18 +147,11 @@ func (db *DB) markTrees(ctx context.Context, m Marker) error {
 	return err
 }
 
-func tops(roots []history.Root) (trees []prolly.Subtree) {
-	for _, root := range roots {
-		trees = append(trees, history.Tree(root.Top)...)
-	}
-	return trees
-}
-
 // markRoots keeps every root's chunk and log. It returns the retained roots:
 // those that stations settled, and those that no other peer can supply.
-func (db *DB) markRoots(ctx context.Context, m Marker) (shore, own []history.Root, err error) {
+func markRoots(ctx context.Context, db *atlas.DB, m Marker) (shore, own []history.Root, err error) {
 	head := db.Head()
-	err = db.names.Each("", func(named history.Named) error {
+	err = (history.Names{Store: m.store}).Each("", func(named history.Named) error {
 		for _, h := range named.Version.Bases {
 			root, err := m.Root(ctx, h)
 			switch {
@@ -180,26 +175,25 @@ func (db *DB) markRoots(ctx context.Context, m Marker) (shore, own []history.Roo
 			shore = append(shore, root)
 		}
 	}
-	db.merged.Range(func(_, merged any) bool {
-		root, rootErr := m.Root(ctx, merged.(history.Root).Hash)
+	for _, h := range db.MergedBases() {
+		root, rootErr := m.Root(ctx, h)
 		own, err = append(own, root), errors.Join(err, rootErr)
-		return true
-	})
+	}
 	return shore, own, errors.Join(err, useErr)
 }
 
 // markRuns keeps the shelved runs, and the logs that they build on.
-func (db *DB) markRuns(ctx context.Context, m Marker) error {
-	base, err := history.LoadRoot(ctx, db.reader, db.Head().Bases[0])
+func markRuns(ctx context.Context, db *atlas.DB, m Marker) error {
+	base, err := history.LoadRoot(ctx, db.Reader(), db.Head().Bases[0])
 	if err != nil {
 		return err
 	}
 	parents := map[chunk.Hash]bool{}
-	err = db.runIndex.Each(func(info history.Info) error {
+	err = (history.RunIndex{Store: m.store}).Each(func(info history.Info) error {
 		for _, h := range info.Parent.Bases {
 			parents[h] = true
 		}
-		chunks, err := db.runChunks(ctx, db.store, info)
+		chunks, err := db.RunChunks(ctx, db.Config().Store, info)
 		for _, h := range chunks {
 			m.keep(h)
 		}
@@ -207,7 +201,7 @@ func (db *DB) markRuns(ctx context.Context, m Marker) error {
 			return err
 		}
 		// Its blocks can't be told. If it is settled, its custodians have them.
-		if tip, tipErr := base.Tip(ctx, db.reader, info.Writer); tipErr != nil || tip.Seq < info.Last {
+		if tip, tipErr := base.Tip(ctx, db.Reader(), info.Writer); tipErr != nil || tip.Seq < info.Last {
 			return fmt.Errorf("unsettled commits of writer %s are damaged; run repair: %w", info.Writer, err)
 		}
 		return nil
@@ -226,11 +220,7 @@ func (db *DB) markRuns(ctx context.Context, m Marker) error {
 
 // markKept keeps what this peer has promised to read offline: the kept queries,
 // at the head and at the other roots in use, and the records under pending edits.
-func (db *DB) markKept(ctx context.Context, m Marker) error {
-	kept, err := db.everyKept()
-	if err != nil {
-		return err
-	}
+func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
 	inUse, err := db.InUse(ctx)
 	if err != nil {
 		return err
@@ -241,7 +231,8 @@ func (db *DB) markKept(ctx context.Context, m Marker) error {
 		if err != nil {
 			return err
 		}
-		for _, k := range slices.Concat(kept, db.keptShares(ctx, root, kept)) {
+		kept, err := db.KeptAt(ctx, root)
+		for _, k := range kept {
 			if err == nil {
 				err = m.selected(ctx, root, k)
 			}
@@ -250,34 +241,14 @@ func (db *DB) markKept(ctx context.Context, m Marker) error {
 			return err
 		}
 	}
-	if db.cfg.Ashore {
+	if db.Config().Ashore {
 		return nil
 	}
-	if err := db.markPriors(ctx, m); err != nil {
+	err = db.EachPrior(ctx, func(list chunk.Hash) { m.keep(list) }, func(base history.Root, keys prolly.Keys) error {
+		return m.selected(ctx, base, index.Selection{Keys: keys})
+	})
+	if err != nil {
 		return fmt.Errorf("find the records under pending edits: %w", err)
 	}
 	return nil
-}
-
-func (db *DB) markPriors(ctx context.Context, m Marker) error {
-	pins, _, err := history.ReadMeta[[]chunk.Hash](db.store, pinsKey)
-	if err != nil {
-		return err
-	}
-	base, err := db.base(ctx, db.Head())
-	if err != nil {
-		return err
-	}
-	keepKeys := func(keys prolly.Keys) error { return m.selected(ctx, base, index.Selection{Keys: keys}) }
-	for _, list := range pins {
-		var keys prolly.Keys
-		m.keep(list)
-		_ = db.eachPin(ctx, []chunk.Hash{list}, func(key []byte) error { keys = append(keys, key); return nil })
-		if len(keys) > 0 {
-			if err := keepKeys(settle.SortKeys(keys)); err != nil {
-				return err
-			}
-		}
-	}
-	return db.eachHeldPrior(ctx, keepKeys)
 }

@@ -29,7 +29,7 @@ func (db *DB) takeWriteTurn(ctx context.Context, step, fetch func(context.Contex
 		if try <= offlineTries {
 			inTurn = Offline(inTurn)
 		} else {
-			inTurn = op.WithTimeout(inTurn, op.AtMost(inTurn, atSea<<(2*(try-offlineTries-1))))
+			inTurn = op.WithTimeout(inTurn, op.AtMost(inTurn, SeaTimeout<<(2*(try-offlineTries-1))))
 		}
 		if err = step(inTurn); err == nil {
 			return nil
@@ -54,9 +54,9 @@ func (db *DB) inWriteTurn(ctx context.Context, step, fetch func(context.Context)
 
 type vainKey struct{}
 
-// briefly returns a context under which other peers are waited for only as long as at sea, and after one wait in vain not at all.
-func briefly(ctx context.Context) context.Context {
-	return context.WithValue(op.Within(ctx, atSea), vainKey{}, new(atomic.Bool))
+// Briefly returns a context under which other peers are waited for only as long as at sea, and after one wait in vain not at all.
+func Briefly(ctx context.Context) context.Context {
+	return context.WithValue(op.Within(ctx, SeaTimeout), vainKey{}, new(atomic.Bool))
 }
 
 // askPeers makes a request of other peers, unless ctx forbids that.

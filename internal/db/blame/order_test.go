@@ -1,4 +1,4 @@
-package atlas_test
+package blame_test
 
 import (
 	"errors"
@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/store/chunk"
@@ -28,12 +29,12 @@ func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) 
 			boat.Restart() // so that the last has another writer
 		}
 	}
-	changes, _, err := boat.History(ctx, boat.Head(), "r")
-	if Check(t, err); !slices.EqualFunc(changes, want, func(c atlas.Change, h chunk.Hash) bool { return c.Hash == h }) {
+	changes, _, err := blame.History(ctx, boat.DB, boat.Head(), "r")
+	if Check(t, err); !slices.EqualFunc(changes, want, func(c blame.Change, h chunk.Hash) bool { return c.Hash == h }) {
 		t.Error("the history is out of order")
 	}
 	for limit := 1; limit <= len(want); limit++ {
-		if log := Must(boat.Log(ctx, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
+		if log := Must(blame.Log(ctx, boat.DB, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 			t.Errorf("a log of %d is out of order", limit)
 		}
 	}
@@ -44,7 +45,7 @@ func slowAmongMany(t *testing.T) (*Peer, chunk.Hash) {
 	p := NewSea(t, 4).Add()
 	p.Clock.Store(1_000_000)
 	empty := p.Head()
-	for range atlas.MaxCompared + 1 {
+	for range blame.MaxCompared + 1 {
 		Must(p.Commit(ctx, Lines(Put("r", `"x":1`)), &empty, ""))
 	}
 	p.Settle()
@@ -55,13 +56,13 @@ func slowAmongMany(t *testing.T) (*Peer, chunk.Hash) {
 
 func TestAHistoryOfManyWritersIsInOrder(t *testing.T) {
 	p, last := slowAmongMany(t)
-	if changes, _, err := p.History(ctx, p.Head(), "r"); err != nil || changes[0].Hash != last {
+	if changes, _, err := blame.History(ctx, p.DB, p.Head(), "r"); err != nil || changes[0].Hash != last {
 		t.Errorf("the last edit is not the first listed: %v", err)
 	}
 }
 
 func TestALogOfManyWritersIsInOrder(t *testing.T) {
-	if p, last := slowAmongMany(t); Must(p.Log(ctx, p.Head(), 1))[0].Hash != last {
+	if p, last := slowAmongMany(t); Must(blame.Log(ctx, p.DB, p.Head(), 1))[0].Hash != last {
 		t.Error("the last commit is not the first listed")
 	}
 }
@@ -70,19 +71,19 @@ func TestALogOfManyWritersReadsFewOfTheirParents(t *testing.T) {
 	sea := NewSea(t, 4)
 	station, reader := sea.Add(), sea.Add()
 	var want []chunk.Hash
-	for n := range atlas.MaxCompared + 20 {
+	for n := range blame.MaxCompared + 20 {
 		station.Restart() // so that each has a writer, and a parent, of its own
 		want = slices.Insert(want, 0, station.CommitLines(Put(fmt.Sprint(n), "")))
 		station.Settle()
 	}
-	if log := Must(reader.Log(ctx, station.Head(), 1)); log[0].Hash != want[0] || reader.Fetched.Load() > atlas.MaxCompared/2 {
+	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 1)); log[0].Hash != want[0] || reader.Fetched.Load() > blame.MaxCompared/2 {
 		t.Errorf("it fetched %d chunks, to list commit %s", reader.Fetched.Load(), log[0].Hash.Short())
 	}
 	station.Restart()
 	station.Clock.Store(0)
 	want = slices.Insert(want, 0, station.CommitLines(Put("slow", "")))
 	station.Settle()
-	if log := Must(reader.Log(ctx, station.Head(), 0)); !slices.EqualFunc(log, want, func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
+	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 0)); !slices.EqualFunc(log, want, func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 		t.Error("the log is out of order")
 	}
 }
@@ -97,7 +98,7 @@ func TestAPartOfAnImportIsNotReverted(t *testing.T) {
 		docs[i] = Doc(fmt.Sprint("r", i), pad)
 	}
 	whole := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{})).Root
-	log := Must(p.Log(ctx, p.Head(), 0))
+	log := Must(blame.Log(ctx, p.DB, p.Head(), 0))
 	_, err := revert.Run(ctx, p.DB, Must(p.Resolve(ctx, log[1].Hash.String())), revert.Options{})
 	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), whole.String()) {
 		t.Errorf("undoing the first commit gives %v", err)
@@ -113,7 +114,7 @@ func TestAnImportOfARecordTooLargeForOneEditIsRevertedWhole(t *testing.T) {
 	docs := []string{Doc("a", ""), Doc("b", `"x":"`+pad+`","y":"`+pad+`","z":"`+pad+`"`), Doc("c", "")}
 	for _, replace := range []bool{false, true} {
 		whole := Must(importer.New(p.DB).Import(ctx, Lines(docs...), importer.Options{Replace: replace})).Root
-		for _, part := range Must(p.Log(ctx, p.Head(), 3))[1:] {
+		for _, part := range Must(blame.Log(ctx, p.DB, p.Head(), 3))[1:] {
 			if _, err := revert.Run(ctx, p.DB, Must(p.Resolve(ctx, part.Hash.String())), revert.Options{}); !errors.Is(err, op.ErrBadInput) {
 				t.Fatalf("undoing a part gives %v", err)
 			}

@@ -1,4 +1,4 @@
-package atlas
+package blame
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -17,34 +18,31 @@ import (
 
 // A Change is one commit's edit of one record.
 type Change struct {
-	Logged
+	atlas.Logged
 	Edit record.Edit
 }
-
-// maxSearched is the most edits that History reads to find one record's: about 10 MB, on a boat's link.
-const maxSearched = 250_000
 
 // History returns the edits of one record that a version holds, newest first.
 // Once old roots are collected, only a search of every commit finds them all. If
 // that would be too much it returns those that it could trace, and whole is false.
-func (db *DB) History(ctx context.Context, version history.Version, id string) (changes []Change, whole bool, err error) {
-	return db.history(op.Begin(ctx), version, id, maxSearched)
+func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
+	return historyWithin(op.Begin(ctx), db, version, id, atlas.MaxSearched)
 }
 
-func (db *DB) history(ctx context.Context, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
-	if changes, whole, err = db.trace(ctx, version, id); whole || err != nil {
+func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
+	if changes, whole, err = trace(ctx, db, version, id); whole || err != nil {
 		return changes, whole, err
-	} else if IsOffline(ctx) {
-		return changes, false, ErrPartial
+	} else if atlas.IsOffline(ctx) {
+		return changes, false, atlas.ErrPartial
 	}
-	parts, err := db.allParts(ctx, version)
+	parts, err := Parts(ctx, db, version)
 	if err != nil {
 		return nil, false, err
 	}
 	if hasMoreEdits(parts, mostEdits) {
 		return changes, false, nil
 	}
-	changes, err = db.search(ctx, parts, []byte(id))
+	changes, err = search(ctx, db, parts, []byte(id))
 	return changes, true, err
 }
 
@@ -57,26 +55,26 @@ func hasMoreEdits(parts []history.Part, most uint64) bool {
 }
 
 // search reads the parts for the edits of one record.
-func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) ([]Change, error) {
-	if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
+func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) ([]Change, error) {
+	if err := fetchLogged(ctx, db, history.RunsOf(parts), 0); err != nil {
 		return nil, err
 	}
 	var changes []Change
 	for _, p := range parts {
-		some, err := db.changesIn(ctx, p, func(e record.Edit) bool { return bytes.Equal(e.ID, id) })
+		some, err := changesIn(ctx, db, p, func(e record.Edit) bool { return bytes.Equal(e.ID, id) })
 		if changes = append(changes, some...); err != nil {
 			return nil, err
 		}
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
-	return db.orderChanges(ctx, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
+	return orderChanges(ctx, db, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
 }
 
 // changesIn reads a part, and returns the edits that are wanted.
-func (db *DB) changesIn(ctx context.Context, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
+func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
 	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
 		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
-			changes = append(changes, Change{Logged{Dot: d}, e.Clone()})
+			changes = append(changes, Change{atlas.Logged{Dot: d}, e.Clone()})
 		}
 		return nil
 	})
@@ -90,12 +88,12 @@ func (db *DB) changesIn(ctx context.Context, p history.Part, wanted func(record.
 }
 
 // orderChanges puts changes newest first.
-func (db *DB) orderChanges(ctx context.Context, changes []Change) (ordered []Change, err error) {
+func orderChanges(ctx context.Context, db *atlas.DB, changes []Change) (ordered []Change, err error) {
 	entries := make([]*listEntry, len(changes))
 	for i, c := range changes {
 		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: i}
 	}
-	err = db.eachNewest(ctx, entries, func(e *listEntry) ([]*listEntry, error) {
+	err = eachNewest(ctx, db, entries, func(e *listEntry) ([]*listEntry, error) {
 		ordered = append(ordered, changes[e.index])
 		return nil, nil
 	})
@@ -105,15 +103,15 @@ func (db *DB) orderChanges(ctx context.Context, changes []Change) (ordered []Cha
 // trace follows a record back through its states.
 // A state names the commits whose values it holds, and their parents' states
 // name those before; so the trail ends early at a parent that was collected.
-func (db *DB) trace(ctx context.Context, version history.Version, id string) (changes []Change, whole bool, err error) {
+func trace(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
 	whole = true
 	silent := false // a parent was waited for in vain
 	seen, listed := map[dotOn]bool{}, map[chunk.Hash]bool{}
-	base, err := db.base(ctx, version)
+	base, err := db.Base(ctx, version)
 	if err != nil {
 		return nil, false, err
 	}
-	ledger := history.NewLedger(ctx, db.reader, base)
+	ledger := history.NewLedger(ctx, db.Reader(), base)
 	for todo := []stop{{version: version}}; len(todo) > 0; {
 		atOnce, parents, askFirst := 1, len(changes) > 0, !whole
 		if len(changes) >= longTrail {
@@ -121,7 +119,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 		}
 		stops := slices.Clone(todo[:min(len(todo), atOnce)])
 		todo = todo[len(stops):]
-		err := eachAtOnce(ctx, stops, atOnce, func(ctx context.Context, s *stop) error { return db.visit(ctx, s, id, parents, askFirst) })
+		err := eachAtOnce(ctx, stops, atOnce, func(ctx context.Context, s *stop) error { return visit(ctx, db, s, id, parents, askFirst) })
 		if err != nil {
 			return nil, false, err
 		}
@@ -134,7 +132,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 				chain, err := ledger.Chain(dot.Writer)
 				on := dotOn{dot: dot}
 				if chain.Forked() {
-					on.branch, err = db.branchOf(ctx, s.version, dot)
+					on.branch, err = branchOf(ctx, db, s.version, dot)
 				}
 				if err != nil {
 					return nil, false, err
@@ -148,7 +146,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 			}
 		}
 		err = eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error {
-			err := db.follow(ctx, l, id)
+			err := follow(ctx, db, l, id)
 			if err == nil && !l.missed && !silent { // else edits that are here already would give each other parent a whole timeout
 				op.Moved(ctx)
 			}
@@ -167,7 +165,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 			}
 		}
 	}
-	changes, err = db.orderChanges(ctx, changes)
+	changes, err = orderChanges(ctx, db, changes)
 	return changes, whole, err
 }
 
@@ -199,7 +197,7 @@ type stop struct {
 	silent  bool // nobody has answered for it
 }
 
-func (db *DB) visit(ctx context.Context, s *stop, id string, parent, askFirst bool) (err error) {
+func visit(ctx context.Context, db *atlas.DB, s *stop, id string, parent, askFirst bool) (err error) {
 	if parent {
 		bases := s.version.Bases
 		if s.version, err = db.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
@@ -210,13 +208,13 @@ func (db *DB) visit(ctx context.Context, s *stop, id string, parent, askFirst bo
 		}
 		s.silent = !slices.Equal(s.version.Bases, bases) // it has a stand-in, as no station has vouched for it
 	}
-	s.state, err = db.getUnlessCollected(ctx, s.version, id, parent, askFirst)
-	if s.missed = parent && (errors.Is(err, ErrCollected) || errors.Is(err, errPastMissing) || notAboard(ctx, err)); s.missed {
+	s.state, err = getUnlessCollected(ctx, db, s.version, id, parent, askFirst)
+	if s.missed = parent && (errors.Is(err, atlas.ErrCollected) || errors.Is(err, atlas.ErrPastMissing) || atlas.NotAboard(ctx, err)); s.missed {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	s.dots, err = db.dots(ctx, s.version, id, s.state)
+	s.dots, err = db.Dots(ctx, s.version, id, s.state)
 	return err
 }
 
@@ -230,12 +228,12 @@ type lead struct {
 	missed  bool // its commit is not aboard
 }
 
-func (db *DB) follow(ctx context.Context, l *lead, id string) (err error) {
-	l.change, err = db.change(ctx, l.on, []byte(id))
+func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
+	l.change, err = changeOf(ctx, db, l.on, []byte(id))
 	if errors.Is(err, errOtherBranch) && !l.forked {
-		l.change, err = db.changeOnBranch(ctx, l.version, l.on.dot, []byte(id))
+		l.change, err = changeOnBranch(ctx, db, l.version, l.on.dot, []byte(id))
 	}
-	if l.missed = notAboard(ctx, err); l.missed {
+	if l.missed = atlas.NotAboard(ctx, err); l.missed {
 		return nil
 	}
 	return err
@@ -244,30 +242,30 @@ func (db *DB) follow(ctx context.Context, l *lead, id string) (err error) {
 // getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
 // first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
 // has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
-func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string, dispensable, askFirst bool) (record.State, error) {
-	if askFirst && db.partlyCollected(ctx, version) {
-		return record.State{}, ErrCollected
+func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable, askFirst bool) (record.State, error) {
+	if askFirst && db.PartlyCollected(ctx, version) {
+		return record.State{}, atlas.ErrCollected
 	}
 	// A question follows a wait, which may have been for the whole timeout.
 	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
 		timeout := op.Timeout(ctx)
-		state, err := db.Get(op.Within(ctx, askTimeout), version, id)
+		state, err := db.Get(op.Within(ctx, atlas.AskTimeout), version, id)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
-		} else if db.partlyCollected(ctx, version) { // on a long link that takes more than an aside
+		} else if db.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
 			op.Moved(ctx) // the search of the commits can begin
-			return state, ErrCollected
-		} else if timeout > 0 && timeout <= askTimeout { // that was all of it, and a second try could overrun it at every parent
+			return state, atlas.ErrCollected
+		} else if timeout > 0 && timeout <= atlas.AskTimeout { // that was all of it, and a second try could overrun it at every parent
 			return state, err
 		}
 	}
 	state, err := db.Get(ctx, version, id)
-	if dispensable && errors.Is(err, op.ErrUnreachable) && db.partlyCollected(aside, version) {
+	if dispensable && errors.Is(err, op.ErrUnreachable) && db.PartlyCollected(aside, version) {
 		op.Moved(ctx)
-		return state, ErrCollected
+		return state, atlas.ErrCollected
 	}
-	if dispensable || IsOffline(ctx) {
+	if dispensable || atlas.IsOffline(ctx) {
 		return state, err
 	}
 	return state, db.Explain(aside, err, version)
@@ -282,12 +280,12 @@ type dotOn struct {
 }
 
 // branchOf returns a commit that is or descends from the one that made a dot of a version.
-func (db *DB) branchOf(ctx context.Context, version history.Version, dot record.Dot) (history.Tip, error) {
-	base, err := db.base(ctx, version)
+func branchOf(ctx context.Context, db *atlas.DB, version history.Version, dot record.Dot) (history.Tip, error) {
+	base, err := db.Base(ctx, version)
 	if err != nil {
 		return history.Tip{}, err
 	}
-	chain, err := history.NewLedger(ctx, db.reader, base).Chain(dot.Writer)
+	chain, err := history.NewLedger(ctx, db.Reader(), base).Chain(dot.Writer)
 	if twig, ok := chain.Commit(dot); ok {
 		return twig, nil
 	} else if dot.Seq > chain.Trunk.Seq {
@@ -296,18 +294,18 @@ func (db *DB) branchOf(ctx context.Context, version history.Version, dot record.
 	return chain.Trunk, err
 }
 
-func (db *DB) changeOnBranch(ctx context.Context, version history.Version, dot record.Dot, id []byte) (Change, error) {
-	branch, err := db.branchOf(ctx, version, dot)
+func changeOnBranch(ctx context.Context, db *atlas.DB, version history.Version, dot record.Dot, id []byte) (Change, error) {
+	branch, err := branchOf(ctx, db, version, dot)
 	if err != nil {
 		return Change{}, err
 	}
-	return db.change(ctx, dotOn{dot, branch}, id)
+	return changeOf(ctx, db, dotOn{dot, branch}, id)
 }
 
 var errOtherBranch = errors.New("other commits with that number")
 
-// change returns what the commit of a dot did to a record.
-func (db *DB) change(ctx context.Context, on dotOn, id []byte) (Change, error) {
+// changeOf returns what the commit of a dot did to a record.
+func changeOf(ctx context.Context, db *atlas.DB, on dotOn, id []byte) (Change, error) {
 	dot := on.dot
 	want := history.Stretch{Writer: dot.Writer, From: dot.Seq, To: dot.Seq}
 	if dot.Twin = 0; on.branch.Seq > 0 {
@@ -337,4 +335,29 @@ func (db *DB) change(ctx context.Context, on dotOn, id []byte) (Change, error) {
 		}
 	}
 	return Change{}, op.Unreachable("no peer in reach has commit %d of writer %s, only %w", dot.Seq, dot.Writer, errOtherBranch)
+}
+
+// withRemains adds what a state still holds of a commit that is not aboard, as a patch, unless an earlier state held more.
+func withRemains(changes []Change, state record.State, id string, dot record.Dot) []Change {
+	change := Change{Logged: atlas.Logged{Dot: dot}, Edit: record.Edit{Op: record.Patch, ID: []byte(id)}}
+	for _, field := range state.Values() {
+		for _, v := range field.Values {
+			switch {
+			case v.Dot != dot:
+			case field.Field == record.DeletedField && string(v.JSON) == "true":
+				change.Edit.Op = record.Delete
+			case string(v.JSON) == "null":
+				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{})
+			case field.Field != record.DeletedField:
+				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{Bytes: v.JSON})
+			}
+		}
+	}
+	i := slices.IndexFunc(changes, func(c Change) bool { return c.Dot == dot })
+	if i < 0 {
+		return append(changes, change)
+	} else if len(change.Edit.Fields) > len(changes[i].Edit.Fields) {
+		changes[i] = change
+	}
+	return changes
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -18,7 +19,7 @@ func TestAWriterHasOneLatestCommitOnEachBranch(t *testing.T) {
 	Check(t, twin.Start())
 	lists := func(what string, p *Peer, v history.Version, want ...history.Tip) {
 		t.Helper()
-		if got := Must(p.Writers(ctx, v)); !slices.Equal(got, history.DistinctTips(want)) {
+		if got := Must(blame.Writers(ctx, p.DB, v)); !slices.Equal(got, history.DistinctTips(want)) {
 			t.Errorf("%s has the latest commits %v, want %v", what, got, want)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
@@ -140,8 +141,8 @@ func TestACommitOnACollectedRootReadsItsCommitsWhilePutsGoOn(t *testing.T) {
 	station.CommitLines(Put(IDOf(1), `"n":2`), Put("new", ""))
 	Check(t, boat.Advance(ctx, station.Settle()))
 	for _, p := range []*Peer{station, boat} {
-		Must(p.Expire(ctx, -time.Hour, nil))
-		Must(p.Collect(ctx, atlas.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+		Must(gc.Expire(ctx, p.DB, -time.Hour, nil))
+		Must(gc.Collect(ctx, p.DB, gc.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
 	}
 	watchTurn(t, boat)
 	if _, err := boat.CommitOn(ctx, Lines(Patch("new", `"x":1`)), old.String(), ""); !errors.Is(err, op.ErrBadInput) {

@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 )
@@ -23,12 +25,12 @@ func TestAReadOfTheHeadOutlastsAnyRetention(t *testing.T) {
 	p.CommitLines(Put("b", ""))
 	p.Settle()
 	const anyAge = -time.Hour
-	Must(p.Expire(ctx, anyAge, nil))
+	Must(gc.Expire(ctx, p.DB, anyAge, nil))
 	if answer, err := p.Ask(head.Version, atlas.Query{}); err != nil || len(answer) != 1 {
 		t.Fatalf("the head moved before it was read, which gave %v, %v", answer, err)
 	}
 	release()
-	Must(p.Expire(ctx, anyAge, nil))
+	Must(gc.Expire(ctx, p.DB, anyAge, nil))
 	if _, err := p.Ask(head.Version, atlas.Query{}); !errors.Is(err, atlas.ErrCollected) {
 		t.Errorf("once the read was over, another gave %v", err)
 	}
@@ -74,9 +76,9 @@ func TestACollectedParentOfAConflictIsNotTakenForTheRootThatIsRead(t *testing.T)
 	Must(station.Commit(ctx, Lines(Patch("a", `"n":1`)), &parent, ""))
 	Must(station.Commit(ctx, Lines(Patch("a", `"n":2`)), &parent, ""))
 	Check(t, boat.Advance(ctx, station.Settle()))
-	Must(station.Expire(ctx, -time.Hour, nil))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
 	reading := fetch.ForTrees(ctx)
-	atlas.ValueBefore(reading, boat.DB, "a", Must(boat.Get(reading, boat.Head(), "a")).Conflicts()[0])
+	blame.ValueBefore(reading, boat.DB, "a", Must(boat.Get(reading, boat.Head(), "a")).Conflicts()[0])
 	if fetch.SettleDoubts(reading); fetch.BestEffort(reading) != nil {
 		t.Errorf("the rest of the read at the head would fail with: %v", fetch.BestEffort(reading))
 	}

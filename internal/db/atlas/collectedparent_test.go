@@ -15,6 +15,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/model/history"
 	"tidewater/test/knownbug"
 )
@@ -31,8 +33,8 @@ func TestAnEditOnACollectedRootNeedsARecordThatWasThere(t *testing.T) {
 	root := station.Settle().Hash
 	station.CommitLines(Put("back", `"n":2`), Put("new", `"n":2`), Put("replaced", `"n":2`), Remove("deleted"), Remove("contested"))
 	station.Settle()
-	Must(station.Expire(ctx, -time.Hour, nil))
-	Must(station.Collect(ctx, atlas.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
+	Must(gc.Collect(ctx, station.DB, gc.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
 	if !station.IsCollected(root) {
 		t.Fatal("the root is retained")
 	}
@@ -63,7 +65,7 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 	station.CommitLines(Put("again", ""), Put("new", ""), Patch("0", `"n":1`))
 	station.CommitLines(Remove("again"))
 	station.Settle()
-	Must(station.Expire(ctx, -time.Hour, nil))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
 	if !station.IsCollected(root) || !Must(station.Get(ctx, station.Head(), "crowded")).Crowded() {
 		t.Fatal("the root is retained, or the record is not crowded")
 	}
@@ -88,46 +90,8 @@ func TestALargeCollectedRootIsNotTakenToHaveARecordThatCameLater(t *testing.T) {
 	if atlas.TellsOfPast(Must(station.Get(ctx, station.Head(), "new")), history.NewPast(ctx, station.Reader(), root)) {
 		return
 	}
-	if !Must(station.Inside().AbsentFrom(ctx, root, map[string]bool{"new": true}, 0))["new"] {
+	if !Must(blame.AbsentFrom(ctx, station.DB, root, map[string]bool{"new": true}, 0))["new"] {
 		t.Error("a later record passes for one of that root")
-	}
-}
-
-// Clocks differ, and edits are made on old roots, so the search can't stop at the first edit that it finds.
-func TestASearchThatLeavesOutOldCommitsAgreesWithTheRoot(t *testing.T) {
-	for seed := range uint64(20) {
-		r, station := rand.New(rand.NewPCG(seed, 0)), NewSea(t, 4).Add()
-		ids, roots := []string{"a", "b", "c", "d"}, []history.Version{station.Head()}
-		for range 15 {
-			id := ids[r.IntN(len(ids))]
-			edit := []string{Put(id, ""), Patch(id, `"n":1`), Remove(id), Remove(id)}[r.IntN(4)]
-			station.Clock.Add(r.Int64N(2001) - 1000)
-			_, err := station.Commit(ctx, Lines(edit), &roots[max(0, len(roots)-1-r.IntN(3))], "")
-			if !errors.Is(err, op.ErrBadInput) {
-				Check(t, err)
-				roots = append(roots, history.Settled(station.Settle().Hash))
-			}
-		}
-		for i, id := range ids {
-			asked := map[string]bool{id: true, ids[r.IntN(i+1)]: true}
-			for id, absent := range Must(station.Inside().AbsentFrom(ctx, station.Head(), asked, 0)) {
-				if live := Must(station.Get(ctx, station.Head(), id)).Live(); live == absent {
-					t.Errorf("seed %d: %q is live: %v, and absent: %v", seed, id, live, absent)
-				}
-			}
-		}
-	}
-}
-
-func TestASearchEndsAtTheLastEditsOfItsRecords(t *testing.T) {
-	station := NewSea(t, 4).Add()
-	for n := range 5 {
-		station.Clock.Add(1)
-		station.CommitLines(Put("a", fmt.Sprint(`"n":`, n)))
-		station.Settle()
-	}
-	if found := Must(station.Inside().LastEdits(ctx, Must(station.Inside().AllParts(ctx, station.Head())), map[string]bool{"a": true})); len(found["a"]) != 1 {
-		t.Errorf("it has read %d edits", len(found["a"]))
 	}
 }
 
@@ -137,7 +101,7 @@ func TestAStationSearchesItsOwnCommitsWhilePutsGoOn(t *testing.T) {
 	root := station.Settle().Hash
 	station.CommitLines(Patch("a", `"n":1`))
 	station.Settle()
-	Must(station.Expire(ctx, -time.Hour, nil))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
 	searches := 0
@@ -168,8 +132,8 @@ func readsOnACollectedRoot(t *testing.T, writes, reads int) {
 	root := station.Settle().Hash
 	station.CommitLines(Patch("a", `"n":2`), Put("c", ""))
 	Check(t, writer.Advance(ctx, station.Settle()))
-	Must(station.Expire(ctx, -time.Hour, nil))
-	Must(station.Collect(ctx, atlas.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
+	Must(gc.Collect(ctx, station.DB, gc.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
 	w := Must(writer.CommitOn(ctx, Lines(Patch("a", `"x":1`)), root.String(), ""))
 	for range 2 {
 		named, _, err := reader.ResolveToRead(ctx, w.Root.String())
@@ -196,7 +160,7 @@ func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing
 
 func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
 	disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
-	station, boat := boatWithAPatch(t, disk)
+	station, boat := BoatWithAPatch(t, disk)
 	for n := range 24 {
 		x := make([]byte, 128<<10)
 		Must(noise.Read(x))
@@ -205,7 +169,7 @@ func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
 	root := station.Settle()
 	Check(t, boat.Advance(ctx, root))
 	disk.room.Store(disk.used("/") + 2500<<10)
-	absent, err := boat.Inside().AbsentFrom(ctx, history.Settled(root.Hash), map[string]bool{"r1": true, "never": true}, 0)
+	absent, err := blame.AbsentFrom(ctx, boat.DB, history.Settled(root.Hash), map[string]bool{"r1": true, "never": true}, 0)
 	if err != nil || absent["r1"] || !absent["never"] {
 		t.Errorf("the search gives %v, %v", absent, err)
 	}
@@ -233,7 +197,7 @@ func TestAnEditOnACollectedRootTellsTheBranchesOfAForkApart(t *testing.T) {
 	station.CommitLines(Put("kept", ""), Put("gone", ""))
 	station.Settle(boat.Head())
 	for id, was := range map[string]bool{"kept": true, "gone": false, "made later": false, "deleted later": true} {
-		if absent := Must(station.Inside().AbsentFrom(ctx, root, map[string]bool{id: true}, 0)); absent[id] == was {
+		if absent := Must(blame.AbsentFrom(ctx, station.DB, root, map[string]bool{id: true}, 0)); absent[id] == was {
 			t.Errorf("the search takes %q for absent: %v", id, absent[id])
 		}
 		if _, err := station.Inside().CommitOnCollected(ctx, Lines(Patch(id, `"x":1`)), root); was && err != nil || !was && !errors.Is(err, op.ErrBadInput) {

@@ -1,12 +1,14 @@
-package atlas
+package blame
 
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -26,7 +28,7 @@ type backSearch struct {
 const maxFinals = 64
 
 // searchBack reads the parts from the newest on, and returns the records' edits by id. It may leave out those that a final one had seen.
-func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch) (map[string][]Change, error) {
+func searchBack(ctx context.Context, db *atlas.DB, parts []history.Part, s backSearch) (map[string][]Change, error) {
 	slices.SortStableFunc(parts, func(a, b history.Part) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.To, a.To)) })
 	byID, ended, finals := map[string][]Change{}, map[string]bool{}, map[chunk.Hash]history.Version{}
 	for read := 0; len(parts) > 0; {
@@ -38,7 +40,7 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 		var changes []Change
 		for rest := parts[:n]; len(rest) > 0; {
 			k := fetchedTogether(rest)
-			some, err := db.skim(ctx, rest[:k], s.ids)
+			some, err := skim(ctx, db, rest[:k], s.ids)
 			if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 				return nil, err
 			}
@@ -54,7 +56,7 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 		}
 		if wasOpen && len(ended) == len(s.ids) && len(finals) <= maxFinals {
 			var err error
-			if parts, err = db.unseenByAny(ctx, parts, finals, s.forks); err != nil {
+			if parts, err = unseenByAny(ctx, db, parts, finals, s.forks); err != nil {
 				return nil, err
 			}
 		}
@@ -78,16 +80,16 @@ func fetchedTogether(parts []history.Part) (n int) {
 const skimmedAtOnce = 4
 
 // skim returns the edits of some records in the parts.
-func (db *DB) skim(ctx context.Context, parts []history.Part, ids map[string]bool) (changes []Change, err error) {
+func skim(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (changes []Change, err error) {
 	ctx, atOnce := fetch.ForSkimming(ctx), 1
-	if db.reader.SparesDisk(ctx) {
+	if db.Reader().SparesDisk(ctx) {
 		atOnce = skimmedAtOnce
-	} else if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
+	} else if err := fetchLogged(ctx, db, history.RunsOf(parts), 0); err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	err = eachAtOnce(ctx, parts, atOnce, func(ctx context.Context, p *history.Part) error {
-		some, err := db.changesIn(ctx, *p, func(e record.Edit) bool { return ids[string(e.ID)] })
+		some, err := changesIn(ctx, db, *p, func(e record.Edit) bool { return ids[string(e.ID)] })
 		mu.Lock()
 		defer mu.Unlock()
 		changes = append(changes, some...)
@@ -98,10 +100,10 @@ func (db *DB) skim(ctx context.Context, parts []history.Part, ids map[string]boo
 }
 
 // unseenByAny leaves out the parts that all the versions hold. Those after a fork stay.
-func (db *DB) unseenByAny(ctx context.Context, parts []history.Part, versions map[chunk.Hash]history.Version, forks forks) (_ []history.Part, err error) {
+func unseenByAny(ctx context.Context, db *atlas.DB, parts []history.Part, versions map[chunk.Hash]history.Version, forks forks) (_ []history.Part, err error) {
 	var pasts []*history.Past
 	for _, v := range versions {
-		pasts = append(pasts, history.NewPast(ctx, db.reader, v))
+		pasts = append(pasts, history.NewPast(ctx, db.Reader(), v))
 	}
 	parts = slices.DeleteFunc(parts, func(p history.Part) bool {
 		return err == nil && !forks.has(p.Writer, p.To) && !slices.ContainsFunc(pasts, func(past *history.Past) bool {
@@ -121,12 +123,12 @@ func (f forks) has(w record.Writer, seq uint64) bool {
 }
 
 // forksIn returns the forks that the bases of a version show.
-func (db *DB) forksIn(ctx context.Context, version history.Version) (forks, error) {
+func forksIn(ctx context.Context, db *atlas.DB, version history.Version) (forks, error) {
 	found := forks{}
 	for _, h := range version.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
+		base, err := history.LoadRoot(ctx, db.Reader(), h)
 		if err == nil {
-			err = history.DiffChains(ctx, db.reader, history.Root{}, base, func(_, c history.Chain) error {
+			err = history.DiffChains(ctx, db.Reader(), history.Root{}, base, func(_, c history.Chain) error {
 				if len(c.Twigs) > len(found[c.Trunk.Writer].Twigs) {
 					found[c.Trunk.Writer] = c
 				}
@@ -141,7 +143,7 @@ func (db *DB) forksIn(ctx context.Context, version history.Version) (forks, erro
 }
 
 // saw reports whether a's commit had seen b's. past is that of a's parent.
-func (db *DB) saw(ctx context.Context, forks forks, past *history.Past, a, b Change) (bool, error) {
+func saw(ctx context.Context, db *atlas.DB, forks forks, past *history.Past, a, b Change) (bool, error) {
 	w := b.Dot.Writer
 	chain, tip := forks[w], history.Tip{Writer: w, Seq: b.Dot.Seq, Hash: b.Hash}
 	if held, _ := chain.Holds(tip); !past.Has(b.Dot) || !forks.has(w, tip.Seq) || !held {
@@ -149,11 +151,11 @@ func (db *DB) saw(ctx context.Context, forks forks, past *history.Past, a, b Cha
 	}
 	claims := []history.Tip{a.Parent.Tip(w)}
 	for _, h := range a.Parent.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
+		base, err := history.LoadRoot(ctx, db.Reader(), h)
 		if err != nil {
 			return false, err
 		}
-		c, err := history.NewLedger(ctx, db.reader, base).Chain(w)
+		c, err := history.NewLedger(ctx, db.Reader(), base).Chain(w)
 		if claims = append(claims, c.Ends()...); err != nil {
 			return false, err
 		}
@@ -162,4 +164,38 @@ func (db *DB) saw(ctx context.Context, forks forks, past *history.Past, a, b Cha
 		held, _ := chain.Holds(claim) // or it is pending, and only its number is known
 		return chain.LeadsTo(tip, claim) || !held && claim.Seq > tip.Seq
 	}), nil
+}
+
+// AbsentFrom returns those ids that had no live record in a version. It reads about atOnce edits at a time.
+func AbsentFrom(ctx context.Context, db *atlas.DB, version history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {
+	parts, err := Parts(ctx, db, version)
+	if err != nil {
+		return nil, err
+	}
+	forks, err := forksIn(ctx, db, version)
+	if err != nil {
+		return nil, err
+	}
+	byID, err := searchBack(ctx, db, parts, backSearch{forks: forks, ids: ids, atOnce: atOnce, isFinal: func(Change) bool { return true }})
+	if err != nil {
+		return nil, err
+	}
+	absent := maps.Clone(ids)
+	for id, all := range byID {
+		unbeaten := slices.DeleteFunc(slices.Clone(all), func(c Change) bool { return c.Edit.Op == record.Delete })
+		for _, d := range all {
+			if d.Edit.Op != record.Delete {
+				continue
+			}
+			// An edit beats every delete that had not seen it.
+			past := history.NewPast(ctx, db.Reader(), d.Parent)
+			unbeaten = slices.DeleteFunc(unbeaten, func(c Change) bool {
+				saw, sawErr := saw(ctx, db, forks, past, d, c)
+				err = cmp.Or(err, sawErr)
+				return saw
+			})
+		}
+		absent[id] = len(unbeaten) == 0
+	}
+	return absent, err
 }

@@ -1,4 +1,4 @@
-package atlas
+package blame
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -43,14 +44,14 @@ type backlist struct {
 var errEnough = errors.New("enough are listed")
 
 // eachNewest passes f the entries, newest first. Those that f returns take the place of the one that it was given.
-func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, f func(*listEntry) ([]*listEntry, error)) error {
+func eachNewest(ctx context.Context, db *atlas.DB, entries []*listEntry, f func(*listEntry) ([]*listEntry, error)) error {
 	pasts := map[chunk.Hash]*history.Past{}
 	prepare := func(entries []*listEntry) {
 		for _, e := range entries {
 			bases := history.Version{Bases: e.parent.Bases}
 			digest := bases.Digest()
 			if pasts[digest] == nil {
-				pasts[digest] = history.NewPast(ctx, db.reader, bases)
+				pasts[digest] = history.NewPast(ctx, db.Reader(), bases)
 			}
 			e.bases = pasts[digest]
 		}
@@ -71,7 +72,7 @@ func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, f func(*list
 	slices.SortFunc(lists, byClock)
 	var log wholeLog
 	for len(lists) > 0 {
-		at, err := db.newestList(ctx, lists, &log)
+		at, err := newestList(ctx, db, lists, &log)
 		if err != nil {
 			return err
 		}
@@ -125,13 +126,13 @@ func (l *wholeLog) moveTo(ctx context.Context, src chunk.Source, h chunk.Hash) e
 }
 
 // newestList returns the first list, unless another's next entry had seen its next; then that one, and so on.
-func (db *DB) newestList(ctx context.Context, lists []*backlist, log *wholeLog) (at int, err error) {
+func newestList(ctx context.Context, db *atlas.DB, lists []*backlist, log *wholeLog) (at int, err error) {
 	for range lists { // numbers can go round in a circle where a writer has forked
 		l := lists[at]
 		next := l.entries[0]
 		if len(lists) <= maxCompared || len(next.parent.Bases) == 0 { // a change that is not aboard has no parent
 			*log = wholeLog{}
-		} else if err := log.moveTo(ctx, db.reader, next.parent.Bases[0]); err != nil && !notAboard(ctx, err) {
+		} else if err := log.moveTo(ctx, db.Reader(), next.parent.Bases[0]); err != nil && !atlas.NotAboard(ctx, err) {
 			return 0, err
 		}
 		var rivals []int
@@ -154,7 +155,7 @@ func (db *DB) newestList(ctx context.Context, lists []*backlist, log *wholeLog) 
 			if e.parent.Seq(next.dot.Writer) >= next.dot.Seq || e.bases.Has(next.dot) {
 				later = i
 				break
-			} else if err := e.bases.Err(); err != nil && !notAboard(ctx, err) {
+			} else if err := e.bases.Err(); err != nil && !atlas.NotAboard(ctx, err) {
 				return 0, err
 			}
 		}

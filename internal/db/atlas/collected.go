@@ -39,7 +39,7 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 			return err
 		} else if !named.Collected {
 			fetch.Doubt(ctx, h, func(ctx context.Context) bool {
-				said := db.askVerdict(op.Within(ctx, askTimeout), h)
+				said := db.askVerdict(op.Within(ctx, AskTimeout), h)
 				said.noteForRead(ctx, h)
 				return said.collected || said.retained
 			})
@@ -50,7 +50,7 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 			said = db.askVerdict(ctx, h)
 			said.noteForRead(ctx, h)
 		} else { // it was merged here, so no station need know it
-			said = db.askVerdict(op.Within(ctx, askTimeout), h)
+			said = db.askVerdict(op.Within(ctx, AskTimeout), h)
 			said.collected = true
 		}
 		if err := said.refusal(h); err != nil {
@@ -68,8 +68,8 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 	return nil
 }
 
-// askTimeout bounds asking other peers why a read has failed.
-const askTimeout = 2 * time.Second
+// AskTimeout bounds asking other peers why a read has failed.
+const AskTimeout = 2 * time.Second
 
 // A verdict is what the peers in reach say of a settled root.
 type verdict struct {
@@ -136,7 +136,7 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 	}
 	for _, v := range versions {
 		for _, h := range v.Bases {
-			if said := db.askVerdict(op.Within(ctx, askTimeout), h); said.collected && !said.retained {
+			if said := db.askVerdict(op.Within(ctx, AskTimeout), h); said.collected && !said.retained {
 				if said.offered && fetch.BestEffort(ctx) != nil {
 					return fmt.Errorf("the stations have collected root %s, and what a boat still has of it did not come in time: %w", h.Short(), failure)
 				}
@@ -147,8 +147,8 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 	return failure
 }
 
-// partlyCollected reports whether any station has collected a base of v.
-func (db *DB) partlyCollected(ctx context.Context, v history.Version) bool {
+// PartlyCollected reports whether any station has collected a base of v.
+func (db *DB) PartlyCollected(ctx context.Context, v history.Version) bool {
 	return slices.ContainsFunc(v.Bases, func(h chunk.Hash) bool {
 		return db.cfg.Ashore && db.IsCollected(h) || !db.reader.Alone() && !IsOffline(ctx) && db.cfg.Network.AnyHasCollected(ctx, h)
 	})
@@ -204,28 +204,6 @@ func (db *DB) Retained() (retained []history.Named, err error) {
 		return nil
 	})
 	return retained, err
-}
-
-// Expire marks as collected the roots that are older than retention, unless
-// they are in use or wanted by others. It returns how many.
-func (db *DB) Expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) (int, error) {
-	retained, err := db.Retained()
-	if err != nil {
-		return 0, err
-	}
-	inUse, err := db.InUse(ctx)
-	if err != nil {
-		return 0, err
-	}
-	spared := map[chunk.Hash]bool{db.Empty().Hash: true}
-	for _, h := range slices.Concat(inUse, wanted) {
-		spared[h] = true
-	}
-	// Times are in whole seconds.
-	cutoff := time.Now().Add(-retention - time.Second)
-	return db.GiveUp(slices.DeleteFunc(retained, func(n history.Named) bool {
-		return spared[n.Hash] || time.Unix(n.Time, 0).After(cutoff)
-	})...)
 }
 
 // GiveUp marks roots as collected, durably, and returns how many. It leaves out

@@ -1,4 +1,4 @@
-package atlas_test
+package blame_test
 
 import (
 	"context"
@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
 )
 
@@ -23,7 +23,7 @@ type meetingLink struct {
 }
 
 func (l *meetingLink) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
-	const held = atlas.LongTrail + 2*trailWriters + 1 // the first of the branches' next edits
+	const held = blame.LongTrail + 2*trailWriters + 1 // the first of the branches' next edits
 	if n := l.lookups.Add(1); n > held {
 		l.join.Do(func() { close(l.joined) })
 	} else if n == held {
@@ -44,7 +44,7 @@ func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
 	meeting := &meetingLink{Link: Link{Peer: reader}, joined: make(chan struct{})}
 	reader.Cfg.Network = meeting
 	reader.Restart()
-	const each = atlas.LongTrail/trailWriters + 4
+	const each = blame.LongTrail/trailWriters + 4
 	var heads []history.Version
 	for w := range trailWriters {
 		boat := sea.Add()
@@ -56,15 +56,15 @@ func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
 	}
 	root := history.Settled(station.Settle(heads...).Hash)
 
-	want, _, err := station.History(ctx, root, "a")
+	want, _, err := blame.History(ctx, station.DB, root, "a")
 	if err != nil || len(want) != trailWriters*each {
 		t.Fatalf("%d edits: %v", len(want), err)
 	}
-	got, whole, err := reader.Inside().Trace(ctx, root, "a")
+	got, whole, err := blame.Trace(ctx, reader.DB, root, "a")
 	if err != nil || !whole || len(got) != len(want) {
 		t.Fatalf("%d edits of %d, whole %v: %v", len(got), len(want), whole, err)
 	}
-	searched := Must(station.Inside().Search(ctx, Must(station.Inside().AllParts(ctx, root)), []byte("a")))
+	searched := Must(blame.Search(ctx, station.DB, Must(blame.Parts(ctx, station.DB, root)), []byte("a")))
 	for i := range got {
 		if got[i].Hash != searched[i].Hash {
 			t.Fatalf("edit %d is not the one that a search of all commits gives", i)
@@ -74,3 +74,5 @@ func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
 		t.Errorf("none of %d lookups was made beside another", meeting.lookups.Load())
 	}
 }
+
+var ctx = context.Background()

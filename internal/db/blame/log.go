@@ -1,4 +1,8 @@
-package atlas
+// Package blame says who changed what, and when: the log of a version, and the edits of one record.
+//
+// Nothing lists commits by record. A state names the commits whose values it holds, and their parents' states name
+// those before. Where a parent has been collected, only a search of the commits is left.
+package blame
 
 import (
 	"cmp"
@@ -8,20 +12,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
-func newestFirst(a, b Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.Hash.Compare(a.Hash)) }
+func newestFirst(a, b atlas.Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.Hash.Compare(a.Hash)) }
 
 // Log returns the latest commits of a version, newest
 // first: all of them, if limit is 0.
-func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Logged, error) {
-	parts, err := db.allParts(ctx, version)
+func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]atlas.Logged, error) {
+	parts, err := Parts(ctx, db, version)
 	var partial error
-	if notAboard(ctx, err) {
-		partial = ErrPartial
+	if atlas.NotAboard(ctx, err) {
+		partial = atlas.ErrPartial
 	} else if err != nil {
 		return nil, err
 	}
@@ -30,16 +35,16 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 		last[p.Hash] = max(last[p.Hash], p.To)
 	}
 	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Last, a.Last)) })
-	if err := db.fetchLogged(ctx, runs, limit); err != nil {
+	if err := fetchLogged(ctx, db, runs, limit); err != nil {
 		return nil, err
 	}
 	entries := make([]*listEntry, len(runs))
 	for i, info := range runs {
 		entries[i] = &listEntry{dot: record.Dot{Time: info.Time, Writer: info.Writer, Seq: last[info.Hash]}, parent: info.Parent, index: i, unread: true}
 	}
-	var read, log []Logged
+	var read, log []atlas.Logged
 	seen := map[chunk.Hash]bool{}
-	err = db.eachNewest(ctx, entries, func(e *listEntry) (instead []*listEntry, err error) {
+	err = eachNewest(ctx, db, entries, func(e *listEntry) (instead []*listEntry, err error) {
 		if !e.unread {
 			if log = append(log, read[e.index]); len(log) == limit {
 				return nil, errEnough
@@ -61,59 +66,8 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 	return log, partial
 }
 
-// Writers returns the commits of a version that no later one of the same writer follows.
-func (db *DB) Writers(ctx context.Context, version history.Version) ([]history.Tip, error) {
-	tips, chains := version.Tips, map[record.Writer][]history.Chain{}
-	for _, h := range version.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
-		if err != nil {
-			return nil, err
-		}
-		var ends []history.Tip
-		err = history.DiffChains(ctx, db.reader, history.Root{}, base, func(_, c history.Chain) error {
-			if own := c.Ends(); len(own) > 0 {
-				ends, chains[own[0].Writer] = append(ends, own...), append(chains[own[0].Writer], c)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		tips = history.DistinctTips(tips, ends)
-	}
-	_, open := db.snapshot()
-	return slices.DeleteFunc(slices.Clone(tips), func(t history.Tip) bool {
-		if pending := version.Tip(t.Writer); pending.Seq > t.Seq {
-			if leads, known := db.leadsTo(t, pending, open); leads || !known && !slices.ContainsFunc(chains[t.Writer], history.Chain.Forked) {
-				return true
-			}
-		}
-		return slices.ContainsFunc(chains[t.Writer], func(c history.Chain) bool {
-			held, _ := c.Holds(t)
-			return held && !slices.Contains(c.Ends(), t)
-		})
-	}), nil
-}
-
-// LogTips returns the tips of a version, and the last commits in each of its bases. Some may follow others.
-func (db *DB) LogTips(ctx context.Context, version history.Version) ([]history.Tip, error) {
-	tips := version.Tips
-	for _, h := range version.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
-		if err != nil {
-			return nil, err
-		}
-		ends, err := base.Ends(ctx, db.reader)
-		if err != nil {
-			return nil, err
-		}
-		tips = history.DistinctTips(tips, ends)
-	}
-	return tips, nil
-}
-
-// allParts describes all the commits of a version.
-func (db *DB) allParts(ctx context.Context, version history.Version) (parts []history.Part, err error) {
+// Parts describes all the commits of a version.
+func Parts(ctx context.Context, db *atlas.DB, version history.Version) (parts []history.Part, err error) {
 	tips, err := db.LogTips(ctx, version)
 	if err != nil {
 		return nil, err
@@ -131,8 +85,8 @@ func (db *DB) allParts(ctx context.Context, version history.Version) (parts []hi
 }
 
 // FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
-func (db *DB) FindCommitsAshore(ctx context.Context, root chunk.Hash) error {
-	parts, err := db.allParts(ctx, history.Settled(root))
+func FindCommitsAshore(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
+	parts, err := Parts(ctx, db, history.Settled(root))
 	if at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Hearsay }); err == nil && at >= 0 {
 		return op.Unreachable("only a boat has commit %d of writer %s", parts[at].From, parts[at].Writer)
 	}
@@ -144,7 +98,7 @@ const logFetches = 64
 
 // fetchLogged fetches the runs that a log of so many commits is sure to read.
 // One after another, each would cost two round trips.
-func (db *DB) fetchLogged(ctx context.Context, runs []history.Info, limit int) error {
+func fetchLogged(ctx context.Context, db *atlas.DB, runs []history.Info, limit int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(logFetches)
 	commits := 0
@@ -154,10 +108,10 @@ func (db *DB) fetchLogged(ctx context.Context, runs []history.Info, limit int) e
 		}
 		commits += int(info.Last - info.First + 1)
 		group.Go(func() error {
-			src := db.reader.Source(info.Key())
-			chunks, err := db.runChunks(ctx, src, info)
+			src := db.Reader().Source(info.Key())
+			chunks, err := db.RunChunks(ctx, src, info)
 			for _, h := range chunks {
-				if err == nil && !db.store.Has(h) {
+				if err == nil && !db.Config().Store.Has(h) {
 					_, err = chunk.GetOne(ctx, src, h)
 				}
 			}

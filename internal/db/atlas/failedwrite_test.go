@@ -119,19 +119,6 @@ func TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 	}
 }
 
-// A fillingDisk has only its reserve left once it is full.
-type fillingDisk struct {
-	vfs.FS
-	full atomic.Bool
-}
-
-func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.full.Load() {
-		return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
-}
-
 func TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 	for _, first := range []string{"its user", "another user"} { // to open the folder again
 		var doomed, dead atomic.Bool

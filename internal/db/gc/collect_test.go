@@ -1,11 +1,13 @@
-package atlas_test
+package gc_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/store/chunk"
 )
 
@@ -15,7 +17,7 @@ func TestACollectionSparesWhatWorkUnderWayHasPut(t *testing.T) {
 		p, fetched := NewSea(t, 4).Add(), chunk.New([]byte("nothing names this yet"))
 		survives := func() bool {
 			time.Sleep(time.Millisecond) // the store's times are in microseconds
-			Must(p.Collect(t.Context(), atlas.Policy{}))
+			Must(gc.Collect(t.Context(), p.DB, gc.Policy{}))
 			return p.Cfg.Store.Has(fetched.Hash)
 		}
 		done := begin(p.DB)
@@ -28,3 +30,5 @@ func TestACollectionSparesWhatWorkUnderWayHasPut(t *testing.T) {
 		}
 	}
 }
+
+var ctx = context.Background()

@@ -1,9 +1,7 @@
 package atlas
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"tidewater/internal/merge/settle"
@@ -12,7 +10,11 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// This file tells which records a collected root had. Its log and its commits are never collected.
+// A commit may be made on a root that has been collected, as its log and its commits never are. Whether that root had
+// a record is told from the head's state of it if that can be, and else by Config.AbsentFrom.
+
+// MaxSearched is the most edits that are read in the place of a root that is gone: about 10 MB, on a boat's link.
+const MaxSearched = 250_000
 
 // tellsOfPast reports whether a record that has this state now was live in an earlier version just if it is now.
 func tellsOfPast(state record.State, past *history.Past) bool {
@@ -42,40 +44,6 @@ func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.
 		})
 	})
 	return changed, err
-}
-
-// absentFrom returns those ids that had no live record in a version. It reads about atOnce edits at a time.
-func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {
-	parts, err := db.allParts(ctx, version)
-	if err != nil {
-		return nil, err
-	}
-	forks, err := db.forksIn(ctx, version)
-	if err != nil {
-		return nil, err
-	}
-	byID, err := db.searchBack(ctx, parts, backSearch{forks: forks, ids: ids, atOnce: atOnce, isFinal: func(Change) bool { return true }})
-	if err != nil {
-		return nil, err
-	}
-	absent := maps.Clone(ids)
-	for id, all := range byID {
-		unbeaten := slices.DeleteFunc(slices.Clone(all), func(c Change) bool { return c.Edit.Op == record.Delete })
-		for _, d := range all {
-			if d.Edit.Op != record.Delete {
-				continue
-			}
-			// An edit beats every delete that had not seen it.
-			past := history.NewPast(ctx, db.reader, d.Parent)
-			unbeaten = slices.DeleteFunc(unbeaten, func(c Change) bool {
-				saw, sawErr := db.saw(ctx, forks, past, d, c)
-				err = cmp.Or(err, sawErr)
-				return saw
-			})
-		}
-		absent[id] = len(unbeaten) == 0
-	}
-	return absent, err
 }
 
 // noteOnCollected notes the root of a commit that has just been made on a collected one, as NoteParent does that one.

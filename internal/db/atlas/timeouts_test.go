@@ -11,6 +11,8 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -63,7 +65,7 @@ func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
 	station.CommitLines(Patch("a", `"n":2`))
 	root := station.Settle()
 
-	_, _, err := reader.History(op.WithTimeout(ctx, timeout), history.Settled(root.Hash), "a")
+	_, _, err := blame.History(op.WithTimeout(ctx, timeout), reader.DB, history.Settled(root.Hash), "a")
 	if !fading.silent.Load() || !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("the link was to fall silent, but history ended with: %v", err)
 	}
@@ -108,11 +110,11 @@ func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
 		reader.CommitLines(Patch("a", set))
 	}
 	Check(t, reader.Seal())
-	Check(t, reader.Inside().FetchLogged(ctx, history.RunsOf(Must(reader.Inside().AllParts(ctx, reader.Head()))), 0))
+	Check(t, fetchCommits(reader))
 	dead := deadLink{Link{Peer: reader}, new(atomic.Int64)}
 	reader.Cfg.Network = dead
 	reader.Restart()
-	_, _, _ = reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
+	_, _, _ = blame.History(op.WithTimeout(ctx, timeout), reader.DB, reader.Head(), "a")
 	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack {
 		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
 	}
@@ -154,8 +156,8 @@ func afterACollection(t *testing.T) (*Peer, history.Version) {
 	root := station.Settle(boat.Head())
 	sea.Peers = []*Peer{station, reader}
 	boat.Stop()
-	Must(station.Expire(ctx, -time.Hour, nil))
-	Must(station.Collect(ctx, atlas.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
+	Must(gc.Collect(ctx, station.DB, gc.Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
 	if station.Cfg.Store.Has(first.Top) {
 		t.Fatal("the old root is still there")
 	}
@@ -167,7 +169,7 @@ func afterACollection(t *testing.T) (*Peer, history.Version) {
 func TestAHistoryPassesACollectedRootOnALongLink(t *testing.T) {
 	for _, timeout := range []time.Duration{0, 3 * time.Second, time.Minute} {
 		reader, root := afterACollection(t)
-		if changes, whole, err := reader.History(op.WithTimeout(ctx, timeout), root, "a"); err != nil || !whole || len(changes) != 3 {
+		if changes, whole, err := blame.History(op.WithTimeout(ctx, timeout), reader.DB, root, "a"); err != nil || !whole || len(changes) != 3 {
 			t.Errorf("with a timeout of %v, history has %d of 3 edits: %v", timeout, len(changes), err)
 		}
 	}
@@ -179,7 +181,7 @@ func TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts(t *testing.T) {
 	conflict := Must(reader.Get(ctx, root, "a")).Conflicts()[0]
 	listing := op.Begin(op.WithTimeout(ctx, timeout))
 	for range 20 {
-		if before := atlas.ValueBefore(listing, reader.DB, "a", conflict); before != nil {
+		if before := blame.ValueBefore(listing, reader.DB, "a", conflict); before != nil {
 			t.Fatalf("it found %s", before)
 		}
 	}
@@ -203,7 +205,7 @@ func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
 	reader, root := afterACollection(t)
 	reader.Cfg.Network = lateWord{longLink{Link{Peer: reader}}, new(atomic.Bool)}
 	reader.Restart()
-	if changes, whole, err := reader.History(op.WithTimeout(ctx, 10*time.Second), root, "a"); err != nil || !whole || len(changes) != 3 {
+	if changes, whole, err := blame.History(op.WithTimeout(ctx, 10*time.Second), reader.DB, root, "a"); err != nil || !whole || len(changes) != 3 {
 		t.Errorf("history has %d of 3 edits: %v", len(changes), err)
 	}
 }
@@ -239,7 +241,7 @@ func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
 	station.Settle()
 	root := station.CommitLines(Put("b", ""))
 	station.Settle()
-	Must(station.Expire(ctx, -time.Hour, nil))
+	Must(gc.Expire(ctx, station.DB, -time.Hour, nil))
 	_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
 	if !errors.Is(err, op.ErrUnreachable) {
 		t.Fatalf("it ended with: %v", err)
@@ -263,11 +265,11 @@ func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 	for _, parent := range parents { // each can then be worked out aboard
 		Must(reader.Get(ctx, Must(reader.Inside().StandIn(ctx, parent.Hash)), "a"))
 	}
-	Check(t, reader.Inside().FetchLogged(ctx, history.RunsOf(Must(reader.Inside().AllParts(ctx, reader.Head()))), 0))
+	Check(t, fetchCommits(reader))
 	dead := deadLink{Link{Peer: reader}, new(atomic.Int64)}
 	reader.Cfg.Network = dead
 	reader.Restart()
-	changes, _, err := reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
+	changes, _, err := blame.History(op.WithTimeout(ctx, timeout), reader.DB, reader.Head(), "a")
 	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack || len(changes) != 7 {
 		t.Errorf("history waited %v with no progress, on a timeout of %v, and has %d edits of 7: %v", waited, timeout, len(changes), err)
 	}
@@ -295,7 +297,7 @@ func TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere(t *testing.T) {
 	defer boat.Inside().KeepMu().Unlock()
 	defer op.Waiting(held)()
 	command := op.Begin(op.WithTimeout(ctx, time.Second))
-	_, err := boat.Collect(command, atlas.Policy{})
+	_, err := gc.Collect(command, boat.DB, gc.Policy{})
 	if want := op.Timeout(op.Charge(op.WithTimeout(ctx, time.Second), time.Second)); !errors.Is(err, op.ErrUnreachable) || op.Timeout(command) < want {
 		t.Errorf("it has %v left, where one vain wait leaves %v: %v", op.Timeout(command), want, err)
 	}
@@ -329,4 +331,12 @@ func TestAReadThatRunsOutOfTimeDoesNotCallARootCollectedThatABoatRetains(t *test
 			t.Errorf("it ended with %q, and not %q", err, want)
 		}
 	}
+}
+
+// fetchCommits brings all the commits of a peer's head into its store.
+func fetchCommits(p *Peer) (err error) {
+	for _, run := range history.RunsOf(Must(blame.Parts(ctx, p.DB, p.Head()))) {
+		err = errors.Join(err, p.SecureRun(ctx, run))
+	}
+	return err
 }

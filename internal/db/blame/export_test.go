@@ -1,0 +1,17 @@
+package blame
+
+import (
+	"context"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+)
+
+const MaxCompared, LongTrail = maxCompared, longTrail
+
+var HistoryWithin, Trace, Search = historyWithin, trace, search
+
+// LastEdits searches for the last edits of some records, a run at a time.
+func LastEdits(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (map[string][]Change, error) {
+	return searchBack(ctx, db, parts, backSearch{ids: ids, isFinal: func(Change) bool { return true }})
+}

@@ -1,0 +1,33 @@
+package gc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// Expire marks as collected the roots that are older than retention, unless
+// they are in use or wanted by others. It returns how many.
+func Expire(ctx context.Context, db *atlas.DB, retention time.Duration, wanted []chunk.Hash) (int, error) {
+	retained, err := db.Retained()
+	if err != nil {
+		return 0, err
+	}
+	inUse, err := db.InUse(ctx)
+	if err != nil {
+		return 0, err
+	}
+	spared := map[chunk.Hash]bool{db.Empty().Hash: true}
+	for _, h := range slices.Concat(inUse, wanted) {
+		spared[h] = true
+	}
+	// Times are in whole seconds.
+	cutoff := time.Now().Add(-retention - time.Second)
+	return db.GiveUp(slices.DeleteFunc(retained, func(n history.Named) bool {
+		return spared[n.Hash] || time.Unix(n.Time, 0).After(cutoff)
+	})...)
+}

@@ -1,0 +1,8 @@
+package gc
+
+const MisreadTimeout = misreadTimeout
+
+var (
+	AwaitDisk  = awaitDisk
+	ErrMisread = errMisread
+)
