@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -74,7 +75,7 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 }
 
 func (h *harbour) newest(n int) (log []atlas.Logged) {
-	h.a.Online(func() { log = Must(h.a.Log(ctx, h.a.Head(), n)) })
+	h.a.Online(func() { log = Must(blame.Log(ctx, h.a.DB, h.a.Head(), n)) })
 	return log
 }
 
