@@ -34,12 +34,22 @@ commits that were lost with it count as unsettled too. Their records have no doc
   tidewater pending --edits --dir ./old-laptop > edits.ndjson`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
-				if edits {
-					return db.PendingEdits(ctx, filter, w)
+			var status tidewater.Status
+			err := a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
+				if !edits {
+					return db.Pending(ctx, filter, w)
 				}
-				return db.Pending(ctx, filter, w)
+				if status, err = db.Status(ctx); err != nil {
+					return err
+				}
+				return db.PendingEdits(ctx, filter, w)
 			})
+			if err == nil && status.BaseLost {
+				a.note("To make these edits in a new folder, run there, without --root: tidewater commit FILE")
+			} else if err == nil && status.Pending > 0 {
+				a.note("To make these edits as another member, sync there, and run: tidewater commit FILE --root %s", status.Base)
+			}
+			return err
 		},
 	}
 	addFilterFlags(cmd, &filter)

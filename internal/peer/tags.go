@@ -191,7 +191,7 @@ func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, diffe
 	if err != nil {
 		return claim, true, true // claiming again does no harm
 	}
-	differ = len(claim.Withdrawn) > 0 || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
+	differ = len(claim.Withdrawn) > 0 || p.DB.HasInheritedTags() || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
 	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() >= interval
 }
 

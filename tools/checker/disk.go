@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -157,6 +158,32 @@ func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
 		}
 	}
 	return places, errors.Join(err, d.flush())
+}
+
+// destroyRun zeroes, in the packs, the last bytes of the one run that has a spare, and perhaps removes that too.
+func (d disk) destroyRun(spares []string, spareToo bool) error {
+	if len(spares) != 1 {
+		return fmt.Errorf("%s has %d spares, and should have one", d.store(), len(spares))
+	}
+	spare, err := os.ReadFile(spares[0])
+	packs, globErr := filepath.Glob(filepath.Join(d.store(), "*.pack"))
+	if err = errors.Join(err, globErr); err != nil {
+		return err
+	}
+	end := spare[max(len(spare)-24, 0):]
+	for _, path := range packs {
+		data, err := os.ReadFile(path)
+		if at := bytes.Index(data, end); at >= 0 {
+			clear(data[at:][:len(end)])
+			if err = os.WriteFile(path, data, 0); err == nil && spareToo {
+				err = os.Remove(spares[0])
+			}
+			return errors.Join(err, d.flush())
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("no pack of %s has the run of its spare", d.store())
 }
 
 // flipNewest flips bits in the last 256 KiB of the pack that was written last, where the newest segments are.

@@ -39,6 +39,7 @@ func drills() []drill {
 		{"reverts-at-sea", 3, true, false, (*exercise).revertsAtSea},
 		{"resolves", 5, false, false, (*exercise).resolves},
 		{"rescue", 3, false, false, (*exercise).rescue},
+		{"lost-commit", 3, false, false, (*exercise).lostCommit},
 		{"older-root", 3, true, false, (*exercise).olderRoot},
 		{"foreign-parent", 3, true, false, (*exercise).foreignParent},
 		{"failed-write", 3, false, false, (*exercise).failedWrite},

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -173,7 +174,9 @@ func (x *exercise) reverts() {
 
 // revertsAtSea undoes an import of new rows without a link. One of them has the id of a record that the boat has never seen.
 func (x *exercise) revertsAtSea() {
-	row := func(id string, n int) string { return record(id, fmt.Sprintf(`"scientificName":"Mola mola","n":%d`, n)) }
+	row := func(id string, n int) string {
+		return record(id, fmt.Sprintf(`"scientificName":"Mola mola","n":%d`, n))
+	}
 	theirs := record("e/b", `"n":0`)
 	x.upload(x.b, []string{row("e/a", 1)})
 	x.settle(x.b)
@@ -247,15 +250,56 @@ func (x *exercise) rescue() {
 	x.edit(x.b, "patch", "e/a", "n=2", "--root="+base)
 	x.edit(x.b, "patch", "e/b", "n=3")
 	x.write(x.b, 0, 50)
+	x.upload(x.b, []string{record("e/c", `"n":1,"m":1`), record("e/d", `"n":1`)})
+	x.upload(x.b, []string{record("e/c", `"n":2`)})
+	x.undo(x.b, x.edit(x.b, "delete", "e/d"))
 	x.edit(x.a, "patch", "e/b", "n=4")
 	x.settle(x.a)
 	x.note("%s revoked", x.b.name)
 	x.do(x.machines[0], done(26, "this peer holds the atlas key"), "revoke", x.b.id)
 	edits := x.do(x.b, done(80, "the edits are aboard"), "pending", "--edits").Stdout
 	x.discard(x.b)
+	x.feed(x.a, exits(6, "the file is cut short", 2), edits[:max(len(edits)-1, 0)], "commit", "-", "--json", "--root="+base)
 	x.feed(x.a, done(80, "pending printed the edits"), edits, "commit", "-", "--json", "--root="+base)
 	x.settle(x.a)
 	x.do(x.a, prints(80, "a rescue drops no value", "e/a n 1 2", "e/b n 3 4"), "conflicts")
+	x.do(x.a, prints(80, "the import was corrected", record("e/c", `"n":2`)), "get", "e/c")
+
+	x.edit(x.a, "patch", "e/d", "n=5")
+	x.settle(x.a)
+	second := x.visitor(fleet.Boat)
+	x.settle(second)
+	x.feed(second, done(80, "pending printed the edits"), edits, "commit", "-", "--json")
+	x.settle(second)
+	x.do(second, prints(80, "a second rescue brings nothing back", "e/a n 1 2", "e/b n 3 4"), "conflicts")
+	x.read(second, 80, "the boat's large commit was rescued")
+}
+
+// lostCommit destroys a pending import on a boat's disk: first one of its copies, and then both.
+func (x *exercise) lostCommit() {
+	x.settle(x.b)
+	shown := []string{}
+	for round, both := range []bool{false, true} {
+		id := func(name string) string { return fmt.Sprint("e/", round, name) }
+		imported := record(id("b"), fmt.Sprintf(`"noise":"%x%x"`, x.dice.Uint64(), x.dice.Uint64()))
+		x.upload(x.b, []string{imported})
+		spares, _ := filepath.Glob(filepath.Join(x.b.disk.store(), "*.spare"))
+		x.edit(x.b, "put", record(id("c"), `"n":1`))
+		x.edit(x.b, "patch", id("c"), "n=2")
+		back := x.kill(x.b)
+		if err := x.b.disk.destroyRun(spares, both); err != nil {
+			x.abort(err)
+		}
+		back()
+		x.do(x.b, done(17, "the commit has a spare, or has never left the boat"), "repair")
+		if !both {
+			shown = append(shown, imported)
+		}
+		shown = append(shown, record(id("c"), `"n":2`))
+		x.settle(x.b)
+		x.shows(x.b, 1, "damage costs no commit that has a copy left", shown...)
+	}
+	x.do(x.b, prints(5, "the patch had seen the put"), "conflicts")
 }
 
 // olderRoot commits, in port and at sea, on roots from before the last sync.

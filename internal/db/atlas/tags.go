@@ -33,6 +33,12 @@ func (db *DB) newTag(root history.Named) []byte {
 // isInherited reports whether a tag came with a copy of another folder, which may still have it.
 func (db *DB) isInherited(t tag) bool { return t.Place != "" && t.Place != db.cfg.Place }
 
+// HasInheritedTags reports whether another folder could withdraw the claim of one of this one's tags.
+func (db *DB) HasInheritedTags() (some bool) {
+	_ = history.ScanMeta(db.store, tagPrefix, func(_ string, t tag) error { some = some || db.isInherited(t); return nil })
+	return some
+}
+
 // AdoptTags gives each inherited tag an id of its own, so that it outlives the other folder's.
 func (db *DB) AdoptTags() error {
 	db.tagMu.Lock()

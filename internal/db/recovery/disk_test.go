@@ -16,6 +16,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
 	. "tidewater/internal/db/recovery/recoverytest"
 	"tidewater/internal/model/history"
@@ -135,7 +136,7 @@ func TestStore_NoLostFileOrSectorGoesUnreported(t *testing.T) {
 		Import(boat, Doc("imported", ""))
 		other.CommitLines(Put("swapped", ""))
 		if Swap(other, boat); collected {
-			Must(boat.Collect(ctx, atlas.Policy{Tight: true}))
+			Must(gc.Collect(ctx, boat.DB, gc.Policy{Tight: true}))
 		}
 		boat.CommitLines(Put("small", ""))
 		boat.Offline.Store(true)

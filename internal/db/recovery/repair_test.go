@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
 	"tidewater/internal/model/history"
@@ -172,7 +173,7 @@ func TestRepair_RecordOutOfReach(t *testing.T) {
 				}
 			}
 			boat.Restart()
-			Must(boat.Collect(ctx, atlas.Policy{}))
+			Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 			if Agrees(t, boat, station, West); len(boat.Holdings().Carried) > 0 {
 				t.Error("something is set aside")
 			}

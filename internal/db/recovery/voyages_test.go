@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
 	"tidewater/internal/model/history"
@@ -188,7 +189,7 @@ func TestGiveUp_AnyOneRunLeavesTheOthersToSettle(t *testing.T) {
 					t.Errorf("%s is %q aboard, and %q ashore", id, aboard[id], ashore[id])
 				}
 			}
-			Must(boat.Collect(ctx, atlas.Policy{}))
+			Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
 			boats[1].Offline.Store(false)
 			Swap(boat, boats[1])
 			Swap(boats[1], boat)

@@ -82,6 +82,8 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/checklist?id_to=r0003"), "unnamed", "1",
 		"checklist", `[{"scientificName":"Gadus morhua","records":2},{"scientificName":"Molva molva","records":1}]`)
 	want(t, boat.get("/api/pending?species=Molva+molva"), "count", "1", "pending.0.op", `"patch"`, "pending.0.yours", "true")
+	rescued, _ := boat.do(http.StatusOK, "POST", "/api/commit", boat.get("/api/pending/edits").Raw, "Content-Type", ndjsonType)
+	want(t, rescued, "edits", "0", "skipped", "1")
 	want(t, boat.get("/api/log?limit=1"), "commits.#", "1", "commits.0.yours", "true", "unseen", "")
 
 	settled := boat.post("/api/sync", "{}").Get("root")

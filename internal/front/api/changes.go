@@ -136,6 +136,11 @@ func (s *server) pending(out *reply, r *http.Request) error {
 	return out.lines(r, "pending", nil, func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(r.URL.Query()), w) })
 }
 
+func (s *server) pendingEdits(out *reply, r *http.Request) error {
+	out.header.Set("Content-Type", ndjsonType)
+	return s.db.PendingEdits(r.Context(), filterOf(r.URL.Query()), out)
+}
+
 func (s *server) commits(out *reply, r *http.Request) error {
 	limit, err := limitOf(r.URL.Query(), 50)
 	if err != nil {

@@ -265,6 +265,16 @@ paths:
                 required: [pending, count]
                 properties: {pending: {type: array, items: {$ref: "#/components/schemas/PendingRecord"}}, count: *count}
         default: *error
+  /api/pending/edits:
+    get:
+      operationId: pendingEdits
+      summary: The unsettled commits, as pending --edits prints them. Any member can POST that to /api/commit, to rescue them.
+      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      responses:
+        "200":
+          description: A header line for each commit, and then its edits of the matching records. It is empty if there are none.
+          content: {application/x-ndjson: {}}
+        default: *error
   /api/log:
     get:
       operationId: log
@@ -365,7 +375,7 @@ paths:
                 parent: {type: string, description: The root that the edits were made on. The head by default.}
                 add: {type: boolean, description: "The edits are one put, of a new record, on the head. An id that is known to be taken is refused. The commit can be reverted at sea."}
                 ask: &ask {type: boolean, description: Answer 409 and write nothing if this would delete or replace 10 or more records of other members.}
-          application/x-ndjson: {} # one edit a line, on the head, of any length
+          application/x-ndjson: {} # one edit a line, on the head, of any length; or what /api/pending/edits gives
       responses: &committed
         "200":
           description: The commit.
@@ -375,7 +385,8 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, edits]
-                properties: {root: *hash, edits: {type: integer}}
+                properties: {root: *hash, edits: {type: integer},
+                  skipped: {type: integer, description: The commits of a rescue that this peer had already.}}
         default: *error
   /api/resolve:
     post:
@@ -718,7 +729,12 @@ components:
       required: [id, op, time, edits]
       properties:
         {id: *string, op: {type: string, enum: [put, patch, delete]}, time: *time, peer: *string, name: *string, yours: *yours,
-         doc: *record, edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}}
+         doc: *record, edits: {type: array, items: {anyOf: [{$ref: "#/components/schemas/Edit"}, {$ref: "#/components/schemas/ListedEdit"}]}}}
+    ListedEdit:
+      type: object
+      description: An edit that would do the wrong thing without its commit, so that /api/commit refuses it. Use /api/pending/edits.
+      required: [rescue]
+      properties: {rescue: {type: string, enum: [listed]}}
     Member:
       type: object
       additionalProperties: false

@@ -102,6 +102,7 @@ func (s *server) routes() []route {
 		{"GET /api/history", []string{"id", "root", "partial"}, s.history},
 		{"GET /api/conflicts", []string{"root", "limit", "id", "partial"}, s.conflicts},
 		{"GET /api/pending", with("limit"), s.pending},
+		{"GET /api/pending/edits", with(), s.pendingEdits},
 		{"GET /api/log", []string{"root", "limit", "partial"}, s.commits},
 		{"GET /api/diff", []string{"from", "to", "limit", "partial"}, s.diff},
 		{"GET /api/members", []string{"partial"}, s.members},

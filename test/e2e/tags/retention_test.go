@@ -165,6 +165,21 @@ func TestATagThatTheOriginalRemovesHoldsForACopyThatHasCalled(t *testing.T) {
 	}
 }
 
+func TestACopyThatHasNeverCalledSaysThatItsTagsAreNotClaimed(t *testing.T) {
+	t.Parallel()
+	_, boat, twin, _ := copyWithATag(t)
+	warns := func(p *TestPeer) bool {
+		return strings.Contains(strings.Join(Must(p.Status(Patient)).Waiting, "\n"), "tags")
+	}
+	if warns(boat) || !warns(twin) {
+		t.Errorf("the original warns: %v, and the copy: %v", warns(boat), warns(twin))
+	}
+	if twin.MustSync(); warns(twin) {
+		t.Error("the copy still warns after a sync")
+	}
+}
+
+// See journal/limits-of-recovery.md.
 func TestKnownBugATagLapsesForACopyThatHasNeverCalled(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the copy still has the tag", func(t *testing.T) {

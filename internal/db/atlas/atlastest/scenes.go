@@ -164,8 +164,8 @@ func (p *Peer) DamageBlocks(info history.Info) {
 		data := make([]byte, Must(f.Stat()).Size())
 		Must(f.ReadAt(data, 0))
 		for at := range data[:max(0, len(data)-40)] {
-			// A frame starts with its hash, after a header. A run that names the block has other bytes after it.
-			if slices.Contains(blocks, chunk.Hash(data[at:])) && data[at+32] == 0 {
+			// A frame starts with its hash, after a header of 13 bytes. A run that names the block has other bytes around it.
+			if slices.Contains(blocks, chunk.Hash(data[at:])) && at >= 13 && data[at-13] == 1 && data[at+32] == 0 {
 				Must(f.WriteAt([]byte{data[at+33] ^ 6}, int64(at+33)))
 			}
 		}
