@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -52,7 +53,7 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	switch {
 	case err != nil:
 		return dataset{}, op.BadInput("%s: %w", s.name, err)
-	case len(found) == 0:
+	case len(found) == 0 || strings.Count(found[0], "/") > 1 && hasTableOnTop(files):
 		return s.openBareArchive(files, rename)
 	case len(found) > 1:
 		return dataset{}, op.BadInput("%s holds %d archives; import each folder by itself (if the first, %q, was imported like this before "+
@@ -152,9 +153,15 @@ type archiveTable struct {
 	exported bool
 }
 
+var yearDayMonth = regexp.MustCompile(`(?i)^Y+\W?D+\W?M`)
+
 func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	if len(t.Files) == 0 {
 		return op.BadInput("%s: meta.xml names no file for %s", t.archive, t.RowType)
+	}
+	if yearDayMonth.MatchString(t.DateFormat) { // whose dates would pass for ISO 8601
+		return op.BadInput("%s: meta.xml has the dateFormat %q, which can't be read; write the dates as YYYY-MM-DD, and declare that",
+			t.archive, clip(t.DateFormat, 40))
 	}
 	for _, file := range t.Files {
 		if err := t.eachOf(strings.TrimSpace(file), sum, f); err != nil {

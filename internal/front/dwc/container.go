@@ -192,6 +192,12 @@ func (s *source) members(files fs.FS) (members []*source, dir string, err error)
 	return members, path.Dir(names[0]), nil
 }
 
+// hasTableOnTop reports whether a text lies in no folder. It then counts, and not an archive deep below it.
+func hasTableOnTop(files fs.FS) bool {
+	names, _ := shallowest(files, func(name string) bool { return textName.MatchString(name) && !documentName.MatchString(name) })
+	return len(names) > 0 && path.Dir(names[0]) == "."
+}
+
 func (s *source) refuseTables(n int) error {
 	return op.BadInput("%s has no meta.xml to say what its %d tables are; "+
 		"import the file of occurrences from it, with --events and --measurements for the others", s.name, n)

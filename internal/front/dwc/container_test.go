@@ -37,6 +37,7 @@ func TestContainers(t *testing.T) {
 		"month first":         {"meta.xml": metaOf(usual+` dateFormat="MM-DD-YYYY"`, "o.txt"), "o.txt": "a,12-02-1978\n"},
 		"a hint that is idle": {"meta.xml": metaOf(usual+` dateFormat="DD/MM/YYYY" encoding="Shift_JIS"`, "o.txt"), "o.txt": row},
 		"a table from a Mac":  {"d/o.csv": table, "d/.DS_Store": "", "d/._o.csv": "\x00", "__MACOSX/d/._o.csv": "\x00"},
+		"over an old archive": {"o.csv": table, "old/2019/meta.xml": metaOf(usual, "o.txt")},
 		"with a note":         {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
 		"gzipped in a zip":    {"o.csv.gz": gzipped(t, table)},
 		"a workbook":          {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02")},
@@ -53,6 +54,7 @@ func TestContainers(t *testing.T) {
 	for want, content := range map[string]files{
 		"its 2 tables":       {"2020.csv": table, "2021.csv": table},
 		"no file that is":    {"notes.pdf": ""},
+		"YYYYDDMM":           {"meta.xml": metaOf(usual+` dateFormat="YYYYDDMM"`, "o.txt"), "o.txt": "a,20111012\n"},
 		"put it beside":      {"meta.xml": metaOf(usual, "http://example.org/o.txt")},
 		`"20111012" is no d`: {"meta.xml": metaOf(usual+` dateFormat="DDMMYYYY"`, "o.txt"), "o.txt": "a,20111012\n"},
 	} {

@@ -95,7 +95,7 @@ func (r *remarks) areUnits(cells []string) bool {
 	found := false
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
 		text := strings.TrimSpace(toUTF8(cells[i]))
-		typed, unit := c.kind.isNumeric() || c.kind == quantity || c.kind == dated, unitText.MatchString(text)
+		typed, unit := c.kind.isNumeric() || c.kind.isQuantity() || c.kind == dated, unitText.MatchString(text)
 		if text != "" && !unit && (identifies(c) || typed && startsAsValue(text)) {
 			return false
 		}
@@ -123,7 +123,7 @@ func looksLikeRecord(cells []string, cols []column) bool {
 	for i, c := range cols[:min(len(cells), len(cols))] {
 		text := strings.TrimSpace(cells[i])
 		named = named || identifies(c) && text != ""
-		if (c.kind.isNumeric() || c.kind == quantity || c.kind == dated) && startsAsValue(text) {
+		if (c.kind.isNumeric() || c.kind.isQuantity() || c.kind == dated) && startsAsValue(text) {
 			values++
 		}
 	}

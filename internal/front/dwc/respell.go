@@ -54,7 +54,7 @@ func (k kind) mayRespell(text string) bool {
 	switch k {
 	case latitude, longitude, dated:
 		return true
-	case numeric, whole, quantity:
+	case numeric, whole, quantity, numberText:
 		return !spelling.Digits(text)
 	case taxonName:
 		return spelling.Name(text) != text
@@ -164,6 +164,9 @@ func (s *respeller) read(r *row, c cell) (value string, change oddity, err error
 	case c.kind == dated:
 		value, err = s.readDate(r, c)
 		return value, respeltDate, err
+	case c.kind == numberText:
+		value, err = s.readQuantity(r, c, numberIn("", c.text), quantity.literal(c.text, false))
+		return quoted(plain(value)), respeltNumber, err
 	case c.kind.isNumeric() || c.kind == quantity:
 		value, err = s.readNumber(r, c)
 		return value, respeltNumber, err
@@ -210,7 +213,7 @@ func (s *respeller) observe(r *row) (err error) {
 		switch c.kind {
 		case latitude, longitude:
 			s.marks |= markOfAngle(c.text)
-		case numeric, whole, quantity:
+		case numeric, whole, quantity, numberText:
 			err = s.observeNumber(r, c)
 		case dated:
 			err = s.observeDate(r, c)

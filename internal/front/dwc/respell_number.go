@@ -34,7 +34,7 @@ func (s *respeller) observeNumber(r *row, c cell) error {
 	if mark == 0 {
 		mark = numberIn(r.fields[c.field].name, c.text).Shows()
 	}
-	if c.kind != quantity || mark == spelling.Point { // a quantity's "1,2" may be a list
+	if !c.kind.isQuantity() || mark == spelling.Point { // a quantity's "1,2" may be a list
 		s.marks |= mark
 	}
 	h := s.habit(r, c)
@@ -58,7 +58,7 @@ func (s *respeller) readNumber(r *row, c cell) (string, error) {
 	switch {
 	case name == "month" && spelling.Month(c.text) > 0:
 		return strconv.Itoa(spelling.Month(c.text)), nil
-	case c.kind == quantity:
+	case c.kind.isQuantity():
 		return s.readQuantity(r, c, n, literal)
 	case !n.Ambiguous():
 		return cmp.Or(n.With(spelling.Point), literal), nil
@@ -102,7 +102,7 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	switch {
 	case s.Decimal != "":
 		return decimalMarks[s.Decimal], nil
-	case r.header.exported, c.kind == quantity && valid && r.header.delimiter == ",":
+	case r.header.exported, c.kind.isQuantity() && valid && r.header.delimiter == ",":
 		return spelling.Point, nil
 	case valid && r.header.delimiter == "," && s.marks == spelling.Point: // too common to read ahead for
 		h.relied = cmp.Or(h.relied, r.quote(c))

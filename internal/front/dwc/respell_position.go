@@ -123,6 +123,8 @@ func (c coordinate) isPlainDegrees() bool {
 	return !c.given || whole != "" && len(whole) <= len("180")
 }
 
+func (c coordinate) isPadded() bool { return strings.HasPrefix(strings.TrimLeft(c.text, "+-NSEW "), "0") }
+
 // complete returns a coordinate's text with what its other columns add.
 func (b companions) complete(r *row, c cell) (string, error) {
 	text, axis := spelling.Trim(c.text), c.kind.axis()
@@ -156,14 +158,18 @@ func (s *respeller) isGPS(r *row, both [2]coordinate) (bool, error) {
 		return s.Positions == gpsPositions, nil
 	}
 	p := &s.positions
-	for _, c := range both {
-		if c.Long && c.Letter {
-			p.gps = cmp.Or(p.gps, r.quote(c.cell))
-			return true, p.mixed()
+	for i, c := range both {
+		if !c.Long || !c.Letter {
+			continue
 		}
+		p.gps = cmp.Or(p.gps, r.quote(c.cell))
+		if other := both[1-i]; other.GPS != "" && !other.Long && (!other.Letter || c.isPadded()) { // it is not written alike
+			p.short = cmp.Or(p.short, r.quote(other.cell))
+		}
+		return true, p.mixed()
 	}
 	for _, c := range both {
-		if c.Long && strings.HasPrefix(strings.TrimLeft(c.text, "+-"), "0") { // which would pass for degrees
+		if c.Long && c.isPadded() { // which would pass for degrees
 			return false, refuseBare(r.quote(c.cell))
 		} else if c.Long && markOfAngle(c.text) != 0 {
 			p.bares, p.bare = p.bares+1, cmp.Or(p.bare, r.quote(c.cell))

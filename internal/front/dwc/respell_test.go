@@ -102,6 +102,7 @@ func TestRespellNumbers(t *testing.T) {
 		{name: "quantities", rows: "organismQuantity;x|1.200;|2,5;|007;|1 200;|many;", want: `1200 2.5 "007" 1200 "many"`},
 		{name: "a list of quantities", rows: `measurementValue|"1,2"|2.5|1.200|.5`, want: `"1,2" 2.5 1.200 ".5"`},
 		{name: "an export", rows: depth + `,_root|1.200,r|"35,5",r`, want: "1.200 35.5"},
+		{name: "depth stays text", rows: "depth;x|1.200;|35,5;|0-10;|8;", want: `"1200" "35.5" "0-10" "8"`},
 		{name: "months", rows: "month|March|okt.|3|Ju", want: `3 10 3 "Ju"`},
 	})
 }
@@ -144,6 +145,7 @@ func TestRespellPositions(t *testing.T) {
 		{name: "NMEA's columns", rows: four + "5530.2;N;15.0;W", want: "55.503333 / -0.25"},
 		{name: "a sign against its letter", rows: four + "-55.5;N;3;E", refusal: `disagrees with N/S "N"`},
 		{name: "lost zeros", rows: four + "30.2;N;15.0;W|5530.2;N;315.0;W", refusal: `line 2: decimalLatitude "30.2" may be degrees`},
+		{name: "half of each", rows: pair + "5530.2N;3.25", refusal: `decimalLongitude "3.25" may be degrees`},
 		{name: "--positions gps", rows: four + "30.2;N;15.0;W|-5530.2;;315.0;", how: Spelling{Positions: "gps"}, want: "0.503333 -55.503333 / -0.25 3.25"},
 		{name: "too many minutes", rows: pair + "5570.0;315.0", how: Spelling{Positions: "gps"}, refusal: "out of range"},
 		{name: "no hemisphere", rows: pair + "0030.2000;00015.0000", refusal: "--positions gps"},

@@ -103,14 +103,15 @@ const (
 	textual kind = iota
 	latitude
 	longitude
-	numeric   // a number, however it is spelled
-	whole     // likewise, of a term that has no fractions
-	quantity  // a number if it is spelled as one: "12", but not "many" or "007"
-	dated     // a date in ISO 8601, however it is spelled
-	taxonName // text that searches compare, so that its spaces matter
-	label     // the name of a place, a person or a data set
-	code      // text in which NA means something: Namibia
-	structure // the JSON text that an export wrote
+	numeric    // a number, however it is spelled
+	whole      // likewise, of a term that has no fractions
+	quantity   // a number if it is spelled as one: "12", but not "many" or "007"
+	numberText // a quantity that stays text: "depth" is no standard term, but searches by depth read it
+	dated      // a date in ISO 8601, however it is spelled
+	taxonName  // text that searches compare, so that its spaces matter
+	label      // the name of a place, a person or a data set
+	code       // text in which NA means something: Namibia
+	structure  // the JSON text that an export wrote
 )
 
 func kindOf(name string) kind {
@@ -127,6 +128,8 @@ func kindOf(name string) kind {
 		return whole
 	case "organismQuantity", "measurementValue", "measurementAccuracy", "pointRadiusSpatialFit", "footprintSpatialFit":
 		return quantity
+	case "depth":
+		return numberText
 	case "eventDate", "dateIdentified", "modified", "georeferencedDate", "measurementDeterminedDate":
 		return dated
 	case "scientificName", "scientificNameAuthorship", "acceptedNameUsage", "parentNameUsage", "originalNameUsage",
@@ -146,6 +149,8 @@ func kindOf(name string) kind {
 }
 
 func (k kind) isNumeric() bool { return k >= latitude && k <= whole }
+
+func (k kind) isQuantity() bool { return k == quantity || k == numberText }
 
 // axis returns "" unless the kind is that of a coordinate.
 func (k kind) axis() spelling.Axis {

@@ -81,9 +81,7 @@ func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
 		size, text, _ := scanLine(head[start:], true)
 		if len(bytes.TrimRight(text, "\r\n")) > 0 {
 			cells, _, err := newSplitter(bytes.NewReader(head[start:]), "", sniffDialect(text, declared)).next()
-			if err != nil && len(starts) == 0 && len(head) >= textAhead {
-				break // the first row may go on beyond what can be seen
-			} else if err != nil {
+			if err != nil { // a title's quotes need not pair up
 				cells = []string{string(text)}
 			}
 			if starts = append(starts, start); !search.add(line{place{t.file, "line", n}, cells}) {

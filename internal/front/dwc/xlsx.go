@@ -160,7 +160,7 @@ func (r *row) addSheetCells(raw sheetRow, cells []string, forID map[int]string, 
 		if err := cmp.Or(c.add(r, text, false, sum), c.add(&seenByID, was, false, &unheeded)); err != nil {
 			return err
 		}
-		if len(r.cells) > spelt && (c.kind.isNumeric() || c.kind == quantity) && raw.isNumber(i) && r.fields[len(r.fields)-1].value[0] != '"' {
+		if len(r.cells) > spelt && (c.kind.isNumeric() || c.kind.isQuantity()) && raw.isNumber(i) {
 			r.cells = r.cells[:spelt]
 		}
 	}

@@ -16,7 +16,7 @@ var zones = map[string]string{
 	"z": "Z", "utc": "Z", "ut": "Z", "gmt": "Z", "wet": "Z", "west": "+01:00", "cet": "+01:00", "cest": "+02:00",
 	"eet": "+02:00", "eest": "+03:00", "sast": "+02:00", "jst": "+09:00", "kst": "+09:00", "awst": "+08:00",
 	"aest": "+10:00", "aedt": "+11:00", "nzst": "+12:00", "nzdt": "+13:00", "hst": "-10:00", "akst": "-09:00",
-	"akdt": "-08:00", "pdt": "-07:00", "mdt": "-06:00",
+	"akdt": "-08:00", "pdt": "-07:00", "mdt": "-06:00", "edt": "-04:00",
 }
 
 // cutClock takes a time of day out of a date in lower case, and returns it as ISO 8601 writes it after the day.
