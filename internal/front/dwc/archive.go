@@ -49,7 +49,7 @@ const metaFile = "meta.xml"
 
 // openArchive describes the tables of a Darwin Core Archive, zipped or unpacked.
 func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
-	found, err := shallowest(files, func(name string) bool { return name == metaFile })
+	found, err := shallowest(files, func(name string) bool { return strings.EqualFold(path.Base(name), metaFile) })
 	switch {
 	case err != nil:
 		return dataset{}, op.BadInput("%s: %w", s.name, err)
@@ -69,7 +69,8 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	tables := append([]metaTable{m.Core}, m.Extensions...)
 	at := occurrenceTable(tables)
 	if at < 0 {
-		return d, op.BadInput("%s has no occurrences: meta.xml gives its core as %q and no Occurrence extension", s.name, m.Core.RowType)
+		return d, op.BadInput("%s has no occurrences: meta.xml gives its core as %q and no Occurrence extension",
+			s.name, m.Core.RowType)
 	}
 	d.described, d.occurrences, d.occurrenceCore = true, open(tables[at]), at == 0
 	for i, t := range tables {
@@ -176,7 +177,8 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	found, _ := locate(t.files, t.dir, file)
 	in, err := t.files.Open(found)
 	if err != nil && strings.Contains(file, "://") {
-		return op.BadInput("%s: meta.xml names a file by its address; download %q, and put it beside meta.xml", t.archive, clip(file, 200))
+		return op.BadInput("%s: meta.xml names a file by its address; download %q, and put it beside meta.xml",
+			t.archive, clip(file, 200))
 	} else if err != nil {
 		return op.BadInput("%s: meta.xml names a file that can't be read: %w", t.archive, err)
 	}

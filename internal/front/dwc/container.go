@@ -119,7 +119,7 @@ const maxEntries = 100_000
 
 var errTooMany = fmt.Errorf("it has more than %d files", maxEntries)
 
-// shallowest returns the files that match, of the first level of folders that has any. It passes over what macOS and
+// shallowest returns the files whose paths match, of the first level of folders that has any. It passes over what macOS and
 // other systems hide among people's files.
 func shallowest(files fs.FS, match func(name string) bool) (found []string, err error) {
 	const maxLevels = 8
@@ -137,7 +137,7 @@ func shallowest(files fs.FS, match func(name string) bool) (found []string, err 
 				case strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$") || name == "__MACOSX":
 				case e.IsDir():
 					below = append(below, path.Join(dir, name))
-				case match(strings.ToLower(name)):
+				case match(path.Join(dir, name)):
 					found = append(found, path.Join(dir, name))
 				}
 			}
@@ -148,30 +148,39 @@ func shallowest(files fs.FS, match func(name string) bool) (found []string, err 
 }
 
 var (
-	textName     = regexp.MustCompile(`\.(csv|tsv|txt)$`)
-	tableName    = regexp.MustCompile(`\.(csv|tsv|txt|tab|xlsx|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
-	documentName = regexp.MustCompile(`^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b.*\.txt$|` +
+	textName     = regexp.MustCompile(`(?i)\.(csv|tsv|txt)$`)
+	tableName    = regexp.MustCompile(`(?i)\.(csv|tsv|txt|tab|xlsx|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
+	documentName = regexp.MustCompile(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b.*\.txt$|` +
 		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
 )
 
+func isTable(name string) bool {
+	return tableName.MatchString(name) && !documentName.MatchString(path.Base(name))
+}
+
+func isText(name string) bool { return isTable(name) && textName.MatchString(name) }
+
 // members opens the tables of a zip or a folder that has no meta.xml.
 func (s *source) members(files fs.FS) (members []*source, dir string, err error) {
-	names, err := shallowest(files, func(name string) bool { return tableName.MatchString(name) && !documentName.MatchString(name) })
+	names, err := shallowest(files, isTable)
 	switch {
 	case err != nil:
 		return nil, "", op.BadInput("%s: %w", s.name, err)
 	case len(names) == 0:
-		return nil, "", op.BadInput("%s has no meta.xml, and no file that is named like a table (.csv, .tsv, .txt, .xlsx, .parquet, .json)", s.name)
+		return nil, "", op.BadInput("%s has no meta.xml, and no file that is named like a table (.csv, .tsv, .txt, .xlsx, .parquet, .json)",
+			s.name)
 	case s.depth > 1:
 		return nil, "", op.BadInput("%s is a zip in a zip in a zip; unpack it", s.name)
 	}
 	// One text is the table, and any other files beside it are about it.
-	if texts := slices.DeleteFunc(slices.Clone(names), func(n string) bool { return !textName.MatchString(strings.ToLower(n)) }); len(texts) == 1 {
+	if texts := slices.DeleteFunc(slices.Clone(names), func(n string) bool { return !isText(n) }); len(texts) == 1 {
 		names = texts
 	}
 	if len(names) > 3 { // occurrences, events and measurements
 		return nil, "", s.refuseTables(len(names))
 	}
+	// What can't be listed has been refused above, or isn't read anyway.
+	s.unread, _ = shallowest(files, func(name string) bool { return isTable(name) && !slices.Contains(names, name) })
 	for _, name := range names {
 		m := &source{ctx: s.ctx, name: s.name + ": " + name, sheet: s.sheet, depth: s.depth + 1}
 		m.raw = func() (io.ReadCloser, error) { return files.Open(name) }
@@ -181,7 +190,7 @@ func (s *source) members(files fs.FS) (members []*source, dir string, err error)
 		}
 		s.close = append(s.close, in.Close, m.Close)
 		format := ""
-		if textName.MatchString(strings.ToLower(name)) {
+		if isText(name) {
 			format = formatText
 		}
 		if err := m.start(in, name, format); err != nil {
@@ -194,7 +203,7 @@ func (s *source) members(files fs.FS) (members []*source, dir string, err error)
 
 // hasTableOnTop reports whether a text lies in no folder. It then counts, and not an archive deep below it.
 func hasTableOnTop(files fs.FS) bool {
-	names, _ := shallowest(files, func(name string) bool { return textName.MatchString(name) && !documentName.MatchString(name) })
+	names, _ := shallowest(files, isText)
 	return len(names) > 0 && path.Dir(names[0]) == "."
 }
 

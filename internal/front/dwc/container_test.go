@@ -73,6 +73,10 @@ func TestContainersOfSeveralTables(t *testing.T) {
 	got, _ = converted(t, alone("o.csv"), Options{Events: alone("e.csv"), Measurements: alone("m.txt")})
 	wantRecords(t, got, want)
 
+	_, sum := converted(t, writeFile(t, "a.zip", zipped(t, map[string]string{"o.csv": tables["o.csv"], "2020/o.csv": tables["o.csv"]})), Options{})
+	if noted(sum, "other_table") != 1 {
+		t.Errorf("a table that is not read goes unmentioned:\n%v", sum)
+	}
 	got, _ = converted(t, "testdata/literal/archive/meta.xml", Options{})
 	if dates := columnOf(got, "eventDate"); dates != `"1978-12-21"` {
 		t.Errorf("an extension with a coreId has the dates %s", dates)

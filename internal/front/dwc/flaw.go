@@ -102,7 +102,8 @@ func (o object) problem(f field) (kind, problem string) {
 	case "decimalLongitude":
 		return unless(within(-180, 180, false), "position", "is not a number from -180 to 180")
 	case datum.Field:
-		return unless(!datum.IsOther(plain(f.value)), datumFlaw, "is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
+		return unless(!datum.IsOther(plain(f.value)), datumFlaw,
+			"is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
 	case "minimumDepthInMeters", "maximumDepthInMeters", "depth":
 		problem := o.depthProblem(f.name)
 		return unless(problem == "", "depth", problem)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/importer/importertest"
 	"tidewater/internal/model/record"

@@ -167,6 +167,9 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	if err := addTables(ctx, &data, src.source, o, rename); err != nil {
 		return err
 	}
+	for _, name := range src.unread {
+		sum.note(otherTable, clip(name, 80))
+	}
 	memory := newScratch(o.Memory)
 	defer memory.close()
 	fileName, _ := nameFromPath(cmp.Or(o.Name, path), o.Name != "")

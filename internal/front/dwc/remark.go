@@ -52,7 +52,7 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	if len(r.cols) < 2 || first >= len(r.cols) || whole && r.cols[len(cells)-1].heading == rootColumn && filled(cells[len(cells)-1]) {
 		return false
 	} else if isComment(cells) {
-		return !looksLikeRecord(cells, r.cols)
+		return !looksLikeRecord(cells, r.cols) && !(whole && r.identified(cells, 0) && countFilled(cells) > 2)
 	}
 	text, named := strings.TrimSpace(cells[first]), r.identified(cells, first)
 	if named && whole { // as nearly all are

@@ -44,6 +44,7 @@ func TestLinesThatAreNoData(t *testing.T) {
 		"footers":               {[]string{head, a, "", "Checked on board", "Source: IMR", "(1 row)"}, `"a"`, 3},
 		"a fence":               {[]string{"```csv", head, a, "```"}, `"a"`, 2},
 		"records that look odd": {[]string{head, "#1|Cod||", "Total|Cod|55|1", "Note: x|Cod||", "Haul 3|||", "# 4|Cod|55|1"}, `"#1" "Total" "Note: x" "Haul 3" "# 4"`, 0},
+		"a remark first":        {[]string{"remarks|occurrenceID|scientificName", "# of fish unknown|a|Cod"}, `"a"`, 0},
 		"a record like units":   {[]string{head, "a|Cod|-|n", b}, `"a" "b"`, 0},
 	} {
 		text := strings.Join(c.rows, "\n") + "\n"

@@ -34,7 +34,8 @@ func (s Spelling) validate() error {
 	case s.Decimal != "" && decimalMarks[s.Decimal] == 0:
 		return op.BadInput("--decimal %q: choose point or comma", s.Decimal)
 	case !isPattern && !slices.Contains([]string{"", serialDates, keptDates}, s.DateFormat):
-		return op.BadInput("--date-format %q: give a pattern such as DD/MM/YYYY, MM/DD/YYYY or DD.MM.20YY, or excel, or none", s.DateFormat)
+		return op.BadInput("--date-format %q: give a pattern such as DD/MM/YYYY, MM/DD/YYYY or DD.MM.20YY, or excel, or none",
+			s.DateFormat)
 	case !slices.Contains([]string{"", gpsPositions, degreesAlone}, s.Positions):
 		return op.BadInput("--positions %q: choose degrees or gps", s.Positions)
 	}
@@ -61,7 +62,8 @@ func (k kind) mayRespell(text string) bool {
 	case label:
 		return spelling.Label(text) != text
 	}
-	return (text[0]-1 >= utf8.RuneSelf-1 || text[len(text)-1]-1 >= utf8.RuneSelf-1) && spelling.Trim(text) != text // a zero wraps round
+	isOdd := func(c byte) bool { return c == 0 || c >= utf8.RuneSelf }
+	return (isOdd(text[0]) || isOdd(text[len(text)-1])) && spelling.Trim(text) != text
 }
 
 // A respeller is one reading of a respelt table.

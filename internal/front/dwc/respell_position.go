@@ -123,7 +123,9 @@ func (c coordinate) isPlainDegrees() bool {
 	return !c.given || whole != "" && len(whole) <= len("180")
 }
 
-func (c coordinate) isPadded() bool { return strings.HasPrefix(strings.TrimLeft(c.text, "+-NSEW "), "0") }
+func (c coordinate) isPadded() bool {
+	return strings.HasPrefix(strings.TrimLeft(c.text, "+-NSEW "), "0")
+}
 
 // complete returns a coordinate's text with what its other columns add.
 func (b companions) complete(r *row, c cell) (string, error) {
@@ -138,11 +140,12 @@ func (b companions) complete(r *row, c cell) (string, error) {
 	if b.hemisphere != "" {
 		letter = axis.Hemisphere(r.fields.text(b.hemisphere))
 	}
-	if letter == "" {
+	if letter == "" || text == "" {
 		return text, nil
 	}
 	own := axis.Read(text)
-	negative, lettered := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-"), strings.ContainsAny(strings.ToUpper(text), string(axis))
+	negative := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-")
+	lettered := strings.ContainsAny(strings.ToUpper(text[:1]+text[len(text)-1:]), string(axis))
 	if (negative || lettered) && negative != (letter == string(axis[1:])) && own.Degrees != "0" && !r.header.exported {
 		return "", op.BadInput("%v disagrees with %s %q; correct one of them, or leave that column out with --map %q",
 			r.quote(c), b.hemisphere, letter, b.hemisphere+"=")
@@ -187,7 +190,8 @@ func (p *positions) mixed() error {
 		return nil
 	}
 	return op.BadInput("%v may be degrees, or minutes that have lost their leading zeros, as %s %d has a GPS's %q; "+
-		"give --positions gps if all are ddmm.m, or else write this one with °", p.short, p.gps.at.unit, p.gps.at.n, clip(p.gps.text, 40))
+		"give --positions gps if all are ddmm.m, or else write this one with °",
+		p.short, p.gps.at.unit, p.gps.at.n, clip(p.gps.text, 40))
 }
 
 // verdict refuses a table whose positions mostly look like a GPS's. A few are more likely slips, which flaws lists.

@@ -36,9 +36,10 @@ type source struct {
 	file   *os.File // if it is a regular one
 	in     *bufio.Reader
 	close  []func() error
-	sheet  string // of a workbook
-	named  bool   // name is a path
-	depth  int    // how many zips it is inside
+	sheet  string   // of a workbook
+	unread []string // files in it that are named like tables
+	named  bool     // name is a path
+	depth  int      // how many zips it is inside
 
 	// For another reading than that of in:
 	raw     func() (io.ReadCloser, error) // the bytes from their start

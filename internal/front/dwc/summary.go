@@ -69,6 +69,7 @@ const (
 	emptyRow
 	renamedColumn
 	otherSheet
+	otherTable
 )
 
 func (o oddity) describe() (kind, meaning string) {
@@ -98,6 +99,7 @@ func (o oddity) describe() (kind, meaning string) {
 		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},
 		emptyRow:      {"empty_row", "Rows with nothing in them, skipped"},
 		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken, or ends in a standard term"},
+		otherTable:    {"other_table", "Files in it that are named like tables, and were not read"},
 		otherSheet:    {"other_sheet", "Sheets after the first, which were not read (--sheet NAME reads one)"},
 	}[o]
 	return text[0], text[1]

@@ -71,7 +71,8 @@ type Angle struct {
 }
 
 var (
-	angleMarks = strings.NewReplacer("˚", "°", "DEG", "°", "D", "°", "M", "'", "NORTH", "N", "SOUTH", "S", "EAST", "E", "WEST", "W")
+	angleMarks = strings.NewReplacer("˚", "°", "DEG", "°", "D", "°", "M", "'",
+		"NORTH", "N", "SOUTH", "S", "EAST", "E", "WEST", "W")
 	dashedMark = regexp.MustCompile(`(\d)-(\d)`)
 	oneNumber  = regexp.MustCompile(`^([-+NSEW]?) ?(\d+)([.,]\d+)?(?:,? ?([NSEW]))?$`)
 )

@@ -14,8 +14,10 @@ const maxHolders = 200
 
 // The fields in which a record states its own terms. "rights" is what Darwin Core had before "license".
 var (
-	licenceFields = []record.Name{record.NameOf("license"), record.NameOf("licence"), record.NameOf("rights"), record.NameOf("accessRights")}
-	holderField   = record.NameOf("rightsHolder")
+	licenceFields = []record.Name{
+		record.NameOf("license"), record.NameOf("licence"), record.NameOf("rights"), record.NameOf("accessRights"),
+	}
+	holderField = record.NameOf("rightsHolder")
 )
 
 // Rights counts records by the licence and the rights holder that they name themselves. The zero value is ready for use.
