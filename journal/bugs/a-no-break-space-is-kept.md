@@ -10,3 +10,6 @@ another doubled, and corrections and deletes were undone. The import log knows a
 A fix must have the log, `revert` and a restored folder's checks know each row by both digests.
 
 **Tests.** `TestKnownBugANoBreakSpaceOfWindows1252IsKept` and `TestTheSameFileChangesNothingThatAnOlderBuildImported` in `internal/dwc`.
+
+## Closed
+A row now tells the database how older builds read it, and counts as unchanged if they imported it so ([local-spellings.md](../local-spellings.md)). The test is `TestRespellNames`.

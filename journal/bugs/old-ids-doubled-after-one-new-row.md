@@ -13,3 +13,7 @@
 ## Still open
 At sea such a file is still doubled (`TestKnownBugSuchRowsAreDoubledAtSeaBesideOneThatTheBoatHasImportedSince`). If the old ids are out of reach, it looks just like a log that has grown since the boat imported it.
 Only refusing both would do, and then no log with such ids could be added to at sea, which `TestRowsWithIDsOfTheirOwnDatesAreAddedToAndCorrectedAtSea` demands.
+
+## Closed
+The dry runs are gone. Each such row names the id that the oldest builds gave it, and the database refuses the file if the member's own old imports have that id, at sea too
+([local-spellings.md](../local-spellings.md#what-was-deleted)). Rows that another member imported with those builds are not found.

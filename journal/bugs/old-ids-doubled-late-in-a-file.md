@@ -13,3 +13,7 @@
 ## Still open
 At sea the file still goes by its first 8 MB of such rows. If those pass, later ones whose old ids are out of reach are doubled (`TestKnownBugSuchRowsAreDoubledAtSeaIfTheyComeLateInAFile`).
 They look like rows that were added to a log, [as in a small file](old-ids-doubled-after-one-new-row.md#still-open).
+
+## Closed
+The dry runs are gone. Each such row names the id that the oldest builds gave it, and the database refuses the file if the member's own old imports have that id, at sea too
+([local-spellings.md](../local-spellings.md#what-was-deleted)). Rows that another member imported with those builds are not found.

@@ -113,6 +113,9 @@ func TestAVoyage(t *testing.T) {
 	}
 	want(t, importFile(400, "dry_run=true"), "suggested_map", `{"count":"individualCount","species":"scientificName"}`)
 	want(t, importFile(200, "dry_run=true&map=species=scientificName"), "new", "1", "summary.sample.0.scientificName", `"Abra"`)
+	spelt, _ := boat.do(200, "POST", "/api/import?name=a.csv&dry_run=true&decimal=comma&date_format=MDY&positions=gps",
+		"occurrenceID;eventDate;individualCount;decimalLatitude\nx;03/04/2020;1.200;0030\n", "Content-Type", fileType)
+	want(t, spelt, "summary.sample.0.[eventDate,individualCount,decimalLatitude]", `["2020-03-04",1200,0.5]`)
 	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0"), "new", "1")
 	want(t, boat.get("/api/credits"), "datasets", `[{"licence":"CC0","records":1}]`)
 	want(t, boat.get("/api/flaws"), "count", "1", "flaws.0.kind", `"count"`)
