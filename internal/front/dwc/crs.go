@@ -17,6 +17,9 @@ func crsName(crs gjson.Result) string {
 	if kind := crs.Get("type").Str; strings.HasSuffix(kind, "CRS") && kind != "GeographicCRS" && kind != "CompoundCRS" {
 		return fmt.Sprintf("the %s %s", kind, crs.Get("name").Str) // whose name may start with that of its datum
 	}
+	if strings.Contains(crs.Get("properties.href").Str, "/epsg/4326/") { // a link, as GeoJSON of 2008 allows
+		return "EPSG:4326"
+	}
 	for _, path := range []string{"components.0", "id.code", "properties.name", "properties.code", "name"} {
 		if part := crs.Get(path); part.IsObject() {
 			return crsName(part)

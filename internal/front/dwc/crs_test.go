@@ -61,6 +61,8 @@ func TestGeoJSONSystems(t *testing.T) {
 	for _, name := range []string{"urn:ogc:def:crs:OGC:1.3:CRS84", "urn:ogc:def:crs:EPSG::4258", "EPSG:4326"} {
 		converted(t, writeFile(t, "a.geojson", file(crs(name), crs(name))), Options{})
 	}
+	link := `"crs":{"type":"link","properties":{"href":"http://example.org/ref/epsg/4326/proj4/"}},`
+	converted(t, writeFile(t, "a.geojson", file(link, "")), Options{})
 	refused(t, "a.geojson", file(crs("urn:ogc:def:crs:EPSG::4230"), ""), Options{}, "EPSG::4230")
 	refused(t, "a.geojson", file(crs("WGS 84 / UTM zone 31N"), ""), Options{}, "UTM")
 	refused(t, "a.geojson", file("", crs("EPSG:3857")), Options{}, "record 1")
