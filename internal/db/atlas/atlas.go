@@ -132,8 +132,6 @@ type own struct {
 	Tip   history.Tip
 }
 
-const stateKey = "head"
-
 // Open returns the database in cfg.Store, which is empty if the store is new.
 func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if cfg.Now == nil {

@@ -22,9 +22,6 @@ import (
 // LookupTimeout is how long a command waits for what it can do without, such as a record that an import would count.
 const LookupTimeout = 3 * time.Second
 
-// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
-const authorPrefix = "author/"
-
 // Authors says which member each writer is, for the length of one operation. A root doesn't
 // tell, but every run of the writer does. It is safe for concurrent use.
 type Authors struct {

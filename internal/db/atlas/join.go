@@ -146,10 +146,6 @@ func (db *DB) proveUnforked(ctx context.Context, bases []history.Root) error {
 	return nil
 }
 
-// outgrownPrefix lists settled roots that the head's base is known to hold. As a head
-// only grows, that stays true, and a commit on one of them needs no link to prove it.
-const outgrownPrefix = "outgrown/"
-
 func noteOutgrown(b *chunk.Batch, roots ...chunk.Hash) {
 	for _, h := range roots {
 		b.Set(outgrownPrefix+h.String(), history.Marshal(true))

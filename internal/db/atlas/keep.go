@@ -15,10 +15,8 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-const (
-	keepPrefix   = "keep/"
-	earlierBases = 4
-)
+// earlierBases is how many former bases the head remembers.
+const earlierBases = 4
 
 func keepKey(f index.Filter) string { return keepPrefix + chunk.Sum(history.Marshal(f)).String() }
 

@@ -28,10 +28,6 @@ const (
 	lookupBytes = 8 << 20
 )
 
-// pinsKey holds the hashes of chunks that list pinned index keys: where the
-// records under pending edits lie, once their area is no longer kept.
-const pinsKey = "pins"
-
 // baseStates returns the states in base of the documents with the given keys, which must ascend.
 func (db *DB) baseStates(ctx context.Context, base history.Root, keys prolly.Keys) ([]record.State, error) {
 	states := make([]record.State, len(keys))

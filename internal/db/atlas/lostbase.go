@@ -9,7 +9,6 @@ import (
 
 // Once the shore has lost a commit, those that had settled on top of it are orphans: they are in
 // this peer's base, and can never settle again. So a rescue takes them with the pending ones.
-const lostBaseKey = "lost-base"
 
 // A lostBase is what the shore last said that it lacks of the head's bases. It lapses when those change.
 type lostBase struct {

@@ -129,9 +129,6 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 	return db.persistFacts(&b)
 }
 
-// underForkPrefix and a hash name the note of the roots that such a root was merged from, and shares its other segments with.
-const underForkPrefix = "under-fork/"
-
 func (db *DB) underFork(root chunk.Hash) []chunk.Hash {
 	under, _, _ := history.ReadMeta[[]chunk.Hash](db.store, underForkPrefix+root.String())
 	return under
@@ -188,9 +185,6 @@ func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Name
 	parent, err = db.Parent(ctx, named)
 	return named, parent, collected, err
 }
-
-// parentPrefix and a hash name the note of a root that a boat has committed on, and can't list.
-const parentPrefix = "parent/"
 
 // NoteParent lists a root that a commit has been made on, so that a boat can find it again at sea. A listed root's records are
 // believed. So one that only another boat has vouched for, or that is collected, is noted apart, and will do only as a parent.

@@ -11,9 +11,6 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// unreadablePrefix and a key hold a note that could not be decoded and was replaced, for a build that can.
-const unreadablePrefix = "unreadable/"
-
 // RepairMetadata replaces those of a boat's notes that hold up its commits and can't be decoded. A run without its note counts as lost.
 func (db *DB) RepairMetadata() error {
 	if db.cfg.Ashore {

@@ -12,11 +12,6 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-const (
-	tagPrefix       = "tag/"
-	withdrawnPrefix = "untagged/" // the ids of removed tags, until the shore has heard
-)
-
 type tag struct {
 	history.Named
 	// ID stands for one act of tagging. Copies of a folder are one member, so the

@@ -12,9 +12,6 @@ import (
 // A lost commit can be given up safely only if no other peer has it. So each run that this folder writes has a note,
 // which goes, durably, before the run does. A run without one may be anywhere.
 
-// unsentPrefix, a writer and the number of a run's first commit hold that run's hash.
-const unsentPrefix = "unsent/"
-
 func unsentKey(w record.Writer, first uint64) string {
 	return fmt.Sprintf("%s%s/%012x", unsentPrefix, w, first)
 }

@@ -81,7 +81,8 @@ func collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, e
 }
 
 const (
-	misreadKey = "upkeep/misread" // when collections began to meet read errors, in Unix seconds
+	// misreadKey, this package's only metadata, holds when collections began to meet read errors, in Unix seconds.
+	misreadKey = "upkeep/misread"
 	// misreadTimeout is how long they wait for those to pass. A sector that is gone for good must not stop them for ever.
 	misreadTimeout = 24 * time.Hour
 )

@@ -34,8 +34,6 @@ func (n Named) ToMerge() bool {
 // Aliases are those that a station has been given. Each is kept under its source, so that none can replace another's.
 type Aliases struct{ Store *chunk.Store }
 
-const aliasPrefix = "alias/"
-
 func (a Alias) key(source string) string { return aliasPrefix + a.Hash.String() + "/" + source }
 
 // Set keeps an alias, unchecked, as part of b.

@@ -25,7 +25,6 @@ type AncestrySummary struct {
 
 const (
 	maxLines                = 8
-	ancestrySummaryPrefix   = "pedigree/"
 	recentAncestrySummaries = 1024
 )
 

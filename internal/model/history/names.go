@@ -123,10 +123,8 @@ func HasTop(ctx context.Context, store *chunk.Store, h chunk.Hash) bool {
 	return err == nil && store.Has(root.Top)
 }
 
-// Names lists the settled roots and unions that a store knows. Commits are found on the [Shelf].
+// Names lists the settled roots and unions that a store knows. Commits are found in the [RunIndex].
 type Names struct{ Store *chunk.Store }
-
-const namePrefix = "name/"
 
 // Get returns what h names.
 func (n Names) Get(h chunk.Hash) (Named, bool, error) {
