@@ -4,6 +4,15 @@
 //
 // The head is a [history.Version]: a settled base, and pending commits over it.
 // Writing never touches a tree. Reading lays the pending edits over the base.
+//
+// Where to look:
+//   - The head: atlas.go, join.go (adding commits to it), keep.go (moving its base), carry.go (swaps at sea).
+//   - Commits: commit.go and fold.go for a user's lines, journal.go for small ones, and runs.go and commits.go to read.
+//   - Views and queries: view.go, overlay.go, lookup.go, query.go, diff.go.
+//   - Roots: names.go, tags.go, trust.go, collected.go.
+//
+// Import, revert, repair, rescue, blame and collection are packages over this one, which never imports them. They read
+// through a [Snapshot] and write with [DB.Write] or [DB.Update], and a few hooks in [Config] call them back.
 package atlas
 
 import (

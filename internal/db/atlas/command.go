@@ -49,7 +49,7 @@ func (db *DB) Write(ctx context.Context, c Command) (commits []Logged, err error
 		}
 	}
 	err = db.Update(ctx, func(ctx context.Context, tx *Tx) (err error) {
-		if err = db.HoldPriors(ctx, tx.next.Head, c.Parent, c.Edits); err == nil {
+		if err = db.holdPriorsOf(ctx, tx.next.Head, c); err == nil {
 			commits, err = tx.write(ctx, c, drafts)
 		}
 		return err
@@ -58,7 +58,7 @@ func (db *DB) Write(ctx context.Context, c Command) (commits []Logged, err error
 		if err != nil {
 			return err
 		}
-		return db.HoldPriors(ctx, h.Head, c.Parent, c.Edits)
+		return db.holdPriorsOf(ctx, h.Head, c)
 	})
 	return commits, err
 }
@@ -69,6 +69,14 @@ func (db *DB) startDrafts(ctx context.Context, c Command) (drafts func() ([]Draf
 	drafts = sync.OnceValues(func() ([]Draft, error) { return db.Draft(ctx, c.Edits, c.DraftOptions) })
 	go drafts()
 	return drafts, func() { cancel(); _, _ = drafts() }
+}
+
+// holdPriorsOf is HoldPriors for a command, whose records a boat may have collected since it read them.
+func (db *DB) holdPriorsOf(ctx context.Context, head history.Version, c Command) error {
+	if c.Parent.Equal(head) && c.Header.Kind != history.Import { // an import on the head needs no record
+		return db.holdPriors(ctx, head, head, head, c.Edits)
+	}
+	return db.HoldPriors(ctx, head, c.Parent, c.Edits)
 }
 
 // HoldPriors fetches all that it takes to commit the edits on parent, and then to read them at sea. head is this

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/gc"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -187,4 +189,18 @@ func TestSnapshotSaysWhatIsInReach(t *testing.T) {
 	if states := Must(snapshot.States(t.Context(), keys)); !states[0].Live() || !states[1].Live() {
 		t.Errorf("in port the states are %v", states)
 	}
+}
+
+// The records that a command has read may be collected before it writes, and every query at sea reads all pending edits.
+func TestWriteHoldsWhatItsEditsDependOn(t *testing.T) {
+	t.Parallel()
+	station, boats := Port(t, 1)
+	boat := boats[0]
+	id := boat.FarOff()
+	boat.Online(func() {
+		Must(boat.Get(ctx, boat.Head(), id))
+		Must(gc.Collect(ctx, boat.DB, gc.Policy{Grace: -time.Hour}))
+		Must(boat.Write(ctx, atlas.Command{Parent: boat.Head(), Header: history.Header{Kind: history.Edit}, Edits: editsOf(Patch(id, `"x":1`))}))
+	})
+	Agrees(t, boat, station, West)
 }

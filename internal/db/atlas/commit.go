@@ -33,17 +33,6 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	return l.commit(ctx, parent, false)
 }
 
-// CommitOn is Commit on the root that ref stands for. If that has been collected, as
-// the root of a boat that is rescued may be, the edits are checked against the head and that root's commits.
-func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
-	l, err := db.ReadLines(ctx, edits, message)
-	if err != nil {
-		return Written{}, err
-	}
-	defer l.Close()
-	return l.Commit(ctx, ref)
-}
-
 // Lines is the NDJSON edits and the message of a commit, which have been parsed, but not checked against any root.
 type Lines struct {
 	folder  editFolder
@@ -81,7 +70,8 @@ func (l *Lines) Close() {
 	l.folder.in.close()
 }
 
-// Commit is [DB.CommitOn], or commits on the head if ref is empty.
+// Commit commits the lines on the root that ref stands for, or on the head if ref is empty. If that root has been
+// collected, as that of a boat that is rescued may be, the edits are checked against the head and that root's commits.
 func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
 	db := l.folder.db
 	if ref == "" {

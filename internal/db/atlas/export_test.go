@@ -79,3 +79,13 @@ func (in Inside) CommitOnCollected(ctx context.Context, edits io.Reader, parent 
 	defer l.Close()
 	return l.commit(ctx, &parent, true)
 }
+
+// CommitOn is Commit on the root that ref stands for.
+func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
+	l, err := db.ReadLines(ctx, edits, message)
+	if err != nil {
+		return Written{}, err
+	}
+	defer l.Close()
+	return l.Commit(ctx, ref)
+}

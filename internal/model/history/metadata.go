@@ -17,7 +17,7 @@ const (
 	runIndexPrefix        = "run/"      // see RunIndex
 	namePrefix            = "name/"     // see Names
 	aliasPrefix           = "alias/"    // see Aliases
-	ancestrySummaryPrefix = "pedigree/" // see AncestrySummary
+	ancestrySummaryPrefix = "pedigree/" // see AncestrySummaries
 )
 
 // Marshal encodes a note for the store's metadata. Notes are never hashed.

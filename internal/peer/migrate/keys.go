@@ -12,7 +12,7 @@ const doneKey = "migrated"
 
 // unusedPrefixes start the keys that earlier builds wrote, and that nothing reads.
 var unusedPrefixes = []string{
-	"idle/", "untold/", // roots that commands without edits returned
+	"idle/", "untold/", "returned/", // roots that commands returned, and that were not their own commits
 	"sent/", // the last commits that a boat had sent
 }
 

@@ -47,12 +47,6 @@ func (o SnapshotOptions) apply(v *view) *Snapshot {
 // Close lets go of the version.
 func (s *Snapshot) Close() { s.view.close() }
 
-// Base returns the settled root under the version's pending commits.
-func (s *Snapshot) Base() history.Root { return s.view.base }
-
-// Pending returns those commits, each after its past. The journal's have a zero hash for their run.
-func (s *Snapshot) Pending() []history.Part { return s.view.parts }
-
 // States returns the states of the documents with the given keys, which must ascend: nil for one that was never
 // written. It fetches what the store lacks. Call it through [InPieces] or [EachKeys], as it refuses to hold too much.
 func (s *Snapshot) States(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
@@ -70,6 +64,11 @@ func (s *Snapshot) Visit(ctx context.Context, keys prolly.Keys, f func(i int, st
 	return s.view.visit(ctx, keys, f)
 }
 
+// EachShare passes f the shares of one record, crowded or not, in bounded memory. Each is valid during its call.
+func (s *Snapshot) EachShare(ctx context.Context, key []byte, f func(record.Share) error) error {
+	return s.view.withCrowd(ctx, key, func(c *settle.Crowd) error { return c.Each(f) })
+}
+
 // Edited reports which of the documents have pending edits. It reads no state.
 func (s *Snapshot) Edited(keys prolly.Keys) ([]bool, error) {
 	found, at := make([]bool, len(keys)), 0
@@ -85,9 +84,4 @@ func (s *Snapshot) Edited(keys prolly.Keys) ([]bool, error) {
 		}
 		return nil
 	})
-}
-
-// EachShare passes f the shares of one record, crowded or not, in bounded memory. Each is valid during its call.
-func (s *Snapshot) EachShare(ctx context.Context, key []byte, f func(record.Share) error) error {
-	return s.view.withCrowd(ctx, key, func(c *settle.Crowd) error { return c.Each(f) })
 }
