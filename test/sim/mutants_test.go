@@ -123,8 +123,8 @@ func (m mutant) run(binary string, flags ...string) string {
 }
 
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
-var lastCaught = map[string]int{"a witness votes before it has caught up": 148, "jobs that a hello lists are never released": 47,
-	"a witness's objection is ignored": 126, "a replay of an index skips the documents that aren't lost": 34, "a replay never starts while its root is remembered": 133}
+var lastCaught = map[string]int{"a witness votes before it has caught up": 148, "jobs that a hello lists are never released": 75,
+	"a witness's objection is ignored": 165, "a replay of an index skips the documents that aren't lost": 68, "a replay never starts while its root is remembered": 199}
 
 // catch runs the first 300 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {

@@ -114,7 +114,7 @@ func (b *blow) amnesia() {
 	if witnesses == nil {
 		return
 	}
-	count := min(2+b.dice.IntN(3)/2, len(witnesses)-1)
+	count := min(max(len(witnesses)/2, 2)+b.dice.IntN(3)/2, len(witnesses)-1)
 	forgetful, keeper, snapshots := witnesses[:count], witnesses[count], map[*machine]string{}
 	// The stations that aren't witnesses stay with the keeper. At most two are then on the other
 	// side, so every segment has a custodian on this one, and the commit can settle.
