@@ -26,7 +26,7 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 		return nil
 	}
 	ctx = fetch.AsBestEffort(ctx, nil) // that a parent is collected says nothing of the caller's root
-	if spare := op.Spare(ctx, importTimeout); spare > 0 {
+	if spare := op.Spare(ctx, LookupTimeout); spare > 0 {
 		ctx = op.WithTimeout(ctx, spare)
 	} else {
 		ctx = Offline(ctx)
@@ -141,4 +141,15 @@ func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]re
 		}
 	}
 	return nil, nil
+}
+
+// wholeStates returns the states of documents, with what pending imports displace. The keys must ascend.
+func (db *DB) wholeStates(ctx context.Context, version history.Version, keys prolly.Keys) ([]record.State, error) {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	v.conflicts = true
+	return v.states(ctx, keys)
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -27,9 +26,6 @@ const (
 
 // A parseFunc returns the edit of a line, and leaves in p the key and row under which to sort it.
 type parseFunc func(p *lineParser, line uint64, text []byte) (record.Edit, error)
-
-// errSetAside is how a parseFunc says that it has taken a line out of the input.
-var errSetAside = errors.New("the line is set aside")
 
 type lineParser struct {
 	record.Parser
@@ -105,9 +101,6 @@ func (in *input) close() {
 	in.amends.Close()
 }
 
-// afterLastLine is the first key for pieces of edits that come from no line.
-const afterLastLine = 1 << 63
-
 func lineKey(line uint64) []byte { return binary.BigEndian.AppendUint64(nil, line) }
 
 // A piece is whole lines of text.
@@ -134,9 +127,7 @@ func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error
 			continue
 		}
 		e, err := p.parse(&p.lineParser, line, text)
-		if err == errSetAside {
-			continue
-		} else if err != nil {
+		if err != nil {
 			bad.note(line, err)
 			return 0, nil
 		}
