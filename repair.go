@@ -17,6 +17,9 @@ func (p *Peer) Repair(ctx context.Context) (RepairResult, error) {
 
 // RepairWith implements DB.
 func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairResult, err error) {
+	if o.AcceptLoss {
+		return p.acceptLoss(op.Begin(ctx), o)
+	}
 	if !p.core.IsStation() { // a station's vain waits are how it finds what to rebuild, and its custody keeps count of them
 		ctx = op.Begin(ctx)
 	}
@@ -33,6 +36,19 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 		err = p.core.RepairOwn(ctx)
 	}
 	result.Whole = err == nil
+	return result, err
+}
+
+func (p *Peer) acceptLoss(ctx context.Context, o RepairOptions) (result RepairResult, err error) {
+	if o != (RepairOptions{AcceptLoss: true}) {
+		return result, op.BadInput("accepting a loss does nothing else; repair this peer afterwards")
+	} else if !p.core.IsStation() {
+		return result, op.BadInput("this peer is a %s; accept a loss on a station", p.core.Self.Role())
+	}
+	err = p.core.WithStation(func(s *station.Station) (err error) {
+		result.AcceptedLoss, err = s.AcceptLoss(ctx)
+		return err
+	})
 	return result, err
 }
 

@@ -411,6 +411,10 @@ type RepairOptions struct {
 	// GiveUp gives up a lost pending commit although another peer may have it, so that the later ones can settle.
 	// If it settles after all, values that those had replaced come back as conflicts.
 	GiveUp bool
+	// AcceptLoss, on a witness, lets syncs be fresh again after all stations were restored, or after witnesses were given up that
+	// may alone have had the newest root. What only they had is given up, until a boat brings it again. The other stations hear
+	// of it while this one serves. Nothing else is done, and no other option may be set.
+	AcceptLoss bool
 }
 
 // RepairResult describes a repair.
@@ -418,6 +422,8 @@ type RepairResult struct {
 	Damaged int64    `json:"damaged"`        // chunks found damaged
 	Whole   bool     `json:"whole"`          // the peer now holds all that it should
 	Lost    []string `json:"lost,omitempty"` // what its disk has lost for good, as Status says it
+	// AcceptedLoss says that, until RepairOptions.AcceptLoss, no sync was fresh.
+	AcceptedLoss bool `json:"accepted_loss,omitempty"`
 }
 
 // GoBackResult is what Peer.GoBack did.

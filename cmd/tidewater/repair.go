@@ -37,7 +37,12 @@ If all stations were restored from backups of different times, the newest root m
 need commits that none of them has. Stop them all, run repair --back-to on each,
 with the base that status shows in the oldest backup, and only then start them.
 That gives up what was settled after that root, but for what boats bring again.
-A station that is left out gives the later roots back to the others.`,
+A station that is left out gives the later roots back to the others.
+
+No sync is fresh after all stations were restored or copied, or after witnesses
+were given up that may alone have had the newest root. Status says so. If no other
+station can be started, run repair --accept-loss on one witness. That gives up
+what only those had, but for what boats bring again.`,
 		Example: "  tidewater repair\n  tidewater repair --back-to 3f9a0c1b2d4e",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -54,6 +59,9 @@ A station that is left out gives the later roots back to the others.`,
 			if err != nil {
 				return err
 			}
+			if options.AcceptLoss {
+				return a.reportAcceptance(r.AcceptedLoss)
+			}
 			a.noteLost(r.Lost)
 			if err := a.reportLine(r, "Found %s.", count(r.Damaged, "damaged chunk")); err != nil {
 				return err
@@ -68,6 +76,9 @@ A station that is left out gives the later roots back to the others.`,
 	// Off, as a commit that settles after it was given up brings replaced values back, as conflicts. Turn it on if the peers that had
 	// the commit are gone for good, to let the later commits settle. See journal/limits-of-recovery.md.
 	cmd.Flags().BoolVar(&options.GiveUp, "give-up", false, "give up a lost pending commit although another peer may have it")
+	// Makes syncs fresh again. Off, as a root that is called fresh may then lack an earlier one. Turn it on when status asks for it, and
+	// no other station can be started. See journal/limits-of-freshness.md.
+	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "on a witness, give up roots that may be lost, so that syncs are fresh again, and do nothing else")
 	// Off, as it gives up settled roots. Turn it on only when all stations are restored from backups of different times, to get a head
 	// that can be read. The gain was not measured. See journal/bugs/backups-taken-in-turn.md.
 	cmd.Flags().StringVar(&backTo, "back-to", "", "make a stopped station forget the roots after this `root`, and do nothing else")
@@ -75,6 +86,14 @@ A station that is left out gives the later roots back to the others.`,
 	// not measured. See journal/bugs/backups-taken-in-turn.md.
 	cmd.Flags().BoolVar(&dropPending, "drop-pending", false, "with --back-to, give up the station's pending commits too")
 	return cmd
+}
+
+func (a *app) reportAcceptance(accepted bool) error {
+	line := "No loss was waiting to be accepted."
+	if accepted {
+		line = "Accepted the loss. Syncs can be fresh again."
+	}
+	return a.reportLine(object{"accepted_loss": accepted}, "%s", line)
 }
 
 func (a *app) goBack(root string, dropPending bool) error {

@@ -87,7 +87,7 @@ func TestALongHistoryIsOfferedInPartsThatCanSettle(t *testing.T) {
 		}
 		runs = append(runs, run)
 	}
-	first, err := firstRuns(t.Context(), store, empty, runs, 1000)
+	first, err := firstRuns(t.Context(), store, empty, runs, 3*runs[0].Size())
 	if err != nil || len(first) != 3 || first[0].Hash != runs[9].Hash || first[2].Hash != runs[7].Hash {
 		t.Errorf("it offers %v (%v)", first, err)
 	}

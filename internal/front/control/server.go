@@ -130,9 +130,6 @@ func routes(db tidewater.DB) http.Handler {
 	handle(mux, "retire", noResult(db.Retire))
 	handle(mux, "collect", noArgs(db.Collect))
 	handle(mux, "repair", db.RepairWith)
-	if witness, ok := db.(LossAcceptor); ok {
-		handle(mux, "accept-loss", noArgs(witness.AcceptLoss))
-	}
 	return mux
 }
 

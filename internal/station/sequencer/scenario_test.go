@@ -255,6 +255,9 @@ func (w *world) report(sent epoch.SendDown, r epoch.Report) {
 	w.sequencer.Got(w.Now, sent.To, epoch.Up{Report: &r})
 }
 
+// firstAsk is the least number that the scenarios give to a call without commits.
+const firstAsk = 90
+
 func (w *world) finish(sent epoch.SendDown) {
 	result := &epoch.Result{Rows: epoch.Rows{Name: sent.Order.Name}}
 	for _, t := range sent.Order.Tasks {
@@ -430,8 +433,8 @@ func (w *world) deliver(m epoch.SendDown) {
 			scenario.If(len(m.Returned.WaitsFor) > 0, "; it waits for "+scenario.Letters(m.Returned.WaitsFor...)))
 	case m.Answer != nil:
 		for _, c := range m.Answer.Calls {
-			w.Say("answer %d at %s with %s%s%s", c.Call, m.To, scenario.Show(m.Answer.Root), scenario.If(!m.Answer.Fresh, ", not fresh"),
-				scenario.If(len(c.Conflicts) > 0, ", and its conflicts"))
+			w.Say("answer %d at %s with %s%s%s%s", c.Call, m.To, scenario.Show(m.Answer.Root), scenario.If(!m.Answer.Fresh, ", not fresh"),
+				scenario.If(len(c.Conflicts) > 0, ", and its conflicts"), scenario.If(c.Call < firstAsk && !c.Counted, ", uncounted"))
 		}
 		w.Say("source of the root: the %s", map[bool]string{true: "broadcast", false: "sequencer"}[m.Answer.Spreading])
 	}

@@ -31,7 +31,7 @@ func freshOnlyOnceAccepted(caller, witness *TestPeer) {
 		t.Errorf("status says only %q", Must(witness.Status(Patient)).Waiting)
 	}
 	for _, want := range []bool{true, false} {
-		if accepted := Must(witness.AcceptLoss(Patient)); accepted != want {
+		if accepted := Must(witness.RepairWith(Patient, RepairOptions{AcceptLoss: true})).AcceptedLoss; accepted != want {
 			t.Errorf("it says that it has accepted a loss: %v", accepted)
 		}
 	}
@@ -95,7 +95,7 @@ func TestRestoredFleet(t *testing.T) {
 		Reboot(s...)
 		Start(s...)
 		awaitCaughtUp(s...)
-		if _, err := boat.AcceptLoss(Patient); !errors.Is(err, ErrBadInput) {
+		if _, err := boat.RepairWith(Patient, RepairOptions{AcceptLoss: true}); !errors.Is(err, ErrBadInput) {
 			t.Errorf("a boat accepts the loss: %v", err)
 		}
 		freshOnlyOnceAccepted(boat, s[1])
