@@ -42,7 +42,7 @@ A retired one counts as heard, or a lost majority could never be replaced.
 
 `status` names the stations that are waited for. Calls are held back for up to 10 s while a witness's doubt is new, and after that for 2 s.
 
-That was the first design. [Catching up](bugs/station-answers-before-catching-up.md), [earlier witnesses](bugs/third-site-false-fresh.md) and [old disks](bugs/admitted-false-fresh.md) have since been made stricter.
+That was the first design. A fleet of six [has six witnesses](limits-of-freshness.md#six-witnesses). [Catching up](bugs/station-answers-before-catching-up.md), [earlier witnesses](bugs/third-site-false-fresh.md) and [old disks](bugs/admitted-false-fresh.md) have since been made stricter.
 
 What remained: if **every** witness that saved a root loses it, it is found only if another station that has it answers then; in a fleet
 of over 24, only three are asked. And a witness that misses two changes of the witnesses may not learn of the set in between, so

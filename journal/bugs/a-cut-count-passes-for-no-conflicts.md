@@ -19,3 +19,6 @@ A full boat now counts after its head has moved, and exits 3 if it can't (`TestA
 ## Still open
 Only that error tells of it, so if the command is interrupted during the count, no sync names those conflicts. A tester of that change found it. To count first was the first try, and left such a boat stuck.
 `TestKnownBugNoLaterSyncCountsWhatAFullBoatCouldNot` shows it.
+
+## Since then
+This is closed. A sync reads its conflicts from its root, and leaves those that it can't read to the next: see [conflicts-of-a-sync.md](../conflicts-of-a-sync.md).

@@ -43,3 +43,6 @@ and `all_copies` stays false, until another witness is added or a signer is revo
 
 No other rule can do better. Let A and B hold one root, and C and D another. Perhaps D is hostile, helped A and B to confirm the first while C was away, and then told C the second. Or A is, and did the same the other way round.
 B and C have heard the same in both cases, and A and D say the same. So whichever root won, in one case a tag that was confirmed would move. Only the operator can say who is hostile, by revoking it.
+
+## Since then
+Witnesses endorse tags, so a boat needs no one station's word, and a confirmed tag wins an even split. See [limits-of-freshness.md](../limits-of-freshness.md).

@@ -47,3 +47,6 @@ Withholding `fresh` was built and run for both (`hearing.past`).
 | Whenever it is retired and too few remember, whatever is known of their disks | Is not called fresh, going by the rule; a disk that goes back block by block was not tried | After a power cut that destroys one witness, `retire` no longer brings `fresh` back. `TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired` and two scenarios fail |
 
 The second only moves the operator's word from `retire` to `revoke`. Whoever took B for lost would go on to revoke it, and get the same stale root. Any further flag would do likewise, so both were taken out.
+
+## Since then
+A revocation is closed: no root is fresh after it until `repair --accept-loss`. A retirement beside a disk that went back block by block remains. See [limits-of-freshness.md](../limits-of-freshness.md).

@@ -27,3 +27,6 @@ Stations that are started without that step still take the later head, and a boa
   are merely down, where now only those wait that need their segments.
 
 `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` shows it.
+
+## Since then
+No boat is moved to such a head. The head still needs `repair --back-to`. See [limits-of-freshness.md](../limits-of-freshness.md).

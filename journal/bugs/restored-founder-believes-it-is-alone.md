@@ -82,3 +82,6 @@ So it is wrong until a station, or a boat that knows of one, calls it (`TestKnow
 [operations.md](../../docs/operations.md#backup) says to restore the newest roster too.
 
 To have every lone founder with a copied store wait for its operator's word was considered. It would miss a machine that is restored whole, and break the rule that an only station waits for nobody.
+
+## Since then
+A founder or fleet whose stores are copies calls nothing fresh until `repair --accept-loss`. It remains for whole machines. See [limits-of-freshness.md](../limits-of-freshness.md).

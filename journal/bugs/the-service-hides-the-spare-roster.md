@@ -16,3 +16,6 @@ The unit's steps make that directory, so that commands use it from the start.
 A command of another user, root too, still has a place of its own, and so has a service with another `CacheDirectory`: `TestKnownBugACommandThatHasAnotherPlaceMissesTheSpareRoster`.
 A spare is believed only from where no other user can write, and a command can't know what a unit has set. Reading one that belongs to the folder's owner would do for root, and was not tried.
 Run commands as the service's user, and give them its `CACHE_DIRECTORY` if that is another.
+
+## Since then
+Such a command knows the store to be a copy, so it calls nothing fresh, marks its answers as stale and shares no new tag. See [limits-of-freshness.md](../limits-of-freshness.md).

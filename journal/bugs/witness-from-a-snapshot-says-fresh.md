@@ -45,3 +45,6 @@ With one of three stations down, the other two were started again with their clo
 So either a stale root is fresh in the one, or calls wait in the other. Waiting costs only time, so the check stays.
 A connection that outlives the jump proves nothing either, as C may have been paused with it open.
 With the check taken out for a trial, that test passed, and `TestAMemoFromBeforeAJumpOfTheClockProvesNothing` got a fresh root that lacked an earlier one's commit.
+
+## Since then
+Six witnesses withstand one snapshot. With fewer it remains. See [limits-of-freshness.md](../limits-of-freshness.md).

@@ -2,7 +2,7 @@
 // that was called fresh before its vote began.
 //
 // Roots merge, so the stations never have to agree on an order. They only must
-// not forget. Up to five stations are witnesses, and together they are a quorum
+// not forget. Up to six stations are witnesses, and together they are a quorum
 // register whose read and write take one round trip. What makes this hard is that
 // a disk may be wiped or restored from a backup, and can't tell that it was.
 // journal/freshness.md has the rules that were rejected, and why.
@@ -48,12 +48,11 @@
 //     enough. If they are not enough, another hearing follows shortly.
 //
 // The answers cover a set of witnesses if so many of the set answered and have
-// forgotten nothing that one of them was in any majority: three of five. They
+// forgotten nothing that one of them was in any majority: three of five. Of six
+// it takes four, so that two were, and one of those may be wrong about itself. They
 // also cover it if every station answered, since a root that none of them has is
 // beyond saving. Fewer answers prove nothing, however long the witness waits. A
 // retired station counts as having answered, or a lost majority could never be replaced.
-// But while a majority of a set are retired and unheard, no ballot counts. Nor does
-// it while any one is, if too few of the set remember and one knows that its disk is old or empty.
 //
 // A witness that may have forgotten must cover the present witnesses, to get back
 // what it voted for. Every witness must also get what was fresh under earlier
@@ -64,6 +63,18 @@
 //
 // A roster may be old too. So a station that needed every station's answer, or caught up from such
 // stations, must also hear any witness that it comes to know of later, unless it saw that one join: see [Standing.Heard].
+//
+// # Losses
+//
+// Hearing all that can be heard doesn't show that nothing is missing. So no ballot counts while there is a [Loss]:
+//
+//   - So many of a set were retired or revoked unheard that the rest can't cover it.
+//   - The rest didn't cover it, and one was revoked unheard, or was retired unheard while another knew its disk to be old or empty.
+//   - Every station that answered knew its disk to be old or empty.
+//
+// A loss is part of the [Past], and each is first noted in a new term. A hearing keeps those that all answers of the
+// latest term have. So one witness that has heard the missing stations, or has been told [Witness.AcceptLoss], clears them all.
+// journal/limits-of-freshness.md has the cases that no rule can find.
 //
 // # The restart marker
 //
@@ -89,7 +100,8 @@
 //
 // A machine may also be resumed from a snapshot, with its memory. So a witness that
 // votes counts its life's number up now and then. Whoever has heard of a later number
-// than the snapshot's shows it up in the same way.
+// than the snapshot's shows it up in the same way. Six witnesses withstand one snapshot
+// that nobody shows up, as any two majorities share another witness beside it.
 //
 // # Invariants
 //

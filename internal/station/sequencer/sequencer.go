@@ -25,6 +25,7 @@
 //
 // A call is due once the tip has its commits, or at once if it has none. A vote answers
 // only the calls that were due when it began, which is what makes its root fresh for them.
+// Until then a call is told of the conflicts in each epoch that reaches the tip (conflicts.go).
 //
 // # What can't be settled
 //
@@ -56,7 +57,8 @@
 //
 // # Cost
 //
-// Each call is touched a fixed number of times, on average, however long the queues are.
+// Each call is touched a fixed number of times, on average, however long the queues are,
+// and once more for each epoch with conflicts that ends while it waits for a vote.
 // Only the loss or return of a station looks through the epochs that wait for their copies.
 // The rest of the work is for each epoch, and goes with the segments that it changes.
 package sequencer
