@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -72,6 +73,9 @@ func (s Signer) PublicKey() [32]byte { return [32]byte(s.key[32:]) }
 func (s Signer) Credential() []byte {
 	credential, key := make([]byte, member.CredentialSize), s.PublicKey()
 	credential[0], credential[1] = 1, byte(member.Boat)
+	if key == NewSigner(0).PublicKey() {
+		credential[1] = byte(member.Station)
+	}
 	copy(credential[len(credential)-ed25519.SignatureSize-len(key):], key[:])
 	return credential
 }
@@ -133,7 +137,7 @@ func (s *Sea) Unstarted(disk vfs.FS) *Peer {
 	p.Cfg = atlas.Config{
 		Space: extsort.NewSpace(filepath.Join(s.scratch, string(rune('a'+n))), s.Memory), Bits: s.Bits, Signer: NewSigner(byte(n)),
 		Ashore: n == 0, Network: Link{p}, Authorize: func(*history.Run) error { return nil },
-		Now: func() time.Time { return time.UnixMilli(p.Clock.Load()) },
+		AbsentFrom: blame.AbsentFrom, Now: func() time.Time { return time.UnixMilli(p.Clock.Load()) },
 	}
 	s.Peers = append(s.Peers, p)
 	return p
