@@ -204,6 +204,9 @@ func (db *DB) Empty() history.Root { return history.NewRoot(db.cfg.Bits, chunk.H
 // Config returns what the DB is made of.
 func (db *DB) Config() Config { return db.cfg }
 
+// Store returns the peer's chunks and metadata.
+func (db *DB) Store() *chunk.Store { return db.store }
+
 // Reader reads chunks from the store and, unless the context is [Offline], from other peers.
 func (db *DB) Reader() fetch.Reader { return db.reader }
 

@@ -29,7 +29,8 @@ func History(ctx context.Context, db *atlas.DB, version history.Version, id stri
 	return historyWithin(op.Begin(ctx), db, version, id, atlas.MaxSearched)
 }
 
-func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
+func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
+	mostEdits uint64) (changes []Change, whole bool, err error) {
 	if changes, whole, err = trace(ctx, db, version, id); whole || err != nil {
 		return changes, whole, err
 	} else if atlas.IsOffline(ctx) {
@@ -169,7 +170,8 @@ func trace(ctx context.Context, db *atlas.DB, version history.Version, id string
 	return changes, whole, err
 }
 
-// Each edit on a trail costs several round trips. So once it has longTrail edits, its branches are followed trailFetches at a time.
+// Each edit on a trail costs several round trips. So once it has longTrail edits, its branches are followed
+// trailFetches at a time.
 // A short one has a slow link to itself.
 const longTrail, trailFetches = 32, 8
 
@@ -242,7 +244,8 @@ func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
 // getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
 // first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
 // has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
-func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable, askFirst bool) (record.State, error) {
+func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable,
+	askFirst bool) (record.State, error) {
 	if askFirst && db.PartlyCollected(ctx, version) {
 		return record.State{}, atlas.ErrCollected
 	}

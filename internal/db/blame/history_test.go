@@ -2,15 +2,18 @@ package blame_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 )
 
 // A meetingLink holds one lookup of commits, late in a history, until another joins it.
@@ -76,3 +79,22 @@ func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
 }
 
 var ctx = context.Background()
+
+func TestRowsThatAnImportFoundUnchangedAreNoChange(t *testing.T) {
+	p := NewSea(t, 6).Add()
+	put := p.CommitLines(Put("a", `"n":1`))
+	edits := []record.Edit{record.NewSeen([]byte("a"), []byte{1}), {Op: record.Import, ID: []byte("b")}}
+	Must(p.Write(ctx, atlas.Command{Parent: p.Head(), Header: history.Header{Kind: history.Import}, Edits: func(f func(record.Edit) error) error {
+		return errors.Join(f(edits[0]), f(edits[1]))
+	}}))
+	traced, _, err := blame.History(ctx, p.DB, p.Head(), "a")
+	searched := Must(blame.Search(ctx, p.DB, Must(blame.Parts(ctx, p.DB, p.Head())), []byte("a")))
+	for _, changes := range [][]blame.Change{traced, searched} {
+		if err != nil || len(changes) != 1 || changes[0].Hash != put {
+			t.Errorf("the record's history is %+v: %v", changes, err)
+		}
+	}
+	if c := Must(blame.Log(ctx, p.DB, p.Head(), 1))[0]; c.Kind != history.Import || c.Edits != 2 || c.Seen != 1 {
+		t.Errorf("the log has %+v", c)
+	}
+}

@@ -111,7 +111,7 @@ func fetchLogged(ctx context.Context, db *atlas.DB, runs []history.Info, limit i
 			src := db.Reader().Source(info.Key())
 			chunks, err := db.RunChunks(ctx, src, info)
 			for _, h := range chunks {
-				if err == nil && !db.Config().Store.Has(h) {
+				if err == nil && !db.Store().Has(h) {
 					_, err = chunk.GetOne(ctx, src, h)
 				}
 			}

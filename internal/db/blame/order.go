@@ -14,7 +14,8 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// Clocks may be wrong. So "newest first" puts a commit before all that it had seen, and goes by the clock only among the rest.
+// Clocks may be wrong. So "newest first" puts a commit before all that it had seen, and goes by the clock only among
+// the rest.
 
 // maxCompared is the most writers whose parents' logs are all read to place one commit. Of more, it first leaves
 // out those whose next commit that one had seen, as they can't have seen it too. That takes its own parent's whole log.
@@ -93,7 +94,8 @@ func eachNewest(ctx context.Context, db *atlas.DB, entries []*listEntry, f func(
 	return nil
 }
 
-// overlap returns n, plus those entries after the first n whose numbers may lie among theirs. The same commits may be in several runs.
+// overlap returns n, plus those entries after the first n whose numbers may lie among theirs. The same commits may
+// be in several runs.
 func overlap(entries []*listEntry, n int) int {
 	first := slices.MinFunc(entries[:n], func(a, b *listEntry) int { return cmp.Compare(a.dot.Seq, b.dot.Seq) }).dot.Seq
 	for n < len(entries) && entries[n].dot.Seq >= first {

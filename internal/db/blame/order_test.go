@@ -40,7 +40,8 @@ func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) 
 	}
 }
 
-// slowAmongMany returns a peer on which many writers have edited a record. The last edit, which it returns, has seen them all, and has the earliest time.
+// slowAmongMany returns a peer on which many writers have edited a record. The last edit, which it returns, has seen
+// them all, and has the earliest time.
 func slowAmongMany(t *testing.T) (*Peer, chunk.Hash) {
 	p := NewSea(t, 4).Add()
 	p.Clock.Store(1_000_000)

@@ -27,7 +27,8 @@ type backSearch struct {
 // maxFinals is the most commits whose pasts a backSearch compares. Each costs a lookup for every writer.
 const maxFinals = 64
 
-// searchBack reads the parts from the newest on, and returns the records' edits by id. It may leave out those that a final one had seen.
+// searchBack reads the parts from the newest on, and returns the records' edits by id. It may leave out those that a
+// final one had seen.
 func searchBack(ctx context.Context, db *atlas.DB, parts []history.Part, s backSearch) (map[string][]Change, error) {
 	slices.SortStableFunc(parts, func(a, b history.Part) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.To, a.To)) })
 	byID, ended, finals := map[string][]Change{}, map[string]bool{}, map[chunk.Hash]history.Version{}
@@ -100,7 +101,8 @@ func skim(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[strin
 }
 
 // unseenByAny leaves out the parts that all the versions hold. Those after a fork stay.
-func unseenByAny(ctx context.Context, db *atlas.DB, parts []history.Part, versions map[chunk.Hash]history.Version, forks forks) (_ []history.Part, err error) {
+func unseenByAny(ctx context.Context, db *atlas.DB, parts []history.Part, versions map[chunk.Hash]history.Version,
+	forks forks) (_ []history.Part, err error) {
 	var pasts []*history.Past
 	for _, v := range versions {
 		pasts = append(pasts, history.NewPast(ctx, db.Reader(), v))
@@ -167,7 +169,8 @@ func saw(ctx context.Context, db *atlas.DB, forks forks, past *history.Past, a, 
 }
 
 // AbsentFrom returns those ids that had no live record in a version. It reads about atOnce edits at a time.
-func AbsentFrom(ctx context.Context, db *atlas.DB, version history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {
+func AbsentFrom(ctx context.Context, db *atlas.DB, version history.Version, ids map[string]bool,
+	atOnce uint64) (map[string]bool, error) {
 	parts, err := Parts(ctx, db, version)
 	if err != nil {
 		return nil, err

@@ -117,7 +117,8 @@ func (t *fieldTracer) tip(ctx context.Context, info history.Info, seq uint64) (h
 	return history.Tip{Writer: run.Writer(), Seq: seq, Hash: hashes[seq-run.First]}, nil
 }
 
-// replaced returns the values that a dot's commit wrote over. If there were none it returns a null, with the zero dot, which every past has.
+// replaced returns the values that a dot's commit wrote over. If there were none it returns a null, with the zero
+// dot, which every past has.
 func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Value, error) {
 	if t.traced++; t.traced > maxTraced {
 		return nil, errNoAncestor
@@ -133,7 +134,8 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 	if err != nil || len(before) == 0 {
 		return []record.Value{{JSON: []byte("null")}}, err
 	}
-	// An import that leaves values standing was not made from them. To tell takes the commit's edits, so only lists, which may be combined, pay for it.
+	// An import that leaves values standing was not made from them. To tell takes the commit's edits, so only lists,
+	// which may be combined, pay for it.
 	if !slices.ContainsFunc(before, func(v record.Value) bool { return v.JSON[0] == '[' }) {
 		return before, nil
 	}

@@ -20,7 +20,7 @@ var unusedPrefixes = []string{
 const keysAtOnce = 4096
 
 func dropUnusedKeys(_ context.Context, db *atlas.DB) error {
-	store := db.Config().Store
+	store := db.Store()
 	var b chunk.Batch
 	n := 0
 	for _, prefix := range unusedPrefixes {

@@ -66,7 +66,7 @@ var steps = []step{
 // A full disk must open, to be read and to hand its commits over. The store keeps changes in order, so one that can't be
 // made durable yet is saved before any later one.
 func Run(ctx context.Context, db *atlas.DB) error {
-	store := db.Config().Store
+	store := db.Store()
 	if done, _, _ := history.ReadMeta[int](store, doneKey); done == version.Folder {
 		return nil
 	}
