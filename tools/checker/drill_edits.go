@@ -186,7 +186,7 @@ func (x *exercise) revertsAtSea() {
 	heal := x.cut(x.b)
 	file := []string{row("e/a", 2), row("e/b", 2), row("e/c", 2)}
 	for range 2 {
-		root := x.upload(x.b, file)
+		root := x.within(traffic.Brief, x.b, done(33, "an import needs no link"), file, "import", "-", "--json").Report().Root
 		kept("the rows were imported", file...)
 		x.within(traffic.Brief, x.b, done(59, "each row is new, or its record is kept"), nil, "revert", root)
 		x.do(x.b, done(60, "pending needs no link"), "pending")

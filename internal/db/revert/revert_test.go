@@ -123,6 +123,34 @@ func TestRevertTakesOnlyTheLastPart(t *testing.T) {
 	}
 }
 
+// A repair has lost the second of three parts, and copied the third.
+func TestRevertFollowsACopiedPartToTheEarlierOriginals(t *testing.T) {
+	t.Parallel()
+	p := NewSea(t, 4).Add()
+	defer p.Work()()
+	parent, now := p.Head(), p.Clock.Add(1)
+	var written []atlas.Logged
+	for before, id := range []string{0: "a", 2: "c"} {
+		if id == "" {
+			continue
+		}
+		header := history.Header{Kind: history.Import, Before: uint32(before), After: uint32(2 - before)}
+		if before > 0 {
+			header.Original = record.Dot{Time: now, Writer: written[0].Dot.Writer, Seq: 3}
+		}
+		d := Must(p.Draft(t.Context(), rows(Doc(id, "")), atlas.DraftOptions{}))[0]
+		d.Commits[0].Header, d.Commits[0].Time = header, now
+		Check(t, p.Update(t.Context(), func(ctx context.Context, tx *atlas.Tx) (err error) {
+			written, err = Must(tx.NewChain(ctx, atlas.NewMarkedWriter, parent)).Append(parent, d)
+			return err
+		}, nil))
+		parent = p.Head()
+	}
+	if r := undo(p, last(written)); r.Records != 2 || len(p.All(p.Head())) > 0 {
+		t.Errorf("it reports %+v", r)
+	}
+}
+
 func TestRevertInPartsIsUndoneWhole(t *testing.T) {
 	if t.Parallel(); Sampling() {
 		t.Skip("it writes 300 MB")

@@ -305,7 +305,8 @@ func (v *season) importFile(c *crew) {
 		return
 	}
 	Check(v.t, err)
-	wrote := v.did(c, result.Root, may)
+	v.did(c, result.Root, may)
+	same := !replace && maps.Equal(c.file, c.imported)
 	for id, row := range c.file {
 		was, known := c.imported[id]
 		if known && !replace && was == row && !maps.Equal(before.facts.of(id), c.seen.facts.of(id)) {
@@ -317,12 +318,16 @@ func (v *season) importFile(c *crew) {
 		}
 		c.imported[id], c.fromFile[fact{id, "x", row[0]}], c.fromFile[fact{id, "y", row[1]}] = row, true, true
 	}
-	if wrote {
+	if !same {
 		c.deeds[len(c.deeds)-1].rows = true
 		maps.Copy(c.deeds[len(c.deeds)-1].gained, c.fromFile)
-	} else if _, err := c.Revert(Patient, RevertOptions{Root: result.Root}); v.did(c, "", nil) {
-		v.fail("undoing an import that wrote nothing made a commit: %v", err)
+		return
 	}
+	r := Must(c.Revert(Patient, RevertOptions{Root: result.Root}))
+	if v.did(c, r.Root, nil); r.Edits > 0 || !maps.Equal(before.facts, c.seen.facts) {
+		v.fail("undoing an import of the same file changed %d records", r.Edits)
+	}
+	c.deeds = c.deeds[:len(c.deeds)-2] // neither wrote anything
 }
 
 func (v *season) revert(c *crew) {
@@ -334,7 +339,7 @@ func (v *season) revert(c *crew) {
 func (v *season) undo(c *crew, d deed) {
 	v.tell(c, "revert of %.6s, which brought %v", d.root, d.gained)
 	before, latest := c.seen, d.root == c.seen.root
-	result := Must(c.Revert(Patient, RevertOptions{Root: d.root, Anyway: true}))
+	result := Must(c.Revert(Patient, RevertOptions{Root: d.root}))
 	wrote := v.did(c, result.Root, d.gained)
 	for id, doc := range c.seen.docs {
 		for field, value := range doc {
@@ -416,13 +421,8 @@ func (v *season) swap(c *crew) {
 
 // rescue loses a boat, and has the station make its edits.
 func (v *season) rescue(c *crew) {
-	var pending, edits bytes.Buffer
-	Check(v.t, c.Pending(Patient, Filter{}, &pending))
-	for _, r := range decodeLines[PendingRecord](&pending) {
-		for _, e := range r.Edits {
-			fmt.Fprintf(&edits, "%s\n", e)
-		}
-	}
+	var edits bytes.Buffer
+	Check(v.t, c.PendingEdits(Patient, Filter{}, &edits))
 	v.tell(c, "is rescued:\n%s", &edits)
 	Must(v.fleet.Stations[0].Commit(Patient, &edits, CommitOptions{Parent: Must(c.Status(Patient)).Base}))
 	v.fleet.Stations[0].MustSync()
