@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,11 +49,11 @@ const metaFile = "meta.xml"
 
 // openArchive describes the tables of a Darwin Core Archive, zipped or unpacked.
 func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
-	found, err := shallowest(files, func(name string) bool { return name == metaFile })
+	found, err := shallowest(files, func(name string) bool { return strings.EqualFold(path.Base(name), metaFile) })
 	switch {
 	case err != nil:
 		return dataset{}, op.BadInput("%s: %w", s.name, err)
-	case len(found) == 0:
+	case len(found) == 0 || strings.Count(found[0], "/") > 1 && hasTableOnTop(files):
 		return s.openBareArchive(files, rename)
 	case len(found) > 1:
 		return dataset{}, op.BadInput("%s holds %d archives; import each folder by itself (if the first, %q, was imported like this before "+
@@ -68,7 +69,8 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	tables := append([]metaTable{m.Core}, m.Extensions...)
 	at := occurrenceTable(tables)
 	if at < 0 {
-		return d, op.BadInput("%s has no occurrences: meta.xml gives its core as %q and no Occurrence extension", s.name, m.Core.RowType)
+		return d, op.BadInput("%s has no occurrences: meta.xml gives its core as %q and no Occurrence extension",
+			s.name, m.Core.RowType)
 	}
 	d.described, d.occurrences, d.occurrenceCore = true, open(tables[at]), at == 0
 	for i, t := range tables {
@@ -152,9 +154,15 @@ type archiveTable struct {
 	exported bool
 }
 
+var yearDayMonth = regexp.MustCompile(`(?i)^Y+\W?D+\W?M`)
+
 func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	if len(t.Files) == 0 {
 		return op.BadInput("%s: meta.xml names no file for %s", t.archive, t.RowType)
+	}
+	if yearDayMonth.MatchString(t.DateFormat) { // whose dates would pass for ISO 8601
+		return op.BadInput("%s: meta.xml has the dateFormat %q, which can't be read; write the dates as YYYY-MM-DD, and declare that",
+			t.archive, clip(t.DateFormat, 40))
 	}
 	for _, file := range t.Files {
 		if err := t.eachOf(strings.TrimSpace(file), sum, f); err != nil {
@@ -169,7 +177,8 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	found, _ := locate(t.files, t.dir, file)
 	in, err := t.files.Open(found)
 	if err != nil && strings.Contains(file, "://") {
-		return op.BadInput("%s: meta.xml names a file by its address; download %q, and put it beside meta.xml", t.archive, clip(file, 200))
+		return op.BadInput("%s: meta.xml names a file by its address; download %q, and put it beside meta.xml",
+			t.archive, clip(file, 200))
 	} else if err != nil {
 		return op.BadInput("%s: meta.xml names a file that can't be read: %w", t.archive, err)
 	}
