@@ -144,24 +144,11 @@ func TestTheLeafUnderASmallCommitSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
-// A tightDisk has less room than the reserve, once it is full.
-type tightDisk struct {
-	vfs.FS
-	full atomic.Bool
-}
-
-func (d *tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.full.Load() {
-		return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
-	}
-	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
-}
-
 func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
-	disk := &tightDisk{FS: vfs.NewMem()}
+	disk := &FillingDisk{FS: vfs.NewMem()}
 	station, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Patch("r1", `"n":3`))
-	disk.full.Store(true)
+	disk.Full.Store(true)
 	boat.Restart()
 	Must(boat.Release(ctx, nil))
 	Must(gc.Collect(ctx, boat.DB, gc.Policy{}))
@@ -174,7 +161,7 @@ func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 }
 
 func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
-	disk := &tightDisk{FS: vfs.NewMem()}
+	disk := &FillingDisk{FS: vfs.NewMem()}
 	_, boat := BoatWithAPatch(t, disk)
 	boat.CommitLines(Patch("r5", `"n":5`))
 	var haul []string
@@ -186,7 +173,7 @@ func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 
 	roomy := boat.Cfg.Space
 	boat.Cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
-	disk.full.Store(true)
+	disk.Full.Store(true)
 	boat.Offline.Store(true)
 	boat.Restart()
 	Must(boat.Release(ctx, nil))
@@ -198,7 +185,7 @@ func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 }
 
 func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
-	disk, s := &tightDisk{FS: vfs.NewMem()}, NewSea(t, 7)
+	disk, s := &FillingDisk{FS: vfs.NewMem()}, NewSea(t, 7)
 	station, boat := s.Add(), s.Unstarted(disk)
 	Check(t, boat.Start())
 	id := func(n int) string { return fmt.Sprintf("%0500d", n) }
@@ -215,7 +202,7 @@ func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
 
 	roomy := boat.Cfg.Space
 	boat.Cfg.Space = extsort.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
-	disk.full.Store(true)
+	disk.Full.Store(true)
 	boat.Restart()
 	_, err = boat.Release(ctx, nil)
 	Check(t, err)
