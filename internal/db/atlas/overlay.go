@@ -41,14 +41,13 @@ func isUndoing(s settle.Step) bool {
 }
 
 // withoutWithdrawn drops each withdraw, with the import that it takes back, if that removed nothing. The record then shows
-// what it would without the two: the hiders that the import leaves do nothing without its stamp.
+// what it would without the two: the hiders that the import leaves do nothing without its stamp. A restore that
+// brings the stamp back is among the steps that are left, and needs the base itself.
 func (v *view) withoutWithdrawn(steps []settle.Step) []settle.Step {
 	imports := map[record.Dot][]int{} // by origin
 	for i, s := range steps {
-		if effect := record.EffectOf(s.Commit, s.Edit); effect.Stamps {
-			return steps // it may bring that stamp back
-		} else if effect.Op == record.Import {
-			imports[effect.Origin] = append(imports[effect.Origin], i)
+		if s.Edit.Op == record.Import {
+			imports[s.Origin()] = append(imports[s.Origin()], i)
 		}
 	}
 	dropped := make([]bool, len(steps))

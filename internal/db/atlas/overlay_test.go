@@ -18,6 +18,8 @@ type script struct {
 	*Peer
 	id      []byte
 	imports []record.Commit
+	settled record.Dot      // the commit that wrote the record
+	earlier history.Version // the parent of the last commit
 }
 
 func (s *script) row(o record.Op) record.Edit {
@@ -38,30 +40,41 @@ func (s *script) edit(word string) record.Edit {
 		return s.row(record.Patch)
 	case "delete":
 		return record.Edit{Op: record.Delete, ID: s.id}
-	case "import":
+	case "import", "copy", "copy_settled":
 		return s.row(record.Import)
 	case "correct":
 		return s.row(record.Import).Replacing(last.Writer)
-	case "withdraw":
+	case "withdraw", "withdraw_beside":
 		s.imports = s.imports[:len(s.imports)-1]
 		return record.NewWithdraw(s.id, last.Origin())
 	case "seen":
 		return record.NewSeen(s.id, nil)
 	}
 	shares := record.Written(last, s.row(record.Patch))
+	if word == "restore_hidden" {
+		shares[0].Hiders = record.HiderOf(s.settled)
+	}
 	return Must(record.Restoration{Shares: shares, Stamps: word == "restore_stamps"}.Edit(s.id))
 }
 
 func (s *script) run(words string) {
 	for word := range strings.FieldsSeq(words) {
 		e := s.edit(word)
-		s.Clock.Add(1)
-		commits := Must(s.Write(ctx, atlas.Command{
-			Parent: s.Head(), Writer: atlas.EditWriter, Header: history.Header{Kind: history.Edit},
+		c := atlas.Command{
+			Parent: s.Head(), Writer: atlas.NewWriter, Header: history.Header{Kind: history.Edit},
 			Edits: func(f func(record.Edit) error) error { return f(e) },
-		}))
-		if e.Op == record.Import {
-			s.imports = append(s.imports, record.Commit{Dot: commits[0].Dot})
+		}
+		switch now := s.Clock.Add(1); word {
+		case "withdraw_beside":
+			c.Parent = s.earlier
+		case "copy":
+			c.Header.Original = record.Dot{Time: now, Writer: record.Writer{1}, Seq: 1}
+		case "copy_settled":
+			c.Header.Original = record.Dot{Time: now, Writer: s.settled.Writer, Seq: s.settled.Seq}
+		}
+		commits := Must(s.Write(ctx, c))
+		if s.earlier = c.Parent; e.Op == record.Import {
+			s.imports = append(s.imports, record.Commit{Dot: commits[0].Dot, Original: c.Header.Original})
 		}
 	}
 }
@@ -81,6 +94,10 @@ func TestOverlay(t *testing.T) {
 		"import patch restore import withdraw":  true,
 		"put correct restore_stamps":            true,
 		"import restore_stamps import":          true,
+		"copy withdraw":                         true,
+		"copy_settled withdraw":                 false,
+		"import withdraw_beside":                false,
+		"import restore_hidden":                 false,
 		"import patch withdraw":                 false,
 		"import correct withdraw":               false,
 		"import restore_stamps":                 false,
@@ -91,7 +108,9 @@ func TestOverlay(t *testing.T) {
 			t.Parallel()
 			station, boats := Port(t, 1)
 			boat := boats[0]
-			(&script{Peer: boat, id: []byte(boat.FarOff())}).run(words)
+			s := &script{Peer: boat, id: []byte(boat.FarOff())}
+			Must(station.Get(ctx, station.Head(), string(s.id))).Dots(func(d record.Dot) { s.settled = d })
+			s.run(words)
 			if _, err := boat.Ask(boat.Head(), atlas.Query{Filter: West}); readable {
 				Agrees(t, boat, station, West)
 			} else if !errors.Is(err, op.ErrUnreachable) {
