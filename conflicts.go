@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"tidewater/internal/base/op"
@@ -93,6 +94,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 			if q.Before--; q.Before >= 0 {
 				conflict.Before = blame.ValueBefore(ctx, p.core.DB, id, c)
 				conflict.Combined = combined(conflict)
+				p.addPositions(ctx, &conflict, state, c)
 			}
 			if err := encoder.Encode(conflict); err != nil {
 				return err
@@ -196,29 +198,9 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err != nil {
 		return CommitResult{}, err
 	}
-	var listed []uint64
-	var wasListed bool
-	if r.Root == "" {
-		listed, wasListed = p.core.LastShown(ctx, r.ID, r.Field)
-	}
-	var found, deleted, unseen bool
-	err = p.core.DB.EachConflict(trees, named.Version, r.ID, func(field string, v record.Value) error {
-		if deleted = deleted || field == record.DeletedField; field == r.Field {
-			found, unseen = true, unseen || wasListed && !slices.Contains(listed, peer.ShownValueOf(field, v))
-		}
-		return nil
-	})
-	switch {
-	case err != nil:
+	set, err := p.resolving(trees, named.Version, r)
+	if err != nil {
 		return CommitResult{}, err
-	case !found:
-		return CommitResult{}, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
-	case deleted && r.Field != record.DeletedField: // any edit would end that conflict too
-		return CommitResult{}, op.BadInput("record %q was also deleted; resolve %s first, to keep or to delete it", r.ID, record.DeletedField)
-	case unseen && len(listed) == 0:
-		return CommitResult{}, op.BadInput("this peer no longer knows which values of field %q of record %q you were shown; list its conflict again, and give the root that is listed with it", r.Field, r.ID)
-	case unseen:
-		return CommitResult{}, op.BadInput("field %q of record %q has got another value since its conflict was listed; list it again, and give the root that is listed with it", r.Field, r.ID)
 	}
 	parent := named.Version
 	if r.Root != "" {
@@ -229,7 +211,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	edit := map[string]any{"op": "patch", "id": r.ID}
 	switch value := string(bytes.TrimSpace(r.Value)); {
 	case r.Field != record.DeletedField:
-		edit["set"] = map[string]json.RawMessage{r.Field: r.Value}
+		edit["set"] = set
 	case value == "true":
 		edit["op"] = "delete"
 	case value != "false":
@@ -240,7 +222,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		return CommitResult{}, op.BadInput("the value is not JSON: %w", err)
 	}
 	bases := p.core.DB.Head().Bases
-	w, err := p.core.DB.Commit(ctx, &line, &parent, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
+	w, err := p.core.DB.Commit(ctx, &line, &parent, fmt.Sprintf("Resolve %.200s of %.200s", cmp.Or(r.Field, "the position"), r.ID))
 	if err != nil {
 		return CommitResult{}, err
 	}
@@ -249,6 +231,65 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
 	}
 	p.core.NoteWrite()
-	p.core.NoteShown(op.User(ctx), peer.ShownConflicts{{Field: peer.ShownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
+	var ended peer.ShownConflicts
+	for field := range set {
+		ended = append(ended, peer.ShownConflict{Field: peer.ShownKeyOf(r.ID, field)})
+	}
+	p.core.NoteShown(op.User(ctx), ended, chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
+}
+
+// resolving returns the values that a resolution writes, by field, or the reason why it may not.
+func (p *Peer) resolving(ctx context.Context, version history.Version, r Resolution) (map[string]json.RawMessage, error) {
+	set, err := r.chosen()
+	if err != nil {
+		return nil, err
+	}
+	other := record.OtherCoordinate(r.Field)
+	if other != "" {
+		set[other] = nil
+	}
+	conflicted := map[string]bool{}
+	for _, field := range slices.Sorted(maps.Keys(set)) {
+		if conflicted[field], err = p.mayReplace(ctx, version, r, field); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case r.Position != nil && !conflicted[record.LatitudeField] && !conflicted[record.LongitudeField]:
+		return nil, op.BadInput("record %q has no conflict in its position", r.ID)
+	case other != "" && !conflicted[r.Field] && !conflicted[other]:
+		set[other], err = p.confirmCoordinate(ctx, version, r)
+	case r.Position == nil && !conflicted[r.Field]:
+		return nil, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
+	case other != "":
+		set[other], err = p.otherCoordinate(ctx, version, r)
+	}
+	return set, err
+}
+
+// mayReplace reports whether a field is in conflict. It fails if the resolution may not replace that conflict's values.
+func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolution, field string) (found bool, err error) {
+	var listed []uint64
+	var wasListed, deleted, unseen bool
+	if r.Root == "" {
+		listed, wasListed = p.core.LastShown(ctx, r.ID, field)
+	}
+	err = p.core.DB.EachConflict(ctx, version, r.ID, func(name string, v record.Value) error {
+		if deleted = deleted || name == record.DeletedField; name == field {
+			found, unseen = true, unseen || wasListed && !slices.Contains(listed, peer.ShownValueOf(field, v))
+		}
+		return nil
+	})
+	switch {
+	case err != nil || !found:
+		return false, err
+	case deleted && field != record.DeletedField: // any edit would end that conflict too
+		return true, op.BadInput("record %q was also deleted; resolve %s first, to keep or to delete it", r.ID, record.DeletedField)
+	case unseen && len(listed) == 0:
+		return true, op.BadInput("this peer no longer knows which values of field %q of record %q you were shown; list its conflict again, and give the root that is listed with it", field, r.ID)
+	case unseen:
+		return true, op.BadInput("field %q of record %q has got another value since its conflict was listed; list it again, and give the root that is listed with it", field, r.ID)
+	}
+	return true, nil
 }

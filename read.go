@@ -131,7 +131,7 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	if !state.Live() {
 		return Record{Stale: p.stale(root)}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
-	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root)}, nil
+	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root), Conflicted: state.HasConflict()}, nil
 }
 
 func checkID(id string) error {

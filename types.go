@@ -128,6 +128,8 @@ type Record struct {
 	Root  string          `json:"root"`
 	Doc   json.RawMessage `json:"doc"`
 	Stale *Stale          `json:"stale,omitempty"` // set beside ErrNotFound too
+	// Conflicted says that the record has values which Doc doesn't show. An edit of their field replaces them too.
+	Conflicted bool `json:"conflicted,omitempty"`
 }
 
 // CommitOptions are the optional parts of a commit.
@@ -224,14 +226,22 @@ type ConflictValue struct {
 	Writer string          `json:"writer"`
 	Time   time.Time       `json:"time"`
 	Author                 // Conflicts gives only members that have names, and never says Yours
+	// Position is the one that a latitude or longitude was reported in.
+	// It is given where Before is asked for, if it can be told.
+	Position *Position `json:"position,omitempty"`
 }
 
 // Resolution picks the value that ends a conflict. Null unsets the field. For
 // "_deleted", true deletes the record and false keeps it.
+//
+// A position is chosen whole. To pick a latitude or a longitude picks the one that was
+// reported with it too, and is refused unless that is known, and is only one.
 type Resolution struct {
 	ID    string          `json:"id"`
 	Field string          `json:"field"`
-	Value json.RawMessage `json:"value"`
+	Value json.RawMessage `json:"value,omitempty"`
+	// Position, in place of Field and Value, ends the conflicts of both coordinates.
+	Position *Position `json:"position,omitempty"`
 	// Root is where the conflict was read. Values that came later stay, and conflict with this one. Without it
 	// the head's values are replaced, unless one of them has come since this peer last listed the conflict to its caller. See ConflictQuery.Shared.
 	Root string `json:"root,omitempty"`

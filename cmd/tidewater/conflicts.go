@@ -24,7 +24,8 @@ the field _deleted. End a conflict with resolve, or any later edit of the field.
 
 On a terminal, with --explain, or for one record's ID, each value also has "peer",
 and "yours" if it is. Each line then has "root", for resolve --root, and the first
-20 have "before": what the field held.
+20 have "before": what the field held. In those, each latitude or longitude has
+"position": both coordinates, as they were reported.
 
 ` + atSeaHelp,
 		Example: "  tidewater conflicts",

@@ -10,17 +10,21 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
 )
 
 func (a *app) resolveCommand() *cobra.Command {
 	var combine bool
 	var root string
 	cmd := &cobra.Command{
-		Use:   "resolve ID FIELD=VALUE",
+		Use:   "resolve ID FIELD=VALUE [FIELD=VALUE]",
 		Short: "End a conflict by choosing a value",
 		Long: `Resolve commits one value for a field that is in conflict, and prints the
 commit's root. The value null unsets the field. Where a delete met an edit,
 _deleted=true deletes the record and _deleted=false keeps it.
+
+A position is chosen whole: one side's decimalLatitude brings its decimalLongitude,
+and the other way round. For any other position, give both.
 
 With --combine, name only the field: a list, such as measurements, in which the
 edits changed different things. It commits a list with all of them.
@@ -32,13 +36,20 @@ in this terminal. Scripts that run side by side under one account must give --ro
 ` + valueHelp,
 		Example: `  tidewater resolve haul-7/1 "scientificName=Gadus morhua"
   tidewater resolve haul-7/2 _deleted=false
+  tidewater resolve haul-7/4 decimalLatitude=55.5 decimalLongitude=3.25
   tidewater resolve haul-7/3 measurements --combine`,
-		Args: noEmptyArgs(cobra.ExactArgs(2)),
+		Args: noEmptyArgs(cobra.RangeArgs(2, 3)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			r, err := tidewater.Resolution{ID: args[0], Field: args[1], Root: root}, error(nil)
-			if combine {
+			switch {
+			case len(args) == 3 && combine:
+				err = op.BadInput("--combine takes one field")
+			case len(args) == 3:
+				r.Field = ""
+				r.Position, err = parsePosition(args[1:])
+			case combine:
 				r.Value, r.Root, err = a.combinedValue(r)
-			} else {
+			default:
 				r.Field, r.Value, err = parseAssignment(args[1])
 			}
 			if err != nil {
@@ -58,6 +69,15 @@ in this terminal. Scripts that run side by side under one account must give --ro
 	cmd.Flags().BoolVar(&combine, "combine", false, "keep every side's edits of a list of measurements")
 	cmd.Flags().Var((*text)(&root), "root", "the `ROOT` at which the conflict was listed")
 	return cmd
+}
+
+func parsePosition(assignments []string) (*tidewater.Position, error) {
+	e, err := patchEdit("", assignments, nil)
+	position := &tidewater.Position{Latitude: e.Set[record.LatitudeField], Longitude: e.Set[record.LongitudeField]}
+	if err == nil && (position.Latitude == nil || position.Longitude == nil) {
+		err = op.BadInput("only %s and %s are resolved together; resolve other fields one at a time", record.LatitudeField, record.LongitudeField)
+	}
+	return position, err
 }
 
 // combinedValue also returns the root whose values it combined.

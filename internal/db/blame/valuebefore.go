@@ -26,12 +26,7 @@ func ValueBefore(ctx context.Context, db *atlas.DB, id string, c record.Conflict
 	if len(c.Values) > maxTraced || slices.ContainsFunc(c.Values, func(v record.Value) bool { return v.Displaced }) {
 		return nil
 	}
-	ctx = fetch.AsBestEffort(ctx, nil) // that a parent is collected says nothing of the caller's root
-	if spare := op.Spare(ctx, atlas.LookupTimeout); spare > 0 {
-		ctx = op.WithTimeout(ctx, spare)
-	} else {
-		ctx = atlas.Offline(ctx)
-	}
+	ctx = forTracing(ctx)
 	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
 	sides := sidesOf(c)
 	pasts := make([]*history.Past, len(sides))
@@ -66,6 +61,15 @@ func ValueBefore(ctx context.Context, db *atlas.DB, id string, c record.Conflict
 		return nil
 	}
 	return before
+}
+
+// forTracing returns a context for reading earlier roots, which the caller can do without.
+func forTracing(ctx context.Context) context.Context {
+	ctx = fetch.AsBestEffort(ctx, nil) // that a parent is collected says nothing of the caller's root
+	if spare := op.Spare(ctx, atlas.LookupTimeout); spare > 0 {
+		return op.WithTimeout(ctx, spare)
+	}
+	return atlas.Offline(ctx)
 }
 
 // sidesOf returns the commits that made a conflict's values. Values that one restore has brought back together were not
@@ -148,7 +152,8 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 	return before, err
 }
 
-func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {
+// state returns the record's state, with what pending imports displace.
+func (t *fieldTracer) state(ctx context.Context, version history.Version) (record.State, error) {
 	snapshot, err := t.db.Snapshot(ctx, version, atlas.SnapshotOptions{Conflicts: true})
 	if err != nil {
 		return nil, err
@@ -157,11 +162,19 @@ func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]re
 	states, err := snapshot.States(ctx, prolly.Keys{t.key})
 	if err != nil {
 		return nil, err
-	} else if states[0].Crowded() {
+	}
+	return states[0], nil
+}
+
+func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {
+	state, err := t.state(ctx, version)
+	if err != nil {
+		return nil, err
+	} else if state.Crowded() {
 		return nil, errNoAncestor
 	}
-	for _, field := range states[0].Values() {
-		if field.Field == t.field && (states[0].Live() || t.field == record.DeletedField) {
+	for _, field := range state.Values() {
+		if field.Field == t.field && (state.Live() || t.field == record.DeletedField) {
 			return field.Values, nil
 		}
 	}
