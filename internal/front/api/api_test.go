@@ -113,7 +113,9 @@ func TestAVoyage(t *testing.T) {
 	}
 	want(t, importFile(400, "dry_run=true"), "suggested_map", `{"count":"individualCount","species":"scientificName"}`)
 	want(t, importFile(200, "dry_run=true&map=species=scientificName"), "new", "1", "summary.sample.0.scientificName", `"Abra"`)
-	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0"), "new", "1")
+	ticket := boat.post("/api/import/ticket", "").Get("ticket").Str
+	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0&ticket="+ticket), "new", "1")
+	want(t, boat.post("/api/import/outcome", `{"ticket":"`+ticket+`"}`), "imported", "true", "records", "1")
 	want(t, boat.get("/api/credits"), "datasets", `[{"licence":"CC0","records":1}]`)
 	want(t, boat.get("/api/flaws"), "count", "1", "flaws.0.kind", `"count"`)
 	want(t, boat.post("/api/check", `{"edits":[{"op":"put","doc":{"eventDate":"2025-02-30"}}]}`), "flaws.#.field", `["eventDate"]`)

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
@@ -71,9 +73,10 @@ func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err
 	return r.result(answer, err)
 }
 
-// lines replies with the NDJSON that write gives, as a list up to the request's limit, and its count.
+// lines replies with the NDJSON that write gives, as a list of the lines in the request's window, and the count of all.
+// Lines up to the id that the request has as after are no part of either.
 func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, write func(io.Writer) error) error {
-	limit, err := limitOf(request.URL.Query(), 1<<62)
+	wanted, err := windowOf(request.URL.Query(), 1<<62)
 	if err != nil {
 		return err
 	}
@@ -96,18 +99,22 @@ func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale
 	}
 	r.header.Set("Content-Type", "application/json")
 	fmt.Fprintf(r, `{%q:[`, name) // a spool's failure sticks
-	lines := bufio.NewReader(all)
-	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
+	lines, after := bufio.NewReader(all), request.URL.Query().Get("after")
+	for count, separator := int64(0), ""; ; {
 		line, err := lines.ReadBytes('\n')
 		if err == io.EOF {
 			_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, notes)
 			return err
 		} else if err != nil {
 			return err
+		} else if after != "" && gjson.GetBytes(line, "id").Str <= after {
+			continue
 		}
-		if count < limit {
+		if wanted.has(count) {
 			fmt.Fprintf(r, "%s%s", separator, line)
+			separator = ","
 		}
+		count++
 	}
 }
 

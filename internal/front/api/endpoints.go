@@ -192,8 +192,8 @@ func (s *server) resolve(out *reply, r *http.Request) error {
 	if err := readBody(r, &res); err != nil {
 		return err
 	}
-	if res.ID == "" || res.Field == "" || res.Value == nil {
-		return op.BadInput("a resolution needs id, field and value; a value of null unsets the field")
+	if res.ID == "" || res.Position == nil && (res.Field == "" || res.Value == nil) {
+		return op.BadInput("a resolution needs id, and either position, or field and value; a value of null unsets the field")
 	}
 	return out.result(s.db.Resolve(op.WithUser(r.Context(), anyClient), res))
 }

@@ -16,7 +16,7 @@ const fileType = "application/octet-stream"
 var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
 	"decimal", "date_format", "positions"}
 
-func (s *server) importFile(out *reply, r *http.Request) error {
+func importFile(db tidewater.DB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
 	how := tidewater.ImportOptions{Message: p.Get("message")}
 	o := dwc.Options{
@@ -36,7 +36,7 @@ func (s *server) importFile(out *reply, r *http.Request) error {
 	if o.Map, err = dwc.ParseMap(p["map"]); err != nil {
 		return err
 	}
-	return out.result(dwc.Import(r.Context(), s.db, "-", how, o))
+	return out.result(dwc.Import(r.Context(), db, "-", how, o))
 }
 
 // check lists the flaws that edits would write.
@@ -62,15 +62,16 @@ func flawsOf(edits []json.RawMessage) (flaws []dwc.Flaw) {
 
 func (s *server) flaws(out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	limit, err := limitOf(p, 1000)
+	wanted, err := windowOf(p, 1000)
 	if err != nil {
 		return err
 	}
 	flaws, count := []dwc.Flaw{}, int64(0)
 	res, err := dwc.EachFlaw(r.Context(), s.db, filterOf(p), p.Get("root"), func(f dwc.Flaw) error {
-		if count++; count <= limit {
+		if wanted.has(count) {
 			flaws = append(flaws, f)
 		}
+		count++
 		return nil
 	})
 	return out.result(withStale(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, res.Stale), err)

@@ -54,7 +54,7 @@ paths:
         [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
-         {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives no next.", schema: {type: string}},
+         {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives next only if occurrenceID is among the fields.", schema: {type: string}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
          {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}},
          {name: partial, in: query, description: "Give a file even if some of its credits are out of reach, which it then says.", schema: {type: boolean}}]
@@ -104,6 +104,7 @@ paths:
                 properties:
                   root: &hash {$ref: "#/components/schemas/Root"}
                   doc: &record {$ref: "#/components/schemas/Record"}
+                  conflicted: {type: boolean, description: "The record has values that doc doesn't show. /api/conflicts lists them."}
                   stale: &stale {$ref: "#/components/schemas/Stale"}
         default: *error
   /api/checklist:
@@ -156,7 +157,8 @@ paths:
       operationId: flaws
       summary: The values of matching records that can't be right.
       parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
-        {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}}]
+        {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}},
+        &skip {name: skip, in: query, description: How many to pass over before those that are listed., schema: {type: integer, minimum: 0}}]
       responses:
         "200":
           description: The flaws, and how many there are, listed or not.
@@ -184,6 +186,7 @@ paths:
       parameters:
         - *timeout
         - {name: name, in: query, description: "The file's name, for its format, for errors and for any ids that are made.", schema: {type: string}}
+        - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
         - {name: corrects, in: query, description: Take the file for a correction of another version or sheet., schema: {type: boolean}}
@@ -206,6 +209,32 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [root, records, summary], properties: {root: *hash, records: {type: integer}, summary: {type: object}}}
+        default: *error
+  /api/import/ticket:
+    post:
+      operationId: importTicket
+      summary: Make a ticket for one import, by which to cancel it, or to learn its outcome if the answer is lost.
+      parameters: [*timeout]
+      responses:
+        "200": {description: The ticket., content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
+        default: *error
+  /api/import/outcome:
+    post:
+      operationId: importOutcome
+      summary: Wait until the import of a ticket has ended. One that has not begun never will. 404 if the peer has restarted, or has given 256 tickets since.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [ticket], properties: {ticket: {type: string},
+              cancel: {type: boolean, description: Stop the import first. Close its request too if that is still being sent.}}}
+      responses:
+        "200":
+          description: Whether the import was saved, and if so its root, for /api/revert.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [imported], properties: {imported: {type: boolean}, root: *hash, records: {type: integer}}}
         default: *error
   /api/history:
     get:
@@ -232,7 +261,7 @@ paths:
       operationId: conflicts
       summary: The fields that hold differing concurrent values.
       parameters:
-        [*timeout, *root, *partial, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
+        [*timeout, *root, *partial, *skip, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
          {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
       responses:
         "200":
@@ -253,7 +282,8 @@ paths:
     get:
       operationId: pending
       summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
-      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        {name: after, in: query, description: List and count only the records after this id., schema: {type: string}}]
       responses:
         "200":
           description: The records, in order of id.
@@ -286,7 +316,7 @@ paths:
       operationId: diff
       summary: The records that differ between two roots.
       parameters:
-        [*timeout, *limit, *partial, {name: from, in: query, required: true, schema: {type: string}},
+        [*timeout, *limit, *skip, *partial, {name: from, in: query, required: true, schema: {type: string}},
          {name: to, in: query, description: The head by default., schema: {type: string}}]
       responses:
         "200":
@@ -380,7 +410,7 @@ paths:
   /api/resolve:
     post:
       operationId: resolve
-      summary: End a conflict by committing one value.
+      summary: End a conflict by committing one value. A latitude or longitude brings the other coordinate that was reported with it.
       parameters: [*timeout]
       requestBody:
         required: true
@@ -389,8 +419,9 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [id, field, value]
+              required: [id]
               properties:
+                position: {description: "In place of field and value, to end the conflicts of both coordinates.", allOf: [{$ref: "#/components/schemas/Position"}]}
                 id: {type: string}
                 field: {type: string}
                 value: {nullable: true, description: "Null unsets the field. For _deleted, true deletes the record and false keeps it."}
@@ -694,7 +725,7 @@ components:
       additionalProperties: false
       required: [op]
       properties: {op: {type: string, enum: [put, patch, delete]}, doc: *record, id: *string, set: {type: object}, unset: *strings,
-        rescue: {type: object, description: "As /api/pending gives it, for an edit that must be committed apart from the others. It must be the first key."}}
+        rescue: {type: string, description: "In /api/pending, marks an edit that can't be committed without its commit's header."}}
     Filter:
       type: object
       description: As the parameters of a query.
@@ -742,7 +773,14 @@ components:
             type: object
             additionalProperties: false
             required: [value, writer, time]
-            properties: {value: {nullable: true}, writer: *string, time: *time, peer: *string, name: *string, yours: *yours}
+            properties: {value: {nullable: true}, writer: *string, time: *time, peer: *string, name: *string, yours: *yours,
+              position: {$ref: "#/components/schemas/Position"}}
+    Position:
+      type: object
+      description: Both coordinates, as one member reported them. Unset is null.
+      additionalProperties: false
+      required: [decimalLatitude, decimalLongitude]
+      properties: {decimalLatitude: {nullable: true}, decimalLongitude: {nullable: true}}
     Sync:
       type: object
       required: [root, settled, fresh, handed_over, carried]
@@ -807,6 +845,7 @@ components:
         root: *hash
         stale: *stale
         count: *integer
+        other_datums: {type: integer, description: "In a search by area, those on another datum than WGS 84, which are compared unshifted."}
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}
         points:

@@ -37,6 +37,8 @@ type overview struct {
 	Cells   [][3]float64     `json:"cells"` // west, south, count
 	Species []string         `json:"species"`
 
+	OtherDatums int64 `json:"other_datums,omitempty"`
+
 	grid    map[[2]int]int64
 	species map[string]int64
 	partial []byte // the line that the last Write ended in
@@ -105,7 +107,7 @@ func (o *overview) add(record string) {
 }
 
 func (o *overview) finish(res tidewater.QueryResult) {
-	o.Root, o.Stale, o.Count = res.Root, res.Stale, res.Records
+	o.Root, o.Stale, o.Count, o.OtherDatums = res.Root, res.Stale, res.Records, res.OtherDatums
 	if o.Placed > maxPoints {
 		o.Points = nil
 		for at, n := range o.grid {

@@ -80,16 +80,31 @@ func queryOf(p url.Values, defaultLimit int64) (tidewater.Query, error) {
 	return q, err
 }
 
-func limitOf(p url.Values, otherwise int64) (int64, error) {
-	if !p.Has("limit") {
+func limitOf(p url.Values, otherwise int64) (int64, error) { return numberOf(p, "limit", 1, otherwise) }
+
+func numberOf(p url.Values, name string, least, otherwise int64) (int64, error) {
+	if !p.Has(name) {
 		return otherwise, nil
 	}
-	n, err := strconv.ParseInt(p.Get("limit"), 10, 64)
-	if err != nil || n < 1 {
-		return 0, op.BadInput("limit must be a whole number from 1, not %q", p.Get("limit"))
+	n, err := strconv.ParseInt(p.Get(name), 10, 64)
+	if err != nil || n < least {
+		return 0, op.BadInput("%s must be a whole number from %d, not %q", name, least, p.Get(name))
 	}
 	return n, nil
 }
+
+// A window is the part of a counted list that a request asks for.
+// To count takes the whole list, so no window costs more than the first.
+type window struct{ skip, limit int64 }
+
+func windowOf(p url.Values, defaultLimit int64) (w window, err error) {
+	if w.limit, err = limitOf(p, defaultLimit); err == nil {
+		w.skip, err = numberOf(p, "skip", 0, 0)
+	}
+	return w, err
+}
+
+func (w window) has(index int64) bool { return index >= w.skip && index-w.skip < w.limit }
 
 func boolOf(p url.Values, name string) (bool, error) {
 	if text := p.Get(name); text != "" && text != "true" && text != "false" {

@@ -73,6 +73,7 @@ type server struct {
 	Options
 	lastSchema atomic.Pointer[schemaOf]
 	views      views
+	tickets    tickets
 }
 
 // A route is one operation of openapi.yaml.
@@ -95,15 +96,17 @@ func (s *server) routes() []route {
 		{"GET /api/map", with("root", "cell"), s.overview},
 		{"GET /api/checklist", with("root", "by_year"), s.checklist},
 		{"GET /api/credits", with("root", "partial"), s.credits},
-		{"GET /api/flaws", with("root", "limit"), s.flaws},
+		{"GET /api/flaws", with("root", "limit", "skip"), s.flaws},
 		{"POST /api/check", nil, s.check},
-		{"POST /api/import", importParams, s.importFile},
+		{"POST /api/import", append(slices.Clip(importParams), "ticket"), s.importOnTicket},
+		{"POST /api/import/ticket", nil, s.newTicket},
+		{"POST /api/import/outcome", nil, s.importOutcome},
 		{"GET /api/record", []string{"id", "root"}, s.record},
 		{"GET /api/history", []string{"id", "root", "partial"}, s.history},
-		{"GET /api/conflicts", []string{"root", "limit", "id", "partial"}, s.conflicts},
-		{"GET /api/pending", with("limit"), s.pending},
+		{"GET /api/conflicts", []string{"root", "limit", "skip", "id", "partial"}, s.conflicts},
+		{"GET /api/pending", with("limit", "after"), s.pending},
 		{"GET /api/log", []string{"root", "limit", "partial"}, s.commits},
-		{"GET /api/diff", []string{"from", "to", "limit", "partial"}, s.diff},
+		{"GET /api/diff", []string{"from", "to", "limit", "skip", "partial"}, s.diff},
 		{"GET /api/members", []string{"partial"}, s.members},
 		{"GET /api/measure", with(), s.measure},
 		{"POST /api/commit", nil, s.commit},

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -14,54 +15,100 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
 	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
 const maxSorted = 10_000
 
-// sorted answers with the first records in the order of a field. No index has that order, so it reads all that match.
-func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
-	field, descending := strings.CutPrefix(r.URL.Query().Get("sort"), "-")
-	limit := int(q.Limit)
-	if limit < 1 || limit > maxSorted || q.After != "" || r.URL.Query().Has("format") || len(q.Fields) > 0 && !slices.Contains(q.Fields, field) {
-		return op.BadInput("sort needs a limit of at most %d and its field among any fields, and can't have after or format", maxSorted)
+// An order is that of a field, and then of ids.
+type order struct {
+	field      string
+	descending bool
+}
+
+// A sortedRow is a record, with what places it in an order.
+type sortedRow struct {
+	record, id, text string
+	number           float64
+	rank             int // numbers or dates, then text, then records without the field
+}
+
+func (o order) rowOf(doc string) sortedRow {
+	text := gjson.Get(doc, gjson.Escape(o.field)).String()
+	row := sortedRow{record: doc, id: gjson.Get(doc, record.IDField).Str, text: strings.ToLower(text), rank: 1}
+	if n, ok := index.Magnitude(o.field, []byte(text)); ok {
+		row.number, row.rank = n, 0
+	} else if text == "" {
+		row.rank = 2
 	}
-	q.Limit = 0
+	return row
+}
+
+func (o order) compare(a, b sortedRow) int {
+	byField := cmp.Or(cmp.Compare(a.number, b.number), strings.Compare(a.text, b.text))
+	if o.descending {
+		byField = -byField
+	}
+	return cmp.Or(a.rank-b.rank, byField, strings.Compare(a.id, b.id))
+}
+
+// first returns the first n records of an answer that come after a row, if that isn't nil.
+func (o order) first(n int, a *dwc.Answer, after *sortedRow) (rows []sortedRow, err error) {
+	trim := func() {
+		slices.SortStableFunc(rows, o.compare)
+		rows = rows[:min(len(rows), n)]
+	}
+	err = a.Each(func(doc string) error {
+		if row := o.rowOf(doc); after == nil || o.compare(row, *after) > 0 {
+			if rows = append(rows, row); len(rows) == 2*n {
+				trim()
+			}
+		}
+		return nil
+	})
+	trim()
+	return rows, err
+}
+
+// lastRow returns the row with which the page before ended, or nil for the first page. A page's next is that row's id.
+func (s *server) lastRow(r *http.Request, q tidewater.Query, o order) (*sortedRow, error) {
+	if q.After == "" {
+		return nil, nil
+	}
+	id, err := base64.RawURLEncoding.DecodeString(q.After)
+	if err != nil || len(q.Fields) > 0 && !slices.Contains(q.Fields, record.IDField) {
+		return nil, op.BadInput("after must be the next of a page of the same query")
+	}
+	last, err := s.db.Get(r.Context(), string(id), q.Root)
+	return new(o.rowOf(string(last.Doc))), err
+}
+
+// sorted answers with a page of records in the order of a field. No index has that order, so each page reads all that match.
+func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
+	var o order
+	o.field, o.descending = strings.CutPrefix(r.URL.Query().Get("sort"), "-")
+	limit := int(q.Limit)
+	if limit < 1 || limit > maxSorted || r.URL.Query().Has("format") || len(q.Fields) > 0 && !slices.Contains(q.Fields, o.field) {
+		return op.BadInput("sort needs a limit of at most %d and its field among any fields, and can't have format", maxSorted)
+	}
+	after, err := s.lastRow(r, q, o)
+	if err != nil {
+		return err
+	}
+	q.Limit, q.After = 0, ""
 	a, err := dwc.Ask(r.Context(), s.db, q, dwc.NDJSON)
 	if err != nil {
 		return err
 	}
 	defer a.Close()
-	type row struct {
-		record, text string
-		number       float64
-		rank         int // numbers or dates, then text, then records without the field
-	}
-	var rows []row
-	trim := func() {
-		slices.SortStableFunc(rows, func(a, b row) int {
-			order := cmp.Or(cmp.Compare(a.number, b.number), strings.Compare(a.text, b.text))
-			if descending {
-				order = -order
-			}
-			return cmp.Or(a.rank-b.rank, order)
-		})
-		rows = rows[:min(len(rows), limit)]
-	}
-	path := gjson.Escape(field)
-	err = a.Each(func(record string) error {
-		text := gjson.Get(record, path).String()
-		next := row{record: record, text: strings.ToLower(text), rank: 1}
-		if n, ok := index.Magnitude(field, []byte(text)); ok {
-			next.number, next.rank = n, 0
-		} else if next.text == "" {
-			next.rank = 2
+	rows, err := o.first(limit+1, a, after)
+	var next string
+	if len(rows) > limit {
+		rows = rows[:limit]
+		if next = base64.RawURLEncoding.EncodeToString([]byte(rows[limit-1].id)); next != "" {
+			out.header.Set("Tidewater-Next", next)
 		}
-		if rows = append(rows, next); len(rows) == 2*limit {
-			trim()
-		}
-		return nil
-	})
-	trim()
+	}
 	records := make([]json.RawMessage, len(rows))
 	for i, r := range rows {
 		records[i] = json.RawMessage(r.record)
@@ -71,7 +118,8 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	return out.result(struct {
 		Root    string            `json:"root"`
 		Count   int               `json:"count"`
+		Next    string            `json:"next,omitempty"`
 		Stale   *tidewater.Stale  `json:"stale,omitempty"`
 		Records []json.RawMessage `json:"records"`
-	}{a.Root, len(rows), a.Stale, records}, err)
+	}{a.Root, len(rows), next, a.Stale, records}, err)
 }
