@@ -84,6 +84,7 @@ test-rest:
 
 # The web page, in a real browser against real peers.
 test-page: test-tools build
+	@if command -v npm >/dev/null; then cd web && node_modules/.bin/eslint --max-warnings 0 .; fi
 	@if command -v npm >/dev/null; then node --test --test-reporter=spec web/test/*.test.js; else echo "*** SKIPPED the web page's tests: no Node.js"; fi
 
 test-tools:

@@ -1,20 +1,23 @@
 // Conflicts: their count in the header, and a dialog with the values side by side.
 import * as api from './api.js';
-import { $, age, author, busy, count, el, unseen, when } from './dom.js';
+import { $, age, author, busy, complainIn, count, el, unseen, when } from './dom.js';
 import { plain } from './exact.js';
+import { coordinates, describePosition } from './fields.js';
 import { isMeasurements, measurementTable } from './measurements.js';
 
 const pageSize = 20;
+const complain = complainIn('#conflicts .error');
 
 export class Conflicts {
   onResolved = () => {};
   #latest = 0; // of the requests, which may be answered out of order
   #latestList = 0; // of those that redraw the dialog
+  #skip = 0; // conflicts before the page that is shown
 
   constructor() {
     $('#show-conflicts').onclick = () => {
       $('#conflicts').showModal();
-      this.refresh({ redraw: true });
+      this.#turnTo(0);
     };
   }
 
@@ -24,53 +27,158 @@ export class Conflicts {
     if (redraw) this.#latestList = request;
     const button = $('#show-conflicts');
     try {
-      const answer = await api.get('conflicts', { limit: redraw ? pageSize : 1, partial: true });
-      const label = !answer.unseen ? count(answer.count, 'conflict') : answer.count ? `At least ${count(answer.count, 'conflict')}` : 'Conflicts unknown';
-      if (request === this.#latest) Object.assign(button, { hidden: !answer.count && !answer.unseen, textContent: label });
+      const answer = await api.get('conflicts', { limit: redraw ? pageSize : 1, skip: this.#skip, partial: true });
+      const label = !answer.unseen
+        ? count(answer.count, 'conflict')
+        : answer.count
+          ? `At least ${count(answer.count, 'conflict')}`
+          : 'Conflicts unknown';
+      if (request === this.#latest)
+        Object.assign(button, { hidden: !answer.count && !answer.unseen, textContent: label });
       if (redraw) await this.#list(answer, request);
     } catch (error) {
       // Not knowing must not look like having none.
       if (request === this.#latest) Object.assign(button, { hidden: false, textContent: 'Conflicts unknown' });
-      $('#conflicts .error').textContent = error.message;
+      complain(error);
     }
   }
 
-  async #list(answer, request) {
-    // Only the conflicts of one record come with the value before them, and with their edits combined.
-    const detailed = conflict => api.get('conflicts', { id: conflict.id })
-      .then(one => one.conflicts.find(({ field }) => field === conflict.field) ?? conflict, () => conflict);
-    const [conflicts, total] = [await Promise.all(answer.conflicts.map(detailed)), answer.count];
-    if (request !== this.#latestList) return;
-    const rest = total - conflicts.length;
-    $('#conflicts .error').textContent = '';
-    $('#conflict-list').replaceChildren(unseen(answer), age(answer), ...conflicts.map(conflict => this.#card(conflict)),
-      ...!total || rest ? [el('p', { className: 'conflict' }, total ? `${count(rest, 'more conflict')} will follow.` : answer.unseen ? 'No record aboard has a conflict.' : 'No conflicts are left.')] : []);
+  async #turnTo(skip) {
+    this.#skip = skip;
+    await this.refresh({ redraw: true });
+    $('#conflicts').scrollTop = 0;
   }
 
-  #card({ id, field, root, values, before, combined }) {
-    const about = el('p', { className: 'id' }, id);
-    api.get('record', { id, timeout: '2s' }).then(
-      ({ doc }) => about.prepend([doc.scientificName, doc.eventDate, ''].filter(v => v != null).map(plain).join(' · ')),
-      () => {}); // the id alone will do
-    const show = value => field === '_deleted' ? (value === true ? 'Delete the record' : 'Keep the record')
-      : value === null ? '(empty)' : field === 'measurements' && isMeasurements(value) ? measurementTable(value, isMeasurements(before) ? before : value) : plain(value);
-    const choice = (value, verb, ...about) => el('div', { className: 'side' }, el('div', { className: 'value' }, show(value)), el('div', {}, ...about),
-      this.#button(verb, { id, field, root, value: field === '_deleted' ? value === true : value }));
-    const sides = values.map((side, i) => choice(side.value, 'Choose this', el('strong', {}, side.yours ? 'Yours' : author(side)),
-      el('div', { className: 'id' }, when(side.time), i ? '' : ' · shown now')));
-    const was = before === undefined || field === '_deleted' ? '' : isMeasurements(before)
-      ? el('details', {}, el('summary', {}, 'Before'), show(before)) : el('p', {}, 'Before: ', el('strong', {}, show(before)));
-    return el('section', { className: 'conflict' }, el('h3', {}, field === '_deleted' ? 'Deleted in one place, corrected in another' : field), about, was,
-      combined ? el('div', { className: 'sides' }, choice(combined, 'Keep both edits', el('strong', {}, 'Both edits combined'))) : '', el('div', { className: 'sides' }, ...sides));
+  async #list(answer, request) {
+    if (this.#skip && !answer.conflicts.length) return this.#turnTo(Math.max(0, this.#skip - pageSize));
+    const of = id => answer.conflicts.filter(conflict => conflict.id === id);
+    const ids = new Set(answer.conflicts.map(({ id }) => id));
+    const cards = await Promise.all([...ids].map(id => this.#cards(id, of(id))));
+    if (request !== this.#latestList) return;
+    $('#conflicts .error').textContent = '';
+    $('#conflict-list').replaceChildren(unseen(answer), age(answer), ...cards.flat(), this.#footer(answer));
+  }
+
+  #footer(answer) {
+    if (!answer.count)
+      return el(
+        'p',
+        { className: 'conflict' },
+        answer.unseen ? 'No record aboard has a conflict.' : 'No conflicts are left.',
+      );
+    const end = this.#skip + answer.conflicts.length;
+    const turn = (text, skip, disabled) => el('button', { disabled, onclick: () => this.#turnTo(skip) }, text);
+    return answer.count === answer.conflicts.length
+      ? ''
+      : el(
+          'div',
+          { className: 'conflict row pages' },
+          turn('Previous', Math.max(0, this.#skip - pageSize), !this.#skip),
+          turn('Next', end, end >= answer.count),
+          el('p', {}, `${this.#skip + 1} to ${end} of ${count(answer.count, 'conflict')}`),
+        );
+  }
+
+  // Only the conflicts of one record come with the value before them, their edits combined, and their positions.
+  async #cards(id, listed) {
+    const { conflicts: all } = await api
+      .get('conflicts', { id, root: listed[0].root, partial: true })
+      .catch(() => ({ conflicts: [] }));
+    const detailed = [...all, ...listed.filter(({ field }) => !all.some(conflict => conflict.field === field))];
+    const isCoordinate = ({ field }) => coordinates.includes(field);
+    const others = listed
+      .filter(conflict => !isCoordinate(conflict))
+      .map(({ field }) => detailed.find(conflict => conflict.field === field));
+    return [
+      ...others.map(conflict => this.#fieldCard(conflict)),
+      ...(listed.some(isCoordinate) ? [this.#positionCard(detailed.filter(isCoordinate))] : []),
+    ];
+  }
+
+  #fieldCard({ id, field, root, values, before, combined }) {
+    const show = value => {
+      if (field === '_deleted') return value === true ? 'Delete the record' : 'Keep the record';
+      if (field !== 'measurements' || !isMeasurements(value)) return value === null ? '(empty)' : plain(value);
+      return measurementTable(value, isMeasurements(before) ? before : value);
+    };
+    const button = (verb, value) =>
+      this.#button(verb, { id, field, root, value: field === '_deleted' ? value === true : value });
+    const was =
+      before === undefined || field === '_deleted'
+        ? ''
+        : isMeasurements(before)
+          ? el('details', {}, el('summary', {}, 'Before'), show(before))
+          : el('p', {}, 'Before: ', el('strong', {}, show(before)));
+    return card(
+      id,
+      recordOf(id, root),
+      field === '_deleted' ? 'Deleted or undone in one place, corrected in another' : field,
+      was,
+      combined
+        ? sides([side(show(combined), [el('strong', {}, 'Both edits combined')], button('Keep both edits', combined))])
+        : '',
+      sides(values.map((value, i) => side(show(value.value), byline(value, !i), button('Choose this', value.value)))),
+    );
+  }
+
+  /** One choice for the conflicts of latitude and longitude, among the positions that somebody reported. */
+  #positionCard(conflicts) {
+    const { id, root } = conflicts[0];
+    const reports = new Map();
+    for (const { field, values } of conflicts) {
+      for (const value of values) {
+        const text = value.position ? describePosition(value.position) : `${field} ${plain(value.value)}`;
+        reports.set(`${value.writer} ${text}`, { ...value, text });
+      }
+    }
+    const record = recordOf(id, root);
+    const choices = [...reports.values()].map(report => {
+      const about = byline(report, false);
+      record.then(doc => doc && describePosition(doc) === report.text && about[1].append(' · shown now'));
+      return side(
+        report.text,
+        about,
+        report.position
+          ? this.#button('Choose this', { id, root, position: report.position })
+          : el(
+              'p',
+              { className: 'advice' },
+              'Its other coordinate is out of reach. Try again in port, or edit the record.',
+            ),
+      );
+    });
+    return card(id, record, 'Latitude and longitude', sides(choices));
   }
 
   #button(verb, resolution) {
     const choose = el('button', { className: 'primary' }, verb);
-    choose.onclick = busy(choose, async () => {
-      await api.post('resolve', resolution);
-      await this.refresh({ redraw: true });
-      this.onResolved();
-    }, error => { $('#conflicts .error').textContent = error.message; });
+    choose.onclick = busy(
+      choose,
+      async () => {
+        await api.post('resolve', resolution);
+        await this.refresh({ redraw: true });
+        this.onResolved();
+      },
+      complain,
+    );
     return choose;
   }
 }
+
+// If it can't be read, the id alone will do.
+const recordOf = (id, root) => api.get('record', { id, root, timeout: '2s' }).then(({ doc }) => doc, () => {});
+
+function card(id, record, title, ...content) {
+  const about = el('p', { className: 'id' }, id);
+  const describe = doc => [doc.scientificName, doc.eventDate, ''].filter(v => v != null).map(plain).join(' · ');
+  record.then(doc => doc && about.prepend(describe(doc)));
+  return el('section', { className: 'conflict' }, el('h3', {}, title), about, ...content);
+}
+
+const sides = choices => el('div', { className: 'sides' }, ...choices);
+const side = (value, about, button) =>
+  el('div', { className: 'side' }, el('div', { className: 'value' }, value), el('div', {}, ...about), button);
+const byline = (value, shown) => [
+  el('strong', {}, value.yours ? 'Yours' : author(value)),
+  el('div', { className: 'id' }, when(value.time), shown ? ' · shown now' : ''),
+];

@@ -18,13 +18,34 @@ export function bytes(n) {
 
 export const when = time => `${new Date(time).toISOString().slice(0, 19).replace('T', '\xa0')}\xa0UTC`;
 
-/** Shows a message at the foot of the page. Bad news stays until it is clicked or replaced. */
+/** Shows a message at the foot of the page, over any dialog. Bad news stays until it is clicked or replaced. */
 export function notify(text, bad = false) {
-  const notice = el('p', { id: 'notice', role: 'status', className: bad ? 'bad' : '' }, text);
+  const notice = el('p', { id: 'notice', role: 'status', popover: 'manual', className: bad ? 'bad' : '' }, text);
   notice.onclick = () => { notice.hidden = true; };
   $('#notice').replaceWith(notice);
+  raiseNotice();
   if (!bad) setTimeout(notice.onclick, 6000);
 }
+
+// While a dialog is open, only what is inside it can be clicked.
+function raiseNotice() {
+  const notice = ([...document.querySelectorAll('dialog[open]')].at(-1) ?? document.body).appendChild($('#notice'));
+  if (notice.popover) notice.showPopover?.();
+}
+addEventListener('close', raiseNotice, { capture: true });
+
+/** Returns a function that shows an error in an element, and brings that into view. */
+export const complainIn = selector => error => {
+  $(selector).textContent = error.message;
+  $(selector).scrollIntoView({ block: 'nearest' });
+};
+
+/** Has Enter in an element do a job of its own, and not submit the form. */
+export const onEnter = (element, work) => element.addEventListener('keydown', event => {
+  if (event.key !== 'Enter' || event.isComposing) return;
+  event.preventDefault();
+  if (!event.repeat) work();
+});
 
 /** Makes an event handler that disables a button while it runs, and reports its failure. */
 export const busy = (button, work, report = error => notify(error.message, true)) => async event => {
@@ -57,11 +78,12 @@ let lastQuestion = Promise.resolve(); // There is one dialog, so each waits for 
 /** Asks a question. Resolves to false if it is declined, and otherwise to true or what was typed in the input of that name. */
 export const ask = (...question) => lastQuestion = lastQuestion.then(() => askNow(...question));
 
-function askNow(text, verb, { input: label, secret = false } = {}) {
+function askNow(text, verb, { input: label, secret = false, decline = 'Cancel' } = {}) {
   const dialog = $('#question');
   const input = Object.assign($('#question input'), { hidden: !label, ariaLabel: label, type: secret ? 'password' : 'text', value: '' });
   $('#question p').textContent = text;
   $('#question .primary').textContent = verb;
+  $('#question [value=""]').textContent = decline;
   dialog.returnValue = '';
   dialog.showModal();
   if (!label) $('#question [value=""]').focus(); // so that a second Enter doesn't agree unread
@@ -75,11 +97,18 @@ export const describeStale = stale => !stale ? '' : stale.synced
 
 export const link = (text, onclick) => el('button', { type: 'button', className: 'link', onclick }, text);
 
+export const tableRow = cells => el('tr', {}, ...cells.map(cell => el('td', {}, cell)));
+
 export const table = (headings, rows) => el('table', { className: 'plain', hidden: !rows.length },
   el('thead', {}, el('tr', {}, ...headings.map(text => el('th', {}, text)))),
-  el('tbody', {}, ...rows.map(cells => el('tr', {}, ...cells.map(cell => el('td', {}, cell))))));
+  el('tbody', {}, ...rows.map(tableRow)));
 
-export const more = n => n > 0 ? el('p', {}, `And ${n.toLocaleString('en')} more.`) : '';
+/** A button of the panel, which shows its failure there. */
+export function action(text, work) {
+  const button = el('button', {}, text);
+  button.onclick = busy(button, work, complainIn('#panel .error'));
+  return button;
+}
 
 /** Names the member who wrote a commit, a value or a pending edit. */
 export const author = ({ yours, name, peer }) => yours ? 'You' : name ?? (peer ? `Member ${peer.slice(0, 8)}` : 'Another member');

@@ -1,15 +1,25 @@
 // Importing a file. Every change to the form runs a dry run, and only what has been previewed can be imported.
 import * as api from './api.js';
-import { $, busy, count, el, link, notify, table } from './dom.js';
+import { $, ask, busy, count, el, link, notify, table } from './dom.js';
 import { plain } from './exact.js';
+import { Upload } from './upload.js';
 
-const previewed = ['occurrenceID', 'scientificName', 'eventDate', 'decimalLatitude', 'decimalLongitude', 'individualCount'];
+const previewed = [
+  'occurrenceID',
+  'scientificName',
+  'eventDate',
+  'decimalLatitude',
+  'decimalLongitude',
+  'individualCount',
+];
 
 export class Importer {
   onImported = () => {};
+  onUndo = () => {};
   #form = $('#importer form');
   #go = $('#importer .primary');
   #run = new AbortController();
+  #upload; // the import that is under way
 
   constructor() {
     $('#import').onclick = () => {
@@ -20,19 +30,44 @@ export class Importer {
     this.#form.onchange = () => this.#preview();
     this.#form.onsubmit = event => event.preventDefault();
     $('#importer .close').onclick = () => $('#importer').close();
+    $('#importer').onclose = () => {
+      if (!$('#importer').open) this.#run.abort();
+      if (this.#upload) notify('Stopping the import…');
+      this.#upload?.cancel();
+    };
     this.#go.onclick = busy(this.#go, () => this.#import());
+    addEventListener('beforeunload', event => this.#upload && event.preventDefault());
+  }
+
+  /** Says what became of the imports whose page was closed before they ended. */
+  async resume() {
+    for (const upload of Upload.unfinished()) await this.#account(upload, 'was begun in an earlier page');
   }
 
   /** Returns a function that sends the form as it is now. */
   #sender() {
     const { file, map, ...rest } = Object.fromEntries(new FormData(this.#form));
     const given = Object.fromEntries(Object.entries(rest).filter(([, value]) => value.trim()));
-    return (params, signal) => api.upload('import', { ...given, map: map.split('\n').map(line => line.trim()).filter(Boolean), name: file.name, ...params }, file, signal);
+    return (params, signal) =>
+      api.upload(
+        'import',
+        {
+          ...given,
+          map: map
+            .split('\n')
+            .map(line => line.trim())
+            .filter(Boolean),
+          name: file.name,
+          ...params,
+        },
+        file,
+        signal,
+      );
   }
 
   async #preview() {
     this.#run.abort();
-    const { signal } = this.#run = new AbortController();
+    const { signal } = (this.#run = new AbortController());
     const chosen = this.#form.file.files.length;
     this.#go.hidden = true;
     $('#preview').replaceChildren(chosen ? 'Checking the file…' : '');
@@ -40,11 +75,27 @@ export class Importer {
     try {
       const result = await this.#sender()({ dry_run: true }, signal);
       const { sample = [], notes = [], credit, suggested_map: suggested } = result.summary;
-      $('#preview').replaceChildren(el('h3', {}, describe(result)), this.#suggest(suggested),
-        el('div', { className: 'wide-table' }, table(['Id', 'Species', 'Date', 'Latitude', 'Longitude', 'Count'], sample.map(r => previewed.map(name => plain(r[name]))))),
-        ...notes.map(note => el('details', { open: note.kind === 'flaw' }, el('summary', {}, `${withoutFlags(note.meaning)}: ${note.count.toLocaleString('en')}`),
-          ...note.examples.map(example => el('p', { className: 'id' }, example)))),
-        credit ? el('p', { className: 'id' }, `Downloads will credit: ${Object.values(credit).join(' · ')}`) : '');
+      $('#preview').replaceChildren(
+        el('h3', {}, describe(result)),
+        this.#suggest(suggested),
+        el(
+          'div',
+          { className: 'wide-table' },
+          table(
+            ['Id', 'Species', 'Date', 'Latitude', 'Longitude', 'Count'],
+            sample.map(r => previewed.map(name => plain(r[name]))),
+          ),
+        ),
+        ...notes.map(note =>
+          el(
+            'details',
+            { open: ['flaw', 'not_data'].includes(note.kind) },
+            el('summary', {}, `${withoutFlags(note.meaning)}: ${note.count.toLocaleString('en')}`),
+            ...note.examples.map(example => el('p', { className: 'id' }, example)),
+          ),
+        ),
+        credit ? el('p', { className: 'id' }, `Downloads will credit: ${Object.values(credit).join(' · ')}`) : '',
+      );
       this.#go.hidden = !result.records;
     } catch (error) {
       if (!signal.aborted) this.#complain(error);
@@ -52,9 +103,16 @@ export class Importer {
   }
 
   #complain(error) {
-    const message = error.message.replace(/--(dataset|licence|corrects)( NAME)?/g, (_, name) => `“${this.#form[name].labels[0].textContent}”`);
+    const message = error.message.replace(
+      /--(dataset|licence|corrects|decimal|date-format|positions)( NAME)?/g,
+      (_, flag) => `“${labelOf(this.#form[flag.replace('-', '_')])}”`,
+    );
     if (message !== error.message) $('#importer details').open = true;
-    $('#preview').replaceChildren(el('p', { className: 'error', role: 'alert' }, message), this.#suggest(error.suggested_map));
+    $('#preview').replaceChildren(
+      el('p', { className: 'error', role: 'alert' }, message),
+      this.#suggest(error.suggested_map),
+    );
+    $('#preview').scrollIntoView({ block: 'nearest' });
   }
 
   #suggest(mapping = {}) {
@@ -63,28 +121,78 @@ export class Importer {
       this.#form.map.value = [this.#form.map.value, ...pairs.map(pair => pair.join('='))].join('\n').trim();
       this.#preview();
     };
-    return pairs.length ? el('p', { className: 'advice' }, pairs.map(([from, to]) => `“${from}” looks like ${to}. `).join(''), link('Use these columns', use)) : '';
+    return pairs.length
+      ? el(
+          'p',
+          { className: 'advice' },
+          pairs.map(([from, to]) => `“${from}” looks like ${to}. `).join(''),
+          link('Use these columns', use),
+        )
+      : '';
   }
 
   async #import() {
-    const message = `Import ${this.#form.file.files[0].name}`;
+    const { name } = this.#form.file.files[0];
     const [send, run] = [this.#sender(), this.#run];
     const stillShown = () => run === this.#run && $('#importer').open;
-    const result = await api.askingFirst('Import anyway', options => send({ message, ...options }))
-      .catch(error => stillShown() ? this.#complain(error) : notify(`“${message}” did not finish: ${error.message}`, true));
+    const upload = (this.#upload = new Upload(name));
+    $('#importing').textContent = `Importing ${name}…`;
+    const [result, error] = await api
+      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, ...options }))
+      .then(
+        result => [result],
+        error => [undefined, error],
+      );
+    [this.#upload, $('#importing').textContent] = [undefined, ''];
+    if (upload.cancelled) return void this.#account(upload, 'was cancelled');
+    if (error && !['bad_input', 'unreachable'].includes(error.code))
+      return void this.#account(upload, `did not finish (${error.message})`, true);
+    upload.forget();
+    if (error)
+      return stillShown()
+        ? this.#complain(error)
+        : notify(`The import of ${name} did not finish: ${error.message}`, true);
     if (!result) return;
     if (stillShown()) $('#importer').close();
     notify(`Imported ${describe(result)} “Changes” can undo it.`);
     this.onImported();
   }
+
+  /** Asks the peer what became of an import whose answer doesn't tell, says so, and offers to undo it if it was saved. */
+  async #account(upload, what, failed = false) {
+    const told = `The import of ${upload.name} ${what}`;
+    let outcome;
+    try {
+      outcome = await upload.outcome();
+    } catch (error) {
+      return notify(
+        `${told}, and whether it was saved can't be told: look for it under “Changes”. ${error.code ? '' : error.message}`,
+        true,
+      );
+    }
+    if (!outcome.imported) return notify(`${told}. Nothing was imported.`, failed);
+    $('#notice').hidden = true;
+    this.onImported();
+    const saved = `${told}${upload.cancelled ? ' too late' : ''}. It has been saved, with ${count(outcome.records, 'record')}.`;
+    if (await ask(saved, 'Undo the import', { decline: 'Keep the import' })) {
+      await this.onUndo(outcome.root).catch(error =>
+        notify(`The import of ${upload.name} was not undone: ${error.message}`, true),
+      );
+    }
+  }
 }
+
+const labelOf = ({ labels: [label] }) => (label.querySelector('.label') ?? label).textContent;
 
 // The summary is also the command's, and says in brackets which of its flags would help.
 const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');
 
 function describe(r) {
-  const parts = r.unchecked ? [`${r.unchecked} can't be compared with the atlas until a station is in reach`] : [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`];
-  if (r.contested) parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
+  const parts = r.unchecked
+    ? [`${r.unchecked} can't be compared with the atlas until a station is in reach`]
+    : [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`];
+  if (r.contested)
+    parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
   return `${count(r.records, 'record')}: ${parts.join(', ')}.`;
 }

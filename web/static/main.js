@@ -10,6 +10,7 @@ import { FilterForm, filterInAddress } from './filter.js';
 import { Importer } from './importer.js';
 import { Peer } from './peer.js';
 import { Results } from './results.js';
+import { Undo } from './undo.js';
 
 const chart = window.L && window.topojson ? new Chart() : new NoChart();
 const form = new FilterForm(chart);
@@ -19,6 +20,7 @@ const conflicts = new Conflicts();
 const peer = new Peer(chart, form);
 const activity = new Activity();
 const importer = new Importer();
+const undo = new Undo();
 
 let choosing = new AbortController(); // of a search to open on
 form.onSearch = (filter, options) => {
@@ -48,9 +50,10 @@ form.onFirstTyping = async () => {
 const followAddress = () => filterInAddress() ? form.search(filterInAddress()) : form.onReset();
 addEventListener('popstate', followAddress);
 
-results.onRecord = chart.onRecord = activity.onRecord = id => editor.open(id);
+results.onRecord = chart.onRecord = activity.onRecord = undo.onRecord = id => editor.open(id);
+activity.onUndo = importer.onUndo = root => undo.revert(root);
 peer.onShowKept = filter => form.search(filter);
-const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = importer.onImported = () => {
+const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = undo.onUndone = importer.onImported = () => {
   if (!results.refresh()) form.onReset();
   peer.poll();
 };
@@ -60,8 +63,13 @@ let head, online;
 peer.onStatus = status => {
   [activity.status, results.online] = [status, status.online];
   if (!head && !results.filter) followAddress();
-  if (status.root !== head || status.online !== online) conflicts.refresh(); // a link may make known what was not
+  if (status.root !== head || status.online !== online) { // a link may make known what was not
+    conflicts.refresh();
+    editor.follow();
+  }
   online = status.online;
   results.noteHead(head = status.root);
 };
 peer.poll();
+editor.resume();
+importer.resume();

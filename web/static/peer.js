@@ -82,7 +82,7 @@ export class Peer {
     const warnings = [...result.lost ?? [], ...(result.late_tags ?? []).map(name => `the tag ${name} came too late, as the stations had collected its root, or lost it in a restore`)];
     notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
-      result.conflicts_error ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
+      result.conflicts === null ? 'Whether your edits met conflicts could not be read; the next sync tells.' : '',
       result.fresh ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
       result.prefetch_error ? `The search could not be fetched whole: ${result.prefetch_error}.` : '',
       ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0);

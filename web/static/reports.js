@@ -1,18 +1,19 @@
 // What else can be asked of the search that is shown: its checklist, its flaws and its credits.
 import * as api from './api.js';
-import { count, el, link, more, panel, save, table } from './dom.js';
+import { count, el, link, panel, save } from './dom.js';
+import { pagedTable, pagesOf, windows } from './pages.js';
 
-const shownRows = 1000;
+const pageSize = 1000;
 
 export const reports = {
   checklist: search => checklist(search, false),
   years: search => checklist(search, true),
 
   flaws: (search, onRecord) => panel('Flaws', async () => {
-    const { flaws, count: total } = await api.get('flaws', { ...search, absences: 'include', limit: shownRows });
+    const { first: { count: total }, pages } = await windows('flaws', { ...search, absences: 'include', limit: pageSize });
     return [el('p', {}, total ? `${count(total, 'value')} can't be right. ` : 'This search has no flawed values. ',
       'No search by area or date finds a record whose position or date is impossible.'),
-    table(['Record', 'Field', 'Value', 'Problem'], flaws.map(f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])), more(total - flaws.length)];
+    ...await pagedTable(['Record', 'Field', 'Value', 'Problem'], pages, f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])];
   }),
 
   credits: search => panel('Data sets and licences', async () => {
@@ -30,5 +31,6 @@ const checklist = (search, byYear) => panel(byYear ? 'Checklist by year' : 'Chec
   const rows = lines.map(line => [line.scientificName, ...byYear ? [line.year ?? 'No date'] : [], line.records, line.absences ?? 0]);
   const csv = () => [headings, ...rows].map(row => `${row.map(cell => `"${String(cell).replaceAll('"', '""')}"`).join(',')}\n`).join('');
   return [el('p', {}, count(new Set(lines.map(line => line.scientificName)).size, 'name'), unnamed ? `, and ${count(unnamed, 'record')} with none. ` : '. ',
-    link('Save as CSV', () => save('checklist.csv', new Blob([csv()])))), table(headings, rows.slice(0, 10 * shownRows)), more(rows.length - 10 * shownRows)];
+    link('Save as CSV', () => save('checklist.csv', new Blob([csv()])))),
+  ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];
 });

@@ -4,12 +4,11 @@
 import * as api from './api.js';
 import { alternatives } from './advice.js';
 import { formatBox, parseBox, within } from './box.js';
-import { $, ask, busy, bytes, count, describeStale, el, link, notify, save } from './dom.js';
+import { $, ask, busy, bytes, count, describeStale, el, link, notify, onEnter, save } from './dom.js';
 import { plain } from './exact.js';
 import { reports } from './reports.js';
 
 const pageSize = 100;
-const maxSorted = 10_000;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
 const timeout = '5s'; // without progress; at sea, waiting longer doesn't help
 const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,minimumDepthInMeters,maximumDepthInMeters,individualCount';
@@ -20,7 +19,7 @@ export class Results {
   #sort; // a field, with a - before it for the reverse
   #run = new AbortController();
   #zoom = new AbortController();
-  #shown; // { filter, root, overview, next, limit }
+  #shown; // { filter, root, overview, next }
 
   constructor(chart, form) {
     [this.chart, this.form] = [chart, form];
@@ -59,6 +58,7 @@ export class Results {
       this.clear(error.code === 'unreachable'
         ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area, or open your pending edits in the top bar.' : error.message);
       $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
+      if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
     }
   }
 
@@ -94,7 +94,7 @@ export class Results {
     this.#sort = this.#sort === field ? `-${field}` : field;
     document.querySelector('[aria-sort]')?.removeAttribute('aria-sort');
     heading.ariaSort = this.#sort === field ? 'ascending' : 'descending';
-    if (this.#shown) await this.#addPage(Object.assign(this.#shown, { next: undefined, limit: 0 }));
+    if (this.#shown) await this.#addPage(Object.assign(this.#shown, { next: undefined }));
   }
 
   #present(shown, fit) {
@@ -106,7 +106,8 @@ export class Results {
     const unplaced = overview.count - overview.placed;
     this.#say(el('strong', {}, count(overview.count, 'record')), el('small', { title: `Root ${overview.root}` },
       shown.note ? `${shown.note} · ` : '', shown.filter.absences === 'exclude' ? 'absences left out · ' : '',
-      unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '', `root ${overview.root.slice(0, 10)}`,
+      unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
+      overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
       overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
     $('#download').disabled = $('#reports').disabled = false;
     this.chart.onMove();
@@ -147,25 +148,26 @@ export class Results {
   }
 
   async #addPage(shown) {
-    // A sorted answer has no pages, so a longer one replaces it.
     const { filter, root, next: after, signal } = shown;
     const sort = this.#sort;
-    const limit = sort ? Math.min(maxSorted, 2 * shown.limit || pageSize) : pageSize;
-    const page = await api.get('query', { ...filter, root, after, fields, limit, sort, timeout }, signal);
-    if (sort !== this.#sort) return this.#addPage(Object.assign(shown, { next: undefined, limit: 0 }));
-    if (!shown.limit) $('#scroller').scrollTop = 0;
+    const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, sort, timeout }, signal);
+    if (sort !== this.#sort) return this.#addPage(Object.assign(shown, { next: undefined }));
+    if (after && after !== shown.next) return; // the list has begun again meanwhile
+    if (!after) $('#scroller').scrollTop = 0;
     $('#rows')[after ? 'append' : 'replaceChildren'](...page.records.map(record => this.#row(record)));
-    Object.assign(shown, { next: page.next, limit });
-    $('#more-rows').hidden = !page.next && !(sort && limit < Math.min(maxSorted, shown.overview.count));
+    shown.next = page.next;
+    $('#more-rows').hidden = !page.next;
   }
 
   #row(r) {
     const depths = new Set([r.minimumDepthInMeters, r.maximumDepthInMeters].map(plain).filter(Boolean));
     const open = () => this.onRecord(r.occurrenceID);
-    return el('tr', { tabIndex: 0, onclick: open, onkeyup: event => event.key === 'Enter' && open() },
+    const row = el('tr', { tabIndex: 0, onclick: open },
       ...[r.scientificName, r.eventDate].map(value => el('td', {}, plain(value))),
       ...[r.decimalLatitude, r.decimalLongitude, [...depths].join('–'), r.individualCount].map(value => el('td', { className: 'number' }, plain(value))),
       el('td', { title: r.occurrenceID }, r.occurrenceID));
+    onEnter(row, open);
+    return row;
   }
 
   async #download() {

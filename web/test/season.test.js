@@ -1,27 +1,12 @@
 // A season's daily work on two boats. For the time at sea the station is frozen, so that the boat's packets get no answer at all.
 import assert from 'node:assert/strict';
-import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
-import { join } from 'node:path';
+import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
-import { browserPath, inRepository, laptop, launch, opener, Peer, picture, press, shows, tablet } from './fleet.js';
+import { inRepository, laptop, Peer, picture, press, shows, tablet } from './fleet.js';
+import { cod, fill, holding, refusing, row, shore, skip } from './scenes.js';
 
-const skip = !browserPath && '*** SKIPPED: no chromium on the PATH, and CHROMIUM is not set';
 const measured = (length, weight) => [{ measurementType: 'length', measurementValue: length, measurementUnit: 'cm', measurementMethod: 'board' },
   { measurementType: 'weight', measurementValue: weight, measurementUnit: 'g' }];
-const cod = { scientificName: 'Gadus morhua', eventDate: '2020-05-01', decimalLatitude: 55.5, decimalLongitude: 3 };
-
-async function shore(t) {
-  const dir = mkdtempSync(join(tmpdir(), 'tidewater-season-'));
-  const [station, browser, boats, problems] = [new Peer(join(dir, 'station')), await launch(), [], []];
-  t.after(async () => {
-    await Promise.all([browser.close(), ...[station, ...boats].map(peer => peer.stop())]);
-    rmSync(dir, { recursive: true });
-    assert.deepEqual(problems, []);
-  });
-  station.run(['init']);
-  return { station, open: opener(browser, problems), boat: async name => boats[boats.push(await station.boat(join(dir, name), name)) - 1] };
-}
 
 test('a season', { skip }, async t => {
   const { station, open, boat } = await shore(t);
@@ -262,21 +247,6 @@ function gate() {
   return ends;
 }
 
-// It holds the page's requests that match, from the first that the action makes until the function that it returns is called.
-const holding = async (page, pattern, action) => {
-  let resolve;
-  const promise = new Promise(r => { resolve = r; });
-  await page.route(pattern, route => promise.then(() => route.fallback()));
-  await Promise.all([page.waitForRequest(pattern), action()]);
-  return async () => {
-    const answered = page.waitForResponse(pattern);
-    resolve();
-    await (await answered).finished();
-    await page.evaluate(() => fetch('api/status').then(answer => answer.text())); // by when the page has read that answer
-  };
-};
-const row = (page, id) => page.locator(`#rows td[title="${id}"]`).click();
-
 test('the page does what was asked of it while the peer is slow to answer', { skip }, async t => {
   const { station, open } = await shore(t);
   const docs = ['a', 'b'].map(id => ({ occurrenceID: id, ...cod, measurements: [{}, ...measured(41.5, 700)] }));
@@ -300,7 +270,7 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
   await t.test('a new record is saved, even if another is opened meanwhile', async () => {
     const page = await open(station.url, laptop);
     await press(page, 'Add a record');
-    await page.locator('#editor').getByLabel('Species').fill('Orcinus orca');
+    await fill(page, { Species: 'Orcinus orca', Latitude: '65.5', Longitude: '3' });
     const release = await holding(page, /api\/check/, () => press(page, 'Save'));
     await row(page, 'b');
     await page.evaluate(() => fetch('api/record?id=b').then(answer => answer.text()));
@@ -339,15 +309,14 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
 
   await t.test('consent is for the file that was asked about', async () => {
     const page = await open(station.url, laptop);
+    await press(page, 'Import');
     const choose = async id => {
-      await press(page, 'Import');
       await page.locator('[name=file]').setInputFiles({ name: `${id}.csv`, mimeType: 'text/csv', buffer: Buffer.from(`occurrenceID,scientificName\n${id},Molva\n`) });
       await shows(page, '#preview', id);
     };
     await choose('first');
     await page.route(/ask=true/, route => route.fulfill({ status: 409, json: { code: 'confirm', description: 'this replaces 12 records' } }));
     const release = await holding(page, /ask=true/, () => press(page, 'Import these records'));
-    await press(page, 'Cancel');
     await choose('second');
     await release();
     await press(page, 'Import anyway');
@@ -387,7 +356,6 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     await page.mouse.down({ clickCount: 2 });
     await page.mouse.up({ clickCount: 2 });
   };
-  const refusing = (page, pattern) => page.route(pattern, route => route.fulfill({ status: 500, json: { code: 'failed', description: 'the disk is full' } }));
   const part = (name, run) => t.test(name, async () => {
     const page = await open(skua.url, laptop);
     await shows(page, '#summary', /^\d records/);

@@ -1,0 +1,113 @@
+// A record as it was last read, and the user's changes to it. It knows nothing of the page or of the peer.
+import { plain, stringify } from './exact.js';
+import { coordinates, valueOf } from './fields.js';
+
+/** The fields that change together. Half of one position and half of another is a place that nobody reported. */
+const unitOf = name => (coordinates.includes(name) ? coordinates : [name]);
+const own = (object, name) => (Object.hasOwn(object, name) ? object[name] : undefined);
+const same = (a, b) => stringify(a ?? null) === stringify(b ?? null);
+const asInput = value => plain(value).replace(/\r\n?/g, '\n'); // as a browser holds it
+
+/** The names of the fields in which two records differ. */
+export const differences = (a, b) =>
+  [...new Set([...Object.keys(a), ...Object.keys(b)])].filter(name => !same(own(a, name), own(b, name)));
+
+export class Draft {
+  /** `doc` and its `conflicts` were read at `root`, which a new record lacks. The rest is as `stored` gives it. */
+  constructor({ doc, root, conflicts = [], deleted = false, changes = [], overtaken = [] }) {
+    Object.assign(this, { doc, root, conflicts, deleted });
+    /** By field, { text } for what was typed, or { value } for what needs no reading. A value of null unsets. */
+    this.changes = new Map(changes);
+    /** The changed fields that have got another value since the user began. */
+    this.overtaken = new Set(overtaken);
+  }
+
+  get stored() {
+    return {
+      doc: this.doc,
+      root: this.root,
+      deleted: this.deleted,
+      changes: [...this.changes],
+      overtaken: [...this.overtaken],
+    };
+  }
+  get id() {
+    return this.doc.occurrenceID;
+  }
+  get dirty() {
+    return this.changes.size > 0;
+  }
+  /** Whether to save it makes a record, as it is new or has been deleted since it was read. */
+  get adds() {
+    return !this.root || this.deleted;
+  }
+
+  old(name) {
+    return own(this.doc, name);
+  }
+
+  /** What a field would hold, where that needs no reading. */
+  value(name) {
+    return this.changes.has(name) ? (this.changes.get(name).value ?? undefined) : this.old(name);
+  }
+  text(name) {
+    return this.changes.get(name)?.text ?? asInput(this.value(name));
+  }
+
+  type(name, text) {
+    this.#change(name, text !== asInput(this.old(name)) && { text });
+  }
+  set(name, value) {
+    this.#change(name, !same(value, this.old(name)) && { value });
+  }
+
+  #change(name, change) {
+    if (change) this.changes.set(name, change);
+    else this.changes.delete(name);
+    if (!this.#writes(name)) unitOf(name).forEach(part => this.overtaken.delete(part));
+  }
+
+  #writes(name) {
+    return unitOf(name).some(part => this.changes.has(part));
+  }
+
+  /** Moves to a newer reading of the record. What the user has changed stays, and the rest follows. Returns the fields that differ. */
+  rebase({ doc, root, conflicts }) {
+    const differing = differences(this.doc, doc);
+    const kept = differing
+      .filter(name => this.#writes(name))
+      .map(name => [name, this.changes.get(name) ?? { value: this.old(name) ?? null }]);
+    Object.assign(this, { doc, root, conflicts, deleted: false });
+    kept.forEach(([name, change]) => this.changes.set(name, change));
+    kept.forEach(([name]) => this.overtaken.add(name));
+    kept.forEach(([name, { text, value }]) => (text === undefined ? this.set(name, value) : this.type(name, text)));
+    return differing;
+  }
+
+  /** The values to write, by field, with null to unset. It throws if one can't be read. */
+  get written() {
+    const read = name => {
+      const text = this.changes.get(name)?.text?.trim();
+      return text === undefined ? (this.value(name) ?? null) : text ? valueOf(name, text, this.old(name)) : null;
+    };
+    return new Map([...this.changes.keys()].flatMap(unitOf).map(name => [name, read(name)]));
+  }
+
+  /** The record as it would be saved. */
+  get result() {
+    return Object.fromEntries(
+      [...new Map([...Object.entries(this.doc), ...this.written])].filter(([, value]) => value !== null),
+    );
+  }
+
+  get edit() {
+    if (this.adds) return { op: 'put', doc: this.result };
+    const written = [...this.written];
+    return {
+      op: 'patch',
+      id: this.id,
+      set: Object.fromEntries(written.filter(([, value]) => value !== null)),
+      unset: written.filter(([, value]) => value === null).map(([name]) => name),
+    };
+  }
+}

@@ -1,0 +1,46 @@
+// Undoing a commit or an import, and the account of what that left alone.
+import * as api from './api.js';
+import { count, el, link, panel } from './dom.js';
+import { pagedTable, pagesOf } from './pages.js';
+
+const reasons = new Map([
+  ['_deleted', 'Deleted or written whole since'],
+  ['_out_of_reach', 'Not aboard'],
+]);
+
+export class Undo {
+  onUndone = () => {};
+  onRecord = () => {};
+
+  async revert(root) {
+    const result = await api
+      .askingFirst('Undo anyway', options => api.post('revert', { root, anyway: true, ...options }))
+      .catch(error => {
+        throw new Error((error.description ?? error.message).replace(root, 'that commit'));
+      }); // it says what else can be done at sea
+    if (!result) return;
+    this.onUndone();
+    const row = ({ id, fields }) => [
+      link(id, () => this.onRecord(id)),
+      (fields ?? []).map(name => reasons.get(name) ?? name).join(', '),
+    ];
+    await panel(!result.left_alone_count ? 'Undone' : result.edits ? 'Partly undone' : 'Not undone', async () => [
+      ...describe(result).map(text => el('p', {}, text)),
+      ...(await pagedTable(['Record', 'Left alone'], pagesOf(result.left_alone ?? [], 200), row)),
+    ]);
+  }
+}
+
+function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0 }) {
+  return [
+    edits
+      ? `That is undone by a new commit, which changes ${count(edits, 'record')}.`
+      : left
+        ? 'No record was changed.'
+        : 'Nothing was left to undo.',
+    left > waiting && `In ${count(left - waiting, 'record')}, what was written since was left alone.`,
+    waiting &&
+      `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
+    left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,
+  ].filter(Boolean);
+}

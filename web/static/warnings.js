@@ -1,0 +1,49 @@
+// What the user must know before a draft is saved, as sentences.
+import * as api from './api.js';
+import { author } from './dom.js';
+import { plain } from './exact.js';
+import { coordinates, labelOf } from './fields.js';
+
+const maxQuoted = 200;
+
+function quote(value) {
+  const text = plain(value);
+  return !text ? 'empty' : `“${text.slice(0, maxQuoted)}${text.length > maxQuoted ? '…' : ''}”`;
+}
+
+export const describeChange = (draft, name) => `${labelOf(name)} has become ${quote(draft.old(name))} since you began.`;
+
+/** What has been written since the user began, in the fields that a save would write. */
+export const overtaken = draft =>
+  draft.deleted
+    ? ['This record has been deleted since you opened it. To save brings it back.']
+    : [...draft.overtaken].map(name => `${describeChange(draft, name)} To save replaces that.`);
+
+export const describeConflict = ({ field, values }) =>
+  field === '_deleted'
+    ? 'This record was deleted in one place, and corrected in another.'
+    : `${labelOf(field)} is in conflict: ${values.map(side => `${quote(side.value)} (${author(side)})`).join(' or ')}.`;
+
+/** What a save would replace that the form doesn't show. Any edit keeps a record that another has deleted. */
+export function replaced(draft) {
+  const { written } = draft;
+  const ended = draft.conflicts.filter(({ field }) => field === '_deleted' || written.has(field));
+  return [...overtaken(draft), ...ended.map(conflict => `${describeConflict(conflict)} To save ends that conflict.`)];
+}
+
+/** What the record would lack, and the flaws that it would gain. It is checked whole, as a position or a date may be in several fields. */
+export async function shortcomings(draft) {
+  const { doc, result } = draft;
+  const flawsOf = async doc =>
+    (await api.post('check', { edits: [{ op: 'put', doc }] })).flaws.map(
+      ({ field, value, problem }) => `${labelOf(field)} “${value}” ${problem}.`,
+    );
+  const [before, after] = await Promise.all([doc, result].map(flawsOf));
+  const missing = coordinates.filter(name => result[name] === undefined);
+  return [
+    !result.scientificName && 'This record has no species, so no search by name will find it.',
+    missing.length &&
+      `This record has no ${missing.length > 1 ? 'position' : labelOf(missing[0]).toLowerCase()}, so it will not be on the map or in any area.`,
+    ...after.filter(flaw => !before.includes(flaw)),
+  ].filter(Boolean);
+}

@@ -1,0 +1,28 @@
+// The page lets its user say how a file is spelled, and tells of positions on another datum.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { laptop, picture, press, shows } from './fleet.js';
+import { shore, skip } from './scenes.js';
+
+test('an ambiguous file is imported once its options are given', { skip }, async t => {
+  const { station, open } = await shore(t);
+  await station.serve();
+  const page = await open(`${station.url}#bbox=2,54,6,57`, laptop);
+  await press(page, 'Import');
+  const table = [
+    'occurrenceID;scientificName;eventDate;decimalLatitude;decimalLongitude;individualCount;geodeticDatum',
+    'a;Abra;03/04/2021;5530.0;315.0;1.200;ED50',
+  ];
+  const buffer = Buffer.from(table.join('\n'));
+  await page.locator('[name=file]').setInputFiles({ name: 'haul.csv', mimeType: 'text/csv', buffer });
+  await shows(page, '#preview .error', /“(Decimal mark|Date format|Form of positions)”/);
+  await picture(page, 'ambiguous');
+  await page.getByLabel('Date format').fill('DD/MM/YYYY');
+  await page.keyboard.press('Enter');
+  await page.getByLabel('Decimal mark').selectOption('point');
+  await page.getByLabel('Form of positions').selectOption('gps');
+  await shows(page, '#preview tr', /2021-04-03\s*55.5\s*3.25/);
+  await press(page, 'Import these records');
+  await shows(page, '#summary', '1 not on WGS 84');
+  assert.equal(JSON.parse(station.run(['get', 'a'])).eventDate, '2021-04-03');
+});
