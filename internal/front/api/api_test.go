@@ -116,6 +116,9 @@ func TestAVoyage(t *testing.T) {
 	ticket := boat.post("/api/import/ticket", "").Get("ticket").Str
 	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0&ticket="+ticket), "new", "1")
 	want(t, boat.post("/api/import/outcome", `{"ticket":"`+ticket+`"}`), "imported", "true", "records", "1")
+	spelt, _ := boat.do(200, "POST", "/api/import?name=a.csv&dry_run=true&decimal=comma&date_format=MDY&positions=gps",
+		"occurrenceID;eventDate;individualCount;decimalLatitude\nx;03/04/2020;1.200;0030\n", "Content-Type", fileType)
+	want(t, spelt, "summary.sample.0.[eventDate,individualCount,decimalLatitude]", `["2020-03-04",1200,0.5]`)
 	want(t, boat.get("/api/credits"), "datasets", `[{"licence":"CC0","records":1}]`)
 	want(t, boat.get("/api/flaws"), "count", "1", "flaws.0.kind", `"count"`)
 	want(t, boat.post("/api/check", `{"edits":[{"op":"put","doc":{"eventDate":"2025-02-30"}}]}`), "flaws.#.field", `["eventDate"]`)
