@@ -4,6 +4,15 @@
 //
 // The head is a [history.Version]: a settled base, and pending commits over it.
 // Writing never touches a tree. Reading lays the pending edits over the base.
+//
+// Where to look:
+//   - The head: atlas.go, join.go (adding commits to it), keep.go (moving its base), carry.go (swaps at sea).
+//   - Commits: commit.go and fold.go for a user's lines, journal.go for small ones, and runs.go and commits.go to read.
+//   - Views and queries: view.go, overlay.go, lookup.go, query.go, diff.go.
+//   - Roots: names.go, tags.go, trust.go, collected.go.
+//
+// Import, revert, repair, rescue, blame and collection are packages over this one, which never imports them. They read
+// through a [Snapshot] and write with [DB.Write] or [DB.Update], and a few hooks in [Config] call them back.
 package atlas
 
 import (
@@ -132,8 +141,6 @@ type own struct {
 	Tip   history.Tip
 }
 
-const stateKey = "head"
-
 // Open returns the database in cfg.Store, which is empty if the store is new.
 func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if cfg.Now == nil {
@@ -196,6 +203,9 @@ func (db *DB) Empty() history.Root { return history.NewRoot(db.cfg.Bits, chunk.H
 
 // Config returns what the DB is made of.
 func (db *DB) Config() Config { return db.cfg }
+
+// Store returns the peer's chunks and metadata.
+func (db *DB) Store() *chunk.Store { return db.store }
 
 // Reader reads chunks from the store and, unless the context is [Offline], from other peers.
 func (db *DB) Reader() fetch.Reader { return db.reader }

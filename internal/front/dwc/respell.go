@@ -34,7 +34,8 @@ func (s Spelling) validate() error {
 	case s.Decimal != "" && decimalMarks[s.Decimal] == 0:
 		return op.BadInput("--decimal %q: choose point or comma", s.Decimal)
 	case !isPattern && !slices.Contains([]string{"", serialDates, keptDates}, s.DateFormat):
-		return op.BadInput("--date-format %q: give a pattern such as DD/MM/YYYY, MM/DD/YYYY or DD.MM.20YY, or excel, or none", s.DateFormat)
+		return op.BadInput("--date-format %q: give a pattern such as DD/MM/YYYY, MM/DD/YYYY or DD.MM.20YY, or excel, or none",
+			s.DateFormat)
 	case !slices.Contains([]string{"", gpsPositions, degreesAlone}, s.Positions):
 		return op.BadInput("--positions %q: choose degrees or gps", s.Positions)
 	}
@@ -54,14 +55,15 @@ func (k kind) mayRespell(text string) bool {
 	switch k {
 	case latitude, longitude, dated:
 		return true
-	case numeric, whole, quantity:
+	case numeric, whole, quantity, numberText:
 		return !spelling.Digits(text)
 	case taxonName:
 		return spelling.Name(text) != text
 	case label:
 		return spelling.Label(text) != text
 	}
-	return (text[0]-1 >= utf8.RuneSelf-1 || text[len(text)-1]-1 >= utf8.RuneSelf-1) && spelling.Trim(text) != text // a zero wraps round
+	isOdd := func(c byte) bool { return c == 0 || c >= utf8.RuneSelf }
+	return (isOdd(text[0]) || isOdd(text[len(text)-1])) && spelling.Trim(text) != text
 }
 
 // A respeller is one reading of a respelt table.
@@ -164,6 +166,9 @@ func (s *respeller) read(r *row, c cell) (value string, change oddity, err error
 	case c.kind == dated:
 		value, err = s.readDate(r, c)
 		return value, respeltDate, err
+	case c.kind == numberText:
+		value, err = s.readQuantity(r, c, numberIn("", c.text), quantity.literal(c.text, false))
+		return quoted(plain(value)), respeltNumber, err
 	case c.kind.isNumeric() || c.kind == quantity:
 		value, err = s.readNumber(r, c)
 		return value, respeltNumber, err
@@ -210,7 +215,7 @@ func (s *respeller) observe(r *row) (err error) {
 		switch c.kind {
 		case latitude, longitude:
 			s.marks |= markOfAngle(c.text)
-		case numeric, whole, quantity:
+		case numeric, whole, quantity, numberText:
 			err = s.observeNumber(r, c)
 		case dated:
 			err = s.observeDate(r, c)

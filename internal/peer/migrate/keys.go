@@ -12,7 +12,7 @@ const doneKey = "migrated"
 
 // unusedPrefixes start the keys that earlier builds wrote, and that nothing reads.
 var unusedPrefixes = []string{
-	"idle/", "untold/", // roots that commands without edits returned
+	"idle/", "untold/", "returned/", // roots that commands returned, and that were not their own commits
 	"sent/", // the last commits that a boat had sent
 }
 
@@ -20,7 +20,7 @@ var unusedPrefixes = []string{
 const keysAtOnce = 4096
 
 func dropUnusedKeys(_ context.Context, db *atlas.DB) error {
-	store := db.Config().Store
+	store := db.Store()
 	var b chunk.Batch
 	n := 0
 	for _, prefix := range unusedPrefixes {
