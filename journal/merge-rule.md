@@ -1,5 +1,7 @@
 # The merge rule, and how a record's state is stored
 
+[Sources](sources.md) adds origins, stamps, pins and hiders to what follows.
+
 ## Problem
 Peers with the same commits must compute the same bytes, whether they apply commits or merge roots, and no edit may
 vanish. A state is also hashed, compressed and stored four times, and read for every record that a query checks.

@@ -61,3 +61,9 @@ The check failed with it, so not even a put that had left some fields was contes
 **Cost:** two round trips for each such group.
 
 **Not changed.** The search has the import lock and the turn to sync. So imports wait for it, and a serving boat's later commits wait for a `sync` by hand, which stops it. docs/formats.md says so.
+
+## Closed by the merge rule
+A put now leaves a [stamp](../sources.md). A field that only imports have, and that another whole write left out, is a conflict
+with a null, whether or not the import had seen that put. No check at a sync, and no search of commits, is needed.
+
+**Test.** `TestResolve/import_beside_a_removal` in `test/e2e/undo`.
