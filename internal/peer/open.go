@@ -108,6 +108,11 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	if err := migrate.Run(p.Ctx, p.DB); err != nil {
 		return nil, err
 	}
+	if len(p.Store.Lost()) > 0 { // the head may have gone back to before some commits
+		if err := p.DB.UseSpares(p.Ctx, false); err != nil {
+			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
+		}
+	}
 	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange}
 	if !p.IsStation() {
 		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {

@@ -191,6 +191,19 @@ func TestJournal_LostSector(t *testing.T) {
 	}
 }
 
+func TestJournal_LostSectorAndLostBase(t *testing.T) {
+	station, boat, _ := newVoyage(t, Put("ashore", ""))
+	commits := fillJournal(boat, 2)
+	zeroSector(boat, 1, journals...)
+	Check(t, boat.Disk.Remove("/peer/"+filesOf(boat, ".pack")[0]))
+	boat.Offline.Store(true)
+	boat.Restart()
+	boat.Online(func() { boat.Call(station) })
+	if got := station.All(station.Head()); got["r0"] == "" || got[fmt.Sprint("r", commits-1)] == "" {
+		t.Errorf("the shore has %d of %d records", len(got), commits+1)
+	}
+}
+
 // The power goes at each write of the opening in turn. A second set of copies would bring the first value back.
 func TestJournal_PowerCutWhileItIsReplayed(t *testing.T) {
 	for sector := range int64(2) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,10 +42,13 @@ func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version
 		commits: map[int][]standIn{}, edits: db.Config().Space.NewMembers(), tips: map[history.Tip]history.Tip{},
 	}
 	err := h.findCommits(ctx)
-	if err == nil {
-		err = h.findTips(ctx)
+	if mayGoOn(ctx, err) {
+		err = cmp.Or(h.findTips(ctx), h.past.Err())
 	}
-	if err = errors.Join(err, h.past.Err(), h.edits.Seal()); err != nil {
+	if mayGoOn(ctx, err) {
+		err = h.edits.Seal()
+	}
+	if err != nil {
 		h.edits.Close()
 		return nil, fmt.Errorf("find out which of the commits this peer has already: %w", err)
 	}
@@ -96,7 +100,7 @@ func (h *held) candidates(ctx context.Context) (want []history.Stretch, err erro
 		}
 		day := [dayBytes]byte(origin.Writer[:])
 		if days[day] == nil {
-			if days[day], err = writersOfDay(ctx, h.db, h.head, origin.Writer); err != nil {
+			if days[day], err = writersOfDay(ctx, h.db, h.head, origin.Writer); !mayGoOn(ctx, err) {
 				return nil, err
 			}
 		}
@@ -129,13 +133,18 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 		return nil
 	}
 	commits, err := h.db.ReadRun(ctx, info, nil)
-	commits = slices.DeleteFunc(commits, func(c atlas.Logged) bool { _, ok := alike[c.Dot.Seq]; return !ok })
+	commits = slices.DeleteFunc(commits, func(c atlas.Logged) bool {
+		i, ok := alike[c.Dot.Seq]
+		o := h.script.commits[i]
+		return !ok || !c.IsCopy() && !o.IsCopy() && c.Tip() != o.Tip // a clone of the writer has made it
+	})
 	if err == nil {
 		commits, err = h.proven(ctx, commits)
 	}
 	if err != nil || len(commits) == 0 {
 		return err
 	}
+	kept := map[uint64]int{}
 	for _, c := range commits {
 		i, found := alike[c.Dot.Seq], standIn{c.Parent, c.Tip()}
 		if c.Tip() == h.script.commits[i].Tip {
@@ -146,10 +155,10 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 				return err
 			}
 		}
-		h.commits[i] = append(h.commits[i], found)
+		h.commits[i], kept[c.Dot.Seq] = append(h.commits[i], found), i
 	}
 	_, err = h.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
-		if i, ok := alike[d.Seq]; ok && d.Seq <= commits[len(commits)-1].Dot.Seq {
+		if i, ok := kept[d.Seq]; ok {
 			return h.edits.Add(editKey(i, e))
 		}
 		return nil
@@ -182,7 +191,7 @@ func (h *held) findTips(ctx context.Context) error {
 				h.tips[t] = history.Tip{}
 			default:
 				last, err := h.lastOf(ctx, t.Writer)
-				if h.tips[t] = last; err != nil {
+				if h.tips[t] = last; !mayGoOn(ctx, err) {
 					return err
 				}
 			}

@@ -47,7 +47,7 @@ func mayHaveCopied(w record.Writer, o Original, self [32]byte) bool {
 	return isTied(w, o.Origin().Writer) || o.Marked && (atlas.HasMark(w, o.Author) || atlas.HasMark(w, self))
 }
 
-// writersOfDay returns the writers in a version that start with the same day as w.
+// writersOfDay returns the writers in a version that start with the same day as w. With an error, it returns those that it found.
 func writersOfDay(ctx context.Context, db *atlas.DB, v history.Version, w record.Writer) ([]record.Writer, error) {
 	var writers []record.Writer
 	add := func(key, _ []byte) error {
@@ -66,7 +66,7 @@ func writersOfDay(ctx context.Context, db *atlas.DB, v history.Version, w record
 			err = prolly.Scan(ctx, db.Reader(), history.Tree(base.Log), prolly.Spans{day}, add)
 		}
 		if err != nil {
-			return nil, err
+			return writers, err
 		}
 	}
 	return writers, nil

@@ -283,6 +283,45 @@ func TestRescue_SomeOriginalsHaveArrived(t *testing.T) {
 	shows(station, map[string]string{"a": Doc("a", `"n":2`)})
 }
 
+// A machine that is resumed from a snapshot of its memory gives other commits the numbers of the boat's.
+func TestRescue_BesideACloneOfTheWriter(t *testing.T) {
+	for commits := 1; commits <= 3; commits++ {
+		station, boat, clone := newVoyage(t)
+		first := boat.LastRun(boat.CommitLines(Put("a", `"n":1`)))
+		boat.CommitLines(Patch("a", `"n":2`))
+		run := Must(boat.LoadRun(ctx, first))
+		clone.Cfg.Signer = boat.Cfg.Signer
+		clone.Restart()
+		Check(t, clone.Update(ctx, func(ctx context.Context, tx *atlas.Tx) (err error) {
+			chain, e := tx.ChainOf(run.Nonce), Must(new(record.Parser).Edit([]byte(Put("a", `"n":7`))))
+			for range commits {
+				_, err = chain.Append(tx.Holdings().Head, Must(clone.DraftRun(ctx, run.Commits, func(f func(record.Edit) error) error { return f(e) })))
+			}
+			return err
+		}, nil))
+		file := fileOf(boat)
+		boat.Offline.Store(true)
+		clone.Call(station)
+		if r, got := commit(station, file), Sight(station, station.Head())["a"]; r.Skipped > 0 || !strings.HasSuffix(got, " n=2|7") {
+			t.Errorf("beside %d commits of the clone, the rescue gives %+v and %s", commits, r, got)
+		}
+	}
+}
+
+func TestRescue_TakesNoBaseForLostAtSea(t *testing.T) {
+	station, boat, other := newVoyage(t, Put("a", `"n":0`))
+	station.CommitLines(Put("b", ""))
+	boat.Call(station)
+	boat.CommitLines(Put("a", `"n":1`))
+	station.CommitLines(Patch("a", `"n":2`))
+	other.Call(station)
+	other.Offline.Store(true)
+	_, err := rescue.Commit(ctx, other.DB, strings.NewReader(fileOf(boat)), rescue.Options{Parent: other.Head().Bases[0].String()})
+	if !errors.Is(err, op.ErrUnreachable) || !other.Head().IsSettled() {
+		t.Errorf("the rescue gives %v", err)
+	}
+}
+
 func TestRescue_TheCopiesAreTheRescuersOwn(t *testing.T) {
 	station, boat, other := newVoyage(t)
 	Import(boat, Doc("h", `"x":1`))

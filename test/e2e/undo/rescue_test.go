@@ -118,6 +118,23 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestPendingCommitsOutliveAllOfABoatsPacks(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(5)
+	boat := f.Join("boat")
+	Must(boat.Import(Patient, Sightings(5, 10), ImportOptions{}))
+	boat.MustCommit(Remove(5))
+	boat.Reopen(Options{}, func() {
+		for _, pack := range Must(filepath.Glob(filepath.Join(boat.Dir, "store", "*.pack"))) {
+			Check(t, os.Remove(pack))
+		}
+	})
+	if got := f.Stations[0].All(boat.SyncWith(f.Stations[0].Addr()).Root); len(got) != 9 {
+		t.Errorf("the shore has %d records", len(got))
+	}
+}
+
 func TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 2, 4)

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/importer"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -121,8 +122,8 @@ func (c *Crew) Act(p *atlastest.Peer) {
 		if len(earlier) > 0 && c.IntN(6) == 0 {
 			parent = atlastest.Pick(c.Rand, earlier).String()
 		}
-		var w atlas.Written
-		w, err = p.CommitOn(ctx, atlastest.Lines(line, atlastest.Put(own, "")), parent, "")
+		var w rescue.Result
+		w, err = rescue.Commit(ctx, p.DB, atlastest.Lines(line, atlastest.Put(own, "")), rescue.Options{Parent: parent})
 		root = w.Root
 		c.Tell(p, "commits %s on %.12s as %s: %v", line, parent, root.Short(), err)
 	}
