@@ -24,17 +24,9 @@ import (
 func sightWithout(boat *Peer, lost history.Info) map[string]string {
 	states, base := map[string]record.State{}, history.Version{Bases: boat.Head().Bases}
 	for id := range boat.All(base) {
-		states[id] = nil
-	}
-	for _, id := range IDs {
-		states[id] = nil
-	}
-	for id := range states {
 		states[id] = Must(boat.Get(ctx, base, id))
 	}
-	snapshot := Must(boat.Snapshot(ctx, boat.Head(), atlas.SnapshotOptions{}))
-	defer snapshot.Close()
-	for _, p := range snapshot.Pending() {
+	for _, p := range history.PastFirst(Must(boat.Unsettled(ctx)).Pending) {
 		commits := Must(boat.ReadRun(ctx, p.Info, nil))
 		Must(boat.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) (err error) {
 			if c := commits[d.Seq-p.First]; p.Hash != lost.Hash && p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen {
