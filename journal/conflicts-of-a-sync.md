@@ -18,7 +18,16 @@ and a count that fails is `null` and left to the next sync. What an automatic sy
 
 **Cost.** A call with no conflicts reads and writes what it did. One with conflicts reads the same leaves, and writes and deletes the note, without a sync of the disk.
 An automatic sync whose list is not whole decodes its commits once more.
-COST
+
+`tools/portcall`, with 4 boats of 50,000 edits on 300,000 records and 5 stations, one run each. The machine was busy with other work, so times differed by a third either way, and are left out.
+
+| Median call, before / after | Down in the sync, MB | Boat's CPU, s | Conflicts reported |
+|---|---|---|---|
+| Survey | 0.46 / 0.47 | 0.35 / 0.30 | 0 / 0 |
+| Scattered | 0.47 / 0.48 | 0.38 / 0.33 | 0 / 0 |
+| All boats correct the same records | 1.06 / 2.32 | 0.66 / 0.81 | 5,909 / 10,601 |
+
+In the last row the worst call is the same, 2.34 / 2.35 MB. The bytes follow the conflicts that a call has to report, which depends on the epochs that the calls fall into.
 
 **Tests that changed.** A sync that can't count exits 0 with `null`, where it exited 3. So `TestASyncThatCannotCountItsConflictsLeavesThemToTheNext`,
 `TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn` and `…NoLaterSyncCountsWhatAFullBoatCouldNot` are the cases of `TestConflictsThatCannotBeCountedAreLeftToTheNextSync`.

@@ -147,7 +147,10 @@ A boat that reaches B and H hears the same in both. To refuse in both would make
 ## How it was checked
 Each seed of the simulator ends with one of five losses, and snapshots and changes between five and six witnesses are among its faults. Seven mutants each take out one guard.
 
-RESULTS
+`make sim SEEDS=2000` found no violation. Nor did the checker, in seeds 1 to 4 of a campaign, two runs of `amnesia`, and one of `two-down` and `site-down`, all with six witnesses.
+The simulator has no check of the heads after a restore, and no tags: `test/e2e/restore` and the directory's tests cover those.
+
+One of the first hundred seeds failed, by the simulator's own fault. Its operator accepted a loss at a witness that had yet to catch up, and so to learn of it. A real station waits for that, and so the simulator's does.
 
 ## Tests that changed
 
@@ -158,6 +161,7 @@ RESULTS
 | `…GivingUpTheLastWitnessThatHasARootMakesAStaleOneFresh` | `TestRevokingTheLastWitnessThatHasARoot` |
 | `…ABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag` | `TestABoatThatReachesOneWitness` |
 | `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet`, `TestAnExperimentWithACopyLeavesALoneFounderAsItWas`, and the last scenario in `witnesses-change` | They demand that nothing is fresh until the loss is accepted, and that it is then |
+| `TestATagOfARootThatARestoreHasLostIsLateAndNotShared` | It accepts the loss before it shares a new name |
 | `TestABoatAsksAgainAboutATagIfTheWitnessesWereTooSlow` | It looks for the false entry in the boat's store, as `Tags` hides it |
 | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` | A boat may be sent endorsements, and still no votes |
 | `TestWitnessesOutliveAnyOneSite` | It expects six where sites allow, and also checks two sites |

@@ -77,6 +77,7 @@ func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 	if _, err := boat.ShareTag(AWhile, "second", lost); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("sharing a root that no station in reach has ended with: %v", err)
 	}
+	freshOnlyOnceAccepted(boat, f.Stations[0]) // until then the stations give no new name
 	Must(boat.ShareTag(Patient, "second", ""))
 }
 

@@ -132,7 +132,7 @@ func TestAFailedPrefetchDoesNotFailTheSync(t *testing.T) {
 	}
 	boat.MustCommit(Put(2017))
 	result := Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
-	if !result.Settled || !result.Fresh || result.PrefetchError == "" || !station.Has(IDOf(2017)) {
+	if !result.Settled || !result.Fresh || result.PrefetchError == "" || result.ConflictsError != "" || !station.Has(IDOf(2017)) {
 		t.Errorf("%+v", result)
 	}
 	if got, err := boat.Ask(Hasty, Query{Filter: East}); !errors.Is(err, ErrUnreachable) {
