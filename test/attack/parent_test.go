@@ -45,7 +45,7 @@ func TestNoReaderBelievesTheTreeOfACommitsParent(t *testing.T) {
 	if _, err := station.Commit(patient, strings.NewReader(`{"op":"patch","id":"ghost"}`), tidewater.CommitOptions{Parent: run.Tip.String()}); !errors.Is(err, tidewater.ErrBadInput) {
 		t.Errorf("patching a record that only the false tree has gives %v", err)
 	}
-	must(station.Revert(patient, tidewater.RevertOptions{Root: run.Tip.String()}))
+	must(station.Revert(patient, tidewater.RevertOptions{Root: run.Tip.String(), Anyway: true})) // the commit has no header
 	if got := string(must(station.Get(patient, "cod", "")).Doc); !strings.Contains(got, `"n":2`) {
 		t.Errorf("after the revert, the record is %s", got)
 	}

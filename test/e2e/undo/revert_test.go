@@ -620,9 +620,9 @@ func TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain(t *testing.T) {
 	if undone.Edits != 1 {
 		t.Fatalf("the revert made %d edits", undone.Edits)
 	}
-	if d.bring("", DocA(`"x":2`)) == undone.Root {
-		t.Error("the row was left out, although its import had been reverted")
-	}
+	holdsValues(t, d.Peer, "a.x=1")
+	d.bring("", DocA(`"x":2`))
+	holdsValues(t, d.Peer, "a.x=2")
 }
 
 func TestABoatRestoredToBeforeItsFirstImportTakesTheRowsThatItReverts(t *testing.T) {
@@ -640,9 +640,10 @@ func TestABoatRestoredToBeforeItsFirstImportTakesTheRowsThatItReverts(t *testing
 	restored.SyncWith(neighbour.Addr())
 	d := desk{restored.Peer, t}
 	d.undo(first)
-	if other := d.bring("", `{"occurrenceID":"other"}`); d.bring("", DocA(`"x":1`)) == other {
-		t.Error("the row was left out, although its import had been reverted")
-	}
+	holdsValues(t, d.Peer, "")
+	d.bring("", `{"occurrenceID":"other"}`)
+	d.bring("", DocA(`"x":1`))
+	holdsValues(t, d.Peer, "a.x=1")
 }
 
 func TestARestoredBoatDoesNotTakeItsRevertOfAnothersImportForItsOwnRow(t *testing.T) {
@@ -730,5 +731,30 @@ func TestRevertSaysWhenWhatCameBeforeWasCollected(t *testing.T) {
 	Eventually(t, "the old root was collected", func() bool { station.MustCollect(); return station.IsCollected(base) })
 	if _, err := station.Revert(Patient, RevertOptions{Root: slip}); err == nil || !strings.Contains(err.Error(), "was collected after the retention period, so nothing was undone") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRevertOfTwoImportsLeavesNothingForTheNextToContest(t *testing.T) {
+	t.Parallel()
+	for _, restored := range []bool{false, true} {
+		t.Run(fmt.Sprint("restored_", restored), func(t *testing.T) {
+			t.Parallel()
+			boat, backup := NewFleet(t, 1, 4).Join("boat"), &TestPeer{T: t, Dir: t.TempDir()}
+			first := desk{boat.Peer, t}.bring("", DocA(`"x":1`))
+			boat.MustSync()
+			boat.Reopen(Options{}, func() { Check(t, os.CopyFS(backup.Dir, os.DirFS(boat.Dir))) })
+			d := desk{boat.Peer, t}
+			d.undo(d.bring("", DocA(`"x":2`)))
+			d.undo(first)
+			if boat.MustSync(); restored {
+				Check(t, boat.Close())
+				backup.Adopt(Open(backup.Dir, backup.Options()))
+				backup.MustSync()
+				d.Peer = backup.Peer
+			}
+			holdsValues(t, d.Peer, "")
+			d.bring("", DocA(`"x":1`))
+			holdsValues(t, d.Peer, "a.x=1")
+		})
 	}
 }
