@@ -25,9 +25,10 @@ type held struct {
 	past    *history.Past
 	origins map[record.Dot]int // the script's commits
 
-	commits map[int][]standIn           // for a commit of the script, those of the head with its origin
-	edits   *extsort.Members            // their edits: see editKey
-	tips    map[history.Tip]history.Tip // for a tip of the script's parents, the last commit up to it that the head holds
+	commits map[int][]standIn                  // for a commit of the script, those of the head with its origin
+	edits   *extsort.Members                   // their edits: see editKey
+	tips    map[history.Tip]history.Version    // for a tip of a parent that is not in the script, what the head has of it
+	days    map[[dayBytes]byte][]record.Writer // the head's writers
 }
 
 func editKey(i int, e record.Edit) []byte {
@@ -39,7 +40,8 @@ func editKey(i int, e record.Edit) []byte {
 func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version) (*held, error) {
 	h := &held{
 		db: db, script: s, head: head, past: history.NewPast(ctx, db.Reader(), head), origins: map[record.Dot]int{},
-		commits: map[int][]standIn{}, edits: db.Config().Space.NewMembers(), tips: map[history.Tip]history.Tip{},
+		commits: map[int][]standIn{}, edits: db.Config().Space.NewMembers(),
+		tips: map[history.Tip]history.Version{}, days: map[[dayBytes]byte][]record.Writer{},
 	}
 	err := h.findCommits(ctx)
 	if mayGoOn(ctx, err) {
@@ -62,13 +64,10 @@ func mayGoOn(ctx context.Context, err error) bool {
 
 func (h *held) findCommits(ctx context.Context) error {
 	want, err := h.candidates(ctx)
-	if err != nil || len(want) == 0 {
+	if err != nil {
 		return err
 	}
-	runs, err := h.db.FindRuns(ctx, want)
-	if lacking := history.Uncovered(want, runs); err == nil && len(lacking) > 0 {
-		err = op.Unreachable("no peer in reach has the commits of writer %s", lacking[0].Writer)
-	}
+	runs, err := h.findRuns(ctx, want)
 	if !mayGoOn(ctx, err) {
 		return err
 	}
@@ -80,10 +79,18 @@ func (h *held) findCommits(ctx context.Context) error {
 	return nil
 }
 
+// findRuns fails unless it finds all of the stretches.
+func (h *held) findRuns(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
+	runs, err := h.db.FindRuns(ctx, want)
+	if lacking := history.Uncovered(want, runs); err == nil && len(lacking) > 0 {
+		err = op.Unreachable("no peer in reach has the commits of writer %s", lacking[0].Writer)
+	}
+	return runs, err
+}
+
 // candidates returns the head's commits that may have the origin of one of the script's.
 func (h *held) candidates(ctx context.Context) (want []history.Stretch, err error) {
 	originals := map[record.Writer]history.Stretch{}
-	days := map[[dayBytes]byte][]record.Writer{}
 	for i, c := range h.script.commits {
 		if c.Anonymous {
 			continue
@@ -98,22 +105,32 @@ func (h *held) candidates(ctx context.Context) (want []history.Stretch, err erro
 		if originals[origin.Writer] = s; known {
 			continue
 		}
-		day := [dayBytes]byte(origin.Writer[:])
-		if days[day] == nil {
-			if days[day], err = writersOfDay(ctx, h.db, h.head, origin.Writer); !mayGoOn(ctx, err) {
-				return nil, err
-			}
-		}
-		for _, w := range days[day] {
-			if w != origin.Writer && mayHaveCopied(w, c.Original, h.db.Config().Signer.PublicKey()) {
-				want = append(want, history.Stretch{Writer: w, From: 1, To: h.past.Seq(w)})
-			}
+		copiers, err := h.copiers(ctx, c.Original)
+		if want = append(want, copiers...); err != nil {
+			return nil, err
 		}
 	}
 	for _, s := range originals {
 		want = append(want, s)
 	}
 	return slices.Concat(history.JoinByWriter(want)...), nil
+}
+
+// copiers returns all the commits of the head's writers that may have copied those of o's origin.
+func (h *held) copiers(ctx context.Context, o Original) (found []history.Stretch, err error) {
+	origin := o.Origin().Writer
+	day := [dayBytes]byte(origin[:])
+	if _, read := h.days[day]; !read {
+		if h.days[day], err = writersOfDay(ctx, h.db, h.head, origin); !mayGoOn(ctx, err) {
+			return nil, err
+		}
+	}
+	for _, w := range h.days[day] {
+		if w != origin && mayHaveCopied(w, o, h.db.Config().Signer.PublicKey()) {
+			found = append(found, history.Stretch{Writer: w, From: 1, To: h.past.Seq(w)})
+		}
+	}
+	return found, nil
 }
 
 // read notes those of a run's commits that the head holds, and that have an origin of the script.
@@ -150,10 +167,8 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 		if c.Tip() == h.script.commits[i].Tip {
 			found.parent = history.Version{} // the script has it
 		}
-		for _, base := range found.parent.Bases {
-			if err := h.db.CheckBase(ctx, base); err != nil { // which brings its log aboard
-				return err
-			}
+		if err := h.holdLogs(ctx, found.parent); err != nil {
+			return err
 		}
 		h.commits[i], kept[c.Dot.Seq] = append(h.commits[i], found), i
 	}
@@ -186,12 +201,12 @@ func (h *held) findTips(ctx context.Context) error {
 			}
 			switch {
 			case h.past.Seq(t.Writer) >= t.Seq:
-				h.tips[t], reached = t, append(reached, t)
+				h.tips[t], reached = history.Version{Tips: []history.Tip{t}}, append(reached, t)
 			case h.script.latest(t, i) >= 0: // which has all that counts of that writer
-				h.tips[t] = history.Tip{}
+				h.tips[t] = history.Version{}
 			default:
-				last, err := h.lastOf(ctx, t.Writer)
-				if h.tips[t] = last; !mayGoOn(ctx, err) {
+				left, err := h.leftOf(ctx, t)
+				if h.tips[t] = left; !mayGoOn(ctx, err) {
 					return err
 				}
 			}
@@ -202,7 +217,46 @@ func (h *held) findTips(ctx context.Context) error {
 		return nil // only a peer's own commits are replayed offline, and its head has held their past
 	}
 	for _, t := range strangers {
-		h.tips[t] = history.Tip{}
+		h.tips[t] = history.Version{}
+	}
+	return err
+}
+
+// leftOf returns what the head has of the commits up to one that it lacks: the earlier ones, and another rescue's copies.
+func (h *held) leftOf(ctx context.Context, lost history.Tip) (left history.Version, err error) {
+	last, err := h.lastOf(ctx, lost.Writer)
+	if last.Seq > 0 {
+		left = left.With(last)
+	}
+	want, copiersErr := h.copiers(ctx, Original{Tip: lost})
+	runs, runsErr := h.findRuns(ctx, want)
+	if err = cmp.Or(err, copiersErr, runsErr); err != nil {
+		return left, err
+	}
+	for _, info := range runs {
+		if info.OriginWriter != lost.Writer || info.OriginFirst > lost.Seq {
+			continue
+		}
+		commits, err := h.db.ReadRun(ctx, info, nil)
+		if err == nil {
+			commits, err = h.proven(ctx, slices.DeleteFunc(commits, func(c atlas.Logged) bool {
+				return c.Original.Writer != lost.Writer || c.Original.Seq > lost.Seq
+			}))
+		}
+		if err == nil && len(commits) > 0 {
+			left, err = history.Union(left, commits[len(commits)-1].Version()), h.holdLogs(ctx, info.Parent)
+		}
+		if err != nil {
+			return left, err
+		}
+	}
+	return left, nil
+}
+
+// holdLogs brings aboard the logs of a version's bases, so that a commit can build on it.
+func (h *held) holdLogs(ctx context.Context, v history.Version) (err error) {
+	for _, base := range v.Bases {
+		err = cmp.Or(err, h.db.CheckBase(ctx, base))
 	}
 	return err
 }

@@ -265,9 +265,7 @@ func (a *appender) parentOf(ctx context.Context, i int) history.Version {
 		if at := a.script.latest(t, i); at >= 0 {
 			pieces = append(pieces, a.versionOf(at))
 		}
-		if kept := a.held.tips[t]; kept.Seq > 0 {
-			pieces = append(pieces, history.Version{Tips: []history.Tip{kept}})
-		}
+		pieces = append(pieces, a.held.tips[t])
 	}
 	if a.plans[i].copied {
 		if joined, err := history.Join(ctx, a.db.Reader(), pieces...); err == nil {

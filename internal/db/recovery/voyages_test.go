@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/recovery"

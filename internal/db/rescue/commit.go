@@ -109,7 +109,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	}
 	head, err := c.joinedHead(ctx)
 	if err == nil {
-		err = f.check(ctx, c.db, head)
+		err = f.check(ctx, c.db, head, f.baseLost || replaced)
 	}
 	if err == nil {
 		err = c.db.Confirm(ctx, head, f.lastEdits, f.byID.Rows())

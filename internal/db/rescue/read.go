@@ -241,10 +241,10 @@ func (f *file) lastEdits(pass func(record.Edit) error) error {
 	return f.eachRecord(func(_, last numbered) error { return pass(last.Edit) })
 }
 
-// check refuses a file that a person has changed so that a commit edits a record twice, or a patch has no record at a
-// version. That patch would make one of just its fields.
-func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version) error {
-	if !f.changed {
+// check refuses a file in which a commit edits a record twice. If a person has changed it, or settled commits are lost,
+// it also refuses a patch that has no record at a version, and would make one of just its fields.
+func (f *file) check(ctx context.Context, db *atlas.DB, at history.Version, lostSettled bool) error {
+	if !f.changed && !lostSettled {
 		return f.eachRecord(func(_, _ numbered) error { return nil }) // a sum is no proof
 	}
 	snapshot, err := db.Snapshot(ctx, at, atlas.SnapshotOptions{})
@@ -276,7 +276,8 @@ func checkPatched(ctx context.Context, snapshot *atlas.Snapshot, lines map[strin
 	err := snapshot.Visit(ctx, keys, func(i int, _ record.State) { delete(lines, string(index.ID(keys[i]))) })
 	for _, key := range keys {
 		if line, absent := lines[string(index.ID(key))]; absent && err == nil {
-			err = op.BadInput("line %d: there is no record %q to patch; if you took out the line that made it, take this one out too", line, index.ID(key))
+			err = op.BadInput("line %d: there is no record %q to patch; if another member made it, commit that member's edits first, "+
+				"and otherwise take this line out", line, index.ID(key))
 		}
 	}
 	return err

@@ -385,6 +385,17 @@ func TestRescue_OnABoatAtSea(t *testing.T) {
 	Agrees(t, rescuer, station, West)
 }
 
+// noteLost tells a boat that the stations have gone back to a root.
+func noteLost(boat *Peer, backup history.Version) {
+	var lacks []history.Stretch
+	base, old := Must(history.LoadRoot(ctx, boat.Reader(), boat.Head().Bases[0])), Must(history.LoadRoot(ctx, boat.Reader(), backup.Bases[0]))
+	Check(boat.Sea.T, history.DiffLogs(ctx, boat.Reader(), old, base, func(was, is history.Tip) error {
+		lacks = append(lacks, history.StretchTo(was.Seq, is))
+		return nil
+	}))
+	Check(boat.Sea.T, boat.NoteLostBase(lacks))
+}
+
 // restoredShore returns a boat whose base has a commit of another's that the station has lost, and which knows that.
 func restoredShore(t *testing.T) (restored, boat *Peer) {
 	restored, boat, other := newVoyage(t, Put("a", `"n":0`), Put("b", `"n":0`), Put("c", `"n":0`))
@@ -403,13 +414,7 @@ func restoredShore(t *testing.T) (restored, boat *Peer) {
 		t.Fatalf("the import reports %+v", r)
 	}
 	boat.CommitLines(Patch("a", `"n":2`), Remove("c"))
-	var lacks []history.Stretch
-	base, old := Must(history.LoadRoot(ctx, boat.Reader(), boat.Head().Bases[0])), Must(history.LoadRoot(ctx, boat.Reader(), backup.Bases[0]))
-	Check(t, history.DiffLogs(ctx, boat.Reader(), old, base, func(was, is history.Tip) error {
-		lacks = append(lacks, history.StretchTo(was.Seq, is))
-		return nil
-	}))
-	Check(t, boat.NoteLostBase(lacks))
+	noteLost(boat, backup)
 	for _, p := range []*Peer{gone, other, boat} {
 		p.Offline.Store(true)
 	}
@@ -440,6 +445,28 @@ func TestRescue_LostBase(t *testing.T) {
 	if want := []string{"a patch 2", "b patch 1", "c delete 1"}; !slices.Equal(listed, want) {
 		t.Errorf("the pending records are %q", listed)
 	}
+}
+
+func TestRescue_LostBaseOfTwoBoats(t *testing.T) {
+	restored, boat, other := newVoyage(t, Put("old", ""))
+	gone := restored.Sea.Add()
+	other.CommitLines(Put("a", `"m":1,"n":1`))
+	other.Call(gone)
+	boat.Call(gone)
+	boat.CommitLines(Patch("a", `"n":2`))
+	for _, p := range []*Peer{boat, other} {
+		noteLost(p, restored.Head())
+	}
+	for _, p := range []*Peer{gone, boat, other} {
+		p.Offline.Store(true)
+	}
+	if _, err := tryCommit(restored, fileOf(boat)); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), "another member") {
+		t.Errorf("a patch of a record that is lost gives %v", err)
+	}
+	commit(restored, fileOf(other))
+	restored.Settle()
+	commit(restored, fileOf(boat))
+	shows(restored, map[string]string{"old": Doc("old", ""), "a": Doc("a", `"m":1,"n":2`)})
 }
 
 func TestRescue_BaseThatNoPeerKnows(t *testing.T) {
