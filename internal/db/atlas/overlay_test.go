@@ -19,6 +19,7 @@ type script struct {
 	id      []byte
 	imports []record.Commit
 	settled record.Dot      // the commit that wrote the record
+	refused bool            // Write has refused an edit
 	earlier history.Version // the parent of the last commit
 }
 
@@ -72,7 +73,13 @@ func (s *script) run(words string) {
 		case "copy_settled":
 			c.Header.Original = record.Dot{Time: now, Writer: s.settled.Writer, Seq: s.settled.Seq}
 		}
-		commits := Must(s.Write(ctx, c))
+		commits, err := s.Write(ctx, c)
+		if word == "restore_stamps" && errors.Is(err, op.ErrUnreachable) { // Write asks for its record, which a swap doesn't
+			Must(s.Inside().CommitUnchecked(ctx, s.Head(), [][]byte{e.Append(nil)}))
+			s.refused = true
+			continue
+		}
+		Check(s.Sea.T, err)
 		if s.earlier = c.Parent; e.Op == record.Import {
 			s.imports = append(s.imports, record.Commit{Dot: commits[0].Dot, Original: c.Header.Original})
 		}
@@ -110,7 +117,9 @@ func TestOverlay(t *testing.T) {
 			boat := boats[0]
 			s := &script{Peer: boat, id: []byte(boat.FarOff())}
 			Must(station.Get(ctx, station.Head(), string(s.id))).Dots(func(d record.Dot) { s.settled = d })
-			s.run(words)
+			if s.run(words); s.refused != (strings.Contains(words, "restore_stamps") && !strings.HasPrefix(words, "put")) {
+				t.Errorf("that a restore of stamps was refused is %v", s.refused)
+			}
 			if _, err := boat.Ask(boat.Head(), atlas.Query{Filter: West}); readable {
 				Agrees(t, boat, station, West)
 			} else if !errors.Is(err, op.ErrUnreachable) {

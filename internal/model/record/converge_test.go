@@ -130,7 +130,8 @@ func TestRandomEdits(t *testing.T) {
 			for range 16 {
 				w.add(w.Rand.IntN(10) < 3)
 			}
-			for _, set := range []commitSet{w.some(w.all()), w.some(w.all()) | w.some(w.all()), w.all()} {
+			few := w.some(w.all())
+			for _, set := range []commitSet{few, few | w.some(w.all()), w.all()} {
 				state, err := w.check(set)
 				if err = cmp.Or(err, checkResolving(state)); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
