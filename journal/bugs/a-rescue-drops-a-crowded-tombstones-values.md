@@ -9,3 +9,6 @@
 **Test.** `TestARescueKeepsTheValuesOfADeletedRecordThatIsCrowdedAndMuchEdited`.
 
 **Cost.** Those values are all written anew, which can make more conflicts than a sync would have. That is no bug, as every value is kept and each conflict is listed. Over 1,022 shares must be [committed in parts](a-rescue-in-parts-undoes-a-delete.md).
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

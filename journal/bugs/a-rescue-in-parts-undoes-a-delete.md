@@ -10,3 +10,6 @@ Found by a tester of [the fix before](rescue-drops-edits-before-a-delete.md).
 **Test.** "more puts than sides" in `TestARescueKeepsTheEditsBeforeADelete`.
 
 **Cost.** None.
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

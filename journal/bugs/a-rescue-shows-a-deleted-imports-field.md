@@ -9,3 +9,6 @@
 the record's state is read without its base, which need not be aboard. That is worse than a field that is shown again, so the fix was taken back.
 
 **Tests.** `TestKnownBugARescueShowsAnImportedFieldThatAnothersImportLeftOut`, and `TestARescueOfTwoMembersImportsKeepsTheShoresValue`, which fails with that fix.
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

@@ -18,3 +18,6 @@ A throw-away random test rescued 1,200 heads with imports, reverts and commits o
 (`TestARescueOfAFieldThatAnImportLeftOutKeepsASettledValueOfIt`).
 
 Another random test made about 4,000 rescues after patches and puts on older roots, imports with and without a field, reverts, swaps and repairs. No value vanished that the boat or the station had, and that no edit had replaced.
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

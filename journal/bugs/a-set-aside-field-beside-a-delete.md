@@ -10,3 +10,6 @@ It leaves alone a record whose `_deleted` is in conflict (`reconciler.check` in 
 
 ## Still open
 It was found too late for a fix to be tried. `TestKnownBugASyncShowsASetAsideFieldBesideAnothersDelete` shows it. If you keep the record, unset the field.
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

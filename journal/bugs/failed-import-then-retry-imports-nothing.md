@@ -76,3 +76,6 @@ A third attempt found no way to erase what was confirmed, but three in which a f
 - The next opening could read, but not write the zeros, and so showed the save. It now ends the pack there in memory and keeps the note, and no fsync succeeds before the zeros are written.
   Test: `TestAnOpeningThatCannotEraseAFailedSaveDoesNotShowIt`.
 - A full disk took a few more bytes after the note was made, so that it no longer named the pack's size. `Close` now makes it again; a process that is killed just then does not. Test: `TestANoteFollowsAPackThatGrowsWithoutAnFsync`.
+
+## What stays open
+[The limits of recovery](../limits-of-recovery.md) has the proof that no rule closes it, and the default.

@@ -89,3 +89,7 @@ Nor can a query pass over the record: the base may have a tombstone with a place
 
 A further random test lost runs again and again, among imports, reverts, swaps, merges and a clone of the writer, with values that are unique. In about 12,000 seasons, some 370 commits mended what had come back.
 A value that no command had seen was gone in 7. Each was the boat's own, from a commit that it had been told was lost, in a record that it then deleted.
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.
+A commit that has left is given up only with `--give-up`: see [the limits of recovery](../limits-of-recovery.md).

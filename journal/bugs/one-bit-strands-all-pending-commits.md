@@ -19,3 +19,6 @@ Tests that need a chunk to be lost now flip two bits of it.
 A folder of `d609c87` with flipped bits in an import's block, which that build could not read, was read and synced after the upgrade.
 
 As one flipped bit is now mended in place, the checker's `flipped-bits` and `window-damaged` no longer made a peer fetch a chunk again. They now flip two bits at odd offsets, and draw the same random numbers as before.
+
+## Replaced by replay
+A boat has a spare file of every pending run, so worse damage to one copy costs nothing: see [replay](../replay.md).

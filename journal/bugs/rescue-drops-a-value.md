@@ -41,3 +41,6 @@ In 30 orders of a patch, put, delete, import, repair, swap and newer base, the r
 
 **Broken, and fixed.** Any later edit of the member's was taken to have replaced the patches that were set aside, so the rescue left them out. That is true of a put or delete, but not of an import, or of a patch of another field on a newer base.
 They are now listed too (`TestARescueKeepsAPatchThatIsSetAsideUnlessItsRecordWasReplaced`). [More followed](set-aside-patches-in-a-rescue.md).
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

@@ -12,3 +12,6 @@ Found by the recorder of the promises (80), in 4 of 40 random rescues.
 **Cost.** Older builds refuse the new key. Such a rescue is several commits, so `revert` refuses the root that it prints; its commits are in the log.
 
 A deleted record that is crowded and also has over 16 MiB of pending edits [needed another fix](a-rescue-drops-a-crowded-tombstones-values.md).
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

@@ -11,3 +11,6 @@
 **Test.** `TestARescueKeepsTheConflictOfAFieldThatWasUnsetAfterAPut`, which fails without it. The tester's script passes.
 
 **Cost.** That rescue makes several commits, and prints the head's root.
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.

@@ -35,3 +35,6 @@ A tester of that fix found that such a delete then hid an edit ashore, if the he
 **One more value in a listed conflict.** A rescue and a sync still differ in two ways.
 - If a swap has taken the patch back into the head while its record is out of reach, a rescue lists it beside its correction, which is shown (`TestKnownBugARescueListsASetAsidePatchBesideItsCorrection`).
 - After a put or patch, and then an import that disagrees with it on a field, the boat's own sync lists the replaced value beside those two. A field that is a conflict anyway is left alone, as a write would end that conflict (`TestKnownBugASyncListsASetAsideValueInALaterConflict`).
+
+## Replaced by replay
+Repair and rescue [copy commits one for one](../replay.md), so the mechanisms above are gone: nothing is set aside, reconciled or listed by sides. That page lists the tests.
