@@ -173,7 +173,9 @@ func (x *exercise) reverts() {
 
 // revertsAtSea undoes an import of new rows without a link. One of them has the id of a record that the boat has never seen.
 func (x *exercise) revertsAtSea() {
-	row := func(id string, n int) string { return record(id, fmt.Sprintf(`"scientificName":"Mola mola","n":%d`, n)) }
+	row := func(id string, n int) string {
+		return record(id, fmt.Sprintf(`"scientificName":"Mola mola","n":%d`, n))
+	}
 	theirs := record("e/b", `"n":0`)
 	x.upload(x.b, []string{row("e/a", 1)})
 	x.settle(x.b)

@@ -142,15 +142,19 @@ func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, places []int,
 	if err := r.open(ctx); err != nil && (r.snapshots[now] == nil || !errors.Is(err, op.ErrUnreachable)) {
 		return err
 	}
-	places, err := r.readHeld(ctx, wholeStates, whole, keys, places, readings)
+	places, err := r.readHeld(ctx, whole, keys, places, readings)
 	if err == nil && len(places) > 0 {
-		_, err = r.readHeld(ctx, shownStates, shownOnly, keys, places, readings)
+		_, err = r.readHeld(ctx, shownOnly, keys, places, readings)
 	}
 	return err
 }
 
 // readHeld gives a reach to the records that are aboard at all three roots, and returns the places of the others.
-func (r *reader) readHeld(ctx context.Context, o atlas.SnapshotOptions, got reach, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
+func (r *reader) readHeld(ctx context.Context, got reach, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
+	o := wholeStates
+	if got == shownOnly {
+		o = shownStates
+	}
 	found := make([]int, len(places))
 	for root, s := range r.snapshots {
 		if s == nil {

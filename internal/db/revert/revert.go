@@ -11,8 +11,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/credit"
@@ -131,99 +129,6 @@ func (r *reverter) undoAll(ctx context.Context) error {
 		op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: r.target.edits.Rows()})
 		return context.Cause(ctx)
 	})
-}
-
-// A verdict is what is to be written and reported of one record.
-type verdict struct {
-	edit          record.Edit // it has no op if there is none
-	left          []string    // nil unless the record is listed
-	credits       []record.Dot
-	deletesOthers bool
-}
-
-var waitsForPort = verdict{left: []string{OutOfReachField}}
-
-func (v verdict) changesRecord() bool { return v.edit.Op != 0 && v.edit.Op != record.Seen }
-
-// Deciding takes longer than reading, so a batch is shared among a few goroutines, so many records at a time.
-const (
-	maxDeciders   = 8
-	decidedAtOnce = 256
-)
-
-func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []edit) ([]verdict, error) {
-	readings, err := r.reader.read(ctx, keys, edits)
-	if err != nil {
-		return nil, err
-	}
-	ctx = r.reader.context(ctx)
-	verdicts := make([]verdict, len(keys))
-	var g errgroup.Group
-	g.SetLimit(min(op.Workers(), maxDeciders))
-	for first := 0; first < len(keys); first += decidedAtOnce {
-		g.Go(func() (err error) {
-			for i := first; i < min(first+decidedAtOnce, len(keys)) && err == nil; i++ {
-				verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i])
-			}
-			return err
-		})
-	}
-	err = g.Wait()
-	if err == nil && atlas.IsOffline(ctx) {
-		err = r.reader.keepReadable(ctx, verdicts)
-	}
-	return verdicts, err
-}
-
-func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading) (verdict, error) {
-	id := index.ID(key)
-	switch {
-	case e.op == record.Seen && r.target.inLedger():
-		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
-	case e.op == record.Seen:
-		return verdict{}, nil
-	case read.reach != outOfReach:
-		u, err := r.reader.states(ctx, key, read)
-		if err != nil {
-			return verdict{}, err
-		}
-		if u.origin, u.pin = r.target.origin(e), !r.target.own; read.reach == whole || u.hiddenDoesNotMatter(e.op) {
-			return r.restore(ctx, id, u), nil
-		}
-	}
-	if r.target.mayWithdraw(e, read.stored[now]) {
-		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
-	}
-	return waitsForPort, nil
-}
-
-// restore decides on a record that is in reach.
-func (r *reverter) restore(ctx context.Context, id []byte, u undoing) (v verdict) {
-	o := u.undo()
-	if o.listed {
-		v.left = o.left.strings()
-	}
-	if o.restore == nil {
-		return v
-	}
-	var err error
-	if v.edit, err = o.restore.Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
-		return verdict{left: []string{record.DeletedField}}
-	}
-	v.credits = u.restoredDots(o.restore)
-	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && r.isOthers(ctx, u.now.stored)
-	return v
-}
-
-func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
-	s.Dots(func(d record.Dot) {
-		if d.Writer == r.target.last().Dot.Writer {
-			is = is || !r.target.own
-		} else {
-			is = is || !r.authors.IsOwn(ctx, d)
-		}
-	})
-	return is
 }
 
 // record adds a verdict to the commit and to the result.

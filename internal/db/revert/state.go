@@ -106,6 +106,8 @@ func readCrowd(stored record.State, eachShare func(func(record.Share) error) err
 	return s, err
 }
 
+func hasValues(s record.Share) bool { return len(s.Fields) > 0 || s.Stamp != 0 }
+
 // digest covers all that decides a share's cells, but for its mark.
 func digest(share record.Share) uint64 {
 	b := binary.AppendVarint(share.Origin.Writer[:], share.Origin.Time)
