@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 )
@@ -21,8 +22,8 @@ const identifiers = 2
 
 // A provenance is all that says which data set a row is of.
 type provenance struct {
-	names   datasetNames
-	dataset string // of its Table
+	names datasetNames
+	Table
 }
 
 // differsFrom says what shows that a row is of another data set than an earlier one, or returns "". The most
@@ -30,11 +31,11 @@ type provenance struct {
 func (p provenance) differsFrom(earlier provenance) string {
 	shared := false
 	for i, field := range datasetFields {
-		if i == identifiers && p.dataset != "" && earlier.dataset != "" {
-			if strings.EqualFold(p.dataset, earlier.dataset) {
+		if i == identifiers && p.Dataset != "" && earlier.Dataset != "" {
+			if strings.EqualFold(p.Dataset, earlier.Dataset) {
 				return ""
 			}
-			return fmt.Sprintf("that was imported as %q, and this is %q", earlier.dataset, p.dataset)
+			return fmt.Sprintf("that was imported as %q, and this is %q", earlier.Dataset, p.Dataset)
 		}
 		switch is, was := p.names[i], earlier.names[i]; {
 		case is == 0 || was == 0:
@@ -45,6 +46,9 @@ func (p provenance) differsFrom(earlier provenance) string {
 		default:
 			shared = true
 		}
+	}
+	if p.Title != "" && earlier.Title != "" && !strings.EqualFold(p.Title, earlier.Title) {
+		return fmt.Sprintf("that has the title %q, and this %q", earlier.Title, p.Title)
 	}
 	for i, field := range datasetFields {
 		if !shared && earlier.names[i] != 0 {
@@ -61,17 +65,25 @@ type Table struct {
 	Sheet   string `json:"sheet,omitempty"`
 	// Dataset is the archive's own name for the data set, or the one that the user gave.
 	Dataset string `json:"dataset,omitempty"`
+	// Title is the data set's title. It counts for less than that name, as two data sets may share one.
+	Title string `json:"title,omitempty"`
 }
 
-// maxTableName keeps a label within history.MaxTable, though JSON may spell a byte with six.
-const maxTableName = 52
+// maxTableName keeps a label within history.MaxTable, though JSON may spell a byte with two.
+const maxTableName = 112
 
-// bounded returns t with each long name cut short, and ended with a hash of it all.
+// bounded returns t with printable names, of which a long one is cut short and ends with a hash of it all.
 func (t Table) bounded() Table {
-	for _, name := range []*string{&t.Version, &t.Sheet, &t.Dataset} {
-		if *name = strings.ToValidUTF8(*name, "?"); len(*name) > maxTableName {
-			sum := fmt.Sprintf("…%08x", uint32(xxh3.HashString(strings.ToLower(*name))))
-			*name = strings.ToValidUTF8((*name)[:maxTableName-len(sum)], "") + sum
+	for _, name := range []*string{&t.Version, &t.Sheet, &t.Dataset, &t.Title} {
+		printable := strings.Map(func(r rune) rune {
+			if unicode.IsControl(r) {
+				return unicode.ReplacementChar
+			}
+			return r
+		}, *name)
+		if *name = printable; len(printable) > maxTableName {
+			sum := fmt.Sprintf("…%08x", uint32(xxh3.HashString(strings.ToLower(printable))))
+			*name = strings.ToValidUTF8(printable[:maxTableName-len(sum)], "") + sum
 		}
 	}
 	return t
@@ -88,8 +100,11 @@ func (l label) encode() string {
 	if l == (label{}) {
 		return ""
 	}
-	text, _ := json.Marshal(l) // it has only strings and a flag
-	return string(text)
+	var text strings.Builder
+	e := json.NewEncoder(&text)
+	e.SetEscapeHTML(false)
+	_ = e.Encode(l) // it has only strings and a flag
+	return strings.TrimSpace(text.String())
 }
 
 // decodeLabel takes what it can't read, which another program wrote, for the version of a table.

@@ -67,6 +67,15 @@ func TestDatasets(t *testing.T) {
 		h.bring(h.a, plain, like(b("4"))...)
 		h.shows(asRecords(like(a("3"), b("4"))))
 	}
+	stories["titles"] = func(h *harbour) {
+		titled := func(title string) options { return options{Table: importer.Table{Title: title}} }
+		h.bring(h.a, titled("North"), one(`"n":1`)...)
+		h.refuses(h.a, titled("South"), op.ErrBadInput, "another data set", one(`"n":2`)...)
+		h.bring(h.a, titled("north"), one(a("2"))...)
+		h.bring(h.a, titled("North, 2nd edition"), one(a("3"))...)
+		quotes := strings.Repeat(`"`, 112) // the longest label
+		h.bring(h.a, options{Table: importer.Table{Version: quotes, Sheet: quotes, Dataset: quotes, Title: quotes}}, like(a("4"), a("5"))...)
+	}
 	stories["of_another_member"] = func(h *harbour) {
 		h.bring(h.b, plain, one(a("1"))...)
 		if !h.atSea {

@@ -69,12 +69,12 @@ func (p *plan) otherDataset(r *row) string {
 	if !r.past.known {
 		return ""
 	}
-	is := provenance{r.print.names(), p.Table.Dataset}
+	is := provenance{r.print.names(), p.Table}
 	if len(r.past.last) == 0 && r.oldFinds != nil {
 		return is.differsFrom(provenance{names: r.oldFinds.names})
 	}
 	for _, e := range r.past.last {
-		if why := is.differsFrom(provenance{e.print.names(), e.label.Dataset}); why != "" && len(e.print) > 0 {
+		if why := is.differsFrom(provenance{e.print.names(), e.label.Table}); why != "" && len(e.print) > 0 {
 			return why
 		}
 	}

@@ -23,6 +23,8 @@ import (
 type oldLog struct {
 	Tree chunk.Hash
 	Head history.Version // when it was frozen
+	// HeldBy is a recent root that holds the bases of Head. It keeps the check of a head short.
+	HeldBy chunk.Hash
 }
 
 // Migrate starts the ledger of a folder that has none, and freezes its import log if it has one.
@@ -36,12 +38,12 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 	if err := cmp.Or(history.SkipUnreadable(err), history.SkipUnreadable(untilErr)); err != nil {
 		return err
 	}
-	if until.IsZero() && len(head.Bases) > 0 { // the upgrade may be at sea, where settled commits are out of reach
+	if until.IsZero() { // the upgrade may be at sea, where settled commits are out of reach
 		base, _ := history.LoadRoot(ctx, store, head.Bases[0]) // without it, all writers are looked at
 		until = base.Log
 	}
 	if !tree.IsZero() {
-		b.Set(oldLogKey, history.Marshal(oldLog{Tree: tree, Head: head}))
+		b.Set(oldLogKey, history.Marshal(oldLog{Tree: tree, Head: head, HeldBy: head.Bases[0]}))
 	}
 	b.Set(ledgerKey, history.Marshal(ledgerState{Until: until}))
 	for _, key := range formerKeys {
@@ -51,6 +53,7 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 }
 
 // isHeld reports whether v has all the commits that the log may rest on. It doesn't say on which a row does.
+// The caller holds ledgerMu.
 func (l oldLog) isHeld(ctx context.Context, db *atlas.DB, v history.Version) (bool, error) {
 	if l.Tree.IsZero() {
 		return true, nil
@@ -59,10 +62,21 @@ func (l oldLog) isHeld(ctx context.Context, db *atlas.DB, v history.Version) (bo
 	if slices.ContainsFunc(l.Head.Tips, func(t history.Tip) bool { return past.Seq(t.Writer) < t.Seq }) {
 		return false, past.Err()
 	}
-	// A root whose log has been collected is older than any that a head can go back to.
-	held, err := history.NewPast(atlas.Offline(ctx), db.Reader(), v).HasVersion(history.Version{Bases: l.Head.Bases})
+	holds := func(roots ...chunk.Hash) (bool, error) {
+		return history.NewPast(atlas.Offline(ctx), db.Reader(), v).HasVersion(history.Version{Bases: roots})
+	}
+	held, err := holds(l.HeldBy)
+	if !held {
+		held, err = holds(l.Head.Bases...)
+	}
 	if _, missing := errors.AsType[*chunk.MissingError](err); missing || errors.Is(err, op.ErrUnreachable) {
-		return true, nil
+		return true, nil // a root whose log has been collected is older than any that a head can go back to
+	}
+	if held && len(v.Bases) == 1 && v.Bases[0] != l.HeldBy {
+		var b chunk.Batch
+		l.HeldBy = v.Bases[0]
+		b.Set(oldLogKey, history.Marshal(l))
+		_ = db.Config().Store.Apply(&b) // else the next check is longer
 	}
 	return held, err
 }

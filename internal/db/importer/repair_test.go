@@ -116,6 +116,19 @@ func TestSameFileAfterARepair(t *testing.T) {
 				h.Errorf("the atlas shows %s and %s, with the conflicts %q", got["h1"], got["h3"], ConflictsAt(h.station))
 			}
 		},
+		"old_import_that_a_station_went_back_from": func(h *harbour) {
+			h.a = h.station
+			kept := h.oldImport(map[string]string{"h1": `"n":1`})
+			h.correct(Patch("h1", `"n":2`))
+			root, lost := h.a.Settle(), h.oldImport(map[string]string{"h2": `"n":1`})
+			h.a.Settle()
+			h.upgrade(map[string][]byte{"h1": oldEntry(held|apart, `"n":1`, kept), "h2": oldEntry(held|apart, `"n":1`, lost)}, kept, lost)
+			h.correct(Put("other", ""))
+			h.leavesOutNow(rows(`"n":1`, `"n":1`)...)
+			Must(recovery.GoBack(ctx, h.a.DB, root, true, func(*chunk.Batch) {}))
+			Must(h.now(h.a, plain, rows(`"n":1`, `"n":1`)...))
+			h.shows(rows(`"n":2`, `"n":1`))
+		},
 		"old_import_that_was_given_up": func(h *harbour) {
 			kept := h.oldImport(map[string]string{"h1": `"n":1`})
 			h.call(h.a)

@@ -148,10 +148,11 @@ func nameFromPath(path string, upload bool) (name, version string) {
 	return toUTF8(name), version
 }
 
-// namedAfter returns what made ids leave out of the table's name.
+// namedAfter returns what made ids leave out of the table's name, and what names its data set.
 func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
-	if name.Dataset = o.Dataset; o.Dataset == "" && !in.data.exported { // whose package id names a root
-		name.Dataset = in.data.name
+	name.Dataset, name.Title = o.Dataset, o.Credit.Title
+	if in.format == formatArchive && !in.data.exported { // an export's package id names a root, and its title may join several
+		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.credit.Title
 	}
 	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {

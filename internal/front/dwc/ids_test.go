@@ -194,6 +194,12 @@ func TestAnotherDataSetWithTheSameIDs(t *testing.T) {
 		s.refuses("a.csv", table("Solea"), Options{Dataset: "south"})
 		s.takes("b.csv", table("Raja"), plain, Options{Dataset: "north"})
 	})
+	t.Run("title", func(t *testing.T) {
+		s := newImportSite(t)
+		s.takes("a.zip", archive("", "Gadus"), plain, Options{})
+		s.refuses("a.csv", table("Solea"), Options{Credit: tidewater.Credit{Title: "Another survey"}})
+		s.takes("a.zip", archive("", "Raja"), plain, Options{})
+	})
 	t.Run("one_table", func(t *testing.T) {
 		s := newImportSite(t)
 		s.takes("a.csv", "occurrenceID,datasetID,scientificName\n1,north,Gadus\n1,south,Solea\n", plain, Options{})
