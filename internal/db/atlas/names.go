@@ -129,9 +129,6 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 	return db.persistFacts(&b)
 }
 
-// underForkPrefix and a hash name the note of the roots that such a root was merged from, and shares its other segments with.
-const underForkPrefix = "under-fork/"
-
 func (db *DB) underFork(root chunk.Hash) []chunk.Hash {
 	under, _, _ := history.ReadMeta[[]chunk.Hash](db.store, underForkPrefix+root.String())
 	return under
@@ -176,7 +173,7 @@ func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Name
 	noted, isNoted := db.notedParent(ctx, ref)
 	asking := ctx
 	if isNoted {
-		asking = op.WithTimeout(ctx, op.Share(ctx, askTimeout))
+		asking = op.WithTimeout(ctx, op.Share(ctx, AskTimeout))
 	}
 	if named, err = db.Resolve(asking, ref); isNoted && errors.Is(err, op.ErrUnreachable) {
 		parent, err = db.Parent(ctx, noted)
@@ -188,9 +185,6 @@ func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Name
 	parent, err = db.Parent(ctx, named)
 	return named, parent, collected, err
 }
-
-// parentPrefix and a hash name the note of a root that a boat has committed on, and can't list.
-const parentPrefix = "parent/"
 
 // NoteParent lists a root that a commit has been made on, so that a boat can find it again at sea. A listed root's records are
 // believed. So one that only another boat has vouched for, or that is collected, is noted apart, and will do only as a parent.
@@ -359,7 +353,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 
 // collectedMerge resolves a root that this peer has merged and collected. It is merged again if the stations have an alias for it.
 func (db *DB) collectedMerge(ctx context.Context, named history.Named) (history.Named, error) {
-	said := db.askVerdict(op.Within(ctx, askTimeout), named.Hash)
+	said := db.askVerdict(op.Within(ctx, AskTimeout), named.Hash)
 	if said.toMerge != nil && !said.retained {
 		return db.MergeAgain(ctx, *said.toMerge)
 	}

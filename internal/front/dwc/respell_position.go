@@ -123,6 +123,10 @@ func (c coordinate) isPlainDegrees() bool {
 	return !c.given || whole != "" && len(whole) <= len("180")
 }
 
+func (c coordinate) isPadded() bool {
+	return strings.HasPrefix(strings.TrimLeft(c.text, "+-NSEW "), "0")
+}
+
 // complete returns a coordinate's text with what its other columns add.
 func (b companions) complete(r *row, c cell) (string, error) {
 	text, axis := spelling.Trim(c.text), c.kind.axis()
@@ -136,11 +140,12 @@ func (b companions) complete(r *row, c cell) (string, error) {
 	if b.hemisphere != "" {
 		letter = axis.Hemisphere(r.fields.text(b.hemisphere))
 	}
-	if letter == "" {
+	if letter == "" || text == "" {
 		return text, nil
 	}
 	own := axis.Read(text)
-	negative, lettered := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-"), strings.ContainsAny(strings.ToUpper(text), string(axis))
+	negative := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-")
+	lettered := strings.ContainsAny(strings.ToUpper(text[:1]+text[len(text)-1:]), string(axis))
 	if (negative || lettered) && negative != (letter == string(axis[1:])) && own.Degrees != "0" && !r.header.exported {
 		return "", op.BadInput("%v disagrees with %s %q; correct one of them, or leave that column out with --map %q",
 			r.quote(c), b.hemisphere, letter, b.hemisphere+"=")
@@ -156,14 +161,18 @@ func (s *respeller) isGPS(r *row, both [2]coordinate) (bool, error) {
 		return s.Positions == gpsPositions, nil
 	}
 	p := &s.positions
-	for _, c := range both {
-		if c.Long && c.Letter {
-			p.gps = cmp.Or(p.gps, r.quote(c.cell))
-			return true, p.mixed()
+	for i, c := range both {
+		if !c.Long || !c.Letter {
+			continue
 		}
+		p.gps = cmp.Or(p.gps, r.quote(c.cell))
+		if other := both[1-i]; other.GPS != "" && !other.Long && (!other.Letter || c.isPadded()) { // it is not written alike
+			p.short = cmp.Or(p.short, r.quote(other.cell))
+		}
+		return true, p.mixed()
 	}
 	for _, c := range both {
-		if c.Long && strings.HasPrefix(strings.TrimLeft(c.text, "+-"), "0") { // which would pass for degrees
+		if c.Long && c.isPadded() { // which would pass for degrees
 			return false, refuseBare(r.quote(c.cell))
 		} else if c.Long && markOfAngle(c.text) != 0 {
 			p.bares, p.bare = p.bares+1, cmp.Or(p.bare, r.quote(c.cell))
@@ -181,7 +190,8 @@ func (p *positions) mixed() error {
 		return nil
 	}
 	return op.BadInput("%v may be degrees, or minutes that have lost their leading zeros, as %s %d has a GPS's %q; "+
-		"give --positions gps if all are ddmm.m, or else write this one with °", p.short, p.gps.at.unit, p.gps.at.n, clip(p.gps.text, 40))
+		"give --positions gps if all are ddmm.m, or else write this one with °",
+		p.short, p.gps.at.unit, p.gps.at.n, clip(p.gps.text, 40))
 }
 
 // verdict refuses a table whose positions mostly look like a GPS's. A few are more likely slips, which flaws lists.

@@ -1,0 +1,70 @@
+package atlas
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// A commit may be made on a root that has been collected, as its log and its commits never are. Whether that root had
+// a record is told from the head's state of it if that can be, and else by Config.AbsentFrom.
+
+// MaxSearched is the most edits that are read in the place of a root that is gone: about 10 MB, on a boat's link.
+const MaxSearched = 250_000
+
+// tellsOfPast reports whether a record that has this state now was live in an earlier version just if it is now.
+func tellsOfPast(state record.State, past *history.Past) bool {
+	if state.Crowded() {
+		return false
+	}
+	unchanged := true // the last commit to edit a record leaves its dot
+	state.Dots(func(d record.Dot) { unchanged = unchanged && past.Has(d) })
+	isLiveMark := func(v record.Value) bool { return string(v.JSON) == "false" && past.Has(v.Dot) }
+	return unchanged || slices.ContainsFunc(state.Values(), func(f record.Conflict) bool {
+		return f.Field == record.DeletedField && slices.ContainsFunc(f.Values, isLiveMark)
+	})
+}
+
+// mayBeTwig reports whether a dot is from after a fork of its writer, so that a Past can't tell whether it has that one.
+func mayBeTwig(ledger *history.Ledger, d record.Dot) bool {
+	chain, err := ledger.Chain(d.Writer)
+	return err != nil || chain.Forked() && d.Seq > chain.Trunk.Seq
+}
+
+// crowdChangedSince reports whether a crowded record has a dot that an earlier version may lack, which its summary doesn't tell.
+func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.Past, ledger *history.Ledger) (changed bool, err error) {
+	err = v.withCrowd(ctx, key, func(c *settle.Crowd) error {
+		return c.Each(func(s record.Share) error {
+			changed = changed || !past.Has(s.Dot) || mayBeTwig(ledger, s.Dot)
+			return nil
+		})
+	})
+	return changed, err
+}
+
+// noteOnCollected notes the root of a commit that has just been made on a collected one, as NoteParent does that one.
+func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
+	if known, _ := db.Known(ctx, root.String()); len(known) == 1 {
+		if _, isCommit := known[0].Tip(); isCommit {
+			var b chunk.Batch
+			known[0].Collected = true
+			b.Set(parentPrefix+root.String(), history.Marshal(known[0]))
+			_ = db.persistFacts(&b) // the commit is saved all the same
+		}
+	}
+}
+
+// fromCommits returns such a root as pending commits over one that is retained, unless they are too many or out of reach.
+func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
+	if _, isCommit := named.Tip(); !isCommit || len(named.Version.Bases) > 1 {
+		return history.Version{}, false
+	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted {
+		return history.Version{}, false
+	}
+	v, err := db.standIn(ctx, named.Version.Bases[0])
+	return v.With(named.Version.Tips...), err == nil
+}

@@ -1,0 +1,363 @@
+package blame
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// A Change is one commit's edit of one record.
+type Change struct {
+	atlas.Logged
+	Edit record.Edit
+}
+
+// History returns the edits of one record that a version holds, newest first.
+// Once old roots are collected, only a search of every commit finds them all. If
+// that would be too much it returns those that it could trace, and whole is false.
+func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
+	return historyWithin(op.Begin(ctx), db, version, id, atlas.MaxSearched)
+}
+
+func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
+	if changes, whole, err = trace(ctx, db, version, id); whole || err != nil {
+		return changes, whole, err
+	} else if atlas.IsOffline(ctx) {
+		return changes, false, atlas.ErrPartial
+	}
+	parts, err := Parts(ctx, db, version)
+	if err != nil {
+		return nil, false, err
+	}
+	if hasMoreEdits(parts, mostEdits) {
+		return changes, false, nil
+	}
+	changes, err = search(ctx, db, parts, []byte(id))
+	return changes, true, err
+}
+
+func hasMoreEdits(parts []history.Part, most uint64) bool {
+	var edits uint64
+	for _, run := range history.RunsOf(parts) {
+		edits += min(run.Edits, most+1)
+	}
+	return edits > most
+}
+
+// search reads the parts for the edits of one record.
+func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) ([]Change, error) {
+	if err := fetchLogged(ctx, db, history.RunsOf(parts), 0); err != nil {
+		return nil, err
+	}
+	var changes []Change
+	for _, p := range parts {
+		some, err := changesIn(ctx, db, p, func(e record.Edit) bool { return bytes.Equal(e.ID, id) })
+		if changes = append(changes, some...); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
+	return orderChanges(ctx, db, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
+}
+
+// changesIn reads a part, and returns the edits that are wanted.
+func changesIn(ctx context.Context, db *atlas.DB, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
+	commits, err := db.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+		if p.From <= d.Seq && d.Seq <= p.To && e.Op != record.Seen && wanted(e) {
+			changes = append(changes, Change{atlas.Logged{Dot: d}, e.Clone()})
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i := range changes {
+		changes[i].Logged = commits[changes[i].Dot.Seq-commits[0].Dot.Seq]
+	}
+	return changes, nil
+}
+
+// orderChanges puts changes newest first.
+func orderChanges(ctx context.Context, db *atlas.DB, changes []Change) (ordered []Change, err error) {
+	entries := make([]*listEntry, len(changes))
+	for i, c := range changes {
+		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: i}
+	}
+	err = eachNewest(ctx, db, entries, func(e *listEntry) ([]*listEntry, error) {
+		ordered = append(ordered, changes[e.index])
+		return nil, nil
+	})
+	return ordered, err
+}
+
+// trace follows a record back through its states.
+// A state names the commits whose values it holds, and their parents' states
+// name those before; so the trail ends early at a parent that was collected.
+func trace(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
+	whole = true
+	silent := false // a parent was waited for in vain
+	seen, listed := map[dotOn]bool{}, map[chunk.Hash]bool{}
+	base, err := db.Base(ctx, version)
+	if err != nil {
+		return nil, false, err
+	}
+	ledger := history.NewLedger(ctx, db.Reader(), base)
+	for todo := []stop{{version: version}}; len(todo) > 0; {
+		atOnce, parents, askFirst := 1, len(changes) > 0, !whole
+		if len(changes) >= longTrail {
+			atOnce = trailFetches
+		}
+		stops := slices.Clone(todo[:min(len(todo), atOnce)])
+		todo = todo[len(stops):]
+		err := eachAtOnce(ctx, stops, atOnce, func(ctx context.Context, s *stop) error { return visit(ctx, db, s, id, parents, askFirst) })
+		if err != nil {
+			return nil, false, err
+		}
+		var leads []lead
+		places := map[dotOn]int{}
+		for _, s := range stops {
+			whole, silent = whole && !s.missed, silent || s.silent
+			for _, dot := range s.dots {
+				// Roots from before a fork was known may mean different commits by one dot.
+				chain, err := ledger.Chain(dot.Writer)
+				on := dotOn{dot: dot}
+				if chain.Forked() {
+					on.branch, err = branchOf(ctx, db, s.version, dot)
+				}
+				if err != nil {
+					return nil, false, err
+				} else if seen[on] {
+					continue
+				}
+				if _, ok := places[on]; !ok {
+					places[on], leads = len(leads), append(leads, lead{on: on, forked: chain.Forked(), version: s.version})
+				}
+				leads[places[on]].states = append(leads[places[on]].states, s.state)
+			}
+		}
+		err = eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error {
+			err := follow(ctx, db, l, id)
+			if err == nil && !l.missed && !silent { // else edits that are here already would give each other parent a whole timeout
+				op.Moved(ctx)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, false, err
+		}
+		for _, l := range leads {
+			if l.missed {
+				for _, state := range l.states {
+					whole, changes = false, withRemains(changes, state, id, l.on.dot)
+				}
+			} else if seen[l.on] = true; !listed[l.change.Hash] {
+				listed[l.change.Hash], changes, todo = true, append(changes, l.change), append(todo, stop{version: l.change.Parent})
+			}
+		}
+	}
+	changes, err = orderChanges(ctx, db, changes)
+	return changes, whole, err
+}
+
+// Each edit on a trail costs several round trips. So once it has longTrail edits, its branches are followed trailFetches at a time.
+// A short one has a slow link to itself.
+const longTrail, trailFetches = 32, 8
+
+// eachAtOnce passes f the items, so many at a time, until it fails.
+func eachAtOnce[T any](ctx context.Context, items []T, atOnce int, f func(context.Context, *T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range items {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return f(ctx, &items[i])
+		})
+	}
+	return group.Wait()
+}
+
+// A stop is a version on a record's trail, and the record's state there.
+type stop struct {
+	version history.Version
+	state   record.State
+	dots    []record.Dot
+	missed  bool // it is a commit's parent, and can't be read
+	silent  bool // nobody has answered for it
+}
+
+func visit(ctx context.Context, db *atlas.DB, s *stop, id string, parent, askFirst bool) (err error) {
+	if parent {
+		bases := s.version.Bases
+		if s.version, err = db.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
+			s.missed, s.silent = true, true
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.silent = !slices.Equal(s.version.Bases, bases) // it has a stand-in, as no station has vouched for it
+	}
+	s.state, err = getUnlessCollected(ctx, db, s.version, id, parent, askFirst)
+	if s.missed = parent && (errors.Is(err, atlas.ErrCollected) || errors.Is(err, atlas.ErrPastMissing) || atlas.NotAboard(ctx, err)); s.missed {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.dots, err = db.Dots(ctx, s.version, id, s.state)
+	return err
+}
+
+// A lead is a dot that some states on a trail have, and the edit that it stands for.
+type lead struct {
+	on      dotOn
+	forked  bool
+	version history.Version // of the first of those states
+	states  []record.State
+	change  Change
+	missed  bool // its commit is not aboard
+}
+
+func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
+	l.change, err = changeOf(ctx, db, l.on, []byte(id))
+	if errors.Is(err, errOtherBranch) && !l.forked {
+		l.change, err = changeOnBranch(ctx, db, l.version, l.on.dot, []byte(id))
+	}
+	if l.missed = atlas.NotAboard(ctx, err); l.missed {
+		return nil
+	}
+	return err
+}
+
+// getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
+// first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
+// has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
+func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable, askFirst bool) (record.State, error) {
+	if askFirst && db.PartlyCollected(ctx, version) {
+		return record.State{}, atlas.ErrCollected
+	}
+	// A question follows a wait, which may have been for the whole timeout.
+	aside := op.WithTimeout(ctx, askAfterWaiting)
+	if dispensable {
+		timeout := op.Timeout(ctx)
+		state, err := db.Get(op.Within(ctx, atlas.AskTimeout), version, id)
+		if !errors.Is(err, op.ErrUnreachable) {
+			return state, err
+		} else if db.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
+			op.Moved(ctx) // the search of the commits can begin
+			return state, atlas.ErrCollected
+		} else if timeout > 0 && timeout <= atlas.AskTimeout { // that was all of it, and a second try could overrun it at every parent
+			return state, err
+		}
+	}
+	state, err := db.Get(ctx, version, id)
+	if dispensable && errors.Is(err, op.ErrUnreachable) && db.PartlyCollected(aside, version) {
+		op.Moved(ctx)
+		return state, atlas.ErrCollected
+	}
+	if dispensable || atlas.IsOffline(ctx) {
+		return state, err
+	}
+	return state, db.Explain(aside, err, version)
+}
+
+const askAfterWaiting = 750 * time.Millisecond
+
+// A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.
+type dotOn struct {
+	dot    record.Dot
+	branch history.Tip
+}
+
+// branchOf returns a commit that is or descends from the one that made a dot of a version.
+func branchOf(ctx context.Context, db *atlas.DB, version history.Version, dot record.Dot) (history.Tip, error) {
+	base, err := db.Base(ctx, version)
+	if err != nil {
+		return history.Tip{}, err
+	}
+	chain, err := history.NewLedger(ctx, db.Reader(), base).Chain(dot.Writer)
+	if twig, ok := chain.Commit(dot); ok {
+		return twig, nil
+	} else if dot.Seq > chain.Trunk.Seq {
+		return version.Tip(dot.Writer), err
+	}
+	return chain.Trunk, err
+}
+
+func changeOnBranch(ctx context.Context, db *atlas.DB, version history.Version, dot record.Dot, id []byte) (Change, error) {
+	branch, err := branchOf(ctx, db, version, dot)
+	if err != nil {
+		return Change{}, err
+	}
+	return changeOf(ctx, db, dotOn{dot, branch}, id)
+}
+
+var errOtherBranch = errors.New("other commits with that number")
+
+// changeOf returns what the commit of a dot did to a record.
+func changeOf(ctx context.Context, db *atlas.DB, on dotOn, id []byte) (Change, error) {
+	dot := on.dot
+	want := history.Stretch{Writer: dot.Writer, From: dot.Seq, To: dot.Seq}
+	if dot.Twin = 0; on.branch.Seq > 0 {
+		want = history.StretchTo(dot.Seq-1, on.branch)
+	}
+	runs, err := db.FindRuns(ctx, []history.Stretch{want})
+	if err != nil {
+		return Change{}, err
+	}
+	if parts, _ := history.Cover(runs, dot.Seq-1, on.branch); len(parts) > 0 {
+		runs = []history.Info{parts[0].Info}
+	}
+	for _, info := range runs {
+		var change Change
+		commits, err := db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+			if d == dot && e.Op != record.Seen && bytes.Equal(e.ID, id) {
+				change.Edit = e.Clone()
+			}
+			return nil
+		})
+		if err != nil {
+			return Change{}, err
+		}
+		if change.Edit.Op != 0 {
+			change.Logged = commits[dot.Seq-commits[0].Dot.Seq]
+			return change, nil
+		}
+	}
+	return Change{}, op.Unreachable("no peer in reach has commit %d of writer %s, only %w", dot.Seq, dot.Writer, errOtherBranch)
+}
+
+// withRemains adds what a state still holds of a commit that is not aboard, as a patch, unless an earlier state held more.
+func withRemains(changes []Change, state record.State, id string, dot record.Dot) []Change {
+	change := Change{Logged: atlas.Logged{Dot: dot}, Edit: record.Edit{Op: record.Patch, ID: []byte(id)}}
+	for _, field := range state.Values() {
+		for _, v := range field.Values {
+			switch {
+			case v.Dot != dot:
+			case field.Field == record.DeletedField && string(v.JSON) == "true":
+				change.Edit.Op = record.Delete
+			case string(v.JSON) == "null":
+				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{})
+			case field.Field != record.DeletedField:
+				change.Edit.Fields = record.AppendField(change.Edit.Fields, record.NameOf(field.Field), record.Text{Bytes: v.JSON})
+			}
+		}
+	}
+	i := slices.IndexFunc(changes, func(c Change) bool { return c.Dot == dot })
+	if i < 0 {
+		return append(changes, change)
+	} else if len(change.Edit.Fields) > len(changes[i].Edit.Fields) {
+		changes[i] = change
+	}
+	return changes
+}

@@ -1,0 +1,78 @@
+package blame_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/blame"
+	"tidewater/internal/model/history"
+)
+
+// A meetingLink holds one lookup of commits, late in a history, until another joins it.
+type meetingLink struct {
+	Link
+	lookups atomic.Int32
+	joined  chan struct{}
+	join    sync.Once
+	met     atomic.Bool
+}
+
+func (l *meetingLink) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
+	const held = blame.LongTrail + 2*trailWriters + 1 // the first of the branches' next edits
+	if n := l.lookups.Add(1); n > held {
+		l.join.Do(func() { close(l.joined) })
+	} else if n == held {
+		select {
+		case <-l.joined:
+			l.met.Store(true)
+		case <-time.After(time.Minute):
+		}
+	}
+	return l.Link.Runs(ctx, want)
+}
+
+const trailWriters = 4
+
+func TestALongHistoryFollowsSeveralBranchesAtOnce(t *testing.T) {
+	sea := NewSea(t, 4)
+	station, reader := sea.Add(), sea.Add()
+	meeting := &meetingLink{Link: Link{Peer: reader}, joined: make(chan struct{})}
+	reader.Cfg.Network = meeting
+	reader.Restart()
+	const each = blame.LongTrail/trailWriters + 4
+	var heads []history.Version
+	for w := range trailWriters {
+		boat := sea.Add()
+		for n := range each {
+			boat.CommitLines(Put("a", fmt.Sprintf(`"n":%d`, w*each+n)))
+			boat.Settle()
+		}
+		heads = append(heads, boat.Head())
+	}
+	root := history.Settled(station.Settle(heads...).Hash)
+
+	want, _, err := blame.History(ctx, station.DB, root, "a")
+	if err != nil || len(want) != trailWriters*each {
+		t.Fatalf("%d edits: %v", len(want), err)
+	}
+	got, whole, err := blame.Trace(ctx, reader.DB, root, "a")
+	if err != nil || !whole || len(got) != len(want) {
+		t.Fatalf("%d edits of %d, whole %v: %v", len(got), len(want), whole, err)
+	}
+	searched := Must(blame.Search(ctx, station.DB, Must(blame.Parts(ctx, station.DB, root)), []byte("a")))
+	for i := range got {
+		if got[i].Hash != searched[i].Hash {
+			t.Fatalf("edit %d is not the one that a search of all commits gives", i)
+		}
+	}
+	if !meeting.met.Load() {
+		t.Errorf("none of %d lookups was made beside another", meeting.lookups.Load())
+	}
+}
+
+var ctx = context.Background()
