@@ -39,17 +39,32 @@ func (in Input) Rows() *extsort.Set { return in.in.byID }
 func (in Input) Each(f func(record.Edit) error) error { return in.in.each(f) }
 
 // An Amender changes the edits of an input's lines, each at most once, from one goroutine at a time. It must be closed.
-type Amender struct{ w *extsort.Writer }
+type Amender struct {
+	in *input
+	w  *extsort.Writer
+}
 
 // Amend starts afresh from the lines as they were read.
 func (in Input) Amend(db *DB) Amender {
 	in.in.amends.Close()
-	in.in.amends = db.cfg.Space.NewSet()
-	return Amender{in.in.amends.NewWriter()}
+	in.in.amends, in.in.dropped = db.cfg.Space.NewSet(), nil
+	return Amender{in.in, in.in.amends.NewWriter()}
 }
 
+// earlyLines bounds input.dropped to 16 MiB.
+const earlyLines = 1 << 27
+
 // Drop leaves a line out.
-func (a Amender) Drop(line uint64) error { return a.w.Add(lineKey(line), nil) }
+func (a Amender) Drop(line uint64) error {
+	if line >= earlyLines {
+		return a.w.Add(lineKey(line), nil)
+	}
+	if more := int(line/64) + 1 - len(a.in.dropped); more > 0 {
+		a.in.dropped = append(a.in.dropped, make([]uint64, more)...)
+	}
+	a.in.dropped[line/64] |= 1 << (line % 64)
+	return nil
+}
 
 // Replace puts another edit, which is no import, in the place of a line's.
 func (a Amender) Replace(line uint64, e record.Edit) error {

@@ -87,6 +87,8 @@ type input struct {
 	// amends maps a line number to the edit in its place, or to nothing. An Import
 	// there gives the line's own edit an id and the writers to replace.
 	amends *extsort.Set
+	// dropped has a bit for each early line that is left out. Most of a file that is imported again is, and this saves sorting those.
+	dropped []uint64
 
 	edits, bytes int64 // once amended
 }
@@ -190,7 +192,7 @@ func (in *input) each(f func(record.Edit) error) error {
 			line, e := r.Uvarint(), record.ReadEdit(&r)
 			err := cmp.Or(r.Err(), amends.Err())
 			amended := more && binary.BigEndian.Uint64(amends.Key()) == line
-			dropped := amended && len(amends.Value()) == 0
+			dropped := amended && len(amends.Value()) == 0 || line/64 < uint64(len(in.dropped)) && in.dropped[line/64]>>(line%64)&1 != 0
 			if err == nil && amended && !dropped {
 				e, err = amend(e, amends.Value())
 			}

@@ -87,28 +87,24 @@ var datasetFieldNames = func() (names [len(datasetFields)]record.Name) {
 	return names
 }()
 
-// mayNameDataset tells by its first byte that a name is none of those.
-var mayNameDataset = func() (may [256]bool) {
-	for _, name := range datasetFieldNames {
-		may[name[0]] = true
+// datasetFieldAfter has, for the first byte of each of those names, its index plus one. Only one is spelled out, so they differ in it.
+var datasetFieldAfter = func() (after [256]uint8) {
+	for i, name := range datasetFieldNames {
+		after[name[0]] = uint8(i + 1)
 	}
-	return may
+	return after
 }()
 
 // read takes the names that a list of fields has. The case of ASCII letters, and space around a value, don't count.
 func (n *datasetNames) read(fields []byte) {
 	var scratch [128]byte
-	for it := record.Iterate(fields); it.Next(); {
-		if !mayNameDataset[it.Name[0]] {
+	for name, value, rest := record.CutField(fields); name != nil; name, value, rest = record.CutField(rest) {
+		after := datasetFieldAfter[name[0]]
+		if after == 0 || !bytes.Equal(name, datasetFieldNames[after-1]) {
 			continue
 		}
-		for i, name := range datasetFieldNames {
-			if !bytes.Equal(it.Name, name) {
-				continue
-			}
-			if text := bytes.TrimSpace(it.Value.Unescaped(scratch[:0])); len(text) > 0 {
-				n[i] = max(uint32(xxh3.Hash(appendLower(scratch[:0], text))>>(64-8*hashSize)), 1)
-			}
+		if text := bytes.TrimSpace(value.Unescaped(scratch[:0])); len(text) > 0 {
+			n[after-1] = max(uint32(xxh3.Hash(appendLower(scratch[:0], text))>>(64-8*hashSize)), 1)
 		}
 	}
 }

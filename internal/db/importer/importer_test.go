@@ -119,6 +119,19 @@ func TestImportInPort(t *testing.T) {
 				h.Errorf("the import reports %+v", w)
 			}
 		},
+		"large_file_again": func(h *harbour) { // whose ledger has many leaves
+			file, _ := Sightings(10_000, 30_000)
+			Must(h.now(h.station, plain, file...))
+			for i := 0; i < len(file); i += 777 {
+				file[i] = Doc(IDOf(10_000+i), `"n":1`)
+			}
+			if w := Must(h.now(h.station, plain, file...)); w.Changed != 26 || w.Edits != 26 || w.Unchanged != 20_000-26 {
+				h.Errorf("it reports %+v", w)
+			}
+			if got := h.station.All(h.station.Head()); got[IDOf(10_777)] != file[777] {
+				h.Errorf("a corrected row shows %s", got[IDOf(10_777)])
+			}
+		},
 		"row_that_is_shown_is_only_seen": func(h *harbour) {
 			h.correct(Put("h", `"n":1`))
 			before := Must(h.station.Get(ctx, h.station.Head(), "h"))

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"tidewater/internal/base/wire"
@@ -19,7 +18,8 @@ type heldCommit struct {
 	commitNote
 	number int
 	label  label
-	partly bool // the head lacks some of its commits, which leaves all its rows in doubt
+	writer []record.Writer // of its origin, alone, for the many ids that have no other
+	partly bool            // the head lacks some of its commits, which leaves all its rows in doubt
 }
 
 func (c *heldCommit) saw(earlier *heldCommit) bool {
@@ -75,7 +75,7 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 		v := reverts.verdictOn(e.Command)
 		h.exists, h.numbered = true, h.numbered || e.label.Numbered
 		if h.known = h.known || !v.withdrawn; !v.withdrawn && e.op != record.Seen && (e.Kind != history.Old || e.op.Whole()) {
-			h.addWriters(e.Command.Writer)
+			h.addWriters(e.writer...)
 		}
 		if !v.on {
 			continue
@@ -108,6 +108,9 @@ func (h *idHistory) addOld(old oldEntry, writtenSince bool) {
 }
 
 func (h *idHistory) addWriters(writers ...record.Writer) {
+	if h.writers == nil && len(writers) == 1 {
+		h.writers = slices.Clip(writers)
+	}
 	for _, w := range writers {
 		if len(h.writers) < record.MaxReplaced && !slices.Contains(h.writers, w) {
 			h.writers = append(h.writers, w)
@@ -194,7 +197,8 @@ func (l *ledger) at(head *history.Past) (*ledgerReader, error) {
 	}
 	for n, c := range l.commits {
 		if seq := head.Seq(c.Writer); seq >= c.First {
-			r.commits[n] = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last}
+			r.commits[n] = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last,
+				writer: []record.Writer{c.Command.Writer}}
 		}
 	}
 	return r, head.Err()
@@ -215,8 +219,11 @@ func (r *ledgerReader) history(ctx context.Context, id []byte) (idHistory, error
 		}
 	}
 	// What is lost of the old log can't be read from the commits. Those rows count as new.
-	if value, err = r.oldTree.get(ctx, id); err != nil && !errors.Is(err, errDamaged) {
+	if value, err = r.oldTree.get(ctx, id); err != nil && err != errDamaged {
 		return idHistory{}, err
+	}
+	if len(r.entries) == 0 && value == nil {
+		return idHistory{}, nil
 	}
 	old := readOldEntry(value)
 	if old.exists() {
