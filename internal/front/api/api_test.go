@@ -82,6 +82,8 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/checklist?id_to=r0003"), "unnamed", "1",
 		"checklist", `[{"scientificName":"Gadus morhua","records":2},{"scientificName":"Molva molva","records":1}]`)
 	want(t, boat.get("/api/pending?species=Molva+molva"), "count", "1", "pending.0.op", `"patch"`, "pending.0.yours", "true")
+	rescued, _ := boat.do(http.StatusOK, "POST", "/api/commit", boat.get("/api/pending/edits").Raw, "Content-Type", ndjsonType)
+	want(t, rescued, "edits", "0", "skipped", "1")
 	want(t, boat.get("/api/log?limit=1"), "commits.#", "1", "commits.0.yours", "true", "unseen", "")
 
 	settled := boat.post("/api/sync", "{}").Get("root")
@@ -113,10 +115,12 @@ func TestAVoyage(t *testing.T) {
 	}
 	want(t, importFile(400, "dry_run=true"), "suggested_map", `{"count":"individualCount","species":"scientificName"}`)
 	want(t, importFile(200, "dry_run=true&map=species=scientificName"), "new", "1", "summary.sample.0.scientificName", `"Abra"`)
+	ticket := boat.post("/api/import/ticket", "").Get("ticket").Str
+	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0&ticket="+ticket), "new", "1")
+	want(t, boat.post("/api/import/outcome", `{"ticket":"`+ticket+`"}`), "imported", "true", "records", "1")
 	spelt, _ := boat.do(200, "POST", "/api/import?name=a.csv&dry_run=true&decimal=comma&date_format=MDY&positions=gps",
 		"occurrenceID;eventDate;individualCount;decimalLatitude\nx;03/04/2020;1.200;0030\n", "Content-Type", fileType)
 	want(t, spelt, "summary.sample.0.[eventDate,individualCount,decimalLatitude]", `["2020-03-04",1200,0.5]`)
-	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0"), "new", "1")
 	want(t, boat.get("/api/credits"), "datasets", `[{"licence":"CC0","records":1}]`)
 	want(t, boat.get("/api/flaws"), "count", "1", "flaws.0.kind", `"count"`)
 	want(t, boat.post("/api/check", `{"edits":[{"op":"put","doc":{"eventDate":"2025-02-30"}}]}`), "flaws.#.field", `["eventDate"]`)
