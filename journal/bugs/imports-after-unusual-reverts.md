@@ -29,3 +29,5 @@ It is new with these fixes, and loses nothing (`TestKnownBugAnImportAfterTwoWere
 
 **One of those reverts undone.** The last of those testers found that the log then doesn't know the first row, in `fd2c534` too. So that file brings back a field that another's put has removed since, with no conflict.
 It was too late for a fix to be tried (`TestKnownBugTheSameFileBringsBackAFieldAfterOneOfTwoRevertsWasUndone`).
+
+The false `_deleted` conflicts are closed by [the new revert](../revert-by-states.md), whose delete mark has the origin of the import that it undoes. `TestRevertOfTwoImportsLeavesNothingForTheNextToContest`.

@@ -13,3 +13,6 @@
 ## Still open
 If there are more, if one is out of reach, or if the record has been put, imported or deleted since, its later commits are asked as before, at about six round trips each. The field may then be left alone and listed (`TestKnownBugARevertAtSeaLeavesARemovedFieldBesideAnothersPatch`). Nothing is lost.
 That the record still has a value of the commit to undo is not enough. Another member may have put it apart, without the field, and in the record that can look just like a patch. That removal would be undone in silence.
+
+## Closed
+A put now leaves a stamp, so [the new revert](../revert-by-states.md) asks no later commit. `TestRevertAtSeaBringsBackAFieldBesideAnothersPatch`.

@@ -28,3 +28,6 @@ This exits 0 and lists nothing. What it undoes is in `history`, and a revert of 
 **Undoing a creation leaves the record, and lists it,** once the roots between it and a later commit that was undone are collected. A tester of that fix found it.
 Going only by the record's present dots was tried, and taken back: another tester found that it deleted a record over a write that an undone patch had hidden (`TestUndoingACreationLeavesAnUnsetUnderAPatchThatWasUndone`).
 `TestKnownBugUndoingACreationNeedsTheRootsOfCommitsThatWereUndone` shows it.
+
+## Closed
+Both cases are closed by [the new revert](../revert-by-states.md), which reads no later commit: `TestRevertTakesNoMessageForARevert` and `TestRevertNeedsNoRootOfALaterCommit`.

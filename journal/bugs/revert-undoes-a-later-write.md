@@ -54,3 +54,6 @@ Likewise, reverting an import a second time deleted the records of a later impor
 An import that agreed with an edit is not undone in that field (`TestKnownBugAnImportThatAgreedWithAnEditStaysInThatField`). The field is listed, and no value is lost.
 Of the edits that a commit can have, a patch would replace the other edit's value, and an import writes every field, which [was tried](#an-import-that-agreed-with-anothers-edit). Promise 59 forbids both.
 A second commit, on the root before that edit, could make the conflict. But that root may be collected, and a revert is one commit, which can itself be undone.
+
+## Closed
+A restore brings back values with their origins, and so the conflict: see [the new revert](../revert-by-states.md). `TestRevertOfAnImportThatAgreedWithAnEdit`.

@@ -120,3 +120,6 @@ The same tester found two more, which were known issues for a while.
 
 Nothing broke with real processes. Fleets of 10 and of 30 stations of `fd2c534` were told of such a root, and were all stopped and upgraded. Four of the oldest retired in turn, each in about a second, and two more were wiped.
 `all_copies` came back each time, and `revert` refused that root before and after. Three stations of `d609c87`, which keeps no such notes, upgraded, retired and refilled too.
+
+## Closed
+Every import and revert now makes a commit, so step 1 above is no longer so, and the lists of roots are gone: see [the new revert](../revert-by-states.md). `TestRevertOfAnImportThatHasNotArrived`.
