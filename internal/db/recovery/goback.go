@@ -30,7 +30,8 @@ func ShoreRoot(ctx context.Context, db *atlas.DB, prefix string) (history.Root, 
 // GoBack forgets the settled roots that root doesn't hold, together with the metadata that also writes, and returns how
 // many. If the head is on one of them it becomes root, without its pending commits. No run is unlisted, so any can still
 // settle again. Nothing else may be using the DB.
-func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bool, also func(*chunk.Batch)) (forgotten int64, err error) {
+func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bool, also func(*chunk.Batch),
+) (forgotten int64, err error) {
 	_, pending, _ := db.Outgoing(atlas.Offline(ctx)) // if they are damaged, no file can have saved them
 	back := goingBack{db.Config().Store, root}
 	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {

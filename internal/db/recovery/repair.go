@@ -181,7 +181,8 @@ func (r *repair) mayBeElsewhere(ctx context.Context, damage *damageReport, repla
 
 // replayParts appends copies of parts, with the edits that keep accepts, and returns their runs. A copy is carried,
 // and not in the head, if its original's writer had nothing in the head of was.
-func replayParts(ctx context.Context, db *atlas.DB, tx *atlas.Tx, parts []history.Part, keep EditFilter, was atlas.Holdings) ([]history.Info, error) {
+func replayParts(ctx context.Context, db *atlas.DB, tx *atlas.Tx, parts []history.Part, keep EditFilter,
+	was atlas.Holdings) ([]history.Info, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}

@@ -102,7 +102,8 @@ func (h header) original() (o recovery.Original, err error) {
 		return o, errBadHeader
 	}
 	origin := o.Origin()
-	if len(o.Message) > history.MaxMessage || origin.Time != o.Time || history.Recomputes(origin.Writer) || o.Parent.Seq(o.Tip.Writer) >= o.Tip.Seq {
+	if len(o.Message) > history.MaxMessage || origin.Time != o.Time || history.Recomputes(origin.Writer) ||
+		o.Parent.Seq(o.Tip.Writer) >= o.Tip.Seq {
 		return o, errBadHeader
 	}
 	return o, nil

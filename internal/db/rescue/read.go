@@ -124,7 +124,8 @@ func (f *file) take(kind string, line []byte, first bool) error {
 	case err != nil:
 		return badLine{err}
 	case f.room == 0:
-		return badLine{errors.New("there are more edits here than the commit had; put back the header that is missing, or commit new edits by themselves")}
+		return badLine{errors.New("there are more edits here than the commit had; " +
+			"put back the header that is missing, or commit new edits by themselves")}
 	case f.old && e.Op > record.Import:
 		return badLine{fmt.Errorf("the commit that it is in can have no %s", e.Op)}
 	}

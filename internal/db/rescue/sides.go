@@ -30,7 +30,8 @@ import (
 type side struct {
 	Side int    `json:"side"`           // edits of different sides are concurrent
 	Root string `json:"root,omitempty"` // that it was made on, if that is not the head's base
-	// After is set for a delete that had seen the plain lines and the lower sides. It is committed on top of them, as a tombstone keeps their values.
+	// After is set for a delete that had seen the plain lines and the lower sides. It is committed on top of them,
+	// as a tombstone keeps their values.
 	After bool `json:"after,omitempty"`
 	// Import is set for a put that is an import's. It has the writers whose values that replaces, in hex.
 	Import *string `json:"import,omitempty"`
@@ -108,7 +109,8 @@ func (s *sides) parse(line []byte) (how side, e record.Edit, err error) {
 	case listedLine:
 		return how, e, errors.New("this edit can't be made again without its commit; commit the file that pending --edits prints")
 	case beginLine, commitLine, endLine:
-		return how, e, errors.New("it belongs to a file of pending --edits whose first line is missing, or is not first; commit that file whole, and by itself")
+		return how, e, errors.New("it belongs to a file of pending --edits whose first line is missing, or is not first; " +
+			"commit that file whole, and by itself")
 	}
 	rest := line[len(keyPrefix):]
 	d := json.NewDecoder(bytes.NewReader(rest))
@@ -227,6 +229,7 @@ func (w *sideWriter) add(on history.Version, after bool, message string, edits a
 		w.earlier = history.Union(w.earlier, on.With(tip))
 	}
 	// A later side has a later time, so that the same value is shown as was aboard.
-	w.script.Add(recovery.Original{Commit: history.Commit{Time: w.time + int64(n), Message: message}, Tip: tip, Parent: on, Anonymous: true})
+	commit := history.Commit{Time: w.time + int64(n), Message: message}
+	w.script.Add(recovery.Original{Commit: commit, Tip: tip, Parent: on, Anonymous: true})
 	return edits(w.script.AddEdit)
 }
