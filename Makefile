@@ -22,7 +22,7 @@ RACED    = . ./cmd/... ./test/attack ./internal/station \
            $(addprefix ./internal/,base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
            $(addprefix ./internal/net/,directory exchange link member) \
            $(addprefix ./internal/station/,broadcast builder custody flight inbox)
-FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./internal/base/version
+FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version
 THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
@@ -101,7 +101,7 @@ golden:
 	go test ./internal/base/version -count=1 -run Golden -update
 
 demo: build
-	go run ./tools/demo --binary ./tidewater
+	go run ./tools/fleet demo --binary ./tidewater
 
 # The shore's state machines under faults, on simulated time. SEEDS=N runs that many from SEED on, and TRACE=1 prints the history of one.
 SEED ?= 1

@@ -1,6 +1,6 @@
 # Climbing to the stand-in fleet
 
-[`tools/scale`](../tools/scale/README.md) is the scenario. This is why it is as it is, and what broke at each step.
+[`tools/scale`](../tools/bench/scale/README.md) is the scenario. This is why it is as it is, and what broke at each step.
 
 ## Checking answers that nobody can hold
 The port-call benchmark's oracle keeps every edit in one process, and scans the base for each query. At full size that is 140 million

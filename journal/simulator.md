@@ -104,7 +104,7 @@ An atlas is the sizes of its segments. A call is counts of rows and leaves in so
 and its packets share, and one link. A burst of 100 calls on 250 stations takes about 10 s to play, and 3,750 calls take four minutes.
 It is a second program because the first one's model keeps every key, and its streams don't slow each other.
 
-All times here are in seconds. The real runs are of [tools/scale](../tools/scale/README.md), and were made apart from this work, on
+All times here are in seconds. The real runs are of [tools/scale](../tools/bench/scale/README.md), and were made apart from this work, on
 one-core machines in four sites. A call has 200,000 edits, one in five is scattered, and its time includes a query of 4.5 s.
 
 ### Where the costs come from

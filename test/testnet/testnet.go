@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 )
 
-// Linux hands out ports from 32768 on, and tools/scale takes its own from those up to 16000.
+// Linux hands out ports from 32768 on, and tools/bench/scale takes its own from those up to 16000.
 const lowestPort, ports = 17000, 15000
 
 var (

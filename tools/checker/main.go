@@ -16,7 +16,7 @@ import (
 
 	"tidewater/tools/checker/history"
 	"tidewater/tools/checker/judge"
-	"tidewater/tools/internal/fleet"
+	"tidewater/tools/internal/cli"
 )
 
 const usage = `usage: checker COMMAND [FLAGS]
@@ -31,7 +31,7 @@ const usage = `usage: checker COMMAND [FLAGS]
   check     check history files`
 
 func main() {
-	fleet.Main("checker", func(ctx context.Context) error {
+	cli.Main("checker", func(ctx context.Context) error {
 		commands := map[string]func(context.Context, []string) error{
 			"run": runCommand, "campaign": campaignCommand, "mutants": mutantsCommand, "build": buildCommand,
 			"drive": driveCommand, "finish": finishCommand, "misbehave": misbehaveCommand, "check": checkCommand,

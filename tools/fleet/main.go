@@ -1,6 +1,7 @@
 //go:build unix
 
-// Command fleet starts peers on this machine and leaves them running. It needs no root.
+// Command fleet is for trying Tidewater by hand: it starts peers and leaves them running, and it has the demo,
+// the generator of records and an emulated link. See README.md.
 package main
 
 import (
@@ -15,37 +16,38 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"tidewater/tools/fleet/demo"
+	"tidewater/tools/internal/cli"
 	"tidewater/tools/internal/fleet"
 )
 
-const usage = `give a command:
-
-  up       start a fleet, or restart its stopped peers   fleet up --stations 5 --boats 2 --records 100000
-  status   list the peers
-  down     stop them; --remove also deletes their data
-  invite   print tokens for another machine's share      fleet invite --stations 1 --boats 3 > tokens
-
-To spread a fleet over machines:
+const spreading = `To spread a fleet over machines:
 
   a$ fleet up --host 192.0.2.1 --port 7400 --site north
   a$ fleet invite --stations 1 --boats 3 > tokens        (then copy the file to b)
-  b$ fleet up --host 192.0.2.2 --port 7400 --site south --peer 192.0.2.1:7400 --tokens tokens
-
-For the flags: fleet COMMAND -h`
-
-// A command declares its flags, and returns what runs once they are parsed.
-type command func(*flag.FlagSet) func(ctx context.Context, dir string) error
+  b$ fleet up --host 192.0.2.2 --port 7400 --site south --peer 192.0.2.1:7400 --tokens tokens`
 
 func main() {
-	fleet.Main("fleet", func(ctx context.Context) error {
-		commands := map[string]command{"up": up, "status": status, "down": down, "invite": invite}
-		if len(os.Args) < 2 || commands[os.Args[1]] == nil {
-			return errors.New(usage)
-		}
-		flags := flag.NewFlagSet("fleet "+os.Args[1], flag.ExitOnError)
+	cli.Menu{Name: "fleet", Notes: spreading, Commands: []cli.Command{
+		inFolder("up", "start a fleet, or restart its stopped peers: fleet up --stations 5 --boats 2 --records 100000", up),
+		inFolder("status", "list the peers", status),
+		inFolder("down", "stop them; --remove also deletes their data", down),
+		inFolder("invite", "print tokens for another machine's share", invite),
+		{Name: "demo", Does: "tell the story of a port call, with real peers and figures", Run: demo.Run},
+		{Name: "gen", Does: "print seeded records, a boat's edits, and filters of a given size", Run: gen.Run},
+		{Name: "slowlink", Does: "put a network namespace behind an emulated link (Linux, root)", Run: slowLink},
+	}}.Main()
+}
+
+// A command declares its flags, and returns what runs on a fleet's folder once they are parsed.
+type command func(*flag.FlagSet) func(ctx context.Context, dir string) error
+
+func inFolder(name, does string, c command) cli.Command {
+	return cli.Command{Name: name, Does: does, Run: func(ctx context.Context, args []string) error {
+		flags := cli.Flags("fleet " + name)
 		dir := flags.String("dir", ".fleet", "`folder` that holds the peers' folders and logs")
-		run := commands[os.Args[1]](flags)
-		if err := flags.Parse(os.Args[2:]); err != nil {
+		run := c(flags)
+		if err := cli.Parse(flags, args); err != nil {
 			return err
 		}
 		abs, err := filepath.Abs(*dir)
@@ -53,7 +55,7 @@ func main() {
 			return err
 		}
 		return run(ctx, abs)
-	})
+	}}
 }
 
 func manifestPath(dir string) string { return filepath.Join(dir, "fleet.json") }

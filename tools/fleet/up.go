@@ -27,7 +27,7 @@ type upOptions struct {
 
 func up(flags *flag.FlagSet) func(context.Context, string) error {
 	var o upOptions
-	flags.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
+	fleet.BinaryFlag(flags, &o.binary)
 	flags.IntVar(&o.stations, "stations", 3, "number of stations")
 	flags.IntVar(&o.boats, "boats", 2, "number of boats")
 	flags.StringVar(&o.host, "host", "127.0.0.1", "address to listen on")

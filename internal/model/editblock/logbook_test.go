@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Logbooks are edit files built unlike those of tools/gen, so that the coder
+// Logbooks are edit files built unlike those of "fleet gen", so that the coder
 // isn't fitted to one generator: maps through encoding/json, floats, optional fields.
 var logbooks = []logbook{
 	{"observer", (*scribe).observer},

@@ -68,9 +68,9 @@ func (w *sightings) sight(state record.State, serial int) sighting {
 	return s
 }
 
-// generate calls f with each edit that tools/gen prints.
+// generate calls f with each edit that "fleet gen" prints.
 func generate(b *testing.B, parse func([]byte) (record.Edit, error), f func(record.Edit), args ...string) {
-	args = append([]string{"run", "tidewater/tools/gen"}, args...)
+	args = append([]string{"run", "tidewater/tools/fleet", "gen"}, args...)
 	cmd := exec.Command("go", append(args, "--records", *layoutRecords, "--profile", *layoutProfile)...)
 	cmd.Stderr = os.Stderr
 	out, err := cmd.StdoutPipe()

@@ -206,7 +206,7 @@ const near, far = 150 * time.Millisecond, 1150 * time.Millisecond
 
 // BenchmarkColdQuery counts a boat's requests, and the round trips that it waits
 // for: how much longer the whole answer takes for each second more of distance.
-// The links only delay. tools/portcall has times over links that also have a
+// The links only delay. tools/bench/portcall has times over links that also have a
 // rate, lose packets and start slowly.
 func BenchmarkColdQuery(b *testing.B) {
 	for _, segmentBits := range []int{8, 16} {

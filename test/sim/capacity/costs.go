@@ -39,7 +39,7 @@ var fittedCosts = costs{
 	RunBytes: 45, RowBytes: 73, EntryBytes: 100, DeltaBytes: 1050, WindowBytes: 384 << 10,
 }
 
-// The links and the boats are those of tools/scale.
+// The links and the boats are those of tools/bench/scale.
 const (
 	stationBytesPerSecond = 200e6 / 8
 	boatBytesPerSecond    = 10e6 / 8

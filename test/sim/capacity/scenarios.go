@@ -15,7 +15,7 @@ type scenario func(w *world, calls int) figures
 
 var scenarios = map[string]scenario{"lone": lone, "bursts": bursts, "load": backlog(imported), "backlog": backlog(nil), "small": smallCalls}
 
-// profileOf makes one call in five scattered, as tools/scale does.
+// profileOf makes one call in five scattered, as tools/bench/scale does.
 func profileOf(i int) *profile {
 	if i%5 == 4 {
 		return scattered

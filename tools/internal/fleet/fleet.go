@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,7 +42,7 @@ func (f Fleet) Stations() Fleet {
 // Found creates an atlas on the first peer, a station, enrols the others and serves them
 // all. A segmentBits of 0 is the binary's default.
 func (f Fleet) Found(ctx context.Context, segmentBits int) error {
-	if err := f[0].init(ctx, segmentBits); err != nil {
+	if err := f[0].Init(ctx, segmentBits); err != nil {
 		return err
 	}
 	return f.gather(ctx)
@@ -56,7 +53,7 @@ func (f Fleet) Found(ctx context.Context, segmentBits int) error {
 // trees behind, which are each as large as the atlas if the records come in no order.
 func (f Fleet) FoundOn(ctx context.Context, segmentBits int, w *survey.World, patience time.Duration) error {
 	founder := f[0]
-	if err := founder.init(ctx, segmentBits); err != nil {
+	if err := founder.Init(ctx, segmentBits); err != nil {
 		return err
 	}
 	if err := founder.Import(ctx, w, 0, w.Records); err != nil {
@@ -82,7 +79,8 @@ func (f Fleet) FoundOn(ctx context.Context, segmentBits int, w *survey.World, pa
 	return founder.restartWith(ctx, retention)
 }
 
-func (p *Peer) init(ctx context.Context, segmentBits int) error {
+// Init creates an atlas in p's folder. A segmentBits of 0 is the binary's default.
+func (p *Peer) Init(ctx context.Context, segmentBits int) error {
 	args := []string{"init"}
 	if segmentBits > 0 {
 		args = append(args, "--segment-bits", strconv.Itoa(segmentBits))
@@ -105,7 +103,12 @@ func (f Fleet) gather(ctx context.Context) error {
 	if err := founder.Serve(ctx); err != nil {
 		return err
 	}
-	return f[1:].Each(ctx, func(ctx context.Context, _ int, p *Peer) error { return p.Enrol(ctx, founder, founder.Addr()) })
+	return f[1:].Enrol(ctx, founder)
+}
+
+// Enrol has every peer join through the founder.
+func (f Fleet) Enrol(ctx context.Context, founder *Peer) error {
+	return f.Each(ctx, func(ctx context.Context, _ int, p *Peer) error { return p.Enrol(ctx, founder, founder.Addr()) })
 }
 
 // Enrol has the holder of the atlas key invite p, which joins through addr and is served.
@@ -153,10 +156,26 @@ func (f Fleet) all(do func(*Peer) error) error {
 
 // Sync syncs every peer, all at once.
 func (f Fleet) Sync(ctx context.Context) error {
-	return f.Each(ctx, func(ctx context.Context, _ int, p *Peer) error {
-		_, err := p.Do(ctx, "sync")
+	_, err := f.Do(ctx, "sync")
+	return err
+}
+
+// Do runs a command with --json on every peer, all at once, and returns their reports.
+func (f Fleet) Do(ctx context.Context, args ...string) ([]Report, error) {
+	reports := make([]Report, len(f))
+	return reports, f.Each(ctx, func(ctx context.Context, i int, p *Peer) (err error) {
+		reports[i], err = p.Do(ctx, args...)
 		return err
 	})
+}
+
+// DiskBytes sums the disk that the peers say they use.
+func (f Fleet) DiskBytes(ctx context.Context) (total int64, err error) {
+	states, err := f.Do(ctx, "status")
+	for _, s := range states {
+		total += s.DiskBytes
+	}
+	return total, err
 }
 
 // AwaitReplicated waits until every station has the same head, holds all that it should and
@@ -164,12 +183,8 @@ func (f Fleet) Sync(ctx context.Context) error {
 // It is meant for a fleet that takes no writes meanwhile.
 func (f Fleet) AwaitReplicated(ctx context.Context, patience time.Duration) (string, error) {
 	stations := f.Stations()
-	states := make([]Report, len(stations))
 	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
-		err := stations.Each(ctx, func(ctx context.Context, i int, p *Peer) (err error) {
-			states[i], err = p.Do(ctx, "status")
-			return err
-		})
+		states, err := stations.Do(ctx, "status")
 		if err != nil {
 			return "", err
 		}
@@ -222,16 +237,13 @@ func (p *Peer) Import(ctx context.Context, w *survey.World, lo, hi int64) error 
 	return err
 }
 
-// Main runs a tool with a context that any usual way of interrupting it cancels, so that
-// its deferred clean-up always runs, and exits with 1 if it fails.
-func Main(name string, run func(context.Context) error) {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	// A closed stdout must not skip the clean-up. The signal cannot cancel, as any pipe to a child raises it too.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	err := run(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
-		os.Exit(1)
+// Crashes describes the peers that were started and no longer run.
+func (f Fleet) Crashes() error {
+	var errs []error
+	for _, p := range f {
+		if p.PID != 0 && !p.Running() {
+			errs = append(errs, fmt.Errorf("%s is not running; its log ends:\n%s", p.Name(), p.LastWords()))
+		}
 	}
+	return errors.Join(errs...)
 }

@@ -4,7 +4,11 @@ package fleet
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -18,8 +22,19 @@ type Usage struct {
 }
 
 // Usage returns zeros for a process that has ended, and where there is no /proc.
-func (p *Peer) Usage() (u Usage) {
-	proc, err := procfs.NewProc(p.PID)
+func (p *Peer) Usage() Usage { return ProcessUsage(p.PID) }
+
+// Usage sums what the peers' serving processes have used.
+func (f Fleet) Usage() (total Usage) {
+	for _, p := range f {
+		total.Add(p.Usage())
+	}
+	return total
+}
+
+// ProcessUsage is Peer.Usage for any process.
+func ProcessUsage(pid int) (u Usage) {
+	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return u
 	}
@@ -53,4 +68,52 @@ func (u *Usage) Add(o Usage) {
 	u.CPU += o.CPU
 	u.Written += o.Written
 	u.PeakMemory = max(u.PeakMemory, o.PeakMemory)
+}
+
+// CommandsCPU is the CPU time of all the processes that this one has started and that have ended.
+func CommandsCPU() time.Duration {
+	var r syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_CHILDREN, &r) // fails only for bad arguments
+	return time.Duration(r.Utime.Nano() + r.Stime.Nano())
+}
+
+// MachineCPU is the CPU seconds of the whole machine, and of this process.
+type MachineCPU struct{ busy, total, own float64 }
+
+// ReadMachineCPU returns zeros where there is no /proc.
+func ReadMachineCPU() (m MachineCPU) {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if stat, err := proc.Stat(); err == nil {
+			c := stat.CPUTotal
+			m.busy = c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+			m.total = m.busy + c.Idle + c.Iowait
+		}
+	}
+	m.own = ProcessUsage(os.Getpid()).CPU
+	return m
+}
+
+// Since returns the fraction of all cores that was busy after an earlier reading, and this process's CPU seconds.
+func (m MachineCPU) Since(earlier MachineCPU) (busy, own float64) {
+	return (m.busy - earlier.busy) / max(m.total-earlier.total, 0.01), m.own - earlier.own
+}
+
+// A Size is that of a folder's files.
+type Size struct {
+	Bytes  int64 // their lengths
+	OnDisk int64 // their blocks, which is less for files with holes
+}
+
+// Measure adds up a folder's files, passing over those that vanish meanwhile.
+func Measure(dir string) (size Size) {
+	filepath.WalkDir(dir, func(_ string, e fs.DirEntry, err error) error {
+		if err == nil && e.Type().IsRegular() {
+			if info, err := e.Info(); err == nil {
+				size.Bytes += info.Size()
+				size.OnDisk += info.Sys().(*syscall.Stat_t).Blocks * 512
+			}
+		}
+		return nil
+	})
+	return size
 }

@@ -1,0 +1,24 @@
+//go:build linux
+
+// Command bench holds the benchmarks. ../README.md says what each needs, and docs/benchmarks.md has their figures.
+package main
+
+import (
+	"tidewater/tools/bench/corebench"
+	"tidewater/tools/bench/portcall"
+	"tidewater/tools/bench/scale"
+	"tidewater/tools/bench/sidebyside"
+	"tidewater/tools/internal/cli"
+)
+
+func main() {
+	cli.Menu{Name: "bench", Commands: []cli.Command{
+		{Name: "portcall", Does: "port calls over emulated links, with every answer checked", Run: portcall.Run},
+		{Name: "scale", Does: "one scenario for a fleet of many machines", Run: scale.Menu.Run},
+		{Name: "sidebyside", Does: "Tidewater against Dolt or Hyperbee2, on the same data and cores", Run: sidebyside.Run},
+		{Name: "corebench", Does: "an import, merges and one-record commits on one peer", Run: corebench.Run},
+		{Name: "loaddisk", Does: "the stations' disks while one member imports everything", Run: loadDisk},
+		{Name: "steadyload", Does: "whether the stations' disks level off under a steady load", Run: steadyLoad},
+		{Name: "upkeepcost", Does: "what peers spend on looking after themselves", Run: upkeepCost},
+	}}.Main()
+}

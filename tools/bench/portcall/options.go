@@ -1,0 +1,203 @@
+//go:build linux
+
+package portcall
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/tools/internal/cli"
+	"tidewater/tools/internal/fleet"
+	"tidewater/tools/internal/survey"
+)
+
+// A layout is what a loaded fleet folder was made with. Reuse needs the same.
+type layout struct {
+	survey.Config
+	Stations     int `json:"stations"`
+	SegmentBits  int `json:"segment_bits"`
+	Earlier      int `json:"earlier_commits"`
+	EarlierEdits int `json:"earlier_edits"`
+}
+
+// options are the flags. Those that shape the figures go into the report.
+type options struct {
+	layout
+
+	Boats       int    `json:"boats"`
+	Waves       int    `json:"waves"`
+	Edits       int    `json:"edits"`
+	Corrections int    `json:"corrections"`
+	Results     int64  `json:"results"`
+	Shape       string `json:"shape"`
+	OneRecord   bool   `json:"one_record"`
+	Prefetch    bool   `json:"prefetch"`
+	KeepOn      bool   `json:"keep_on"`
+	KeepAll     bool   `json:"keep_all"`
+	Restart     bool   `json:"restart"`
+	Contested   bool   `json:"contested"`
+	Moves       bool   `json:"moves"`
+	Small       int    `json:"small"`
+	Herd        int    `json:"herd"`
+
+	Sustain   time.Duration `json:"sustain_ns"`
+	Every     time.Duration `json:"every_ns"`
+	Lead      time.Duration `json:"lead_ns"`
+	Slice     time.Duration `json:"slice_ns"`
+	Retention time.Duration `json:"retention_ns"`
+
+	Down        float64  `json:"down_mbit"`
+	Up          float64  `json:"up_mbit"`
+	Loss        float64  `json:"loss_percent"`
+	RTT         interval `json:"rtt"`
+	StationRTT  interval `json:"station_rtt"`
+	StationRate float64  `json:"station_mbit"`
+	Procs       int      `json:"procs"`
+
+	Outage   time.Duration `json:"outage_ns"`
+	OutageAt time.Duration `json:"outage_at_ns"`
+	Kill     string        `json:"kill"`
+	KillAt   time.Duration `json:"kill_at_ns"`
+	Silent   bool          `json:"silent"`
+
+	binary, dir, json, logs string
+	timeout                 time.Duration
+}
+
+const (
+	smallEdits   = 1000
+	smallResults = 2000
+	smallRTT     = 150 * time.Millisecond
+
+	allShapes = "all"
+)
+
+func parseOptions(args []string) (*options, error) {
+	o := &options{
+		RTT:        interval{50 * time.Millisecond, 300 * time.Millisecond},
+		StationRTT: interval{50 * time.Millisecond, 300 * time.Millisecond},
+	}
+	fs := cli.Flags("portcall")
+	fleet.BinaryFlag(fs, &o.binary)
+	fs.StringVar(&o.dir, "dir", "", "keep the loaded fleet in this `folder`, and reuse it if it is there (default: a temporary one)")
+	fs.StringVar(&o.json, "json", "", "also write the report to this `file`; - prints it instead of the table")
+	fs.StringVar(&o.logs, "logs", "", "copy the peers' logs into this `folder`")
+	fs.DurationVar(&o.timeout, "timeout", 5*time.Minute, "every command's --timeout, and the longest wait for replication")
+
+	o.AddFlags(fs, 2_000_000)
+	fs.IntVar(&o.Stations, "stations", 5, "number of stations")
+	fs.IntVar(&o.SegmentBits, "segment-bits", 0, "passed to init")
+	fs.IntVar(&o.Earlier, "earlier", 3000, "commits made after the load and before the first wave")
+	fs.IntVar(&o.EarlierEdits, "earlier-edits", 10, "edits in each of those")
+	fs.IntVar(&o.Procs, "procs", 0, "GOMAXPROCS of every peer (default: unset)")
+
+	fs.IntVar(&o.Boats, "boats", 4, "boats that call at once")
+	fs.IntVar(&o.Waves, "waves", 1, "bursts of calls, one after the other, each by new boats")
+	fs.IntVar(&o.Edits, "edits", 200_000, "edits that each boat hands in")
+	fs.IntVar(&o.Corrections, "corrections", -1, "`percent` of those that change existing records; -1 is 30 for survey, 50 for scattered")
+	fs.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
+	fs.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
+	// Off, as a usual call has large commits. Turn it on to measure the cost of each commit. It gains no speed
+	// (journal/kept-refresh.md).
+	fs.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
+	// Took the median call from 19.7 s to 16.6 s at a round trip of 300 ms, and slowed its upload by 0.6 s (journal/prefetch.md). Off,
+	// as a sync has no filters unless it is given some. Turn it on for boats that know their next query.
+	fs.BoolVar(&o.Prefetch, "prefetch", false, "give each call's sync the filters of its query")
+	// The next five make the call harder, and gain no speed. They are off so that figures are of the usual call. Turn them on to measure
+	// the refresh of kept areas, a first connection, or conflicts. journal/kept-refresh.md has figures for all but --restart, whose cost
+	// was not measured by itself.
+	fs.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
+	fs.BoolVar(&o.KeepAll, "keep-all", false, "keep every record, not just those that a boat corrects")
+	fs.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")
+	fs.BoolVar(&o.Contested, "contested", false, "unkind: all boats correct the same records")
+	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
+	fs.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
+	fs.IntVar(&o.Herd, "herd", 0, "instead of waves, have this many boats only sync and query at once: first the same query, then different ones")
+
+	fs.DurationVar(&o.Sustain, "sustain", 0, "instead of waves, have new boats call at a steady rate for this long")
+	fs.DurationVar(&o.Every, "every", 30*time.Second, "with --sustain: the time from one call to the next")
+	fs.DurationVar(&o.Lead, "lead", time.Minute, "with --sustain: how long before its call a boat starts to get ready")
+	fs.DurationVar(&o.Slice, "slice", 5*time.Minute, "with --sustain: the time that one row of the report covers")
+	fs.DurationVar(&o.Retention, "retention", 0, "the stations' --retention (default: unset)")
+
+	fs.Float64Var(&o.Down, "down", 50, "Mbit/s to each boat")
+	fs.Float64Var(&o.Up, "up", 10, "Mbit/s from each boat")
+	fs.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
+	fs.Var(&o.RTT, "rtt", "boats' round trips: one `duration`, or a range to spread them evenly over")
+	fs.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")
+	fs.Float64Var(&o.StationRate, "station-rate", 0, "Mbit/s to and from each station (default: no limit)")
+
+	fs.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
+	fs.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
+	fs.StringVar(&o.Kill, "kill", "", "SIGKILL the \"coordinator\", or the busiest other \"station\", in each wave")
+	fs.DurationVar(&o.KillAt, "kill-at", 0, "when, after link up (default: U / uplink + 1s, as the uploads end)")
+	// Off, as a killed process resets its connections. Turn it on to measure a loss of power, which only a timeout shows. It gains no
+	// speed (journal/recovering-from-a-loss.md).
+	fs.BoolVar(&o.Silent, "silent", false, "with --kill: also cut the station off, so that no connection is reset")
+	if err := cli.Parse(fs, args); err != nil {
+		return nil, err
+	}
+	if o.Corrections < 0 {
+		o.Corrections = o.Profile.Corrections()
+	}
+	return o, o.validate()
+}
+
+func (o *options) validate() error {
+	switch {
+	case min(o.Stations, o.Boats, o.Waves, o.Edits, o.EarlierEdits) < 1 || min(o.Records, o.Results) < 1 || min(o.Down, o.Up) <= 0:
+		return errors.New("stations, boats, waves, records, edits, results and link rates must be above 0")
+	case o.Small < 0 || o.Earlier < 0:
+		return errors.New("--small and --earlier must not be negative")
+	case o.Shape != allShapes && !slices.Contains(survey.Shapes(), survey.Shape(o.Shape)):
+		return fmt.Errorf("unknown --shape %q: use one of %v, or %s", o.Shape, survey.Shapes(), allShapes)
+	case o.Kill != "" && o.Kill != "station" && o.Kill != "coordinator":
+		return fmt.Errorf("--kill takes station or coordinator, not %q", o.Kill)
+	case o.Kill != "" && o.Stations < 3:
+		return errors.New("--kill needs at least 3 stations")
+	case o.Sustain < 0 || min(o.Every, o.Lead, o.Slice) <= 0:
+		return errors.New("--sustain, --every, --lead and --slice must be above 0")
+	case o.Sustain > 0 && (o.Waves > 1 || o.Small > 0 || o.Kill != "" || o.Contested || o.KeepOn):
+		return errors.New("--sustain doesn't go with --waves, --small, --kill, --contested or --keep-on")
+	case o.Prefetch && o.KeepOn:
+		return errors.New("--prefetch and --keep-on don't go together: the bytes of the refresh could not be told from those of the query")
+	case o.Contested && o.OneRecord:
+		return errors.New("--contested and --one-record don't go together: the model could not tell how much of a boat's work a root holds")
+	}
+	return nil
+}
+
+// An interval is a flag such as 150ms or 50ms-300ms.
+type interval struct{ lo, hi time.Duration }
+
+func (v *interval) Set(text string) (err error) {
+	lo, hi, isRange := strings.Cut(text, "-")
+	if !isRange {
+		hi = lo
+	}
+	if v.lo, err = time.ParseDuration(lo); err != nil {
+		return err
+	}
+	v.hi, err = time.ParseDuration(hi)
+	return err
+}
+
+func (v interval) String() string {
+	if v.lo == v.hi {
+		return v.lo.String()
+	}
+	return v.lo.String() + "-" + v.hi.String()
+}
+
+func (v interval) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// spread returns the ith of n values from one end to the other; a single one is the middle.
+func (v interval) spread(i, n int) time.Duration {
+	if n == 1 {
+		return (v.lo + v.hi) / 2
+	}
+	return v.lo + (v.hi-v.lo)*time.Duration(i)/time.Duration(n-1)
+}

@@ -1,0 +1,128 @@
+//go:build linux
+
+package portcall
+
+import (
+	"encoding/json"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/tools/internal/fleet"
+	"tidewater/tools/internal/netem"
+)
+
+func TestARunAndItsReuse(t *testing.T) {
+	m, err := new(netem.Network).AddMachine(netip.MustParseAddr("10.0.0.1"), netem.Link{})
+	if err != nil {
+		t.Skip(err)
+	}
+	m.Close()
+	if _, err := exec.LookPath("zstd"); err != nil {
+		t.Skip(err)
+	}
+	dir := t.TempDir()
+	binary, err := fleet.Build(t.Context(), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(dir, "report.json")
+	args := append(strings.Fields("--records 5000 --stations 3 --earlier 6 --boats 2 --edits 500 --results 500 --rtt 10ms --station-rtt 10ms"),
+		"--binary", binary, "--dir", dir, "--json", path)
+	for earlier := range 2 {
+		if err := Run(t.Context(), args); err != nil {
+			t.Fatal(err)
+		}
+		r := readReport(t, path)
+		if r.EarlierWaves != earlier || len(r.Calls) != 2 {
+			t.Fatalf("run %d reports %+v", earlier+1, r)
+		}
+		checkShoreCosts(t, r)
+		for _, c := range r.Calls {
+			if c.Results == 0 || c.Link.Up.Bytes < c.SyncSent || c.Link.Down.Bytes == 0 || c.Floor == 0 {
+				t.Errorf("implausible figures: %+v", c)
+			}
+		}
+	}
+	if err := Run(t.Context(), append(args, strings.Fields("--sustain 900ms --every 300ms --lead 1s --slice 600ms")...)); err != nil {
+		t.Fatal(err)
+	}
+	r := readReport(t, path)
+	if p := r.Periods; len(p) != 2 || p[0].Calls != 2 || p[1].Calls != 1 || p[1].DiskBytes == 0 {
+		t.Errorf("a sustained run of three calls reports %+v", p)
+	}
+}
+
+func checkShoreCosts(t *testing.T, r savedReport) {
+	t.Helper()
+	w := r.Waves[0]
+	var sent, toBoats int64
+	for _, s := range w.Stations {
+		sent += s.SentBytes
+	}
+	for _, c := range r.Calls {
+		toBoats += c.Link.Down.Bytes
+	}
+	if w.UntilRoot.BetweenStations <= 0 || w.UntilRoot.BetweenStations > w.InAll.BetweenStations || w.UntilRoot.CPU > w.InAll.CPU {
+		t.Errorf("the cost until the root is %+v, and in all %+v", w.UntilRoot, w.InAll)
+	}
+	if w.InAll.BetweenStations > sent-toBoats/2 {
+		t.Errorf("of %d bytes that stations sent, %d went to boats, but %d count as between stations", sent, toBoats, w.InAll.BetweenStations)
+	}
+}
+
+type savedReport struct {
+	Waves        []waveReport
+	EarlierWaves int `json:"earlier_waves"`
+	Calls        []call
+	Periods      []period
+}
+
+func readReport(t *testing.T, path string) (r savedReport) {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &r)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestPeriodsTakeInTheLeadAndTheTail(t *testing.T) {
+	r := report{
+		Options: &options{Sustain: 2 * time.Minute, Slice: time.Minute},
+		Calls:   []*call{{Seconds: 5}, {DueSeconds: 60, Seconds: 7}, {DueSeconds: 90, Error: "wrong"}},
+		Samples: []sample{
+			{Seconds: -70, Unsettled: 3, DiskBytes: 9, Usage: fleet.Usage{Written: 1, PeakMemory: 8}},
+			{Seconds: 59, DiskBytes: 7, Usage: fleet.Usage{Written: 2, PeakMemory: 4}},
+			{Seconds: 200, Unsettled: 1, DiskBytes: 5},
+		},
+	}
+	p := r.periods()
+	if first := p[0]; first.MeanUnsettled != 1.5 || first.MostUnsettled != 3 || first.DiskBytes != 7 || first.Written != 3 || first.PeakMemory != 8 {
+		t.Errorf("first period: %+v", first)
+	}
+	if last := p[1]; last.Calls != 1 || last.Large["seconds"].Worst != 7 || last.DiskBytes != 5 {
+		t.Errorf("last period: %+v", last)
+	}
+}
+
+func TestSpreadUsesNearestRanks(t *testing.T) {
+	var calls []*call
+	for i := range 200 {
+		calls = append(calls, &call{Seconds: float64(200 - i)})
+	}
+	seconds := func(c *call) float64 { return c.Seconds }
+	if got := spreadOf(calls, seconds); got != (spread{100, 198, 200}) {
+		t.Errorf("of 1 to 200: %+v", got)
+	}
+	if got := spreadOf(calls[197:], seconds); got != (spread{2, 3, 3}) {
+		t.Errorf("of 1 to 3: %+v", got)
+	}
+}
