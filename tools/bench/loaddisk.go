@@ -55,7 +55,7 @@ func (o diskLoad) run(ctx context.Context, rig *fleet.Rig) error {
 	}
 	head, err := boat.Do(ctx, "sync")
 	if err == nil {
-		_, err = boat.Do(ctx, "verify", "--ashore", "--root", head.Root)
+		err = boat.VerifyAshore(ctx, "--root", head.Root)
 	}
 	return err
 }

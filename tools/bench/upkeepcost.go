@@ -77,7 +77,7 @@ func (t upkeep) run(ctx context.Context, world *survey.World) error {
 		{"tenth down", func() error { return errors.Join(tenth.Kill(), t.commit(ctx, t.roots/10)) }},
 		{"restart", func() error { return whole(tenth.Serve(ctx)) }},
 		{"gc", func() error { return all("gc") }},
-		{"verify", func() error { _, err := t.writer.Do(ctx, "verify", "--ashore"); return err }},
+		{"verify", func() error { return t.writer.VerifyAshore(ctx) }},
 	} {
 		before, began := t.usage(), time.Now()
 		if err := phase.do(); err != nil {

@@ -3,13 +3,11 @@
 package scale
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -76,11 +74,11 @@ func (m *machine) run(ctx context.Context) error {
 	if err := m.open(ctx); err != nil {
 		return err
 	}
-	help, err := exec.CommandContext(ctx, m.binary, "sync", "--help").Output()
+	prefetches, err := fleet.Offers(ctx, m.binary, "sync", "FILTERS")
 	if err != nil {
-		return fmt.Errorf("run %s: %w", m.binary, err)
+		return err
 	}
-	m.older = !bytes.Contains(help, []byte("FILTERS"))
+	m.older = !prefetches
 	if err := m.learnLayout(ctx); err != nil {
 		return err
 	}

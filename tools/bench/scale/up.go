@@ -86,11 +86,11 @@ func (m *machine) found(ctx context.Context) error {
 		names[fleet.Boat] = append(names[fleet.Boat], peerName(fleet.Boat, b))
 	}
 	for role, names := range names {
-		invite, err := p.Do(ctx, "invite", "--role", role, "--count", strconv.Itoa(len(names)))
+		tokens, err := p.Invite(ctx, role, len(names))
 		if err != nil {
 			return err
 		}
-		for i, token := range invite.Tokens {
+		for i, token := range tokens {
 			m.post(secretTopic, names[i], token)
 		}
 	}
