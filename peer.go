@@ -34,12 +34,13 @@ type Options struct {
 	CacheBytes int64
 	Retention  time.Duration
 
-	disk vfs.FS // of the store; nil but in tests
+	disk vfs.FS           // of the store; nil but in tests
+	now  func() time.Time // dates commits; nil but in tests
 }
 
 func (o Options) forCore() peer.Options {
 	return peer.Options{
-		Log: o.Log, Disk: o.disk,
+		Log: o.Log, Disk: o.disk, Now: o.now,
 		Limits:   peer.Limits{CacheBytes: o.CacheBytes, Retention: o.Retention},
 		Defaults: peer.Limits{CacheBytes: DefaultCacheBytes, Retention: DefaultRetention},
 	}
@@ -55,6 +56,7 @@ var _ DB = (*Peer)(nil)
 func init() {
 	peer.Of = func(public any) *peer.Peer { return public.(*Peer).core }
 	peer.SetDisk = func(options any, disk vfs.FS) { options.(*Options).disk = disk }
+	peer.SetClock = func(options any, now func() time.Time) { options.(*Options).now = now }
 }
 
 // Init creates an atlas in dir, with this peer as its first station and the

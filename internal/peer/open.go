@@ -85,7 +85,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
 	space.Generous = p.IsStation() // a boat holds its sorted edits until it next calls
 	cfg := atlas.Config{
-		Store: p.Store, Space: space, Bits: self.SegmentBits(),
+		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
 		AbsentFrom:     blame.AbsentFrom,
 		ReplayJournal:  recovery.ReplayJournal,

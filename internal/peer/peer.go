@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,7 +32,8 @@ type Options struct {
 	Log      *slog.Logger // nil for none
 	Limits   Limits       // zero means Defaults while the peer serves, and otherwise what it last served with
 	Defaults Limits
-	Disk     vfs.FS // of the store; nil but in tests
+	Disk     vfs.FS           // of the store; nil but in tests
+	Now      func() time.Time // dates commits; nil but in tests
 }
 
 // The root package sets these, so that test/harness can reach what the public API hides.
@@ -40,6 +42,8 @@ var (
 	Of func(public any) *Peer
 	// SetDisk has a *tidewater.Options put the store on another file system.
 	SetDisk func(options any, disk vfs.FS)
+	// SetClock has a *tidewater.Options date commits by another clock.
+	SetClock func(options any, now func() time.Time)
 )
 
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.

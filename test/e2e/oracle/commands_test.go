@@ -1,0 +1,228 @@
+package oracle_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	. "tidewater"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/record"
+	model "tidewater/test/editmodel"
+	. "tidewater/test/harness"
+)
+
+func sortedIDs[T any](byID map[string]T) []string { return slices.Sorted(maps.Keys(byID)) }
+
+func editLine(op model.Op, id string, row model.Row) string {
+	switch op {
+	case model.Patch:
+		return fmt.Sprintf(`{"op":"patch","id":%q,"set":%s}`+"\n", id, storedRow("", row))
+	case model.Delete:
+		return fmt.Sprintf(`{"op":"delete","id":%q}`+"\n", id)
+	}
+	return fmt.Sprintf(`{"op":"put","doc":%s}`+"\n", storedRow(id, row))
+}
+
+// refused reports whether a command was refused, which it must be exactly if it is bad input. At sea it may also be
+// unable to tell. The step's end checks that the head has stayed.
+func (w *world) refused(f *folder, s step, err error, isBad bool) bool {
+	switch {
+	case err == nil && isBad:
+		w.Fatal("it should have been refused")
+	case errors.Is(err, ErrBadInput) && isBad, errors.Is(err, ErrUnreachable) && w.context(f, s) == offline:
+		w.met[s.verb+" is refused"]++
+		f.wrote = []string{"refused"}
+	default:
+		Check(w, err)
+	}
+	return err != nil
+}
+
+func (w *world) edit(f *folder, s step) {
+	c, o := model.Commit{Kind: model.ByEdit, Past: f.Head, Edits: map[string]model.Edit{}}, CommitOptions{}
+	if s.has("on") {
+		parent := w.labelled(s.options["on"], f.Head.Union(w.shore.Head))
+		if parent == nil {
+			return
+		}
+		c.Past, o.Parent = parent.Version(), w.rootOf(parent)
+	}
+	text, isBad := "", false
+	for _, id := range sortedIDs(s.rows) {
+		c.Edits[id] = model.Edit{Op: model.Op(s.verb), Row: s.rows[id]}
+		text += editLine(model.Op(s.verb), id, s.rows[id])
+		isBad = isBad || s.verb != "put" && w.Root(c.Past)[id].View().Shown == nil
+	}
+	if s.has("old") {
+		if !isBad {
+			w.commitOld(f, s, model.ByEdit)
+		}
+	} else if result, err := f.Commit(w.context(f, s), strings.NewReader(text), o); !w.refused(f, s, err, isBad) {
+		w.newCommit(f, result.Root, c)
+	}
+}
+
+// commitOld writes a commit with no header, as earlier versions did.
+func (w *world) commitOld(f *folder, s step, kind model.Kind) {
+	c, db := model.Commit{Kind: kind, Old: true, Edits: map[string]model.Edit{}}, f.Core().DB
+	command := atlas.Command{Parent: db.Head(), Edits: func(add func(record.Edit) error) (err error) {
+		for _, id := range sortedIDs(s.rows) {
+			e := Must(new(record.Parser).Edit([]byte(editLine(model.Op(s.verb), id, s.rows[id]))))
+			if kind == model.ByImport {
+				e.Op = record.Import
+			}
+			err = errors.Join(err, add(e))
+		}
+		return err
+	}}
+	if command.Writer = atlas.NewWriter; kind == model.ByImport {
+		command.Writer = atlas.ImportWriter
+	}
+	for id, row := range s.rows {
+		c.Edits[id] = model.Edit{Op: model.Op(s.verb), Row: row}
+	}
+	w.newCommit(f, Must(db.Write(Patient, command))[0].Hash.String(), c)
+}
+
+// opsOf reads what a command chose to write.
+func (w *world) opsOf(f *folder, root string) map[string]model.Op {
+	names := map[record.Op]model.Op{
+		record.Put: model.Put, record.Patch: model.Patch, record.Delete: model.Delete, record.Import: model.Import,
+		record.Restore: model.Restore, record.Withdraw: model.Withdraw, record.Seen: model.Seen,
+	}
+	ops := map[string]model.Op{}
+	Must(f.Core().DB.ReadCommit(offline, w.tipOf(f, root), func(e record.Edit) error {
+		ops[string(e.ID)] = names[e.Op]
+		return nil
+	}))
+	return ops
+}
+
+// chosen returns the model's edits for those that a command has written, each of which must be among the allowed.
+func (w *world) chosen(f *folder, s step, root string, allowed map[string][]model.Edit) map[string]model.Edit {
+	edits, ops := map[string]model.Edit{}, w.opsOf(f, root)
+	for _, id := range ids {
+		choices := allowed[id]
+		if len(choices) == 0 {
+			choices = []model.Edit{{}}
+		}
+		at := slices.IndexFunc(choices, func(e model.Edit) bool { return e.Op == ops[id] })
+		if at < 0 {
+			w.Fatalf("for %s it wrote %q, and the model %q", id, ops[id], choices[0].Op)
+		} else if w.met[fmt.Sprintf("%s writes %q", s.verb, ops[id])]++; ops[id] != "" {
+			edits[id] = choices[at]
+		}
+	}
+	return edits
+}
+
+func (w *world) add(f *folder, s step) {
+	id := sortedIDs(s.rows)[0]
+	e, isFree := f.PlanAdd(id, s.rows[id])
+	allowed := []model.Edit{e}
+	if _, err := shownRow(offline, f, id, ""); err != nil && w.context(f, s) == offline {
+		allowed, isFree = []model.Edit{{Op: model.Import, Row: e.Row}}, true
+	}
+	result, err := f.Commit(w.context(f, s), strings.NewReader(editLine(model.Put, id, e.Row)), CommitOptions{Add: true})
+	if !w.refused(f, s, err, !isFree) {
+		edits := w.chosen(f, s, result.Root, map[string][]model.Edit{id: allowed})
+		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: edits})
+	}
+}
+
+func (w *world) resolve(f *folder, s step) {
+	id := sortedIDs(s.rows)[0]
+	field, conflicts := sortedIDs(s.rows[id])[0], f.View(id).Conflicts
+	e, value := model.Edit{Op: model.Patch, Row: s.rows[id]}, s.rows[id][field]
+	if field == model.Mark {
+		e = model.Edit{Op: map[string]model.Op{model.Live: model.Patch, model.Deleted: model.Delete}[value]}
+	}
+	result, err := f.Resolve(w.context(f, s), Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)})
+	if !w.refused(f, s, err, conflicts[field] == nil || field != model.Mark && conflicts[model.Mark] != nil) {
+		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: map[string]model.Edit{id: e}})
+		if left := f.View(id).Conflicts[field]; left != nil {
+			w.Fatalf("the conflict of %q is still there", left)
+		}
+	}
+}
+
+// load imports rows.
+func (w *world) load(f *folder, s step) {
+	if s.has("old") {
+		w.commitOld(f, s, model.ByImport)
+		return
+	}
+	o := model.ImportOptions{Replace: s.has("replace"), Corrects: s.has("corrects"), Table: s.options["table"], MadeIDs: s.has("table")}
+	var text string
+	var unchanged int64
+	var otherTable, others bool
+	allowed, atSea := map[string][]model.Edit{}, w.context(f, s) == offline
+	for _, id := range sortedIDs(s.rows) {
+		line := string(storedRow(id, s.rows[id])) + "\n"
+		if o.MadeIDs {
+			line = MadePrefix + line[1:]
+		}
+		p := f.PlanRow(id, s.rows[id], o)
+		if allowed[id] = []model.Edit{p.Edit}; atSea {
+			allowed[id] = append(allowed[id], p.Blind)
+		}
+		if text, otherTable, others = text+line, otherTable || p.OtherTable, others || p.Others; p.Unchanged {
+			unchanged++
+		}
+	}
+	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{
+		Replace: o.Replace, Corrects: o.Corrects, NamedAfter: FileName{Version: o.Table},
+	})
+	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0)) {
+		return
+	}
+	if n := result.ImportCounts; n == nil && !atSea || n != nil && (n.Unchanged != unchanged || n.New+n.Changed+unchanged != result.Records) {
+		w.Fatalf("it reports %+v with %+v, and the model has %d unchanged", result, n, unchanged)
+	}
+	c := w.newCommit(f, result.Root, model.Commit{Kind: model.ByImport, Table: o.Table, Edits: w.chosen(f, s, result.Root, allowed)})
+	for id, row := range s.rows {
+		Check(w, w.CheckImport(c, id, row, o.Replace))
+	}
+	if f == w.shore { // which settles an import by itself
+		w.settle("")
+	}
+}
+
+const outOfReach = "_out_of_reach"
+
+func (w *world) revert(f *folder, s step) {
+	target := w.labelled(s.words[0], f.Head)
+	if target == nil {
+		return
+	}
+	result, err := f.Revert(w.context(f, s), RevertOptions{Root: w.rootOf(target), Anyway: target.Old})
+	if w.refused(f, s, err, false) {
+		return
+	}
+	listed, allowed := map[string][]string{}, map[string][]model.Edit{}
+	for _, left := range result.LeftAlone {
+		listed[left.ID] = append([]string{}, left.Fields...)
+	}
+	for id := range target.Edits {
+		u, atSea := f.PlanUndo(id, target), w.context(f, s) == offline
+		switch allowed[id] = []model.Edit{u.Edit}; {
+		case atSea && slices.Contains(listed[id], outOfReach):
+			w.met["revert leaves a record for port"]++
+			allowed[id] = nil
+		case atSea && u.MayWithdraw && listed[id] == nil:
+			allowed[id] = append(allowed[id], model.Edit{Op: model.Withdraw})
+		case listed[id] != nil && u.Left == nil:
+			w.Fatalf("it lists %v of %s, and the model leaves nothing", listed[id], id)
+		}
+	}
+	c := w.newCommit(f, result.Root, model.Commit{Kind: model.ByRevert, Target: target.Original, Edits: w.chosen(f, s, result.Root, allowed)})
+	if f.left = sortedIDs(listed); result.Edits != int64(len(f.wrote)) || result.LeftAloneCount != int64(len(listed)) {
+		w.Fatalf("it reports %+v, and wrote %v", result, f.wrote)
+	}
+	for _, id := range ids {
+		Check(w, w.CheckRevert(c, target, id, listed[id]))
+	}
+}

@@ -1,0 +1,11 @@
+// These tests play histories of commands on real peers and on package editmodel, and compare the two after each step.
+// script_test.go has the language of those histories. The journal's edit-oracle.md says what they catch.
+package oracle_test
+
+import (
+	"testing"
+
+	"tidewater/test/testnet"
+)
+
+func TestMain(m *testing.M) { testnet.OwnCache{M: m}.Run() }

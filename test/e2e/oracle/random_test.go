@@ -1,0 +1,255 @@
+package oracle_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	model "tidewater/test/editmodel"
+)
+
+var (
+	firstSeed = flag.Int("seed", 0, "the first random history")
+	seeds     = flag.Int("seeds", 12, "how many random histories to play")
+	length    = flag.Int("steps", 70, "the steps of each")
+	tries     = flag.Int("shrink", 150, "how many shorter histories to try after a failure")
+)
+
+// A dealer makes up the next step of a history.
+type dealer struct {
+	*world
+	*rand.Rand
+	boats  []string
+	files  map[string][]map[string]model.Row // each version of each member's file
+	values int                               // made so far
+	// Each history has its own habits.
+	fewValues, wildClocks, watched, tables, old bool
+	weights                                     []string // the verbs, each as often as it is likely
+}
+
+func newDealer(w *world, seed int) *dealer {
+	d := &dealer{world: w, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), files: map[string][]map[string]model.Row{}}
+	d.boats = []string{"a", "b", "c"}[:1+min(d.IntN(5), 2)]
+	d.fewValues, d.wildClocks, d.watched, d.tables, d.old = d.oneIn(2), d.oneIn(2), d.oneIn(3), d.oneIn(4), d.oneIn(3)
+	common := map[string]int{"import": 22, "revert": 20, "put": 6, "patch": 10, "delete": 3, "resolve": 4, "sync": 16}
+	rare := map[string]int{"add": 3, "swap": 8, "keep": 2, "forget": 5, "restart": 2, "backup": 3, "restore": 3, "damage": 3, "rescue": 3}
+	for _, verb := range sortedIDs(rare) {
+		if !d.oneIn(3) {
+			common[verb] = rare[verb]
+		}
+	}
+	for _, verb := range sortedIDs(common) {
+		d.weights = append(d.weights, slices.Repeat([]string{verb}, common[verb])...)
+	}
+	return d
+}
+
+func (d *dealer) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+func oneOf[T any](d *dealer, all ...T) T { return all[d.IntN(len(all))] }
+
+func (d *dealer) option(n int, text string) string {
+	if d.oneIn(n) {
+		return " +" + text
+	}
+	return ""
+}
+
+func (d *dealer) id() string    { return oneOf(d, "r", "r", "r", "s", "s", "q") }
+func (d *dealer) field() string { return oneOf(d, "x", "y", "z") }
+
+func (d *dealer) value() string {
+	if d.values++; d.fewValues {
+		return oneOf(d, "1", "2")
+	}
+	return fmt.Sprint(d.values)
+}
+
+func (d *dealer) row() model.Row {
+	row := model.Row{}
+	for range d.IntN(4) {
+		row[d.field()] = d.value()
+	}
+	return row
+}
+
+// label returns that of one of some commits, more likely a late one, or "" if there is none.
+func (d *dealer) label(among model.Set) string {
+	commits := slices.DeleteFunc(d.Commits(among), func(c *model.Commit) bool { return c.N == 0 })
+	if len(commits) == 0 {
+		return ""
+	}
+	return d.describe(model.Set("").With(oneOf(d, commits[max(0, len(commits)-oneOf(d, 1, 3, 99)):]...).Original))
+}
+
+// file returns a member's next file: the same, a corrected one, an export or an older version.
+func (d *dealer) file(f *folder) (text string) {
+	versions := d.files[f.Member]
+	if versions == nil {
+		versions = append(versions, map[string]model.Row{d.id(): d.row()})
+	}
+	file, id := maps.Clone(versions[len(versions)-1]), d.id()
+	switch roll := d.IntN(100); {
+	case roll < 35 && file[id] != nil:
+		file[id] = maps.Clone(file[id])
+		file[id][d.field()] = d.value()
+	case roll < 45:
+		file[id] = d.row()
+	case roll < 55 && f.View(id).Shown != nil:
+		file[id] = f.View(id).Shown
+	case roll < 70:
+		file = oneOf(d, versions...)
+	}
+	d.files[f.Member] = append(versions, file)
+	for _, id := range sortedIDs(file) {
+		text += fmt.Sprintf(" %s:%v", id, file[id])
+	}
+	return text
+}
+
+// command returns what follows the verb of a step that commits, or "" if there is nothing for it to work on.
+func (d *dealer) command(f *folder, verb string) string {
+	id := d.id()
+	switch verb {
+	case "import":
+		text := d.file(f)
+		if f == d.shore && d.old { // a member with old imports makes no new ones, as the model has no old import log
+			return text + " +old"
+		} else if d.tables {
+			text += " +table=" + oneOf(d, "v1", "v1", "v2") + d.option(3, "corrects")
+		}
+		return text + d.option(8, "replace")
+	case "revert":
+		if label := d.label(oneOf(d, f.Head, f.Head, f.pending())); label != "" {
+			return " " + label
+		}
+		return ""
+	case "resolve":
+		if conflicts := f.View(id).Conflicts; len(conflicts) > 0 {
+			field := oneOf(d, sortedIDs(conflicts)...)
+			return fmt.Sprintf(" %s:%s=%s", id, field, oneOf(d, conflicts[field]...))
+		}
+		return ""
+	case "add":
+		return fmt.Sprintf(" %s:%v", id, d.row())
+	}
+	return d.edits(f, verb, id)
+}
+
+func (d *dealer) edits(f *folder, verb, id string) (text string) {
+	for _, id := range slices.Compact([]string{id, oneOf(d, id, id, id, d.id())}) {
+		row := map[string]model.Row{"put": d.row(), "patch": {d.field(): oneOf(d, d.value(), d.value(), "")}}[verb]
+		if verb == "put" || f.View(id).Shown != nil || d.oneIn(8) {
+			text += fmt.Sprintf(" %s:%v", id, row)
+		}
+	}
+	if label := d.label(f.Head); text == "" {
+		return ""
+	} else if d.old && d.oneIn(3) {
+		return text + " +old"
+	} else if label != "" {
+		text += d.option(8, "on="+label)
+	}
+	return text
+}
+
+// next returns a step, or "" if the one that it tried makes no sense.
+func (d *dealer) next() string {
+	f, verb := d.folder(oneOf(d, d.boats...)), oneOf(d, d.weights...)
+	if d.oneIn(6) && !slices.Contains([]string{"sync", "swap", "keep", "backup", "restore", "damage"}, verb) {
+		f = d.shore
+	}
+	line, n := f.Member+" "+verb, len(d.steps)+1
+	switch verb {
+	case "sync", "forget", "restart", "backup":
+		return line
+	case "restore":
+		return line + d.option(3, "fork")
+	case "keep":
+		return line + " " + d.id()
+	case "swap", "rescue":
+		return line + " " + oneOf(d, d.boats...)
+	case "damage":
+		if label := d.label(f.pending()); label != "" {
+			return line + " " + label + d.option(5, "spare") + " +sea"
+		}
+		return ""
+	}
+	rest := d.command(f, verb)
+	if rest == "" {
+		return ""
+	} else if d.wildClocks {
+		rest += fmt.Sprint(" +at=", 1000*d.IntN(100)+n)
+	}
+	return fmt.Sprintf("c%d: %s%s%s", n, line, rest, d.option(2, "sea"))
+}
+
+func (d *dealer) play(steps int) {
+	for range steps {
+		line := d.next()
+		for ; line == ""; line = d.next() {
+		}
+		if d.do(line); d.watched || d.oneIn(12) {
+			d.do(parseStep(line).who + " look")
+		}
+	}
+	d.do("a settles")
+}
+
+func replay(t testing.TB, steps []string) ([]string, failure) {
+	return inNewWorld(t, func(w *world) {
+		for _, line := range steps {
+			w.do(line)
+		}
+	})
+}
+
+// shrink leaves out ever shorter stretches of a failed history, for as long as the same step fails.
+func shrink(t testing.TB, steps []string, failed failure) ([]string, failure) {
+	left := *tries
+	for size := len(steps) / 2; size > 0; size /= 2 {
+		for end := len(steps) - 1; end > 0 && left > 0; left-- {
+			from := max(0, end-size)
+			shorter := slices.Concat(steps[:from], steps[end:])
+			if played, again := replay(t, shorter); again != "" && len(played) == len(shorter) {
+				steps, failed = shorter, again
+			}
+			end = from
+		}
+	}
+	return steps, failed
+}
+
+// TestRandomHistories takes flags, as in: go test ./test/e2e/oracle -run Random -seed 100 -seeds 500 -v
+func TestRandomHistories(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	met := map[string]int{}
+	t.Cleanup(func() {
+		for _, what := range sortedIDs(met) {
+			t.Logf("%7d times, %s", met[what], what)
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			steps, failed := inNewWorld(t, func(w *world) {
+				newDealer(w, seed).play(*length)
+				mu.Lock()
+				defer mu.Unlock()
+				for what, n := range w.met {
+					met[what] += n
+				}
+			})
+			if failed != "" {
+				steps, failed = shrink(t, steps, failed)
+				t.Errorf("with -seed %d, shrunk to what testdata/sequences.txt takes:\n%s\n# %s", seed, strings.Join(steps, "\n"), failed)
+			}
+		})
+	}
+}

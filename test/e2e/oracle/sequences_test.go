@@ -1,0 +1,26 @@
+package oracle_test
+
+import (
+	"flag"
+	"os"
+	"strings"
+	"testing"
+
+	. "tidewater/test/harness"
+)
+
+var sequences = flag.String("sequences", "testdata/sequences.txt", "the `file` of named histories")
+
+// Each history of the file follows a line "== name".
+func TestSequences(t *testing.T) {
+	t.Parallel()
+	for _, text := range strings.Split("\n"+string(Must(os.ReadFile(*sequences))), "\n== ")[1:] {
+		name, history, _ := strings.Cut(text, "\n")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if steps, failed := replay(t, append(lines(history), "a settles")); failed != "" {
+				t.Errorf("%s\n# %s", strings.Join(steps, "\n"), failed)
+			}
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package editmodel
+
+import (
+	"maps"
+	"slices"
+)
+
+// A Folder is what one peer's commands depend on.
+type Folder struct {
+	*History
+	Member  string
+	Head    Set
+	Settled Set // of those
+}
+
+// View returns what the head shows of a record.
+func (f Folder) View(id string) View { return f.Root(f.Head)[id].View() }
+
+// latest returns the commits that none of the others has seen.
+func latest(commits []*Commit) []*Commit {
+	return where(commits, func(c *Commit) bool {
+		return !slices.ContainsFunc(commits, func(d *Commit) bool { return d.Past.Has(c) })
+	})
+}
+
+// A memory is what a member's imports, and its reverts of them, have done to one id.
+type memory struct {
+	last    []*Commit // the imports that are on or in doubt, and that no other such has seen
+	doubt   bool
+	known   bool     // there is an import that was not withdrawn
+	writers []string // whose values the next import removes
+}
+
+func (f Folder) recall(id string) (m memory) {
+	var imports []*Commit
+	about, turnsOn := map[*Commit]*Commit{}, map[*Commit]bool{} // by original
+	words := map[*Commit][]*Commit{}                            // for each import, it and the reverts that lead back to it
+	for _, c := range f.Commits(f.Head) {
+		switch _, edits := c.Edits[id]; {
+		case !edits || !c.isOwnOf(f.Member):
+			continue
+		case c.Kind == ByImport:
+			about[c.Original], turnsOn[c.Original], imports = c.Original, true, append(imports, c)
+		case about[c.Target] != nil:
+			about[c.Original], turnsOn[c.Original] = about[c.Target], !turnsOn[c.Target]
+		default:
+			continue
+		}
+		words[about[c.Original]] = append(words[about[c.Original]], c)
+	}
+	says := func(c *Commit, on bool) bool {
+		return slices.ContainsFunc(latest(words[c.Original]), func(w *Commit) bool { return turnsOn[w.Original] == on })
+	}
+	m.last = latest(where(imports, func(c *Commit) bool { return says(c, true) }))
+	m.doubt = slices.ContainsFunc(m.last, func(c *Commit) bool { return says(c, false) })
+	for _, c := range imports {
+		stands := slices.ContainsFunc(latest(words[c.Original]), func(w *Commit) bool { return w.Edits[id].Op != Withdraw })
+		if m.known = m.known || stands; stands && c.Edits[id].Op != Seen {
+			m.writers = append(m.writers, c.Original.Dot.Writer)
+		}
+	}
+	return m
+}
+
+// ImportOptions say how a file is imported.
+type ImportOptions struct {
+	Replace, Corrects bool
+	Table             string
+	MadeIDs           bool // the ids were made from the file's name, so another table may have got the same
+}
+
+// A RowPlan is what an import does with one row, if its record is in reach.
+type RowPlan struct {
+	Edit Edit // it has no op if the row is left out
+	// Blind is the edit if the record is out of reach.
+	Blind      Edit
+	Unchanged  bool
+	OtherTable bool // which refuses the file
+	Others     bool // the record is another member's, which refuses the file if it is in reach
+}
+
+// PlanRow decides on one row of an import.
+func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
+	m, record, seen := f.recall(id), f.Root(f.Head)[id], Edit{Op: Seen, Row: row}
+	otherTable := o.MadeIDs && slices.ContainsFunc(m.last, func(c *Commit) bool { return c.Table != o.Table })
+	differs := slices.ContainsFunc(m.last, func(c *Commit) bool { return !maps.Equal(c.Edits[id].Row, row) })
+	if !o.Replace && len(m.last) > 0 && !m.doubt && !differs {
+		if otherTable && o.Corrects { // the row becomes this table's
+			return RowPlan{Edit: seen, Blind: seen, Unchanged: true}
+		}
+		return RowPlan{Unchanged: true}
+	}
+	write, view := Edit{Op: Import, Row: row, listed: m.writers}, record.View()
+	if o.Replace {
+		write = Edit{Op: Put, Row: row}
+	}
+	p := RowPlan{Edit: write, Blind: write, OtherTable: otherTable && !o.Replace && !o.Corrects}
+	p.Unchanged = view.Shows(row) && !(o.Replace && len(view.Conflicts) > 0)
+	if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
+		p.Edit = seen
+	}
+	p.Others = !p.Unchanged && !o.Replace && !m.known && slices.ContainsFunc(record, func(v cell) bool {
+		return (v.field != Mark || v.value != withdrawn) && (v.by.Member != f.Member || v.origin.Member != f.Member)
+	})
+	return p
+}
+
+// PlanAdd returns the edit that adds one record by hand, or false if its id is taken.
+func (f Folder) PlanAdd(id string, row Row) (Edit, bool) {
+	record := f.Root(f.Head)[id]
+	if len(record) > 0 {
+		return Edit{Op: Put, Row: row}, !record.live()
+	}
+	return Edit{Op: Import, Row: row}, true
+}

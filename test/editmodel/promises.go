@@ -1,0 +1,158 @@
+package editmodel
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// These checks go by who had seen which commit, and by what a user sees. They use no writers, stamps or hiders, so
+// they would catch a mistake that the model shares with the product.
+
+// writes reports whether a commit has any say in a field.
+func (c *Commit) writes(id, field string) bool {
+	e := c.Edits[id]
+	_, set := e.Row[field]
+	_, named := e.restored[field]
+	return e.Op == Put || e.Op == Import || e.Op == Delete || e.Op != Seen && (set || named)
+}
+
+// undone returns the originals that some commit of a set reverts.
+func (h *History) undone(s Set) (targets Set) {
+	for _, c := range h.Commits(s) {
+		if c.Kind == ByRevert {
+			targets = targets.With(c.Target)
+		}
+	}
+	return targets
+}
+
+// CheckImport judges what import c made of one row.
+func (h *History) CheckImport(c *Commit, id string, row Row, replace bool) error {
+	was, is := h.Root(c.Past)[id], h.Root(c.Version())[id].View()
+	wrote := c.writes(id, "")
+	own := where(h.Commits(c.Past), func(d *Commit) bool {
+		_, edits := d.Edits[id]
+		return d.isOwnOf(c.Member) && (d.Kind == ByImport && edits || d.Kind == ByRevert && d.Target.Kind != ByEdit)
+	})
+	last := latest(own)
+	isNext := !replace && len(last) == 1 && last[0].Kind == ByImport
+	again := isNext && maps.Equal(last[0].Edits[id].Row, row)
+	switch {
+	case again && wrote:
+		return fmt.Errorf("the same row again changed %s", id)
+	case (wrote || replace || len(own) == 0 || isNext && !again) && !is.Shows(row), replace && len(is.Conflicts) > 0:
+		return fmt.Errorf("after its import, %s is %v", id, is)
+	case replace || !wrote:
+		return nil
+	}
+	for _, v := range was {
+		isValue := isField(v.field) || v.field == Mark && v.value == Deleted
+		isOperators := v.by.Kind == ByRevert && v.by.Member != c.Member && v.by.Target.Member == c.Member
+		if isValue && (v.origin.Kind != ByImport || v.origin.Member != c.Member || isOperators) && !is.Has(v.field, v.value) {
+			return fmt.Errorf("the import hid the edit %s=%s of %s", v.field, v.value, id)
+		}
+	}
+	for field := range row {
+		if shown := was.View().Shown; shown != nil && shown[field] == "" && is.Conflicts[field] == nil && h.putRemoved(c.Past, id, field) {
+			return fmt.Errorf("the import brought back field %s of %s, which a put had removed", field, id)
+		}
+	}
+	return nil
+}
+
+// putRemoved reports whether the one last word on a field is a put that stands.
+func (h *History) putRemoved(s Set, id, field string) bool {
+	last := latest(where(h.Commits(s), func(c *Commit) bool { return c.writes(id, field) }))
+	return len(last) == 1 && last[0].Kind == ByEdit && !last[0].Old && last[0].Edits[id].Op == Put &&
+		!h.undone(s).Has(last[0].Original)
+}
+
+// state returns what a user sees of one field.
+func (v View) state(field string) string {
+	if v.Shown == nil {
+		return "no record"
+	}
+	return fmt.Sprint(v.Shown[field], where(v.Conflicts[field], func(value string) bool { return value != "" }))
+}
+
+// CheckRevert judges what revert c made of one record. listed is the fields that it said it left, or nil.
+func (h *History) CheckRevert(c, target *Commit, id string, listed []string) error {
+	if c.Edits[id].Op == Withdraw {
+		return h.checkWithdrawal(c, target, id)
+	}
+	view := func(s Set) View { return h.Root(s)[id].View() }
+	before, after, was, is := view(target.Past), view(target.Version()), view(c.Past), view(c.Version())
+	undone := h.undone(c.Past)
+	rivals := where(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool {
+		return d.Kind != ByRevert && !undone.Has(d.Original) && d.Original != target.Original
+	})
+	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {
+		changed, isBack := was.state(field) != is.state(field), is.state(field) == before.state(field)
+		switch {
+		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.writes(id, field) }):
+			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
+		case changed && !isBack:
+			return fmt.Errorf("the revert made %s %v, and it had been %v", id, is, before)
+		case !isBack && before.state(field) != after.state(field) && listed == nil:
+			return fmt.Errorf("the revert left %s of %s, and didn't say so: it had been %v, and is %v", field, id, before, is)
+		}
+	}
+	return nil
+}
+
+// Without returns a record as it would be if some commits of a set had not edited it.
+func (h *History) Without(s, blank Set, id string) (r Record) {
+	for _, c := range h.Commits(s.Minus(blank)) {
+		if e, ok := c.Edits[id]; ok {
+			r = r.after(c, e)
+		}
+	}
+	return r
+}
+
+func (h *History) checkWithdrawal(c, target *Commit, id string) error {
+	if len(where(h.Commits(c.Past), func(d *Commit) bool { return d.Original == target.Original })) > 1 {
+		return nil
+	}
+	record := h.Without(c.Past, Set("").With(target), id)
+	want, is := record.View(), h.Root(c.Version())[id].View()
+	if len(record.cellsOf(stamp)) == 0 { // an edit of a row that was taken back may have a conflict with that
+		want.Conflicts = is.Conflicts
+	}
+	if want.String() != is.String() {
+		return fmt.Errorf("the withdrawal left %s as %v, and without the import it would be %v", id, is, want)
+	}
+	return nil
+}
+
+// CheckNothingVanished judges what a peer shows of a record at a root. Every value that a commit wrote must be shown or
+// in a conflict, unless a command that had seen it, or a copy of it, was entitled to take it away.
+func (h *History) CheckNothingVanished(s Set, id string, shown View) error {
+	commits := where(h.Commits(s), func(c *Commit) bool { return c.Edits[id].Op != "" && c.Edits[id].Op != Seen })
+	for _, c := range commits {
+		for field, value := range c.Edits[id].Row {
+			if value != "" && !shown.Has(field, value) && !slices.ContainsFunc(commits, func(d *Commit) bool {
+				return d.Past.Has(c) && d.mayTake(c, id, field, shown.Shown != nil)
+			}) {
+				return fmt.Errorf("%s=%s of %s has vanished, which is %v", field, value, id, shown)
+			}
+		}
+	}
+	return nil
+}
+
+// mayTake reports whether a commit may take away a value of an earlier one.
+func (c *Commit) mayTake(earlier *Commit, id, field string, exists bool) bool {
+	switch e := c.Edits[id]; e.Op {
+	case Import:
+		return earlier.Kind == ByImport && c.Kind == ByImport && earlier.Original.Member == c.Original.Member
+	case Delete:
+		return !exists
+	case Withdraw:
+		return c.Target == earlier.Original
+	case Restore:
+		return !exists || c.writes(id, field)
+	}
+	return c.writes(id, field)
+}

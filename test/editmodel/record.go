@@ -1,0 +1,229 @@
+package editmodel
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Mark is the field that says whether a record exists, under the name that its conflicts have.
+const Mark = "_deleted"
+
+// The values of a mark.
+const (
+	Live      = "false"
+	Deleted   = "true"
+	withdrawn = "withdrawn"
+)
+
+// stamp is the field that every whole write has, with its op as the value.
+const stamp = "_stamp"
+
+func isField(name string) bool { return name != Mark && name != stamp }
+
+// A cell is one value of one field.
+type cell struct {
+	field, value string
+	by           *Commit // that holds it, which decides what covers it
+	origin       *Commit // that first wrote it
+	restored     bool
+	flagged      bool              // an old import has displaced it
+	pinned       bool              // no import removes it
+	hiders       map[string]uint64 // for each writer, the number of its first import that saw the value
+}
+
+func (c cell) compare(o cell) int {
+	stored := func(c cell) int {
+		if c.restored || c.by != c.origin {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(c.origin.Dot.compare(o.origin.Dot), stored(c)-stored(o), c.by.Dot.compare(o.by.Dot))
+}
+
+// A Record is its cells, in the order of their sources.
+type Record []cell
+
+// A Root is the records of some commits, by id.
+type Root map[string]Record
+
+// fate returns what an edit leaves of a value that its commit has seen. It looks at no other value, which is why the
+// order of commits doesn't matter.
+func fate(c *Commit, e Edit, v cell) (_ cell, stays bool) {
+	switch e.Op {
+	case Import:
+		return fateUnderImport(c, e, v)
+	case Withdraw:
+		return v, v.origin != c.Target || v.pinned
+	}
+	_, set := e.Row[v.field]
+	_, named := e.restored[v.field]
+	return v, !(e.Op == Put || v.field == Mark || set || named)
+}
+
+func fateUnderImport(c *Commit, e Edit, v cell) (_ cell, stays bool) {
+	own, writer := c.Original.Dot, v.origin.Dot.Writer
+	switch {
+	case !v.pinned && (slices.Contains(e.listed, writer) || c.Old && writer == own.Writer):
+		return v, false
+	case v.field == Mark:
+		return v, v.value != withdrawn && !(v.value == Live && c.Old)
+	case c.Old:
+		v.flagged = true
+	case v.hiders[own.Writer] == 0 || own.Seq < v.hiders[own.Writer]:
+		hiders := map[string]uint64{}
+		maps.Copy(hiders, v.hiders)
+		v.hiders, hiders[own.Writer] = hiders, own.Seq
+	}
+	return v, true
+}
+
+// written returns the cells that an edit adds.
+func written(c *Commit, e Edit) (cells []cell) {
+	if e.Op == Restore {
+		for _, restored := range e.restored {
+			for _, v := range restored {
+				if v.by, v.restored = c, true; v.field == Mark && v.value == Live {
+					v.origin = c.Original
+				}
+				cells = append(cells, v)
+			}
+		}
+		return cells
+	}
+	row := Row{Mark: cmp.Or(map[Op]string{Delete: Deleted, Withdraw: withdrawn}[e.Op], Live)}
+	if maps.Copy(row, e.Row); (e.Op == Put || e.Op == Import) && !c.Old {
+		row[stamp] = string(e.Op)
+	}
+	for field, value := range row {
+		cells = append(cells, cell{field: field, value: value, by: c, origin: c.Original})
+	}
+	return cells
+}
+
+// after is the merge rule.
+func (r Record) after(c *Commit, e Edit) (next Record) {
+	if e.Op == Seen {
+		return r
+	}
+	for _, v := range r {
+		stays := true
+		if c.Past.Has(v.by) {
+			v, stays = fate(c, e, v)
+		}
+		if stays {
+			next = append(next, v)
+		}
+	}
+	next = append(next, written(c, e)...)
+	slices.SortStableFunc(next, cell.compare)
+	return next
+}
+
+func (r Record) cellsOf(field string) []cell {
+	return where(r, func(v cell) bool { return v.field == field })
+}
+
+func (r Record) fields() (names []string) {
+	for _, v := range r {
+		names = append(names, v.field)
+	}
+	return distinct(names)
+}
+
+func distinct(names ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names...))))
+}
+
+func (r Record) displaces(v cell) bool {
+	return v.flagged || slices.ContainsFunc(r.cellsOf(stamp), func(s cell) bool {
+		first, hides := v.hiders[s.origin.Dot.Writer]
+		return hides && s.value == string(Import) && s.origin.Dot.Seq >= first
+	})
+}
+
+func (r Record) live() bool {
+	return slices.ContainsFunc(r, func(v cell) bool { return v.field == Mark && v.value == Live })
+}
+
+// A View is all that a user can see of a record. Both parts are nil if it doesn't exist.
+type View struct {
+	Shown     Row
+	Conflicts map[string][]string // the values of each field that has several, sorted
+}
+
+// View returns what a record shows.
+func (r Record) View() View {
+	if !r.live() {
+		return View{}
+	}
+	view := View{Row{}, map[string][]string{}}
+	for _, v := range r {
+		if isField(v.field) && !r.displaces(v) {
+			view.Shown[v.field] = v.value
+		}
+	}
+	maps.DeleteFunc(view.Shown, func(_, value string) bool { return value == "" })
+	for _, field := range r.fields() {
+		if values := r.values(field); len(values) > 1 && field != stamp {
+			view.Conflicts[field] = values
+		}
+	}
+	return view
+}
+
+// values returns the different values of a field, with null if that is one.
+func (r Record) values(field string) (values []string) {
+	stamps, cells := r.cellsOf(stamp), r.cellsOf(field)
+	wasImported := len(stamps) > 0 || slices.ContainsFunc(r, func(v cell) bool { return len(v.hiders) > 0 })
+	shown, onlyImports := false, true
+	for _, v := range cells {
+		if v.field != Mark || v.value != withdrawn {
+			values = append(values, v.value)
+		} else if !wasImported { // someone has edited a row that was taken back
+			values = append(values, Deleted)
+		}
+		shown = shown || !r.displaces(v)
+		onlyImports = onlyImports && slices.ContainsFunc(stamps, func(s cell) bool {
+			return s.origin == v.origin && s.value == string(Import)
+		})
+	}
+	leftOut := slices.ContainsFunc(stamps, func(s cell) bool {
+		return !slices.ContainsFunc(cells, func(v cell) bool { return v.origin == s.origin })
+	})
+	if !shown || field != Mark && onlyImports && leftOut {
+		values = append(values, "")
+	}
+	return distinct(values)
+}
+
+// Has reports whether a field shows a value, or has it in a conflict.
+func (v View) Has(field, value string) bool {
+	return v.Shown != nil && v.Shown[field] == value || slices.Contains(v.Conflicts[field], value)
+}
+
+// Shows reports whether the record exists, and shows exactly a row.
+func (v View) Shows(row Row) bool { return v.Shown != nil && maps.Equal(v.Shown, row) }
+
+// String returns "x=1,y=2", or "-" for no fields.
+func (r Row) String() string {
+	var pairs []string
+	for field, value := range r {
+		pairs = append(pairs, field+"="+value)
+	}
+	return cmp.Or(strings.Join(distinct(pairs), ","), "-")
+}
+
+// String returns "nothing", or the row and then each conflict, as in "x=1 x?1|2 y?|3".
+func (v View) String() string {
+	if v.Shown == nil {
+		return "nothing"
+	}
+	words := []string{v.Shown.String()}
+	for _, field := range slices.Sorted(maps.Keys(v.Conflicts)) {
+		words = append(words, field+"?"+strings.Join(v.Conflicts[field], "|"))
+	}
+	return strings.Join(words, " ")
+}
