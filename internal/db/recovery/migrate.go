@@ -3,11 +3,9 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
@@ -114,10 +112,10 @@ func dropCopyNotes(ctx context.Context, db *atlas.DB) error {
 	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
 		return cmp.Or(pruneSetAside(ctx, db, tx, notes), drop(tx.Batch))
 	}, nil)
-	if !errors.Is(err, op.ErrUnreachable) && !isMissing(err) && !errors.Is(err, chunk.ErrDiskFull) {
-		return err
+	if err == nil {
+		return nil
 	}
-	var b chunk.Batch // the folder must open, to be repaired or to hand its commits over
+	var b chunk.Batch // a folder that is damaged or full must open, to be repaired or to hand its commits over
 	return cmp.Or(drop(&b), store.Apply(&b))
 }
 

@@ -192,12 +192,10 @@ func (r *Replay) Append(ctx context.Context, tx *atlas.Tx) (Replayed, error) {
 		if p.copied && p.draft == nil {
 			continue // it went with the start of its run
 		}
-		parent, err := a.parentOf(ctx, i)
-		if a.stands[i].parent = parent; err == nil && p.copied {
-			err = a.appendRun(i, parent)
-		}
-		if err != nil {
-			return Replayed{}, err
+		if a.stands[i].parent = a.parentOf(ctx, i); p.copied {
+			if err := a.appendRun(i, a.stands[i].parent); err != nil {
+				return Replayed{}, err
+			}
 		}
 	}
 	if last := len(r.plans) - 1; last >= 0 && a.standsForAll(ctx, last) {
@@ -257,7 +255,7 @@ func (a *appender) tipOf(i int) history.Tip {
 }
 
 // parentOf returns the parent of commit i with copies for originals, and without what is lost.
-func (a *appender) parentOf(ctx context.Context, i int) (history.Version, error) {
+func (a *appender) parentOf(ctx context.Context, i int) history.Version {
 	c := a.script.commits[i]
 	pieces := []history.Version{{Bases: c.Parent.Bases}}
 	if c.follows {
@@ -267,14 +265,14 @@ func (a *appender) parentOf(ctx context.Context, i int) (history.Version, error)
 		if at := a.script.latest(t, i); at >= 0 {
 			pieces = append(pieces, a.versionOf(at))
 		}
-		if kept := a.held.tips[t]; kept.Seq > 0 {
-			pieces = append(pieces, history.Version{Tips: []history.Tip{kept}})
+		pieces = append(pieces, a.held.tips[t])
+	}
+	if a.plans[i].copied {
+		if joined, err := history.Join(ctx, a.db.Reader(), pieces...); err == nil {
+			return joined
 		}
 	}
-	if !a.plans[i].copied {
-		return history.Union(pieces...), nil
-	}
-	return history.Join(ctx, a.db.Reader(), pieces...)
+	return history.Union(pieces...) // which only lists more than it must
 }
 
 // appendRun appends the run that starts with the copy of commit i.

@@ -109,7 +109,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	}
 	head, err := c.joinedHead(ctx)
 	if err == nil {
-		err = f.check(ctx, c.db, head)
+		err = f.check(ctx, c.db, head, f.baseLost || replaced)
 	}
 	if err == nil {
 		err = c.db.Confirm(ctx, head, f.lastEdits, f.byID.Rows())
@@ -169,6 +169,10 @@ func (c *committer) resolveBase(ctx context.Context, h chunk.Hash) (history.Vers
 // conflict, so it must be known that the base is lost, and not just out of reach.
 func (c *committer) standIn(ctx context.Context, h chunk.Hash, baseLost bool, cause error) (history.Version, error) {
 	ref := c.options.Parent
+	if !c.db.Config().Ashore && !c.db.SettledAshore(ctx, c.db.Head().Bases[0]) {
+		return history.Version{}, op.Unreachable("the file's commits build on root %s, and no station is in reach to ask about it; "+
+			"commit it in port", h.Short())
+	}
 	if root, ok := recovery.WentBackTo(c.db, h); ok && ref == "" {
 		ref = root.String()
 	} else if ref == "" && !baseLost {
