@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"sync"
+	"unicode/utf8"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
@@ -84,9 +86,15 @@ func (db *DB) tagOf(ctx context.Context, ref string) (root history.Named, own, s
 	return history.Named{Hash: hash}, own, shared, err
 }
 
+// tagName is asked of every root that a read names. It leaves the length out, as a count would take milliseconds to compile.
+var tagName = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\pL\pN][\pL\pN._/-]*$`) })
+
+const maxTagRunes = 128
+
 // CheckTagName says why a text can't be a tag, or a shared one, or returns nil.
 func CheckTagName(name string, shared bool) error {
-	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) || shared && isHashPrefix(strings.ToLower(name)) {
+	ok := utf8.RuneCountInString(name) <= maxTagRunes && tagName().MatchString(name)
+	if !ok || len(name) >= 12 && isHashPrefix(name) || shared && isHashPrefix(strings.ToLower(name)) {
 		return op.BadInput("%q can't be a tag: use letters, digits and . _ / -, and nothing that looks like a root", name)
 	}
 	return nil
