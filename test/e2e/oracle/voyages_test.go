@@ -31,7 +31,7 @@ func (w *world) settle(handed model.Set) string {
 
 func (w *world) sync(f *folder, s step) {
 	if f != w.shore {
-		own := w.Commits(f.pending().Minus(w.shore.Head))
+		handed := f.aboard().Minus(w.shore.Head)
 		result := f.MustSync()
 		if root := w.settle(f.aboard()); result.Root != root || !result.Settled || !result.Fresh {
 			w.Fatalf("the station is at %s, and the sync reports %+v", root, result)
@@ -39,8 +39,9 @@ func (w *world) sync(f *folder, s step) {
 		w.expectHead(f, w.shore.Head)
 		f.sent = f.Head
 		for _, id := range ids {
-			edited := slices.ContainsFunc(own, func(c *model.Commit) bool { return c.Edits[id].Op != "" && c.Edits[id].Op != model.Seen })
-			if has, listed := len(f.View(id).Conflicts) > 0, slices.Contains(result.ConflictIDs, id); has != listed && (edited || listed) {
+			conflicts, without := f.View(id).Conflicts, w.Without(f.Head, handed, id).View().Conflicts
+			caused := slices.ContainsFunc(sortedIDs(conflicts), func(field string) bool { return without[field] == nil })
+			if listed := slices.Contains(result.ConflictIDs, id); caused && !listed || listed && len(conflicts) == 0 {
 				w.Fatalf("the sync reports conflicts in %v, and %s is %v", result.ConflictIDs, id, f.View(id))
 			}
 		}
