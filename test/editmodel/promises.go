@@ -17,6 +17,12 @@ func (c *Commit) writes(id, field string) bool {
 	return e.Op == Put || e.Op == Import || e.Op == Delete || e.Op != Seen && (set || named)
 }
 
+// isKnownToWrite is writes, but for a field that an old commit has left out, which leaves no trace in the record.
+func (c *Commit) isKnownToWrite(id, field string) bool {
+	_, set := c.Edits[id].Row[field]
+	return c.writes(id, field) && (set || !c.Old || c.Edits[id].Op == Delete)
+}
+
 // undone returns the originals that some commit of a set reverts.
 func (h *History) undone(s Set) (targets Set) {
 	for _, c := range h.Commits(s) {
@@ -90,7 +96,7 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {
 		changed, isBack := was.state(field) != is.state(field), is.state(field) == before.state(field)
 		switch {
-		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.writes(id, field) }):
+		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.isKnownToWrite(id, field) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
 		case changed && !isBack:
 			return fmt.Errorf("the revert made %s %v, and it had been %v", id, is, before)

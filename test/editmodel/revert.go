@@ -24,7 +24,7 @@ func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 	before, after, now := f.Root(target.Past)[id], f.Root(target.Version())[id], f.Root(f.Head)[id]
 	u := undo(before, after, now, target.Original, target.Member != f.Member)
 	u.MayWithdraw = e.Op == Import && len(e.listed) == 0 && !target.Old && target.Member == f.Member &&
-		!f.Settled.Has(target) && !slices.ContainsFunc(f.Commits(f.Head), func(c *Commit) bool {
+		!slices.ContainsFunc(f.Commits(f.Head), func(c *Commit) bool {
 		later, edits := c.Edits[id]
 		return edits && later.Op != Seen && c.Past.Has(target)
 	})

@@ -222,10 +222,14 @@ func (w *world) rescue(f *folder, s step) {
 	}
 	var file bytes.Buffer
 	Check(w, from.PendingEdits(Patient, Filter{}, &file))
-	had := f.Head.Union(from.Settled)
+	had := f.Head
+	for _, c := range w.Commits(from.pending()) {
+		had = had.Union(c.Past.Minus(from.pending()))
+	}
 	Must(f.Commit(Patient, &file, CommitOptions{}))
 	w.readHoldings(f)
-	copies, both := f.Head.Minus(had), had.Union(from.Head)
+	had = had.Union(f.Settled)
+	copies, both := f.Head.Minus(had), had.Union(from.pending())
 	w.met["a rescue copies commits"] += len(w.Commits(copies))
 	w.expectSet("the head", f.Head, f.Head.Union(had))
 	w.expectSet("the head, by originals,", w.Originals(f.Head), w.Originals(both))
