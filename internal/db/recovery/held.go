@@ -23,7 +23,7 @@ type held struct {
 	script  *Script
 	head    history.Version
 	past    *history.Past
-	origins map[record.Dot]int // the script's commits
+	origins map[record.Dot]int // for each origin, the script's last commit with it
 
 	commits map[int][]standIn                  // for a commit of the script, those of the head with its origin
 	edits   *extsort.Members                   // their edits: see editKey
@@ -31,9 +31,10 @@ type held struct {
 	days    map[[dayBytes]byte][]record.Writer // the head's writers
 }
 
-func editKey(i int, e record.Edit) []byte {
+// editKey stands for an edit of any commit with the origin of the script's commit i.
+func (h *held) editKey(i int, e record.Edit) []byte {
 	sum := chunk.Sum(e.Append(nil))
-	return append(indexKey(i), sum[:]...)
+	return append(indexKey(h.origins[h.script.commits[i].Origin()]), sum[:]...)
 }
 
 // findHeld compares a script with a head. Under an offline context it goes by what is aboard.
@@ -74,6 +75,11 @@ func (h *held) findCommits(ctx context.Context) error {
 	for _, info := range runs {
 		if err := h.read(ctx, info); !mayGoOn(ctx, err) {
 			return err
+		}
+	}
+	for i, c := range h.script.commits { // it may have several copies of one commit
+		if at, ok := h.origins[c.Origin()]; ok && at != i && len(h.commits[at]) > 0 {
+			h.commits[i] = h.commits[at]
 		}
 	}
 	return nil
@@ -174,7 +180,7 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 	}
 	_, err = h.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
 		if i, ok := kept[d.Seq]; ok {
-			return h.edits.Add(editKey(i, e))
+			return h.edits.Add(h.editKey(i, e))
 		}
 		return nil
 	})

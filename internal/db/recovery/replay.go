@@ -65,7 +65,7 @@ func NewReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Versio
 				return nil
 			}
 			if len(h.commits[i]) > 0 {
-				if has, err := h.edits.Has(editKey(i, e)); has || err != nil {
+				if has, err := h.edits.Has(h.editKey(i, e)); has || err != nil {
 					return err
 				}
 			}

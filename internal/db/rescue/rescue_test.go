@@ -269,6 +269,19 @@ func TestRescue_InPartsAndThenWhole(t *testing.T) {
 	shows(station, map[string]string{"a": Doc("a", `"n":3`), "b": Doc("b", `"n":2`)})
 }
 
+func TestRescue_OfARescueInParts(t *testing.T) {
+	station, boat, other := newVoyage(t)
+	boat.CommitLines(Put("a", `"n":1`), Put("b", `"n":1`))
+	commit(other, fileOf(boat, "a"))
+	commit(other, fileOf(boat, "b"))
+	commit(station, fileOf(other))
+	station.CommitLines(Remove("a"), Remove("b"))
+	for _, p := range []*Peer{other, boat} {
+		commit(station, fileOf(p))
+		shows(station, nil)
+	}
+}
+
 func TestRescue_SomeOriginalsHaveArrived(t *testing.T) {
 	station, boat, other := newVoyage(t)
 	boat.CommitLines(Put("a", `"n":1`), Put("b", ""))
