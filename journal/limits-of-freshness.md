@@ -162,6 +162,7 @@ One of the first hundred seeds failed, by the simulator's own fault. Its operato
 | `…ABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag` | `TestABoatThatReachesOneWitness` |
 | `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet`, `TestAnExperimentWithACopyLeavesALoneFounderAsItWas`, and the last scenario in `witnesses-change` | They demand that nothing is fresh until the loss is accepted, and that it is then |
 | `TestATagOfARootThatARestoreHasLostIsLateAndNotShared` | It accepts the loss before it shares a new name |
+| The two tests in `test/attack/restored_test.go` | They accept the loss after the restore |
 | `TestABoatAsksAgainAboutATagIfTheWitnessesWereTooSlow` | It looks for the false entry in the boat's store, as `Tags` hides it |
 | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` | A boat may be sent endorsements, and still no votes |
 | `TestWitnessesOutliveAnyOneSite` | It expects six where sites allow, and also checks two sites |

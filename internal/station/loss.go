@@ -21,12 +21,14 @@ import (
 // checkInterval is the pause between two looks at heads that can't be read.
 const checkInterval = time.Second
 
-const uncheckedHeads = "all stations were restored, and some segments of their head have not been found, so no boat is moved to it; " +
-	"if this lasts, their backups are of different times: stop them all, and run repair --back-to on each"
+const uncheckedHeads = "all stations were restored, and some segments of their head have not been found, " +
+	"so no boat is moved to it; if this lasts, their backups are of different times: " +
+	"stop them all, and run repair --back-to on each"
 
 // AllRestored says why stations that were all restored call no root fresh, and what to do.
-const AllRestored = "no sync is fresh, as every station that this one knows of has been restored or copied, and may lack later roots; " +
-	"start any other station that the atlas has had or, if there is none, run repair --accept-loss here"
+const AllRestored = "no sync is fresh, as every station that this one knows of has been restored or copied, " +
+	"and may lack later roots; start any other station that the atlas has had or, " +
+	"if there is none, run repair --accept-loss here"
 
 // WasRestored reports, of a station that knows of no other, whether its store is a copy whose loss has not been accepted.
 func (m *RestartMarker) WasRestored(store *chunk.Store) bool {

@@ -23,7 +23,7 @@ func (r *rogue) serveFalseRows(run signed) {
 	id := string(run.edits[0].ID)
 	planted := must(new(record.Parser).Edit([]byte(`{"op":"put","doc":{"occurrenceID":"` + id + `","note":"planted"}}`)))
 	const seq, time, place = 1, 1, 0
-	head := binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(slices.Clone(run.Hash[:len(settle.RunTag{})]), seq), time), place)
+	head := binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(slices.Clone(run.Hash[:len(settle.RunTag{})]), seq<<1), time), place)
 	row := slices.Concat([]byte{byte(len(head)<<2) | byte(planted.Op-1)}, head, planted.Fields)
 	r.Node.Handle(link.Method{Name: "rows", Bulk: true}, func(_ context.Context, s *link.Stream) error {
 		if err := s.Recv(new(any)); err != nil {

@@ -12,6 +12,9 @@ import (
 	"tidewater"
 )
 
+// acceptLoss has a station that was restored call roots fresh again.
+func (p *peer) acceptLoss() { must(p.RepairWith(patient, tidewater.RepairOptions{AcceptLoss: true})) }
+
 func TestABoatIsToldHowToSaveItsEditsOnceItsBaseIsLostAshore(t *testing.T) {
 	f := newFleet(t, 1)
 	station, boat, backup := f.stations[0], f.join("boat"), t.TempDir()
@@ -25,7 +28,7 @@ func TestABoatIsToldHowToSaveItsEditsOnceItsBaseIsLostAshore(t *testing.T) {
 	boat.sync(station)
 	check(t, station.Close())
 	station.adopt(tidewater.Open(backup, tidewater.Options{}))
-	station.serve()
+	station.serve().acceptLoss()
 
 	boat.serve().put("a season of work")
 	var err error
@@ -79,7 +82,7 @@ func TestCommitsThatHadSettledOnALostOneAreSavedWithThePendingOnes(t *testing.T)
 	commit(boat, `{"op":"patch","id":"patched","set":{"n":2}}`)
 	check(t, station.Close())
 	station.adopt(tidewater.Open(backup, tidewater.Options{}))
-	station.serve()
+	station.serve().acceptLoss()
 
 	eventually(t, "the boat was told that its base is lost", func() bool {
 		_, err := boat.Sync(tidewater.WithTimeout(patient, 10*time.Second), tidewater.SyncOptions{Peer: station.addr})

@@ -186,7 +186,8 @@ func (st *station) snapshot(goBack func(*station, time.Duration)) (resume func()
 	}
 }
 
-// resumeOne takes a snapshot of a witness, which the fault's end resumes. Six witnesses withstand one such at a time, so a seed has one.
+// resumeOne takes a snapshot of a witness, which the fault's end resumes.
+// Six witnesses withstand one such at a time, so a seed has one.
 func (w *world) resumeOne(st *station) (end func()) {
 	if w.resumed || !st.process.running() || !hasSix(w.roster()) || !w.rosterIsSettled() {
 		return nil
@@ -194,7 +195,8 @@ func (w *world) resumeOne(st *station) (end func()) {
 	w.resumed = true
 	resume, since := st.snapshot((*station).goBack), w.roster().version
 	return func() {
-		if st.process != nil && !st.retired && w.canLose(st) && !slices.ContainsFunc(w.rosters[since:], func(r *roster) bool { return !hasSix(r) }) {
+		fewer := slices.ContainsFunc(w.rosters[since:], func(r *roster) bool { return !hasSix(r) })
+		if st.process != nil && !st.retired && w.canLose(st) && !fewer {
 			w.counts["snapshot resumed"]++
 			resume()
 		}

@@ -53,7 +53,8 @@ func (b Boat) saveSuspects(suspects atlas.Suspects) {
 	_ = b.X.Store.Apply(&batch) // this sync counts without it
 }
 
-// Conflicts counts the conflicts of a sync that has settled, and lists the first of them. Until Reported is called, later syncs count them too.
+// Conflicts counts the conflicts of a sync that has settled, and lists the first of them.
+// Until Reported is called, later syncs count them too.
 func (b Boat) Conflicts(ctx context.Context, r *Report) (count int64, ids []string, err error) {
 	defer b.DB.Work()()
 	ctx = op.Within(fetch.ForReading(ctx), countTimeout) // a full disk can count too

@@ -103,7 +103,9 @@ func (d *Directory) announce(ctx context.Context, tag Entry, linger time.Duratio
 // tellWitnesses has most witnesses save an entry, and then takes in all of theirs.
 func (d *Directory) tellWitnesses(ctx context.Context, e Entry) error {
 	witnesses := d.x.Rosters.Roster().Witnesses()
-	return d.poll(ctx, witnesses, majority(witnesses), 0, func(ctx context.Context, id member.ID) (bool, error) { return d.exchange(ctx, id, e) })
+	return d.poll(ctx, witnesses, majority(witnesses), 0, func(ctx context.Context, id member.ID) (bool, error) {
+		return d.exchange(ctx, id, e)
+	})
 }
 
 func errTaken(name string) error {
@@ -144,7 +146,8 @@ func (d *Directory) tagging(ctx context.Context, name, root string, owner member
 		return old, op.BadInput("a member can share at most %d tags", maxSharedTags)
 	}
 	if restored := d.restored.Load(); restored != nil && (*restored)() {
-		return Entry{}, fmt.Errorf("the name %q may have been shared since the stations' backup, so it is not given again; status on a station says what to do", name)
+		return Entry{}, fmt.Errorf("the name %q may have been shared since the stations' backup, so it is not given again; "+
+			"status on a station says what to do", name)
 	}
 	e := d.successor(tagPrefix+name, "") // before the vote, so that it undoes no deletion that comes after that
 	agreed, err := d.agree(ctx, name, root, owner)

@@ -12,8 +12,9 @@ type Past struct {
 	InForce []member.ID   `cbor:",omitempty"` // the last set that it knew a witness to have caught up with
 	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force, and each time that all were restored
 	Since   [][]member.ID `cbor:",omitempty"` // the sets that its roster has named since then
-	// Owed is the earlier sets of which so many were given up unheard, by retiring or revoking them, that those may alone have a fresh root.
-	// So may a single one while too few of its set remember, if it was revoked or others are known to have lost their disks. It is then a set by itself.
+	// Owed is the earlier sets of which so many were retired or revoked unheard that those may alone have a fresh root.
+	// So may a single one while too few of its set remember, if it was revoked or others are known to have lost
+	// their disks. It is then a set by itself.
 	Owed [][]member.ID `cbor:",omitempty"`
 	// Restored says that every station that answered a hearing knew its disk to be old or empty.
 	Restored bool `cbor:",omitempty"`

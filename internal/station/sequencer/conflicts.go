@@ -20,7 +20,8 @@ func noteCounted(calls []*call, plan history.Plan) {
 	}
 }
 
-// noteConflicts tells all calls that wait for a vote of the conflicts to which their writers are party, in an epoch that has reached the tip.
+// noteConflicts tells all calls that wait for a vote of the conflicts to which their writers are party,
+// in an epoch that has reached the tip.
 func (s *Sequencer) noteConflicts(f *flight) {
 	byWriter := map[record.Writer]settle.Conflicts{}
 	for _, found := range f.assembler.Conflicts() {
