@@ -81,7 +81,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	}
 	if st.Waiting = append(st.Waiting, p.core.Troubles()...); station == nil {
 		if p.core.IsRestoredAlone() {
-			st.Waiting = append(st.Waiting, peer.AllRestored)
+			st.Waiting = append(st.Waiting, peer.RestoredAlone)
 		}
 		return st, nil
 	}

@@ -84,8 +84,8 @@ func (p *Peer) IsStation() bool { return p.Self.Role() == member.Station }
 // IsOnlyStation reports whether this peer settles by itself.
 func (p *Peer) IsOnlyStation() bool { return p.Rosters.IsOnly(p.Self.ID()) }
 
-// AllRestored says what follows from IsRestoredAlone.
-const AllRestored = station.AllRestored
+// RestoredAlone says what follows from IsRestoredAlone.
+const RestoredAlone = station.RestoredAlone
 
 // IsRestoredAlone reports whether this peer takes itself for the only station, and may have been one of more since its backup.
 func (p *Peer) IsRestoredAlone() bool { return p.IsOnlyStation() && p.marker.WasRestored(p.Store) }

@@ -28,6 +28,8 @@ func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Working() bool                 { return h.s.working() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
+func (h host) Withholds() bool               { return h.s.loss().Any() }
+func (h host) PeerWithholds()                { h.s.inquire() }
 func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
 

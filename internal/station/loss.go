@@ -25,8 +25,8 @@ const uncheckedHeads = "all stations were restored, and some segments of their h
 	"so no boat is moved to it; if this lasts, their backups are of different times: " +
 	"stop them all, and run repair --back-to on each"
 
-// AllRestored says why stations that were all restored call no root fresh, and what to do.
-const AllRestored = "no sync is fresh, as every station that this one knows of has been restored or copied, " +
+// RestoredAlone says why an only station that was restored calls no root fresh, and what to do.
+const RestoredAlone = "no sync is fresh, as this station's folder has been restored or copied, " +
 	"and may lack later roots; start any other station that the atlas has had or, " +
 	"if there is none, run repair --accept-loss here"
 
@@ -39,10 +39,17 @@ func (m *RestartMarker) WasRestored(store *chunk.Store) bool {
 	return past.Restored
 }
 
+func (s *Station) loss() quorum.Loss { return readWitness(s, (*quorum.Witness).Loss) }
+
+// inquire has a witness find out why another withholds fresh roots.
+func (s *Station) inquire() {
+	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action { return m.Inquire() })
+}
+
 // doubts says why this station calls no root fresh, and what to do.
 func (s *Station) doubts() (lines []string) {
 	const accept = "run repair --accept-loss here"
-	loss := readWitness(s, (*quorum.Witness).Loss)
+	loss := s.loss()
 	if len(loss.Retired) > 0 {
 		lines = append(lines, fmt.Sprintf("no sync is fresh, as witnesses that were retired out of reach may alone have the newest root; "+
 			"start those of %v that can be started or, if they are lost for good, %s", loss.Retired, accept))
@@ -53,8 +60,17 @@ func (s *Station) doubts() (lines []string) {
 	}
 	if readWitness(s, (*quorum.Witness).Unchecked) {
 		lines = append(lines, uncheckedHeads)
+	} else if loss.Restored && s.isAlone() {
+		lines = append(lines, RestoredAlone)
 	} else if loss.Restored {
-		lines = append(lines, AllRestored)
+		lines = append(lines, "no sync is fresh, as most witnesses have been restored, copied or emptied, and may have lost later roots; "+
+			"start any other station that the atlas has had, have the boats sync, which brings back what they have, and then "+accept)
+	}
+	if witnesses := s.roster().Witnesses(); !slices.Contains(witnesses, s.self) {
+		withholding := slices.DeleteFunc(peers.Up(s.x, witnesses), func(id member.ID) bool { return !s.heartbeat.LastFrom(id).Withholds })
+		if len(withholding) > 0 {
+			lines = append(lines, fmt.Sprintf("the witnesses %v call no sync fresh; status on one of them says what to do", withholding))
+		}
 	}
 	return lines
 }
@@ -69,17 +85,25 @@ func (s *Station) AcceptLoss(ctx context.Context) (accepted bool, err error) {
 	if err := s.Witnessing(ctx, func() error { return s.awaitCaughtUp(ctx) }); err != nil {
 		return false, err
 	}
+	// It may learn of the loss only now, or learn of it again from a witness that was still catching up.
+	err = exchange.Retry(ctx, "tell the witnesses", func(ctx context.Context, _ func()) (bool, error) {
+		found, err := s.acceptKnownLoss()
+		if accepted = accepted || found; err != nil || !working || s.mostAreRidOfLoss(ctx) {
+			return true, err
+		}
+		return false, op.Unreachable("this station has accepted the loss, but most witnesses have yet to hear of it")
+	})
+	return accepted, err
+}
+
+func (s *Station) acceptKnownLoss() (found bool, err error) {
 	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action {
-		accepted = m.Loss().Any()
+		found = m.Loss().Any()
 		return m.AcceptLoss()
 	})
 	s.witness.mu.Lock()
-	err = s.savePast()
-	s.witness.mu.Unlock()
-	if err != nil || !working {
-		return accepted, err
-	}
-	return accepted, s.awaitAcceptance(ctx)
+	defer s.witness.mu.Unlock()
+	return found, s.savePast()
 }
 
 // awaitCaughtUp returns once the station has caught up with the present witnesses, and so knows what may be lost.
@@ -92,16 +116,11 @@ func (s *Station) awaitCaughtUp(ctx context.Context) error {
 	})
 }
 
-// awaitAcceptance returns once most witnesses withhold nothing.
-func (s *Station) awaitAcceptance(ctx context.Context) error {
-	return exchange.Retry(ctx, "tell the witnesses", func(ctx context.Context, _ func()) (bool, error) {
-		lives, witnesses := readWitness(s, (*quorum.Witness).Lives), peers.Up(s.x, s.roster().Witnesses())
-		answers := peers.AskEach[quorum.Lives, recollection](ctx, s.x, witnesses, recallMethod, lives)
-		if peers.IsMajority(s.x, func(id member.ID) bool { a, heard := answers[id]; return heard && !a.Past.Withholds() }) {
-			return true, nil
-		}
-		return false, op.Unreachable("this station has accepted the loss, but most witnesses have yet to hear of it")
-	})
+// mostAreRidOfLoss reports whether most witnesses withhold nothing, and have no old disk still to catch up from.
+func (s *Station) mostAreRidOfLoss(ctx context.Context) bool {
+	lives, witnesses := readWitness(s, (*quorum.Witness).Lives), peers.Up(s.x, s.roster().Witnesses())
+	answers := peers.AskEach[quorum.Lives, recollection](ctx, s.x, witnesses, recallMethod, lives)
+	return peers.IsMajority(s.x, func(id member.ID) bool { a, heard := answers[id]; return heard && a.IsRidOfLoss() })
 }
 
 // checkRestoredHeads finds out when the heads of stations that were all restored can be read. Backups that

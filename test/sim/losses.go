@@ -40,6 +40,17 @@ var rootLosses = []rootLoss{
 		v.connect()
 		return all, s.acceptLoss
 	}},
+	{"all holders restored", anyRoster, func(s *storm, v voters) ([]*station, func()) {
+		s.forgetRoots(v.before, true, v.most...)
+		v.connect()
+		return v.rest, s.acceptLoss
+	}},
+	{"last witness retired", anyRoster, func(s *storm, v voters) ([]*station, func()) {
+		s.forgetRoots(v.before, false, v.most[1:]...)
+		s.giveUp(v.rest[0], false, v.most[0])
+		v.connect()
+		return v.rest, s.acceptLoss
+	}},
 	{"last witness revoked", anyRoster, func(s *storm, v voters) ([]*station, func()) {
 		s.forgetRoots(v.before, s.chance(0.5), v.most[1:]...)
 		s.giveUp(v.rest[0], true, v.most[0])
@@ -153,10 +164,21 @@ func (w *world) acceptLoss() {
 	w.acceptAt(p)
 }
 
+// acceptAt does as Station.AcceptLoss does: it accepts until most witnesses are rid of the loss.
 func (w *world) acceptAt(p *process) {
 	w.counts["loss accepted"]++
 	w.record(p.station, "!", "loss accepted")
-	p.witnessDoes(p.witness.AcceptLoss())
+	for range 60 {
+		p.witnessDoes(p.witness.AcceptLoss())
+		witnesses := w.stationsOf(w.roster().witnesses())
+		most := quorum.Majority(len(witnesses))
+		if len(slices.DeleteFunc(witnesses, func(st *station) bool { return st.restored || st.process.witness.Loss().Any() })) >= most {
+			return
+		}
+		p.witnessDoes(p.witness.Inquire()) // as the others' pings would have it
+		w.run(time.Second)
+	}
+	w.violate("no progress: most witnesses have not heard that %s has accepted the loss", p.name())
 }
 
 // acceptFearedLoss is for a calm fleet that has lost no root. A witness may still fear so, but only for a cause that there was.
@@ -166,7 +188,9 @@ func (w *world) acceptFearedLoss() {
 		if !loss.Any() {
 			continue
 		}
-		if loss.Restored && slices.ContainsFunc(w.stationsOf(w.roster().witnesses()), func(st *station) bool { return !st.wentBack }) ||
+		witnesses := w.stationsOf(w.roster().witnesses())
+		most := quorum.Majority(len(witnesses))
+		if loss.Restored && len(slices.DeleteFunc(witnesses, func(st *station) bool { return !st.wentBack })) < most ||
 			slices.ContainsFunc(w.stationsOf(loss.Retired), func(st *station) bool { return !st.gone }) {
 			w.violate("false loss: %s withholds fresh roots for %+v", st.process.name(), loss)
 		}

@@ -38,8 +38,8 @@ func TestKnownBugALossCostsMoreThanItsTargets(t *testing.T) {
 			}
 		}},
 		{"a lost builder", "an epoch failed", func(t *testing.T, at time.Duration) {
-			for victim := range 9 { // about one loss in 170 shows it
-				w := loaded(uint64(at)+1, 9, 400)
+			for i := range 9 * 8 { // about one loss in 170 shows it, so the 3,456 of all moments need no luck
+				victim, w := i%9, loaded(uint64(at)+uint64(i/9), 9, 400)
 				play(t, w, func() {
 					if l := loseOne(w, w.fleet[victim], losses["stopped"], at); len(l.lacked) > 0 {
 						t.Fatalf("with station %d lost at %v, an epoch failed: %s", victim, at, l.lacked[0])

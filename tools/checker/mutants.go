@@ -42,7 +42,7 @@ func mutants() []mutant {
 		}}, "power-loss,blackout", lost},
 		// The value that is shown stays right: only the loser of a conflict vanishes.
 		{"drop-concurrent-value", []edit{{"tidewater/internal/model/record/merge.go",
-			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
+			"losses[old[0].source] == losesNothing || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
 		}}, "pause", []judge.Promise{judge.Conflicts}},
 		// An index entry whose key stays the same keeps its old value.
 		{"skip-index-update", []edit{{"tidewater/internal/model/index/derive.go",

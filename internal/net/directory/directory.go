@@ -118,8 +118,13 @@ func New(x *exchange.Exchange) *Directory {
 // SetCaughtUp gives a station's directory the function behind CaughtUp, or nil while it is not at work.
 func (d *Directory) SetCaughtUp(f func() bool) { d.caughtUp.Store(&f) }
 
-// SetRestored gives a station's directory a function that reports whether all stations were restored, and so may have forgotten tags.
+// SetRestored gives a station's directory a function that reports whether most witnesses were restored, and so may have forgotten tags.
 func (d *Directory) SetRestored(f func() bool) { d.restored.Store(&f) }
+
+func (d *Directory) wasRestored() bool {
+	f := d.restored.Load()
+	return f != nil && (*f)()
+}
 
 // CaughtUp reports whether this peer is a station that has all that it ever acknowledged, so that it may
 // count towards a majority. An answer asks it before it reads the entries.

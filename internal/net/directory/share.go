@@ -145,7 +145,7 @@ func (d *Directory) tagging(ctx context.Context, name, root string, owner member
 	case old.Key == "" && len(slices.DeleteFunc(d.list(tagPrefix), func(t Entry) bool { return t.Owner != owner })) >= maxSharedTags:
 		return old, op.BadInput("a member can share at most %d tags", maxSharedTags)
 	}
-	if restored := d.restored.Load(); restored != nil && (*restored)() {
+	if d.wasRestored() {
 		return Entry{}, fmt.Errorf("the name %q may have been shared since the stations' backup, so it is not given again; "+
 			"status on a station says what to do", name)
 	}

@@ -47,6 +47,7 @@ type Ping struct {
 	Whole     bool                      `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
 	Records   custody.Records           `cbor:"8,keyasint,omitzero"`
+	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and calls no root fresh until a loss is accepted
 	// From any sequencer:
 	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
@@ -64,6 +65,10 @@ type Host interface {
 	Hear(ctx context.Context, heads []history.Root, from member.ID) error
 	// CaughtUp reports whether the station may vote.
 	CaughtUp() bool
+	// Withholds reports whether it is a witness that fears a loss, and so calls no root fresh.
+	Withholds() bool
+	// PeerWithholds is called when another station says that it does.
+	PeerWithholds()
 	// Whole reports whether it knows of nothing that is short of copies.
 	Whole() bool
 	// Custody returns the part that keeps the station's records.
@@ -191,6 +196,7 @@ func (m *Monitor) Loop(ctx context.Context) {
 func (m *Monitor) OwnPing() Ping {
 	records := m.host.Custody().Records() // before Whole, as a change in them may give it more to fetch
 	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
+	p.Withholds = m.host.Withholds()
 	for _, head := range p.Heads {
 		p.Summaries = append(p.Summaries, m.ancestry.Summaries.Of(head.Hash))
 	}
@@ -253,6 +259,9 @@ func (m *Monitor) TakeAncestrySummaries(p Ping) {
 
 // heed takes in what a ping says. New roots are fetched in the background.
 func (m *Monitor) heed(from member.ID, p Ping) {
+	if p.Withholds {
+		m.host.PeerWithholds()
+	}
 	m.mu.Lock()
 	if m.last == nil {
 		m.last = map[member.ID]Ping{}

@@ -69,8 +69,8 @@
 // Hearing all that can be heard doesn't show that nothing is missing. So no ballot counts while there is a [Loss]:
 //
 //   - So many of a set were retired or revoked unheard that the rest can't cover it.
-//   - The rest didn't cover it, and one was revoked unheard, or was retired unheard while another knew its disk to be old or empty.
-//   - Every station that answered knew its disk to be old or empty.
+//   - The rest didn't cover it, and one was revoked unheard, or was retired unheard while another may have forgotten.
+//   - Most witnesses knew their disks to be old or empty.
 //
 // A loss is part of the [Past], and each is first noted in a new term. A hearing keeps those that all answers of the
 // latest term have. So one witness that has heard the missing stations, or has been told [Witness.AcceptLoss], clears them all.

@@ -79,7 +79,7 @@ func (w *Witness) beginHearing(now time.Duration) {
 	self := w.config.Self
 	w.hearings++
 	h := &hearing{self: self, roster: w.roster, pending: w.toAsk(), answers: map[member.ID]Recollection{self: w.recollection()}, endAt: Never}
-	w.hearing, w.retryAt = h, Never // unless something changes meanwhile
+	w.hearing, w.retryAt, w.inquiring = h, Never, false // unless something changes meanwhile
 	// If it needs nobody's answer, it has all the records that it must.
 	records := !w.standing.Trusts(w.roster) || len(h.leaders()) == 0 && slices.Contains(w.roster.Witnesses, self)
 	for _, id := range h.pending {

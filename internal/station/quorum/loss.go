@@ -10,7 +10,7 @@ import (
 type Loss struct {
 	Retired  []member.ID // witnesses that may have it, and may yet be heard
 	Revoked  []member.ID // witnesses that may have it, and can't be
-	Restored bool        // all stations came back with old or empty disks
+	Restored bool        // most witnesses came back with old or empty disks
 }
 
 // Any reports whether there is a reason.
@@ -34,6 +34,9 @@ func (w *Witness) Loss() (l Loss) {
 
 // Withholds reports whether a witness with this past calls no root fresh.
 func (p Past) Withholds() bool { return len(p.Owed) > 0 || p.Restored }
+
+// IsRidOfLoss reports whether the station neither withholds nor has yet to find out that it must.
+func (r Recollection) IsRidOfLoss() bool { return !r.Past.Withholds() && !r.Restored }
 
 func (w *Witness) withholds() bool {
 	return w.past.Withholds() && slices.Contains(w.roster.Witnesses, w.config.Self)
@@ -63,6 +66,12 @@ func (w *Witness) amendPast(amend func(*Past)) []Action {
 	return w.flush()
 }
 
+// Inquire tells the witness that another withholds fresh roots. One that has kept its own disk holds no hearings, and so would not learn why.
+func (w *Witness) Inquire() []Action {
+	w.inquiring = slices.Contains(w.roster.Witnesses, w.config.Self)
+	return nil
+}
+
 // newDebts returns the sets that may be owed when the witnesses change, if enough of their members are given up.
 func (h *hearing) newDebts() [][]member.ID {
 	debts := h.earlier()
@@ -70,9 +79,9 @@ func (h *hearing) newDebts() [][]member.ID {
 		if h.covered(set) {
 			continue
 		}
-		restored := slices.ContainsFunc(set, func(id member.ID) bool { return h.answers[id].Restored })
+		forgetful := h.mayHaveForgotten(set)
 		for _, id := range set {
-			if restored || slices.Contains(h.roster.Revoked, id) {
+			if forgetful || slices.Contains(h.roster.Revoked, id) {
 				debts = append(debts, []member.ID{id})
 			}
 		}
@@ -80,9 +89,23 @@ func (h *hearing) newDebts() [][]member.ID {
 	return debts
 }
 
+// mayHaveForgotten reports whether a member of a set knows its disk to be old or empty, or whether one
+// can't prove its disk while those that can are so few that they may all have missed a vote.
+func (h *hearing) mayHaveForgotten(set []member.ID) bool {
+	remembering := count(set, h.remembers)
+	return slices.ContainsFunc(set, func(id member.ID) bool { return h.answers[id].Restored }) ||
+		remembering < count(set, h.heard) && len(set)-remembering >= Majority(len(set))
+}
+
 // givenUp reports whether a station has left the roster, and has not answered.
 func (h *hearing) givenUp(id member.ID) bool {
 	return !h.heard(id) && (slices.Contains(h.roster.Retired, id) || slices.Contains(h.roster.Revoked, id))
+}
+
+// mostRestored reports whether so many witnesses know their disks to be old or empty that they alone may have made a root fresh.
+func (h *hearing) mostRestored() bool {
+	witnesses := h.roster.Witnesses
+	return count(witnesses, func(id member.ID) bool { return h.answers[id].Restored }) >= Majority(len(witnesses))
 }
 
 // allRestored reports whether every station that answered knows its disk to be old or empty.

@@ -10,15 +10,16 @@ import (
 // Every station keeps it on its disk, whether or not it has a vote. Its slices must not be changed.
 type Past struct {
 	InForce []member.ID   `cbor:",omitempty"` // the last set that it knew a witness to have caught up with
-	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force, and each time that all were restored
+	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force, and each time that most were restored
 	Since   [][]member.ID `cbor:",omitempty"` // the sets that its roster has named since then
 	// Owed is the earlier sets of which so many were retired or revoked unheard that those may alone have a fresh root.
-	// So may a single one while too few of its set remember, if it was revoked or others are known to have lost
-	// their disks. It is then a set by itself.
+	// So may a single one while too few of its set remember, if it was revoked or another may have forgotten.
+	// It is then a set by itself.
 	Owed [][]member.ID `cbor:",omitempty"`
-	// Restored says that every station that answered a hearing knew its disk to be old or empty.
+	// Restored says that most witnesses knew in one hearing that their disks were old or empty.
 	Restored bool `cbor:",omitempty"`
-	// Unchecked says that those were several, whose disks may be of different times, and that none has found their heads readable since.
+	// Unchecked says that all of several stations did, whose disks may be of different times,
+	// and that none has found their heads readable since.
 	Unchecked bool `cbor:",omitempty"`
 }
 
@@ -91,8 +92,9 @@ func (h *hearing) past() Past {
 	if !inForce && len(h.leaders()) == 0 {
 		past.Term, owed = past.Term+1, append(owed, h.newDebts()...)
 	}
-	if h.allRestored() { // the later term keeps the others' pasts from passing for ones that are rid of this
-		past.Term, past.Restored, past.Unchecked = latest[0].Term+1, true, len(h.answers) > 1
+	if h.mostRestored() && (!past.Restored || h.allRestored()) {
+		// The later term keeps the others' pasts from passing for ones that are rid of this.
+		past.Term, past.Restored, past.Unchecked = latest[0].Term+1, true, h.allRestored() && len(h.answers) > 1
 	}
 	for _, set := range owed {
 		if count(set, h.givenUp) > len(set)-h.cover(set) && !hasSet(past.Owed, set) {

@@ -31,6 +31,7 @@ import (
 //	retire a de     has a retire d and e, and "join a f" has it admit f; rosters spread with recalls
 //	revoke a de     has a revoke stations
 //	accept a        has a accept the loss of what may be missing
+//	inquire a       tells a that another witness withholds
 //	reorder a fgabc has a put the stations in another order, and so change the witnesses as a new site does
 //	hold ab cd      delays what a and b send to c and d, until "release ab cd", or "release" for all
 //	repeat          delivers every answer twice from now on
@@ -225,6 +226,8 @@ func (f *fleet) stationCommand(verb string, s *station, arg string) {
 			f.stationCommand("retire", s, arg)
 		}
 		f.do(s, s.witness.SetRoster(f.now, f.rosterOf(s)))
+	case "inquire":
+		f.do(s, s.witness.Inquire())
 	case "accept":
 		f.fresh = history.Root{}
 		f.do(s, s.witness.AcceptLoss())

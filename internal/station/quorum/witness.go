@@ -142,10 +142,11 @@ type Witness struct {
 	since    time.Duration // when it began to catch up
 	renewAt  time.Duration // when its life's number is next counted up
 
-	hearing  *hearing // nil between hearings
-	hearings uint64
-	retryAt  time.Duration // when the next hearing may begin
-	last     verdict       // of the last hearing
+	hearing   *hearing // nil between hearings
+	hearings  uint64
+	retryAt   time.Duration // when the next hearing may begin
+	last      verdict       // of the last hearing
+	inquiring bool          // another witness withholds, and no hearing has begun since this one was told so
 
 	votes   []heldVote // oldest first
 	actions []Action   // of the present event
@@ -268,7 +269,7 @@ func (w *Witness) Intact() bool { return w.intact && w.standing.Trusts(w.roster)
 
 // listening reports whether there is cause for another hearing.
 func (w *Witness) listening() bool {
-	return !w.caughtUp || len(w.past.Since) > 0 || w.past.Unchecked || w.withholds()
+	return !w.caughtUp || len(w.past.Since) > 0 || w.past.Unchecked || w.withholds() || w.inquiring
 }
 
 // Awaited lists the stations that the last hearing needed and did not hear from.

@@ -98,6 +98,7 @@ func TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired(t *testing.T) {
 	waitsFor(s[0], s[2])
 	Check(t, s[0].Retire(Patient, s[2].Core().Self.ID().String()))
 	awaitCaughtUp(s[:2]...)
+	freshOnlyOnceAccepted(s[1], s[0])
 	syncsFresh(s[1], 1)
 }
 

@@ -137,7 +137,50 @@ func TestRevokingTheLastWitnessThatHasARoot(t *testing.T) {
 	}
 }
 
-// No rule can close the next three: see journal/limits-of-freshness.md.
+func TestRetiringTheLastWitnessThatHasARootBesideADiskRolledBack(t *testing.T) {
+	t.Parallel()
+	s := oneWitnessHasTheRoot(t, (*TestPeer).Image, (*TestPeer).LosePower)
+	Check(t, s[0].Retire(Patient, s[1].Core().Self.ID().String()))
+	awaitCaughtUp(s[0], s[2])
+	freshOnlyOnceAccepted(s[2], s[0])
+}
+
+// The others have kept their disks, and never saw the root or its tag. The last station is no witness.
+func TestRestoringAllWitnessesThatHaveARoot(t *testing.T) {
+	t.Parallel()
+	_, s := Witnesses(t, 7)
+	holders, others := s[:4], s[4:]
+	Stop(s...)
+	var restores []func()
+	for _, p := range holders {
+		restores = append(restores, p.BackUp())
+	}
+	Start(s...)
+	awaitCaughtUp(s...)
+	Stop(others...)
+	if !s[0].MustSync().Fresh {
+		t.Fatal("four of six witnesses find no root fresh")
+	}
+	Must(s[0].ShareTag(Patient, "cited", ""))
+	for _, restore := range restores {
+		restore()
+	}
+	Start(s...)
+	awaitCaughtUp(s...)
+	s[6].MustCommit(Put(1))
+	syncsNotFresh(s[6])
+	for _, p := range others {
+		if _, err := p.ShareTag(AWhile, "cited", ""); err == nil {
+			t.Error("a name is given to a second root")
+		}
+	}
+	Eventually(t, "the others told of the loss", func() bool {
+		return asksToAcceptALoss(s[4]) && strings.Contains(strings.Join(Must(s[6].Status(Patient)).Waiting, " "), "call no sync fresh")
+	})
+	freshOnlyOnceAccepted(s[6], s[4])
+}
+
+// No rule can close the next two: see journal/limits-of-freshness.md.
 
 func TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone(t *testing.T) {
 	t.Parallel()
@@ -157,15 +200,5 @@ func TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet(
 		s := twoOfFiveGoBack(t, (*TestPeer).Image, (*TestPeer).ChangeMachine)
 		awaitCaughtUp(s[:2]...)
 		lacksNothingIfFresh(s[0], 1)
-	})
-}
-
-func TestKnownBugRetiringAWitnessBesideADiskRolledBackMakesAStaleRootFresh(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
-		s := oneWitnessHasTheRoot(t, (*TestPeer).Image, (*TestPeer).LosePower)
-		Check(t, s[0].Retire(Patient, s[1].Core().Self.ID().String()))
-		awaitCaughtUp(s[0], s[2])
-		lacksNothingIfFresh(s[2], 1)
 	})
 }
