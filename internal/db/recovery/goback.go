@@ -45,7 +45,7 @@ func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bo
 			if err := tx.Reset(root); err != nil {
 				return err
 			}
-			back.noteGivenUp(ctx, tx.Batch, history.BasesOf(history.RunsOf(pending)))
+			back.noteGivenUp(ctx, tx.Batch, history.BasesOf(history.RunsOf(pending), h.Head.Bases...))
 		}
 		also(tx.Batch)
 		forgotten, err = back.forgetLater(ctx, tx.Batch)

@@ -128,7 +128,7 @@ func (c *committer) resolveBases(ctx context.Context, f *file) (replaced bool, e
 		}
 	}
 	versions := map[chunk.Hash]history.Version{}
-	for _, h := range f.script.Bases() {
+	for _, h := range history.Union(history.Version{Bases: slices.Concat(f.script.Bases(), f.settled)}).Bases {
 		if versions[h], err = c.resolveBase(ctx, h); errors.Is(err, op.ErrUnreachable) || errors.Is(err, op.ErrBadInput) {
 			replaced = true
 			versions[h], err = c.standIn(ctx, h, f.baseLost, err)

@@ -39,6 +39,9 @@ const (
 type begin struct {
 	Rescue string `json:"rescue"`
 	Format int    `json:"format"`
+	// Settled has the peer's own base, if parents name commits that have settled since. A replay on an older head would
+	// take those for lost.
+	Settled []string `json:"settled,omitempty"`
 	// BaseLost says that the stations have lost commits that these build on.
 	BaseLost bool `json:"base_lost,omitempty"`
 }

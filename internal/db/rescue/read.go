@@ -29,6 +29,7 @@ const maxScriptBytes = 256 << 20
 // A file is what Write printed, read back.
 type file struct {
 	script   *recovery.Script
+	settled  []chunk.Hash // see begin
 	baseLost bool
 	changed  bool         // its edits are not those that were printed
 	byID     *extsort.Set // an id and its commit's index → the line's number, and the edit
@@ -145,7 +146,12 @@ func (f *file) takeBegin(line []byte) error {
 	if json.Unmarshal(line, &b) == nil && b.Format > format {
 		return badLine{errors.New("a later version of tidewater has printed this file; upgrade this peer")}
 	}
-	f.baseLost = b.BaseLost
+	f.baseLost, f.settled = b.BaseLost, make([]chunk.Hash, len(b.Settled))
+	for i, digits := range b.Settled {
+		if !fillFromHex(f.settled[i][:], digits) {
+			return badLine{errBadHeader}
+		}
+	}
 	return decodeStrictly(line, &b)
 }
 

@@ -282,6 +282,16 @@ func TestRescue_OfARescueInParts(t *testing.T) {
 	}
 }
 
+func TestRescue_OnAHeadThatLacksASettledParent(t *testing.T) {
+	station, boat, other := newVoyage(t)
+	put := boat.At(boat.CommitLines(Put("a", `"n":1`)))
+	boat.Call(station)
+	Must(boat.Commit(ctx, Lines(Patch("a", `"n":2`)), &put, ""))
+	commit(other, fileOf(boat))
+	other.Call(station)
+	shows(station, map[string]string{"a": Doc("a", `"n":2`)})
+}
+
 func TestRescue_SomeOriginalsHaveArrived(t *testing.T) {
 	station, boat, other := newVoyage(t)
 	boat.CommitLines(Put("a", `"n":1`), Put("b", ""))

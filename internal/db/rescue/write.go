@@ -36,39 +36,48 @@ func Write(ctx context.Context, db *atlas.DB, match func(id []byte, state record
 	}
 	script := recovery.NewScript(db.Config().Space)
 	defer script.Close()
-	baseLost, err := fill(ctx, db, script, keep)
+	first, err := fill(ctx, db, script, keep)
 	if err != nil {
 		return err
 	}
-	p := printer{out: bufio.NewWriter(w), script: script, baseLost: baseLost, filtered: match != nil}
+	p := printer{out: bufio.NewWriter(w), script: script, first: first, filtered: match != nil}
 	return p.print()
 }
 
-// fill adds the commits to a script, and seals it.
-func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter) (baseLost bool, err error) {
+// fill adds the commits to a script, and seals it. It returns the first line of its file.
+func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter) (begin, error) {
 	aboard, err := db.Unsettled(ctx)
 	if err != nil {
-		return false, err
+		return begin{}, err
 	}
 	lacks, err := db.LostBase(aboard.Head)
 	if err != nil {
-		return false, err
+		return begin{}, err
 	}
 	parts, err := outsideHead(ctx, db, aboard.Holdings, lacks)
 	if err != nil {
-		return false, err
+		return begin{}, err
 	}
 	if parts = append(parts, aboard.Pending...); len(lacks) > 0 {
 		if err := restateParents(ctx, db, parts, lacks); err != nil {
-			return false, err
+			return begin{}, err
 		}
 	}
 	for _, p := range history.PastFirst(parts) {
 		if err := script.AddPart(ctx, aboard, p, keep); err != nil {
-			return false, err
+			return begin{}, err
 		}
 	}
-	return len(lacks) > 0, script.Seal()
+	first := begin{Rescue: beginLine, Format: format, BaseLost: len(lacks) > 0}
+	namesOthers := func(p history.Part) bool {
+		return p.From > p.First || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return !script.Has(t.Hash) })
+	}
+	if !first.BaseLost && slices.ContainsFunc(parts, namesOthers) {
+		for _, h := range aboard.Head.Bases {
+			first.Settled = append(first.Settled, h.String())
+		}
+	}
+	return first, script.Seal()
 }
 
 func restateParents(ctx context.Context, db *atlas.DB, parts []history.Part, lacks []history.Stretch) error {
@@ -81,9 +90,10 @@ func restateParents(ctx context.Context, db *atlas.DB, parts []history.Part, lac
 
 // A printer writes a script as a file.
 type printer struct {
-	out                *bufio.Writer
-	script             *recovery.Script
-	baseLost, filtered bool
+	out      *bufio.Writer
+	script   *recovery.Script
+	first    begin
+	filtered bool
 
 	next     int // the first commit that has been neither printed nor passed over
 	begun    bool
@@ -120,7 +130,7 @@ func (p *printer) headersUpTo(n int) {
 		}
 		if !p.begun {
 			p.begun = true
-			p.object(begin{Rescue: beginLine, Format: format, BaseLost: p.baseLost})
+			p.object(p.first)
 		}
 		p.object(headerOf(o))
 	}
