@@ -1,6 +1,6 @@
 # A folder is migrated once, and marked first
 
-**The problem.** Folders 1 to 5 "read as they are", because each reader kept a case for each older shape. The import log alone had a dozen. Folder 6 changes what imports and repairs remember, so the
+**The problem.** Folders 1 to 5 "read as they are", because each reader kept a case for each older shape. Folder 6 changes what imports and repairs remember, so the
 old shapes must be rewritten, and that can be cut short.
 
 | Order | After a crash in the middle |
