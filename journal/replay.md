@@ -113,6 +113,7 @@ which is the part of reconciling that can be done at once. If a commit that an e
 | The other rescues in `reimport_test.go` and `reboot_test.go`, with `…ARescueShowsAnImportedFieldThatAnothersImportLeftOut` | Moved | `TestRescue_Stories`, `TestRescue_AMembersOwnImportIsKnownToItsLedger` |
 | The imports after a repair in `wreck_test.go` and `reimport_test.go`, with `…ARowThatAPatchShowedCountsAgainAfterARepair` | Moved. A row that a lost put had shown is no longer lost with it | `TestRepair_Imports` |
 | `TestAnyOneLostRunLeavesTheOthersToSettle`, `TestNoRepairDestroysAValueThatNobodyHasReplaced`, `TestAnotherBoatsCommitIsNotGivenUpAtSea…`, `TestALostSectorOfTheJournal`, `TestNoLostFileOrSectorOfAStoreGoesUnreported`, `TestACommitThatMayComeBackSaysSo` | Moved | `TestGiveUp_…`, `TestRepair_AnotherBoatsCommit`, `TestJournal_LostSector`, `TestStore_…`, `TestFailedCommit_…` |
+| The rescue in `season.txtar` | A copy keeps its time, so the later value of a conflict shows, as after a sync | The same script |
 | `TestSmallCommitsThatWereSealedTogetherOutliveAnySector` | All runs have a spare | `TestSpares_PendingCommitsOutliveAnyFileOrSector` |
 | `TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn`, `TestGoingBackKeepsTheImportsThatItsRootHolds`, `TestALostPendingCommitCostsOnlyItself` | At sea the first expects exit 3. The second compares records, as an import makes a commit. The third deletes the spare too | The same names |
 
