@@ -7,7 +7,9 @@
 //
 //	2027-01-08  folder 6    Commits have headers. A ledger of imports stands beside the frozen import log of earlier folders.
 //	2027-01-08  protocol 7  Commits have headers, and records have stamps and origins.
+//	                        A result lists the records that may be in conflict.
 //	2027-01-08  shore 7     Descriptions of runs say whether their commits are old, and what they are copies of.
+//	                        A large fleet has six witnesses. Witnesses endorse shared tags.
 //	2027-01-08  socket 8    Logs give each commit's kind. Every import and revert makes a commit.
 package version
 
