@@ -90,6 +90,9 @@ func (s Set) Has(c *Commit) bool {
 	return at >= 0 && s[at]>>(c.N%8)&1 != 0
 }
 
+// Only returns the set of one commit.
+func Only(c *Commit) Set { return Set("").With(c) }
+
 // With returns s and c.
 func (s Set) With(c *Commit) Set { return Set(new(big.Int).SetBit(s.bits(), c.N, 1).Bytes()) }
 
@@ -132,7 +135,7 @@ func (h *History) Root(s Set) Root {
 	}
 	if _, ok := h.roots[s]; !ok {
 		last := h.commits[s.bits().BitLen()-1]
-		root := maps.Clone(h.Root(s.Minus(Set("").With(last))))
+		root := maps.Clone(h.Root(s.Minus(Only(last))))
 		for id, e := range last.Edits {
 			root[id] = root[id].after(last, e)
 		}

@@ -76,7 +76,9 @@ type RowPlan struct {
 	Blind      Edit
 	Unchanged  bool
 	OtherTable bool // which refuses the file
-	Others     bool // the record is another member's, which refuses the file if it is in reach
+	// Others says that another member has had a hand in the record, which may refuse the file. If Theirs is set too,
+	// and the record is in reach, it must: the record exists, and a commit of theirs holds some of it.
+	Others, Theirs bool
 }
 
 // PlanRow decides on one row of an import.
@@ -99,9 +101,12 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
 		p.Edit = seen
 	}
-	p.Others = !p.Unchanged && !o.Replace && !m.known && slices.ContainsFunc(record, func(v cell) bool {
-		return (v.field != Mark || v.value != withdrawn) && (v.by.Member != f.Member || v.origin.Member != f.Member)
-	})
+	for _, v := range record {
+		if !p.Unchanged && !o.Replace && !m.known && (v.field != Mark || v.value != withdrawn) {
+			p.Others = p.Others || v.by.Member != f.Member || v.origin.Member != f.Member
+			p.Theirs = p.Theirs || v.by.Member != f.Member && record.live()
+		}
+	}
 	return p
 }
 

@@ -17,10 +17,14 @@ func (c *Commit) writes(id, field string) bool {
 	return e.Op == Put || e.Op == Import || e.Op == Delete || e.Op != Seen && (set || named)
 }
 
-// isKnownToWrite is writes, but for a field that an old commit has left out, which leaves no trace in the record.
-func (c *Commit) isKnownToWrite(id, field string) bool {
+// contests reports whether a commit stands against a change of a field. A delete does only if the record comes or goes.
+// An old commit does only in the fields that it has, as the others leave no trace.
+func (c *Commit) contests(id, field string, comesOrGoes bool) bool {
+	if c.Edits[id].Op == Delete {
+		return comesOrGoes
+	}
 	_, set := c.Edits[id].Row[field]
-	return c.writes(id, field) && (set || !c.Old || c.Edits[id].Op == Delete)
+	return c.writes(id, field) && (set || !c.Old)
 }
 
 // undone returns the originals that some commit of a set reverts.
@@ -54,7 +58,7 @@ func (h *History) CheckImport(c *Commit, id string, row Row, replace bool) error
 	}
 	for _, v := range was {
 		isValue := isField(v.field) || v.field == Mark && v.value == Deleted
-		isOperators := v.by.Kind == ByRevert && v.by.Member != c.Member && v.by.Target.Member == c.Member
+		isOperators := v.by.Kind == ByRevert && v.by.Original.Member != c.Member && v.by.Target.Member == c.Member
 		if isValue && (v.origin.Kind != ByImport || v.origin.Member != c.Member || isOperators) && !is.Has(v.field, v.value) {
 			return fmt.Errorf("the import hid the edit %s=%s of %s", v.field, v.value, id)
 		}
@@ -79,7 +83,8 @@ func (v View) state(field string) string {
 	if v.Shown == nil {
 		return "no record"
 	}
-	return fmt.Sprint(v.Shown[field], where(v.Conflicts[field], func(value string) bool { return value != "" }))
+	isHidden := func(value string) bool { return value != "" && value != v.Shown[field] }
+	return fmt.Sprint(v.Shown[field], where(v.Conflicts[field], isHidden))
 }
 
 // CheckRevert judges what revert c made of one record. listed is the fields that it said it left, or nil.
@@ -89,14 +94,14 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	}
 	view := func(s Set) View { return h.Root(s)[id].View() }
 	before, after, was, is := view(target.Past), view(target.Version()), view(c.Past), view(c.Version())
-	undone := h.undone(c.Past)
+	undone, comesOrGoes := h.undone(c.Past), (was.Shown == nil) != (is.Shown == nil)
 	rivals := where(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool {
 		return d.Kind != ByRevert && !undone.Has(d.Original) && d.Original != target.Original
 	})
 	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {
 		changed, isBack := was.state(field) != is.state(field), is.state(field) == before.state(field)
 		switch {
-		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.isKnownToWrite(id, field) }):
+		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
 		case changed && !isBack:
 			return fmt.Errorf("the revert made %s %v, and it had been %v", id, is, before)
@@ -121,7 +126,7 @@ func (h *History) checkWithdrawal(c, target *Commit, id string) error {
 	if len(where(h.Commits(c.Past), func(d *Commit) bool { return d.Original == target.Original })) > 1 {
 		return nil
 	}
-	record := h.Without(c.Past, Set("").With(target), id)
+	record := h.Without(c.Past, Only(target), id)
 	want, is := record.View(), h.Root(c.Version())[id].View()
 	if len(record.cellsOf(stamp)) == 0 { // an edit of a row that was taken back may have a conflict with that
 		want.Conflicts = is.Conflicts

@@ -44,6 +44,9 @@ func nonceFor(cfg atlas.Config, o Original) history.Nonce {
 
 // mayHaveCopied reports whether w, a writer of the same day as o's origin, may have made a copy of it.
 func mayHaveCopied(w record.Writer, o Original, self [32]byte) bool {
+	if o.IsCopy() && !o.Marked && o.Kind != history.Edit {
+		return true // a rescuer's copy doesn't say whose mark the original had
+	}
 	return isTied(w, o.Origin().Writer) || o.Marked && (atlas.HasMark(w, o.Author) || atlas.HasMark(w, self))
 }
 

@@ -158,7 +158,7 @@ func (w *world) load(f *folder, s step) {
 	o := model.ImportOptions{Replace: s.has("replace"), Corrects: s.has("corrects"), Table: s.options["table"], MadeIDs: s.has("table")}
 	var text string
 	var unchanged int64
-	var otherTable, others, othersLive bool
+	var otherTable, others, theirs bool
 	allowed, atSea := map[string][]model.Edit{}, w.context(f, s) == offline
 	for _, id := range sortedIDs(s.rows) {
 		line := string(storedRow(id, s.rows[id])) + "\n"
@@ -169,7 +169,7 @@ func (w *world) load(f *folder, s step) {
 		if allowed[id] = []model.Edit{p.Edit}; atSea {
 			allowed[id] = append(allowed[id], p.Blind)
 		}
-		othersLive = othersLive || p.Others && f.View(id).Shown != nil
+		theirs = theirs || p.Theirs
 		if text, otherTable, others = text+line, otherTable || p.OtherTable, others || p.Others; p.Unchanged {
 			unchanged++
 		}
@@ -177,8 +177,7 @@ func (w *world) load(f *folder, s step) {
 	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{
 		Replace: o.Replace, Corrects: o.Corrects, NamedAfter: FileName{Version: o.Table},
 	})
-	// A row that meets another's deleted record may instead become a conflict, as one does at sea.
-	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0 && othersLive)) {
+	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
 		return
 	}
 	if n := result.ImportCounts; n == nil && !atSea || n != nil && (n.Unchanged != unchanged || n.New+n.Changed+unchanged != result.Records) {

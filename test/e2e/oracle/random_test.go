@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	model "tidewater/test/editmodel"
 )
@@ -17,7 +18,7 @@ var (
 	firstSeed = flag.Int("seed", 0, "the first random history")
 	seeds     = flag.Int("seeds", 12, "how many random histories to play")
 	length    = flag.Int("steps", 70, "the steps of each")
-	tries     = flag.Int("shrink", 150, "how many shorter histories to try after a failure")
+	patience  = flag.Duration("shrink", time.Minute, "how long to look for a shorter history after a failure")
 )
 
 // A dealer makes up the next step of a history.
@@ -84,7 +85,7 @@ func (d *dealer) label(among model.Set) string {
 	if len(commits) == 0 {
 		return ""
 	}
-	return d.describe(model.Set("").With(oneOf(d, commits[max(0, len(commits)-oneOf(d, 1, 3, 99)):]...).Original))
+	return d.describe(model.Only(oneOf(d, commits[max(0, len(commits)-oneOf(d, 1, 3, 99)):]...).Original))
 }
 
 // file returns a member's next file: the same, a corrected one, an export or an older version.
@@ -211,9 +212,9 @@ func replay(t testing.TB, steps []string) ([]string, failure) {
 
 // shrink leaves out ever shorter stretches of a failed history, for as long as the same step fails.
 func shrink(t testing.TB, steps []string, failed failure) ([]string, failure) {
-	left := *tries
+	deadline := time.Now().Add(*patience)
 	for size := len(steps) / 2; size > 0; size /= 2 {
-		for end := len(steps) - 1; end > 0 && left > 0; left-- {
+		for end := len(steps) - 1; end > 0 && time.Now().Before(deadline); {
 			from := max(0, end-size)
 			shorter := slices.Concat(steps[:from], steps[end:])
 			if played, again := replay(t, shorter); again != "" && len(played) == len(shorter) {

@@ -40,7 +40,7 @@ func (w *world) sync(f *folder, s step) {
 		f.sent = f.Head
 		for _, id := range ids {
 			conflicts, without := f.View(id).Conflicts, w.Without(f.Head, handed, id).View().Conflicts
-			caused := slices.ContainsFunc(sortedIDs(conflicts), func(field string) bool { return without[field] == nil })
+			caused := len(conflicts) > 0 && len(without) == 0
 			if listed := slices.Contains(result.ConflictIDs, id); caused && !listed || listed && len(conflicts) == 0 {
 				w.Fatalf("the sync reports conflicts in %v, and %s is %v", result.ConflictIDs, id, f.View(id))
 			}
@@ -58,6 +58,7 @@ func (w *world) swap(f *folder, s step) {
 		return
 	}
 	both, unsettled := f.aboard().Union(other.aboard()), f.aboard().Minus(f.Settled).Union(other.aboard().Minus(other.Settled))
+	f.givenUp, other.givenUp = f.givenUp.Minus(both), other.givenUp.Minus(both)
 	f.SyncWith(other.Addr())
 	for _, boat := range []*folder{f, other} {
 		had := boat.Head
@@ -109,7 +110,7 @@ func (w *world) backUp(f *folder, _ step) { w.takeBackup(f) }
 
 func (w *world) restore(f *folder, s step) {
 	w.reopen(f, f.backup.putBack)
-	f.Head, f.sent = f.backup.was.Head, f.backup.was.sent
+	f.Head, f.sent, f.givenUp = f.backup.was.Head, f.backup.was.sent, f.backup.was.givenUp
 	for _, path := range f.backup.notes {
 		if s.has("fork") {
 			Check(w, os.WriteFile(path, nil, 0o600))
@@ -126,6 +127,9 @@ func (w *world) damage(f *folder, s step) {
 	spoilt := w.spoil(f, c, s.has("spare"))
 	had, aboard := f.Head, f.aboard()
 	mustAsk := w.repair(f, s)
+	if mustAsk {
+		f.givenUp = f.givenUp.Union(spoilt)
+	}
 	w.readHoldings(f)
 	// Another member's commits go with those that they build on. Their author has both.
 	lost := w.Originals(aboard).Minus(w.Originals(f.aboard()))
@@ -209,7 +213,7 @@ func (w *world) expectCopies(copies, sources, lost model.Set) {
 			least, got := w.Originals(d.Past.Minus(lost)), w.Originals(c.Past)
 			return d.Original == c.Original && least.Minus(got) == ""
 		}) {
-			w.Fatalf("%s has seen only [%s]", w.describe(model.Set("").With(c)), w.describe(c.Past))
+			w.Fatalf("%s has seen only [%s]", w.describe(model.Only(c)), w.describe(c.Past))
 		}
 	}
 }

@@ -56,6 +56,7 @@ type folder struct {
 	model.Folder
 	carried model.Set // aboard, and not in the head
 	sent    model.Set // that it may have given to another peer
+	givenUp model.Set // what it carries may still build on those, and is then of no use
 	backup  *backup
 	wrote   []string // by its last command
 	left    []string
@@ -169,7 +170,7 @@ func (w *world) context(f *folder, s step) context.Context {
 func (w *world) newCommit(f *folder, root string, c model.Commit) *model.Commit {
 	tip := w.tipOf(f, root)
 	if w.commits[tip.Hash] != nil {
-		w.Fatalf("the command returned the root of %s", w.describe(w.commits[tip.Hash].Version().Minus(w.commits[tip.Hash].Past)))
+		w.Fatalf("the command returned the root of %s", w.describe(model.Only(w.commits[tip.Hash])))
 	}
 	c.Member, c.Past = f.Member, cmp.Or(c.Past, f.Head)
 	c.Dot = modelDot(record.Dot{Time: w.began.UnixMilli() + w.clock.Load(), Writer: tip.Writer, Seq: tip.Seq})
@@ -241,6 +242,12 @@ func (w *world) readHoldings(f *folder) {
 	h := f.Core().DB.Holdings()
 	f.Head, f.Settled = w.setOf(f, h.Head), w.setOf(f, history.Version{Bases: h.Head.Bases})
 	f.carried = w.setOf(f, history.Version{Tips: h.Carried}).Minus(f.Head)
+	f.givenUp = f.givenUp.Minus(f.Head)
+	for _, c := range w.Commits(f.carried) {
+		if c.Version().Minus(f.givenUp) != c.Version() {
+			f.carried = f.carried.Minus(model.Only(c))
+		}
+	}
 }
 
 func (w *world) expectHead(f *folder, want model.Set) {
