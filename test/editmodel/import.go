@@ -110,11 +110,15 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	return p
 }
 
-// PlanAdd returns the edit that adds one record by hand, or false if its id is taken.
-func (f Folder) PlanAdd(id string, row Row) (Edit, bool) {
+// PlanAdd returns the edits that may add one record by hand, and whether its id is free. A deleted record needs a put,
+// as an import would contest the delete. Either will do for a row that was only withdrawn.
+func (f Folder) PlanAdd(id string, row Row) (edits []Edit, isFree bool) {
 	record := f.Root(f.Head)[id]
-	if len(record) > 0 {
-		return Edit{Op: Put, Row: row}, !record.live()
+	if !slices.ContainsFunc(record.cellsOf(Mark), func(v cell) bool { return v.value == Deleted }) {
+		edits = append(edits, Edit{Op: Import, Row: row})
 	}
-	return Edit{Op: Import, Row: row}, true
+	if len(record) > 0 {
+		edits = append(edits, Edit{Op: Put, Row: row})
+	}
+	return edits, !record.live()
 }

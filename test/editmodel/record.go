@@ -126,6 +126,11 @@ func (r Record) cellsOf(field string) []cell {
 	return where(r, func(v cell) bool { return v.field == field })
 }
 
+// Count returns how many of a record's values are of some sort, shown or not.
+func (r Record) Count(is func(value string) bool) int {
+	return len(where(r, func(v cell) bool { return is(v.value) }))
+}
+
 func (r Record) fields() (names []string) {
 	for _, v := range r {
 		names = append(names, v.field)

@@ -32,7 +32,8 @@ func (w *world) refused(f *folder, s step, err error, isBad bool) bool {
 	switch {
 	case err == nil && isBad:
 		w.Fatal("it should have been refused")
-	case errors.Is(err, ErrBadInput) && isBad, errors.Is(err, ErrUnreachable) && w.context(f, s) == offline:
+	case errors.Is(err, ErrBadInput) && isBad, errors.Is(err, ErrUnreachable) && w.context(f, s) == offline,
+		errors.Is(err, ErrCollected) && w.collected && (s.verb == "revert" || s.has("on")):
 		w.met[s.verb+" is refused"]++
 		f.wrote = []string{"refused"}
 	default:
@@ -121,12 +122,11 @@ func (w *world) chosen(f *folder, s step, root string, allowed map[string][]mode
 
 func (w *world) add(f *folder, s step) {
 	id := sortedIDs(s.rows)[0]
-	e, isFree := f.PlanAdd(id, s.rows[id])
-	allowed := []model.Edit{e}
+	allowed, isFree := f.PlanAdd(id, s.rows[id])
 	if _, err := shownRow(offline, f, id, ""); err != nil && w.context(f, s) == offline {
-		allowed, isFree = []model.Edit{{Op: model.Import, Row: e.Row}}, true
+		allowed, isFree = []model.Edit{{Op: model.Import, Row: s.rows[id]}}, true
 	}
-	result, err := f.Commit(w.context(f, s), strings.NewReader(editLine(model.Put, id, e.Row)), CommitOptions{Add: true})
+	result, err := f.Commit(w.context(f, s), strings.NewReader(editLine(model.Put, id, s.rows[id])), CommitOptions{Add: true})
 	if !w.refused(f, s, err, !isFree) {
 		edits := w.chosen(f, s, result.Root, map[string][]model.Edit{id: allowed})
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: edits})
@@ -212,6 +212,9 @@ func (w *world) revert(f *folder, s step) {
 		switch allowed[id] = []model.Edit{u.Edit}; {
 		case atSea && slices.Contains(listed[id], outOfReach):
 			w.met["revert leaves a record for port"]++
+			allowed[id] = nil
+		case listed[id] != nil && w.isCrowded(id, target.Past, target.Version(), f.Head):
+			w.met["revert leaves a crowded record"]++
 			allowed[id] = nil
 		case atSea && u.MayWithdraw && listed[id] == nil:
 			allowed[id] = append(allowed[id], model.Edit{Op: model.Withdraw})

@@ -26,11 +26,23 @@ func storedValue(field, value string) json.RawMessage {
 	if value == "" || field == model.Mark {
 		return json.RawMessage(cmp.Or(value, "null"))
 	}
+	if isHeavy(value) {
+		return json.RawMessage(`"` + value + padding + `"`)
+	}
 	return Must(json.Marshal(value))
 }
 
+// A value that starts with "Z" is stored with so much padding that five of them make a record crowded.
+var padding = strings.Repeat(" ", 900<<10)
+
+func isHeavy(value string) bool { return strings.HasPrefix(value, "Z") }
+
+func (w *world) isCrowded(id string, roots ...model.Set) bool {
+	return slices.ContainsFunc(roots, func(s model.Set) bool { return w.Root(s)[id].Count(isHeavy) >= 5 })
+}
+
 func modelValue(value json.RawMessage) string {
-	return strings.Trim(strings.TrimPrefix(string(value), "null"), `"`)
+	return strings.Trim(strings.TrimPrefix(string(value), "null"), `" `)
 }
 
 // storedRow returns a row as JSON, with its id unless that is empty.
@@ -182,6 +194,9 @@ func (w *world) settleAll(f *folder, _ step) {
 		if v := Must(w.shore.Verify(Patient, final, o)); !v.OK {
 			w.Fatalf("verify %+v: %q", o, v.Problems)
 		}
+	}
+	if w.collected {
+		return // a merge needs the roots that its commits build on
 	}
 	rng, commits := rand.New(rand.NewPCG(uint64(len(w.steps)), 0)), w.Commits(w.shore.Head)
 	rng.Shuffle(len(commits), func(i, j int) { commits[i], commits[j] = commits[j], commits[i] })

@@ -44,6 +44,11 @@ func newDealer(w *world, seed int) *dealer {
 			common[verb] = rare[verb]
 		}
 	}
+	if seed%8 == 7 {
+		common["crowd"] = 3
+	} else if seed%8 == 6 {
+		common["collect"] = 3
+	}
 	for _, verb := range sortedIDs(common) {
 		d.weights = append(d.weights, slices.Repeat([]string{verb}, common[verb])...)
 	}
@@ -159,6 +164,17 @@ func (d *dealer) edits(f *folder, verb, id string) (text string) {
 	return text
 }
 
+// crowd returns concurrent edits that give a record nearly enough large values to be crowded, or more.
+func (d *dealer) crowd(f *folder) (steps string) {
+	parent := d.label(f.Head)
+	for i := range oneOf(d, 2, 4, 5) {
+		if d.values++; parent != "" && d.Root(f.Head)["r"].Count(isHeavy)+i < 7 {
+			steps += fmt.Sprintf("z%d: %s %s r:z=Z%d +on=%s;", d.values, f.Member, oneOf(d, "put", "patch"), d.values, parent)
+		}
+	}
+	return steps
+}
+
 // next returns a step, or "" if the one that it tried makes no sense.
 func (d *dealer) next() string {
 	f, verb := d.folder(oneOf(d, d.boats...)), oneOf(d, d.weights...)
@@ -167,8 +183,10 @@ func (d *dealer) next() string {
 	}
 	line, n := f.Member+" "+verb, len(d.steps)+1
 	switch verb {
-	case "sync", "forget", "restart", "backup":
+	case "sync", "forget", "collect", "restart", "backup":
 		return line
+	case "crowd":
+		return d.crowd(f)
 	case "restore":
 		return line + d.option(3, "fork")
 	case "keep":
@@ -195,7 +213,10 @@ func (d *dealer) play(steps int) {
 		line := d.next()
 		for ; line == ""; line = d.next() {
 		}
-		if d.do(line); d.watched || d.oneIn(12) {
+		for _, step := range lines(line) {
+			d.do(step)
+		}
+		if d.watched || d.oneIn(12) {
 			d.do(parseStep(line).who + " look")
 		}
 	}

@@ -13,7 +13,8 @@ import (
 //	[LABEL:] WHO VERB [WORD]... [ID:ROW]... [+OPTION[=VALUE]]...
 //
 // WHO is a boat's name, or "shore" for the station, which settles whatever it commits. A ROW is "x=1,y=2", where
-// "x=" is null and "-" has no fields. The verbs are in [verbs]. Any command may have these options:
+// "x=" is null and "-" has no fields. A value that starts with "Z" is large.
+// The verbs are in [verbs]. Any command may have these options:
 //
 //	+sea   no other peer is in reach
 //	+at=N  the clock says N milliseconds, and not the step's number of seconds
@@ -42,10 +43,11 @@ func init() {
 		"import":  (*world).load,    // ID:ROW... [+replace] [+corrects] [+table=NAME, which makes the ids made ones] [+old]
 		"revert":  (*world).revert,  // LABEL
 
-		"sync":    (*world).sync,   // [WHO]..., in turn
-		"swap":    (*world).swap,   // WHO
-		"keep":    (*world).keep,   // ID
-		"forget":  (*world).forget, // keeps nothing, and collects its cache
+		"sync":    (*world).sync,    // [WHO]..., in turn
+		"swap":    (*world).swap,    // WHO
+		"keep":    (*world).keep,    // ID
+		"forget":  (*world).forget,  // keeps nothing, and collects its cache
+		"collect": (*world).collect, // everybody syncs, and gives up all earlier roots
 		"restart": (*world).restart,
 		"backup":  (*world).backUp,
 		"restore": (*world).restore, // [+fork], which also resumes the machine's memory, so that its writers fork

@@ -11,6 +11,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 	model "tidewater/test/editmodel"
 	. "tidewater/test/harness"
@@ -80,9 +81,21 @@ func (w *world) forget(f *folder, _ step) {
 	if f != w.shore {
 		Must(f.Release(Patient, nil))
 	}
-	limits := f.Core().Limits()
-	limits.CacheBytes = 1
-	Must(f.Core().CollectWithin(Patient, limits))
+	Must(f.Core().CollectWithin(Patient, noCache))
+}
+
+var noCache = peer.Limits{CacheBytes: 1, Retention: DefaultRetention}
+
+// collect has everybody sync, and then give up all earlier roots.
+func (w *world) collect(*folder, step) {
+	for _, f := range slices.Concat(w.folders, w.folders) {
+		w.sync(f, step{})
+	}
+	w.collected = true
+	for _, f := range slices.Concat(w.folders, w.folders) { // the first time only dates the trees
+		time.Sleep(2 * Brief)
+		Must(f.Core().CollectWithin(Patient, peer.Limits{CacheBytes: 1, Retention: Brief}))
+	}
 }
 
 func (w *world) restart(f *folder, _ step) { w.reopen(f) }
@@ -115,6 +128,10 @@ func (w *world) restore(f *folder, s step) {
 		if s.has("fork") {
 			Check(w, os.WriteFile(path, nil, 0o600))
 		}
+	}
+	if w.collected { // its base may be gone
+		w.readHoldings(f)
+		w.sync(f, step{})
 	}
 }
 
@@ -178,15 +195,20 @@ func (w *world) spoil(f *folder, c *model.Commit, leaveSpare bool) (spoilt model
 			}
 		}
 	}
-	w.reopen(f, func() {
-		f.Corrupt(map[chunk.Hash]bool{doomed: true})
-		for _, path := range Must(filepath.Glob(filepath.Join(f.Dir, "store", "*.spare"))) {
+	w.reopen(f, spoiler(f.TestPeer, doomed, leaveSpare))
+	return spoilt
+}
+
+// spoiler returns a function that damages a chunk of a stopped peer.
+func spoiler(p *TestPeer, doomed chunk.Hash, leaveSpare bool) func() {
+	return func() {
+		p.Corrupt(map[chunk.Hash]bool{doomed: true})
+		for _, path := range Must(filepath.Glob(filepath.Join(p.Dir, "store", "*.spare"))) {
 			if !leaveSpare {
-				Check(w, os.Remove(path))
+				Check(p.T, os.Remove(path))
 			}
 		}
-	})
-	return spoilt
+	}
 }
 
 // repairTimeout is how long a repair asks other peers for a commit that none of them may have.

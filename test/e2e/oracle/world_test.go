@@ -39,10 +39,11 @@ type world struct {
 	shore   *folder
 	folders []*folder // the shore first
 
-	commits map[chunk.Hash]*model.Commit
-	tips    map[*model.Commit]history.Tip
-	labels  map[string]*model.Commit
-	settled map[chunk.Hash]model.Set // each root that the station has made
+	commits   map[chunk.Hash]*model.Commit
+	tips      map[*model.Commit]history.Tip
+	labels    map[string]*model.Commit
+	settled   map[chunk.Hash]model.Set // each root that the station has made
+	collected bool                     // whether the station has given up any
 
 	began time.Time
 	clock atomic.Int64 // milliseconds after that
