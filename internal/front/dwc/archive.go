@@ -49,15 +49,18 @@ const metaFile = "meta.xml"
 
 // openArchive describes the tables of a Darwin Core Archive, zipped or unpacked.
 func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
-	found, err := shallowest(files, func(name string) bool { return strings.EqualFold(path.Base(name), metaFile) })
+	found, err := shallowest(files, isMeta)
 	switch {
 	case err != nil:
 		return dataset{}, op.BadInput("%s: %w", s.name, err)
-	case len(found) == 0 || strings.Count(found[0], "/") > 1 && hasTableOnTop(files):
+	case len(found) == 0:
 		return s.openBareArchive(files, rename)
 	case len(found) > 1:
 		return dataset{}, op.BadInput("%s holds %d archives; import each folder by itself (if the first, %q, was imported like this before "+
 			"and got ids made, give their part before the colon as --dataset)", s.name, len(found), clip(path.Dir(found[0]), 80))
+	}
+	if err := s.checkBeside(files, found[0], rename); err != nil {
+		return dataset{}, err
 	}
 	dir := path.Dir(found[0])
 	var m meta

@@ -17,6 +17,7 @@ type column struct {
 	name    string
 	kind    kind
 	heading string
+	units   string // what a row of units has under the heading
 }
 
 // A renamer applies the user's mapping of columns, and remembers which parts
@@ -24,7 +25,12 @@ type column struct {
 type renamer struct {
 	mapping map[string]string
 	used    map[string]bool
-	named   map[string]bool // the fields that tables have columns for
+	named   map[string]bool    // the fields that tables have columns for
+	factors map[string]float64 // of the scales that mapped names in JSON have
+}
+
+func newRenamer(mapping map[string]string) *renamer {
+	return &renamer{mapping, map[string]bool{}, map[string]bool{}, map[string]float64{}}
 }
 
 func (r *renamer) lookup(name string) (to string, ok bool) {
@@ -64,7 +70,7 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 				sum.note(renamedColumn, fmt.Sprintf("%s: %q is now %q", file, heading, name))
 			}
 		}
-		cols[i], r.named[name] = column{name, kindOf(name), heading}, true
+		cols[i], r.named[name] = column{name: name, kind: kindOf(name), heading: heading}, true
 	}
 	return cols, nil
 }

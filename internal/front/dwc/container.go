@@ -12,8 +12,6 @@ import (
 	"math"
 	"os"
 	"path"
-	"regexp"
-	"slices"
 	"strings"
 
 	"tidewater/internal/base/op"
@@ -119,11 +117,11 @@ const maxEntries = 100_000
 
 var errTooMany = fmt.Errorf("it has more than %d files", maxEntries)
 
-// shallowest returns the files whose paths match, of the first level of folders that has any. It passes over what macOS and
-// other systems hide among people's files.
-func shallowest(files fs.FS, match func(name string) bool) (found []string, err error) {
+// matching returns the files whose paths match, level by level of folders. It passes over what macOS and other systems
+// hide among people's files.
+func matching(files fs.FS, match func(name string) bool, firstLevelOnly bool) (found []string, err error) {
 	const maxLevels = 8
-	for level, dirs, seen := 0, []string{"."}, 0; level < maxLevels && len(found) == 0; level++ {
+	for level, dirs, seen := 0, []string{"."}, 0; level < maxLevels && !(firstLevelOnly && len(found) > 0); level++ {
 		var below []string
 		for _, dir := range dirs {
 			entries, err := fs.ReadDir(files, dir)
@@ -147,137 +145,7 @@ func shallowest(files fs.FS, match func(name string) bool) (found []string, err 
 	return found, nil
 }
 
-var (
-	textName     = regexp.MustCompile(`(?i)\.(csv|tsv|txt)$`)
-	tableName    = regexp.MustCompile(`(?i)\.(csv|tsv|txt|tab|xlsx|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
-	documentName = regexp.MustCompile(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b.*\.txt$|` +
-		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
-)
-
-func isTable(name string) bool {
-	return tableName.MatchString(name) && !documentName.MatchString(path.Base(name))
-}
-
-func isText(name string) bool { return isTable(name) && textName.MatchString(name) }
-
-// members opens the tables of a zip or a folder that has no meta.xml.
-func (s *source) members(files fs.FS) (members []*source, dir string, err error) {
-	names, err := shallowest(files, isTable)
-	switch {
-	case err != nil:
-		return nil, "", op.BadInput("%s: %w", s.name, err)
-	case len(names) == 0:
-		return nil, "", op.BadInput("%s has no meta.xml, and no file that is named like a table (.csv, .tsv, .txt, .xlsx, .parquet, .json)",
-			s.name)
-	case s.depth > 1:
-		return nil, "", op.BadInput("%s is a zip in a zip in a zip; unpack it", s.name)
-	}
-	// One text is the table, and any other files beside it are about it.
-	if texts := slices.DeleteFunc(slices.Clone(names), func(n string) bool { return !isText(n) }); len(texts) == 1 {
-		names = texts
-	}
-	if len(names) > 3 { // occurrences, events and measurements
-		return nil, "", s.refuseTables(len(names))
-	}
-	// What can't be listed has been refused above, or isn't read anyway.
-	s.unread, _ = shallowest(files, func(name string) bool { return isTable(name) && !slices.Contains(names, name) })
-	for _, name := range names {
-		m := &source{ctx: s.ctx, name: s.name + ": " + name, sheet: s.sheet, depth: s.depth + 1}
-		m.raw = func() (io.ReadCloser, error) { return files.Open(name) }
-		in, err := m.raw()
-		if err != nil {
-			return nil, "", op.BadInput("%s: %w", s.name, err)
-		}
-		s.close = append(s.close, in.Close, m.Close)
-		format := ""
-		if isText(name) {
-			format = formatText
-		}
-		if err := m.start(in, name, format); err != nil {
-			return nil, "", err
-		}
-		members = append(members, m)
-	}
-	return members, path.Dir(names[0]), nil
-}
-
-// hasTableOnTop reports whether a text lies in no folder. It then counts, and not an archive deep below it.
-func hasTableOnTop(files fs.FS) bool {
-	names, _ := shallowest(files, isText)
-	return len(names) > 0 && path.Dir(names[0]) == "."
-}
-
-func (s *source) refuseTables(n int) error {
-	return op.BadInput("%s has no meta.xml to say what its %d tables are; "+
-		"import the file of occurrences from it, with --events and --measurements for the others", s.name, n)
-}
-
-// onlyTable returns the one table in a zip.
-func (s *source) onlyTable(rename *renamer, check tableCheck) (table, error) {
-	files, err := s.unpack()
-	if err != nil {
-		return nil, err
-	}
-	members, _, err := s.members(files)
-	if err != nil || len(members) > 1 {
-		return nil, cmp.Or(err, op.BadInput("%s is an archive, where a single table is needed", s.name))
-	}
-	return members[0].table(rename, check, true)
-}
-
-// openBareArchive takes a zip without meta.xml if it holds one table, as GBIF's simple downloads do. It also takes one
-// whose headings show a table of occurrences, with one of events or of measurements or both.
-func (s *source) openBareArchive(files fs.FS, rename *renamer) (dataset, error) {
-	members, dir, err := s.members(files)
-	if err != nil {
-		return dataset{}, err
-	}
-	d := readMetadata(files, path.Join(dir, "eml.xml"))
-	if len(members) == 1 {
-		inner, err := members[0].dataset(rename, true)
-		inner.name, inner.credit = cmp.Or(inner.name, d.name), cmp.Or(d.credit, inner.credit)
-		inner.unreadable = cmp.Or(inner.unreadable, d.unreadable)
-		return inner, err
-	}
-	for _, m := range members {
-		if m.format != formatText {
-			return d, s.refuseTables(len(members))
-		}
-		switch t, role := (textTable{m.name, m.open, rename, checkLinked}), roleOf(m, rename); {
-		case role == measurementsField && d.extensions == nil:
-			d.extensions = []extension{{measurementsField, t}}
-		case role == "events" && d.events == nil:
-			d.events = t
-		case role == "occurrences" && d.occurrences == nil:
-			t.check = checkOccurrences
-			d.occurrences = t
-		default:
-			return d, s.refuseTables(len(members))
-		}
-	}
-	if d.occurrences == nil {
-		return d, s.refuseTables(len(members))
-	}
-	return d, nil
-}
-
-// roleOf says what a text's headings show it to hold, or returns "".
-func roleOf(s *source, rename *renamer) (role string) {
-	check := func(at place, cols []column) error {
-		switch {
-		case hasColumn(cols, "measurementType") && !hasColumn(cols, "scientificName") && checkLinked(at, cols) == nil:
-			role = measurementsField
-		case checkOccurrences(at, cols) == nil:
-			role = "occurrences"
-		case hasColumn(cols, "eventID"):
-			role = "events"
-		default:
-			role = ""
-			return errEnough
-		}
-		return nil
-	}
-	// Its faults are left to the reading that counts.
-	_ = textTable{s.name, s.open, rename, check}.each(new(Summary), func(row) error { return errEnough })
-	return role
+// shallowest returns the files whose paths match, of the first level of folders that has any.
+func shallowest(files fs.FS, match func(name string) bool) ([]string, error) {
+	return matching(files, match, true)
 }

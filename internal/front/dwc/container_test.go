@@ -28,21 +28,23 @@ func TestContainers(t *testing.T) {
 	type files = map[string]string
 	const table, row, usual = "occurrenceID,eventDate\na,1978-12-02\n", "a,1978-12-02\n", `rowType="Occurrence"`
 	for name, content := range map[string]files{
-		"simple records":      {"meta.xml": metaOf(`rowType="http://rs.tdwg.org/dwc/xsd/simpledarwincore/SimpleDarwinRecord"`, "o.txt"), "o.txt": row},
-		"two folders down":    {"a/b/meta.xml": metaOf(usual, "./data/o.txt"), "a/b/data/o.txt": row, "__MACOSX/a/meta.xml": "\x00"},
-		"an address":          {"meta.xml": metaOf(usual, "http://example.org/d/my%20o.txt"), "my o.txt": row},
-		"Windows' names":      {"META.XML": metaOf(usual, `data\O.TXT`), "data/o.txt": row},
-		"a gzipped table":     {"meta.xml": metaOf(usual, "o.txt.gz"), "o.txt.gz": gzipped(t, row)},
-		"day first":           {"meta.xml": metaOf(usual+` dateFormat="DDMMYYYY"`, "o.txt"), "o.txt": "a,02121978\n"},
-		"month first":         {"meta.xml": metaOf(usual+` dateFormat="MM-DD-YYYY"`, "o.txt"), "o.txt": "a,12-02-1978\n"},
-		"a hint that is idle": {"meta.xml": metaOf(usual+` dateFormat="DD/MM/YYYY" encoding="Shift_JIS"`, "o.txt"), "o.txt": row},
-		"a table from a Mac":  {"d/o.csv": table, "d/.DS_Store": "", "d/._o.csv": "\x00", "__MACOSX/d/._o.csv": "\x00"},
-		"over an old archive": {"o.csv": table, "old/2019/meta.xml": metaOf(usual, "o.txt")},
-		"with a note":         {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
-		"gzipped in a zip":    {"o.csv.gz": gzipped(t, table)},
-		"a workbook":          {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02")},
-		"JSON":                {"o.json": `[{"occurrenceID":"a","eventDate":"1978-12-02"}]`},
-		"a zip in a zip":      {"dwca.zip": zipped(t, files{"meta.xml": metaOf(usual, "o.txt"), "o.txt": row})},
+		"simple records":       {"meta.xml": metaOf(`rowType="http://rs.tdwg.org/dwc/xsd/simpledarwincore/SimpleDarwinRecord"`, "o.txt"), "o.txt": row},
+		"two folders down":     {"a/b/meta.xml": metaOf(usual, "./data/o.txt"), "a/b/data/o.txt": row, "__MACOSX/a/meta.xml": "\x00"},
+		"an address":           {"meta.xml": metaOf(usual, "http://example.org/d/my%20o.txt"), "my o.txt": row},
+		"Windows' names":       {"META.XML": metaOf(usual, `data\O.TXT`), "data/o.txt": row},
+		"a gzipped table":      {"meta.xml": metaOf(usual, "o.txt.gz"), "o.txt.gz": gzipped(t, row)},
+		"day first":            {"meta.xml": metaOf(usual+` dateFormat="DDMMYYYY"`, "o.txt"), "o.txt": "a,02121978\n"},
+		"month first":          {"meta.xml": metaOf(usual+` dateFormat="MM-DD-YYYY"`, "o.txt"), "o.txt": "a,12-02-1978\n"},
+		"a hint that is idle":  {"meta.xml": metaOf(usual+` dateFormat="DD/MM/YYYY" encoding="Shift_JIS"`, "o.txt"), "o.txt": row},
+		"a table from a Mac":   {"d/o.csv": table, "d/.DS_Store": "", "d/._o.csv": "\x00", "__MACOSX/d/._o.csv": "\x00"},
+		"a workbook and notes": {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02"), "notes.txt": "Calm, no wind\n"},
+		"a table and notes":    {"o.csv": table, "notes.txt": "Calm, no wind\n", "area.geojson": `{"features":[{"properties":{"n":1}}]}`},
+		"under notes":          {"data/2021/o.csv": table, "notes.txt": "Calm\n", "photos.zip": zipped(t, files{"a.jpg": ""})},
+		"with a note":          {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
+		"gzipped in a zip":     {"o.csv.gz": gzipped(t, table)},
+		"a workbook":           {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02")},
+		"JSON":                 {"o.json": `[{"occurrenceID":"a","eventDate":"1978-12-02"}]`},
+		"a zip in a zip":       {"dwca.zip": zipped(t, files{"meta.xml": metaOf(usual, "o.txt"), "o.txt": row})},
 	} {
 		for file, packed := range map[string]string{"a.zip": zipped(t, content), "a.tgz": gzipped(t, tarred(t, content))} {
 			t.Run(name+"/"+file, func(t *testing.T) {
@@ -52,7 +54,15 @@ func TestContainers(t *testing.T) {
 		}
 	}
 	for want, content := range map[string]files{
-		"its 2 tables":       {"2020.csv": table, "2021.csv": table},
+		"its 2 tables":       {"2020.csv": table, "2021.csv": "Art,Datum\nCod,2021\n"},
+		`and "2021.csv"`:     {"2020.csv": table, "2021.csv": table},
+		`and "2020/o.csv"`:   {"o.csv": table, "2020/o.csv": table},
+		`and "p.xlsx"`:       {"o.csv": table, "p.xlsx": sheetOf(t, "Title", "scientificName", "Cod")},
+		`and "p.json"`:       {"o.csv": table, "p.json": `[{"occurrenceID":"b"}]`},
+		`and "p.zip"`:        {"o.csv": table, "p.zip": zipped(t, files{"p.csv": table})},
+		`and "o.csv"`:        {"o.csv": table, "old/2019/meta.xml": metaOf(usual, "o.txt"), "old/2019/o.txt": row},
+		`and "b/c/meta.xml"`: {"a/meta.xml": metaOf(usual, "o.txt"), "a/o.txt": row, "b/c/meta.xml": metaOf(usual, "o.txt")},
+		"--map species=":     {"notes.txt": "Calm\n", "o.xlsx": sheetOf(t, "species", "Cod")},
 		"no file that is":    {"notes.pdf": ""},
 		"YYYYDDMM":           {"meta.xml": metaOf(usual+` dateFormat="YYYYDDMM"`, "o.txt"), "o.txt": "a,20111012\n"},
 		"put it beside":      {"meta.xml": metaOf(usual, "http://example.org/o.txt")},
@@ -73,7 +83,7 @@ func TestContainersOfSeveralTables(t *testing.T) {
 	got, _ = converted(t, alone("o.csv"), Options{Events: alone("e.csv"), Measurements: alone("m.txt")})
 	wantRecords(t, got, want)
 
-	_, sum := converted(t, writeFile(t, "a.zip", zipped(t, map[string]string{"o.csv": tables["o.csv"], "2020/o.csv": tables["o.csv"]})), Options{})
+	_, sum := converted(t, writeFile(t, "a.zip", zipped(t, map[string]string{"o.csv": tables["o.csv"], "2020/e.csv": tables["e.csv"]})), Options{})
 	if noted(sum, "other_table") != 1 {
 		t.Errorf("a table that is not read goes unmentioned:\n%v", sum)
 	}

@@ -9,10 +9,12 @@ import (
 	"tidewater/internal/model/datum"
 )
 
+const unstatedCRS = "an unstated system"
+
 // crsName returns the code or the name of a coordinate system, which may be PROJJSON, a GeoJSON crs, or a string.
 func crsName(crs gjson.Result) string {
 	if crs.Type == gjson.Null {
-		return "an unstated system"
+		return unstatedCRS
 	}
 	if kind := crs.Get("type").Str; strings.HasSuffix(kind, "CRS") && kind != "GeographicCRS" && kind != "CompoundCRS" {
 		return fmt.Sprintf("the %s %s", kind, crs.Get("name").Str) // whose name may start with that of its datum
@@ -31,6 +33,10 @@ func crsName(crs gjson.Result) string {
 }
 
 func errOtherCRS(name string) error {
+	if name == unstatedCRS {
+		return fmt.Errorf("its coordinates are in %s; if they are longitudes and latitudes in WGS 84, "+
+			"say so, as with ogr2ogr -a_srs EPSG:4326", name)
+	}
 	return fmt.Errorf("its coordinates are in %s, and not longitudes and latitudes in WGS 84; "+
 		"convert it, as with ogr2ogr -t_srs EPSG:4326", clip(name, 80))
 }

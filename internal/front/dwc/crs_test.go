@@ -86,3 +86,25 @@ func TestOtherDatums(t *testing.T) {
 		}
 	}
 }
+
+// GDAL writes all of these, and a GIS often makes a list of each point.
+func TestOnlyPoint(t *testing.T) {
+	const want = `{"decimalLongitude":3.1,"decimalLatitude":-55}`
+	for geometry, placed := range map[string]bool{
+		`[3.1,-55]`: true, `[[3.1,-55,7]]`: true, `[{"x":3.1,"y":-55}]`: true, `"POINT (3.1 -55)"`: true,
+		`"POINT Z (3.1 -55 7)"`: true, `"MULTIPOINT((3.1 -55))"`: true,
+		`[null,null]`: false, `[[3.1,-55],[4,5]]`: false, `"MULTIPOINT((3.1 -55),(4 5))"`: false, `"POINT EMPTY"`: false, ``: false,
+	} {
+		if got := onlyPoint(geometry); (got != nil) != placed || placed && string(got.appendJSON(nil)) != want {
+			t.Errorf("%s is at %v", geometry, got)
+		}
+	}
+	const feature = `{"type":"Feature","properties":{"occurrenceID":"a"},"geometry":{"type":"MultiPoint","coordinates":[[3.1,-55]]}}`
+	path := writeFile(t, "a.geojson", `{"features":[`+feature+`,{"properties":{"occurrenceID":"b"}}]}`)
+	got, _ := converted(t, path, Options{})
+	wantRecords(t, got, `{"occurrenceID":"a",`+want[1:], `{"occurrenceID":"b"}`)
+	if lines := importedLines(t, path, Options{}); !strings.Contains(lines[0], `"decimalLatitude":null`) || strings.Contains(lines[1], "_was") {
+		t.Errorf("the literal readings are in %s", lines)
+	}
+	refused(t, "a.geojsonl", feature+"\n", Options{Dataset: "d"}, "in no FeatureCollection")
+}

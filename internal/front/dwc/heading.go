@@ -13,6 +13,15 @@ type line struct {
 	cells []string
 }
 
+// width counts the cells up to the last that has something in it.
+func (l line) width() int {
+	n := len(l.cells)
+	for n > 0 && !filled(l.cells[n-1]) {
+		n--
+	}
+	return n
+}
+
 const (
 	// maxAbove is how many lines of titles and comments may stand above the headings.
 	maxAbove = 200
@@ -52,7 +61,9 @@ func (s *headingSearch) add(l line) bool {
 	default:
 		score += len(suggestMap(names)) + min(countFilled(l.cells)-1, 1)
 	}
-	if s.lines = append(s.lines, l); score > s.score {
+	// A record may have terms for values, as the rank "species" is. So headings give way only to a wider line.
+	isRecord := s.score > 2*maxFields && l.width() <= s.lines[s.best].width()
+	if s.lines = append(s.lines, l); score > s.score && !isRecord {
 		s.best, s.score = len(s.lines)-1, score
 	}
 	return s.score <= 2*maxFields+sureTerms && len(s.lines) <= maxAbove

@@ -147,7 +147,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 		return nil, err
 	}
 	src.sheet = o.Sheet
-	rename := &renamer{mapping: o.Map, used: map[string]bool{}, named: map[string]bool{}}
+	rename := newRenamer(o.Map)
 	data, err := src.dataset(rename, o.Measurements != "")
 	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
 		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+

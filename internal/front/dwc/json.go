@@ -24,6 +24,17 @@ func startsJSONTable(head string) bool {
 	return strings.HasPrefix(head, "[") || strings.HasPrefix(head, "{") && (gjson.Get(head, "type").Str == "FeatureCollection" || featuresFirst)
 }
 
+// checkNotFeatures refuses GeoJSON with a feature on each line, which would pass for NDJSON.
+func (s *source) checkNotFeatures() error {
+	head, _ := s.in.Peek(512)
+	first := strings.TrimLeft(string(head), "\x1e\ufeff \t\r\n")
+	if !strings.HasPrefix(first, "{") || gjson.Get(first, "type").Str != "Feature" || gjson.Get(first, idField).Exists() {
+		return nil
+	}
+	return op.BadInput("%s has GeoJSON features that are in no FeatureCollection; convert it, as with ogr2ogr -f GeoJSON, "+
+		"or give --format ndjson if its lines are records", s.name)
+}
+
 func (t jsonTable) each(_ *Summary, f func(row) error) error {
 	in, err := t.open()
 	if err != nil {
@@ -62,7 +73,7 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 			return err
 		}
 		if features {
-			r.fields = addFeature(r.fields, text)
+			r.addFeature(text)
 		}
 		if err := f(r); err != nil {
 			return err
@@ -120,14 +131,20 @@ func skipTo(d *json.Decoder, name string) (found bool, err error) {
 }
 
 // addFeature fills in what a feature says beside its properties.
-func addFeature(o object, feature string) object {
+func (r *row) addFeature(feature string) {
+	o := r.fields
 	if id := gjson.Get(feature, "id"); id.Type != gjson.Null && !o.has(idField) && !o.has("id") {
 		o = o.set("id", id.Raw)
 	}
 	geometry := gjson.Get(feature, "geometry")
 	at := geometry.Get("coordinates").Array()
-	if geometry.Get("type").Str == "Point" && len(at) >= 2 && !o.has("decimalLongitude") && !o.has("decimalLatitude") {
-		o = o.set("decimalLongitude", at[0].Raw).set("decimalLatitude", at[1].Raw)
+	r.fields, r.literal, r.amended = o, nil, nil
+	switch kind := geometry.Get("type").Str; {
+	case o.has("decimalLongitude") || o.has("decimalLatitude"):
+	case kind == "Point" && len(at) >= 2:
+		r.fields = o.set("decimalLongitude", at[0].Raw).set("decimalLatitude", at[1].Raw)
+	case kind == "MultiPoint":
+		r.amended = onlyPoint(geometry.Get("coordinates").Raw)
+		r.amend()
 	}
-	return o
 }

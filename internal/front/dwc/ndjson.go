@@ -136,6 +136,13 @@ func (t ndjsonTable) parse(r *row, line string) error {
 	if r.fields = all[:0]; len(all) > maxFields {
 		return tooLarge(r.at)
 	}
+	for i := 0; i < len(all) && len(t.rename.mapping) > 0; i++ {
+		if t.rename.mapping[all[i].name] == "" {
+			continue
+		} else if err := t.rename.checkUnscaled(all[i], all, r.at); err != nil {
+			return err
+		}
+	}
 	seen := make(map[string]bool, len(all))
 	for _, f := range all {
 		if to, ok := t.rename.lookup(f.name); ok {

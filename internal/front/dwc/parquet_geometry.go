@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/datum"
 )
 
@@ -23,7 +25,7 @@ import (
 type geometry struct {
 	column   int    // or -1
 	crs      string // its name or code, or "" for WGS 84
-	native   bool   // it has GeoParquet's points of an x and a y, and not WKB
+	native   bool   // it has GeoParquet's or GeoArrow's coordinates, or WKT, and not WKB
 	literal  bool   // the literal reading takes it for a geometry too, and not for a plain column
 	declared bool   // in GeoParquet's metadata, and not by Parquet's own type
 }
@@ -36,7 +38,8 @@ func findGeometry(geo string, top []*parquet.Column, elements map[*parquet.Colum
 	about := gjson.Get(geo, "columns").Map()[name]
 	crs, encoding := about.Get("crs"), about.Get("encoding").Str
 	g := geometry{column: slices.IndexFunc(top, func(c *parquet.Column) bool { return c.Name() == name }), declared: true}
-	if g.native = encoding == "point"; g.column < 0 || !g.native && (encoding != "WKB" || !top[g.column].Leaf()) {
+	g.native = slices.Contains([]string{"point", "multipoint", "geoarrow.point", "geoarrow.multipoint", "WKT"}, encoding)
+	if g.column < 0 || !g.native && (encoding != "WKB" || !top[g.column].Leaf()) {
 		return geometry{column: -1}
 	}
 	code := crs.Get("id.code").String()
@@ -86,18 +89,42 @@ func (g geometry) place(r *row, column string, shape []byte) {
 		if _, _, deep := pointWithDepth(shape); !placed && r.fields.has("decimalLongitude") && (deep || !g.declared) {
 			r.idCells = append(r.idCells, field{"decimalLongitude", `""`}, field{"decimalLatitude", `""`})
 		}
+		if !placed && !r.fields.has("decimalLongitude") {
+			r.amended = onlyPoint(r.fields.get("footprintWKT"))
+		}
 	case datum.IsOther(g.crs):
 	case g.native:
-		point := parseObject(nil, r.fields.get(column))
-		if x, y := point.get("x"), point.get("y"); !placed && startsAsValue(x) && startsAsValue(y) {
-			r.amended = object{{"decimalLongitude", x}, {"decimalLatitude", y}}
+		point := r.fields.get(column)
+		if !placed {
+			r.amended = onlyPoint(point)
 		}
-		if len(point) <= 2 { // one with a z or an m stays as well
+		if strings.HasPrefix(point, "{") && len(parseObject(nil, point)) <= 2 { // any other stays as well
 			r.amended = append(r.amended, field{column, ""})
 		}
 	default:
 		r.amended = append(addGeometry(slices.Clone(r.fields), shape)[len(r.fields):], field{column, ""})
 	}
+}
+
+var pointText = regexp.MustCompile(`^"(?:MULTI)?POINT(?: ?Z?M?) ?\(\(?(\S+) ([^\s,)]+)[^,]*"$`)
+
+// onlyPoint returns the position of a geometry that is one point, or a list of one. It is JSON: WKT, an x and a y,
+// or a list of coordinates.
+func onlyPoint(geometry string) object {
+	var lon, lat string
+	if m := pointText.FindStringSubmatch(geometry); m != nil {
+		lon, lat = m[1], m[2]
+	} else if g := gjson.Parse(geometry); g.IsObject() {
+		lon, lat = g.Get("x").Raw, g.Get("y").Raw
+	} else if first := g.Get("0"); first.Type != gjson.JSON {
+		lon, lat = first.Raw, g.Get("1").Raw
+	} else if !g.Get("1").Exists() && first.Get("0").Type != gjson.JSON {
+		return onlyPoint(first.Raw)
+	}
+	if lon, lat = spelling.Decimal(lon, false), spelling.Decimal(lat, false); lon == "" || lat == "" {
+		return nil
+	}
+	return object{{"decimalLongitude", lon}, {"decimalLatitude", lat}}
 }
 
 const maxCollections = 1000

@@ -19,13 +19,15 @@ type remarks struct {
 }
 
 var (
-	totalWord  = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum|summe|somme|gesamt|totaal|totalt|totale|average|mean)(:|$| \(| of )`)
+	totalWord = regexp.MustCompile(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
+		`sum|summe|somme|gesamt|totaal|totalt|totale|average|mean)(:|$| \(| of )`)
 	footerText = regexp.MustCompile(`(?i)^(` +
 		`(sources?|notes?|licen[cs]e|citation|contact|comments?) ?(:|$)|` +
 		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
 		`©|\*+ |\(?\d+ (rows?|records?)\b|(end|eof)$|` + "```" + `|[-=_*]{3,}$)`)
-	unitText = regexp.MustCompile(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?(n|e|north|east|c))?|dd|` +
-		`[ckm]?m|met(er|re)s?|k?g|utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|` +
+	unitText = regexp.MustCompile(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
+		`dd(\.d+)?|wgs ?84|[ckm]?m|met(er|re)s?|ft|feet|fathoms?|k?g|(n|no|ind|g|kg)\.? ?/ ?(k?m[23²³]?|l|h)|` +
+		`utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|` +
 		`n|no\.?|count|number|ind(ividuals|\.)?|units?|unitless|none|n/a|text|string|date|id|name)$`)
 )
 
@@ -33,12 +35,18 @@ var (
 func (r *remarks) skip(cells []string, at place, end int64) bool {
 	apart := at.n > r.end+1
 	r.end = end
-	if r.rows == 0 && r.areUnits(cells) || r.isRemark(cells, apart) {
-		noteRemark(r.sum, line{at, cells})
-		return true
+	if r.rows == 0 && r.areUnits(cells) {
+		for i := range min(len(cells), len(r.cols)) {
+			if c := &r.cols[i]; len(c.units) < 100 {
+				c.units = strings.TrimSpace(c.units + " " + toUTF8(cells[i]))
+			}
+		}
+	} else if !r.isRemark(cells, apart) {
+		r.rows++
+		return false
 	}
-	r.rows++
-	return false
+	noteRemark(r.sum, line{at, cells})
+	return true
 }
 
 func noteRemark(sum *Summary, l line) {
@@ -52,16 +60,17 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	if len(r.cols) < 2 || first >= len(r.cols) || whole && r.cols[len(cells)-1].heading == rootColumn && filled(cells[len(cells)-1]) {
 		return false
 	} else if isComment(cells) {
-		return !looksLikeRecord(cells, r.cols) && !(whole && r.identified(cells, 0) && countFilled(cells) > 2)
+		isRecord := r.identified(cells, 0) && (whole && countFilled(cells) > 2 || !isProse(cells, whole))
+		return !isRecord && !looksLikeRecord(cells, r.cols)
 	}
 	text, named := strings.TrimSpace(cells[first]), r.identified(cells, first)
-	if named && whole { // as nearly all are
+	if named && (whole || !isProse(cells, whole)) { // as nearly all are
 		return false
 	}
 	alone := countFilled(cells) == 1
 	switch {
 	case !named && totalWord.MatchString(text):
-		return !slices.ContainsFunc(cells, func(c string) bool { return len(c) > len("20060102") && usableDate(quoted(c)) })
+		return !slices.ContainsFunc(cells[first+1:], isNoSum)
 	case first > 0 && !alone || looksLikeRecord(cells, r.cols):
 		return false
 	case footerText.MatchString(text):
@@ -70,6 +79,21 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	// Any other text by itself is one only where it can be neither a name, nor the rest of the line before.
 	words := len(strings.Fields(text))
 	return alone && r.cols[first].kind != taxonName && (apart && words > 1 || whole && words > 3)
+}
+
+// isProse reports whether a line's cells are likely a text that its own commas have cut, or a label and its text.
+func isProse(cells []string, whole bool) bool {
+	return len(cells) > 1 && strings.HasPrefix(cells[1], " ") || strings.HasSuffix(cells[0], ":") || strings.Contains(cells[0], ": ") ||
+		!whole && (strings.HasPrefix(cells[0], "# ") || strings.HasPrefix(cells[0], "##"))
+}
+
+// isNoSum reports whether a cell has a date, or words that are no unit, which a line of totals lacks.
+func isNoSum(cell string) bool {
+	cell = strings.TrimSpace(cell)
+	if startsAsValue(cell) {
+		return len(cell) > len("20060102") && usableDate(quoted(cell))
+	}
+	return !textual.isAbsent(cell) && !unitText.MatchString(cell) && !totalWord.MatchString(cell) && !strings.EqualFold(cell, "all")
 }
 
 // identified reports whether a cell, other than the given one, says what was seen or which row this is.

@@ -44,6 +44,10 @@ func TestLinesThatAreNoData(t *testing.T) {
 		"footers":               {[]string{head, a, "", "Checked on board", "Source: IMR", "(1 row)"}, `"a"`, 3},
 		"a fence":               {[]string{"```csv", head, a, "```"}, `"a"`, 2},
 		"records that look odd": {[]string{head, "#1|Cod||", "Total|Cod|55|1", "Note: x|Cod||", "Haul 3|||", "# 4|Cod|55|1"}, `"#1" "Total" "Note: x" "Haul 3" "# 4"`, 0},
+		"ids with a hash":       {[]string{"occurrenceID|scientificName", "#A 1|Cod", "# 1a|Ling"}, `"#A 1" "# 1a"`, 0},
+		"short rows":            {[]string{head, "#A 1|Cod", "Source|Cod", "Generated 1|Cod|"}, `"#A 1" "Source" "Generated 1"`, 0},
+		"more totals":           {[]string{head, a, "Total count|||1", "Sum total|||1"}, `"a"`, 2},
+		"more units":            {[]string{head, "||WGS84|ind/m2", a}, `"a"`, 1},
 		"a remark first":        {[]string{"remarks|occurrenceID|scientificName", "# of fish unknown|a|Cod"}, `"a"`, 0},
 		"a record like units":   {[]string{head, "a|Cod|-|n", b}, `"a" "b"`, 0},
 	} {
@@ -67,6 +71,15 @@ func TestHeadings(t *testing.T) {
 	got, _ = converted(t, writeFile(t, "a.csv", "Catch, 2021\nart;n\nCod;1\n\nGadus morhua Linnaeus, 1758;\n"), Options{Map: map[string]string{"art": "scientificName"}})
 	if names := columnOf(got, "scientificName"); names != `"Cod" "Gadus morhua Linnaeus, 1758"` {
 		t.Errorf("got %s", names)
+	}
+	got, _ = converted(t, writeFile(t, "a.csv", "species,rank,period\nAbra,genus,night\nAbra alba,species,day\n"),
+		Options{Map: map[string]string{"species": "scientificName"}})
+	if names := columnOf(got, "scientificName"); names != `"Abra" "Abra alba"` {
+		t.Errorf("a record whose values are terms leaves %s", names)
+	}
+	got, _ = converted(t, writeFile(t, "a.csv", "locality,vernacularName,scientificName\nSomme,seal,\n"), Options{})
+	if places := columnOf(got, "locality"); places != `"Somme"` {
+		t.Errorf("a place that is named like a total leaves %s", places)
 	}
 	const head = "occurrenceID,scientificName,decimalLatitude\n"
 	refused(t, "a.csv", "a,Cod,55\n"+head+"b,Cod,56\n", Options{}, "line 1: this looks like a record")

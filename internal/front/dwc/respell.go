@@ -73,6 +73,8 @@ type respeller struct {
 	columns   map[string]*habit
 	marks     spelling.Mark // that the table's numbers and coordinates show
 	surveyed  bool          // the habits are those of the whole table
+	header    *header       // of the last row
+	scales    []scale
 	positions positions
 	dates     dateReader
 	rows      int64
@@ -131,7 +133,10 @@ func (t respelt) each(sum *Summary, f func(row) error) error {
 }
 
 func (s *respeller) respell(r *row) error {
-	s.rows++
+	if s.rows++; s.header != r.header {
+		s.header, s.scales = r.header, findScales(r.header.cols)
+		s.positions.beside = [2]companions{findCompanions(r.header.cols, latitude), findCompanions(r.header.cols, longitude)}
+	}
 	if err := s.observe(r); err != nil {
 		return err
 	}
@@ -152,6 +157,8 @@ func (s *respeller) respell(r *row) error {
 		}
 	}
 	if err := s.readPosition(r); err != nil {
+		return err
+	} else if err := s.rescale(r); err != nil {
 		return err
 	}
 	r.amend()

@@ -29,12 +29,24 @@ func numberIn(name, text string) spelling.Number {
 	return spelling.ReadNumber(text)
 }
 
+// mayBeList reports whether a quantity such as "1,2" may be two numbers in their order, as "41,5" is not.
+func mayBeList(r *row, c cell) bool {
+	if c.kind != quantity || r.header.delimiter == ";" {
+		return false
+	}
+	first, second, mark := spelling.Plain(c.text)
+	return mark == spelling.Comma && first != "" && first != "0" && second[0] != '0' && len(second) != len("000") &&
+		cmp.Or(cmp.Compare(len(first), len(second)), cmp.Compare(first, second)) < 0
+}
+
 func (s *respeller) observeNumber(r *row, c cell) error {
 	mark := plainMark(c.text)
 	if mark == 0 {
 		mark = numberIn(r.fields[c.field].name, c.text).Shows()
 	}
-	if !c.kind.isQuantity() || mark == spelling.Point { // a quantity's "1,2" may be a list
+	if mayBeList(r, c) {
+		return nil
+	} else if !c.kind.isQuantity() || mark == spelling.Point {
 		s.marks |= mark
 	}
 	h := s.habit(r, c)
@@ -88,7 +100,8 @@ func (s *respeller) readQuantity(r *row, c cell, n spelling.Number, literal stri
 		return literal, nil
 	case n.Shows() == spelling.Comma && s.Decimal != "comma" && r.header.delimiter != ";":
 		err := s.survey(func() bool { return s.marks&spelling.Point != 0 || s.Decimal != "" })
-		if s.marks&spelling.Point != 0 || s.Decimal != "" {
+		unproven := mayBeList(r, c) && s.marks|s.habit(r, c).marks != spelling.Comma
+		if s.marks&spelling.Point != 0 || s.Decimal != "" || unproven {
 			return literal, err
 		}
 		return n.WithComma, err
@@ -119,7 +132,7 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 		return h.marks, nil
 	case s.marks == spelling.Comma:
 		return spelling.Comma, nil
-	case s.marks == spelling.Point && (valid || !semicolons):
+	case s.marks == spelling.Point && (valid && c.kind != whole || !semicolons):
 		return spelling.Point, nil
 	case s.marks != 0 || semicolons: // which are the sign of a decimal comma
 		return 0, nil

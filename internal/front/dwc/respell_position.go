@@ -14,7 +14,6 @@ import (
 
 // positions is what a respeller remembers of coordinates.
 type positions struct {
-	header *header
 	beside [2]companions // of the latitude and the longitude
 
 	// A GPS writes 0°30.2' as 0030.2, of which a spreadsheet makes 30.2. So a table may not have both of these.
@@ -29,7 +28,7 @@ type companions struct{ hemisphere, minutes, seconds string }
 
 var hemisphereHeadings = map[spelling.Axis]*regexp.Regexp{
 	spelling.Latitude:  hemisphereHeading("lat(itude)?", "ns|northsouth"),
-	spelling.Longitude: hemisphereHeading("(lon(g|gitude)?|lng)", "ew|we|eastwest"),
+	spelling.Longitude: hemisphereHeading("(lon(g|gitude)?|lng)", "ew|we|eo|oe|eastwest"),
 }
 
 func hemisphereHeading(axis, letters string) *regexp.Regexp {
@@ -50,6 +49,8 @@ func findCompanions(cols []column, k kind) (found companions) {
 		switch {
 		case hemisphereHeadings[k.axis()].MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
 			found.hemisphere = c.name
+		case heading == "hemisphere": // which may be that of both coordinates
+			found.hemisphere = cmp.Or(found.hemisphere, c.name)
 		case inDegrees && ofStem && slices.Contains([]string{"min", "mins", "minute", "minutes", "decmin"}, part):
 			found.minutes = c.name
 		case inDegrees && ofStem && slices.Contains([]string{"sec", "secs", "second", "seconds"}, part):
@@ -78,9 +79,6 @@ type coordinate struct {
 
 func (s *respeller) readPosition(r *row) error {
 	p := &s.positions
-	if p.header != r.header {
-		p.header, p.beside = r.header, [2]companions{findCompanions(r.header.cols, latitude), findCompanions(r.header.cols, longitude)}
-	}
 	both := r.coordinates()
 	if s.Positions != gpsPositions && p.beside == [2]companions{} && both[0].isPlainDegrees() && both[1].isPlainDegrees() {
 		return nil
@@ -127,6 +125,14 @@ func (c coordinate) isPadded() bool {
 	return strings.HasPrefix(strings.TrimLeft(c.text, "+-NSEW "), "0")
 }
 
+// letter returns the hemisphere that a row's other columns give a coordinate, or "".
+func (b companions) letter(r *row, axis spelling.Axis) string {
+	if b.hemisphere == "" {
+		return ""
+	}
+	return axis.Hemisphere(r.fields.text(b.hemisphere))
+}
+
 // complete returns a coordinate's text with what its other columns add.
 func (b companions) complete(r *row, c cell) (string, error) {
 	text, axis := spelling.Trim(c.text), c.kind.axis()
@@ -136,11 +142,10 @@ func (b companions) complete(r *row, c cell) (string, error) {
 			text = strings.TrimSuffix(text, ".0") + " " + r.fields.text(b.seconds)
 		}
 	}
-	letter := ""
-	if b.hemisphere != "" {
-		letter = axis.Hemisphere(r.fields.text(b.hemisphere))
-	}
-	if letter == "" || text == "" {
+	letter := b.letter(r, axis)
+	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.text(b.hemisphere), "O") && !r.header.exported {
+		return "", op.BadInput("%v has the hemisphere O, which is east in some languages and west in others; write E or W", r.quote(c))
+	} else if letter == "" || text == "" {
 		return text, nil
 	}
 	own := axis.Read(text)

@@ -101,6 +101,10 @@ func TestRespellNumbers(t *testing.T) {
 		{name: "no numbers", rows: depth + ";x|1.20.0;|12 34;|1,2,3;", want: `"1.20.0" "12 34" "1,2,3"`},
 		{name: "quantities", rows: "organismQuantity;x|1.200;|2,5;|007;|1 200;|many;", want: `1200 2.5 "007" 1200 "many"`},
 		{name: "a list of quantities", rows: `measurementValue|"1,2"|2.5|1.200|.5`, want: `"1,2" 2.5 1.200 ".5"`},
+		{name: "only lists", rows: `measurementValue|"1,2"|"5,10"|3`, want: `"1,2" "5,10" 3`},
+		{name: "no lists", rows: `measurementValue|"1,2"|"41,5"`, want: "1.2 41.5"},
+		{name: "no lists among commas", rows: "organismQuantity\t" + lat + "|1,2\t56,5", want: "1.2"},
+		{name: "a count among semicolons", rows: "individualCount;" + lat + "|1.000;56.5", refusal: "--decimal comma"},
 		{name: "an export", rows: depth + `,_root|1.200,r|"35,5",r`, want: "1.200 35.5"},
 		{name: "depth stays text", rows: "depth;x|1.200;|35,5;|0-10;|8;", want: `"1200" "35.5" "0-10" "8"`},
 		{name: "months", rows: "month|March|okt.|3|Ju", want: `3 10 3 "Ju"`},
@@ -151,6 +155,9 @@ func TestRespellPositions(t *testing.T) {
 		{name: "no hemisphere", rows: pair + "0030.2000;00015.0000", refusal: "--positions gps"},
 		{name: "nor zeros", rows: pair + "5530.2;315.0", refusal: "--positions gps"},
 		{name: "--positions degrees", rows: pair + "0030.2;00015.0", how: Spelling{Positions: "degrees"}, want: "30.2 / 15.0"},
+		{name: "one column for both", rows: "decimalLatitude;decimalLongitude;hemisphere|55.5;3;S|55.5;3;SW", want: "-55.5 -55.5 / 3 -3"},
+		{name: "Ost or oeste", rows: four + "55.5;N;3;O", refusal: "hemisphere O"},
+		{name: "a range", rows: pair + "55-56;3-15W", want: `"55-56" / -3.25`},
 		{name: "a slip", rows: pair + "55.5;3|5530.2;3|north;-003.25", want: `55.5 5530.2 "north" / 3 3 -3.25`},
 	}, "decimalLatitude", "decimalLongitude")
 
@@ -158,6 +165,53 @@ func TestRespellPositions(t *testing.T) {
 	got, _ := converted(t, writeFile(t, "a.csv", "occurrenceID,lat_deg,lat_min,lon_deg,lon_min,lon_sec,EW\na,-55,30.2,0,15,36,W\n"), o)
 	if got := columnOf(got, "[decimalLatitude,decimalLongitude]"); got != "[-55.503333,-0.26]" {
 		t.Errorf("columns of minutes give %s", got)
+	}
+}
+
+func TestRespellByHeading(t *testing.T) {
+	const lat, lon, depth = "decimalLatitude", "decimalLongitude", "minimumDepthInMeters"
+	for _, c := range []struct{ field, rows, want, refusal string }{
+		{field: lon, rows: "Longitude (W)|3.50|0|3 15|3.5E", want: "-3.50 0 -3.25 3.5"},
+		{field: lon, rows: "lon_west|-3.5|-4", want: "-3.5 -4"},
+		{field: lon, rows: "LonW|3.5|-4", refusal: "what a minus means"},
+		{field: lon, rows: "Lon (°E)|3.5|-4", want: "3.5 -4"},
+		{field: lon, rows: "Lon (E/W)|3.5|-4", want: "3.5 -4"},
+		{field: lon, rows: "Lon (W negative)|3.5", want: "3.5"},
+		{field: lon, rows: "Lon W;EW|3.5;E|3.5;", want: "3.5 -3.5"},
+		{field: lon, rows: "lon|degrees_west|3.5", want: "-3.5"},
+		{field: lat, rows: "Lat S|33.5", want: "-33.5"},
+		{field: lat, rows: "Lat (d m s)|33 30 0", want: "33.5"},
+		{field: lat, rows: "lat_s;lat_e|33.5;33.6", want: "33.5"},
+		{field: lat, rows: "southLatitude;northLatitude|33.5;33.6", want: "33.5"},
+		{field: depth, rows: "Depth (ft)|100|12 m|deep|1 000", want: `30.48 12 "deep" 304.8`},
+		{field: depth, rows: "depth_fathoms|10", want: "18.288"},
+		{field: depth, rows: "Depth (m)|10.0", want: "10.0"},
+		{field: depth, rows: "Depth|[cm]|250", want: "2.5"},
+		{field: "depth", rows: "DepthFeet|10", want: `"3.048"`},
+	} {
+		rows := strings.Split(c.rows, "|")
+		heading, _, _ := strings.Cut(rows[0], ";")
+		text, o := "scientificName;"+rows[0]+"\n", Options{Map: map[string]string{heading: c.field}}
+		for _, r := range rows[1:] {
+			if !unitText.MatchString(r) {
+				text += "Cod"
+			}
+			text += ";" + r + "\n"
+		}
+		if c.refusal != "" {
+			refused(t, "a.csv", text, o, c.refusal)
+		} else if got, _ := converted(t, writeFile(t, "a.csv", text), o); columnOf(got, c.field) != c.want {
+			t.Errorf("%s gives %s, want %s", c.rows, columnOf(got, c.field), c.want)
+		}
+	}
+
+	o := Options{Map: map[string]string{"Lat S": lat, "Depth (ft)": depth}}
+	got, _ := converted(t, writeFile(t, "a.xlsx", sheetOf(t, "occurrenceID|Lat S|Depth (ft)", "a|=33.5|=10")), o)
+	wantRecords(t, got, `{"occurrenceID":"a","decimalLatitude":-33.5,"minimumDepthInMeters":3.048}`)
+	refused(t, "a.json", `[{"occurrenceID":"a","Lat S":-33.5,"Depth (ft)":10}]`, o, `"Depth (ft)" gives a unit`)
+	line := importedLines(t, writeFile(t, "a.csv", "scientificName,Lat S,Depth (ft)\nCod,33.5,10\n"), o)[0]
+	if was := gjson.Get(line, "_was").Raw; was != `{"decimalLatitude":33.5,"minimumDepthInMeters":10}` {
+		t.Errorf("the literal reading is %s", was)
 	}
 }
 

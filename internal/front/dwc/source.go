@@ -92,7 +92,9 @@ func (s *source) start(in io.Reader, path, format string) error {
 	if s.in, s.gzipped, err = gunzip(in); err != nil {
 		return op.BadInput("%s: %w", s.name, err)
 	}
-	s.format = cmp.Or(format, s.guessFormat(path))
+	if s.format = cmp.Or(format, s.guessFormat(path)); format == "" && s.format != formatJSON {
+		return s.checkNotFeatures()
+	}
 	return nil
 }
 

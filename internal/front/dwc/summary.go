@@ -60,6 +60,7 @@ const (
 	hashedID
 	madeDate
 	madeDegrees
+	rescaled
 	respeltNumber
 	respeltDate
 	respeltName
@@ -94,6 +95,7 @@ func (o oddity) describe() (kind, meaning string) {
 			"Correcting those makes a new record, unless --id-columns names a steadier key"},
 		madeDate:      {"made_date", "No eventDate, so one was made from year, month and day"},
 		madeDegrees:   {"made_degrees", "Coordinates in degrees and minutes, converted to decimal degrees"},
+		rescaled:      {"rescaled", "Values whose heading names a hemisphere or a unit, converted to signed degrees or to metres"},
 		notNumber:     {"not_a_number", "Values of numeric terms that are not numbers, kept as text"},
 		notUTF8:       {"not_utf8", "Values that are not UTF-8, read as Windows-1252"},
 		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -52,8 +53,11 @@ func (a Axis) Chart(text string) string {
 	return strconv.FormatFloat(degrees, 'f', -1, 64)
 }
 
-// Hemisphere returns the letter of a cell such as "s" or "South", or "" if it names no hemisphere of this axis.
+// Hemisphere returns the letter of a cell such as "s", "South" or "SW", or "" if it names no hemisphere of this axis.
 func (a Axis) Hemisphere(text string) string {
+	if both := strings.ToUpper(text); slices.Contains([]string{"NE", "NW", "SE", "SW"}, both) {
+		return string(both[strings.IndexAny(both, string(a))])
+	}
 	for _, name := range []string{"North", "South", "East", "West"} {
 		if strings.Contains(string(a), name[:1]) && (strings.EqualFold(text, name) || strings.EqualFold(text, name[:1])) {
 			return name[:1]
@@ -74,6 +78,7 @@ var (
 	angleMarks = strings.NewReplacer("˚", "°", "DEG", "°", "D", "°", "M", "'",
 		"NORTH", "N", "SOUTH", "S", "EAST", "E", "WEST", "W")
 	dashedMark = regexp.MustCompile(`(\d)-(\d)`)
+	wholeRange = regexp.MustCompile(`^-?\d+-\d+$`)
 	oneNumber  = regexp.MustCompile(`^([-+NSEW]?) ?(\d+)([.,]\d+)?(?:,? ?([NSEW]))?$`)
 )
 
@@ -83,7 +88,9 @@ func (a Axis) Read(text string) Angle {
 	angle := Angle{Degrees: Decimal(text, true)}
 	text = strings.ToUpper(text)
 	m := oneNumber.FindStringSubmatch(text)
-	if m == nil {
+	if m == nil && wholeRange.MatchString(text) { // 55-56 is more likely from 55 to 56 than 55°56'
+		return angle
+	} else if m == nil {
 		angle.Degrees = cmp.Or(angle.Degrees, a.Chart(dashedMark.ReplaceAllString(angleMarks.Replace(text), "$1 $2")))
 		return angle
 	}

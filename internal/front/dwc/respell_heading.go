@@ -1,0 +1,175 @@
+package dwc
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/base/op"
+)
+
+// A scale is what a heading such as "Depth (ft)" or "Lat S", or the row of units under it, says of a column's numbers.
+type scale struct {
+	column
+	factor float64 // to metres, or -1 for degrees south or west
+
+	positive, negative *quote // the first of each
+}
+
+// metresIn has the lengths that a heading may name.
+var metresIn = map[string]float64{
+	"m": 1, "meter": 1, "meters": 1, "metre": 1, "metres": 1, "km": 1000, "kilometers": 1000, "kilometres": 1000,
+	"dm": 0.1, "cm": 0.01, "centimeters": 0.01, "centimetres": 0.01, "mm": 0.001,
+	"ft": 0.3048, "feet": 0.3048, "foot": 0.3048, "inch": 0.0254, "inches": 0.0254, "yd": 0.9144, "yards": 0.9144,
+	"fm": 1.8288, "fms": 1.8288, "ftm": 1.8288, "fath": 1.8288, "fathom": 1.8288, "fathoms": 1.8288,
+	"nm": 1852, "nmi": 1852,
+}
+
+var (
+	headingWord = regexp.MustCompile(`\p{Lu}+\p{Ll}*|\p{Ll}+`)
+	// signedHeading matches one that explains its signs, as "Lon (W negative)" and "Lat (-S)" do.
+	signedHeading = regexp.MustCompile(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]`)
+	ownHemisphere = regexp.MustCompile(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
+)
+
+// headingWords splits a heading at its capitals too, and spells each hemisphere as its letter.
+func headingWords(heading string) []string {
+	words := headingWord.FindAllString(heading, -1)
+	for i, word := range words {
+		if words[i] = strings.ToLower(word); slices.Contains([]string{"north", "south", "east", "west"}, words[i]) {
+			words[i] = words[i][:1]
+		}
+	}
+	return words
+}
+
+func findScales(cols []column) (scales []scale) {
+	for _, c := range cols {
+		factor := 0.0
+		if c.kind.axis() != "" {
+			factor = cmp.Or(signIn(c.units, c.kind, nil), signIn(c.heading, c.kind, cols))
+		} else if c.kind == numberText || c.kind == numeric && strings.HasSuffix(c.name, "InMeters") {
+			factor = cmp.Or(lengthIn(c.units), lengthIn(c.heading))
+		}
+		if factor != 0 && factor != 1 {
+			scales = append(scales, scale{column: c, factor: factor})
+		}
+	}
+	return scales
+}
+
+// lengthIn returns the metres in the first unit that a heading names, or 0.
+func lengthIn(heading string) float64 {
+	for _, word := range headingWords(heading) {
+		if metresIn[word] != 0 {
+			return metresIn[word]
+		}
+	}
+	return 0
+}
+
+// signIn returns -1 if a coordinate's heading names the south or the west, and else 0. The other headings show where
+// such a word means something else: a haul's start beside its end, or one edge of a box beside another.
+func signIn(heading string, k kind, others []column) float64 {
+	words, hemispheres := headingWords(heading), strings.ToLower(string(k.axis()))
+	at := slices.Index(words, hemispheres[1:])
+	isSeconds := at > 0 && words[at] == "s" && words[at-1] == "m"
+	if at < 0 || isSeconds || slices.Contains(words, hemispheres[:1]) || signedHeading.MatchString(heading) {
+		return 0
+	}
+	for _, c := range others {
+		other := headingWords(c.heading)
+		if c.kind.axis() != "" && c.kind != k && slices.Contains(other, words[at]) {
+			return 0
+		} else if len(other) == len(words) && len(words) > 1 && (other[at] == "n" || other[at] == "e") && c.kind.axis() == "" {
+			if other[at] = words[at]; slices.Equal(other, words) {
+				return 0
+			}
+		}
+	}
+	return -1
+}
+
+// rescale converts a row's numbers to what their terms call for. A cell's own unit or hemisphere goes first.
+func (s *respeller) rescale(r *row) error {
+	for i := range s.scales {
+		sc := &s.scales[i]
+		at := slices.IndexFunc(r.fields, func(f field) bool { return f.name == sc.name })
+		n, ok := r.fields.number(sc.name)
+		if !ok || n == 0 || math.IsInf(n*sc.factor, 0) {
+			continue
+		}
+		c := cell{at, plain(r.fields[at].value), sc.kind}
+		if written := slices.IndexFunc(r.cells, func(c cell) bool { return c.field == at }); written >= 0 {
+			c = r.cells[written]
+		}
+		value, err := s.scaled(sc, r, c, n)
+		if err != nil {
+			return err
+		} else if value != "" {
+			s.sum.noteRead(rescaled, r.at, sc.heading, c.text, value)
+			r.change(at, value)
+		}
+	}
+	return nil
+}
+
+// scaled returns "" for a number that stays as it is.
+func (s *respeller) scaled(sc *scale, r *row, c cell, n float64) (string, error) {
+	if sc.factor > 0 {
+		if strings.HasSuffix(c.text, "m") {
+			return "", nil
+		}
+		metres := strconv.FormatFloat(n*sc.factor, 'g', 12, 64)
+		if strings.HasPrefix(r.fields[c.field].value, `"`) {
+			return quoted(metres), nil
+		}
+		return metres, nil
+	}
+	switch {
+	case ownHemisphere.MatchString(c.text) || s.positions.beside[c.kind-latitude].letter(r, c.kind.axis()) != "":
+		return "", nil
+	case n < 0 && sc.negative == nil:
+		sc.negative = r.quote(c)
+	case n > 0 && sc.positive == nil:
+		sc.positive = r.quote(c)
+	}
+	if sc.negative != nil && sc.positive != nil {
+		return "", op.BadInput("%v is under %q, which names a hemisphere, but %s %d has %q, so it is unclear what a minus means; "+
+			"if it means south or west, take the hemisphere out of that heading, and else give each cell its letter",
+			sc.positive, sc.title(), sc.negative.at.unit, sc.negative.at.n, clip(sc.negative.text, 40))
+	} else if n < 0 {
+		return "", nil
+	}
+	return "-" + r.fields[c.field].value, nil
+}
+
+func (c column) title() string { return clip(strings.TrimSpace(c.heading+" "+c.units), 80) }
+
+// checkUnscaled refuses a mapped field of JSON, whose values are never touched, if it would have to be converted.
+func (r *renamer) checkUnscaled(f field, record object, at place) error {
+	factor, known := r.factors[f.name]
+	if !known {
+		cols := make([]column, len(record))
+		for i, other := range record {
+			name := r.mapping[other.name]
+			cols[i] = column{name: name, kind: kindOf(name), heading: other.name}
+		}
+		for _, sc := range findScales(cols) {
+			if sc.heading == f.name {
+				factor = sc.factor
+			}
+		}
+		r.factors[strings.Clone(f.name)] = factor
+	}
+	if factor == 0 {
+		return nil
+	} else if n, _ := record.number(f.name); n > 0 || n < 0 && factor > 0 {
+		return op.BadInput("%v: the name %q gives a unit or a hemisphere that %s doesn't have, and values in JSON are never converted; "+
+			"convert them and rename the field, or import the table as CSV", at, clip(f.name, 80), r.mapping[f.name])
+	}
+	return nil
+}
