@@ -106,15 +106,18 @@ func (s *shape) checkPlain() error {
 				if a, b := r[i-1], r[i]; math.Abs(b[1]) > 90 {
 					return op.BadInput("the WKT has the corner %v %v, whose latitude is beyond ±90; write each longitude first", b[0], b[1])
 				} else if math.Abs(a[0]-b[0]) > halfTurn+edgeWidth && !spansTheWorld(r, i) {
-					west, east := min(a[0], b[0]), max(a[0], b[0])
-					return op.BadInput("the WKT has an edge between the longitudes %v and %v, which could go either way round the world; "+
-						"for the short way, write %v as %.12g, and the corners beside it likewise; for the long way, add corners in between",
-						west, east, west, west+fullTurn)
+					return refuseEdge(min(a[0], b[0]), max(a[0], b[0]))
 				}
 			}
 		}
 	}
 	return nil
+}
+
+func refuseEdge(west, east float64) error {
+	return op.BadInput("the WKT has an edge between the longitudes %v and %v, which could go either way round the world; "+
+		"for the short way, write %v as %.12g, and the corners beside it likewise; for the long way, add corners in between; "+
+		"for a ring round a pole, go from -180 to 180, and back along the pole's latitude", west, east, west, west+fullTurn)
 }
 
 // spansTheWorld reports whether the edge that ends at r[i] can only mean the long way round: it makes a whole turn along
