@@ -27,3 +27,6 @@ To refuse that would refuse the correction of every file that was imported befor
 `TestKnownBugAFileWithoutAVersionReplacesWhatAnOlderBuildImportedWithOne` shows it.
 
 A tester of these fixes found that `log.csv` is refused as a correction of `log.xlsx`, against a sentence of the docs. It may be of any of the sheets, so the refusal stays, and `--corrects` gets past it. The sentence is mended.
+
+## Since the ledger
+An import's header names its table, so every copy of the folder knows it. A made id that an older build imported with no table needs `--corrects` once. See [the ledger](../import-ledger.md), and `TestTables`.

@@ -10,3 +10,6 @@ So the next import may replace that delete, although it stands for the other mem
 
 ## Still open
 It was found too late for a fix to be tried. `TestKnownBugARestoredFolderRevivesARecordThatBothHadDeleted` shows it. Delete the record again.
+
+## Since the ledger
+A restored delete keeps its origin, so no import takes it for its own. See [the ledger](../import-ledger.md), and `TestImportContestsADelete`.

@@ -25,3 +25,6 @@ The entry can't be told from one whose import wrote nothing, and without the gua
 A tester of the last change found two more, too late for a fix to be tried.
 - A table that replaced another with `--replace` since the root does so again without it. So it does if the folder goes back twice with no `sync` between. `TestKnownBugGoingBackPastAReplaceLetsThatTableReplaceAgain`.
 - After going back past any revert, a file whose import was given up needs `--corrects`, though none of its records is left. `TestKnownBugGoingBackPastARevertRefusesAFileOfWhichNothingIsLeft`.
+
+## Since the ledger
+An entry of [the ledger](../import-ledger.md) counts only while the head holds its commit, so going back has no code for imports. The three open cases are ordinary tests in `test/e2e/restore`.

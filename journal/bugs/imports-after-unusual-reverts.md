@@ -31,3 +31,6 @@ It is new with these fixes, and loses nothing (`TestKnownBugAnImportAfterTwoWere
 It was too late for a fix to be tried (`TestKnownBugTheSameFileBringsBackAFieldAfterOneOfTwoRevertsWasUndone`).
 
 The false `_deleted` conflicts are closed by [the new revert](../revert-by-states.md), whose delete mark has the origin of the import that it undoes. `TestRevertOfTwoImportsLeavesNothingForTheNextToContest`.
+
+## Since the ledger
+A revert names its target, and [the ledger](../import-ledger.md) works out from those which imports are on. The open cases are closed (`TestImportAfterReverts`).

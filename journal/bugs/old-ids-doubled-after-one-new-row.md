@@ -17,3 +17,6 @@ Only refusing both would do, and then no log with such ids could be added to at 
 ## Closed
 The dry runs are gone. Each such row names the id that the oldest builds gave it, and the database refuses the file if the member's own old imports have that id, at sea too
 ([local-spellings.md](../local-spellings.md#what-was-deleted)). Rows that another member imported with those builds are not found.
+
+## Since the ledger
+Each line names the id that the oldest builds made for it, and an entry of the old log under that id refuses the file, at sea too. That covers only the member's own imports. See [the ledger](../import-ledger.md), and `TestOldLog/oldest_id`.

@@ -86,3 +86,6 @@ One row was left out, which is the case under "Still open". A backup from before
 
 **Two live copies** of a folder took turns in 2,500 seasons. Undoing in one a revert that the other had made [left a row out](rows-left-out-after-a-revert-or-repair.md), which is fixed.
 Folders of `d609c87` and `56b416f`, with a corrected import, were opened by this build as processes. The same file changed nothing, and after its revert both versions were imported, with no conflict.
+
+## Since the ledger
+Every import is a commit, and a row that was only found unchanged is a `seen` edit. A restored folder reads those into [the ledger](../import-ledger.md) before its head moves (`TestRestoredFolder`).

@@ -13,3 +13,6 @@
 ## Still open
 A row that a patch had made the record show still counts again (`TestKnownBugARowThatAPatchShowedCountsAgainAfterARepair`). Later corrections become conflicts, and no value is lost.
 To give every such commit its new writer would mend that. But the lost commit may have removed a field of that record, which is then back, and nothing tells whether it had. The row would be left out in silence, although the record differs.
+
+## Since the ledger
+A row that pending commits show is written, and not borrowed, so its entry in [the ledger](../import-ledger.md) rests on no other commit (`TestSameFileAfterARepair`).

@@ -16,3 +16,6 @@ It is then checked as a corrected row is, so it can't bring back in silence what
 ## Still open
 An entry of an older build lists no commits, nor does that of a record with too many values to list. Those are still let go of when any commit leaves, so corrections of them become conflicts, or the import is refused.
 To keep them could leave a row out in silence. `TestKnownBugARowThatListsNoCommitsCountsAgainWhenAnyLeavesTheHead` shows it, on such an entry alone.
+
+## Since the ledger
+No row borrows from a pending commit. The frozen old log is still dropped if an old commit is given up, and [the ledger](../import-ledger.md) then reads the old imports' commits (`TestSameFileAfterARepair`).

@@ -94,7 +94,9 @@ func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) err
 }
 
 // lacking returns the commits of v that l may lack, and the log up to which it has then caught up.
-func (im *Importer) lacking(ctx context.Context, l *ledger, v history.Version) (lacking []history.Stretch, until chunk.Hash, err error) {
+func (im *Importer) lacking(ctx context.Context, l *ledger, v history.Version) ([]history.Stretch, chunk.Hash, error) {
+	var lacking []history.Stretch
+	var until chunk.Hash
 	author, indexed := im.db.Config().Signer.PublicKey(), map[record.Writer]uint64{}
 	for _, c := range l.commits {
 		indexed[c.Writer] = max(indexed[c.Writer], c.Last)

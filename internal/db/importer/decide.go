@@ -25,8 +25,12 @@ func (p *plan) refusal(r *row) error {
 		return nil
 	}
 	if !p.Corrects && r.marks&markMade != 0 && !p.isOfSameTable(&r.past) {
-		return op.BadInput("record %q may be from another file or sheet, whose ids start alike, so nothing was imported; "+
-			"if this is another table, give --dataset a new name; if it corrects that one, give --corrects", r.id())
+		why := "whose ids start alike"
+		if len(r.past.last) == 0 || r.past.last[0].Kind == history.Old {
+			why = "which an older build imported"
+		}
+		return op.BadInput("record %q may be from another file or sheet, %s, so nothing was imported; "+
+			"if this is another table, give --dataset a new name; if it corrects that one, give --corrects", r.id(), why)
 	}
 	if r.same {
 		return nil
@@ -90,6 +94,8 @@ func (p *plan) decide(r *row) error {
 		if p.result.Unchanged++; !p.relabels(r) {
 			return p.amender.Drop(r.line)
 		}
+		// The digest may be that of an older build's reading, which the record then still has.
+		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print.dataset()...)
 	default:
 		if p.count(r); !r.same || r.pending && r.marks&markLarge == 0 {
 			return p.write(r)
@@ -103,10 +109,7 @@ func (p *plan) decide(r *row) error {
 
 // relabels reports whether an unchanged row is to be noted as this table's, so that it needs Corrects only once.
 func (p *plan) relabels(r *row) bool {
-	if !p.Corrects || r.print.digest() != r.past.digest {
-		return false
-	}
-	return r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != ""
+	return p.Corrects && (r.marks&markMade != 0 && !p.isOfSameTable(&r.past) || p.otherDataset(r) != "")
 }
 
 func (p *plan) count(r *row) {

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 func TestImport(t *testing.T) {
@@ -486,5 +487,17 @@ func TestAdd(t *testing.T) {
 			refused(h, record, Put("h2", ""))
 			refused(h, Patch(IDOf(0), `"n":1`))
 		},
+	})
+}
+
+// A row that was only seen is the last import, although a later revert has brought another back.
+func TestKnownBugAFileIsLeftOutOverACorrectionThatWasRedone(t *testing.T) {
+	knownbug.Expect(t, "the record is not that", func(t *testing.T) {
+		h := newHarbour(t)
+		h.version(1)
+		undone := h.undo(h.version(2).Root)
+		h.bring(h.a, replace, one(`"x":1`)...)
+		h.undo(undone)
+		h.version(1)
 	})
 }

@@ -48,9 +48,6 @@ type idHistory struct {
 	restsOnOld bool
 }
 
-// isOld reports whether the digest is of a row that an older build read.
-func (h *idHistory) isOld() bool { return len(h.last) == 0 || h.last[0].Kind == history.Old }
-
 // replaces reports whether the next import of the id removes a source.
 func (h *idHistory) replaces(s record.Source) bool {
 	return !s.Pinned && slices.Contains(h.writers, s.Origin.Writer)

@@ -79,7 +79,8 @@ func keepIDs(rows, left []row) []row {
 	}
 	for i, seat := range s.seats {
 		if like, copied := present[seat.past.digest]; copied && !s.taken[i] {
-			rows = append(rows, row{key: seat.key, print: like.print, past: seat.past, marks: like.marks & markMade, repeat: seat.repeat, surplus: true})
+			rows = append(rows, row{key: seat.key, past: seat.past, repeat: seat.repeat,
+				print: like.print, marks: like.marks & markMade, surplus: true})
 		}
 	}
 	return rows

@@ -237,6 +237,15 @@ func TestOldLogInPort(t *testing.T) {
 			h.bring(h.a, plain, made(rows(`"n":3`, `"n":3`)...)...)
 			h.shows(rows(`"n":3`, `"n":3`))
 		},
+		"made_id_in_another_reading": func(h *harbour) {
+			h.upgradeWith(held|apart, first)
+			row := importer.MadePrefix + importer.WasPrefix[1:] + `{"x":1},` + Doc("h1", `"n":1,"x":"one"`)[1:]
+			h.bring(h.a, corrects, row)
+			h.leavesOut(row)
+			h.shows(rows(`"n":1,"x":1`, `"n":1,"x":1`))
+			h.bring(h.a, plain, made(rows(`"n":2`)...)...)
+			h.shows(rows(`"n":2`, `"n":1,"x":1`))
+		},
 		"made_id_with_a_table": func(h *harbour) {
 			hash := binary.BigEndian.AppendUint32(nil, uint32(xxh3.HashString("V01/"))|1)[1:]
 			h.upgradeWith(held|apart, first, hash, hash)

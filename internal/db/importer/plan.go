@@ -60,7 +60,8 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 	p.records = openRecords(ctx, db, head, o.Message)
 	defer p.records.close()
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
-	p.amender, p.newEntries, p.newRemovals, p.newReplaced = in.Amend(db), p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
+	p.amender = in.Amend(db)
+	p.newEntries, p.newRemovals, p.newReplaced = p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
 
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.SetLimit(min(op.Workers(), batchesAtOnce))

@@ -59,7 +59,7 @@ func (r *row) isLastOf(h *idHistory) bool {
 	if h.digest == 0 || h.digest == r.print.digest() {
 		return h.digest != 0
 	}
-	return h.isOld() && slices.Contains(r.earlierDigests(), h.digest)
+	return h.restsOnOld && slices.Contains(r.earlierDigests(), h.digest)
 }
 
 func (r *row) earlierDigests() (digests []uint64) {
