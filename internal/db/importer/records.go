@@ -34,6 +34,7 @@ type found struct {
 type records struct {
 	db       *atlas.DB
 	head     history.Version
+	inHead   *history.Past
 	snapshot func() (*atlas.Snapshot, error)
 	opened   *atlas.Snapshot
 	blind    atomic.Bool // peers have been waited for in vain
@@ -43,7 +44,7 @@ type records struct {
 }
 
 func openRecords(ctx context.Context, db *atlas.DB, head history.Version, message string) *records {
-	rs := &records{db: db, head: head, authors: atlas.NewAuthors(db)}
+	rs := &records{db: db, head: head, inHead: history.NewPast(atlas.Offline(ctx), db.Reader(), head), authors: atlas.NewAuthors(db)}
 	rs.credit, _ = credit.Parse(message)
 	rs.snapshot = sync.OnceValues(func() (_ *atlas.Snapshot, err error) {
 		rs.opened, err = db.Snapshot(ctx, head, atlas.SnapshotOptions{Conflicts: true})
@@ -160,16 +161,17 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 }
 
 // isOthers reports whether another member wrote a source's values, or restored them.
+// The original of a copy may be on no peer, so it asks only about one that the head holds.
 func (rs *records) isOthers(ctx context.Context, s record.Source) (others, known bool) {
 	isOther := func(id member.ID) bool {
 		self := rs.db.Config().Signer
 		return id != member.ID{} && (self == nil || id != self.PublicKey())
 	}
 	writer := rs.authors.Of(ctx, s.Dot).ID
-	if isOther(writer) || writer == (member.ID{}) || s.Origin.Writer == s.Dot.Writer {
+	if isOther(writer) || writer == (member.ID{}) || s.Origin.Writer == s.Dot.Writer || !rs.inHead.Has(s.Origin) {
 		return isOther(writer), writer != member.ID{}
 	}
-	return isOther(rs.authors.Of(ctx, s.Origin).ID), true // a repair may have given that commit up
+	return isOther(rs.authors.Of(ctx, s.Origin).ID), true
 }
 
 // lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.

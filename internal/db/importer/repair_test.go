@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
@@ -100,6 +101,13 @@ func TestSameFileAfterARepair(t *testing.T) {
 			h.leavesOut(one(`"x":2`)...)
 			h.bring(h.a, plain, one(`"x":1`)...)
 			h.shows(one(`"x":1`))
+		},
+		"anothers_id_beside_a_copy": func(h *harbour) {
+			lost := h.sealed(Put("lost", ""))
+			h.edit(Put("h1", `"n":1`))
+			h.lose(lost)
+			h.correct(Put("h2", `"n":1`))
+			h.refuses(h.a, plain, op.ErrBadInput, "another member", rows(`"n":2`, `"n":2`)...)
 		},
 		"commit_that_stations_refused": func(h *harbour) {
 			h.version(1)
