@@ -10,7 +10,7 @@ A second mechanism grew from the rule that an import which changes nothing makes
 witnesses, pings and catching up all passed on lists of such roots. [That could not be made right](bugs/revert-undoes-another-commit.md).
 
 ## What was built
-Every import and revert makes a commit, so the lists are gone: about 800 lines, and three protocol methods.
+Every import and revert makes a commit, so the lists are gone: about 700 lines, and three protocol methods.
 
 A value keeps its **origin** when it is restored or copied. So `internal/db/revert` reads a record before the target, after it and at the head, and compares
 each field's set of (origin, value, displaced). No later commit is read. `undo.go` has the rule, as a pure function:
