@@ -39,6 +39,9 @@ const (
 type begin struct {
 	Rescue string `json:"rescue"`
 	Format int    `json:"format"`
+	// Settled has the peer's own base, if parents name commits that have settled since. A replay on an older head would
+	// take those for lost.
+	Settled []string `json:"settled,omitempty"`
 	// BaseLost says that the stations have lost commits that these build on.
 	BaseLost bool `json:"base_lost,omitempty"`
 }
@@ -102,7 +105,8 @@ func (h header) original() (o recovery.Original, err error) {
 		return o, errBadHeader
 	}
 	origin := o.Origin()
-	if len(o.Message) > history.MaxMessage || origin.Time != o.Time || history.Recomputes(origin.Writer) || o.Parent.Seq(o.Tip.Writer) >= o.Tip.Seq {
+	if len(o.Message) > history.MaxMessage || origin.Time != o.Time || history.Recomputes(origin.Writer) ||
+		o.Parent.Seq(o.Tip.Writer) >= o.Tip.Seq {
 		return o, errBadHeader
 	}
 	return o, nil
