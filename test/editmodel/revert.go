@@ -22,13 +22,34 @@ func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 		return Undoing{}
 	}
 	before, after, now := f.Root(target.Past)[id], f.Root(target.Version())[id], f.Root(f.Head)[id]
-	u := undo(before, after, now, target.Original, target.Member != f.Member)
+	u := undo(before, after, now, target.Original, f.pins(target))
 	u.MayWithdraw = e.Op == Import && len(e.listed) == 0 && !target.Old && target.Member == f.Member &&
 		!slices.ContainsFunc(f.Commits(f.Head), func(c *Commit) bool {
-		later, edits := c.Edits[id]
-		return edits && later.Op != Seen && c.Past.Has(target)
-	})
+			later, edits := c.Edits[id]
+			return edits && later.Op != Seen && c.Past.Has(target)
+		})
 	return u
+}
+
+// pins reports whether a target may be another member's. A copy says whose its original was only if it is in a
+// ledger, but a copy of a plain edit counts as its maker's.
+func (f Folder) pins(target *Commit) bool {
+	isPlain := target.Kind == ByEdit && !target.Old
+	return target.Member != f.Member || target != target.Original && !isPlain && !target.inLedgerOf(f.Member)
+}
+
+func (c *Commit) inLedgerOf(member string) bool {
+	undoesOwn := c.Kind == ByRevert && c.Target.Member == member && (c.Target.Old || c.Target.inLedgerOf(member))
+	return c.isOwnOf(member) && (c.Kind == ByImport || undoesOwn)
+}
+
+// AddHides reports whether a record that was added by hand before a commit has met another with its id.
+func (h *History) AddHides(c *Commit, id string) bool {
+	record := h.Root(c.Past)[id]
+	return slices.ContainsFunc(record.cellsOf(stamp), func(s cell) bool {
+		isOlder := func(v cell) bool { return !v.origin.Version().Has(s.origin) }
+		return s.value == string(Import) && s.origin.Kind == ByEdit && slices.ContainsFunc(record, isOlder)
+	})
 }
 
 // An identity is what two states must share of a value, to agree in it.

@@ -15,8 +15,9 @@ import (
 )
 
 // In port every record is read whole. At sea, one that is not aboard may still show a pending import's row, as that
-// hides whatever the shore has under its id. An edit of such a row can be undone without knowing what is hidden.
-// The import itself can't, but if it removed nothing it can be withdrawn, and then whatever it hid shows again.
+// hides whatever the shore has under its id. If the import removed nothing it can be withdrawn, and then whatever it hid
+// shows again. An edit of the row removes hidden values too, which only a revert in port can bring back. So it is undone
+// from what shows only if the record was added by hand, under an id that was taken to be new.
 
 // errAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
 var errAtSea = op.Unreachable("it is not aboard")
@@ -208,6 +209,29 @@ func (r *reader) states(ctx context.Context, key []byte, read reading) (undoing,
 // only what changes the stamps is an import, or the undoing of one.
 func (u undoing) hiddenDoesNotMatter(did record.Op) bool {
 	return did == record.Put || !disagreeing(u.before, u.after).has(stampField) && did != record.Import
+}
+
+// editsAddedRecord reports whether the record rests on an Add, and neither it nor the target on a file.
+func (r *reverter) editsAddedRecord(ctx context.Context, u undoing) bool {
+	added := false
+	for _, s := range u.before.shares {
+		if s.Stamp == record.Import && !r.isAdd(ctx, s.Origin) {
+			return false
+		}
+		added = added || s.Stamp == record.Import
+	}
+	return added && r.target.last().Kind != history.Import
+}
+
+// isAdd reports whether the commit of an import edit is known to be an ordinary one.
+func (r *reverter) isAdd(ctx context.Context, origin record.Dot) bool {
+	is, known := r.adds.Load(origin)
+	if !known {
+		run, _, err := r.db.RunOf(ctx, origin)
+		is = err == nil && run.Commits[origin.Seq-run.First].Kind == history.Edit
+		r.adds.Store(origin, is)
+	}
+	return is.(bool)
 }
 
 // mayWithdraw reports whether an edit is this member's import that removed nothing, and no later commit has edited

@@ -56,6 +56,13 @@ func (t *target) origin(e edit) record.Dot { return t.commits[e.part].Origin() }
 // writer. The oldest imports had none, and can't be told from edits.
 func (t *target) inLedger() bool { return t.own && (t.last().Marked || t.last().Kind == history.Old) }
 
+// mayBeAnothers reports whether another member made the target or, for all that is known, its original. A member's
+// copies of its own imports have its mark. Its copies of plain edits count as its own.
+func (t *target) mayBeAnothers() bool {
+	last := t.last()
+	return !t.own || last.IsCopy() && !last.Marked && last.Kind != history.Edit
+}
+
 // readTarget reads the command that a root stands for, or says why it stands for none.
 func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) (_ *target, err error) {
 	tip, isCommit := root.Tip()

@@ -66,7 +66,8 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading)
 		if err != nil {
 			return verdict{}, err
 		}
-		if u.origin, u.pin = r.target.origin(e), !r.target.own; read.reach == whole || u.hiddenDoesNotMatter(e.op) {
+		u.origin, u.pin = r.target.origin(e), r.target.mayBeAnothers()
+		if read.reach == whole || u.hiddenDoesNotMatter(e.op) && r.editsAddedRecord(ctx, u) {
 			return r.restore(ctx, id, u), nil
 		}
 	}
