@@ -23,7 +23,7 @@ Revert, repair and going back have no code for it. They draw a marked writer, by
 ## Data sets that share ids
 Two downloads that both number their records from 1 replaced each other in silence, if one member imported both: the second passed for a correction.
 Putting the data set into the id was ruled out, as ids that exist must not change. Comparing records fails at sea.
-So a fingerprint has, after the digest, 3 bytes for each of seven fields that name a data set. A `seen` edit carries all of it, and the header has the archive's or the user's name and title.
+So a fingerprint has, after the digest, 3 bytes for each of seven fields that name a data set. A `seen` edit carries all of it, and the header has the archive's or the user's name for it, and the archive's title. A title that the user types is only a credit: counting it refused files that were given another.
 
 "Any name differs" would refuse each new GBIF download, whose package id is new, and each archive whose `datasetName` gains a year. So the most trustworthy name that both rows have decides:
 `datasetKey`, `datasetID`, the import's own name, and last the other fields and the title together. A row that shares none of an earlier row's names is refused too.
@@ -32,6 +32,8 @@ Two files with no names at all can't be told from a file and its correction. Nor
 ## Older builds
 The old log is frozen, and counts as each id's oldest import. It doesn't say on which commits a row rests, so it is dropped once the head lacks any commit that it had at the upgrade.
 The ledger then reads the old commits of marked writers, which gives back the rows that folders 4 and 5 wrote. It reads those that a backup's log had missed in the same way.
+
+A row that neither knows of, as in a folder of version 0, still replaces its member's old import in port, if that is all that its record has. The commit's edits tell.
 
 The readers read more than they did, so an unchanged file can give other rows. Three rules were weighed:
 - A digest of the raw cells would have to travel with each row, at 8 bytes of 45.
@@ -76,7 +78,7 @@ The old tests were in `atlas`. All others there are cases of the tables in `inte
 |---|---|---|
 | `TestAnImportDoesNotBringBackWhatAPutRemoved`, and the four others that expected that refusal | `TestImport/contests_the_fields_that_a_put_removed`, `TestImportAfterReverts/field_that_a_put_removed_…`, `TestOldLogInPort/field_that_an_old_put_removed…` | A stamp makes it a conflict. Only an old put is refused |
 | `TestAFieldThatAnImportAtSeaBroughtBackBecomesAConflict`, `TestARemovedFieldIsContested…`, `TestReplacingARowEndsItsCheck…`, `TestAFieldIsNotContestedTwice…`, `TestRemovedFieldsAreFound…`, `TestACarriedImportDoesNotRefill…` | The first of those, and the tests on collected roots in `test/e2e/undo` | No sync contests fields |
-| `TestSpareCopiesThatWereOutOfReachAreRemovedLater`, `TestASyncRemovesTheCopies…`, `TestTheCopiesThatAnUndoneImportDroppedStay`, `TestAnOldImportLogRemovesNoCopy…`, `TestUndoingAnImportAtSeaBringsBackTheCopies…` | `TestSpareCopies`, `TestAnImportInPortRemovesTheCopiesThatOneAtSeaCouldNot` | The next import in port removes them. The reproduction of [a dropped row](bugs/dropped-row-stays-at-sea.md) still expects a sync to |
+| `TestSpareCopiesThatWereOutOfReachAreRemovedLater`, `TestASyncRemovesTheCopies…`, `TestTheCopiesThatAnUndoneImportDroppedStay`, `TestAnOldImportLogRemovesNoCopy…`, `TestUndoingAnImportAtSeaBringsBackTheCopies…` | `TestSpareCopies`, `TestAnImportAtSeaRemovesTheCopiesThatAPendingOneMade` | No sync removes them. A copy whose only import is pending is withdrawn at once, and any other goes with the next import in port |
 | `TestAnImportKnowsItsMembersWritersWithoutTheLog`, `TestARowThatTheLogLacks…` | `TestDamagedLedger` | It is rebuilt |
 | `TestAFolderThatWasNeverRestoredAgreesWithItsImportLog` | `TestLedgerInRandomHistories` | It restores folders too |
 | `TestAnOlderBuildsRestoredFolder…`, `TestAnOlderBuildsLogCatchesUp…` | `TestOldLog/import_since_the_backup`, `TestRestoredFolder/by_a_swap` | Unmarked writers are not searched |

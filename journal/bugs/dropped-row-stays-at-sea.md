@@ -21,4 +21,4 @@ The removal and the log are one save, so a crash can't repeat it.
 **Cost.** 40 more bytes in a marked entry. A copy that was edited and then put back as it was stays, until the file is imported in port.
 
 ## Since the ledger
-A sync makes no commit of its own. The copy stays in [the ledger](../import-ledger.md), and the next import of the file in port deletes it (`TestSpareCopies`).
+A sync makes no commit of its own. A copy whose only import is still pending is withdrawn at once. Any other stays in [the ledger](../import-ledger.md), and the next import of the file in port deletes it (`TestSpareCopies`).

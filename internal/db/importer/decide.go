@@ -64,7 +64,7 @@ func (p *plan) isOfSameTable(h *idHistory) bool {
 		return h.old == nil || h.old.standing() == 0 || h.old.standingTable() == p.oldHash
 	}
 	return !slices.ContainsFunc(h.last, func(e entry) bool {
-		return e.op != record.Delete && (e.Kind == history.Old || e.label.Version != p.Table.Version || e.label.Sheet != p.Table.Sheet)
+		return e.op != record.Delete && e.op != record.Withdraw && (e.Kind == history.Old || e.label.Version != p.Table.Version || e.label.Sheet != p.Table.Sheet)
 	})
 }
 
@@ -147,9 +147,12 @@ func (p *plan) write(r *row) error {
 }
 
 // decideCopy deletes a surplus copy. A delete leaves no conflict, so it must be sure to hide nobody's edit.
-// A copy that is out of reach stays in the ledger, so the next import finds it again.
+// A copy that is out of reach and can't be withdrawn stays in the ledger, so the next import finds it again.
 func (p *plan) decideCopy(r *row) error {
+	e := record.Edit{Op: record.Delete, ID: r.id()}
 	switch {
+	case r.withdraws != nil && !p.Replace:
+		e = record.NewWithdraw(r.id(), *r.withdraws)
 	case r.unchecked && !p.Replace:
 		p.result.NotRemoved++
 		return nil
@@ -157,10 +160,10 @@ func (p *plan) decideCopy(r *row) error {
 		return nil
 	}
 	p.result.Removed++
-	if err := p.newRemovals.Add(r.id(), nil); err != nil {
+	if err := p.newRemovals.Add(r.id(), e.Append(nil)); err != nil {
 		return err
 	}
-	return p.addEntry(r, record.Delete, nil)
+	return p.addEntry(r, e.Op, nil)
 }
 
 func (p *plan) addEntry(r *row, o record.Op, print fingerprint) error {

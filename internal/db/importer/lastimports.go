@@ -41,6 +41,7 @@ type idHistory struct {
 	writers []record.Writer // whose values the next import replaces
 	old     *oldEntry       // or nil
 
+	lone     bool // its only entry is an import, which therefore listed no writer
 	exists   bool // it has an entry
 	known    bool // of an import that was not withdrawn, though it may have been reverted
 	numbered bool // it may be an id that only numbers like rows
@@ -88,7 +89,8 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 	if len(h.last) > 0 && !doubt {
 		h.digest = h.last[0].print.digest()
 	}
-	if old.exists() {
+	if h.lone = len(entries) == 1 && entries[0].op == record.Import && entries[0].Kind == history.Import; old.exists() {
+		h.lone = false
 		h.addOld(old.after(reverts.undoneOutside()), written)
 	}
 	return h
@@ -157,7 +159,7 @@ func (words revertWords) verdictOn(command record.Dot) verdict {
 	for _, w := range slices.Backward(words) {
 		if w.about == command && !slices.ContainsFunc(latest, func(later word) bool { return later.saw(w.heldCommit) }) {
 			latest = append(latest, w)
-			v = verdict{on: v.on || w.on, off: v.off || !w.on, withdrawn: v.withdrawn && w.op == record.Withdraw}
+			v = verdict{on: v.on || w.on, off: v.off || !w.on, withdrawn: v.withdrawn && !w.on && w.op == record.Withdraw}
 		}
 	}
 	return v

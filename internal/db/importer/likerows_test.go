@@ -121,6 +121,30 @@ func TestSpareCopies(t *testing.T) {
 			h.bring(h.a, plain, likeRows("1 1 1")...) // and it can come back
 			h.shows(numbered("1 1 1"))
 		},
+		"go_at_sea_if_their_import_is_pending": func(h *harbour) {
+			h.correct(Put("h#4", `"n":7`)) // which the import hides, and its withdrawal shows again
+			h.call(h.a)
+			h.atSea = true
+			Must(h.now(h.a, plain, likeRows("1 1 1 1")...))
+			h.a.CommitLines(Patch("h#3", `"n":2`))
+			for _, removed := range []int64{2, 0} {
+				if w := Must(h.now(h.a, plain, likeRows("1")...)); w.Removed != removed || w.NotRemoved != 1 {
+					h.Errorf("it reports %+v", w)
+				}
+			}
+			Agrees(h.T, h.a, h.station, West)
+			h.call(h.a)
+			h.shows(numbered("1 - 2 7"))
+			h.bring(h.a, plain, likeRows("1 1 1")...)
+			h.shows(numbered("1 1 2 7"))
+		},
+		"that_were_withdrawn_come_back_with_a_revert": func(h *harbour) {
+			h.atSea = true
+			Must(h.now(h.a, plain, likeRows("1 1")...))
+			h.undo(Must(h.now(h.a, plain, likeRows("1")...)).Root)
+			h.leavesOut(likeRows("1 1")...)
+			h.shows(numbered("1 1"))
+		},
 		"go_at_sea_with_replace": func(h *harbour) {
 			h.bring(h.a, plain, likeRows("1 1")...)
 			h.atSea = true

@@ -246,6 +246,19 @@ func TestOldLogInPort(t *testing.T) {
 			h.bring(h.a, plain, made(rows(`"n":2`)...)...)
 			h.shows(rows(`"n":2`, `"n":1,"x":1`))
 		},
+		"import_that_no_log_has": func(h *harbour) {
+			for id, o := range map[string]record.Op{"h1": record.Import, "h2": record.Import, "h3": record.Import, "h4": record.Put} {
+				e := parsed(Put(id, `"datasetID":"a","n":1`))
+				e.Op = o
+				importertest.OldCommit(h, h.a.DB, atlas.NewWriter, e)
+			}
+			h.edit(Patch("h3", `"n":3`))
+			h.refuses(h.a, plain, op.ErrBadInput, "another data set", Doc("h1", `"datasetID":"b"`))
+			h.bring(h.a, plain, Doc("h2", `"datasetID":"a","n":1`)) // which is only seen
+			file := rows(slices.Repeat([]string{`"datasetID":"a","n":2`}, 4)...)
+			h.bring(h.a, plain, file...)
+			h.shows(file, "h3.n 3 2", "h4.n 1 2")
+		},
 		"made_id_with_a_table": func(h *harbour) {
 			hash := binary.BigEndian.AppendUint32(nil, uint32(xxh3.HashString("V01/"))|1)[1:]
 			h.upgradeWith(held|apart, first, hash, hash)

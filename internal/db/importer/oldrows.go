@@ -27,7 +27,7 @@ type oldFinds struct {
 // noteOldFinds reads a record whose row an older build imported. shown is the digest of what it shows.
 func (r *row) noteOldFinds(state record.State, shares []record.Share, shown uint64) {
 	h := &r.past
-	unedited := r.live && !state.HasConflict() && shown == h.digest
+	unedited := r.live && !state.HasConflict() && (shown == h.digest || len(shares) == 1 && h.replaces(shares[0].Source))
 	writer, apart := h.oldWriter()
 	if unedited && !apart && writer != (record.Writer{}) {
 		h.addWriters(writer) // it made edits too, but none of them is left to lose
@@ -45,6 +45,33 @@ func (r *row) noteOldFinds(state record.State, shares []record.Share, shown uint
 	if r.live && !r.surplus && !unedited && foreign && !remains && !stamped {
 		_, fields := state.Cut()
 		r.oldFinds.replacedBy = append([]byte{}, fields...)
+	}
+}
+
+// isOwnOldImport reports whether a source is known to be that of an import which this member made with an older build.
+// Folders of version 0 kept no log, and a log may have been dropped, so only the commit's edits tell.
+func (rs *records) isOwnOldImport(ctx context.Context, s record.Source) bool {
+	if ctx = rs.within(ctx); s.Stamp != 0 || s.Origin.Writer != s.Dot.Writer || !rs.authors.IsOwn(ctx, s.Dot) {
+		return false
+	}
+	return askOnce(&rs.imports, s.Dot, func() (imports bool) {
+		_, info, err := rs.db.RunOf(ctx, s.Dot)
+		if err != nil || !info.IsOld() {
+			return false
+		}
+		_, err = rs.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+			imports = imports || d.Seq == s.Dot.Seq && e.Op == record.Import
+			return nil
+		})
+		return imports && err == nil
+	})
+}
+
+// adopt counts such an import, which is all that its record has, as the old log would have.
+func (h *idHistory) adopt(w record.Writer, digest uint64) {
+	h.addWriters(w)
+	if h.known, h.restsOnOld = true, true; h.old == nil {
+		h.old = &oldEntry{flags: oldHeld | oldApart, writer: w, digest: digest}
 	}
 }
 

@@ -36,7 +36,7 @@ type plan struct {
 	probe   []byte // a buffer of leftOver's
 
 	entries  *extsort.Set // id → its entry in the ledger
-	removals *extsort.Set // the ids of surplus copies to delete
+	removals *extsort.Set // id → the edit that removes a surplus copy
 	// replaced maps a line to its id and its record's fields, where those are what an old put left of an old import.
 	replaced *extsort.Set
 
@@ -97,7 +97,11 @@ func (p *plan) eachEdit(f func(record.Edit) error) error {
 	it := p.removals.Read(nil, nil)
 	defer it.Close()
 	for it.Next() {
-		if err := f(record.Edit{Op: record.Delete, ID: it.Key()}); err != nil {
+		e, err := record.DecodeEdit(it.Value())
+		if err == nil {
+			err = f(e)
+		}
+		if err != nil {
 			return err
 		}
 	}

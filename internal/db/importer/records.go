@@ -21,8 +21,9 @@ import (
 
 // found is what is known of a row's record.
 type found struct {
-	oldFinds  *oldFinds // if its id's history rests on an old import
-	unchecked bool      // it is out of reach
+	oldFinds  *oldFinds   // if its id's history rests on an old import
+	withdraws *record.Dot // the pending import that is all there is aboard of a surplus copy out of reach
+	unchecked bool        // it is out of reach
 	live      bool
 	same      bool // it shows the row
 	pending   bool // and that may be the work of commits that are yet to settle
@@ -41,6 +42,7 @@ type records struct {
 	authors  *atlas.Authors
 	credit   credit.Credit // of the import
 	credits  sync.Map      // dot → func() bool, which says whether its commit has that
+	imports  sync.Map      // dot → func() bool, which says whether its commit is an old import
 }
 
 func openRecords(ctx context.Context, db *atlas.DB, head history.Version, message string) *records {
@@ -119,7 +121,37 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 			rs.compare(ctx, r, state, shown)
 		}
 	}
+	if err := rs.noteWithdrawals(ctx, rows); err != nil {
+		return err
+	}
 	return rs.notePending(same)
+}
+
+// noteWithdrawals finds the surplus copies out of reach whose only edit aboard is a pending import that lists no writer.
+// That removed nothing, so to withdraw it hides nobody's work.
+func (rs *records) noteWithdrawals(ctx context.Context, rows []*row) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !r.surplus || !r.unchecked || !r.past.lone })
+	if len(rows) == 0 || rs.opened == nil {
+		return nil
+	}
+	states, _, err := rs.opened.With(atlas.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
+	for i, state := range states {
+		if shares, _ := state.Shares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
+			rows[i].withdraws = &shares[0].Origin
+		}
+	}
+	if errors.Is(err, op.ErrUnreachable) {
+		return nil
+	}
+	return err
+}
+
+func keysOf(rows []*row) prolly.Keys {
+	keys := make(prolly.Keys, len(rows))
+	for i, r := range rows {
+		keys[i] = r.key
+	}
+	return keys
 }
 
 // notePending notes which of the rows' records have pending edits. If a repair gives those up, they show the rows no longer.
@@ -127,11 +159,7 @@ func (rs *records) notePending(rows []*row) error {
 	if len(rows) == 0 || len(rs.head.Tips) == 0 {
 		return nil
 	}
-	keys := make(prolly.Keys, len(rows))
-	for i, r := range rows {
-		keys[i] = r.key
-	}
-	edited, err := rs.opened.Edited(keys)
+	edited, err := rs.opened.Edited(keysOf(rows))
 	for i := range edited {
 		rows[i].pending = edited[i]
 	}
@@ -144,6 +172,9 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 	if err != nil { // it is crowded
 		r.contested, r.others = true, !r.past.known
 		return
+	}
+	if len(r.past.writers) == 0 && len(shares) == 1 && r.live && rs.isOwnOldImport(ctx, shares[0].Source) {
+		r.past.adopt(shares[0].Dot.Writer, shown)
 	}
 	if r.past.restsOnOld {
 		r.noteOldFinds(state, shares, shown)
@@ -178,16 +209,18 @@ func (rs *records) isOthers(ctx context.Context, s record.Source) (others, known
 func (rs *records) lacksCredit(ctx context.Context, state record.State) bool {
 	has := rs.credit == credit.Credit{}
 	state.Dots(func(d record.Dot) {
-		if has {
-			return
-		}
-		answer, ok := rs.credits.Load(d)
-		if !ok {
-			answer, _ = rs.credits.LoadOrStore(d, sync.OnceValue(func() bool { return rs.mayHaveCredit(ctx, d) }))
-		}
-		has = answer.(func() bool)()
+		has = has || askOnce(&rs.credits, d, func() bool { return rs.mayHaveCredit(ctx, d) })
 	})
 	return !has
+}
+
+// askOnce returns what ask says of a commit, and remembers that in answers.
+func askOnce(answers *sync.Map, d record.Dot, ask func() bool) bool {
+	answer, ok := answers.Load(d)
+	if !ok {
+		answer, _ = answers.LoadOrStore(d, sync.OnceValue(ask))
+	}
+	return answer.(func() bool)()
 }
 
 func (rs *records) mayHaveCredit(ctx context.Context, d record.Dot) bool {

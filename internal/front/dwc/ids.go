@@ -150,9 +150,9 @@ func nameFromPath(path string, upload bool) (name, version string) {
 
 // namedAfter returns what made ids leave out of the table's name, and what names its data set.
 func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
-	name.Dataset, name.Title = o.Dataset, o.Credit.Title
+	name.Dataset = o.Dataset
 	if in.format == formatArchive && !in.data.exported { // an export's package id names a root, and its title may join several
-		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.credit.Title
+		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.data.credit.Title
 	}
 	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {

@@ -173,7 +173,7 @@ func TestAnotherDataSetWithTheSameIDs(t *testing.T) {
 	table := func(name string) string { return "occurrenceID,scientificName\n1," + name + "\n" }
 	archive := func(id, name string) string {
 		return zipped(t, map[string]string{
-			"eml.xml":        `<eml packageId="` + id + `"><dataset><title>Survey</title></dataset></eml>`,
+			"eml.xml":        `<eml packageId="` + id + `"><dataset><title>Survey of ` + name[:1] + `</title></dataset></eml>`,
 			"occurrence.txt": table(name),
 			"meta.xml": `<archive metadata="eml.xml"><core rowType="http://rs.tdwg.org/dwc/terms/Occurrence" fieldsTerminatedBy="," ignoreHeaderLines="1">` +
 				`<files><location>occurrence.txt</location></files><id index="0"/>` +
@@ -198,8 +198,8 @@ func TestAnotherDataSetWithTheSameIDs(t *testing.T) {
 	t.Run("title", func(t *testing.T) {
 		s := newImportSite(t)
 		s.takes("a.zip", archive("", "Gadus"), plain, Options{})
-		s.refuses("a.csv", table("Solea"), Options{Credit: tidewater.Credit{Title: "Another survey"}})
-		s.takes("a.zip", archive("", "Raja"), plain, Options{})
+		s.refuses("a.zip", archive("", "Solea"), Options{})
+		s.takes("a.zip", archive("", "Gobius"), plain, Options{Credit: tidewater.Credit{Title: "Only a credit"}})
 	})
 	t.Run("one_table", func(t *testing.T) {
 		s := newImportSite(t)

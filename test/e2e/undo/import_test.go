@@ -36,7 +36,7 @@ func TestASyncTellsARestoredFolderWhatItHasImportedSince(t *testing.T) {
 	holdsValues(t, restored.Peer, "a.x=1")
 }
 
-func TestAnImportInPortRemovesTheCopiesThatOneAtSeaCouldNot(t *testing.T) {
+func TestAnImportAtSeaRemovesTheCopiesThatAPendingOneMade(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)
 	f.Load(400)
@@ -46,15 +46,11 @@ func TestAnImportInPortRemovesTheCopiesThatOneAtSeaCouldNot(t *testing.T) {
 	rows := []string{`{"occurrenceID":"h","x":1}`, RepeatPrefix + `"occurrenceID":"h#2","x":1}`}
 	for n := 2; n > 0; n-- {
 		r := Must(boat.Import(WithTimeout(t.Context(), 100*time.Millisecond), strings.NewReader(strings.Join(rows[:n], "\n")), ImportOptions{}))
-		if r.NotRemoved != int64(2-n) {
+		if r.Removed != int64(2-n) || r.NotRemoved != 0 {
 			t.Fatalf("the import reports %+v", r)
 		}
 	}
 	f.CutOff(false)
-	boat.MustSync()
-	if r := Must(boat.Import(Patient, strings.NewReader(rows[0]), ImportOptions{})); r.Removed != 1 {
-		t.Errorf("in port, the import reports %+v", r)
-	}
 	if r := boat.MustSync(); !boat.Has("h") || boat.Has("h#2") || !r.Settled || Must(boat.Status(Patient)).Pending > 0 {
 		t.Errorf("the copy is still there, or its removal is not settled: %+v", r)
 	}
