@@ -135,8 +135,14 @@ func TestSpareCopies(t *testing.T) {
 			Agrees(h.T, h.a, h.station, West)
 			h.call(h.a)
 			h.shows(numbered("1 - 2 7"))
-			h.bring(h.a, plain, likeRows("1 1 1")...)
-			h.shows(numbered("1 1 2 7"))
+		},
+		"that_were_withdrawn_come_back_with_their_rows": func(h *harbour) {
+			h.atSea = true
+			for _, lengths := range []string{"1 1", "1", "1 1"} {
+				Must(h.now(h.a, plain, likeRows(lengths)...))
+			}
+			h.call(h.a)
+			h.shows(numbered("1 1"))
 		},
 		"that_were_withdrawn_come_back_with_a_revert": func(h *harbour) {
 			h.atSea = true
