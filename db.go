@@ -39,9 +39,6 @@ type DB interface {
 	ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error
 	// Pending writes one NDJSON [PendingRecord] for each matching record that the head's unsettled commits touch.
 	Pending(ctx context.Context, f Filter, w io.Writer) error
-	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
-	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
-	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
 	// Diff writes {"id","before","after"} for each record that differs.
 	Diff(ctx context.Context, a, b string, w io.Writer) error
 	// Log lists up to limit of a root's commits, newest first.
@@ -92,8 +89,17 @@ type DB interface {
 	// Repair checks every stored chunk, and fetches whatever this peer should hold and lacks.
 	// It returns ErrUnreachable, and gives nothing up, if a pending commit is lost that another peer may have.
 	Repair(ctx context.Context) (RepairResult, error)
-	// RepairWith is Repair with options.
-	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 
 	Close() error
+}
+
+// FullDB is [DB] and the rest of what can be asked of a peer. DB never gains a method, so a program may implement it.
+// FullDB does gain them, so a program's own implementation should embed one.
+type FullDB interface {
+	DB
+	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
+	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
+	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
+	// RepairWith is Repair with options.
+	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 }

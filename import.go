@@ -18,7 +18,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		return ImportResult{}, err
 	}
 	w, err := p.core.Importer.Import(askIf(ctx, o.Ask), records, importer.Options{
-		Message: o.Message, Table: o.NamedAfter, Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
+		Message: o.Message, Table: o.NamedAfter.table(), Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
 	})
 	if err != nil {
 		return ImportResult{}, err

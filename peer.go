@@ -34,13 +34,17 @@ type Options struct {
 	CacheBytes int64
 	Retention  time.Duration
 
-	disk vfs.FS           // of the store; nil but in tests
-	now  func() time.Time // dates commits; nil but in tests
+	disk vfs.FS            // of the store; nil but in tests
+	now  *func() time.Time // dates commits; nil but in tests. A pointer keeps Options comparable
 }
 
 func (o Options) forCore() peer.Options {
+	var now func() time.Time
+	if o.now != nil {
+		now = *o.now
+	}
 	return peer.Options{
-		Log: o.Log, Disk: o.disk, Now: o.now,
+		Log: o.Log, Disk: o.disk, Now: now,
 		Limits:   peer.Limits{CacheBytes: o.CacheBytes, Retention: o.Retention},
 		Defaults: peer.Limits{CacheBytes: DefaultCacheBytes, Retention: DefaultRetention},
 	}
@@ -51,12 +55,12 @@ type Peer struct {
 	core *peer.Peer
 }
 
-var _ DB = (*Peer)(nil)
+var _ FullDB = (*Peer)(nil)
 
 func init() {
 	peer.Of = func(public any) *peer.Peer { return public.(*Peer).core }
 	peer.SetDisk = func(options any, disk vfs.FS) { options.(*Options).disk = disk }
-	peer.SetClock = func(options any, now func() time.Time) { options.(*Options).now = now }
+	peer.SetClock = func(options any, now func() time.Time) { options.(*Options).now = &now }
 }
 
 // Init creates an atlas in dir, with this peer as its first station and the

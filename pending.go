@@ -28,7 +28,7 @@ type PendingRecord struct {
 	Author
 	Doc json.RawMessage `json:"doc,omitempty"` // as it now stands, unless it is deleted
 	// Edits are in order, in the form that Commit takes. It refuses those that would do the wrong thing without their
-	// commits, such as concurrent ones. To commit a peer's work elsewhere, use DB.PendingEdits.
+	// commits, such as concurrent ones. To commit a peer's work elsewhere, use FullDB.PendingEdits.
 	Edits []json.RawMessage `json:"edits"`
 }
 
@@ -87,7 +87,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	return out.Flush()
 }
 
-// PendingEdits implements DB.
+// PendingEdits implements FullDB.
 func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
 	match, err := p.pendingMatcher(ctx, f)

@@ -15,7 +15,7 @@ func (p *Peer) Repair(ctx context.Context) (RepairResult, error) {
 	return p.RepairWith(ctx, RepairOptions{})
 }
 
-// RepairWith implements DB.
+// RepairWith implements FullDB.
 func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairResult, err error) {
 	if o.AcceptLoss {
 		return p.acceptLoss(op.Begin(ctx), o)

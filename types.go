@@ -171,7 +171,21 @@ type ImportOptions struct {
 
 // A FileName is the version, sheet and data set of a table. Without Replace or Corrects, an import is refused if
 // it would replace a record of another data set, or if a line with MadePrefix would replace one from another table.
-type FileName = importer.Table
+type FileName struct {
+	// Version and Sheet are what made ids leave out of the file's name. A version may be a voyage's number.
+	Version string `json:"version,omitempty"`
+	Sheet   string `json:"sheet,omitempty"`
+	// Deprecated: Chosen has no effect, as each import notes its sheet, whether that was asked for or not.
+	Chosen bool `json:"chosen,omitempty"`
+	// Dataset is the archive's own name for the data set, or the one that the user gave.
+	Dataset string `json:"dataset,omitempty"`
+	// Title is the data set's title. It counts for less than that name, as two data sets may share one.
+	Title string `json:"title,omitempty"`
+}
+
+func (f FileName) table() importer.Table {
+	return importer.Table{Version: f.Version, Sheet: f.Sheet, Dataset: f.Dataset, Title: f.Title}
+}
 
 // A line to import may start with these, in this order. The first takes the place of its opening brace, and the
 // others lose theirs.
@@ -185,6 +199,11 @@ const (
 	// for one that it didn't have. A row that it imported so counts as unchanged.
 	WasPrefix = importer.WasPrefix
 )
+
+// ShortPrefix may stand where MadePrefix does, and says nothing.
+//
+// Deprecated: use WasPrefix to say that an older build gave a row more than it has.
+const ShortPrefix = "{"
 
 // ImportResult describes a finished import.
 type ImportResult struct {

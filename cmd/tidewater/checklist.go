@@ -32,7 +32,7 @@ it names the root, and says how many records have no name.
 			if err := a.checkCost(filter); err != nil {
 				return err
 			}
-			c, err := ask(a, func(ctx context.Context, db tidewater.DB) (dwc.Checklist, error) {
+			c, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (dwc.Checklist, error) {
 				return dwc.AskChecklist(ctx, db, filter, root, byYear)
 			})
 			if err != nil {

@@ -22,7 +22,7 @@ A side that is not aboard is left out, and named in "unseen". B counts as the ro
 		Example: "  tidewater diff before-cruise 9f3a61c2",
 		Args:    noEmptyArgs(cobra.RangeArgs(1, 2)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return a.download(stream, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
+			return a.download(stream, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
 				ctx = a.checkStale(ctx, db, optionalArg(args, 1))
 				return a.orPart(db.Diff(ctx, args[0], optionalArg(args, 1), w))
 			})

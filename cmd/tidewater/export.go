@@ -160,7 +160,9 @@ func partialName(path string) string { return fmt.Sprintf("%s.%d.partial", path,
 
 // answer holds a query's whole answer, and has let go of the folder.
 func (a *app) answer(q tidewater.Query, format dwc.Format) (*dwc.Answer, error) {
-	return ask(a, func(ctx context.Context, db tidewater.DB) (*dwc.Answer, error) { return dwc.Ask(ctx, db, q, format) })
+	return ask(a, func(ctx context.Context, db tidewater.FullDB) (*dwc.Answer, error) {
+		return dwc.Ask(ctx, db, q, format)
+	})
 }
 
 // print writes a query's answer to stdout in a format, or nothing if the query fails.

@@ -39,7 +39,9 @@ func addRetentionFlag(cmd *cobra.Command, retention *period) {
 
 func (a *app) collect(retention time.Duration) (tidewater.CollectResult, error) {
 	if retention == 0 {
-		return ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CollectResult, error) { return db.Collect(ctx) })
+		return ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.CollectResult, error) {
+			return db.Collect(ctx)
+		})
 	}
 	ctx, done := a.operation()
 	defer done()

@@ -39,7 +39,7 @@ one, and the copies that a repair or a rescue has made, which keep their times.
 			if limit < 1 {
 				return op.BadInput("--limit must be at least 1")
 			}
-			commits, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.CommitInfo, error) {
+			commits, err := ask(a, func(ctx context.Context, db tidewater.FullDB) ([]tidewater.CommitInfo, error) {
 				ctx = a.checkStale(ctx, db, root)
 				return db.Log(ctx, root, limit)
 			})
@@ -63,7 +63,7 @@ one, and the copies that a repair or a rescue has made, which keep their times.
 }
 
 func (a *app) logWriters(root string) error {
-	tips, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.WriterTip, error) {
+	tips, err := ask(a, func(ctx context.Context, db tidewater.FullDB) ([]tidewater.WriterTip, error) {
 		ctx = a.checkStale(ctx, db, root)
 		return db.Writers(ctx, root)
 	})

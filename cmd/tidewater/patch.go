@@ -50,7 +50,7 @@ func (a *app) completePosition(e edit, options *tidewater.CommitOptions) error {
 		if other == "" || e.Set[other] != nil || slices.Contains(e.Unset, other) {
 			continue
 		}
-		read, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Record, error) {
+		read, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Record, error) {
 			return db.Get(ctx, e.ID, options.Parent)
 		})
 		if value := gjson.GetBytes(read.Doc, other); value.Exists() {

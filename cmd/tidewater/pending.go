@@ -35,7 +35,7 @@ commits that were lost with it count as unsettled too. Their records have no doc
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			var status tidewater.Status
-			err := a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
+			err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
 				if !edits {
 					return db.Pending(ctx, filter, w)
 				}

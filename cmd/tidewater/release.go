@@ -18,7 +18,7 @@ none. Status lists what is kept. Pending commits are untouched.`,
 		Example: "  tidewater release --bbox=-10,50,5,62 --from 2015",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			n, err := ask(a, func(ctx context.Context, db tidewater.DB) (int, error) {
+			n, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (int, error) {
 				if noFilter(filter) {
 					return db.Release(ctx, nil)
 				}

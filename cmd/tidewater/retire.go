@@ -22,7 +22,7 @@ share from each other.`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			peer := optionalArg(args, 0)
-			if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.Retire(ctx, peer) }); err != nil {
+			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.Retire(ctx, peer) }); err != nil {
 				return err
 			}
 			return a.reportLine(object{"retired": true}, "Retired %s.", cmp.Or(peer, "this station"))

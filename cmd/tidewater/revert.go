@@ -54,7 +54,9 @@ After you revert an import of your own, importing the file again adds its rows.`
 }
 
 func (a *app) revert(o tidewater.RevertOptions) error {
-	r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RevertResult, error) { return db.Revert(ctx, o) })
+	r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.RevertResult, error) {
+		return db.Revert(ctx, o)
+	})
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func TestInAScriptCommitsAndConflictsSayThatTheHeadIsOld(t *testing.T) {
 }
 
 type fixedStatus struct {
-	tidewater.DB
+	tidewater.FullDB
 	status tidewater.Status
 }
 

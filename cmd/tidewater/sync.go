@@ -46,7 +46,7 @@ to hand over, it syncs as usual. It is refused with a boat as --peer.
 				a.warnOfScan(filter)
 				o.Filter = &filter
 			}
-			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
+			result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.SyncResult, error) {
 				return db.Sync(ctx, o)
 			})
 			if err != nil {

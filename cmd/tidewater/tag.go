@@ -55,7 +55,7 @@ name, on another root, the name is refused as ambiguous until that tag is delete
 }
 
 func (a *app) setTag(name, root string, share bool) error {
-	hash, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) {
+	hash, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (string, error) {
 		if share {
 			return db.ShareTag(ctx, name, root)
 		}
@@ -68,7 +68,7 @@ func (a *app) setTag(name, root string, share bool) error {
 }
 
 func (a *app) deleteTag(name string, share bool) error {
-	err := a.tell(func(ctx context.Context, db tidewater.DB) error {
+	err := a.tell(func(ctx context.Context, db tidewater.FullDB) error {
 		if share {
 			return db.UnshareTag(ctx, name)
 		}

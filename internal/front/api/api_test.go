@@ -216,10 +216,10 @@ func TestDensityStaysSmallAndCountsEveryRecord(t *testing.T) {
 }
 
 // lateFailure is a peer whose reads fail after they have written all but the end.
-type lateFailure struct{ tidewater.DB }
+type lateFailure struct{ tidewater.FullDB }
 
 func (db lateFailure) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := db.DB.Query(ctx, q, w)
+	res, err := db.FullDB.Query(ctx, q, w)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 

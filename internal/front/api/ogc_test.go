@@ -259,11 +259,11 @@ func TestExamples(t *testing.T) {
 }
 
 // longLayer answers every query with many records, of which only the last has a status.
-type longLayer struct{ tidewater.DB }
+type longLayer struct{ tidewater.FullDB }
 
 func (l longLayer) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
 	if q.Count {
-		return l.DB.Query(ctx, q, w)
+		return l.FullDB.Query(ctx, q, w)
 	}
 	const plain = 100_000
 	lines := strings.Repeat(`{"occurrenceID":"a"}`+"\n", plain)

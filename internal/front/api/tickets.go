@@ -62,12 +62,12 @@ func (name unknownTicket) Error() string {
 
 // ticketedDB notes in a ticket what was saved, even if something fails afterwards.
 type ticketedDB struct {
-	tidewater.DB
+	tidewater.FullDB
 	ticket *ticket
 }
 
 func (db ticketedDB) Import(ctx context.Context, records io.Reader, o tidewater.ImportOptions) (tidewater.ImportResult, error) {
-	result, err := db.DB.Import(ctx, records, o)
+	result, err := db.FullDB.Import(ctx, records, o)
 	if !o.DryRun {
 		db.ticket.saved = result
 	}

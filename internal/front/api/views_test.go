@@ -31,7 +31,7 @@ func TestPagesAreOfTheSchemasRoot(t *testing.T) {
 
 // outage fails every query while it is down.
 type outage struct {
-	tidewater.DB
+	tidewater.FullDB
 	down atomic.Bool
 }
 
@@ -39,12 +39,12 @@ func (o *outage) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tid
 	if o.down.Load() {
 		return tidewater.QueryResult{}, op.Unreachable("no station is in reach")
 	}
-	return o.DB.Query(ctx, q, w)
+	return o.FullDB.Query(ctx, q, w)
 }
 
 func TestNoPageFollowsAFailedSchema(t *testing.T) {
 	t.Parallel()
-	db := &outage{DB: newStation(t, 3)}
+	db := &outage{FullDB: newStation(t, 3)}
 	s := newSite(t, db, Options{})
 	schema, items := linksOf(s)
 	db.down.Store(true)
@@ -74,10 +74,10 @@ func TestGDALFindsAFeatureByItsID(t *testing.T) {
 }
 
 // uncredited finds no query's credits.
-type uncredited struct{ tidewater.DB }
+type uncredited struct{ tidewater.FullDB }
 
 func (u uncredited) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := u.DB.Query(ctx, q, w)
+	res, err := u.FullDB.Query(ctx, q, w)
 	if q.Credits {
 		res.Credits = &tidewater.Credits{Incomplete: true}
 	}
@@ -168,10 +168,10 @@ func TestAForgottenViewHasNoFirstPage(t *testing.T) {
 }
 
 // oldHead says that every answer from the head is stale.
-type oldHead struct{ tidewater.DB }
+type oldHead struct{ tidewater.FullDB }
 
 func (o oldHead) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	res, err := o.DB.Query(ctx, q, w)
+	res, err := o.FullDB.Query(ctx, q, w)
 	if q.Root == "" {
 		res.Stale = &tidewater.Stale{}
 	}

@@ -30,7 +30,7 @@ type Server struct {
 }
 
 // Serve starts answering for db in dir, which the caller must have open.
-func Serve(dir string, db tidewater.DB) (*Server, error) {
+func Serve(dir string, db tidewater.FullDB) (*Server, error) {
 	s := &Server{dir: dir, served: make(chan struct{})}
 	l, err := s.listen()
 	if err != nil {
@@ -75,7 +75,7 @@ func (s *Server) Close() error {
 }
 
 // routes has one entry for each method of the DB, and one that does nothing.
-func routes(db tidewater.DB) http.Handler {
+func routes(db tidewater.FullDB) http.Handler {
 	mux := http.NewServeMux()
 	handle(mux, "ping", noResult(func(context.Context, none) error { return nil }))
 	handleUpload(mux, "commit", db.Commit)
