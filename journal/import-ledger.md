@@ -69,6 +69,7 @@ Reading the ledger's leaves ahead looked worth a third of the serial stage, and 
 - A revert that brings back a correction doesn't make it the last import, if the earlier row was imported in between and only seen. That row is then left out, as after any edit. The same can follow two repairs amid reverts of reverts. `--replace` writes it.
 - A record that is too large for one edit has, in a rebuilt ledger, the digest of its first part. It is then compared with its record, and refused if that was edited.
 - A row that an older build corrected at sea, and that no sync had checked before the upgrade, is not checked for fields that an old put had removed.
+- A copy whose original is on no peer counts as its copier's. So after rescuing another member's record, an import of its id makes conflicts, and is not refused.
 - A backup from before folder 4 doesn't learn of the imports that such a build made later, as their writers have no mark.
 
 ## Tests that were replaced
