@@ -82,6 +82,9 @@ With a lost base, the old rescue committed on the head, and so replaced in silen
 an earlier root, and the replay keeps those that the head has, or has copies of. A base that no station knows needs `--root`, or a note that `--back-to` took it.
 At sea no base is taken for lost. My first version let `--root` stand in there, which replaced values that the boat had never seen.
 
+A parent can also name commits that have settled since, and so are not in the file. A member that had not synced took those for lost, which made false conflicts. The random test of
+`test/e2e/oracle` found that. The first line now names the boat's base in that case, and the rescuer moves to it first.
+
 A million imported rows make a file of 233 MB. It is printed in 3 s and 317 MiB, and committed in 8 s and 567 MiB.
 
 ### Earlier folders
@@ -110,6 +113,7 @@ which is the part of reconciling that can be done at once. If a commit that an e
 | The other rescues in `reimport_test.go` and `reboot_test.go`, with `…ARescueShowsAnImportedFieldThatAnothersImportLeftOut` | Moved | `TestRescue_Stories`, `TestRescue_AMembersOwnImportIsKnownToItsLedger` |
 | The imports after a repair in `wreck_test.go` and `reimport_test.go`, with `…ARowThatAPatchShowedCountsAgainAfterARepair` | Moved. A row that a lost put had shown is no longer lost with it | `TestRepair_Imports` |
 | `TestAnyOneLostRunLeavesTheOthersToSettle`, `TestNoRepairDestroysAValueThatNobodyHasReplaced`, `TestAnotherBoatsCommitIsNotGivenUpAtSea…`, `TestALostSectorOfTheJournal`, `TestNoLostFileOrSectorOfAStoreGoesUnreported`, `TestACommitThatMayComeBackSaysSo` | Moved | `TestGiveUp_…`, `TestRepair_AnotherBoatsCommit`, `TestJournal_LostSector`, `TestStore_…`, `TestFailedCommit_…` |
+| The rescue in `season.txtar` | A copy keeps its time, so the later value of a conflict shows, as after a sync | The same script |
 | `TestSmallCommitsThatWereSealedTogetherOutliveAnySector` | All runs have a spare | `TestSpares_PendingCommitsOutliveAnyFileOrSector` |
 | `TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn`, `TestGoingBackKeepsTheImportsThatItsRootHolds`, `TestALostPendingCommitCostsOnlyItself` | At sea the first expects exit 3. The second compares records, as an import makes a commit. The third deletes the spare too | The same names |
 

@@ -41,15 +41,13 @@ type idHistory struct {
 	writers []record.Writer // whose values the next import replaces
 	old     *oldEntry       // or nil
 
+	lone     bool // its only entry is an import, which therefore listed no writer
 	exists   bool // it has an entry
 	known    bool // of an import that was not withdrawn, though it may have been reverted
 	numbered bool // it may be an id that only numbers like rows
 	// restsOnOld is set if an older build made the last import that wrote the row, or may have.
 	restsOnOld bool
 }
-
-// isOld reports whether the digest is of a row that an older build read.
-func (h *idHistory) isOld() bool { return len(h.last) == 0 || h.last[0].Kind == history.Old }
 
 // replaces reports whether the next import of the id removes a source.
 func (h *idHistory) replaces(s record.Source) bool {
@@ -91,7 +89,8 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 	if len(h.last) > 0 && !doubt {
 		h.digest = h.last[0].print.digest()
 	}
-	if old.exists() {
+	if h.lone = len(entries) == 1 && entries[0].op == record.Import && entries[0].Kind == history.Import; old.exists() {
+		h.lone = false
 		h.addOld(old.after(reverts.undoneOutside()), written)
 	}
 	return h
@@ -160,7 +159,7 @@ func (words revertWords) verdictOn(command record.Dot) verdict {
 	for _, w := range slices.Backward(words) {
 		if w.about == command && !slices.ContainsFunc(latest, func(later word) bool { return later.saw(w.heldCommit) }) {
 			latest = append(latest, w)
-			v = verdict{on: v.on || w.on, off: v.off || !w.on, withdrawn: v.withdrawn && w.op == record.Withdraw}
+			v = verdict{on: v.on || w.on, off: v.off || !w.on, withdrawn: v.withdrawn && !w.on && w.op == record.Withdraw}
 		}
 	}
 	return v
