@@ -60,7 +60,7 @@ Runs with the same number were made at the same time, and the builds changed pla
 
 So **at this size epochs are hardly faster.** The slowest call gained 6 s on the rounds beside it in two runs, but is no better than `f704318` was in the first.
 Stations use a tenth more CPU, and the median small call takes 0.8 s longer. Run 2 was [the third copy](third-copy.md).
-[Three alternating runs of each](../docs/benchmarks.md#rounds-against-epochs), on 16 stations, show no gain in the slowest call, and up to 31% more CPU.
+[Three alternating runs of each](earlier-figures.md#rounds-against-epochs), on 16 stations, show no gain in the slowest call, and up to 31% more CPU.
 
 **Overload.** Eighty large calls began at once. With epochs all ended, the last after 328 s. The mean station's machine was 66% busy, **which misses the target of 85%,** and the
 busiest used 1.26 times the mean CPU. No station was taken for dead, and none passed 574 MiB. Epochs of 20 calls ended 55, 70 and 97 s apart, so throughput **did not stay at 90% of its peak,** though the
@@ -68,7 +68,7 @@ later ones had more of the scattered calls and shared the cores with queries. Th
 the stations' disks of 8 GB filled up during the run, and more of them in that fleet. For the same reason neither fleet got to the final check of its root.
 
 ### 250 stations
-[docs/scale.md](../docs/scale.md#250-stations-with-copies-on-the-boats-path) has the results. The load that had never ended took 513 s, in epochs of 32 million edits, with about 1,100 runs waiting.
+[The earlier figures](earlier-figures.md#250-stations-with-copies-on-the-boats-path) have the results. The load that had never ended took 513 s, in epochs of 32 million edits, with about 1,100 runs waiting.
 
 In the first two bursts of 100 calls the slowest took 116 s, while the mean station was idle for 60% of the time. A profile of the sequencer showed why. It was saturated, by work that was not its own.
 

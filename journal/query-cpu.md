@@ -1,7 +1,7 @@
 # The CPU of a cold query
 
 ## Problem
-In the herd five boats share a core, and each used 3.6 s of it for a query of 200,000 records ([scale.md](../docs/scale.md); not one of the runs here).
+In the herd five boats share a core, and each used 3.6 s of it for a query of 200,000 records ([the run on 100 machines](earlier-figures.md#100-machines-before-epochs); not one of the runs here).
 The target is 1.5 s, or 0.42 of that. On the machine used here the same build takes only 1.5 to 2.2 s, so **ratios say more than seconds**.
 
 **The result is 0.6 to 0.8 of the old cost, so the target is probably missed on the herd's machines**, where that would be 2.2 to 2.9 s. It was not run there.

@@ -84,7 +84,7 @@ No answer was wrong. What broke:
 - 4,000 tokens would have been 4,000 commands, so `invite` has `--count`.
 
 ## A hundred machines
-26 stations, 370 boats and 20 million records. One run of each build. [docs/scale.md](../docs/scale.md) has the figures that stood in the end.
+26 stations, 370 boats and 20 million records. One run of each build. [The earlier figures](earlier-figures.md#100-machines-before-epochs) are those that stood in the end.
 
 **The first load never finished a round** (`4f8f364`), and was stopped after six minutes.
 

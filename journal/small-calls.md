@@ -46,5 +46,5 @@ that has not been measured with and without it. The target is missed: at 20 mill
 A boat whose station went silent waited 10 s before it left. It now leaves after about 2 s if another station answers, and that
 station decodes the relayed upload on several cores. But what a kill costs is mostly a chain that can't be shortened much: sort the lost
 edits again, then documents, then indexes, about 6 s if the round was nearly done. Keeping the round alive would skip only the
-shares that were finished, which are not on that chain. [Measured](../docs/benchmarks.md#other-cases), a kill now costs 3 to 7 s, and a silent one up to 11, which is little better than before.
+shares that were finished, which are not on that chain. [Measured](earlier-figures.md#other-cases), a kill now costs 3 to 7 s, and a silent one up to 11, which is little better than before.
 To stay under 5 s always, a second station would have to sort every upload as well.

@@ -1,0 +1,409 @@
+# Figures of earlier builds
+
+[docs/benchmarks.md](../docs/benchmarks.md) and [docs/scale.md](../docs/scale.md) give the latest measurement of each thing, and the method. This file keeps the
+comparisons between builds, and the runs of designs that were replaced, as they were written down at the time. Pairs are the median and the worst call.
+
+| Build | Design |
+|---|---|
+| `a1ae6b8` | [The baseline](baseline.md) |
+| `f704318` | Settles in [rounds](settling-rounds.md), and makes every copy while the boat waits |
+| `a6994b8` | Settles in [epochs](epochs.md), and still makes every copy while the boat waits |
+| `ae81499`, "now" below | Epochs, with [copies in the background](background-copies.md) |
+
+## Copies in the background, against rounds and the baseline
+When six boats called at 16 stations on one large machine, the slowest survey call took 20 to 22 s, against 24 to 25 s with rounds and 44 to 47 s in the baseline.
+One `portcall` drove all builds, by [the method for one machine](../docs/benchmarks.md#on-one-machine). All 1,115 answers were checked, and were right.
+
+**These are worse than in `f704318`:**
+- **A boat's peak memory in a call** is about 480 MiB in place of 400 with survey data, and 440 in place of 260 with scattered edits. That has since been [repaired](external-sort.md#full-buffers-stay-in-memory-only-on-stations), but the tables below are from before.
+  An idle boat has 36 MiB in place of 33, and a station's peak is about 20 MiB higher.
+- **When a station goes silent, the slowest small call** takes 10 to 13 s in place of 6 to 7.
+- **A burst costs more in all.** With survey data, stations used 15 to 26% more CPU and sent each other 9 to 26% more, though a second series, run side by side, showed no more CPU and at most 11% more bytes.
+  A third burst of scattered edits cost about 70% more of both.
+- **Loading** takes 16 to 20% longer.
+
+### On separate machines
+26 stations, each alone on a virtual machine of one core, held 20 million records. Two such fleets ran side by side under [`bench scale`](../tools/bench/scale/README.md), one of them with `a6994b8`,
+which has epochs but makes its copies while the boat waits. The five runs are of successive builds, so they are not repeats. Every answer was right.
+
+| | `a6994b8` | Copies in the background |
+|---|---|---|
+| Survey calls, s | 49.0 / 53.1, 52.5 / 67.5 | 34.3 / 41.6, 30.8 / 43.3, 29.9 / 42.3, 30.3 / 45.6, 26.3 / 34.7 |
+| Scattered calls, s | 49.6 / 50.6, 54.8 / 66.7 | about 37 / 41 to 47 |
+| The worst small call, s | 10.1, 6.1 | 3.2 to 6.5 |
+| A lone call, s | 26.5 | 19.0 |
+| Loading, records/s | 71,000 | 66,000 |
+
+With F at about 15.5 s, the worst time - 1.5 F was 18 to 22 s in four runs, and 12 in the last. With the new design the machines were 55 to 64% busy, and no station passed 580 MiB.
+[The journal](background-copies.md#measurements) has the CPU and bytes of the first two runs, and [scale.md](../docs/scale.md) has larger fleets.
+
+### Survey calls
+No further flags, and seed 70141. The four ran alternately, each with the machine to itself, which was 15 to 25% busy. F is 15.4 s.
+`--prefetch` gives each call's `sync` the filters of its query. It ran on a copy of the fleet, with the same edits.
+
+| | Baseline | `f704318` | `ae81499` | `ae81499`, `--prefetch` |
+|---|---|---|---|---|
+| Large calls, s | 43.0 / 45.7, 42.4 / 44.2, 44.8 / 46.6 | 24.7 / 25.3, 22.2 / 24.2, 23.1 / 24.5 | **18.5 / 22.0, 17.4 / 20.3, 17.2 / 21.9** | **17.9 / 19.1, 17.5 / 19.2, 16.8 / 20.2** |
+| Worst time - 1.5 F, s | 22.5, 21.1, 23.4 | 2.1, 1.1, 1.3 | -1.2, -2.9, -1.3 | -4.1, -4.1, -3.0 |
+| Worst time - 1.25 F, s | | | | -0.2, -0.2, 0.8 |
+| Longest query, s | 6.3, 5.5, 5.6 | 4.7, 4.9, 5.3 | 4.4, 3.7, 4.8 | 1.4, 1.3, 1.5 |
+| Small calls, s | 6.5 / 10.0, 6.0 / 7.4, 6.3 / 8.9 | 2.4 / 4.6, 2.5 / 2.7, 2.6 / 3.4 | 2.3 / 3.1, 2.4 / 2.9, 2.2 / 3.3 | 2.1 / 3.3, 2.0 / 2.4, 2.1 / 2.9 |
+| Up, worst, MB | 8.9, 8.8, 8.8 | 8.9, 9.0, 8.9 | 9.0, 8.8, 8.8 | 8.9, 8.9, 8.9 |
+| Down, worst, MB | 11.7, 12.0, 11.9 | 13.0, 13.5, 16.4 | 13.1, 13.5, 13.2 | 12.9, 13.2, 13.1 |
+| Down / (2 D + 1 MB), worst | 0.29, 0.30, 0.29 | 0.33, 0.34, 0.41 | 0.33, 0.34, 0.33 | 0.32, 0.33, 0.33 |
+| Boat CPU, median, s | 1.9, 2.0, 2.3 | 2.7, 2.0, 1.9 | 1.8, 1.7, 1.7 | 2.0, 2.2, 2.4 |
+| Boat peak memory in the call, MiB | 373, 405, 414 | 388, 383, 458 | 485, 505, 467 | 509, 480, 525 |
+| The same while it commits at sea | 491, 490, 505 | 484, 501, 544 | 574, 574, 575 | 554, 565, 576 |
+| Idle boat, MiB | 26 | 33 | 36 | 36 |
+| Station CPU until the last root, s | 174, 175, 197 | 117, 106, 111 | 95, 99, 89 | 107, 119, 128 |
+| In all | 188, 186, 207 | 134, 118, 137 | 169, 141, 158 | 149, 151, 156 |
+| Between stations until the last root, MB | 3,383, 3,415, 3,616 | 1,878, 1,994, 2,078 | 1,095, 1,481, 1,023 | 1,307, 1,781, 2,062 |
+| In all | 3,500, 3,531, 3,676 | 1,916, 2,015, 2,143 | 2,420, 2,194, 2,388 | 2,134, 2,057, 2,503 |
+| All is replicated after, s | 46, 44, 47 | 25, 24, 25 | 33, 25, 27 | 24, 23, 25 |
+| Station peak memory, MiB | 589, 573, 586 | 558, 556, 559 | 578, 578, 578 | 577, 581, 577 |
+
+The filters take 1 to 3 s off the slowest call, and next to nothing off the median, whose `sync` grows by about what its query saves.
+
+![Where a median call's time goes](earlier-figures/where-time-goes.svg)
+
+Each bar is the median call of the middle run. "Rest of sync" is mostly the wait for the shore. With filters it also holds the download.
+
+### Scattered edits
+`--profile scattered`, and seed 70143. The three ran alternately, each with the machine to itself. F is 17.7 s.
+
+| | Baseline | `f704318` | `ae81499` |
+|---|---|---|---|
+| Large calls, s | 58.9 / 62.4, 69.2 / 71.4, 73.7 / 76.5 | 31.4 / 32.1, 31.6 / 33.3, 33.4 / 34.1 | **25.6 / 27.8, 25.3 / 27.4, 28.1 / 33.7** |
+| Worst time - 1.5 F, s | 36.1, 44.9, 49.7 | 5.8, 6.8, 7.3 | 1.4, 0.7, 6.9 |
+| Small calls, s | 4.6 / 7.1, 5.9 / 8.0, 6.5 / 8.8 | 2.9 / 4.0, 2.9 / 4.3, 2.8 / 4.0 | 2.6 / 3.4, 2.8 / 3.7, 2.6 / 3.7 |
+| Up, and down, worst of all runs, MB | 10.6, 18.3 | 10.7, 19.6 | 10.6, 19.6 |
+| Boat CPU, median, s | 2.2, 2.1, 2.2 | 2.2, 2.3, 2.4 | 2.9, 1.9, 2.9 |
+| Boat peak memory in the call, MiB | 277, 244, 241 | 255, 258, 270 | 453, 436, 432 |
+| The same while it commits at sea | 357, 391, 381 | 372, 386, 416 | 576, 576, 576 |
+| Station CPU until the last root, s | 336, 460, 551 | 191, 209, 216 | 159, 161, 249 |
+| In all | 353, 474, 566 | 215, 237, 244 | 254, 255, **421** |
+| Between stations until the last root, MB | 5,799, 7,700, 8,832 | 3,128, 3,457, 3,715 | 1,316, 1,312, 2,284 |
+| In all | 5,942, 7,842, 8,993 | 3,205, 3,519, 3,780 | 3,447, 3,692, **6,272** |
+
+**The third burst lost nearly all of the gain in the slowest call.** A second series of this build alone, with the same seed, rose in the same place: its slowest calls took 27.3, 26.2 and 29.8 s,
+for 245, 259 and 339 s of CPU and 3,517, 3,927 and 5,199 MB. The cause was not found, and a fourth burst was not run. Our guess is that leaves reach the limit of four deltas, and are then stored and copied whole.
+
+### Unkind data
+Here and in the next two sections, the two builds ran **at the same time, on 16 cores each**, and swapped cores between runs. The baseline was not run.
+`--payload 200` adds 200 random base64 characters to every record, so that it compresses badly: a call then sends 32 MB and receives 45, and F is 38.8 s.
+
+| Flags, seed | Build | Large calls, s | Worst time - 1.5 F, s | Worst small call, s | Station CPU in all, s | Between stations in all, MB |
+|---|---|---|---|---|---|---|
+| `--moves`, 70142 | `f704318` | 25.7 / 27.7, 31.8 / 32.6, 27.1 / 27.9 | 5.1, 10.2, 6.0 | 3.4, 5.1, 4.2 | 166, 198, 178 | 2,283, 2,580, 2,604 |
+| | `ae81499` | 20.0 / 24.0, 24.6 / 27.1, 19.2 / 23.7 | 1.3, 4.2, 1.8 | 2.9, 3.4, 3.4 | 171, 197, 181 | 2,625, 2,645, 2,880 |
+| `--contested`, 70142 | `f704318` | 23.0 / 23.7, 28.7 / 30.0, 24.1 / 30.5 | 0.8, 7.2, 7.8 | 3.8, 3.9, 5.2 | 113, 148, 192 | 1,683, 1,770, 2,073 |
+| | `ae81499` | 19.7 / 20.6, 24.7 / 28.0, 20.4 / 22.0 | -2.2, 5.2, -0.7 | 3.1, 3.9, 3.4 | 136, 181, 180 | 1,977, 2,470, 2,121 |
+| `--hot-spot`, 70144 | `f704318` | 23.9 / 24.6, 24.9 / 29.2, 25.8 / 28.3 | 1.4, 5.9, 3.4 | 4.7, 4.4, 3.2 | 136, 186, 179 | 1,908, 2,252, 2,341 |
+| | `ae81499` | 20.4 / 21.8, 20.0 / 21.0, 21.3 / 21.9 | -1.4, -2.2, -1.2 | 3.1, 3.7, 3.6 | 180, 188, 194 | 2,263, 2,413, 2,579 |
+| `--payload 200`, 70145 | `f704318` | 49.4 / 50.6, 50.2 / 53.7, 51.7 / 53.6 | -7.5, -4.4, -4.7 | 3.9, 4.3, 4.1 | 176, 201, 206 | 4,991, 5,068, 5,643 |
+| | `ae81499` | 45.5 / 47.4, 44.2 / **56.3**, 45.6 / 47.5 | -10.6, -2.1, -10.7 | 3.9, 3.5, 3.6 | 165, 215, 190 | 5,459, 5,683, 5,592 |
+
+The call of 56.3 s was in a run whose longest query took 20.8 s, where no other run's took over 12.7. The cause was not found.
+The host kept the processors waiting during the second runs of `--moves` and `--contested`.
+
+### A station goes silent
+`--silent` with `--kill station` or `--kill coordinator`, which is the sequencer, and seed 70142. The fault strikes as the uploads end.
+Each run started from a copy of the fleet, with the same edits as the run without a fault. The host kept the processors waiting in the second and third runs, which slowed both builds.
+
+| Silent | Build | Large calls, s | The worst is longer by, s | Worst small call, s |
+|---|---|---|---|---|
+| None | `f704318` | 24.2 / 26.0, 25.5 / 27.7, 26.8 / 28.1 | | 4.7, 3.4, 3.8 |
+| | `ae81499` | 18.2 / 22.7, 19.9 / 20.5, 20.2 / 21.4 | | 3.3, 2.8, 3.3 |
+| The busiest station | `f704318` | 27.4 / 31.6, 34.9 / 36.8, 37.5 / 46.4 | 5.6, 9.1, 18.3 | 6.4, 6.2, 7.0 |
+| | `ae81499` | 28.5 / 30.8, 30.9 / 31.3, 30.2 / 35.9 | **8.1, 10.8, 14.5** | **9.8, 10.7, 13.1** |
+| The sequencer | `f704318` | 32.0 / 32.9, 33.7 / 34.4, 37.5 / 38.4 | 6.9, 6.7, 10.3 | 8.7, 8.5, 10.1 |
+| | `ae81499` | 26.6 / 28.7, 25.3 / 27.7, 29.5 / 31.0 | 6.0, 7.2, **9.6** | 8.8, 8.7, **12.5** |
+
+The slowest large call still ends sooner than in `f704318`, in every run. The slowest small call ends later in every run.
+
+### What one call costs the stations
+`--boats 1 --small 0`, and seed 70142. On the same machine, `GOMAXPROCS=1 corebench --records 5000000 --seed 70142 merge` settled two such calls in 5.2 and 6.6 s of CPU. The ratios are to their mean.
+
+| | `f704318` | `ae81499` |
+|---|---|---|
+| The call, s | 15.4, 16.5, 17.1 | 13.5, 14.5, 14.2 |
+| Station CPU until the root, s | 20.4, 26.6, 29.7 (3.5 to 5.0x) | 12.7, 16.8, 17.9 (2.2 to 3.0x) |
+| In all, with the query | 27.9, 40.1, 41.2 (4.7 to 7.0x) | 25.0, 33.4, 36.8 (4.2 to 6.2x) |
+| Between stations until the root, MB | 316, 369, 358 | 84, 83, 84 |
+| In all | 326, 381, 368 | 309, 375, 341 |
+
+Loading 5 million records, with seeds 70141, 70142, 70144 and 70145, took 46, 37, 30 and 45 s in `f704318`, and takes 55, 44, 36 and 52 s now. It leaves from 1% less to 8% more in the folders.
+
+### What must not get worse
+    bench portcall --binary BUILD --records 1000000 --earlier 30 --procs 1 --seed SEED FLAGS
+
+The builds ran at the same time, with seeds 70146, 70147 and 70148. The last two cases had their folders on disk. For `--one-record` each build ran under its own `portcall`, which must speak its socket's protocol.
+
+| FLAGS | | `f704318` | `ae81499` |
+|---|---|---|---|
+| `--stations 3 --boats 1 --one-record` | The call, s | 18.4, 17.2, 18.2 | 18.4, 18.0, 17.5 |
+| | Up, MB | 10.0, 10.0, 10.0 | 10.0, 10.0, 10.0 |
+| | Making the 200,000 commits, s | 139, 137, 138 | 137, 137, 136 |
+| `--stations 3 --boats 1 --down 4 --up 1 --rtt 600ms --outage 60s` | The call, s | 182, 180, 181 | 180, 179, 181 |
+| | Up, MB (9.2 with no outage) | 9.6, 9.8, 9.8 | 9.6, 9.7, 9.6 |
+| `--stations 4 --boats 3 --rtt 150ms --keep-on --results 20000` | The worst call, s | 20.5, 22.3, 24.3 | 18.5, 20.1, 21.4 |
+| | Down in `sync`, as a share of its allowance | 0.61, 0.57, 0.63 | 0.62, 0.62, 0.61 |
+| | Stations' disk writes, MB | 1,742, 1,698, 1,699 | 1,659, 1,606, 1,627 |
+| | Boat peak memory, MiB | 422, 411, 416 | **500, 537, 543** |
+| `--stations 4 --boats 3 --rtt 150ms --restart` | Boat peak memory, MiB | 256, 278, 258 | **391, 404, 409** |
+
+Only memory is worse. `--restart` starts each boat afresh before its call, so the rise is not just left over from committing. Boats were keeping their sorted edits in memory, which [they no longer do](external-sort.md#full-buffers-stay-in-memory-only-on-stations).
+An earlier series of `--one-record` took 18.1, 18.4 and 18.6 s now, with no run of `f704318` beside it. The leads over Dolt and Hyperbee2 were not measured again.
+
+## Builds that settled in rounds
+These ran on one machine and its disk, and every answer was right.
+
+### At 20 million records
+    bench portcall --binary BUILD --records 20000000 --stations 16 --earlier 3000 --boats 12 --small 10
+
+Stations could use all 32 cores. The slowest of twelve survey calls took 48.8, 47.6 and 49.2 s in the baseline, and 27.9, 27.7 and 27.6 s in `151088d`, with 9.0 MB up and 15.3 down.
+The slowest small call took 6.7 to 7.9 s. With `--profile scattered --boats 6`, the slowest call of two bursts took 37.4 and 43.3 s in `fe4475f`; [the journal](scattered-edits.md) says where that time went.
+
+### Rounds against epochs
+    bench portcall --binary BUILD --procs 1 --stations 16 --records 2000000 --earlier 100 --boats 6 --small 10 --seed 52817 FLAGS
+
+Before copies moved to the background, the epochs did not make a burst end sooner, and they cost more CPU. The builds ran alternately.
+
+| FLAGS | Build | The slowest large call, s | Station CPU, s |
+|---|---|---|---|
+| `--hot-species --hot-spot` | Rounds, `f704318` | 24.2, 22.9, 22.1 | 116, 113, 126 |
+| | Epochs, `168df6f` | 24.5, 23.6, 22.3 | 134, 130, 115 |
+| `--profile scattered` | Rounds, `f704318` | 33.0, 31.5, 26.2 | 237, 159, 150 |
+| | Epochs, `996cec4` | 32.4, 31.3, 29.7 | 248, 186, 198 |
+
+### Other cases
+On virtual machines of 8 cores: `bench portcall --records 2000000 --stations 8 --earlier 300 --boats 3` and the flags shown. Times are of the worst call.
+
+| Case | Commit | Result | Target |
+|---|---|---|---|
+| As it is, on three machines | `5443211` | 23.7, 19.8, 22.8 s | |
+| `--hot-species`, `--hot-spot`, `--contested`, `--moves` | `5443211` | 23.0, 23.0, 24.0, 22.3 s | no cliff: met |
+| `--payload 5000`, on 200,000 records, with 20,000 edits and results | `ed4d344` | 87.5 s, 1.6 s over 1.5 F; 106 kB of disk an edit | met |
+| `--one-record`, two boats | `c44600c` | 20.3 s against 19.1; 9.9 MB up against 8.8. At `5443211`, 20.5 s and 9.9 MB | 1.5x: met |
+| `--keep-on` | `ed4d344` | 22.6 s; 0.64 of the bytes allowed. At `5443211`, 23.0 s | met |
+| `--kill station`, against none | `5443211` | 5.1, 4.0, 6.6 s more over 1.5 F | 5 s: **missed** in two |
+| `--kill coordinator` | `5443211` | 3.2, 4.6, 4.1 s more | 5 s: met |
+| The same two with `--silent` | `5443211` | 10.9, 4.4 and 8.6, 9.4 s more | 5 s: **missed** |
+| `--down 4 --up 1 --rtt 600ms --outage 60s`, one boat | `8558bd4` | 179, 179, 178 s; 9.6 MB up, against 9.1 with no outage. At `5443211`, 181 s and 9.6 MB | 10% sent twice: met |
+| `--boats 16 --stations 3 --station-rtt 0` | `ed4d344` | 38.2 s, 13.3 s over 1.5 F: more than 8 cores can carry | |
+
+Bytes down as a share of 2 D + 1 MB, by query shape (`--shape all --boats 7 --edits 20000`, `c44600c`):
+
+| | box | species | time | ids | box and time | species and box | species and time |
+|---|---|---|---|---|---|---|---|
+| survey | 0.29 | 0.32 | 0.29 | 0.29 | 0.31 | 0.32 | 0.32 |
+| scattered | 0.32 | 0.34 | 0.31 | 0.30 | 0.34 | 0.34 | 0.34 |
+
+Those are answers of 70,000 records or more. A window of less than a day can read the whole day, and so can go over; see
+[the journal](index-layout.md).
+
+## Sustained calls, with rounds
+
+    bench portcall --records 2000000 --stations 5 --sustain 30m --retention 1m --lead 2m FLAGS
+
+| Run | FLAGS |
+|---|---|
+| A | `--every 60s --corrections 20` |
+| B | `--every 10s --edits 25000 --results 50000 --lead 1m` |
+| C | `--profile scattered --every 90s --corrections 30` |
+| D | `--every 10s --corrections 20 --sustain 4m --slice 1m --lead 1m` |
+
+Commit `5d76afd`, one run each, on standard links after 3,000 earlier commits. Each run had a virtual machine with 8 cores and
+32 GB of memory for its stations, boats, links and checks together; such machines differ in speed by up to a factor of 2.
+
+**In 30 minutes no backlog grew, and every answer was right.** But these runs are **smaller than the target's** 20 million
+records and 16 stations, and **don't show the highest rate that stations can sustain**. The rates were chosen to fit a disk
+of 32 GB, and D, which has full-size calls at six times A's rate, stops after 4 minutes for that reason. A, C and D also have
+fewer corrections than usual (30% for survey, 50% for scattered), as no two boats may correct the same record.
+
+| | A: survey | B: survey | C: scattered | D: survey |
+|---|---|---|---|---|
+| Calls, and edits in each | 30 x 200,000 | 180 x 25,000 | 20 x 200,000 | 24 x 200,000 |
+| Lasting | 30 min | 30 min | 30 min | 4 min |
+| Call time, median / worst | 16.6 / 24.2 s | 5.8 / 8.8 s | 22.0 / 26.3 s | 15.5 / 20.6 s |
+| Worst time - 1.5 F (target 10 s) | -3.4 s | 5.3 s | -3.1 s | -4.0 s |
+| Most runs unsettled at any station | 1 | 1 | 1 | 1 |
+| **Calls an hour per station core** | **76** | **408** | **39** | **180** |
+| **Disk written per edit**, all stations | **4.9 KB** | **8.0 KB** | **14.5 KB** | **3.7 KB** |
+| On all disks, after the load / at the end | 4.4 / 17.4 GB | 4.5 / 14.5 GB | 6.6 / 17.7 GB | 4.4 / 16.0 GB |
+| Peak memory, station / boat (target 700) | 570 / 568 MiB | 571 / 312 MiB | 572 / 568 MiB | 571 / 569 MiB |
+| Machine busy | 14% | 17% | 16% | 32% |
+
+Station CPU and writes are all that the stations did: three copies, collection, the boats' `keep`, idle time, and answering
+the benchmark's `status` every 2 s. So the cost of a call falls as calls come faster: compare A with D.
+
+| Run | Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|---|
+| A | median call, s | 14.8 | 15.0 | 16.6 | 18.9 | 19.8 | 18.8 |
+| | mean runs unsettled | 0.03 | 0.05 | 0.05 | 0.07 | 0.07 | 0.08 |
+| | station CPU, s | 169 | 180 | 209 | 255 | 306 | 300 |
+| | on disk, GB | 6.8 | 8.8 | 10.9 | 13.1 | 15.0 | 17.4 |
+| | peak memory, MiB | 558 | 564 | 568 | 570 | 570 | 570 |
+| B | median call, s | 5.0 | 5.6 | 5.9 | 5.5 | 5.7 | 6.0 |
+| | mean runs unsettled | 0.17 | 0.17 | 0.17 | 0.17 | 0.18 | 0.20 |
+| | station CPU, s | 210 | 244 | 275 | 283 | 280 | 296 |
+| | on disk, GB | 6.7 | 8.4 | 9.9 | 11.6 | 12.7 | 14.5 |
+| | peak memory, MiB | 570 | 570 | 568 | 571 | 570 | 571 |
+| C | median call, s | 18.4 | 22.0 | 20.2 | 23.9 | 22.0 | 24.0 |
+| | mean runs unsettled | 0.05 | 0.06 | 0.07 | 0.11 | 0.09 | 0.09 |
+| | station CPU, s | 274 | 261 | 286 | 396 | 333 | 281 |
+| | on disk, GB | 10.0 | 10.4 | 12.2 | 14.7 | 15.3 | 17.7 |
+| | peak memory, MiB | 570 | 571 | 571 | 572 | 570 | 571 |
+
+- **Disk use doesn't level off.** Most edits are new records, so the atlas more than doubles, and commits are never
+  collected. In A, B and C, what stays is 2.2 to 2.8 KB an edit.
+- **Calls get slower and dearer as the atlas grows**: by a fifth to a third in time, and in A by three quarters in CPU.
+  Some of that is the workload's: A's late answers had up to 510,000 records, and its late boats kept larger areas. Some is
+  collection, which on one of A's stations took 1.6 s at first and 6.3 s at the end.
+- **A retention of one minute has a price.** A's first five calls, repeated with the default retention, took 140 CPU seconds
+  instead of 169, and wrote 3.0 KB an edit instead of 3.9: 129 calls an hour per core.
+
+## One peer, before the store had its own index
+Each line is one run, on 32 virtual AMD EPYC cores and a disk that writes about 300 MB/s. **Other work kept the load
+average between 25 and 90 throughout**, so wall times are pessimistic, and CPU times vary by a quarter between runs. Counts and
+bytes are not affected. Lines marked * are from commit `433ab37`, those marked † from `e1647fa` with the folder in memory, and the others from `29f7202` unless they say so.
+
+### Import
+`tidewater import -` on an atlas's only station, from the first byte until all three indexes are built and synced.
+
+| Profile | Records | `GOMAXPROCS` | Time | Records/s | CPU a record | Peak memory | Disk a record | At the peak |
+|---|---|---|---|---|---|---|---|---|
+| survey | 1 million | 10 | 15.5 s | 65,000 | 33 µs | 572 MiB | 624 B | 1,183 B |
+| survey | 5 million | 5 | 74.5 s | 67,000 | 39 µs | 575 MiB | 624 B | 949 B |
+| survey* | 10 million | 10 | 126 s | 79,000 | 36 µs | 574 MiB | 624 B | 890 B |
+| survey | 50 million | 10 | 508 s | 99,000 | 40 µs | **587 MiB** | 624 B | 879 B |
+| scattered | 1 million | 10 | 16.8 s | 60,000 | 38 µs | 571 MiB | 780 B | 1,514 B |
+| scattered* | 10 million | 10 | 165 s | 61,000 | 48 µs | 582 MiB | 782 B | 1,274 B |
+| scattered | 20 million | 7 | 279 s | 72,000 | 49 µs | 575 MiB | 783 B | 1,269 B |
+| scattered† | 50 million | 14 | 488 s | 102,000 | 56 µs | **618 MiB** | 784 B | 1,280 B |
+
+### Merging two versions of 200,000 edits each
+Both versions are commits on the imported root. "Settle" applies the second of them to that root. "Diff" merges the two
+settled roots; the benchmark checks that applying the second commit to the first root gives the same hash. Bytes are as
+stored. Those written include the store's own index whenever it happens to be saved, and chunks that one version has
+stored already are not written again.
+
+| Profile | Records | Way | Time | CPU | Chunks read | MB read | Chunks written | MB written |
+|---|---|---|---|---|---|---|---|---|
+| survey | 1 million | settle | 3.5 s | 7.2 s | 31,081 | 149 | 48,442 | 124 |
+| survey* | 10 million | settle | 4.2 s | 12.1 s | 52,477 | 247 | 69,588 | 136 |
+| survey | 50 million | settle | 5.9 s | 21.7 s | 79,925 | 355 | 96,172 | 231 |
+| survey | 1 million | diff | 1.8 s | 6.7 s | 55,409 | 276 | 21,606 | 45 |
+| survey* | 10 million | diff | 1.5 s | 6.9 s | 78,013 | 353 | 8,089 | 10 |
+| survey | 50 million | diff | 2.3 s | 11.1 s | 101,317 | 440 | 13,289 | 12 |
+| scattered | 1 million | settle | 6.3 s | 19.0 s | 120,563 | 644 | 132,512 | 225 |
+| scattered* | 10 million | settle | 26.5 s | 59.7 s | 453,581 | 2,621 | 460,685 | 353 |
+| scattered | 20 million | settle | 22.8 s | 89.1 s | 548,252 | 3,094 | 554,295 | 477 |
+| scattered† | 50 million | settle | 31.4 s | 139.0 s | 686,431 | 3,631 | 691,498 | 592 |
+| scattered | 1 million | diff | 6.4 s | 22.5 s | 194,477 | 1,333 | 122,179 | 182 |
+| scattered* | 10 million | diff | 37.6 s | 119.4 s | 794,300 | 5,176 | 202,795 | 254 |
+| scattered | 20 million | diff | 31.5 s | 132.1 s | 975,423 | 6,246 | 188,529 | 241 |
+| scattered† | 50 million | diff | 38.1 s | 210.6 s | 1,222,270 | 7,366 | 211,444 | 355 |
+
+These predate the store's [own index](scattered-edits.md). On an idle machine, with 10 million records and 5 cores, `tidewater merge` (by diff) went from
+3.7 s to 2.1 s for survey, and from 26.6 s to 10.8 s for scattered, between `d04e049` and `4f3ffb8`.
+
+From 10 to 50 million records, a survey merge takes 1.5 times as long by diffing and settling 1.4 times, against a limit
+of 2. Scattered edits cost more with size until each has leaves of its own: at 1 million, they touch nearly all there are.
+
+## Earlier runs against Dolt and Hyperbee2
+- **Earlier runs were worse.** At `37dd1aa`, under loads of 13 to 200, the ratios were 4.1 to 5.8 for import, 2.8 to 3.0 for merging `survey` and 2.4 for merging
+  `scattered`: all **missed** but one import. (Dolt's `scattered` times were from a separate run, killed for lack of memory before its check.)
+- Merges have gained since from [the store's index](scattered-edits.md), but the machine matters as much: the same Dolt then took 16.7 and 84.7 s to merge.
+  Tidewater's imports took 114 to 159 s then, and 80 to 108 s at `8015b57` (load 15 to 33); **no known change explains the gain**.
+- The bytes ratio is lower in a smaller database: for `survey` at 1 million records it was 8.5 (74.1 MB against 8.7 MB, on an
+  earlier commit).
+- Dolt's ways to import were compared on 400,000 `survey` records, at a load near 75. Rows and then indexes took 31 s; indexes
+  first, 41 s. `LOAD DATA`, `--replace-table` and `GOGC=400` were within 7% of the first. A `gc` before the push made the
+  push 5% larger (`scattered`), so there is none.
+- Against Hyperbee2, at `39a7b3c` and a load of 10 to 24, the ratios were 6.8 to 8.6, and Tidewater received 0.9 MB less than at `5443211`.
+
+## 250 stations, with copies on the boat's path
+This is the build before [copies went into the background](background-copies.md). It gave only a tenth of the records random ids (`--random-ids 10`), and so did the run on 100 machines below.
+That makes its load and its scattered calls much cheaper than those in [docs/scale.md](../docs/scale.md#250-stations). [The journal](epochs.md#measurements) says where its time went.
+
+250 stations, each alone on a virtual machine of one core and 4 GiB, at 200 Mbit/s; 370 boats, five to such a machine, at 50/10 Mbit/s. Four sites, round trips
+of 50 to 300 ms, 0.5% loss, 1,500-byte packets. Each row is one run, on one fleet that was restarted with newer builds. Pairs are the median and the worst.
+
+    bench scale run --records 200000000 --calls 100 --burst 100 --small 20 --ageing 300 ...
+
+| Phase | Commit | Result | Target |
+|---|---|---|---|
+| Load, all 370 boats at once | `9afa273` | 513 s, 390,000 records/s. No epoch failed. The fullest station holds 1.21 times the mean | It ends, and 1.5: met |
+| A lone call | `9afa273` | 20.9 s (F is 15.6) | |
+| A burst of 80 survey and 20 scattered calls | `9afa273` | 101 / 116 s | 1.5 F + 10 s: **missed** |
+| | `86a2bc3` | 76 / 117 s | **missed** |
+| | just before `168df6f` | **79 / 89 s**, 65 s over 1.5 F | **missed** |
+| The same with `sync FILTERS` | the same | 75 / 97 s. The query itself takes 0.7 s, in place of 5.7 | **missed** |
+| 20 small calls among them, in those four runs | | 10.3 / 15.1, 5.9 / 9.0, 5.4 / 13.1 and 4.5 / 14.5 s | 3: **missed** |
+| The large calls' bytes | | Up 0.40 and down 0.50 of the bounds, at most | met |
+| Two bursts of 50. In the first, two stations lose power for 45 s; in the second, the sequencer does for 38 s | just before `168df6f` | 75 / 175 s. No call failed, and all were fresh | |
+| The end | the same | All 620 peers at one root; `verify --ashore` passes on 265 million records in 24 s; all 1,311 acknowledged commits are in the log | met |
+
+The medians are of the survey calls. The judge checked 581 answers with 99 million records, and the promise checker 1,178 commits and 3,596 queries of the
+boats that edit the same records during the faults. No station passed 574 MiB. The herd, the idle phase and a site cut were not run. Raw: [the report](earlier-figures/250-stations.txt).
+
+When a core of these machines is saturated, Tidewater gets about a third of it. The test network's tunnel and the host take the rest.
+
+## 100 machines, before epochs
+This was measured on [rounds](settling-rounds.md), which epochs have replaced. [The journal](epochs.md#measurements) has both side by side at this size.
+
+26 stations, each alone on a virtual machine of one core and 4 GiB, at 200 Mbit/s; 370 boats, five to such a machine, each at 50/10 Mbit/s and with
+`GOMEMLIMIT=450MiB`. Four sites, round trips of 50 to 300 ms, 0.5% loss, 1,500-byte packets. Each figure is from one run, on one fleet that
+was restarted with newer builds between phases. Such machines differ in speed by up to a factor of 2.
+
+    bench scale run --records 20000000 --load-over 60s --calls 50 --burst 10 --small 25 --fault-calls 20 ...
+
+| Phase | Commit | Result | Target |
+|---|---|---|---|
+| Load | just before `1b746b2` | 425 s, 47,000 records/s. The fullest station holds 1.11 times the mean | 1.5: met |
+| Idle | the same | A boat: 0.3% of a core, 16 B/s, 35 MiB. A station sent 0.75 kB/s, but was still checking its new copies, with a third of its core: its idle CPU is **not measured** | |
+| A lone call | the same | 23.2 s (F is 15.5); 49 s of station CPU, 633 MB written | |
+| Ageing | `4bd11a4` | 3,000 commits from different boats in 46 s; a sync took 2.6 s, p99 5.0 | |
+| 40 survey calls, ten large calls a minute | `4bd11a4` | Median 74 s, worst 103 s; 79 s over 1.5 F | 10: **missed** |
+| 10 scattered calls among them | `4bd11a4` | Median 82 s, worst 99 s; 73 s over | 10: **missed** |
+| Their bytes | `4bd11a4` | Up 0.40 and down 0.50 of the bounds, at most | met |
+| 25 small calls among them | `4bd11a4` | Median 3.8 s, worst 7.5 s | 3: **missed** |
+| Herd, one query | `4bd11a4` | p99 46 s. The busiest station sent 1.3 times the mean | 20: **missed**; 3: met |
+| Herd, different queries | `4bd11a4` | p99 67 s; 1.5 times the mean | 20: **missed**; 3: met |
+| 20 calls through a power loss of 3 stations and a site cut of 45 s | `4bd11a4`, then `84d1782` | No promise broken, but **15, and then 10, had not ended** at the scenario's limit, 270 s after the first began. All settled later | |
+| The end | both | All 396 peers at one root; `verify --ashore` passes on 32 million records in 26 s; all 3,489 acknowledged commits are in the log | met |
+| Cost from 20 to 200 million records | | **Not measured**, so it has no plot | 2x |
+
+The judge checked 832 answers with 179 million records, and the promise checker 1,850 commits and 5,788 queries of the boats that
+edit the same records during the faults. No station passed 573 MiB. Raw: [the report](earlier-figures/100-machines.txt) and [its summary](earlier-figures/100-machines.json).
+
+![The time of a call](earlier-figures/latency.svg)
+
+Calls that the limit cut off are drawn at the time when it did.
+
+![The load on each station](earlier-figures/stations.svg)
+
+### What set the figures
+- **The test network.** Its tunnel runs on each machine's one core, at about 60 ms for each MB. In 40 s of the bursts a station had 25% of its core, the tunnel
+  25%, the host took 12%, and 28% was idle between the stages of rounds. A call moves 640 MB between stations and takes 40 s of their own CPU.
+  That CPU alone is 15 s a burst on every station, so even a free network would leave the target in doubt.
+- **Boats sharing a core.** In the herd with one query a boat used 3.6 s of CPU, so five of them needed 18 s before the tunnel's share. Their machines were 70% busy.
+- Scattered corrections fall only among the tenth of the records that have random ids.
+
+These shares are the machines' own counts. The one reading from outside was taken just after the run, and says little: a median of 10% of
+CPU and 47% of memory, with the page cache, and the busiest at 100% of each.
+
+## The real fleet, by arithmetic from the 100 machines
+This is arithmetic from the 100 machines, for 3 billion records and 4,000 boats that each call once a week, one in five with scattered edits.
+Costs for each call will be higher at that size, by a factor that is not known.
+
+| | From | Comes to |
+|---|---|---|
+| Disk for the records | 2.9 kB a record over all stations, with the trees that loading left | 9 TB |
+| Disk each month | 0.9 GB written a call, 17,000 calls | Up to 16 TB. After the 30 days of retention, what stays is the new records and the commits: about 5 TB |
+| Station CPU, on average | 40 s a call | A third of a core |
+| Stations for 100 calls in one minute, settled in 15 s | 4,000 s of CPU and 64 GB between stations | 270 cores and 34 Gbit/s, for instance 34 stations of 8 cores and 1 Gbit/s |
+
+So bursts decide the size, and a few large stations suit the design better than many small ones: every station pulls rows from every other in each large epoch.
+**The first thing to break is likely to be the sequencer's one core,** as it lists and hands out every segment that an epoch changes. At 3 billion records that may be 700,000.
