@@ -97,8 +97,12 @@ func written(c *Commit, e Edit) (cells []cell) {
 	if maps.Copy(row, e.Row); (e.Op == Put || e.Op == Import) && !c.Old {
 		row[stamp] = string(e.Op)
 	}
+	origin := c.Original
+	if e.Op == Withdraw {
+		origin = c.Target
+	}
 	for field, value := range row {
-		cells = append(cells, cell{field: field, value: value, by: c, origin: c.Original})
+		cells = append(cells, cell{field: field, value: value, by: c, origin: origin})
 	}
 	return cells
 }
@@ -180,15 +184,14 @@ func (r Record) values(field string) (values []string) {
 	wasImported := len(stamps) > 0 || slices.ContainsFunc(r, func(v cell) bool { return len(v.hiders) > 0 })
 	shown, onlyImports := false, true
 	for _, v := range cells {
+		isImports := slices.ContainsFunc(stamps, func(s cell) bool { return s.origin == v.origin && s.value == string(Import) })
 		if v.field != Mark || v.value != withdrawn {
 			values = append(values, v.value)
-		} else if !wasImported { // someone has edited a row that was taken back
+		} else if !wasImported || isImports { // someone has edited a row that was taken back, or it has come again
 			values = append(values, Deleted)
 		}
 		shown = shown || !r.displaces(v)
-		onlyImports = onlyImports && slices.ContainsFunc(stamps, func(s cell) bool {
-			return s.origin == v.origin && s.value == string(Import)
-		})
+		onlyImports = onlyImports && isImports
 	}
 	leftOut := slices.ContainsFunc(stamps, func(s cell) bool {
 		return !slices.ContainsFunc(cells, func(v cell) bool { return v.origin == s.origin })

@@ -71,7 +71,7 @@ func (t *valueTable) fill(c *Crowd) error {
 func (t *valueTable) add(w *extsort.Writer, s record.Share) (err error) {
 	if s.Mark == record.MarkLive {
 		err = w.Add(s.AppendKey([]byte{liveMark}), []byte("false"))
-	} else if t.stamps.Deletes(s.Mark) {
+	} else if t.stamps.Deletes(&s.Source) {
 		err = w.Add(s.AppendKey([]byte{deletedMark}), []byte("true"))
 	}
 	var displaced byte

@@ -122,7 +122,7 @@ func TestGoldenRoots(t *testing.T) {
 
 // These pin stamps, hiders, origins, pins, the withdrawn mark and the shares of a crowded record.
 func TestGoldenRootsWithHeaders(t *testing.T) {
-	const want = "02b4b1a0cc1a8d456e23f5bbaaff9e2d1f9030047907c56bcabc1e30434adc70"
+	const want = "058bf27d88028de0288b058e15ddcd24c302e0cac15bacbedbe9e83ab85e550b"
 	s, empty := newMerger(t, 4, 64<<10)
 	origin := func(writer byte) record.Dot { return record.Dot{Time: int64(writer), Writer: writerOf(writer), Seq: 1} }
 	var parts []history.Part

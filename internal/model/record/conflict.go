@@ -86,7 +86,7 @@ func (s State) Values() []Conflict {
 func (t table) values(stamps *Stamps, live bool) []Conflict {
 	all := []Conflict{{Field: DeletedField}}
 	for _, src := range t.sources {
-		if src.Mark == MarkLive || stamps.Deletes(src.Mark) || src.Mark.Stands() && !live {
+		if src.Mark == MarkLive || stamps.Deletes(&src.Source) || src.Mark.Stands() && !live {
 			all[0].Values = append(all[0].Values, Value{JSON: fmt.Append(nil, src.Mark != MarkLive), Dot: src.Dot, Origin: src.Origin})
 		}
 	}

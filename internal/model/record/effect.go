@@ -66,15 +66,15 @@ func (f *Effect) on(s *Source) loss {
 }
 
 // set makes the zero s the one source that an edit writes, unless that is a Restore or a Seen.
-func (s *Source) set(c *Commit, op Op) {
+func (s *Source) set(c *Commit, e Edit) {
 	s.Dot, s.Origin, s.Mark = c.Dot, c.Origin(), MarkLive
 	switch {
-	case op == Delete:
+	case e.Op == Delete:
 		s.Mark = MarkDeleted
-	case op == Withdraw:
-		s.Mark = MarkWithdrawn
-	case op.Whole() && !c.Old:
-		s.Stamp = op
+	case e.Op == Withdraw:
+		s.Origin, s.Mark = e.Withdrawn(), MarkWithdrawn
+	case e.Op.Whole() && !c.Old:
+		s.Stamp = e.Op
 	}
 }
 
@@ -87,6 +87,6 @@ func Written(c Commit, e Edit) []Share {
 		return restored(c, e)
 	}
 	share := Share{Fields: EffectOf(c, e).Fields}
-	share.set(&c, e.Op)
+	share.set(&c, e)
 	return []Share{share}
 }

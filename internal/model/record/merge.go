@@ -24,7 +24,7 @@ func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State,
 	// Nothing old survives, so the edit's fields are the state's.
 	var own Source
 	var flags byte
-	if own.set(&c, e.Op); own.Mark != MarkLive {
+	if own.set(&c, e); own.Mark != MarkLive {
 		flags = flagDeleted
 	}
 	var buf [2*maxDotSize + 2]byte
@@ -56,7 +56,7 @@ func applyOver(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (St
 		return nil, old.whyUndecoded()
 	}
 	var own Source
-	own.set(&c, e.Op)
+	own.set(&c, e)
 	effect := EffectOf(c, e)
 	t, self := t.withSource(&own)
 	var buf [fewDots]loss

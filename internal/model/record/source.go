@@ -14,6 +14,7 @@ type Source struct {
 	// Dot decides which later commits have seen the source, and who is credited.
 	Dot Dot
 	// Origin is the dot, less its twin, of the commit that first wrote the values. It decides which are shown.
+	// A mark that takes a commit back has that commit's origin.
 	Origin Dot
 	// Part numbers the sources of a Restore from 1. It is 0 for any other edit.
 	Part uint32

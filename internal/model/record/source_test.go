@@ -42,7 +42,7 @@ func TestSourcesAreFrozen(t *testing.T) {
 		"stamp":     {first, "3c" + d1 + "09" + x1},
 		"hider":     {imported, "da01" + d1 + "89" + "0d" + w2 + "01" + "01" + d2 + "11" + "020001" + "00" + x1 + x2},
 		"copy":      {must(record.Apply(nil, nil, mustEdit(t, put(`,"x":1`)), copied, always)), "78" + d3 + "29" + d1 + "00" + x1},
-		"withdrawn": {must(record.Apply(nil, nil, record.NewWithdraw(id, by(1).Dot), by(2), always)), "3d" + d2 + "05"},
+		"withdrawn": {must(record.Apply(nil, nil, record.NewWithdraw(id, by(1).Dot), by(2), always)), "79" + d2 + "25" + d1 + "00"},
 		"restored": {must(record.Apply(nil, imported, restore, by(3), always)),
 			"f801" + d3 + "28" + d1 + "02" + "01" + d3 + "61" + d3 + "01" + "00" + x1},
 		"restore":  {dataOf(restore), "0101" + "6100" + "28" + d1 + "00"},

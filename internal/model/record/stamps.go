@@ -52,9 +52,12 @@ func (st *Stamps) displaces(mark Mark, hiders Hiders) bool {
 	return mark == MarkDisplaced
 }
 
-// Deletes reports whether a mark is in conflict with a live one. A withdrawn mark is so only if the record has
-// no stamp and no hider. It then was no more than the row that was taken back, and someone has edited that.
-func (st *Stamps) Deletes(m Mark) bool { return m == MarkDeleted || m == MarkWithdrawn && !st.written }
+// Deletes reports whether the mark of s is in conflict with a live one. A withdrawn mark is so in two cases. If the record
+// has no stamp and no hider, it was no more than the row that was taken back, and someone has edited that. If it has a
+// stamp of the mark's origin, that row is there by way of a commit which the withdraw had not seen, such as a copy.
+func (st *Stamps) Deletes(s *Source) bool {
+	return s.Mark == MarkDeleted || s.Mark == MarkWithdrawn && (!st.written || st.imported(s.Origin))
+}
 
 func (st *Stamps) byOrigin() []stamp {
 	if st.sorted {

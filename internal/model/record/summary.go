@@ -98,7 +98,7 @@ type shownField struct {
 func (z *summarizer) add(s Share) {
 	z.buf = wire.AppendBytes(s.appendMark(s.AppendKey(z.buf[:0])), s.Fields)
 	z.digest.Write(z.buf)
-	z.live, z.differs = z.live || s.Mark == MarkLive, z.differs || z.stamps.Deletes(s.Mark)
+	z.live, z.differs = z.live || s.Mark == MarkLive, z.differs || z.stamps.Deletes(&s.Source)
 	if z.stamps.Displaces(s.Source) {
 		z.differs = z.differs || len(s.Fields) > 0 // comparing would take another pass
 		return

@@ -196,15 +196,16 @@ func (t table) mayDisplace() bool {
 }
 
 // judge works out which sources are displaced, and returns the stamps. It saves
-// gathering those where there is one and no hider, as that decides nothing but to keep a withdrawn mark from counting.
+// gathering those where there is one, and no hider or withdrawn mark, as it then decides nothing.
 func (t table) judge() (st Stamps) {
-	stamps, hidden := 0, false
+	stamps, needed := 0, false
 	for i := range t.sources {
-		if hidden = hidden || len(t.sources[i].Hiders) > 0; t.sources[i].Stamp != 0 {
+		s := &t.sources[i]
+		if needed = needed || len(s.Hiders) > 0 || s.Mark == MarkWithdrawn; s.Stamp != 0 {
 			stamps++
 		}
 	}
-	if st.written = stamps > 0; hidden || stamps > 1 {
+	if needed || stamps > 1 {
 		for i := range t.sources {
 			st.Add(t.sources[i].Source)
 		}
@@ -219,8 +220,8 @@ func (t table) judge() (st Stamps) {
 func (t table) flags(st *Stamps) (flags byte, ok bool) {
 	var live, conflict bool
 	for i := range t.sources {
-		mark := t.sources[i].Mark
-		ok, live, conflict = ok || mark.Stands(), live || mark == MarkLive, conflict || st.Deletes(mark)
+		s := &t.sources[i].Source
+		ok, live, conflict = ok || s.Mark.Stands(), live || s.Mark == MarkLive, conflict || st.Deletes(s)
 	}
 	if !live {
 		return flagDeleted, ok

@@ -87,14 +87,14 @@ func (c Change) written() Cells {
 	if c.Op == record.Restore || c.Op == record.Seen {
 		return cells
 	}
-	values := Edit{Op: c.Op, Values: c.Values}.Written()
+	values, origin := Edit{Op: c.Op, Values: c.Values}.Written(), c.Origin()
 	if c.Op == record.Withdraw {
-		values[record.DeletedField] = Withdrawn
+		values[record.DeletedField], origin = Withdrawn, c.Target
 	} else if c.Op.Whole() && !c.Old {
 		values[StampField] = c.Op.String()
 	}
 	for field, value := range values {
-		cells[Place{Field: field, Dot: c.Dot}] = Cell{Origin: c.Origin(), Value: value}
+		cells[Place{Field: field, Dot: c.Dot}] = Cell{Origin: origin, Value: value}
 	}
 	return cells
 }
@@ -230,7 +230,7 @@ func (r Cells) Conflicts() map[string][]string {
 		for _, v := range cells {
 			if v.Value != Withdrawn {
 				values = append(values, v.Value)
-			} else if !written {
+			} else if !written || r.isImport(v.Origin) {
 				values = append(values, "true")
 			}
 		}
@@ -245,12 +245,17 @@ func (r Cells) Conflicts() map[string][]string {
 	return found
 }
 
+// isImport reports whether the record has an import stamp with this origin.
+func (r Cells) isImport(origin record.Dot) bool {
+	return r.has(func(field string, stamp Cell) bool {
+		return field == StampField && stamp.Value == "import" && stamp.Origin == origin
+	})
+}
+
 // omitted reports whether only imports have a field with these cells, and another whole write left it out.
 func (r Cells) omitted(cells []Cell) bool {
 	for _, v := range cells {
-		if !r.has(func(field string, stamp Cell) bool {
-			return field == StampField && stamp.Value == "import" && stamp.Origin == v.Origin
-		}) {
+		if !r.isImport(v.Origin) {
 			return false
 		}
 	}
