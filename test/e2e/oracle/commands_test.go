@@ -32,7 +32,8 @@ func (w *world) refused(f *folder, s step, err error, isBad bool) bool {
 	switch {
 	case err == nil && isBad:
 		w.Fatal("it should have been refused")
-	case errors.Is(err, ErrBadInput) && isBad, errors.Is(err, ErrUnreachable) && w.context(f, s) == offline:
+	case errors.Is(err, ErrBadInput) && isBad, errors.Is(err, ErrUnreachable) && w.context(f, s) == offline,
+		errors.Is(err, ErrCollected) && w.collected && (s.verb == "revert" || s.has("on")):
 		w.met[s.verb+" is refused"]++
 		f.wrote = []string{"refused"}
 	default:
@@ -121,12 +122,11 @@ func (w *world) chosen(f *folder, s step, root string, allowed map[string][]mode
 
 func (w *world) add(f *folder, s step) {
 	id := sortedIDs(s.rows)[0]
-	e, isFree := f.PlanAdd(id, s.rows[id])
-	allowed := []model.Edit{e}
+	allowed, isFree := f.PlanAdd(id, s.rows[id])
 	if _, err := shownRow(offline, f, id, ""); err != nil && w.context(f, s) == offline {
-		allowed, isFree = []model.Edit{{Op: model.Import, Row: e.Row}}, true
+		allowed, isFree = []model.Edit{{Op: model.Import, Row: s.rows[id]}}, true
 	}
-	result, err := f.Commit(w.context(f, s), strings.NewReader(editLine(model.Put, id, e.Row)), CommitOptions{Add: true})
+	result, err := f.Commit(w.context(f, s), strings.NewReader(editLine(model.Put, id, s.rows[id])), CommitOptions{Add: true})
 	if !w.refused(f, s, err, !isFree) {
 		edits := w.chosen(f, s, result.Root, map[string][]model.Edit{id: allowed})
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: edits})
@@ -158,7 +158,7 @@ func (w *world) load(f *folder, s step) {
 	o := model.ImportOptions{Replace: s.has("replace"), Corrects: s.has("corrects"), Table: s.options["table"], MadeIDs: s.has("table")}
 	var text string
 	var unchanged int64
-	var otherTable, others, othersLive bool
+	var otherTable, others, theirs bool
 	allowed, atSea := map[string][]model.Edit{}, w.context(f, s) == offline
 	for _, id := range sortedIDs(s.rows) {
 		line := string(storedRow(id, s.rows[id])) + "\n"
@@ -169,7 +169,7 @@ func (w *world) load(f *folder, s step) {
 		if allowed[id] = []model.Edit{p.Edit}; atSea {
 			allowed[id] = append(allowed[id], p.Blind)
 		}
-		othersLive = othersLive || p.Others && f.View(id).Shown != nil
+		theirs = theirs || p.Theirs
 		if text, otherTable, others = text+line, otherTable || p.OtherTable, others || p.Others; p.Unchanged {
 			unchanged++
 		}
@@ -177,8 +177,7 @@ func (w *world) load(f *folder, s step) {
 	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{
 		Replace: o.Replace, Corrects: o.Corrects, NamedAfter: FileName{Version: o.Table},
 	})
-	// A row that meets another's deleted record may instead become a conflict, as one does at sea.
-	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0 && othersLive)) {
+	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
 		return
 	}
 	if n := result.ImportCounts; n == nil && !atSea || n != nil && (n.Unchanged != unchanged || n.New+n.Changed+unchanged != result.Records) {
@@ -213,6 +212,9 @@ func (w *world) revert(f *folder, s step) {
 		switch allowed[id] = []model.Edit{u.Edit}; {
 		case atSea && slices.Contains(listed[id], outOfReach):
 			w.met["revert leaves a record for port"]++
+			allowed[id] = nil
+		case listed[id] != nil && w.isCrowded(id, target.Past, target.Version(), f.Head):
+			w.met["revert leaves a crowded record"]++
 			allowed[id] = nil
 		case atSea && u.MayWithdraw && listed[id] == nil:
 			allowed[id] = append(allowed[id], model.Edit{Op: model.Withdraw})

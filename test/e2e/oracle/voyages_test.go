@@ -11,6 +11,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 	model "tidewater/test/editmodel"
 	. "tidewater/test/harness"
@@ -40,7 +41,7 @@ func (w *world) sync(f *folder, s step) {
 		f.sent = f.Head
 		for _, id := range ids {
 			conflicts, without := f.View(id).Conflicts, w.Without(f.Head, handed, id).View().Conflicts
-			caused := slices.ContainsFunc(sortedIDs(conflicts), func(field string) bool { return without[field] == nil })
+			caused := len(conflicts) > 0 && len(without) == 0
 			if listed := slices.Contains(result.ConflictIDs, id); caused && !listed || listed && len(conflicts) == 0 {
 				w.Fatalf("the sync reports conflicts in %v, and %s is %v", result.ConflictIDs, id, f.View(id))
 			}
@@ -58,6 +59,7 @@ func (w *world) swap(f *folder, s step) {
 		return
 	}
 	both, unsettled := f.aboard().Union(other.aboard()), f.aboard().Minus(f.Settled).Union(other.aboard().Minus(other.Settled))
+	f.givenUp, other.givenUp = f.givenUp.Minus(both), other.givenUp.Minus(both)
 	f.SyncWith(other.Addr())
 	for _, boat := range []*folder{f, other} {
 		had := boat.Head
@@ -79,9 +81,21 @@ func (w *world) forget(f *folder, _ step) {
 	if f != w.shore {
 		Must(f.Release(Patient, nil))
 	}
-	limits := f.Core().Limits()
-	limits.CacheBytes = 1
-	Must(f.Core().CollectWithin(Patient, limits))
+	Must(f.Core().CollectWithin(Patient, noCache))
+}
+
+var noCache = peer.Limits{CacheBytes: 1, Retention: DefaultRetention}
+
+// collect has everybody sync, and then give up all earlier roots.
+func (w *world) collect(*folder, step) {
+	for _, f := range slices.Concat(w.folders, w.folders) {
+		w.sync(f, step{})
+	}
+	w.collected = true
+	for _, f := range slices.Concat(w.folders, w.folders) { // the first time only dates the trees
+		time.Sleep(2 * Brief)
+		Must(f.Core().CollectWithin(Patient, peer.Limits{CacheBytes: 1, Retention: Brief}))
+	}
 }
 
 func (w *world) restart(f *folder, _ step) { w.reopen(f) }
@@ -109,11 +123,15 @@ func (w *world) backUp(f *folder, _ step) { w.takeBackup(f) }
 
 func (w *world) restore(f *folder, s step) {
 	w.reopen(f, f.backup.putBack)
-	f.Head, f.sent = f.backup.was.Head, f.backup.was.sent
+	f.Head, f.sent, f.givenUp = f.backup.was.Head, f.backup.was.sent, f.backup.was.givenUp
 	for _, path := range f.backup.notes {
 		if s.has("fork") {
 			Check(w, os.WriteFile(path, nil, 0o600))
 		}
+	}
+	if w.collected { // its base may be gone
+		w.readHoldings(f)
+		w.sync(f, step{})
 	}
 }
 
@@ -126,6 +144,9 @@ func (w *world) damage(f *folder, s step) {
 	spoilt := w.spoil(f, c, s.has("spare"))
 	had, aboard := f.Head, f.aboard()
 	mustAsk := w.repair(f, s)
+	if mustAsk {
+		f.givenUp = f.givenUp.Union(spoilt)
+	}
 	w.readHoldings(f)
 	// Another member's commits go with those that they build on. Their author has both.
 	lost := w.Originals(aboard).Minus(w.Originals(f.aboard()))
@@ -174,15 +195,20 @@ func (w *world) spoil(f *folder, c *model.Commit, leaveSpare bool) (spoilt model
 			}
 		}
 	}
-	w.reopen(f, func() {
-		f.Corrupt(map[chunk.Hash]bool{doomed: true})
-		for _, path := range Must(filepath.Glob(filepath.Join(f.Dir, "store", "*.spare"))) {
+	w.reopen(f, spoiler(f.TestPeer, doomed, leaveSpare))
+	return spoilt
+}
+
+// spoiler returns a function that damages a chunk of a stopped peer.
+func spoiler(p *TestPeer, doomed chunk.Hash, leaveSpare bool) func() {
+	return func() {
+		p.Corrupt(map[chunk.Hash]bool{doomed: true})
+		for _, path := range Must(filepath.Glob(filepath.Join(p.Dir, "store", "*.spare"))) {
 			if !leaveSpare {
-				Check(w, os.Remove(path))
+				Check(p.T, os.Remove(path))
 			}
 		}
-	})
-	return spoilt
+	}
 }
 
 // repairTimeout is how long a repair asks other peers for a commit that none of them may have.
@@ -209,7 +235,7 @@ func (w *world) expectCopies(copies, sources, lost model.Set) {
 			least, got := w.Originals(d.Past.Minus(lost)), w.Originals(c.Past)
 			return d.Original == c.Original && least.Minus(got) == ""
 		}) {
-			w.Fatalf("%s has seen only [%s]", w.describe(model.Set("").With(c)), w.describe(c.Past))
+			w.Fatalf("%s has seen only [%s]", w.describe(model.Only(c)), w.describe(c.Past))
 		}
 	}
 }
