@@ -76,7 +76,9 @@ type RowPlan struct {
 	Blind      Edit
 	Unchanged  bool
 	OtherTable bool // which refuses the file
-	Others     bool // the record is another member's, which refuses the file if it is in reach
+	// Others says that another member has had a hand in the record, which may refuse the file. If Theirs is set too,
+	// and the record is in reach, it must: the record exists, and a commit of theirs holds some of it.
+	Others, Theirs bool
 }
 
 // PlanRow decides on one row of an import.
@@ -99,17 +101,24 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
 		p.Edit = seen
 	}
-	p.Others = !p.Unchanged && !o.Replace && !m.known && slices.ContainsFunc(record, func(v cell) bool {
-		return (v.field != Mark || v.value != withdrawn) && (v.by.Member != f.Member || v.origin.Member != f.Member)
-	})
+	for _, v := range record {
+		if !p.Unchanged && !o.Replace && !m.known && (v.field != Mark || v.value != withdrawn) {
+			p.Others = p.Others || v.by.Member != f.Member || v.origin.Member != f.Member
+			p.Theirs = p.Theirs || v.by.Member != f.Member && record.live()
+		}
+	}
 	return p
 }
 
-// PlanAdd returns the edit that adds one record by hand, or false if its id is taken.
-func (f Folder) PlanAdd(id string, row Row) (Edit, bool) {
+// PlanAdd returns the edits that may add one record by hand, and whether its id is free. A deleted record needs a put,
+// as an import would contest the delete. Either will do for a row that was only withdrawn.
+func (f Folder) PlanAdd(id string, row Row) (edits []Edit, isFree bool) {
 	record := f.Root(f.Head)[id]
-	if len(record) > 0 {
-		return Edit{Op: Put, Row: row}, !record.live()
+	if !slices.ContainsFunc(record.cellsOf(Mark), func(v cell) bool { return v.value == Deleted }) {
+		edits = append(edits, Edit{Op: Import, Row: row})
 	}
-	return Edit{Op: Import, Row: row}, true
+	if len(record) > 0 {
+		edits = append(edits, Edit{Op: Put, Row: row})
+	}
+	return edits, !record.live()
 }
