@@ -325,7 +325,7 @@ func (p *Peer) versions(ctx context.Context, roots ...string) ([]history.Version
 // stale returns nil if root was asked for by name, or if this peer is keeping its head new by itself.
 func (p *Peer) stale(root string) *Stale {
 	if root == "" && p.core.IsRestoredAlone() {
-		return &Stale{}
+		return &Stale{Restored: true}
 	}
 	if root != "" || p.core.IsOnlyStation() {
 		return nil

@@ -110,6 +110,8 @@ type QueryResult struct {
 // is the only one and has been restored from a backup. The stations may have a newer root.
 type Stale struct {
 	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
+	// Restored says that the only station's folder is a copy. A sync doesn't end that, but RepairOptions.AcceptLoss does.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Plan says how a query was answered.

@@ -15,7 +15,10 @@ import (
 
 // noteStale says how old the root of an answer is, unless the peer keeps it new by itself.
 func (a *app) noteStale(s *tidewater.Stale) {
-	if s != nil {
+	if s != nil && s.Restored {
+		a.note("This folder was copied or restored, so its root may be old. " +
+			"If the atlas has no other station, run `tidewater repair --accept-loss`.")
+	} else if s != nil {
 		a.note("%s Run `tidewater sync` for what is newer.", describeStale(s))
 	}
 }
@@ -62,7 +65,7 @@ func ago(t time.Time) string {
 
 // offerSync asks whether to sync, if there is a terminal to ask on, and reports whether it has.
 func (a *app) offerSync(s *tidewater.Stale) (bool, error) {
-	if a.json || !isTerminal(a.stdin) || !isTerminal(a.stderr) {
+	if a.json || s.Restored || !isTerminal(a.stdin) || !isTerminal(a.stderr) {
 		return false, nil
 	}
 	fmt.Fprintf(a.stderr, "%s Sync first? [Y/n] ", describeStale(s))

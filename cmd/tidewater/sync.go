@@ -105,7 +105,7 @@ func describeRoot(w io.Writer, r tidewater.SyncResult) {
 	case !r.Settled:
 		fmt.Fprintf(w, "Root:  %s (pending until a sync with a station)\n", r.Root)
 	case !r.Fresh:
-		fmt.Fprintf(w, "Root:  %s (settled, but it may not be the newest)\n", r.Root)
+		fmt.Fprintf(w, "Root:  %s (settled, but it may not be the newest; status on a station says why)\n", r.Root)
 	default:
 		fmt.Fprintf(w, "Root:  %s (settled and fresh)\n", r.Root)
 	}

@@ -80,6 +80,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	p.Node = link.New(self, p.Rosters, o.Log)
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {
+		p.Directory.SetRestored(p.IsRestoredAlone) // an only station shares a tag without being opened as one
 		p.Directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.Store) })
 	}
 	space := extsort.NewSpace(filepath.Join(dir, "scratch"), sortBytes)

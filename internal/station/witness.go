@@ -54,7 +54,7 @@ func (w *witness) init(s *Station) {
 	_, behind, _ := s.store.Meta(behindKey)
 	w.behind.Store(behind)
 	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}, quorum.Roster{})
-	s.directory.SetRestored(func() bool { return s.loss().Restored })
+	s.directory.SetRestored(func() bool { return s.loss().Restored || s.isAlone() && s.marker.WasRestored(s.store) })
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 

@@ -48,8 +48,8 @@ var mutants = []mutant{
 		"Counts: w.caughtUp && ", "Counts: bug(true, w.caughtUp) && ", "stale answer"},
 	{"stations that were all restored vouch for each other", "quorum/past.go",
 		"if h.mostRestored() &&", "if bug(false, h.mostRestored()) &&", "stale answer"},
-	{"one that has kept its disk vouches for a restored majority", "quorum/past.go",
-		"if h.mostRestored() &&", "if bug(h.allRestored(), h.mostRestored()) &&", "stale answer"},
+	{"one that has kept its disk vouches for a restored majority", "quorum/loss.go",
+		">= Majority(len(witnesses))", ">= bug(len(witnesses), Majority(len(witnesses)))", "stale answer"},
 	{"a witness may be retired unheard beside rebooted ones", "quorum/loss.go",
 		"remembering < count(set, h.heard) &&", "bug(false, remembering < count(set, h.heard)) &&", "stale answer"},
 	{"one that has yet to catch up lifts the others' doubt", "quorum/past.go",
@@ -95,11 +95,12 @@ func bug[T any](name string, wrong, right T) T {
 func buildMutants(t *testing.T) string {
 	texts := map[string]string{}
 	for _, m := range append(mutants, incompleteRows) {
-		text, err := os.ReadFile(machines + m.file)
-		if n := strings.Count(string(text), m.old); err != nil || n != 1 {
+		original, err := os.ReadFile(machines + m.file)
+		text := cmp.Or(texts[m.file], string(original)) // an earlier mutant may have changed the same place
+		if n := strings.Count(text, m.old); err != nil || n != 1 {
 			t.Fatalf("%s has %q %d times, not once (%v); make the mutant do the same to the code as it is now", m.file, m.old, n, err)
 		}
-		texts[m.file] = strings.Replace(cmp.Or(texts[m.file], string(text)), m.old, strings.Replace(m.new, "bug(", fmt.Sprintf("bug(%q, ", m.name), 1), 1)
+		texts[m.file] = strings.Replace(text, m.old, strings.Replace(m.new, "bug(", fmt.Sprintf("bug(%q, ", m.name), 1), 1)
 		texts[filepath.Dir(m.file)+"/bug.go"] = fmt.Sprintf(switches, filepath.Dir(m.file))
 	}
 	dir, replace := t.TempDir(), map[string]string{}

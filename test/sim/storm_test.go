@@ -16,7 +16,7 @@ func TestMain(m *testing.M) {
 
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
-	outcomes := runSeeds(config{seed: 1}, 60)
+	outcomes := runSeeds(config{seed: 1}, 100)
 	var out strings.Builder
 	if !report(&out, outcomes) {
 		t.Errorf("replay one with `make sim SEED=N TRACE=1`:\n%s", &out)

@@ -92,8 +92,11 @@ function askNow(text, verb, { input: label, secret = false, decline = 'Cancel' }
 }
 
 /** Says how old an answer's root is, if the peer isn't keeping it new. */
-export const describeStale = stale => !stale ? '' : stale.synced
+export const describeStale = stale => !stale ? '' : stale.restored ? 'restored from a copy' : stale.synced
   ? `last synced ${new Date(stale.synced).toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'short' })}` : 'not synced lately';
+
+export const explainStale = stale => `This computer was ${describeStale(stale)}: ${stale.restored
+  ? 'if the atlas has no other station, run “tidewater repair --accept-loss”.' : '“Sync now” brings what is newer.'}`;
 
 export const link = (text, onclick) => el('button', { type: 'button', className: 'link', onclick }, text);
 
@@ -116,7 +119,7 @@ export const author = ({ yours, name, peer }) => yours ? 'You' : name ?? (peer ?
 /** Says what an answer from at sea may lack. */
 export const unseen = answer => answer.unseen ? el('p', { className: 'advice' }, answer.unseen) : '';
 
-export const age = answer => answer.stale ? el('p', { className: 'id' }, `This computer was ${describeStale(answer.stale)}: “Sync now” brings what is newer.`) : '';
+export const age = answer => answer.stale ? el('p', { className: 'id' }, explainStale(answer.stale)) : '';
 
 /** Opens a dialog, and fills it with the elements that `content` resolves to. */
 export async function panel(title, content) {

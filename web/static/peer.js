@@ -1,6 +1,6 @@
 // The peer's state: its link, pending edits, sync, and what it keeps.
 import * as api from './api.js';
-import { $, ask, busy, bytes, count, describeStale, el, notify } from './dom.js';
+import { $, ask, busy, bytes, count, el, explainStale, notify } from './dom.js';
 import { describeFilter } from './filter.js';
 
 export class Peer {
@@ -101,7 +101,7 @@ export class Peer {
   async #keep(filter) {
     const size = await api.get('measure', filter);
     const cost = size.aboard ? `about ${bytes(size.bytes)}, all downloaded already` : `about ${bytes(size.bytes)} to download`;
-    const age = size.stale ? ` This computer was ${describeStale(size.stale)}: “Sync now” brings what is newer.` : '';
+    const age = size.stale ? ` ${explainStale(size.stale)}` : '';
     if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, ${cost}.${age}`, 'Keep')) return;
     const { records } = await this.#doing('Downloading for offline use…', () => api.post('keep', filter));
     notify(`${count(records, 'record')} kept for offline use.`);

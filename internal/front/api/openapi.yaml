@@ -724,7 +724,9 @@ components:
       type: object
       description: Present if the head was read on a peer that isn't following the stations, which may have a newer root.
       additionalProperties: false
-      properties: {synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}}
+      properties:
+        synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}
+        restored: {type: boolean, description: "The only station's folder is a copy. Not a sync, but repair --accept-loss ends that."}
     Records:
       type: object
       additionalProperties: false

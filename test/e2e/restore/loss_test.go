@@ -49,12 +49,14 @@ func TestRestoredFounderCallsNothingFreshByItself(t *testing.T) {
 	restore()
 	for range 2 { // it must remember what it has found out
 		s[0].OpenAtRest()
-		if !asksToAcceptALoss(s[0]) || Must(s[0].Query(Patient, Query{}, io.Discard)).Stale == nil {
-			t.Error("it answers from its old root without a warning")
-		}
-		syncsNotFresh(s[0])
-		if _, err := s[0].ShareTag(AWhile, "cited", ""); err == nil {
-			t.Error("it gives a name that the others may have given")
+		for range 2 { // before a sync has opened it as a station, and after
+			if _, err := s[0].ShareTag(AWhile, "cited", ""); err == nil {
+				t.Error("it gives a name that the others may have given")
+			}
+			if stale := Must(s[0].Query(Patient, Query{}, io.Discard)).Stale; !asksToAcceptALoss(s[0]) || stale == nil || !stale.Restored {
+				t.Error("it answers from its old root without a warning")
+			}
+			syncsNotFresh(s[0])
 		}
 		Stop(s[0])
 	}
