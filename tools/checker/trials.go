@@ -145,6 +145,9 @@ func (b *blow) amnesia() {
 		b.traffic.Try(boats[1].client, traffic.Brief, "sync", "--json")
 	}
 	heal()
+	if count > len(witnesses)/2 { // they might have made a root fresh without the keeper. The judge still demands the one that it has
+		b.traffic.Must(keeper.client, "every station is in reach", "repair", "--accept-loss")
+	}
 	b.portCalls("the partition has healed")
 }
 

@@ -146,7 +146,7 @@ func (d *Directory) tagging(ctx context.Context, name, root string, owner member
 		return old, op.BadInput("a member can share at most %d tags", maxSharedTags)
 	}
 	if d.wasRestored() {
-		return Entry{}, fmt.Errorf("the name %q may have been shared since the stations' backup, so it is not given again; "+
+		return Entry{}, fmt.Errorf("the name %q may have been shared in a time that most witnesses have lost, so it is not given again; "+
 			"status on a station says what to do", name)
 	}
 	e := d.successor(tagPrefix+name, "") // before the vote, so that it undoes no deletion that comes after that
