@@ -144,7 +144,7 @@ func (w *world) compareRoot(f *folder, root string, commits model.Set) {
 		Check(w, w.CheckNothingVanished(commits, id, got))
 		w.expectViewOf(f, "in port", id, got, commits)
 		if got.Shown["x"] != "" {
-			want[id] = got.Shown.String()
+			want[id], species = got.Shown.String(), append(species, got.Shown["x"])
 		}
 	}
 	for _, c := range w.Commits(commits) {

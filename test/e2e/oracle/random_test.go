@@ -30,6 +30,8 @@ type dealer struct {
 	values int                               // made so far
 	// Each history has its own habits.
 	fewValues, wildClocks, watched, tables, old bool
+	farOut                                      bool     // boats have no records, and command only at sea
+	forks                                       bool     // backups are restored often, and with the memory of their machines
 	weights                                     []string // the verbs, each as often as it is likely
 }
 
@@ -44,10 +46,15 @@ func newDealer(w *world, seed int) *dealer {
 			common[verb] = rare[verb]
 		}
 	}
-	if seed%8 == 7 {
-		common["crowd"] = 3
-	} else if seed%8 == 6 {
+	switch seed % 8 {
+	case 3, 4:
+		d.farOut, d.watched, common["swap"] = true, false, 8
+	case 5:
+		d.forks, common["backup"], common["restore"] = true, 8, 8
+	case 6:
 		common["collect"] = 3
+	case 7:
+		common["crowd"] = 3
 	}
 	for _, verb := range sortedIDs(common) {
 		d.weights = append(d.weights, slices.Repeat([]string{verb}, common[verb])...)
@@ -59,8 +66,11 @@ func (d *dealer) oneIn(n int) bool { return d.IntN(n) == 0 }
 
 func oneOf[T any](d *dealer, all ...T) T { return all[d.IntN(len(all))] }
 
-func (d *dealer) option(n int, text string) string {
-	if d.oneIn(n) {
+func (d *dealer) option(n int, text string) string { return d.optionIf(false, n, text) }
+
+// optionIf gives an option always, or else one time in n.
+func (d *dealer) optionIf(always bool, n int, text string) string {
+	if always || d.oneIn(n) {
 		return " +" + text
 	}
 	return ""
@@ -131,7 +141,11 @@ func (d *dealer) command(f *folder, verb string) string {
 		}
 		return text + d.option(8, "replace")
 	case "revert":
-		if label := d.label(oneOf(d, f.Head, f.Head, f.pending())); label != "" {
+		among := f.Head
+		if d.farOut && f != d.shore || d.oneIn(3) {
+			among = f.pending()
+		}
+		if label := d.label(among); label != "" {
 			return " " + label
 		}
 		return ""
@@ -188,7 +202,7 @@ func (d *dealer) next() string {
 	case "crowd":
 		return d.crowd(f)
 	case "restore":
-		return line + d.option(3, "fork")
+		return line + d.optionIf(d.forks, 3, "fork")
 	case "keep":
 		return line + " " + d.id()
 	case "swap", "rescue":
@@ -206,7 +220,7 @@ func (d *dealer) next() string {
 		rest += fmt.Sprint(" +at=", 1000*d.IntN(100)+n)
 	}
 	if verb != "revert" || !d.meetsKnownBug(f, strings.Fields(rest)[0]) {
-		rest += d.option(2, "sea")
+		rest += d.optionIf(d.farOut, 2, "sea")
 	}
 	return fmt.Sprintf("c%d: %s%s", n, line, rest)
 }
@@ -227,8 +241,11 @@ func (d *dealer) play(steps int) {
 		for _, step := range lines(line) {
 			d.do(step)
 		}
-		if d.watched || d.oneIn(12) {
-			d.do(parseStep(line).who + " look")
+		switch s := parseStep(line); {
+		case d.farOut && !s.has("sea"):
+			d.do(s.who + " forget")
+		case d.watched || !d.farOut && d.oneIn(12):
+			d.do(s.who + " look")
 		}
 	}
 	d.do("a settles")

@@ -19,11 +19,11 @@ import (
 
 // settle has the station settle all that it has, which must include what a boat has handed over.
 func (w *world) settle(handed model.Set) string {
-	root, all := w.shore.MustSync().Root, w.shore.Head.Union(handed)
+	root := w.shore.MustSync().Root
 	h := Must(chunk.ParseHash(root))
-	if earlier, known := w.settled[h]; known {
-		w.expectSet("the settled root", earlier, all)
-	}
+	all := w.setOf(w.shore, history.Version{Tips: Must(w.shore.Core().DB.LogTips(Patient, history.Settled(h)))})
+	want := w.shore.Head.Union(handed)
+	w.expectSet("the settled root", all, want.Union(all.Minus(all.Minus(w.stranded))))
 	w.settled[h] = all
 	w.expectHead(w.shore, all)
 	w.compareRoot(w.shore, root, all)

@@ -43,6 +43,7 @@ type world struct {
 	tips      map[*model.Commit]history.Tip
 	labels    map[string]*model.Commit
 	settled   map[chunk.Hash]model.Set // each root that the station has made
+	stranded  model.Set                // were carried without all that they build on, and may settle once that does
 	collected bool                     // whether the station has given up any
 
 	began time.Time
@@ -193,6 +194,11 @@ func modelDot(d record.Dot) model.Dot {
 }
 
 func (w *world) note(tip history.Tip, c model.Commit) *model.Commit {
+	for _, other := range w.tips {
+		if other.Writer == tip.Writer && other.Seq == tip.Seq {
+			w.met["a writer forks"]++
+		}
+	}
 	added := w.Add(c)
 	w.commits[tip.Hash], w.tips[added] = added, tip
 	return added
@@ -246,7 +252,7 @@ func (w *world) readHoldings(f *folder) {
 	f.givenUp = f.givenUp.Minus(f.Head)
 	for _, c := range w.Commits(f.carried) {
 		if c.Version().Minus(f.givenUp) != c.Version() {
-			f.carried = f.carried.Minus(model.Only(c))
+			f.carried, w.stranded = f.carried.Minus(model.Only(c)), w.stranded.With(c)
 		}
 	}
 }
