@@ -179,7 +179,7 @@ type FileName struct {
 	Chosen bool `json:"chosen,omitempty"`
 	// Dataset is the archive's own name for the data set, or the one that the user gave.
 	Dataset string `json:"dataset,omitempty"`
-	// Title is the data set's title. It counts for less than that name, as two data sets may share one.
+	// Title is the archive's own title. It counts for less than that name, as two data sets may share one.
 	Title string `json:"title,omitempty"`
 }
 

@@ -41,7 +41,7 @@ func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions)
 		checks = append(checks, p.checkAshore(o.AllCopies))
 	}
 	if o.Since != "" {
-		since, err := p.core.DB.Resolve(ctx, o.Since)
+		since, err := p.core.DB.ResolveSettled(ctx, o.Since)
 		if err != nil {
 			return nil, err
 		}

@@ -3,7 +3,6 @@ package peer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -74,10 +73,8 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if err := atlas.CheckTagName(name, true); err != nil {
 		return "", err
 	}
-	named, err := p.DB.Resolve(ctx, root)
-	if settled, ok := p.DB.SettledImport(ctx, named); ok && (err == nil || errors.Is(err, atlas.ErrCollected)) {
-		named = settled
-	} else if err != nil {
+	named, err := p.DB.ResolveSettled(ctx, root)
+	if err != nil {
 		return "", err
 	}
 	if !named.Version.IsSettled() || named.MadeOf != nil && !p.DB.SettledAshore(ctx, named.Hash) {

@@ -224,7 +224,8 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 	return db.resolveToRead(ctx, ref, true)
 }
 
-// ResolveToVerify is ResolveToRead, but lets no other root's trees stand in for those that were collected.
+// ResolveToVerify is ResolveToRead, but names the root whose trees are read, and lets no others stand in for those that
+// were collected.
 func (db *DB) ResolveToVerify(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
 	return db.resolveToRead(ctx, ref, false)
 }
@@ -234,9 +235,13 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 		if tagged, _, _ := history.ReadMeta[tag](db.store, tagPrefix+ref); tagged.MadeOf != nil {
 			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
 		}
-		named, err := db.Resolve(ctx, ref)
+		resolve := db.ResolveSettled
+		if orFromCommits { // the answer names the root that was asked for
+			resolve = db.Resolve
+		}
+		named, err := resolve(ctx, ref)
 		if orFromCommits && (err == nil || errors.Is(err, ErrCollected)) {
-			if settled, ok := db.SettledImport(ctx, named); ok {
+			if settled, ok := db.settledImport(ctx, named); ok {
 				named.Version, named.Collected = settled.Version, false
 				return named, func() {}, nil
 			}
@@ -258,9 +263,21 @@ func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool)
 	return named, release, err
 }
 
-// SettledImport returns the retained settled root of the same commits as the root of one of this station's imports,
+// ResolveSettled is Resolve for a use that needs a settled root: that of an only station's import stands for the one
+// that it was settled to.
+func (db *DB) ResolveSettled(ctx context.Context, ref string) (history.Named, error) {
+	named, err := db.Resolve(ctx, ref)
+	if err == nil || errors.Is(err, ErrCollected) {
+		if settled, ok := db.settledImport(ctx, named); ok {
+			return settled, nil
+		}
+	}
+	return named, err
+}
+
+// settledImport returns the retained settled root of the same commits as the root of one of this station's imports,
 // if there is one. The only station of an atlas makes it at once, and its trees spare a reader all the import's edits.
-func (db *DB) SettledImport(ctx context.Context, named history.Named) (history.Named, bool) {
+func (db *DB) settledImport(ctx context.Context, named history.Named) (history.Named, bool) {
 	tip, isCommit := named.Tip()
 	isOwn := isCommit && db.cfg.Ashore && db.cfg.Signer != nil && HasMark(tip.Writer, db.cfg.Signer.PublicKey())
 	if !isOwn || slices.Equal(db.Head().Bases, named.Version.Bases) { // it is pending

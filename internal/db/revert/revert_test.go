@@ -42,12 +42,17 @@ func imports(p *Peer, docs ...string) []atlas.Logged {
 }
 
 // importsAsOfOld is imports for a version whose commits had no headers.
-func importsAsOfOld(p *Peer, docs ...string) (commits []atlas.Logged) {
+func importsAsOfOld(p *Peer, docs ...string) []atlas.Logged {
+	return writesAsOfOld(p, atlas.ImportWriter, rows(docs...))
+}
+
+// writesAsOfOld makes commits without headers.
+func writesAsOfOld(p *Peer, writer atlas.WriterChoice, edits atlas.Edits) (commits []atlas.Logged) {
 	t := p.Sea.T
 	defer p.Work()()
-	drafts, parent := Must(p.Draft(t.Context(), rows(docs...), atlas.DraftOptions{InParts: true})), p.Head()
+	drafts, parent := Must(p.Draft(t.Context(), edits, atlas.DraftOptions{InParts: true})), p.Head()
 	Check(t, p.Update(t.Context(), func(ctx context.Context, tx *atlas.Tx) error {
-		chain, now := Must(tx.NewChain(ctx, atlas.ImportWriter, parent)), p.Clock.Add(1)
+		chain, now := Must(tx.NewChain(ctx, writer, parent)), p.Clock.Add(1)
 		for _, d := range drafts {
 			d.Commits[0].Time = now
 			commits = append(commits, Must(chain.Append(parent, d))...)
@@ -55,6 +60,14 @@ func importsAsOfOld(p *Peer, docs ...string) (commits []atlas.Logged) {
 		return nil
 	}, nil))
 	return commits
+}
+
+// settledAsOfOld settles an edit whose writer has no mark, as those of imports had none before folder version 4.
+func settledAsOfOld(p *Peer, line string) chunk.Hash {
+	writesAsOfOld(p, atlas.NewWriter, func(f func(record.Edit) error) error {
+		return f(Must(new(record.Parser).Edit([]byte(line))))
+	})
+	return p.Settle().Hash
 }
 
 func last(commits []atlas.Logged) chunk.Hash { return commits[len(commits)-1].Hash }
@@ -224,6 +237,11 @@ func TestRevertTakesADoubtfulRootOnlyAnyway(t *testing.T) {
 			plain: true, anyway: true},
 		"old_settled_import": {root: func(s, _ *Peer) chunk.Hash { importsAsOfOld(s, Doc("a", "")); return s.Settle().Hash },
 			anyway: true},
+		"old_settled_replace": {root: func(s, _ *Peer) chunk.Hash { return settledAsOfOld(s, Put("a", "")) }, anyway: true},
+		"old_settled_patch": {root: func(s, _ *Peer) chunk.Hash {
+			s.CommitLines(Put("a", ""))
+			return settledAsOfOld(s, Patch("a", `"x":1`))
+		}},
 		"anothers_settled_import": {root: func(s, _ *Peer) chunk.Hash { imports(s, Doc("a", "")); return s.Settle().Hash },
 			byBoat: true, anyway: true},
 		"settled_edit": {root: func(s, _ *Peer) chunk.Hash { s.CommitLines(Put("a", "")); return s.Settle().Hash }},

@@ -23,7 +23,7 @@ type target struct {
 	commits []atlas.Logged // newest first; only a large command has several
 	edits   *extsort.Set   // key of a document → an edit
 	own     bool           // this member made it
-	imports bool           // it has an import edit
+	whole   bool           // it writes a whole record, as an import does
 }
 
 // An edit is what a target did to one record.
@@ -86,7 +86,7 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 	var key, value []byte
 	add := func(e record.Edit) error {
 		_, listed := record.CutReplaced(e.Fields)
-		t.imports = t.imports || e.Op == record.Import
+		t.whole = t.whole || e.Op.Whole()
 		key = index.DocKey(key[:0], e.ID)
 		value = edit{e.Op, len(t.commits), e.Op == record.Import && len(listed) == 0}.append(value[:0])
 		return w.Add(key, value)
@@ -131,7 +131,7 @@ func errNoOneCommand(root history.Named) error {
 func (t *target) checkMeant(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) error {
 	last := t.last()
 	isOld, isSettled := last.Kind == history.Old, last.Hash != root.Hash
-	if isSettled && !(last.Kind == history.Import || isOld && (t.imports || last.Marked)) {
+	if isSettled && !(last.Kind == history.Import || isOld && (t.whole || last.Marked)) {
 		return errNoOneCommand(root)
 	}
 	if err := checkIsLast(ctx, db, last); err != nil || anyway {

@@ -235,6 +235,29 @@ func TestARescueKeepsConflicts(t *testing.T) {
 	holdsValues(t, operator.Peer, want)
 }
 
+// The file has the other boat's commit too, which that boat then hands over itself.
+func TestARescueAfterASwapKeepsBothBoatsEdits(t *testing.T) {
+	t.Parallel()
+	for revoked := range 2 {
+		f := NewFleet(t, 1, 4)
+		shore := desk{f.Stations[0].Peer, t}
+		shore.on("", PutA(`"x":0`))
+		base := f.Stations[0].MustSync().Root
+		boats := []*TestPeer{f.Join("boat"), f.Join("boat")}
+		for i, boat := range boats {
+			boat.MustSync()
+			desk{boat.Peer, t}.on("", SetA(fmt.Sprintf(`"x":%d`, i+1)))
+		}
+		boats[0].SyncWith(boats[1].Addr())
+		Check(t, shore.Revoke(Patient, Must(boats[revoked].Status(Patient)).Peer))
+		shore.on(base, desk{boats[revoked].Peer, t}.pendingEdits()...)
+		f.Stations[0].MustSync()
+		boats[1-revoked].MustSync()
+		f.Stations[0].MustSync()
+		holdsValues(t, shore.Peer, "a.x=1 a.x=2")
+	}
+}
+
 func TestARescueKeepsTheEditsBeforeADelete(t *testing.T) {
 	t.Parallel()
 	const correct = `{"op":"patch","id":"a","set":{"x":2},"unset":["wrong"]}`

@@ -158,6 +158,14 @@ func TestImportOnTheOnlyStationPrintsARootThatStandsForTheSettledOne(t *testing.
 	if r, err := station.Query(Patient, Query{Root: printed, Count: true}, nil); err != nil || r.Root != printed || int(r.Records) != len(want) {
 		t.Errorf("once the root before it is collected, a query reports %+v: %v", r, err)
 	}
+	for _, o := range []VerifyOptions{{}, {Ashore: true}} {
+		if r, err := station.Verify(Patient, printed, o); err != nil || !r.OK || r.Root != settled || int(r.Records) != len(want) {
+			t.Errorf("verifying it with %+v reports %+v: %v", o, r, err)
+		}
+	}
+	if r, err := station.Verify(Patient, "", VerifyOptions{Since: printed}); err != nil || !r.OK {
+		t.Errorf("verifying since it reports %+v: %v", r, err)
+	}
 	if shared, err := station.ShareTag(Patient, "paper", printed); err != nil || shared != settled {
 		t.Errorf("sharing it gives root %s: %v", shared, err)
 	}
