@@ -248,7 +248,7 @@ func TestARescueAfterASwapKeepsBothBoatsEdits(t *testing.T) {
 			boat.MustSync()
 			desk{boat.Peer, t}.on("", SetA(fmt.Sprintf(`"x":%d`, i+1)))
 		}
-		boats[0].SyncWith(boats[1].Addr())
+		boats[0].SyncWith(boats[1].MustServe(ServeOptions{ManualSync: true}).Addr())
 		Check(t, shore.Revoke(Patient, Must(boats[revoked].Status(Patient)).Peer))
 		shore.on(base, desk{boats[revoked].Peer, t}.pendingEdits()...)
 		f.Stations[0].MustSync()
