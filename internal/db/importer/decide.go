@@ -21,10 +21,11 @@ func (p *plan) leavesOut(r *row) bool { return !p.Replace && !r.surplus && r.isL
 
 // refusal returns why a row that has been looked up stops the import, if it does.
 func (p *plan) refusal(r *row) error {
-	if p.Replace {
+	if p.Replace || p.leavesOut(r) {
 		return nil
 	}
-	if !p.Corrects && r.marks&markMade != 0 && !p.isOfSameTable(&r.past) {
+	dropped := r.surplus && r.past.old != nil && r.past.old.spare() // by an import that has passed this check
+	if !p.Corrects && r.marks&markMade != 0 && !dropped && !p.isOfSameTable(&r.past) {
 		why := "whose ids start alike"
 		if len(r.past.last) == 0 || r.past.last[0].Kind == history.Old {
 			why = "which an older build imported"

@@ -18,8 +18,10 @@ const (
 const (
 	formerLogKey   = "imported"
 	formerUntilKey = "imported-until"
+	// formerUncheckedKey was set while rows that were corrected at sea waited for a sync to check them.
+	formerUncheckedKey = "unchecked-rows"
 )
 
 var formerKeys = []string{
-	formerLogKey, formerUntilKey, "imported-since", "imported-on", "spare-copies", "unchecked-rows", "unchecked-rows-root",
+	formerLogKey, formerUntilKey, "imported-since", "imported-on", "spare-copies", formerUncheckedKey, "unchecked-rows-root",
 }

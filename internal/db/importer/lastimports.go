@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 )
@@ -47,6 +48,9 @@ type idHistory struct {
 	numbered bool // it may be an id that only numbers like rows
 	// restsOnOld is set if an older build made the last import that wrote the row, or may have.
 	restsOnOld bool
+	// mayBeBehind is set if the last import is one whose writer has no mark, as in folders of versions 1 to 3. If the
+	// folder is a backup, the ledger can't find the imports that such a build made later, so only the record tells.
+	mayBeBehind bool
 }
 
 // replaces reports whether the next import of the id removes a source.
@@ -181,12 +185,13 @@ type ledgerReader struct {
 	tree, oldTree cursor
 	commits       []*heldCommit // nil for those that the head lacks
 	lastOld       func(record.Writer) uint64
+	signer        history.Signer
 	entries       []entry
 }
 
-func (l *ledger) at(head *history.Past) (*ledgerReader, error) {
+func (l *ledger) at(head *history.Past, signer history.Signer) (*ledgerReader, error) {
 	r := &ledgerReader{tree: cursor{store: l.store, root: l.Tree}, oldTree: cursor{store: l.store, root: l.old.Tree},
-		commits: make([]*heldCommit, len(l.commits))}
+		commits: make([]*heldCommit, len(l.commits)), signer: signer}
 	known := map[record.Writer]uint64{}
 	r.lastOld = func(w record.Writer) uint64 {
 		if _, ok := known[w]; !ok {
@@ -228,5 +233,7 @@ func (r *ledgerReader) history(ctx context.Context, id []byte) (idHistory, error
 	if old.exists() {
 		old.lastSeq = r.lastOld(old.writer)
 	}
-	return historyOf(r.entries, old), nil
+	h := historyOf(r.entries, old)
+	h.mayBeBehind = len(h.last) == 0 && h.digest != 0 && r.signer != nil && !atlas.HasMark(old.writer, r.signer.PublicKey())
+	return h, nil
 }

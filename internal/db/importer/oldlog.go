@@ -42,6 +42,10 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 		base, _ := history.LoadRoot(ctx, store, head.Bases[0]) // without it, all writers are looked at
 		until = base.Log
 	}
+	if _, some, _ := store.Meta(formerUncheckedKey); some {
+		store.NoteLoss("an older build has corrected imported rows at sea, and was upgraded before a sync had checked them: " +
+			"a field that another's put had removed from one of those records is back with no conflict; see its history")
+	}
 	if !tree.IsZero() {
 		b.Set(oldLogKey, history.Marshal(oldLog{Tree: tree, Head: head, HeldBy: head.Bases[0]}))
 	}
@@ -111,6 +115,7 @@ const (
 	oldHeld     = 1 << 0 // the last row has been neither undone nor removed
 	oldNumbered = 1 << 1 // the id only numbers like rows
 	oldApart    = 1 << 4 // the writer makes only imports. Those of folder version 1 made edits too
+	oldSpare    = 1 << 5 // the row is a copy that its table has dropped, and its record was out of reach
 )
 
 // readOldEntry reads an entry, whose length says which of these parts it has:
@@ -151,6 +156,7 @@ func (e oldEntry) exists() bool   { return e != oldEntry{} }
 func (e oldEntry) held() bool     { return e.flags&oldHeld != 0 }
 func (e oldEntry) numbered() bool { return e.flags&oldNumbered != 0 }
 func (e oldEntry) apart() bool    { return e.flags&oldApart != 0 }
+func (e oldEntry) spare() bool    { return e.flags&oldSpare != 0 }
 
 // takenBack reports whether the folder has gone back to a root that has no import of the id.
 func (e oldEntry) takenBack() bool {

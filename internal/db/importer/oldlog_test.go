@@ -3,6 +3,7 @@ package importer_test
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -16,11 +17,12 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/knownbug"
 )
 
 // Folders that real builds wrote are migrated in internal/base/version. These tests write the old log's bytes by hand.
 
-const held, repeat, apart = 1, 2, 16 // an entry's flags
+const held, repeat, apart, spare = 1, 2, 16, 32 // an entry's flags
 
 func parsed(line string) record.Edit { return Must(new(record.Parser).Edit([]byte(line))) }
 
@@ -259,6 +261,37 @@ func TestOldLogInPort(t *testing.T) {
 			h.bring(h.a, plain, file...)
 			h.shows(file, "h3.n 3 2", "h4.n 1 2")
 		},
+		"unmarked_import_since_the_backup": func(h *harbour) {
+			imports := func(id, fields string, replaced ...record.Writer) atlas.Logged {
+				e := parsed(Put(id, fields))
+				e.Op = record.Import
+				h.tick()
+				return importertest.OldCommit(h, h.a.DB, atlas.NewWriter, e.Replacing(replaced...))
+			}
+			c1, c2, c3 := imports("h1", `"n":1`), imports("h2", `"n":1`), imports("h3", `"n":1`)
+			imports("h1", `"n":2`, c1.Dot.Writer)
+			h.upgrade(map[string][]byte{
+				"h1": oldEntry(held|apart, `"n":1`, c1), "h2": oldEntry(held|apart, `"n":1`, c2), "h3": oldEntry(held|apart, `"n":1`, c3),
+			})
+			h.call(h.a)
+			h.correct(Put("h2", `"n":5`))
+			if w := h.bring(h.a, plain, rows(`"n":1`, `"n":1`, `"n":1`)...); w.Changed != 1 || w.Edits != 1 {
+				h.Errorf("it reports %+v", w)
+			}
+			h.shows(rows(`"n":1`, `"n":5`, `"n":1`))
+		},
+		"copy_that_was_dropped_at_sea": func(h *harbour) {
+			c := h.oldImport(map[string]string{"h": `"n":1`, "h#2": `"n":1`})
+			h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":1`, c), "h#2": oldEntry(held|apart|repeat|spare, `"n":1`, c)}, c)
+			h.bring(h.a, plain, made(one(`"n":1`)...)...)
+			h.shows(one(`"n":1`))
+		},
+		"rows_that_no_sync_has_checked": func(h *harbour) {
+			h.correctAtSeaAndUpgrade()
+			if lost := h.a.Cfg.Store.Lost(); len(lost) != 1 || !strings.Contains(lost[0], "corrected imported rows at sea") {
+				h.Errorf("the folder warns of %q", lost)
+			}
+		},
 		"made_id_with_a_table": func(h *harbour) {
 			hash := binary.BigEndian.AppendUint32(nil, uint32(xxh3.HashString("V01/"))|1)[1:]
 			h.upgradeWith(held|apart, first, hash, hash)
@@ -271,5 +304,27 @@ func TestOldLogInPort(t *testing.T) {
 			h.bring(h.a, plain, one(`"datasetID":"a","n":2`)...)
 			h.shows(one(`"datasetID":"a","n":2`))
 		},
+	})
+}
+
+// correctAtSeaAndUpgrade has an older build correct a row, unaware that another's put has removed its field x.
+func (h *harbour) correctAtSeaAndUpgrade() {
+	first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
+	h.call(h.a)
+	h.oldEdit(h.station, Put("h", `"n":2`))
+	h.station.Settle()
+	c := h.oldImport(map[string]string{"h": `"n":2,"x":1`}, first.Dot.Writer)
+	var b chunk.Batch
+	b.Set("unchecked-rows", history.Marshal(true))
+	Check(h, h.a.Cfg.Store.Save(&b))
+	h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":2,"x":1`, c)}, first, c)
+	h.call(h.a)
+}
+
+func TestKnownBugAnOlderBuildsCorrectionAtSeaBringsBackAField(t *testing.T) {
+	knownbug.Expect(t, `with the conflicts \[\], want`, func(t *testing.T) {
+		h := newHarbour(t)
+		h.correctAtSeaAndUpgrade()
+		h.shows(one(`"n":2,"x":1`), "h.x null 1")
 	})
 }

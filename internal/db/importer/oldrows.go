@@ -72,6 +72,8 @@ func (h *idHistory) adopt(w record.Writer, digest uint64) {
 	h.addWriters(w)
 	if h.known, h.restsOnOld = true, true; h.old == nil {
 		h.old = &oldEntry{flags: oldHeld | oldApart, writer: w, digest: digest}
+	} else if h.mayBeBehind {
+		h.digest = digest
 	}
 }
 

@@ -54,7 +54,7 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 	space := db.Config().Space
 	p = &plan{Options: o, head: head, in: in, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
 	p.Table = o.Table.bounded()
-	if p.reader, err = l.at(history.NewPast(ctx, db.Reader(), head)); err != nil {
+	if p.reader, err = l.at(history.NewPast(ctx, db.Reader(), head), db.Config().Signer); err != nil {
 		return nil, err
 	}
 	p.records = openRecords(ctx, db, head, o.Message)
@@ -183,7 +183,7 @@ func (p *plan) supersede(earlier *row, later row) error {
 func (p *plan) check(ctx context.Context, rows []row) error {
 	var unsure []*row
 	for i := range rows {
-		if r := &rows[i]; !p.leavesOut(r) {
+		if r := &rows[i]; !p.leavesOut(r) || r.past.mayBeBehind {
 			unsure = append(unsure, r)
 		}
 	}

@@ -173,7 +173,8 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 		r.contested, r.others = true, !r.past.known
 		return
 	}
-	if len(r.past.writers) == 0 && len(shares) == 1 && r.live && rs.isOwnOldImport(ctx, shares[0].Source) {
+	mayLack := len(r.past.writers) == 0 || r.past.mayBeBehind
+	if mayLack && len(shares) == 1 && r.live && rs.isOwnOldImport(ctx, shares[0].Source) {
 		r.past.adopt(shares[0].Dot.Writer, shown)
 	}
 	if r.past.restsOnOld {
