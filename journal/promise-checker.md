@@ -576,7 +576,7 @@ The same reading found the test of 88f484b as strict as the one before 93f77d9, 
 
 ## Every promise, while the known bugs were being fixed
 
-This check was made apart from the fixes, against [the full list](../docs/all-promises.md). Every peer was its own process, on one machine of 32 cores that others
+This check was made apart from the fixes, against [the full list](../docs/promises.md). Every peer was its own process, on one machine of 32 cores that others
 were using. The load is the minute's average as a run ended. No seed was run twice. **No query gave wrong records and no saved commit was lost, but promises 14, 29, 59, 61, 74, 76 and 81 broke.**
 The tables say what was so at the commit that they name, and not what has been fixed since.
 

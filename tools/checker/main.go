@@ -85,7 +85,7 @@ func complain(v judge.Verdict) error {
 		}
 	}
 	if len(v.Violations) > 0 {
-		return fmt.Errorf("%d violations (by promise: %v); see docs/all-promises.md", len(v.Violations), counts)
+		return fmt.Errorf("%d violations (by promise: %v); see docs/promises.md", len(v.Violations), counts)
 	}
 	return nil
 }
