@@ -23,7 +23,7 @@ type target struct {
 	commits []atlas.Logged // newest first; only a large command has several
 	edits   *extsort.Set   // key of a document → an edit
 	own     bool           // this member made it
-	imports bool           // it has an import edit
+	whole   bool           // it writes a whole record, as an import does
 }
 
 // An edit is what a target did to one record.
@@ -56,6 +56,13 @@ func (t *target) origin(e edit) record.Dot { return t.commits[e.part].Origin() }
 // writer. The oldest imports had none, and can't be told from edits.
 func (t *target) inLedger() bool { return t.own && (t.last().Marked || t.last().Kind == history.Old) }
 
+// mayBeAnothers reports whether another member made the target or, for all that is known, its original. A member's
+// copies of its own imports have its mark. Its copies of plain edits count as its own.
+func (t *target) mayBeAnothers() bool {
+	last := t.last()
+	return !t.own || last.IsCopy() && !last.Marked && last.Kind != history.Edit
+}
+
 // readTarget reads the command that a root stands for, or says why it stands for none.
 func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) (_ *target, err error) {
 	tip, isCommit := root.Tip()
@@ -79,7 +86,7 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 	var key, value []byte
 	add := func(e record.Edit) error {
 		_, listed := record.CutReplaced(e.Fields)
-		t.imports = t.imports || e.Op == record.Import
+		t.whole = t.whole || e.Op.Whole()
 		key = index.DocKey(key[:0], e.ID)
 		value = edit{e.Op, len(t.commits), e.Op == record.Import && len(listed) == 0}.append(value[:0])
 		return w.Add(key, value)
@@ -124,7 +131,7 @@ func errNoOneCommand(root history.Named) error {
 func (t *target) checkMeant(ctx context.Context, db *atlas.DB, root history.Named, anyway bool) error {
 	last := t.last()
 	isOld, isSettled := last.Kind == history.Old, last.Hash != root.Hash
-	if isSettled && !(last.Kind == history.Import || isOld && (t.imports || last.Marked)) {
+	if isSettled && !(last.Kind == history.Import || isOld && (t.whole || last.Marked)) {
 		return errNoOneCommand(root)
 	}
 	if err := checkIsLast(ctx, db, last); err != nil || anyway {
