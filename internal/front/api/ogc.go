@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"path"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -208,22 +209,36 @@ func parseDatetime(text string) (from, to string, err error) {
 		if interval && (text == "" || text == "..") {
 			return ""
 		}
-		for layout, length := range map[string]time.Duration{time.RFC3339Nano: 1, "2006-01-02T15:04:05.999999999": 1, time.DateOnly: 24 * time.Hour} {
-			if t, err := time.Parse(layout, text); err == nil {
-				if after {
-					t = t.Add(length)
-				}
-				if t.UTC().Year() > 9999 {
-					return "" // "9999-12-31" is a common way to say "no end"
-				}
-				return t.UTC().Format(time.RFC3339Nano)
-			}
+		t, length, ok := parseInstant(text)
+		if after {
+			t = t.Add(length)
+		}
+		if year := t.UTC().Year(); ok && (year > 9999 || year < 1 && !after) {
+			return "" // "9999-12-31" and "0000-01-01" are common ways to say "no end"
+		} else if ok {
+			return t.UTC().Format(time.RFC3339Nano)
 		}
 		err = op.BadInput("datetime must be a time such as 2020-01-31T12:00:00Z, or two joined by /, with .. for an open end; not %q", text)
 		return ""
 	}
 	from, to = bound(first, false), bound(last, true)
 	return from, to, err
+}
+
+var leapSecond = regexp.MustCompile(`(T\d\d:\d\d):60(\.\d+)?`)
+
+// parseInstant reads a time or a date, and says how long it lasts. RFC 3339 allows small letters and leap seconds,
+// which Go doesn't.
+func parseInstant(text string) (t time.Time, length time.Duration, ok bool) {
+	text = leapSecond.ReplaceAllString(strings.ToUpper(text), "$1:59.999999999")
+	for layout, length := range map[string]time.Duration{
+		time.RFC3339Nano: 1, "2006-01-02T15:04:05.999999999": 1, time.DateOnly: 24 * time.Hour,
+	} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t, length, true
+		}
+	}
+	return t, 0, false
 }
 
 // items answers one page. Its next link names the root that this page was read

@@ -135,7 +135,7 @@ func (t respelt) each(sum *Summary, f func(row) error) error {
 func (s *respeller) respell(r *row) error {
 	if s.rows++; s.header != r.header {
 		s.header, s.scales = r.header, findScales(r.header.cols)
-		s.positions.beside = [2]companions{findCompanions(r.header.cols, latitude), findCompanions(r.header.cols, longitude)}
+		s.positions.beside = [2]companions{findCompanions(r.header, latitude), findCompanions(r.header, longitude)}
 	}
 	if err := s.observe(r); err != nil {
 		return err
@@ -167,6 +167,9 @@ func (s *respeller) respell(r *row) error {
 
 // read returns a cell's value as JSON, or "" if it has none, and the kind of change that this may be.
 func (s *respeller) read(r *row, c cell) (value string, change oddity, err error) {
+	if r.header.exported && c.kind.isText() { // which comes back as the records had it
+		return r.fields[c.field].value, respeltName, nil
+	}
 	switch c.text = spelling.Trim(c.text); {
 	case c.kind.isAbsent(c.text):
 		return "", respeltName, nil

@@ -36,9 +36,11 @@ func hemisphereHeading(axis, letters string) *regexp.Regexp {
 	return regexp.MustCompile("^((" + letters + ")" + word + "?|(decimal|gps)?" + axis + word + "|" + word + axis + ")$")
 }
 
-func findCompanions(cols []column, k kind) (found companions) {
+// findCompanions finds none in an export, whose coordinates are whole, and may have been corrected since they had any.
+func findCompanions(h *header, k kind) (found companions) {
+	cols := h.cols
 	at := slices.IndexFunc(cols, func(c column) bool { return c.kind == k })
-	if at < 0 {
+	if at < 0 || h.exported {
 		return found
 	}
 	// "lat_min" is minutes only beside "lat_deg". Elsewhere it is a minimum.
@@ -143,7 +145,7 @@ func (b companions) complete(r *row, c cell) (string, error) {
 		}
 	}
 	letter := b.letter(r, axis)
-	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.text(b.hemisphere), "O") && !r.header.exported {
+	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.text(b.hemisphere), "O") {
 		return "", op.BadInput("%v has the hemisphere O, which is east in some languages and west in others; write E or W", r.quote(c))
 	} else if letter == "" || text == "" {
 		return text, nil
@@ -151,7 +153,7 @@ func (b companions) complete(r *row, c cell) (string, error) {
 	own := axis.Read(text)
 	negative := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-")
 	lettered := strings.ContainsAny(strings.ToUpper(text[:1]+text[len(text)-1:]), string(axis))
-	if (negative || lettered) && negative != (letter == string(axis[1:])) && own.Degrees != "0" && !r.header.exported {
+	if (negative || lettered) && negative != (letter == string(axis[1:])) && own.Degrees != "0" {
 		return "", op.BadInput("%v disagrees with %s %q; correct one of them, or leave that column out with --map %q",
 			r.quote(c), b.hemisphere, letter, b.hemisphere+"=")
 	} else if negative || lettered {

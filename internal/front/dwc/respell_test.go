@@ -157,6 +157,7 @@ func TestRespellPositions(t *testing.T) {
 		{name: "--positions degrees", rows: pair + "0030.2;00015.0", how: Spelling{Positions: "degrees"}, want: "30.2 / 15.0"},
 		{name: "one column for both", rows: "decimalLatitude;decimalLongitude;hemisphere|55.5;3;S|55.5;3;SW", want: "-55.5 -55.5 / 3 -3"},
 		{name: "Ost or oeste", rows: four + "55.5;N;3;O", refusal: "hemisphere O"},
+		{name: "an export", rows: "decimalLatitude,NS,decimalLongitude,_root|0.5,S,3,r", want: "0.5 / 3"},
 		{name: "a range", rows: pair + "55-56;3-15W", want: `"55-56" / -3.25`},
 		{name: "a slip", rows: pair + "55.5;3|5530.2;3|north;-003.25", want: `55.5 5530.2 "north" / 3 3 -3.25`},
 	}, "decimalLatitude", "decimalLongitude")
@@ -221,6 +222,7 @@ func TestRespellNames(t *testing.T) {
 		{name: "UTF-8", rows: "scientificName|Gadus\u202f morhua\u200b|Gadus  mor\u00adhua\x00|Abra Mu\u0308ller",
 			want: `"Gadus morhua" "Gadus morhua" "Abra Müller"`},
 		{name: "places", rows: "locality|North\u00a0Sea|a  b|東京\u3000湾", want: "\"North Sea\" \"a  b\" \"東京\u3000湾\""},
+		{name: "an export", rows: "scientificName,_root|Gadus\u00a0morhua,r", want: "\"Gadus\u00a0morhua\""},
 		{name: "other text", rows: "remarks|5\xa0m\xa0", want: "\"5\u00a0m\""},
 	})
 	const record = "{\"occurrenceID\":\"a\",\"scientificName\":\"Gadus\u00a0morhua\",\"eventDate\":\"2021/03/14\",\"individualCount\":\"1,000\"}"

@@ -150,6 +150,8 @@ func kindOf(name string) kind {
 
 func (k kind) isNumeric() bool { return k >= latitude && k <= whole }
 
+func (k kind) isText() bool { return k == textual || k > dated }
+
 func (k kind) isQuantity() bool { return k == quantity || k == numberText }
 
 // axis returns "" unless the kind is that of a coordinate.
