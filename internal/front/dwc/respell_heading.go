@@ -23,13 +23,16 @@ type scale struct {
 var metresIn = map[string]float64{
 	"m": 1, "meter": 1, "meters": 1, "metre": 1, "metres": 1, "km": 1000, "kilometers": 1000, "kilometres": 1000,
 	"dm": 0.1, "cm": 0.01, "centimeters": 0.01, "centimetres": 0.01, "mm": 0.001,
-	"ft": 0.3048, "feet": 0.3048, "foot": 0.3048, "inch": 0.0254, "inches": 0.0254, "yd": 0.9144, "yards": 0.9144,
+	"ft": 0.3048, "feet": 0.3048, "inch": 0.0254, "inches": 0.0254, "yd": 0.9144, "yards": 0.9144,
 	"fm": 1.8288, "fms": 1.8288, "ftm": 1.8288, "fath": 1.8288, "fathom": 1.8288, "fathoms": 1.8288,
 	"nm": 1852, "nmi": 1852,
 }
 
 var (
 	headingWord = regexp.MustCompile(`\p{Lu}+\p{Ll}*|\p{Ll}+`)
+	possessive  = strings.NewReplacer("'s ", " ", "’s ", " ")
+	// besideHemisphere are the words that show one to be no part of a name, as it is of "South Bay".
+	besideHemisphere = regexp.MustCompile(`^(lat|lon|lng|deg|dec|dd|dm|pos|start|end|wgs|in$)`)
 	// signedHeading matches one that explains its signs, as "Lon (W negative)" and "Lat (-S)" do.
 	signedHeading = regexp.MustCompile(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]`)
 	ownHemisphere = regexp.MustCompile(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
@@ -37,7 +40,7 @@ var (
 
 // headingWords splits a heading at its capitals too, and spells each hemisphere as its letter.
 func headingWords(heading string) []string {
-	words := headingWord.FindAllString(heading, -1)
+	words := headingWord.FindAllString(possessive.Replace(heading), -1)
 	for i, word := range words {
 		if words[i] = strings.ToLower(word); slices.Contains([]string{"north", "south", "east", "west"}, words[i]) {
 			words[i] = words[i][:1]
@@ -76,8 +79,12 @@ func lengthIn(heading string) float64 {
 func signIn(heading string, k kind, others []column) float64 {
 	words, hemispheres := headingWords(heading), strings.ToLower(string(k.axis()))
 	at := slices.Index(words, hemispheres[1:])
-	isSeconds := at > 0 && words[at] == "s" && words[at-1] == "m"
-	if at < 0 || isSeconds || slices.Contains(words, hemispheres[:1]) || signedHeading.MatchString(heading) {
+	switch {
+	case at < 0, slices.Contains(words, hemispheres[:1]), signedHeading.MatchString(heading):
+		return 0
+	case at > 0 && words[at] == "s" && words[at-1] == "m": // seconds
+		return 0
+	case at+1 < len(words) && !besideHemisphere.MatchString(words[at+1]) && (at == 0 || !besideHemisphere.MatchString(words[at-1])):
 		return 0
 	}
 	for _, c := range others {

@@ -16,7 +16,8 @@ const Field = "geodeticDatum"
 
 // likeWGS84 are the starts of names, and the EPSG codes, of the datums that lie within about two metres of WGS 84.
 var likeWGS84 = strings.Fields(`wgs84 wgs1984 worldgeodeticsystem1984 worldgeodeticsystem84 crs84 gps googleearth googlemaps
-	itrf grs80 nad83 nad1983 northamerican1983 northamericandatum1983 northamericandatumof1983 etrs89 etrs1989 etrf euref89
+	itrf grs80 nad83 nad1983 northamerican1983 northamericandatum1983 etrs89 etrs1989 etrf euref89
+	europeanterrestrialreferencesystem1989 geocentricdatumaustralia newzealandgeodeticdatum2000
 	gda94 gda1994 gda2020 nzgd2000 sirgas jgd2000 jgd2011 sweref99 rgf93 hartebeesthoek94 cgcs2000 isn93 isn2004 gr96
 	4326 4979 4019 4148 4152 4167 4170 4171 4173 4258 4269 4283 4490 4612 4617 4619 4659 4674 4737 4747 4759 4764 4937
 	5324 6318 6668 7844`)
@@ -49,9 +50,9 @@ var shifts = []shift{
 	{"4322 wgs72 wgs1972", 6378135, 298.26, 0, 0, 4.5},                                                  // 1237, less its rotation
 }
 
-// key returns a datum's name without case, punctuation, or the authority before it.
+// key returns a datum's name without case, punctuation, "of", or the authority before it.
 func key(name string) string {
-	name = strings.ToLower(name)
+	name = strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(name), "d_"), " of ", " ") // "D_" is Esri's
 	if strings.HasPrefix(name, "http") || strings.HasPrefix(name, "urn:") {
 		name = name[strings.LastIndexAny(strings.TrimRight(name, "/"), "/:#")+1:]
 	}

@@ -30,3 +30,16 @@ func TestToWGS84(t *testing.T) {
 		}
 	}
 }
+
+func TestLongNames(t *testing.T) {
+	for _, name := range []string{"D_WGS_1984", "World Geodetic System of 1984", "North American Datum of 1983",
+		"Geocentric Datum of Australia 1994", "European Terrestrial Reference System 1989"} {
+		if IsOther(name) {
+			t.Errorf("%s is taken for another datum", name)
+		}
+	}
+	want, _ := ToWGS84("NAD27", -70, 42)
+	if lon, _ := ToWGS84("North American Datum of 1927", -70, 42); lon != want {
+		t.Errorf("its long name shifts NAD27 to %v, and not to %v", lon, want)
+	}
+}

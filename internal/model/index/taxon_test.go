@@ -48,11 +48,11 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 		for taxon, want := range map[string]int{
 			"Solea Quensel": 5, "Solea Senegalensis": 2, "Solea senegalensis Kaup": 2, "Gadus Morhua": 2, "Gadus Ogac": 1,
 			"Abra Alba": 1, "Lophius Artedi": 0, // either reading gives the same
-			"Gadus Artedi": refused, "Molva Lesueur": refused, "Solea solea Artedi": 2, "Raja Clavata": 1,
+			"Gadus Artedi": refused, "Molva Lesueur": refused, "Solea solea Artedi": 2, "Solea Solea Artedi": 2, "Raja Clavata": 1,
 		} {
 			for _, spelled := range []string{taxon, strings.ToLower(taxon), strings.ToUpper(taxon)} {
 				want := want
-				if taxon == "Solea solea Artedi" && spelled != taxon { // only its capital shows that it is no subspecies
+				if strings.EqualFold(taxon, "Solea solea Artedi") && spelled != taxon { // only its capital shows that it is no subspecies
 					want = refused
 				}
 				found, err := inTaxon(t, spelled, names)
