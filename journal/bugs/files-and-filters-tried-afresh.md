@@ -1,0 +1,57 @@
+# Files and filters, tried afresh
+
+Someone who had not written [the reading of local spellings](../local-spellings.md) tried about 250 new small inputs, most of them beside the build of commit `5e6d719c`.
+
+## What was wrong
+| Input | Gave | Rule that mends it | Test |
+|---|---|---|---|
+| `Lat S`, `Longitude (W)` or `Depth (ft)`, mapped; or `°W` and `ft` in a row of units | The wrong hemisphere, or feet as metres | A column has a scale, which applies after respelling | `TestRespellByHeading` |
+| A zip with a second table of occurrences, in another format or folder | Exit 0 without its records | Every table's headings are looked at, and a second one is refused | `TestContainers` |
+| A zip with `notes.txt` beside the table | A refusal | A `.txt` of sentences is no table | the same |
+| `#A 1,Cod`, and short rows such as `Source,Cod` | Dropped as a comment or a footer | A line with an id or a name beside its first cell is a record, unless it reads as prose | `TestLinesThatAreNoData` |
+| `Somme,seal,…` | Dropped as a total | Totals have only numbers beside them | `TestHeadings` |
+| `--map species=scientificName`, and a record `Abra alba,species,day` | That record was the headings, and all above it were dropped | Headings give way only to a wider line | the same |
+| Quantities `1,2` and `5,10`, with no other decimals in the table | 1.2 and 5.10 | Two numbers in rising order show no decimal comma | `TestRespellNumbers` |
+| A count `1.000` among semicolons, beside a latitude `56.5` | 1 | It is refused | the same |
+| A latitude `55-56` | 55°56' | It stays text, and is a flaw | `TestRespellPositions` |
+| One column `hemisphere` after both coordinates; the letter `O` | The letter was ignored | It is read, and `O` is refused | the same |
+| An export with a column `NS`, or a no-break space in a name | A corrected position changed its sign, and the name its space | An export's texts and positions are as the records had them | the same, `TestRespellNames` |
+| GDAL's interleaved and WKT points, and a `MultiPoint` of one | No position | `onlyPoint` reads all of them | `TestOnlyPoint` |
+| GeoJSON with a feature on each line | Advice that led to records named `type` and `properties` | It is refused | the same |
+| GeoParquet with no system, as `ogr2ogr` writes from a CSV | Advice that fails (`-t_srs`) | It names `-a_srs` | |
+| `D_WGS_1984`, and long names such as `North American Datum of 1927` | A false flaw, or no shift | Names are compared without `D_` and `of` | `TestLongNames` |
+| `datetime` with small letters, a leap second or the year 0000 | Status 400 | They are read | `TestStandardParameters` |
+
+## Choices
+- **Convert feet, or refuse?** A refusal would leave people to convert in a spreadsheet, and then to rename the heading. The unit is plain, so it is read. The literal reading keeps the old numbers, so ids stay.
+- **A negative number under `Lon (W)`** is west if the whole column is negative. With both signs, a minus may mean either side, so the table is refused. `N` and `E` in a heading say nothing, as signed values are usual under them.
+- **`S` is not always south.** The first rule took it so in `lat_s` beside `lat_e` (a haul's start and end), `Ship's latitude`, `South Bay lat` and `Lat (d m s)`, and took `Foot rope depth` for feet. Each is a case of the test.
+- **A second table may be only a copy** of the first, or a list of species. That can't be known, so such a zip is refused although the older build took it. A short answer is worse than unpacking a zip.
+  Three cases that expected such a zip to pass, or to be refused in other words, expect this refusal.
+- The first rule for notes took any `.txt` with unknown headings for one. `TestBrokenArchives` showed that this leaves out a table that has no headings. So delimiters count too.
+
+## What held
+- Fifteen files were imported by the older build, corrected, and imported again by this one. They included the four published data sets, and files with units in headings and with lists of one point. No id and no record changed.
+- Thirteen zips and gzips that unpack to as much as 2 GB, or have 60,000 tables, ended within 17 s and 470 MB, on a busy machine. A workbook, Parquet file or zip within a zip is copied whole to `$TMPDIR`, also if it is only looked at.
+- Fourteen polygons across 180° and round the poles were answered rightly or refused. Two were kept, and answered at sea with a pending record.
+- `datetime` matched years, months, intervals and zones by intersection. GDAL 3.6 and 3.13 read the layer. `--taxon` was right for eight spellings.
+- Every format of export imported again. Tables turn a number under `eventDate` into text and trim their cells, as before.
+- 131 variants of a CSV file and a workbook showed nothing new.
+
+## What remains
+- Two files that name no data set, and share an id, are one table: the second replaces the first one's record.
+- `--bbox=177,-20,183,-15` ends at 180°, as its edges are plain numbers. A polygon with those corners goes on.
+- A workbook's later sheets, an `.xls` and a table with unknown headings in another folder are listed in the summary, and not read.
+- A GeoJSON line or polygon is not kept. Its record is counted as having no place.
+- A row of descriptions under the headings, such as `Unique id,Latin name,…`, is a record with flaws.
+
+## Speed
+Half a million rows with semicolons, decimal commas and day-first dates, imported by each build in turn, under a load of 80 on 32 cores. These are seconds of CPU.
+
+| Dates | `5e6d719c` | This build |
+|---|---|---|
+| Day first | 8.1, 7.9, 6.8; then 8.1, 9.3, 10.0 | 10.3, 9.6, 9.0; then 9.4, 10.1, 13.2 |
+| ISO 8601 | 8.3, 8.7, 10.2 | 8.1, 8.4, 9.5 |
+
+So decimal commas cost nothing, and respelt dates about a fifth. A profile has no one cause: 6% is the digest of each row's literal reading, 3% copying and comparing that reading, and 3% looking the date up.
+The older build also had no usable date to index. The digest is needed only for rows that an older build imported, but which those are is known only after sorting. So nothing was changed.
