@@ -83,7 +83,7 @@ an earlier root, and the replay keeps those that the head has, or has copies of.
 At sea no base is taken for lost. My first version let `--root` stand in there, which replaced values that the boat had never seen.
 
 A parent can also name commits that have settled since, and so are not in the file. A member that had not synced took those for lost, which made false conflicts. The random test of
-`test/e2e/oracle` found that. The first line now names the boat's base in that case, and the rescuer moves to it first.
+`test/oracle` found that. The first line now names the boat's base in that case, and the rescuer moves to it first.
 
 A million imported rows make a file of 233 MB. It is printed in 3 s and 317 MiB, and committed in 8 s and 567 MiB.
 

@@ -38,10 +38,11 @@ none of the target's values remain, a removed field is left and listed.
 | The record | The revert |
 |---|---|
 | is aboard at all three roots | is as in port |
-| shows a pending import, and the target is a patch, delete or put of it | restores from what shows. The target had itself removed whatever was hidden in those fields, and that doesn't come back |
+| shows a pending Add, and the target is a patch, delete or put of it | restores from what shows. The target had itself removed whatever was hidden in those fields, and that doesn't come back |
 | is a new row of the member's own import, not edited since | withdraws it |
 
-Without the second, adding a record on the page, correcting it and pressing Undo would have stopped working at sea, as Add writes an import. Any other record is listed for port.
+Without the second, adding a record on the page, correcting it and pressing Undo would have stopped working at sea, as Add writes an import.
+It held for the rows of files too, until that [was seen to lose edits](edit-oracle.md#what-it-found). Any other record is listed for port.
 If that leaves nothing to do, the revert exits 3 and makes no commit, as it always has: a script must not take that for an undoing.
 
 *A wrong guess:* that a withdrawal is always readable at sea, because the boat skips it together with its import. It can uncover an earlier patch of that id, whose record

@@ -275,7 +275,7 @@ func shrink(t testing.TB, steps []string, failed failure) ([]string, failure) {
 	return steps, failed
 }
 
-// TestRandomHistories takes flags, as in: go test ./test/e2e/oracle -run Random -seed 100 -seeds 500 -v
+// TestRandomHistories takes flags, as in: go test ./test/oracle -run Random -seed 100 -seeds 500 -v
 func TestRandomHistories(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
