@@ -310,3 +310,31 @@ A second reader has checked the first two rows: e678625's test is stricter, and 
 | `TestARescueKeepsASetAsidePatchBeforeItsDelete` and `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas`, for their known bugs | Yes, by a second reader: the same steps and checks, and one more each |
 | `newShore`, in the boat's tests | It now calls `newShoreOn`, which can give the boats another disk. No check changed |
 | The Makefile's run of the large tests | They now run four at a time, as all at once came near the limit of open files. The raced ones run 18 at a time in place of 32. No test has changed, but each meets less load from the others. This has had no second reader |
+
+## The fault tests of six witnesses, losses and the new edits, by a second reader
+Each is held against c9c2a4b.
+
+| Test | As strict as before? |
+|---|---|
+| The checker's `amnesia` | Yes. Half of the witnesses, rounded down, and the keeper are a bare majority of five and of six, and the count is unchanged for five or fewer. Three of six could have made no fresh root. Seeds 1 to 3 played both sizes |
+| `…ALossCostsMoreThanItsTargets/a_lost_builder` | No. Its seeds were moved by one, to where the bug still showed, so the next change to the machines could have made it seem fixed. It now tries the old seed and the seven after it, for each moment and victim: 3,456 losses, of which about 20 show it. It ends at the first, in 3 s |
+| The simulator's operator, who waits until the witness has caught up | Yes, and it hides nothing. Seed 87 was played again at 3c57435 without the wait. Three witnesses were gone, so each hearing took 4 s. The loss was accepted 10 s after the retirement, at a witness that was in its second hearing and knew of no loss yet. `Station.AcceptLoss` waits in the same place, and a witness that takes over a minute is a violation |
+| `acceptFearedLoss`, before a seed's last calls | Yes. It accepts only a loss that has a cause, any other is a violation, and the roots that were fresh are still demanded |
+| `lastCaught`, in the simulator's mutants | Yes. It only says where a search of the same 300 seeds begins |
+| The simulator's sixth seat, snapshots and last phase | Stricter. Five witnesses are still played, by a fault and in fleets of five |
+| The checker's `upgrade` | It follows the contract, by which protocols before 7 are refused, and demands that refusal. But it takes the oldest protocol from the build that it tests, so it would not notice a build that refuses too many. The golden listings hold that number |
+| The drills `imports`, `reverts` and `rescue`; the judge's comparison of roots | Stricter. The revert of an import that wrote nothing must succeed, where exit 2 passed, and the roots of imports are compared too |
+| `TestABoatIsToldHowToSaveItsEditsOnceItsBaseIsLostAshore`, `TestCommitsThatHadSettledOnALostOneAreSavedWithThePendingOnes` | Yes. They accept the loss and read `pending --edits`, as the contract has it. The second also demands a conflict |
+| `TestNoReaderBelievesTheTreeOfACommitsParent` | Yes. Its forged commit has no header, so the revert needs `Anyway`. The check is the same |
+| The forged rows, votes and parcels of `test/attack` and `tools/checker/hostile` | Yes. They follow the new encodings and names, without which they would be refused for the wrong reason |
+| `checker mutants` | No: the edit of `drop-concurrent-value` no longer applied to the new merge rule. It does again. All eleven are caught, `early-hand-over` by its second seed and the rest by their first |
+
+That reader then changed these, for [two reversed choices](limits-of-freshness.md#two-choices-that-were-reversed). **They have had no second reader.**
+
+| Test | Change |
+|---|---|
+| The checker's `amnesia`, again | Seed 2 failed, as four of six forget and no sync was fresh afterwards. The stations can't tell that from the loss of a root that only those four had. So when most have forgotten, the trial runs `repair --accept-loss` after the heal. Syncs must then be fresh, and still hold the keeper's root |
+| `TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired`, and the scenario `reboot` | They demand that nothing is fresh after the retirement until the loss is accepted, and the same as before once it is |
+| `TestRetiringTheLastWitnessThatHasARootBesideADiskRolledBack`, for its known bug | The same steps. It demands what the other losses' tests do |
+| The simulator | It has two more losses and two more mutants. Its operator accepts until most witnesses are rid of the loss, as the command does. A feared loss is false unless most witnesses had old disks, where it was all. The mutant of a revoked witness takes out its whole condition. A mutant whose place another has changed is an error, where it was left out in silence |
+| `TestFixedSeeds` | It plays seeds 1 to 100, as with seven losses the first 60 didn't come to one of them |

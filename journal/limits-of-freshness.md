@@ -20,13 +20,35 @@ Calls are answered and commits settle as before. Only `fresh` is false, and `sta
 | A note in each restored station's store, which the operator clears | Not built. It needs a command on every station, and a restored founder that meets its real fleet would still wait for one |
 | A flag in the witnesses' past, kept while all answers have it | Unsound by itself. A station that has yet to catch up has no flag, and passes for one that is rid of it. A mutant of the simulator shows this |
 | **That flag, in a new term** | Chosen. Only answers of the latest term count, as for retired witnesses. The real fleet is at least one term ahead of a founder's backup, so meeting it ends the doubt |
-| Also withholding when most witnesses, but not all stations, know their disks to be old | Not built: see [below](#a-root-whose-holders-all-lose-it) |
+| Also withholding when most witnesses, but not all stations, know their disks to be old | Left out at first, and [added later](#two-choices-that-were-reversed) |
 
 An only station that knows its store to be a copy also marks its answers as stale. Restored stations give no new shared tag, as the name may be taken.
 
 **Cost.** Whoever restores all stations, or copies the folder of an only station, runs one more command to get `fresh` back. To revoke a lost majority is no longer enough.
 A folder that is moved on its machine, with no reboot, still has its restart marker and costs nothing. An experiment with a copy of an only station puts
 the original in doubt if the copy went further, as the two share that marker.
+
+### Two choices that were reversed
+
+The first version of this entry listed two more cases among the limits, and said itself that to refuse was possible in both. A second reader took the safer side.
+
+| Case | The reason to say `fresh` | Why it doesn't hold |
+|---|---|---|
+| The last witness with a root is retired while down, and the others have rebooted, perhaps on old disks | To retire it is already the operator's word | `status` itself suggests that command, and doesn't say that a root may go with it. A retired station may also still be started, and syncs are then fresh with nothing lost. The fleet has stopped anyway, so one more command costs little |
+| Most witnesses know their disks to be old or empty, and another station has kept its own | A wiped station would wait for an operator | It doesn't: it refills itself, and commits settle. Only `fresh` and new shared names wait, and only after two of three disks, or four of six, are lost at once |
+
+**A wrong guess:** that any witness retired unheard from a set that isn't covered is a loss. That is the simpler rule, but it also withholds when a sixth station joins
+and two dead witnesses of five are retired, which is how a site is replaced. Three then remember, and one of them was in any majority. So it takes one that can't prove its disk, while too few can.
+
+When only most are restored, the rest know of no loss and hold no hearings. Three things follow:
+
+- A ping says that its sender withholds. A witness then holds a hearing, and any other station says so in `status`.
+- A witness that is still catching up can raise the loss again just after it was accepted. So `--accept-loss` goes on accepting until most witnesses have caught up and are rid of it.
+  Noting in the past which lives the loss was about would also do, but needs another stored field.
+- A witness that withholds for old disks has no vote on a new name, as the station that asks may not know. That also closed a gap: after all were restored, a station without a vote gave new names.
+
+**Cost.** If one of the root's majority has kept its disk, nothing was lost, and the operator is asked all the same: the stations can't tell that no other root was fresh without that one.
+To move most witnesses to new machines in one go needs the command too. One at a time needs none.
 
 ## Six witnesses
 
@@ -97,23 +119,16 @@ who would learn to do so without looking. The same holds for an earlier fleet of
 
 **The default.** Whatever differs is used: a store that is a copy, the restart marker, the spare roster, and the roster of any member that calls.
 
-### A retired witness, beside a disk that goes back block by block
-`…RetiringAWitnessBesideADiskRolledBackMakesAStaleRootFresh`
+### A root whose holders all go back block by block
+`…RollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh`
 
-1. C is down, and A and B call a root fresh. B is lost. A's disk goes back, and A reboots. C returns, and B is retired.
-2. No root is settled. A power cut reboots A and destroys B. C returns, and B is retired.
+1. C is cut off, and A and B call a root fresh. Their disks go back in place, they reboot, and C returns.
+2. No root is settled while C is cut off. A power cut reboots A and B, and C returns.
 
-A and C are the same in both. To refuse in both is possible here, but gains nothing: until B is retired they already refuse, and `status` says that they wait for B.
-To retire it is the operator's word that B is lost, and a second word would be given on the same knowledge.
+All three are the same in both, and the root of the first is on no station. To refuse in both would make every power cut wait for an operator.
+The same holds if A's disk is known to be new and only B's went back unnoticed: the second run is then a power cut that costs one disk, after which a station is promised to refill itself.
 
-**The default.** Nothing is fresh before that word. If A can tell that its disk is old, or B is revoked, it takes `--accept-loss`. A revocation may be made in haste for a stolen machine, and says nothing of its roots.
-
-### A root whose holders all lose it
-1. C is cut off, and A and B call a root fresh. Both then get old disks, and C returns.
-2. No root is settled while C is cut off. A and B get old disks, and C returns.
-
-All three are the same in both, and the root of the first is on no station. To refuse in both would make a station that is wiped wait for an operator, though the fleet is whole and it is promised to refill itself.
-Only the loss of two disks at once leads here, so this is the closest call. We kept to the evidence that all stations have: when none has its own disk, they withhold.
+**The default.** Nothing is fresh until every station has been heard. If most witnesses can tell that their disks are old or empty, it takes `--accept-loss`.
 
 ### A snapshot among five witnesses or fewer
 `…AWitnessResumedWithItsMemoryPassesForCurrent`. [The two runs](bugs/witness-from-a-snapshot-says-fresh.md) are a snapshot and a pause, with as many others down as the fleet must outlast.
@@ -145,7 +160,7 @@ A boat that reaches B and H hears the same in both. To refuse in both would make
 **The default.** No boat takes a root that most witnesses have not vouched for. Among four or six, two majorities share an honest witness. Revoking the hostile station ends a split.
 
 ## How it was checked
-Each seed of the simulator ends with one of five losses, and snapshots and changes between five and six witnesses are among its faults. Seven mutants each take out one guard.
+Each seed of the simulator ends with one of seven losses, and snapshots and changes between five and six witnesses are among its faults. Nine mutants each take out one guard.
 
 `make sim SEEDS=2000` found no violation. Nor did the checker, in seeds 1 to 4 of a campaign, two runs of `amnesia`, and one of `two-down` and `site-down`, all with six witnesses.
 The simulator has no check of the heads after a restore, and no tags: `test/e2e/restore` and the directory's tests cover those.
@@ -153,6 +168,7 @@ The simulator has no check of the heads after a restore, and no tags: `test/e2e/
 One of the first hundred seeds failed, by the simulator's own fault. Its operator accepted a loss at a witness that had yet to catch up, and so to learn of it. A real station waits for that, and so the simulator's does.
 
 ## Tests that changed
+[changed-tests.md](changed-tests.md#the-fault-tests-of-six-witnesses-losses-and-the-new-edits) has a second reader's verdicts, and the tests of the two reversed choices.
 
 | Test | Now |
 |---|---|
@@ -168,6 +184,6 @@ One of the first hundred seeds failed, by the simulator's own fault. Its operato
 | `TestWitnessesOutliveAnyOneSite` | It expects six where sites allow, and also checks two sites |
 | The two tests of feeds in `test/e2e/station` | They have eight stations, so that two are still no witnesses |
 | The checker's `amnesia` | A bare majority is four of six |
-| `…ALossCostsMoreThanItsTargets/a_lost_builder` | Its search starts at other seeds. With six witnesses the old ones missed the bug, which 5 of 864 others show |
+| `…ALossCostsMoreThanItsTargets/a_lost_builder` | With six witnesses its seeds missed the bug, which 5 of 864 others show. It searches those and seven times as many |
 | `TestAFounderThatTakesItselfForAloneGivesABoatOfProtocol2NoResult` | Gone with that protocol. `TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone` has the scenario, and the handshake refuses such a boat |
 | `TestTheOnlyStationTellsABoatOfProtocol2WithAnOlderRosterThatItsRootIsFresh` | The same, by an ordinary `sync` |

@@ -91,6 +91,7 @@ func (s *Station) AcceptLoss(ctx context.Context) (accepted bool, err error) {
 		if accepted = accepted || found; err != nil || !working || s.mostAreRidOfLoss(ctx) {
 			return true, err
 		}
+		s.inquire()
 		return false, op.Unreachable("this station has accepted the loss, but most witnesses have yet to hear of it")
 	})
 	return accepted, err

@@ -175,7 +175,7 @@ func (w *world) acceptAt(p *process) {
 		if len(slices.DeleteFunc(witnesses, func(st *station) bool { return st.restored || st.process.witness.Loss().Any() })) >= most {
 			return
 		}
-		p.witnessDoes(p.witness.Inquire()) // as the others' pings would have it
+		p.witnessDoes(p.witness.Inquire())
 		w.run(time.Second)
 	}
 	w.violate("no progress: most witnesses have not heard that %s has accepted the loss", p.name())

@@ -182,7 +182,7 @@ func TestRestoringAllWitnessesThatHaveARoot(t *testing.T) {
 	freshOnlyOnceAccepted(s[6], s[4])
 }
 
-// No rule can close the next two: see journal/limits-of-freshness.md.
+// No rule can close the next three: see journal/limits-of-freshness.md.
 
 func TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone(t *testing.T) {
 	t.Parallel()
@@ -202,5 +202,25 @@ func TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet(
 		s := twoOfFiveGoBack(t, (*TestPeer).Image, (*TestPeer).ChangeMachine)
 		awaitCaughtUp(s[:2]...)
 		lacksNothingIfFresh(s[0], 1)
+	})
+}
+
+func TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
+		_, s := Witnesses(t, 3)
+		Stop(s...)
+		rollBacks := []func(){s[0].Image(), s[1].Image()}
+		Start(s...)
+		awaitCaughtUp(s...)
+		Stop(s[2])
+		settleFresh(s[0], 1)
+		Reboot(s[:2]...)
+		for _, rollBack := range rollBacks {
+			rollBack()
+		}
+		Start(s...)
+		awaitCaughtUp(s...)
+		lacksNothingIfFresh(s[2], 1)
 	})
 }
