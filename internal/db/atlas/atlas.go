@@ -115,6 +115,8 @@ type DB struct {
 	journal    *chunk.Journal
 	continuity *continuity
 	headListed bool // see keepNames
+	// notesAreCopied is set, as the folder opens, if its notes of unsent runs are those of another folder.
+	notesAreCopied bool
 	// replayingJournal keeps the journal's entries while the folder opens, until their copies are saved.
 	replayingJournal bool
 
@@ -178,6 +180,7 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if err := db.replayJournal(ctx); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	db.claimUnsentNotes()
 	return db, nil
 }
 

@@ -10,6 +10,8 @@ const (
 	lostBaseKey = "lost-base"
 	// unsentPrefix, a writer and the number of a run's first commit hold that run's hash, until it leaves this peer.
 	unsentPrefix = "unsent/"
+	// unsentPlaceKey holds the Config.Place of the folder that wrote those notes.
+	unsentPlaceKey = "unsent-place"
 	// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
 	authorPrefix = "author/"
 

@@ -25,7 +25,23 @@ func NoteUnsent(b *chunk.Batch, run history.Info) {
 // Another peer can do nothing with that writer's later commits, then.
 func (db *DB) IsUnsent(w record.Writer, first uint64) bool {
 	_, noted, err := db.store.Meta(unsentKey(w, first))
-	return noted && err == nil
+	return noted && err == nil && !db.notesAreCopied
+}
+
+// claimUnsentNotes runs as a folder opens. A copy can't know what its original has sent since, even of the journal's
+// commits, so it drops the notes that it came with. If the disk takes no writes, it believes none until it next opens.
+func (db *DB) claimUnsentNotes() {
+	place, found, err := history.ReadMeta[string](db.store, unsentPlaceKey)
+	if place == db.cfg.Place && err == nil {
+		return
+	}
+	var b chunk.Batch
+	b.Set(unsentPlaceKey, history.Marshal(db.cfg.Place))
+	if !found && err == nil { // the folder is new, or older than the notes
+		_ = db.store.Apply(&b)
+		return
+	}
+	db.notesAreCopied = db.seal() != nil || db.forgetUnsent(&b) != nil || db.store.Save(&b) != nil
 }
 
 // noteLeaving comes before runs go to another peer. If one of them is unsent, all that can be read count as sent
@@ -50,7 +66,7 @@ func (db *DB) noteLeaving(ctx context.Context, runs ...history.Info) {
 	}
 }
 
-// forgetUnsent drops all the notes as part of b. Nothing may be unsettled.
+// forgetUnsent drops all the notes as part of b.
 func (db *DB) forgetUnsent(b *chunk.Batch) error {
 	return db.store.ScanMeta(unsentPrefix, func(key string, _ []byte) error { b.Delete(key); return nil })
 }

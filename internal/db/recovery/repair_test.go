@@ -66,6 +66,24 @@ func TestRepair_LostCommitThatHasLeft(t *testing.T) {
 	}
 }
 
+func TestRepair_TwoLostRunsOfWhichTheFirstHasLeft(t *testing.T) {
+	station, boat, other := newVoyage(t)
+	first := sealed(boat, Put("mistake", ""))
+	Swap(boat, other)
+	second := sealed(boat, Put("unsent", ""))
+	sealed(boat, Remove("mistake"), Put("later", ""))
+	boat.LoseBlocks(first)
+	boat.LoseBlocks(second)
+	boat.Offline.Store(true)
+	refuses(boat, "--give-up")
+
+	boat.Offline.Store(false)
+	repair(boat)
+	boat.Call(station)
+	other.Call(station)
+	Same(t, station.All(station.Head()), map[string]string{"later": Doc("later", "")})
+}
+
 func TestRepair_KnowsThatACommitHasLeftAfterAPowerCut(t *testing.T) {
 	_, boat, _ := newVoyage(t)
 	withCrashableDisk(boat)
@@ -78,6 +96,30 @@ func TestRepair_KnowsThatACommitHasLeftAfterAPowerCut(t *testing.T) {
 	boat.Restart()
 	boat.LoseBlocks(lost)
 	refuses(boat, "--give-up")
+}
+
+func TestRepair_ACopyOfAFolderKnowsOnlyWhatItHasWritten(t *testing.T) {
+	for _, where := range []string{"sealed", "in the journal"} {
+		_, boat, _ := newVoyage(t)
+		boat.Cfg.Place = "the laptop"
+		boat.Restart()
+		root := boat.CommitLines(Put("mistake", ""))
+		if where == "sealed" {
+			Check(t, boat.Seal())
+		}
+		boat.Cfg.Place = "its backup" // the laptop may have sent that commit since
+		boat.Restart()
+		Check(t, boat.Seal())
+		inherited := boat.LastRun(root)
+		own := sealed(boat, Remove("mistake"))
+		boat.Restart()
+		if !boat.IsUnsent(own.Writer, own.First) {
+			t.Errorf("%s: the copy takes its own commit for sent", where)
+		}
+		boat.LoseBlocks(inherited)
+		boat.Offline.Store(true)
+		refuses(boat, "--give-up")
+	}
 }
 
 func TestRepair_ACommitThatCouldNotBeSentHasNotLeft(t *testing.T) {
