@@ -86,11 +86,12 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 			return err
 		}
 		for _, c := range state.Conflicts() {
-			conflict := newConflict(id, c, author)
-			conflict.Root = root
 			for _, v := range c.Values {
 				shown.Add(id, c.Field, v)
 			}
+			c.Values = slices.CompactFunc(c.Values, areCopies)
+			conflict := newConflict(id, c, author)
+			conflict.Root = root
 			if q.Before--; q.Before >= 0 {
 				conflict.Before = blame.ValueBefore(ctx, p.core.DB, id, c)
 				conflict.Combined = combined(conflict)
@@ -152,6 +153,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 		return err
 	}
 	var current, end string // the field whose line is open, and what closes that
+	var last record.Value
 	err := p.core.DB.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
 		shown.Add(c.ID, field, v)
 		separator := ","
@@ -160,7 +162,10 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 				return err
 			}
 			current, end, separator = field, "]}\n", ""
+		} else if areCopies(last, v) {
+			return nil
 		}
+		last = record.Value{JSON: append(last.JSON[:0], v.JSON...), Origin: v.Origin}
 		return write(separator, newConflictValue(v, author), "")
 	})
 	if err == nil {
@@ -172,6 +177,9 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 func newConflictValue(v record.Value, author func(record.Dot) Author) ConflictValue {
 	return ConflictValue{Value: v.JSON, Writer: v.Dot.Writer.String(), Time: dotTime(v.Dot), Author: author(v.Dot)}
 }
+
+// areCopies reports whether two values are one write, which a rescue, a repair or a revert has committed again.
+func areCopies(a, b record.Value) bool { return a.Origin == b.Origin && bytes.Equal(a.JSON, b.JSON) }
 
 func newConflict(id string, c record.Conflict, author func(record.Dot) Author) Conflict {
 	conflict := Conflict{ID: id, Field: c.Field}
