@@ -63,6 +63,8 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	for _, left := range r.LeftAlone {
 		if slices.Equal(left.Fields, []string{revert.OutOfReachField}) {
 			a.hint("Left alone, as out of reach: %s", printable(left.ID))
+		} else if slices.Contains(left.Fields, revert.CrowdedField) {
+			a.hint("Left alone, as its values and conflicts are too large to bring back; history shows them: %s", printable(left.ID))
 		} else {
 			a.hint("Left alone, as written since: %s: %s", printable(left.ID), printable(strings.Join(left.Fields, ", ")))
 		}
@@ -70,7 +72,8 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	if more := r.LeftAloneCount - int64(len(r.LeftAlone)); more > 0 {
 		a.hint("So were fields of %s more.", count(more, "record"))
 	}
-	a.hint("%s", either(r.Edits == 0, "There was nothing to undo.", "Reverted "+count(r.Edits, "record")+"."))
+	none := either(r.LeftAloneCount == 0, "There was nothing to undo.", "Nothing was undone.")
+	a.hint("%s", either(r.Edits == 0, none, "Reverted "+count(r.Edits, "record")+"."))
 	if r.OutOfReach > 0 {
 		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
 	}

@@ -56,6 +56,9 @@ const MaxListed = 1000
 // OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
 const OutOfReachField = "_out_of_reach"
 
+// CrowdedField is listed with the fields of a record that is left because it is too large to be restored by one edit.
+const CrowdedField = "_crowded"
+
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
 // undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
 func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {

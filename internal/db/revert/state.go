@@ -16,7 +16,7 @@ import (
 var (
 	markField  = record.NameOf(record.DeletedField)
 	stampField = record.NameOf("_stamp")
-	crowdField = record.NameOf("_crowd")
+	crowdField = record.NameOf(CrowdedField)
 )
 
 func isField(name record.Name) bool {
@@ -142,9 +142,16 @@ func (s state) live() bool { return s.stored.Live() }
 
 // blank reports whether the record was never written, or only by imports that were withdrawn.
 func (s state) blank() bool {
-	return !slices.ContainsFunc(s.cells, func(c cell) bool {
-		return !bytes.Equal(c.field, markField) || record.Mark(c.value.Bytes[0]) != record.MarkWithdrawn
-	})
+	return !slices.ContainsFunc(s.cells, func(c cell) bool { return !c.isWithdrawnMark() })
+}
+
+// unwithdrawn returns the cells but for withdrawn marks, which are all that an undoing at sea leaves of an import.
+func (s state) unwithdrawn() state {
+	return state{cells: slices.DeleteFunc(slices.Clone(s.cells), cell.isWithdrawnMark)}
+}
+
+func (c cell) isWithdrawnMark() bool {
+	return bytes.Equal(c.field, markField) && record.Mark(c.value.Bytes[0]) == record.MarkWithdrawn
 }
 
 // cellsOf returns the cells of one field.

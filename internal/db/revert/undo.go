@@ -93,7 +93,7 @@ func (u undoing) stillShows(name record.Name) bool {
 func (u undoing) leaveWhole(changed, since names) outcome {
 	was, left := u.before.live(), names{markField}
 	switch {
-	case !was && !u.now.live(), len(disagreeing(u.before, u.now)) == 0:
+	case !was && !u.now.live(), len(disagreeing(u.before.unwithdrawn(), u.now.unwithdrawn())) == 0:
 		return outcome{}
 	case !u.now.live() || !u.after.live() || since.has(markField):
 	case !was:
@@ -101,7 +101,7 @@ func (u undoing) leaveWhole(changed, since names) outcome {
 			left = written
 		}
 	case changed.has(crowdField):
-		left = u.changedInSummary()
+		left = unite(u.changedInSummary(), names{crowdField})
 	default:
 		left = changed.where(u.stillShows)
 		if changed.has(markField) && !looksAlike(u.before, u.now, markField) {
