@@ -26,7 +26,7 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 		w.Edits = 1
 		w.Root, err = importer.Add(ctx, p.core.DB, edits, o.Message)
 	default:
-		w, err = rescue.Commit(ctx, p.core.DB, edits, rescue.Options{Parent: o.Parent, Message: o.Message})
+		w, err = rescue.Commit(ctx, p.core.DB, edits, p.rescueOptions(o))
 	}
 	if err != nil {
 		return CommitResult{}, err
@@ -36,6 +36,14 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	}
 	p.core.NoteWrite()
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits, Skipped: w.Skipped}, nil
+}
+
+func (p *Peer) rescueOptions(o CommitOptions) rescue.Options {
+	options := rescue.Options{Parent: o.Parent, Message: o.Message}
+	if p.core.WorkingStation() == nil && !p.core.IsOnlyStation() {
+		options.Newest = p.core.NewestRoot
+	}
+	return options
 }
 
 func askIf(ctx context.Context, ask bool) context.Context {

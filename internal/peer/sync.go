@@ -206,6 +206,14 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	return result, err
 }
 
+// NewestRoot returns the root that a sync would get, and changes nothing. At sea it fails at once.
+func (p *Peer) NewestRoot(ctx context.Context) (chunk.Hash, error) {
+	if ctx = p.OfflineIfAtSea(ctx, ""); atlas.IsOffline(ctx) {
+		return chunk.Hash{}, op.Unreachable("no station answers")
+	}
+	return p.Boat.Newest(ctx)
+}
+
 // Partner works out whom to sync with. A station with no ID means the nearest.
 func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Member, err error) {
 	if with.Addr == "" {

@@ -21,6 +21,8 @@ type Options struct {
 	// this one only stands in for those that no peer knows.
 	Parent  string
 	Message string
+	// Newest returns the stations' newest root. It is nil for a peer whose head follows that by itself.
+	Newest func(context.Context) (chunk.Hash, error)
 }
 
 // A Result describes what Commit has saved.
@@ -103,6 +105,9 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 		return Result{}, err
 	}
 	defer c.db.Work()()
+	if err := c.resolveNewest(ctx); err != nil {
+		return Result{}, err
+	}
 	replaced, err := c.resolveBases(ctx, f)
 	if err != nil {
 		return Result{}, err
@@ -118,6 +123,23 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 		return Result{}, err
 	}
 	return c.replay(ctx, f.script, recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Note: c.options.Message})
+}
+
+// resolveNewest has the head take in the stations' newest root. A replay skips only what the head holds, and a second
+// copy of a commit would bring back whatever has been corrected since the first.
+func (c *committer) resolveNewest(ctx context.Context) error {
+	if c.options.Newest == nil {
+		return nil
+	}
+	root, err := c.options.Newest(ctx)
+	if err == nil {
+		_, err = c.resolveBase(ctx, root)
+	}
+	if errors.Is(err, op.ErrUnreachable) {
+		return op.Unreachable("only a station can tell whether the file's commits have settled, or been rescued before, "+
+			"so nothing was committed; commit it in port: %w", err)
+	}
+	return err
 }
 
 // resolveBases finds the roots that a file's commits build on, and reports whether another had to stand in for any.

@@ -113,6 +113,16 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 	}
 }
 
+// Newest returns the root that a sync would get. It hands nothing over, and leaves the head where it is.
+func (b Boat) Newest(ctx context.Context) (chunk.Hash, error) {
+	c := b.newCall(b.DB.Head().Bases, nil, nil, nil)
+	report, err := c.run(ctx, member.ID{}, false)
+	if err == nil {
+		_, err = c.settled(ctx, report)
+	}
+	return report.Root.Hash, err
+}
+
 // newCall returns a call that brings parts, and whose root must hold bases.
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}

@@ -42,6 +42,50 @@ func TestARescueKeepsTheConflictOfAFieldThatWasUnsetAfterAPut(t *testing.T) {
 	}
 }
 
+func TestRescue_ByAMemberThatHasNotSynced(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	lost, first, second := f.Join("boat"), f.Join("boat"), f.Join("boat")
+	lost.MustCommit(PutA(`"x":1,"slip":1`))
+	file := desk{lost.Peer, t}.pendingEdits()
+	first.MustCommit(file...)
+	first.MustCommit(PutA(`"x":1`))
+	first.MustSync()
+	second.MustCommit(Put(1))
+
+	f.CutOff(true)
+	if _, err := second.Commit(Patient, strings.NewReader(strings.Join(file, "\n")), CommitOptions{}); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("at sea, the rescue gives %v", err)
+	}
+	f.CutOff(false)
+	second.Reopen(Options{})
+	second.MustCommit(file...)
+	if sent := second.MustSync(); sent.Commits != 1 || !slices.Contains(second.All(""), DocA(`"x":1`)+"\n") {
+		t.Errorf("the second rescuer hands over %d commits, and has %v", sent.Commits, second.All(""))
+	}
+}
+
+func TestConflicts_ListAnOriginalAndItsCopyOnce(t *testing.T) {
+	t.Parallel()
+	for _, crowded := range []bool{false, true} {
+		f := NewFleet(t, 1, 4)
+		shore, boat := desk{f.Stations[0].Peer, t}, f.Join("boat")
+		base := boat.MustSync().Root
+		boat.MustCommit(PutA(`"x":"twice"`))
+		shore.on("", desk{boat.Peer, t}.pendingEdits()...)
+		if shore.on(base, PutA(`"x":2`)); crowded {
+			shore.crowd(base, "")
+		}
+		f.Stations[0].MustSync()
+		boat.MustSync()
+		var conflicts strings.Builder
+		Check(t, boat.Conflicts(Patient, "", &conflicts))
+		if n := strings.Count(conflicts.String(), `"twice"`); n != 1 {
+			t.Errorf("crowded (%v): the value is listed %d times", crowded, n)
+		}
+	}
+}
+
 // loseSpare deletes the second copy of a run.
 func loseSpare(p *TestPeer, run history.Info) {
 	spares := Must(filepath.Glob(filepath.Join(p.Dir, "store", "*"+run.Hash.String()+".spare")))
