@@ -300,7 +300,7 @@ func TestRevertOfACrowdedRecord(t *testing.T) {
 		left        string
 	}{
 		"delete":              {Remove("a"), "", "[]"},
-		"patch":               {Patch("a", `"x":9`), "", "[{a [x]}]"},
+		"patch":               {Patch("a", `"x":9`), "", "[{a [_crowded x]}]"},
 		"delete_and_then_put": {Remove("a"), Put("a", `"x":9`), "[{a [_deleted]}]"},
 	} {
 		for _, settled := range []bool{false, true} {
