@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// Each such test has an entry under "Known issues" in the README.
+// Each such test has an entry in docs/known-issues.md.
 package knownbug
 
 import (
@@ -55,7 +55,7 @@ func Expect(t *testing.T, reason string, test func(*testing.T)) {
 func judge(status int, output string, reason *regexp.Regexp) error {
 	switch {
 	case status == 0:
-		return errors.New("this test is expected to fail, and did not. If the bug is gone, remove the mark and the README's known issue")
+		return errors.New("this test is expected to fail, and did not. If the bug is gone, remove the mark and its entry in docs/known-issues.md")
 	case status != 1 || strings.Contains(output, "WARNING: DATA RACE"):
 		return errors.New("this test is expected to fail, but it crashed or raced")
 	case !reason.MatchString(output):
