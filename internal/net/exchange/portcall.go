@@ -27,8 +27,7 @@ type Hello struct {
 	Roster  chunk.Hash   // digest
 	// Casual says that, if there are no runs, any recent root will do.
 	Casual bool `cbor:",omitempty"`
-	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call,
-	// or has imports to check against what the shore held before them.
+	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
