@@ -101,8 +101,7 @@ which is the part of reconciling that can be done at once. If a commit that an e
 
 ## What is left
 - If an original arrives after its copy, without the later commits that replaced its values, those values are conflicts. That takes `--give-up`, or a rescue of commits that another boat also has.
-  A member who rescues should sync first, as only what its head holds is skipped.
-- A backup doesn't know what the folder sent after it was taken. Its `repair` fetches such a commit in port, but at sea gives it up.
+- A rescuer had to sync first, and a backup gave up at sea what its original might have sent. [Both have since been fixed](bugs/breaking-import-undo-and-repair.md).
 
 ## Tests that were replaced
 | Test | Why | Now |
