@@ -97,3 +97,11 @@ These kept their names:
 - `TestNoReaderBelievesTheTreeOfACommitsParent` gives `Anyway`, as its forged commit has no header.
 - The checker's `reverts` drill allowed exit 0 or 2 for an import that changed nothing, and now demands 0 and a commit of its own. The judge also holds an import's root to "same commits, same root".
   Reverts are still only in drills, and not in the random traffic: the judge knows a commit by a record that it adds, and a revert can add none.
+
+## The second way of undoing at sea was taken out
+An edit of a record that was added at sea used to be undone from what showed. The random test found what that costs: if the shore has the id too, the edit has removed
+that member's hidden value, and the undoing came back without it, with exit 0. Ids are typed by people, so they can meet.
+
+Limiting it to ids that look random was no use, as the page makes none. Listing the record for a second revert in port fails too, as the first has by then written the field.
+So such an edit now waits for port, like that of any imported row, and the code for it is gone. The page can still put the earlier values back, as an ordinary edit that says so.
+`edits_of_a_new_row` became three tests that expect exit 3 at sea and the whole undoing in port, the known bug's history is a named sequence, and the random test no longer avoids it.

@@ -43,15 +43,6 @@ func (c *Commit) inLedgerOf(member string) bool {
 	return c.isOwnOf(member) && (c.Kind == ByImport || undoesOwn)
 }
 
-// AddHides reports whether a record that was added by hand before a commit has met another with its id.
-func (h *History) AddHides(c *Commit, id string) bool {
-	record := h.Root(c.Past)[id]
-	return slices.ContainsFunc(record.cellsOf(stamp), func(s cell) bool {
-		isOlder := func(v cell) bool { return !v.origin.Version().Has(s.origin) }
-		return s.value == string(Import) && s.origin.Kind == ByEdit && slices.ContainsFunc(record, isOlder)
-	})
-}
-
 // An identity is what two states must share of a value, to agree in it.
 type identity struct {
 	origin    *Commit

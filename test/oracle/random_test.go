@@ -219,18 +219,8 @@ func (d *dealer) next() string {
 	} else if d.wildClocks {
 		rest += fmt.Sprint(" +at=", 1000*d.IntN(100)+n)
 	}
-	if verb != "revert" || !d.meetsKnownBug(f, strings.Fields(rest)[0]) {
-		rest += d.optionIf(d.farOut, 2, "sea")
-	}
+	rest += d.optionIf(d.farOut, 2, "sea")
 	return fmt.Sprintf("c%d: %s%s", n, line, rest)
-}
-
-// meetsKnownBug reports whether a revert at sea may meet TestKnownBugUndoAtSeaMissesWhatAnAddedRecordHid.
-func (d *dealer) meetsKnownBug(f *folder, label string) bool {
-	target := d.labelled(label, f.Head)
-	return target.Kind != model.ByImport && slices.ContainsFunc(sortedIDs(target.Edits), func(id string) bool {
-		return d.AddHides(target, id)
-	})
 }
 
 func (d *dealer) play(steps int) {

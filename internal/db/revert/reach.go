@@ -16,20 +16,10 @@ import (
 
 // In port every record is read whole. At sea, one that is not aboard may still show a pending import's row, as that
 // hides whatever the shore has under its id. If the import removed nothing it can be withdrawn, and then whatever it hid
-// shows again. An edit of the row removes hidden values too, which only a revert in port can bring back. So it is undone
-// from what shows only if the record was added by hand, under an id that was taken to be new.
+// shows again. An edit of the row removes hidden values too, which only a revert in port can bring back.
 
 // errAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
 var errAtSea = op.Unreachable("it is not aboard")
-
-// A reach says how much of a record could be read.
-type reach int
-
-const (
-	outOfReach reach = iota
-	shownOnly        // all but what a pending import hides
-	whole
-)
 
 // The roots at which a record is read.
 const (
@@ -42,7 +32,7 @@ const (
 // A reading is one record at those roots. Even one that is out of reach has what it shows now, if that is known.
 type reading struct {
 	stored [roots]record.State
-	reach  reach
+	whole  bool // all of it was read
 }
 
 var (
@@ -133,7 +123,7 @@ func (r *reader) readWhole(ctx context.Context, keys prolly.Keys, places []int, 
 		}
 	}
 	for n, i := range places {
-		readings[i] = reading{[roots]record.State{states[before][n], states[after][n], states[now][n]}, whole}
+		readings[i] = reading{[roots]record.State{states[before][n], states[after][n], states[now][n]}, true}
 	}
 	return nil
 }
@@ -143,19 +133,15 @@ func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, places []int,
 	if err := r.open(ctx); err != nil && (r.snapshots[now] == nil || !errors.Is(err, op.ErrUnreachable)) {
 		return err
 	}
-	places, err := r.readHeld(ctx, whole, keys, places, readings)
+	places, err := r.readHeld(ctx, wholeStates, keys, places, readings)
 	if err == nil && len(places) > 0 {
-		_, err = r.readHeld(ctx, shownOnly, keys, places, readings)
+		_, err = r.readHeld(ctx, shownStates, keys, places, readings)
 	}
 	return err
 }
 
-// readHeld gives a reach to the records that are aboard at all three roots, and returns the places of the others.
-func (r *reader) readHeld(ctx context.Context, got reach, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
-	o := wholeStates
-	if got == shownOnly {
-		o = shownStates
-	}
+// readHeld reads what is aboard, and returns the places of the records that some root lacks.
+func (r *reader) readHeld(ctx context.Context, o atlas.SnapshotOptions, keys prolly.Keys, places []int, readings []reading) (lacked []int, err error) {
 	found := make([]int, len(places))
 	for root, s := range r.snapshots {
 		if s == nil {
@@ -173,7 +159,7 @@ func (r *reader) readHeld(ctx context.Context, got reach, keys prolly.Keys, plac
 	}
 	for n, i := range places {
 		if found[n] == roots {
-			readings[i].reach = got
+			readings[i].whole = o == wholeStates
 		} else {
 			lacked = append(lacked, i)
 		}
@@ -202,36 +188,6 @@ func (r *reader) states(ctx context.Context, key []byte, read reading) (undoing,
 		}
 	}
 	return undoing{before: states[before], after: states[after], now: states[now]}, nil
-}
-
-// hiddenDoesNotMatter reports whether a record can be undone from what it shows. That is so if the target has itself
-// removed all that was hidden in the fields which it changed. Only an import leaves hidden values in them, and
-// only what changes the stamps is an import, or the undoing of one.
-func (u undoing) hiddenDoesNotMatter(did record.Op) bool {
-	return did == record.Put || !disagreeing(u.before, u.after).has(stampField) && did != record.Import
-}
-
-// editsAddedRecord reports whether the record rests on an Add, and neither it nor the target on a file.
-func (r *reverter) editsAddedRecord(ctx context.Context, u undoing) bool {
-	added := false
-	for _, s := range u.before.shares {
-		if s.Stamp == record.Import && !r.isAdd(ctx, s.Origin) {
-			return false
-		}
-		added = added || s.Stamp == record.Import
-	}
-	return added && r.target.last().Kind != history.Import
-}
-
-// isAdd reports whether the commit of an import edit is known to be an ordinary one.
-func (r *reverter) isAdd(ctx context.Context, origin record.Dot) bool {
-	is, known := r.adds.Load(origin)
-	if !known {
-		run, _, err := r.db.RunOf(ctx, origin)
-		is = err == nil && run.Commits[origin.Seq-run.First].Kind == history.Edit
-		r.adds.Store(origin, is)
-	}
-	return is.(bool)
 }
 
 // mayWithdraw reports whether an edit is this member's import that removed nothing, and no later commit has edited

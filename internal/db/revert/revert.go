@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -84,7 +83,6 @@ type reverter struct {
 	head    history.Version
 	reader  *reader
 	authors *atlas.Authors
-	adds    sync.Map // origin → whether its commit is an Add
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer

@@ -61,15 +61,13 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading)
 		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
 	case e.op == record.Seen:
 		return verdict{}, nil
-	case read.reach != outOfReach:
+	case read.whole:
 		u, err := r.reader.states(ctx, key, read)
 		if err != nil {
 			return verdict{}, err
 		}
 		u.origin, u.pin = r.target.origin(e), r.target.mayBeAnothers()
-		if read.reach == whole || u.hiddenDoesNotMatter(e.op) && r.editsAddedRecord(ctx, u) {
-			return r.restore(ctx, id, u), nil
-		}
+		return r.restore(ctx, id, u), nil
 	}
 	if r.target.mayWithdraw(e, read.stored[now]) {
 		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
