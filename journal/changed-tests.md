@@ -310,3 +310,10 @@ A second reader has checked the first two rows: e678625's test is stricter, and 
 | `TestARescueKeepsASetAsidePatchBeforeItsDelete` and `TestUndoingACreationLeavesARecordThatALaterCommitLeftAsItWas`, for their known bugs | Yes, by a second reader: the same steps and checks, and one more each |
 | `newShore`, in the boat's tests | It now calls `newShoreOn`, which can give the boats another disk. No check changed |
 | The Makefile's run of the large tests | They now run four at a time, as all at once came near the limit of open files. The raced ones run 18 at a time in place of 32. No test has changed, but each meets less load from the others. This has had no second reader |
+
+## The reproductions, after folder 6
+All of them pass but one.
+
+| Reproduction | Why it is out of date | As strict |
+|---|---|---|
+| `rescue-after-swap-drops-an-edit` | Its set-up reads the first line of `pending --edits` as an edit, to choose which boat to revoke. That file starts with a header, [on purpose](replay.md) | `TestARescueAfterASwapKeepsBothBoatsEdits` takes the same steps, revokes each boat in turn, and wants both values, where that wanted one |

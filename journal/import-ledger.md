@@ -70,7 +70,7 @@ Reading the ledger's leaves ahead looked worth a third of the serial stage, and 
 - A record that is too large for one edit has, in a rebuilt ledger, the digest of its first part. It is then compared with its record, and refused if that was edited.
 - A row that an older build corrected at sea, and that no sync had checked before the upgrade, is not checked for fields that an old put had removed.
 - A copy whose original is on no peer counts as its copier's. So after rescuing another member's record, an import of its id makes conflicts, and is not refused.
-- A backup from before folder 4 doesn't learn of the imports that such a build made later, as their writers have no mark.
+- A backup from before folder 4 doesn't learn of the imports that such a build made later, as their writers have no mark. [Its rows are looked up](bugs/upgrading-to-folder-6.md), which finds those whose records nobody has edited.
 
 ## Tests that were replaced
 The old tests were in `atlas`. All others there are cases of the tables in `internal/db/importer`, with the known bugs among them.

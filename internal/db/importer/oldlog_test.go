@@ -42,6 +42,14 @@ func (h *harbour) oldImport(rows map[string]string, writers ...record.Writer) at
 	return importertest.OldCommit(h, h.a.DB, atlas.NewMarkedWriter, edits...)
 }
 
+// unmarkedImport is oldImport of one row by a build of folder version 1 to 3.
+func (h *harbour) unmarkedImport(id, fields string, writers ...record.Writer) atlas.Logged {
+	e := parsed(Put(id, fields))
+	e.Op = record.Import
+	h.tick()
+	return importertest.OldCommit(h, h.a.DB, atlas.NewWriter, e.Replacing(writers...))
+}
+
 // oldEdit has a peer commit an edit as an older build would have.
 func (h *harbour) oldEdit(p *Peer, line string) atlas.Logged {
 	h.tick()
@@ -262,14 +270,8 @@ func TestOldLogInPort(t *testing.T) {
 			h.shows(file, "h3.n 3 2", "h4.n 1 2")
 		},
 		"unmarked_import_since_the_backup": func(h *harbour) {
-			imports := func(id, fields string, replaced ...record.Writer) atlas.Logged {
-				e := parsed(Put(id, fields))
-				e.Op = record.Import
-				h.tick()
-				return importertest.OldCommit(h, h.a.DB, atlas.NewWriter, e.Replacing(replaced...))
-			}
-			c1, c2, c3 := imports("h1", `"n":1`), imports("h2", `"n":1`), imports("h3", `"n":1`)
-			imports("h1", `"n":2`, c1.Dot.Writer)
+			c1, c2, c3 := h.unmarkedImport("h1", `"n":1`), h.unmarkedImport("h2", `"n":1`), h.unmarkedImport("h3", `"n":1`)
+			h.unmarkedImport("h1", `"n":2`, c1.Dot.Writer)
 			h.upgrade(map[string][]byte{
 				"h1": oldEntry(held|apart, `"n":1`, c1), "h2": oldEntry(held|apart, `"n":1`, c2), "h3": oldEntry(held|apart, `"n":1`, c3),
 			})
@@ -279,6 +281,13 @@ func TestOldLogInPort(t *testing.T) {
 				h.Errorf("it reports %+v", w)
 			}
 			h.shows(rows(`"n":1`, `"n":5`, `"n":1`))
+		},
+		"copy_that_was_corrected_since_the_backup": func(h *harbour) {
+			c1, c2 := h.unmarkedImport("h", `"n":1`), h.unmarkedImport("h#2", `"n":1`)
+			h.unmarkedImport("h#2", `"n":2`, c2.Dot.Writer)
+			h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":1`, c1), "h#2": oldEntry(held|apart|repeat, `"n":1`, c2)})
+			h.leavesOut(one(`"n":1`)...)
+			h.shows(numbered("1 2"))
 		},
 		"copy_that_was_dropped_at_sea": func(h *harbour) {
 			c := h.oldImport(map[string]string{"h": `"n":1`, "h#2": `"n":1`})

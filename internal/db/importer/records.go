@@ -173,7 +173,7 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 		r.contested, r.others = true, !r.past.known
 		return
 	}
-	mayLack := len(r.past.writers) == 0 || r.past.mayBeBehind
+	mayLack := !r.surplus && (len(r.past.writers) == 0 || r.past.mayBeBehind) // another row is no copy
 	if mayLack && len(shares) == 1 && r.live && rs.isOwnOldImport(ctx, shares[0].Source) {
 		r.past.adopt(shares[0].Dot.Writer, shown)
 	}
