@@ -30,7 +30,7 @@ directories, can't be told from the original.
 ## What held
 - **Reading at sea.** Over 150 random voyages of two boats, one serving, with 27 steps each: imports, `--replace`, puts, patches, deletes, reverts, swaps and `gc`. Each answer of `query`, `get`, `conflicts`, `pending`
   and `diff` was compared in port with a scan of that head's `merge`. None differed, and the kept area stayed readable. Twice, an undo at sea did not bring back a conflict, as
-  [the revert's limits](../revert-by-states.md) then allowed; such an undo now waits for port. About 30 more voyages ended early, as my script asked one boat for the other's `merge`.
+  [the revert's limits](../revert-by-states.md) then allowed; such an undo now waits for port. About 30 more voyages ended early, as my script asked one boat for the other's `merge`, or once picked a port that was taken.
 - **400,000 rows:** an import killed once, a revert killed twice, and a revert whose station was killed left no commit. Repeated, each was whole. The peak was 567 MiB, and 604 MiB with records of 1 MB.
 - **Damage.** Each file of a boat's store was deleted, cut in half, or had a sector zeroed, 69 cases in all. After `repair` and the same import again, every pending edit settled, and no correction or delete was undone.
 - **A full disk,** at 14 sizes of what was free: an import or a revert was whole or absent, and the next import counted its rows rightly.
