@@ -30,6 +30,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
+- [Older folders and programs met regressions with folder 6](upgrading-to-folder-6.md)
 - [An I/O error on the input passed for bad input](an-io-error-on-the-input-exits-2.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
 - [Two `init`s at once spoilt their folder](two-inits-at-once.md)
@@ -86,6 +87,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
 
 ## Edits and undo
+- [An attempt to break import, undo and repair](breaking-import-undo-and-repair.md)
 - [A rescue lost the conflict of a field that was unset after a put](rescue-folds-an-unset-into-a-put.md)
 - [A restored folder's import brought back a field that a put had removed](restored-importer-brings-back-a-removed-field.md)
 - [An import brought back a record whose deletion a revert had put back](an-import-after-a-revert-brings-back-a-delete.md)

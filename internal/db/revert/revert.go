@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -56,6 +55,9 @@ const MaxListed = 1000
 // OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
 const OutOfReachField = "_out_of_reach"
 
+// CrowdedField is listed with the fields of a record that is left because it is too large to be restored by one edit.
+const CrowdedField = "_crowded"
+
 // Run commits, on the head, the undoing of the command that returned root. It makes a commit even if nothing is left to
 // undo, so that every revert has a root of its own. At sea it fails instead, if that is for records that are out of reach.
 func Run(ctx context.Context, db *atlas.DB, root history.Named, o Options) (Result, error) {
@@ -84,7 +86,6 @@ type reverter struct {
 	head    history.Version
 	reader  *reader
 	authors *atlas.Authors
-	adds    sync.Map // origin → whether its commit is an Add
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer
