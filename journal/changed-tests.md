@@ -338,3 +338,10 @@ That reader then changed these, for [two reversed choices](limits-of-freshness.m
 | `TestRetiringTheLastWitnessThatHasARootBesideADiskRolledBack`, for its known bug | The same steps. It demands what the other losses' tests do |
 | The simulator | It has two more losses and two more mutants. Its operator accepts until most witnesses are rid of the loss, as the command does. A feared loss is false unless most witnesses had old disks, where it was all. The mutant of a revoked witness takes out its whole condition. A mutant whose place another has changed is an error, where it was left out in silence |
 | `TestFixedSeeds` | It plays seeds 1 to 100, as with seven losses the first 60 didn't come to one of them |
+
+## The reproductions, after folder 6
+All of them pass but one.
+
+| Reproduction | Why it is out of date | As strict |
+|---|---|---|
+| `rescue-after-swap-drops-an-edit` | Its set-up reads the first line of `pending --edits` as an edit, to choose which boat to revoke. That file starts with a header, [on purpose](replay.md) | `TestARescueAfterASwapKeepsBothBoatsEdits` takes the same steps, revokes each boat in turn, and wants both values, where that wanted one |
