@@ -48,6 +48,7 @@ have tests that count records.
 | A rescue on a boat that was behind took a settled parent for lost, which made false conflicts | the same |
 | The rescue of a rescue missed the author's own copy of an import | `rescue_of_a_rescue…` |
 | An import in port waited in vain for the author of a copy's original, and then skipped the refusal of another member's id | `import_in_port_beside_a_copy…` |
+| An import took the member's own crowded record for another's, and refused the file | `import_over_a_crowded_record…` |
 | Every read at a named root compiled a pattern: a quarter of this test's time | |
 
 No history gave two roots for the same commits.
@@ -65,8 +66,8 @@ Each of these differs from the design's first model, loses no edit, and is now i
 - A row that meets another member's *deleted* record, or a rescued copy, may become a conflict in place of a refusal.
 - A sync reports a conflict only if one of its commits is party to it. The test demands it only where those commits gave a record its first.
 
-Three checks of promises were too strict, as the first model never met these cases: a concurrent delete that a later patch had ended, a field that an old import left out,
-and a revert that leaves only a conflict with null. The last means that such a conflict may end without being listed.
+The checks of a revert's promises were too strict in five cases, in which product and model agreed: a concurrent delete that a later patch had ended, a field that an old import left out,
+a second copy of a commit that the target had seen, a value that shows again when the import that hid it is undone, and a revert that leaves only a conflict with null. The last means that such a conflict may end without being listed.
 
 One of the first model's 30 sequences is not played: orphans that forget a row after the stations have lost a settled commit. No station is restored here.
 

@@ -78,13 +78,17 @@ func (h *History) putRemoved(s Set, id, field string) bool {
 		!h.undone(s).Has(last[0].Original)
 }
 
+// values returns those of a field that are shown or in a conflict, but for null.
+func (v View) values(field string) []string {
+	return where(distinct(v.Conflicts[field], []string{v.Shown[field]}), func(value string) bool { return value != "" })
+}
+
 // state returns what a user sees of one field.
 func (v View) state(field string) string {
 	if v.Shown == nil {
 		return "no record"
 	}
-	isHidden := func(value string) bool { return value != "" && value != v.Shown[field] }
-	return fmt.Sprint(v.Shown[field], where(v.Conflicts[field], isHidden))
+	return fmt.Sprint(v.Shown[field], v.values(field))
 }
 
 // CheckRevert judges what revert c made of one record. listed is the fields that it said it left, or nil.
@@ -95,11 +99,13 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	view := func(s Set) View { return h.Root(s)[id].View() }
 	before, after, was, is := view(target.Past), view(target.Version()), view(c.Past), view(c.Version())
 	undone, comesOrGoes := h.undone(c.Past), (was.Shown == nil) != (is.Shown == nil)
+	known := h.Originals(target.Version()) // a copy of one of those is no rival
 	rivals := where(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool {
-		return d.Kind != ByRevert && !undone.Has(d.Original) && d.Original != target.Original
+		return d.Kind != ByRevert && !undone.Has(d.Original) && !known.Has(d.Original)
 	})
 	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {
-		changed, isBack := was.state(field) != is.state(field), is.state(field) == before.state(field)
+		changed := comesOrGoes || !slices.Equal(was.values(field), is.values(field)) // and not just which is hidden
+		isBack := is.state(field) == before.state(field)
 		switch {
 		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)

@@ -170,7 +170,10 @@ func (rs *records) notePending(rows []*row) error {
 func (rs *records) compare(ctx context.Context, r *row, state record.State, shown uint64) {
 	shares, err := state.Shares()
 	if err != nil { // it is crowded
-		r.contested, r.others = true, !r.past.known
+		if r.contested = true; !r.past.known {
+			err = rs.opened.EachShare(rs.within(ctx), r.key, func(s record.Share) error { rs.noteShare(ctx, r, s); return nil })
+			r.unchecked = r.unchecked || err != nil
+		}
 		return
 	}
 	mayLack := !r.surplus && (len(r.past.writers) == 0 || r.past.mayBeBehind) // another row is no copy
@@ -181,14 +184,19 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 		r.noteOldFinds(state, shares, shown)
 	}
 	for _, s := range shares {
-		if r.past.replaces(s.Source) || s.Mark == record.MarkWithdrawn {
-			continue
-		}
-		r.contested = r.contested || len(s.Fields) > 0 || s.Stamp != 0 || s.Mark == record.MarkDeleted
-		if !r.past.known && !r.others {
-			others, known := rs.isOthers(rs.within(ctx), s.Source)
-			r.others, r.unchecked = others, r.unchecked || !known
-		}
+		rs.noteShare(ctx, r, s)
+	}
+}
+
+// noteShare notes whether a share would be left under a row, and whose it is.
+func (rs *records) noteShare(ctx context.Context, r *row, s record.Share) {
+	if r.past.replaces(s.Source) || s.Mark == record.MarkWithdrawn {
+		return
+	}
+	r.contested = r.contested || len(s.Fields) > 0 || s.Stamp != 0 || s.Mark == record.MarkDeleted
+	if !r.past.known && !r.others {
+		others, known := rs.isOthers(rs.within(ctx), s.Source)
+		r.others, r.unchecked = others, r.unchecked || !known
 	}
 }
 
