@@ -66,13 +66,21 @@ func (s *Station) doubts() (lines []string) {
 		lines = append(lines, "no sync is fresh, as most witnesses have been restored, copied or emptied, and may have lost later roots; "+
 			"start any other station that the atlas has had, have the boats sync, which brings back what they have, and then "+accept)
 	}
-	if witnesses := s.roster().Witnesses(); !slices.Contains(witnesses, s.self) {
-		withholding := slices.DeleteFunc(peers.Up(s.x, witnesses), func(id member.ID) bool { return !s.heartbeat.LastFrom(id).Withholds })
-		if len(withholding) > 0 {
-			lines = append(lines, fmt.Sprintf("the witnesses %v call no sync fresh; status on one of them says what to do", withholding))
-		}
+	if others := s.othersThatWithhold(); len(others) > 0 {
+		lines = append(lines, fmt.Sprintf("the witnesses %v call no sync fresh; status on one of them says what to do", others))
 	}
 	return lines
+}
+
+// othersThatWithhold lists, for a station without a vote, the witnesses whose last pings said that they withhold.
+func (s *Station) othersThatWithhold() []member.ID {
+	heard := s.roster().Witnesses()
+	if slices.Contains(heard, s.self) {
+		return nil
+	} else if s.heartbeat.InLargeFleet() { // the others' pings may be long past
+		heard = []member.ID{s.Sequencer()}
+	}
+	return slices.DeleteFunc(peers.Up(s.x, heard), func(id member.ID) bool { return !s.heartbeat.LastFrom(id).Withholds })
 }
 
 // AcceptLoss gives up the roots for want of which none is called fresh, and reports whether there were any. It returns once most
