@@ -337,6 +337,7 @@ That reader then changed these, for [two reversed choices](limits-of-freshness.m
 | `TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired`, and the scenario `reboot` | They demand that nothing is fresh after the retirement until the loss is accepted, and the same as before once it is |
 | `TestRetiringTheLastWitnessThatHasARootBesideADiskRolledBack`, for its known bug | The same steps. It demands what the other losses' tests do |
 | The simulator | It has two more losses and two more mutants. Its operator accepts until most witnesses are rid of the loss, as the command does. A feared loss is false unless most witnesses had old disks, where it was all. The mutant of a revoked witness takes out its whole condition. A mutant whose place another has changed is an error, where it was left out in silence |
+| `acceptFearedLoss`, again | Seed 1536 failed, the only one of 1000 to 2999. Two of three witnesses had old disks at once, and all three were later replaced, while the check looked only at the last witnesses. It looks at those of every roster, and counts only old disks that were noticed, where it counted all |
 | `TestFixedSeeds` | It plays seeds 1 to 100, as with seven losses the first 60 didn't come to one of them |
 
 ## The reproductions, after folder 6

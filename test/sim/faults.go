@@ -139,7 +139,8 @@ func (w *world) forget(st *station, at time.Duration) (end func()) {
 	}
 	end = w.takeDown(w.chance(0.5), st)
 	st.goBack(at)
-	st.restored, st.wentBack = st.restored || w.chance(0.5), true
+	st.restored = st.restored || w.chance(0.5)
+	st.wentBack = st.wentBack || st.restored
 	return end
 }
 

@@ -188,15 +188,19 @@ func (w *world) acceptFearedLoss() {
 		if !loss.Any() {
 			continue
 		}
-		witnesses := w.stationsOf(w.roster().witnesses())
-		most := quorum.Majority(len(witnesses))
-		if loss.Restored && len(slices.DeleteFunc(witnesses, func(st *station) bool { return !st.wentBack })) < most ||
+		if loss.Restored && !slices.ContainsFunc(w.rosters, w.mostWentBack) ||
 			slices.ContainsFunc(w.stationsOf(loss.Retired), func(st *station) bool { return !st.gone }) {
 			w.violate("false loss: %s withholds fresh roots for %+v", st.process.name(), loss)
 		}
 		w.acceptAt(st.process)
 		w.run(time.Minute)
 	}
+}
+
+// mostWentBack reports whether most witnesses of a roster have had old disks, and known it. Their successors inherit the loss.
+func (w *world) mostWentBack(r *roster) bool {
+	wentBack := slices.DeleteFunc(w.stationsOf(r.witnesses()), func(st *station) bool { return !st.wentBack })
+	return len(wentBack) >= quorum.Majority(len(r.witnesses()))
 }
 
 // snapshot returns what resumes a station as it is now, restart marker and all, after goBack has put back its disk.

@@ -34,7 +34,7 @@ type station struct {
 	busy   time.Duration
 
 	restored    bool // it knows its disk to be old, until it has caught up
-	wentBack    bool // it has been restarted on an old disk
+	wentBack    bool // it has been restarted on an old disk, and known it
 	pasts       []savedPast
 	markerPasts int          // how many of them the restart marker vouches for
 	checkpoints []savedHeads // of which it has found that it has its share

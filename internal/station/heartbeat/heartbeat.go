@@ -47,7 +47,7 @@ type Ping struct {
 	Whole     bool                      `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
 	Records   custody.Records           `cbor:"8,keyasint,omitzero"`
-	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and calls no root fresh until a loss is accepted
+	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
 	// From any sequencer:
 	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:

@@ -66,7 +66,8 @@ func (w *Witness) amendPast(amend func(*Past)) []Action {
 	return w.flush()
 }
 
-// Inquire tells the witness that another withholds fresh roots. One that has kept its own disk holds no hearings, and so would not learn why.
+// Inquire tells the witness that another withholds fresh roots.
+// One that has kept its own disk holds no hearings, and so would not learn why.
 func (w *Witness) Inquire() []Action {
 	w.inquiring = slices.Contains(w.roster.Witnesses, w.config.Self)
 	return nil
