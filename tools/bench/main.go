@@ -4,6 +4,7 @@
 package main
 
 import (
+	"tidewater/tools/bench/aged"
 	"tidewater/tools/bench/corebench"
 	"tidewater/tools/bench/portcall"
 	"tidewater/tools/bench/scale"
@@ -20,5 +21,6 @@ func main() {
 		{Name: "loaddisk", Does: "the stations' disks while one member imports everything", Run: loadDisk},
 		{Name: "steadyload", Does: "whether the stations' disks level off under a steady load", Run: steadyLoad},
 		{Name: "upkeepcost", Does: "what peers spend on looking after themselves", Run: upkeepCost},
+		{Name: "aged", Does: "what a long history and many segments cost, against a young fleet", Run: aged.Run},
 	}}.Main()
 }

@@ -67,6 +67,7 @@ type Command struct {
 	Args           []string
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer // may be nil
+	Used           *Usage    // if not nil, takes the CPU and peak memory of the command's own process
 }
 
 // OwnCache is the setting with which a station keeps its spare roster beside its folder, so that it goes with the run.
@@ -93,7 +94,7 @@ func (p *Peer) Run(ctx context.Context, c Command) error {
 	}
 	err := p.start(cmd)
 	if err == nil {
-		err = cmd.Wait()
+		err = wait(cmd, c.Used)
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -166,8 +167,11 @@ type Report struct {
 	Records int64  `json:"records"`
 	Settled bool   `json:"settled"`
 
-	Tokens  []string                `json:"tokens"`  // from invite
-	Writers []struct{ Root string } `json:"writers"` // from log --writers
+	Tokens  []string `json:"tokens"` // from invite
+	Writers []struct {
+		Root string
+		Seq  int
+	} `json:"writers"` // from log --writers
 
 	// From sync.
 	Fresh         bool  `json:"fresh"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -116,4 +117,25 @@ func Measure(dir string) (size Size) {
 		return nil
 	})
 	return size
+}
+
+// wait waits for a command, and notes what it used unless used is nil. It samples the peak memory, as the figure
+// that the kernel gives at the end includes the memory of the process that started the command.
+func wait(cmd *exec.Cmd, used *Usage) error {
+	if used == nil {
+		return cmd.Wait()
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	for {
+		select {
+		case <-time.After(pollInterval):
+			used.PeakMemory = max(used.PeakMemory, ProcessUsage(cmd.Process.Pid).PeakMemory)
+		case err := <-ended:
+			if state := cmd.ProcessState; state != nil {
+				used.CPU = (state.UserTime() + state.SystemTime()).Seconds()
+			}
+			return err
+		}
+	}
 }
