@@ -43,9 +43,9 @@ func (t *trial) noteRead(request string, c cost) {
 	t.note(request, "boat's CPU s", c.cpu, 0)
 }
 
-// history asks for a record of the last import, which nothing has changed since.
+// history asks for a record of a large import, which nothing has changed since.
 func (t *trial) history(ctx context.Context) error {
-	i := len(t.model[bulkArea]) - 1
+	i := len(t.model[bulkArea]) / 2
 	var c cost
 	var answer struct {
 		Changes []struct{ Edit struct{ Doc json.RawMessage } }
