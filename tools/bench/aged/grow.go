@@ -245,7 +245,8 @@ func (g *grower) count(ctx context.Context) (age, error) {
 		has.Writers, has.Commits = has.Writers+1, has.Commits+w.Seq
 	}
 	if int64(has.Writers) < g.writers.Load() || int64(has.Commits) < g.commits.Load() {
-		return has, fmt.Errorf("the log has %d writers and %d commits, but %d and %d were made", has.Writers, has.Commits, g.writers.Load(), g.commits.Load())
+		return has, fmt.Errorf("the log has %d writers and %d commits, but %d and %d were made",
+			has.Writers, has.Commits, g.writers.Load(), g.commits.Load())
 	}
 	states, err := g.shore.Do(ctx, "status")
 	has.Segments = int(sum(each(states, func(s fleet.Report) float64 { return float64(s.Segments) }))) / copies
