@@ -52,7 +52,24 @@ func (f Folder) recall(id string) (m memory) {
 		return slices.ContainsFunc(latest(words[c.Original]), func(w *Commit) bool { return turnsOn[w.Original] == on })
 	}
 	m.last = latest(where(imports, func(c *Commit) bool { return says(c, true) }))
-	m.doubt = slices.ContainsFunc(m.last, func(c *Commit) bool { return says(c, false) })
+	m.doubt = slices.ContainsFunc(m.last, func(c *Commit) bool {
+		for earlier, said := range words {
+			rewrites := func(w *Commit) bool { return w.Kind != ByImport && w.Edits[id].Op != Seen && !c.Past.Has(w) }
+			hadSeen := !slices.ContainsFunc(imports, func(i *Commit) bool { return i.Original == earlier && !c.Past.Has(i) })
+			if c.Edits[id].Op == Seen && hadSeen && slices.ContainsFunc(said, rewrites) {
+				return true // the row that it saw may be gone
+			}
+		}
+		reverts := func(on bool) (originals Set) {
+			for _, w := range words[c.Original] {
+				if w.Kind != ByImport && turnsOn[w.Original] == on {
+					originals = originals.With(w.Original)
+				}
+			}
+			return originals
+		}
+		return says(c, false) || len(f.Commits(reverts(false))) > len(f.Commits(reverts(true)))
+	})
 	for _, c := range imports {
 		stands := slices.ContainsFunc(latest(words[c.Original]), func(w *Commit) bool { return w.Edits[id].Op != Withdraw })
 		if m.known = m.known || stands; stands && c.Edits[id].Op != Seen {

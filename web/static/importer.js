@@ -104,7 +104,7 @@ export class Importer {
 
   #complain(error) {
     const message = error.message.replace(
-      /--(dataset|licence|corrects|decimal|date-format|positions)( NAME)?/g,
+      /--(dataset|licence|corrects|id-prefix|sheet|decimal|date-format|positions)( NAME)?/g,
       (_, flag) => `“${labelOf(this.#form[flag.replace('-', '_')])}”`,
     );
     if (message !== error.message) $('#importer details').open = true;

@@ -3,6 +3,7 @@ package importer
 import (
 	"encoding/json"
 	"fmt"
+	"iter"
 	"strings"
 	"unicode"
 
@@ -56,6 +57,31 @@ func (p provenance) differsFrom(earlier provenance) string {
 		}
 	}
 	return ""
+}
+
+// sharesIdentifier reports whether two rows that don't differ are sure to be of one data set. Its other names may be
+// those of many tables.
+func (p provenance) sharesIdentifier(earlier provenance) bool {
+	for i := range identifiers {
+		if p.names[i] != 0 && earlier.names[i] != 0 {
+			return true
+		}
+	}
+	return p.Dataset != "" && earlier.Dataset != ""
+}
+
+// lastRows yields what is known of the rows that were last imported under a row's id.
+func (r *row) lastRows() iter.Seq2[provenance, observation] {
+	return func(yield func(provenance, observation) bool) {
+		if len(r.past.last) == 0 && r.oldFinds != nil {
+			yield(provenance{names: r.oldFinds.names}, r.oldFinds.observation)
+		}
+		for _, e := range r.past.last {
+			if len(e.print) > 0 && !yield(provenance{e.print.names(), e.label.Table}, e.print.observation()) {
+				return
+			}
+		}
+	}
 }
 
 // A Table says where an import's rows are from, as far as their ids and fields may not.

@@ -75,11 +75,8 @@ func (p *plan) otherDataset(r *row) string {
 		return ""
 	}
 	is := provenance{r.print.names(), p.Table}
-	if len(r.past.last) == 0 && r.oldFinds != nil {
-		return is.differsFrom(provenance{names: r.oldFinds.names})
-	}
-	for _, e := range r.past.last {
-		if why := is.differsFrom(provenance{e.print.names(), e.label.Table}); why != "" && len(e.print) > 0 {
+	for was := range r.lastRows() {
+		if why := is.differsFrom(was); why != "" {
 			return why
 		}
 	}
@@ -88,7 +85,7 @@ func (p *plan) otherDataset(r *row) string {
 
 // decide counts a row, and notes its edit. The caller holds mu.
 func (p *plan) decide(r *row) error {
-	switch {
+	switch p.compare(r); {
 	case r.surplus:
 		return p.decideCopy(r)
 	case p.leavesOut(r):
@@ -96,7 +93,7 @@ func (p *plan) decide(r *row) error {
 			return p.amender.Drop(r.line)
 		}
 		// The digest may be that of an older build's reading, which the record then still has.
-		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print.dataset()...)
+		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print[digestSize:]...)
 	default:
 		if p.count(r); !r.same || r.pending && r.marks&markLarge == 0 {
 			return p.write(r)

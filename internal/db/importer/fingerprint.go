@@ -12,20 +12,22 @@ import (
 
 // A fingerprint is what the ledger keeps of a row, and what a [record.Seen] carries. It is empty if there is no row.
 //
-//	fingerprint = digest, [mask, a hash for each bit of mask]
+//	fingerprint = digest, [observed | mask, a hash for each bit of mask], [mask, a hash for each bit of mask]
 //
-// The digest is the 64-bit XXH3 of the row's fields. The rest says which data set the row names: bit i is set if it has
-// datasetFields[i].
+// The digest is the 64-bit XXH3 of the row's fields. The second part is its observation: bit i is set if it has aspect i.
+// The last says which data set the row names: bit i is set if it has datasetFields[i].
 type fingerprint []byte
 
 const (
 	digestSize = 8
 	hashSize   = 3 // so that a fingerprint with all of them fits in a record.Seen
+	aspectSize = 2
+	observed   = 0x80
 )
 
-// appendFingerprint appends that of a row with the given fields.
-func appendFingerprint(dst fingerprint, fields []byte) fingerprint {
-	dst = binary.BigEndian.AppendUint64(dst, xxh3.Hash(fields))
+// appendFingerprint appends that of a row with the given id and fields.
+func appendFingerprint(dst fingerprint, id, fields []byte) fingerprint {
+	dst = appendObservation(binary.BigEndian.AppendUint64(dst, xxh3.Hash(fields)), observationOf(id, fields))
 	var names datasetNames
 	if names.read(fields); names == (datasetNames{}) {
 		return dst
@@ -41,11 +43,26 @@ func appendFingerprint(dst fingerprint, fields []byte) fingerprint {
 	return dst
 }
 
+func appendObservation(dst fingerprint, o observation) fingerprint {
+	if o == (observation{}) {
+		return dst
+	}
+	mask := len(dst)
+	dst = append(dst, observed)
+	for i, h := range o {
+		if h != 0 {
+			dst[mask] |= 1 << i
+			dst = binary.BigEndian.AppendUint16(dst, h)
+		}
+	}
+	return dst
+}
+
 // appendFingerprintOf appends that of the row that an edit has, if any.
 func appendFingerprintOf(dst fingerprint, e record.Edit) fingerprint {
 	switch e.Op {
 	case record.Put, record.Import:
-		return appendFingerprint(dst, e.Plain())
+		return appendFingerprint(dst, e.ID, e.Plain())
 	case record.Seen:
 		return append(dst, e.Digest()...)
 	}
@@ -60,8 +77,34 @@ func (f fingerprint) digest() uint64 {
 	return binary.BigEndian.Uint64(f)
 }
 
+// parts returns what follows the digest: the bytes of the observation, and those that name the data set.
+func (f fingerprint) parts() (observation, dataset []byte) {
+	b := f[min(len(f), digestSize):]
+	if len(b) == 0 || b[0]&observed == 0 {
+		return nil, b
+	}
+	size := 1 + aspectSize*bits.OnesCount8(b[0]&^observed)
+	if size > len(b) {
+		return nil, nil
+	}
+	return b[:size], b[size:]
+}
+
+func (f fingerprint) observation() (o observation) {
+	b, _ := f.parts()
+	for i, at := 0, 1; i < aspects && len(b) > 0; i++ {
+		if b[0]&(1<<i) != 0 {
+			o[i], at = binary.BigEndian.Uint16(b[at:]), at+aspectSize
+		}
+	}
+	return o
+}
+
 // dataset returns the bytes that say which data set the row names.
-func (f fingerprint) dataset() []byte { return f[min(len(f), digestSize):] }
+func (f fingerprint) dataset() []byte {
+	_, b := f.parts()
+	return b
+}
 
 func (f fingerprint) names() (names datasetNames) {
 	b := f.dataset()

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 func TestImport(t *testing.T) {
@@ -490,14 +489,29 @@ func TestAdd(t *testing.T) {
 	})
 }
 
-// A row that was only seen is the last import, although a later revert has brought another back.
-func TestKnownBugAFileIsLeftOutOverACorrectionThatWasRedone(t *testing.T) {
-	knownbug.Expect(t, "the record is not that", func(t *testing.T) {
-		h := newHarbour(t)
-		h.version(1)
-		undone := h.undo(h.version(2).Root)
-		h.bring(h.a, replace, one(`"x":1`)...)
-		h.undo(undone)
-		h.version(1)
+func TestNoRowIsLeftOutOnceARevertHasRewrittenWhatWasSeen(t *testing.T) {
+	inPort(t, map[string]story{
+		"correction_that_was_redone": func(h *harbour) {
+			h.version(1)
+			undone := h.undo(h.version(2).Root)
+			h.bring(h.a, replace, one(`"x":1`)...)
+			h.undo(undone)
+			h.version(1)
+			h.leavesOut(one(`"x":1`)...)
+		},
+		"correction_that_was_undone": func(h *harbour) {
+			h.version(1)
+			second := h.version(2).Root
+			h.bring(h.a, replace, one(`"x":2`)...)
+			h.undo(second)
+			h.version(2)
+		},
+		"but_not_for_a_later_import": func(h *harbour) {
+			h.correct(Put("h", `"x":1`))
+			h.bring(h.a, plain, one(`"x":1`)...)
+			h.undo(h.version(2).Root)
+			h.correct(Patch("h", `"x":3`))
+			h.leavesOut(one(`"x":1`)...)
+		},
 	})
 }

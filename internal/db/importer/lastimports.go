@@ -12,7 +12,8 @@ import (
 
 // A revert turns an import off for the ids that it edits, and a revert of that turns it on. The latest decides, and
 // concurrent ones that disagree leave it in doubt. An id's last imports are those that are on or in doubt, and that
-// no other such has seen.
+// no other such has seen. A last import is also in doubt if its reverts outnumber its redos, or if it only saw its row,
+// and an import before it has since been reverted or redone.
 
 // A heldCommit is a note of the ledger whose commit the head holds.
 type heldCommit struct {
@@ -40,6 +41,7 @@ type idHistory struct {
 	last    []entry         // its last imports, newest first; if there is none, old.standing counts
 	digest  uint64          // of their row, or 0 unless they agree and none is in doubt
 	writers []record.Writer // whose values the next import replaces
+	first   record.Dot      // the command of its oldest import that is on; zero for the old log
 	old     *oldEntry       // or nil
 
 	lone     bool // its only entry is an import, which therefore listed no writer
@@ -82,12 +84,13 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 		if !v.on {
 			continue
 		}
-		if !written && e.op != record.Seen {
+		if h.first = e.Command; !written && e.op != record.Seen {
 			written, h.restsOnOld = true, e.Kind == history.Old
 		}
 		if !slices.ContainsFunc(h.last, func(later entry) bool { return later.saw(e.heldCommit) }) {
 			h.last = append(h.last, e)
-			doubt = doubt || v.off || e.partly || e.print.digest() != h.last[0].print.digest()
+			doubt = doubt || v.off || e.partly || reverts.overtake(e) || reverts.outnumber(e) ||
+				e.print.digest() != h.last[0].print.digest()
 		}
 	}
 	if len(h.last) > 0 && !doubt {
@@ -105,6 +108,9 @@ func (h *idHistory) addOld(old oldEntry, writtenSince bool) {
 	h.old, h.exists, h.known, h.numbered = &old, true, h.known || !old.takenBack(), h.numbered || old.numbered()
 	h.addWriters(h.old.replaceable()...)
 	standing := h.old.standing()
+	if standing != 0 {
+		h.first = record.Dot{}
+	}
 	if h.restsOnOld = h.restsOnOld || !writtenSince && standing != 0; len(h.last) == 0 && standing != unknownRow {
 		h.digest = standing
 	}
@@ -167,6 +173,31 @@ func (words revertWords) verdictOn(command record.Dot) verdict {
 		}
 	}
 	return v
+}
+
+// overtake reports whether an import only saw its row, which a revert on behalf of an earlier import has since rewritten.
+// An import that wrote the record would have kept that revert from it.
+func (words revertWords) overtake(e entry) bool {
+	return e.op == record.Seen && slices.ContainsFunc(words, func(w word) bool {
+		return w.Kind == history.Revert && w.op != record.Seen && !e.saw(w.heldCommit) &&
+			!slices.ContainsFunc(words, func(o word) bool { return o.Command == w.about && !e.saw(o.heldCommit) })
+	})
+}
+
+// outnumber reports whether an import has been turned off more often than on again, as when a repair has lost a redo.
+// The latest redo restores only what its own target had changed, so the other revert's values may still show.
+func (words revertWords) outnumber(e entry) bool {
+	balance := 0
+	for i, w := range words {
+		switch isCopy := slices.ContainsFunc(words[:i], func(o word) bool { return o.Command == w.Command }); {
+		case isCopy || w.about != e.Command || w.Kind != history.Revert:
+		case w.on:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance < 0
 }
 
 // undoneOutside returns the commands that may be off, of those that have no entry for the id.

@@ -19,7 +19,9 @@ import (
 
 // oldFinds is what that record tells.
 type oldFinds struct {
-	names datasetNames // in the values that the row is to replace
+	// These two are in the values that the row is to replace.
+	names       datasetNames
+	observation observation
 	// replacedBy has the record's fields, and is not nil, if an old put may have replaced it since the import.
 	replacedBy []byte
 }
@@ -37,6 +39,7 @@ func (r *row) noteOldFinds(state record.State, shares []record.Share, shown uint
 	for _, s := range shares {
 		if h.replaces(s.Source) || s.Origin.Writer == writer {
 			r.oldFinds.names.read(s.Fields)
+			r.oldFinds.observation = cmp.Or(r.oldFinds.observation, observationOf(r.id(), s.Fields))
 		}
 		stamped, foreign = stamped || s.Stamp != 0, foreign || !h.replaces(s.Source)
 		remains = remains || s.Origin.Writer == writer && (apart || len(shares) > 1)

@@ -47,13 +47,16 @@ type plan struct {
 	result                               Result
 	edits                                int64
 	numbered                             bool // one of them is of a repeat
+
+	comparisons map[record.Dot]*comparison // by the command that first imported the ids
+	withinInput comparison                 // of lines with one id
 }
 
 // makePlan amends the input to the edits to commit on head, and gathers their entries for the ledger.
 func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version, in atlas.Input, o Options) (p *plan, err error) {
 	space := db.Config().Space
 	p = &plan{Options: o, head: head, in: in, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
-	p.Table = o.Table.bounded()
+	p.Table, p.comparisons = o.Table.bounded(), map[record.Dot]*comparison{}
 	if p.reader, err = l.at(history.NewPast(ctx, db.Reader(), head), db.Config().Signer); err != nil {
 		return nil, err
 	}
@@ -71,6 +74,7 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
+	err = cmp.Or(err, p.checkComparisons())
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
 	}
@@ -174,6 +178,9 @@ func (p *plan) supersede(earlier *row, later row) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.Replace && !p.Corrects && isNumber(later.id()) { // as in tables that were joined end to end
+		p.withinInput.add(&later, later.print.observation().differsFrom(earlier.print.observation()))
+	}
 	line := earlier.line
 	*earlier = later
 	return p.amender.Drop(line)

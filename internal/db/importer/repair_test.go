@@ -58,6 +58,14 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 			h.lose(first)
 			h.undo(h.newest(1)[0].Hash)
 		},
+		"second_one_amid_reverts_of_reverts": func(h *harbour) {
+			first := h.version(2).Root
+			h.undo(h.undo(h.version(1).Root))
+			h.lose(first)
+			copies := h.newest(3)
+			h.undo(h.undo(copies[2].Hash))
+			h.lose(copies[0].Hash)
+		},
 		"same_correction": func(h *harbour) {
 			h.version(2)
 			same := h.sealed(Patch("h", `"x":1`))

@@ -96,8 +96,8 @@ func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	was, oldID := earlierReadings(e, readings)
 	s.Key = index.DocKey(s.Key[:0], e.ID[:end])
 	s.Value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.Value[:0], line), uint32(e.Size()))
-	var print [32]byte
-	s.Value = wire.AppendBytes(append(s.Value, marks), appendFingerprint(print[:0], e.Fields))
+	var print [record.MaxDigest]byte
+	s.Value = wire.AppendBytes(append(s.Value, marks), appendFingerprint(print[:0], e.ID, e.Fields))
 	s.Value = append(wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID), e.ID[end:]...)
 	if !o.Replace {
 		e.Op = record.Import

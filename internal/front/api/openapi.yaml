@@ -189,7 +189,7 @@ paths:
         - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
-        - {name: corrects, in: query, description: Take the file for a correction of another version or sheet., schema: {type: boolean}}
+        - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}
         - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
         - {name: message, in: query, schema: {type: string}}

@@ -60,7 +60,7 @@ func (e Edit) Withdrawn() Dot {
 }
 
 // MaxDigest is the longest digest that a Seen may carry, in bytes.
-const MaxDigest = 32
+const MaxDigest = 40
 
 // NewSeen returns the edit that says that an import had a row with this digest, and found its record to show it.
 func NewSeen(id, digest []byte) Edit { return Edit{Op: Seen, ID: id, Fields: withData(nil, digest)} }

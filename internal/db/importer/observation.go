@@ -1,0 +1,198 @@
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/record"
+)
+
+// Tables that name no data set may share ids too. Then only the observations tell: a correction changes a thing here
+// and there, or one thing everywhere, while another table differs in two or more of what, where and when.
+// journal/tables-that-share-ids.md has the trials.
+
+// The aspects of an observation. Their order is stored in fingerprints.
+const (
+	aspectName = iota
+	aspectPosition
+	aspectDate
+	aspectRest // all other fields. They count only if the id is a mere number, and one of the three is missing
+	aspects
+)
+
+var aspectWords = [aspects]string{"name", "position", "date", "other fields"}
+
+// An observation has a hash of each aspect of a row, or 0 where it has none.
+type observation [aspects]uint16
+
+var nameField, dateField = record.NameOf("scientificName")[0], record.NameOf("eventDate")[0]
+var latitudeField, longitudeField = record.NameOf("decimalLatitude")[0], record.NameOf("decimalLongitude")[0]
+
+// uniqueIDSize is that of a UUID without its dashes. Tables don't share an id so long by chance.
+const uniqueIDSize = 32
+
+// observationOf returns nothing for an id that is unique in the world, as its rows can only be corrections.
+// A position or date that is not in the standard's form doesn't count, as another reading of the same cell may be.
+func observationOf(id, fields []byte) (o observation) {
+	id, _, _ = bytes.Cut(id, []byte("#")) // like rows swap their numbers
+	if len(id) >= uniqueIDSize || bytes.HasPrefix(id, []byte("urn:")) || bytes.Contains(id, []byte("://")) {
+		return o
+	}
+	var scratch [128]byte
+	var latitude, longitude []byte
+	var others uint64
+	counted := isNumber(id)
+	for name, value, rest := record.CutField(fields); name != nil; name, value, rest = record.CutField(rest) {
+		switch text := value.Bytes; {
+		case name[0] == nameField && len(text) > 0:
+			o[aspectName] = aspectHash(xxh3.Hash(appendLower(scratch[:0], value.Unescaped(scratch[:0]))))
+		case name[0] == dateField && len(text) >= 4 && isNumber(text[:4]) && (len(text) == 4 || text[4] == '-'):
+			o[aspectDate] = aspectHash(xxh3.Hash(text))
+		case name[0] == latitudeField && isDecimal(text):
+			latitude = withoutTrailingZeros(text)
+		case name[0] == longitudeField && isDecimal(text):
+			longitude = withoutTrailingZeros(text)
+		case counted:
+			others = xxh3.HashSeed(text, others)
+		}
+	}
+	if latitude != nil && longitude != nil {
+		o[aspectPosition] = aspectHash(xxh3.HashSeed(longitude, xxh3.Hash(latitude)))
+	}
+	if others != 0 && min(o[aspectName], o[aspectPosition], o[aspectDate]) == 0 {
+		o[aspectRest] = aspectHash(others)
+	}
+	return o
+}
+
+func aspectHash(h uint64) uint16 { return max(uint16(h), 1) }
+
+func isNumber(text []byte) bool { return len(text) > 0 && skipDigits(text) == len(text) }
+
+func isDecimal(text []byte) bool {
+	text = bytes.TrimPrefix(text, []byte("-"))
+	whole := skipDigits(text)
+	return whole > 0 && (whole == len(text) || text[whole] == '.' && isNumber(text[whole+1:]))
+}
+
+func skipDigits(text []byte) (n int) {
+	for n < len(text) && '0' <= text[n] && text[n] <= '9' {
+		n++
+	}
+	return n
+}
+
+// withoutTrailingZeros drops those of a fraction, as a spreadsheet does.
+func withoutTrailingZeros(decimal []byte) []byte {
+	if bytes.IndexByte(decimal, '.') < 0 {
+		return decimal
+	}
+	return bytes.TrimSuffix(bytes.TrimRight(decimal, "0"), []byte("."))
+}
+
+// A difference has a bit for each aspect that two rows both have, and that differs.
+type difference uint8
+
+func (o observation) differsFrom(earlier observation) (d difference) {
+	for i := range o {
+		if o[i] != 0 && earlier[i] != 0 && o[i] != earlier[i] {
+			d |= 1 << i
+		}
+	}
+	return d
+}
+
+func (d difference) size() int { return bits.OnesCount8(uint8(d)) }
+
+// String lists two or more aspects.
+func (d difference) String() string {
+	var words []string
+	for i, word := range aspectWords {
+		if d&(1<<i) != 0 {
+			words = append(words, word)
+		}
+	}
+	return strings.Join(words[:len(words)-1], ", ") + " and " + words[len(words)-1]
+}
+
+// A comparison counts the rows whose ids one earlier import has brought, by how many of their aspects differ.
+// Each such import has its own, or a table that grows into another's ids would vouch for those rows too.
+type comparison struct {
+	none, one, more int64
+	// Of the first line that differs in more than one:
+	line       uint64
+	id         string
+	difference difference
+}
+
+func (c *comparison) add(r *row, d difference) {
+	switch d.size() {
+	case 0:
+		c.none++
+	case 1:
+		c.one++
+	default:
+		if c.more++; c.more == 1 || r.line < c.line {
+			c.line, c.id, c.difference = r.line, string(r.id()), d
+		}
+	}
+}
+
+// weakEvidence is how many rows that differ in one aspect count as much as one that differs in none. Another year's
+// table from one site has many of them, as its commonest species recur.
+const weakEvidence = 10
+
+func (c *comparison) showsOtherTable() bool { return c.more > c.none+c.one/weakEvidence }
+
+// compare counts a row against its id's last imports. The caller holds mu.
+func (p *plan) compare(r *row) {
+	if p.Replace || p.Corrects || r.surplus || !r.past.known {
+		return
+	}
+	var d difference
+	if !r.same && !p.leavesOut(r) {
+		is, found := provenance{r.print.names(), p.Table}, false
+		for was, observed := range r.lastRows() {
+			if found = true; !is.sharesIdentifier(was) {
+				d |= r.print.observation().differsFrom(observed)
+			}
+		}
+		if !found {
+			return
+		}
+	}
+	if p.comparisons[r.past.first] == nil {
+		p.comparisons[r.past.first] = new(comparison)
+	}
+	p.comparisons[r.past.first].add(r, d)
+}
+
+// checkComparisons refuses an input that seems to be another table than one whose ids it has.
+func (p *plan) checkComparisons() error {
+	if c := &p.withinInput; c.showsOtherTable() {
+		return op.BadInput("line %d has the id %q of an earlier line, and differs from it in %v, so nothing was imported; "+
+			"if these are different tables, import each by itself with an --id-prefix of its own; "+
+			"if the later lines correct the earlier, give --corrects", c.line, c.id, c.difference)
+	}
+	var first *comparison
+	for _, c := range p.comparisons {
+		if c.showsOtherTable() && (first == nil || c.line < first.line) {
+			first = c
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	others := ""
+	if first.more > 1 {
+		others = fmt.Sprintf(" (%d records differ as much)", first.more)
+	}
+	return op.BadInput("record %q differs in %v from the one that you imported under that id%s, so this may be another data set, "+
+		"and nothing was imported; if they are different records, give --id-prefix; if this corrects them, give --corrects",
+		first.id, first.difference, others)
+}
