@@ -84,7 +84,7 @@ docs/formats.md has the details.`,
 	flags.StringVar(&f.IDPrefix, "id-prefix", "", "put this `TEXT` before every id")
 	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")
 	flags.StringSliceVar(&f.IDColumns, "id-columns", nil, "make those ids from these `FIELDS`, separated by commas")
-	flags.StringVar(&f.Sheet, "sheet", "", "read the workbook's sheet of this `NAME`, and not the first")
+	flags.StringVar(&f.Sheet, "sheet", "", "read the workbook's sheet of this `NAME`; needed if any but the first has records")
 	flags.StringVar(&f.Credit.Title, "title", "", "the data set's `TITLE`, for exports to credit (default: from an archive's metadata)")
 	flags.StringVar(&f.Credit.Licence, "licence", "", "its `LICENCE`, likewise")
 	flags.StringVar(&f.Credit.Citation, "citation", "", "its `CITATION`, likewise")

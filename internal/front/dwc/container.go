@@ -77,8 +77,8 @@ func (s *source) untar() (fs.FS, error) {
 	s.replay.stop()
 	held := new(Spool)
 	s.close = append(s.close, held.Close)
-	if err := tarToZip(held, s.in); held.err != nil {
-		return nil, held.err
+	if err := tarToZip(s.quota.limit(held, s.name), s.in); held.err != nil || s.quota.err != nil {
+		return nil, cmp.Or(held.err, s.quota.err)
 	} else if err != nil {
 		return nil, op.BadInput("%s: %w; was the download cut short?", s.name, err)
 	}

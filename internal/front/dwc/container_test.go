@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"io"
+	"strings"
 	"testing"
 )
 
@@ -40,6 +41,7 @@ func TestContainers(t *testing.T) {
 		"a workbook and notes": {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02"), "notes.txt": "Calm, no wind\n"},
 		"a table and notes":    {"o.csv": table, "notes.txt": "Calm, no wind\n", "area.geojson": `{"features":[{"properties":{"n":1}}]}`},
 		"under notes":          {"data/2021/o.csv": table, "notes.txt": "Calm\n", "photos.zip": zipped(t, files{"a.jpg": ""})},
+		"an old workbook":      {"o.csv": table, "gear.xls": "\xd0\xcf\x11\xe0 Mesh size"},
 		"with a note":          {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
 		"gzipped in a zip":     {"o.csv.gz": gzipped(t, table)},
 		"a workbook":           {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02")},
@@ -58,6 +60,10 @@ func TestContainers(t *testing.T) {
 		`and "2021.csv"`:     {"2020.csv": table, "2021.csv": table},
 		`and "2020/o.csv"`:   {"o.csv": table, "2020/o.csv": table},
 		`and "p.xlsx"`:       {"o.csv": table, "p.xlsx": sheetOf(t, "Title", "scientificName", "Cod")},
+		`and "q.xlsx"`:       {"o.csv": table, "q.xlsx": bookOf(t, []string{"Cover"}, []string{"occurrenceID|year", "b|2020"})},
+		`and "p.xls"`:        {"o.csv": table, "p.xls": "\xd0\xcf\x11\xe0\x0e\x00\x00scientificName"},
+		`and "q.xls"`:        {"o.csv": table, "q.xls": "\xd0\xcf\x11\xe0" + strings.Join(strings.Split("OccurrenceID", ""), "\x00")},
+		`and "p.ods"`:        {"o.csv": table, "p.ods": zipped(t, files{"content.xml": "<text:p>scientificName</text:p>"})},
 		`and "p.json"`:       {"o.csv": table, "p.json": `[{"occurrenceID":"b"}]`},
 		`and "p.zip"`:        {"o.csv": table, "p.zip": zipped(t, files{"p.csv": table})},
 		`and "o.csv"`:        {"o.csv": table, "old/2019/meta.xml": metaOf(usual, "o.txt"), "old/2019/o.txt": row},
@@ -90,5 +96,18 @@ func TestContainersOfSeveralTables(t *testing.T) {
 	got, _ = converted(t, "testdata/literal/archive/meta.xml", Options{})
 	if dates := columnOf(got, "eventDate"); dates != `"1978-12-21"` {
 		t.Errorf("an extension with a coreId has the dates %s", dates)
+	}
+}
+
+func TestContainersThatUnpackToTooMuch(t *testing.T) {
+	zeros := strings.Repeat(gzipped(t, strings.Repeat("\x00", 16<<20)), 64) // gzip's members add up
+	var head bytes.Buffer
+	must(t, tar.NewWriter(&head).WriteHeader(&tar.Header{Name: "o.csv", Size: 1 << 30}))
+	for name, content := range map[string]string{
+		"a.tgz":         gzipped(t, head.String()) + zeros,
+		"alone.zip":     zipped(t, map[string]string{"o.parquet.gz": zeros}),
+		"looked at.zip": zipped(t, map[string]string{"o.csv": "occurrenceID\na\n", "p.xlsx.gz": zeros}),
+	} {
+		refused(t, name, content, Options{}, "unpack it yourself")
 	}
 }

@@ -46,11 +46,11 @@ func TestATableIsNotTakenForACorrectionOfAnother(t *testing.T) {
 		{file: "like_v1.csv", content: copies},
 		{file: "like_v2.csv", content: "scientificName\nRaja\n", refused: true},
 
-		{file: "log.xlsx", content: twoSheets(t)},
+		{file: "log.xlsx", content: twoSheets(t), o: Options{Sheet: "January"}},
 		{file: "log.xlsx", content: twoSheets(t), o: Options{Sheet: "May"}, refused: true},
 		{file: "book.xlsx", content: twoSheets(t), o: Options{Sheet: "May"}},
 		{file: "book.xlsx", content: twoSheets(t), o: Options{Sheet: "January"}, refused: true},
-		{file: "book.xlsx", content: twoSheets(t), refused: true},
+		{file: "book.xlsx", content: sheetOf(t, "id|scientificName", "1|Raja"), refused: true},
 	} {
 		_, err := Import(t.Context(), p, writeFile(t, c.file, c.content), tidewater.ImportOptions{Replace: c.replace}, c.o)
 		if refused := errors.Is(err, tidewater.ErrBadInput) && strings.Contains(err.Error(), "another file or sheet"); refused != c.refused || err != nil && !refused {

@@ -149,6 +149,9 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	src.sheet = o.Sheet
 	rename := newRenamer(o.Map)
 	data, err := src.dataset(rename, o.Measurements != "")
+	if book, ok := data.occurrences.(workbookTable); ok && err == nil {
+		err = book.checkLaterSheets()
+	}
 	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
 		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+
 			"(if this copy was imported before and got ids made, their part before the colon is the name to give)", src.name, data.unreadable)

@@ -16,7 +16,7 @@ import (
 
 var (
 	textName     = regexp.MustCompile(`(?i)\.(csv|tsv|txt)$`)
-	tableName    = regexp.MustCompile(`(?i)\.(csv|tsv|txt|tab|xls[xm]?|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
+	tableName    = regexp.MustCompile(`(?i)\.(csv|tsv|txt|tab|xls[xmb]?|ods|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
 	documentName = regexp.MustCompile(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b.*\.txt$|` +
 		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
 	// cutLine matches a line with a delimiter that is no sentence's punctuation.
@@ -83,7 +83,9 @@ func (s *source) roles(files fs.FS, names []string, rename *renamer) (map[string
 	roles, first := map[string]role{}, ""
 	for i := 0; i < len(names) && len(names) > 1; i++ {
 		name := names[i]
-		if roles[name] = s.roleOf(files, name, rename); roles[name] != ofOccurrences {
+		if roles[name] = s.roleOf(files, name, rename); s.quota.err != nil {
+			return nil, s.quota.err
+		} else if roles[name] != ofOccurrences {
 			continue
 		} else if first != "" {
 			return nil, s.refuseSecond(first, name)
@@ -138,13 +140,16 @@ func chooseTables(all []string, roles map[string]role) []string {
 }
 
 func (s *source) openMember(files fs.FS, name string) (*source, error) {
-	m := &source{ctx: s.ctx, name: s.name + ": " + name, sheet: s.sheet, depth: s.depth + 1}
+	m := &source{ctx: s.ctx, name: s.name + ": " + name, sheet: s.sheet, depth: s.depth + 1, quota: s.quota}
 	m.raw = func() (io.ReadCloser, error) { return files.Open(name) }
 	in, err := m.raw()
 	if err != nil {
 		return nil, op.BadInput("%s: %w", s.name, err)
 	}
 	m.close = append(m.close, in.Close)
+	if info, err := fs.Stat(files, name); err == nil && s.in == nil {
+		s.quota.input.Total += info.Size() // a folder is as large as the files that are read of it
+	}
 	format := ""
 	if isText(name) {
 		format = formatText
@@ -165,7 +170,9 @@ func (s *source) roleOf(files fs.FS, name string, rename *renamer) (found role) 
 		return ""
 	}
 	defer m.Close()
-	if m.format == formatArchive {
+	if ext := strings.ToLower(path.Ext(name)); ext == ".xls" || ext == ".xlsb" || ext == ".ods" {
+		return m.roleOfSpreadsheet(rename)
+	} else if m.format == formatArchive {
 		return m.roleOfZip()
 	}
 	head, _ := m.in.Peek(m.in.Size())
@@ -177,6 +184,9 @@ func (s *source) roleOf(files fs.FS, name string, rename *renamer) (found role) 
 		return nil
 	}
 	if t, err := m.table(newRenamer(rename.mapping), check, false); err == nil {
+		if book, ok := t.(workbookTable); ok && book.laterRecords() != nil {
+			return ofOccurrences
+		}
 		_ = t.each(new(Summary), func(r row) error {
 			if r.header == nil { // JSON has no headings
 				cols := make([]column, len(r.fields))
@@ -204,6 +214,36 @@ func (s *source) roleOfZip() role {
 		return ""
 	}
 	return ofOccurrences
+}
+
+// roleOfSpreadsheet searches a spreadsheet of a format that isn't read for a heading of occurrences. Those formats
+// keep their texts near the start, as bytes or as UTF-16, either plain or in one file of a zip.
+func (s *source) roleOfSpreadsheet(rename *renamer) role {
+	const ahead = 16 << 20
+	var texts io.Reader = s.in
+	if magic, _ := s.in.Peek(2); string(magic) == "PK" {
+		files, err := s.unzip("")
+		if err != nil {
+			return ""
+		}
+		for _, name := range []string{"content.xml", "xl/sharedStrings.bin", "xl/sharedStrings.xml"} {
+			if f, err := files.Open(name); err == nil {
+				s.close, texts = append(s.close, f.Close), f
+			}
+		}
+	}
+	start, _ := io.ReadAll(io.LimitReader(texts, ahead))
+	start = bytes.ToLower(bytes.ReplaceAll(start, []byte{0}, nil))
+	headings := []string{idField, "scientificName"}
+	for from, to := range rename.mapping {
+		if to == idField || to == "scientificName" {
+			headings = append(headings, from)
+		}
+	}
+	if slices.ContainsFunc(headings, func(h string) bool { return bytes.Contains(start, []byte(strings.ToLower(h))) }) {
+		return ofOccurrences
+	}
+	return ""
 }
 
 func roleOfColumns(cols []column) role {

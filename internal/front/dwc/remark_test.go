@@ -6,7 +6,7 @@ import (
 )
 
 // sheetOf returns a workbook of rows whose cells are set off by "|". One that starts with "=" is a number.
-func sheetOf(t *testing.T, rows ...string) string {
+func sheetXML(rows []string) string {
 	sheet := ""
 	for _, r := range rows {
 		sheet += "<row>"
@@ -19,11 +19,23 @@ func sheetOf(t *testing.T, rows ...string) string {
 		}
 		sheet += "</row>"
 	}
-	return zipped(t, map[string]string{
-		workbookFile:                 `<workbook><sheets><sheet name="a" id="a"/></sheets></workbook>`,
-		"xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="a" Target="a.xml"/></Relationships>`,
-		"xl/a.xml":                   "<worksheet>" + sheet + "</worksheet>",
-	})
+	return "<worksheet>" + sheet + "</worksheet>"
+}
+
+func sheetOf(t *testing.T, rows ...string) string { return bookOf(t, rows) }
+
+// bookOf returns a workbook whose sheets are named a, b and so on.
+func bookOf(t *testing.T, sheets ...[]string) string {
+	files, index, links := map[string]string{}, "", ""
+	for i, rows := range sheets {
+		name := string(rune('a' + i))
+		files["xl/"+name+".xml"] = sheetXML(rows)
+		index += `<sheet name="` + name + `" id="` + name + `"/>`
+		links += `<Relationship Id="` + name + `" Target="` + name + `.xml"/>`
+	}
+	files[workbookFile] = "<workbook><sheets>" + index + "</sheets></workbook>"
+	files["xl/_rels/workbook.xml.rels"] = "<Relationships>" + links + "</Relationships>"
+	return zipped(t, files)
 }
 
 func TestLinesThatAreNoData(t *testing.T) {

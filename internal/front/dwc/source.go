@@ -40,6 +40,7 @@ type source struct {
 	unread []string // files in it that are named like tables
 	named  bool     // name is a path
 	depth  int      // how many zips it is inside
+	quota  *quota   // shared with those
 
 	// For another reading than that of in:
 	raw     func() (io.ReadCloser, error) // the bytes from their start
@@ -54,9 +55,9 @@ func openSource(ctx context.Context, path, name, format string, stdin io.Reader)
 	if strings.EqualFold(filepath.Base(path), metaFile) { // stands for its folder
 		path = filepath.Dir(path)
 	}
-	s := &source{ctx: ctx, name: path, named: path != "-"}
+	s := &source{ctx: ctx, name: path, named: path != "-", quota: new(quota)}
 	in := &meter{Reader: stdin, ctx: ctx, watch: ioWatchOf(ctx), progress: op.Progress{Stage: "reading", Unit: "bytes"}}
-	if path == "-" {
+	if s.quota.input = &in.progress; path == "-" {
 		s.name, path = cmp.Or(name, "stdin"), cmp.Or(name, path)
 	} else {
 		f, err := os.Open(path)
@@ -239,8 +240,8 @@ func (s *source) seekable() (*io.SectionReader, error) {
 	}
 	held := new(Spool)
 	s.close = append(s.close, held.Close)
-	if _, err := io.Copy(held, s.in); held.err != nil {
-		return nil, held.err
+	if _, err := io.Copy(s.quota.limit(held, s.name), s.in); held.err != nil || s.quota.err != nil {
+		return nil, cmp.Or(held.err, s.quota.err)
 	} else if err != nil {
 		return nil, op.BadInput("%s: %w", s.name, err)
 	}

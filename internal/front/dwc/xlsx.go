@@ -38,15 +38,25 @@ type workbookTable struct {
 
 // sheetName returns the name of the sheet to read. If the workbook is damaged, reading it will say so.
 func (t workbookTable) sheetName() string {
+	if names := t.sheetNames(); t.sheet == "" && len(names) > 0 {
+		return names[0]
+	}
+	return t.sheet
+}
+
+func (t workbookTable) sheetNames() (names []string) {
 	var index struct {
 		Sheets []struct {
 			Name string `xml:"name,attr"`
 		} `xml:"sheets>sheet"`
 	}
-	if t.sheet != "" || readXML(t.files, workbookFile, &index) != nil || len(index.Sheets) == 0 {
-		return t.sheet
+	if readXML(t.files, workbookFile, &index) != nil {
+		return nil
 	}
-	return index.Sheets[0].Name
+	for _, sheet := range index.Sheets {
+		names = append(names, sheet.Name)
+	}
+	return names
 }
 
 // A sheetRow is a row, or else one of the ranges of merged cells that follow the rows.
@@ -58,13 +68,14 @@ type sheetRow struct {
 
 // A workbook is what the cells of a sheet refer to.
 type workbook struct {
-	sheetFile string
-	strings   []string
-	styles    []numberStyle
-	dayZero   time.Time
-	leap1900  bool // its days are counted as Excel does, with a 29 February 1900
-	toCompute bool
-	sheets    []string
+	sheetFile  string
+	strings    []string
+	styles     []numberStyle
+	dayZero    time.Time
+	leap1900   bool // its days are counted as Excel does, with a 29 February 1900
+	toCompute  bool
+	sheets     []string
+	sheetFiles []string // of those
 }
 
 func (t workbookTable) each(sum *Summary, f func(row) error) error {
@@ -225,19 +236,20 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 	if index.Properties.From1904 {
 		book.dayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
 	}
-	var names []string
+	files := map[string]string{}
+	for _, link := range links.All {
+		files[link.ID] = path.Join("xl", strings.TrimPrefix(link.Target, "/xl/"))
+	}
 	for i, sheet := range index.Sheets {
-		if names = append(names, sheet.Name); t.sheet == "" && i > 0 {
+		book.sheets, book.sheetFiles = append(book.sheets, sheet.Name), append(book.sheetFiles, files[sheet.Link])
+		if sheet.Name == t.sheet || t.sheet == "" && i == 0 {
+			book.sheetFile = files[sheet.Link]
+		} else if t.sheet == "" {
 			sum.note(otherSheet, clip(sheet.Name, 80))
 		}
-		for _, link := range links.All {
-			if link.ID == sheet.Link && (sheet.Name == t.sheet || t.sheet == "" && i == 0) {
-				book.sheetFile = path.Join("xl", strings.TrimPrefix(link.Target, "/xl/"))
-			}
-		}
 	}
-	if book.sheets = names; book.sheetFile == "" {
-		return book, op.BadInput("%s has no sheet %q; choose one of %q", t.file, t.sheet, names)
+	if book.sheetFile == "" {
+		return book, op.BadInput("%s has no sheet %q; choose one of %q", t.file, t.sheet, book.sheets)
 	}
 	var err error
 	if book.styles, err = t.numberStyles(); err != nil || !exists(t.files, "xl/sharedStrings.xml") {

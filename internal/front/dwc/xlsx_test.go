@@ -77,3 +77,33 @@ func TestCellsWhoseValueAWorkbookDoesNotGiveAreRefused(t *testing.T) {
 		converted(t, writeFile(t, "a.xlsx", merged(harmless)), Options{})
 	}
 }
+
+func TestLaterSheets(t *testing.T) {
+	first := []string{"scientificName|haul", "Cod|1"}
+	for name, c := range map[string]struct {
+		rows    []string
+		records bool
+	}{
+		"same headings":   {[]string{"haul|scientificName", "2|Ling"}, true},
+		"other headings":  {[]string{"Plankton", "scientificName|eventDate", "Calanus|2020"}, true},
+		"ids and names":   {[]string{"occurrenceID|scientificName", "b|Ling"}, true},
+		"empty":           {nil, false},
+		"blank form":      {first[:1], false},
+		"list of species": {[]string{"scientificName|taxonID", "Cod|126436"}, false},
+		"glossary":        {[]string{"Term|Meaning", "occurrenceID|Its id", "scientificName|Its name"}, false},
+		"events":          {[]string{"eventID|eventDate", "e|2020"}, false},
+		"measurements":    {[]string{"occurrenceID|eventID|measurementType", "a|e|sex"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			book, o := bookOf(t, first, []string{"Notes"}, c.rows), Options{}
+			if c.records {
+				refused(t, "a.xlsx", book, o, `on ["c"]`)
+				refused(t, "a.zip", zipped(t, map[string]string{"a.xlsx": book}), o, "--sheet")
+				o.Sheet = "a"
+			}
+			if got, _ := converted(t, writeFile(t, "a.xlsx", book), o); columnOf(got, "scientificName") != `"Cod"` {
+				t.Errorf("the first sheet gives %s", got)
+			}
+		})
+	}
+}
