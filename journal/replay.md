@@ -83,7 +83,7 @@ an earlier root, and the replay keeps those that the head has, or has copies of.
 At sea no base is taken for lost. My first version let `--root` stand in there, which replaced values that the boat had never seen.
 
 A parent can also name commits that have settled since, and so are not in the file. A member that had not synced took those for lost, which made false conflicts. The random test of
-`test/e2e/oracle` found that. The first line now names the boat's base in that case, and the rescuer moves to it first.
+`test/oracle` found that. The first line now names the boat's base in that case, and the rescuer moves to it first.
 
 A million imported rows make a file of 233 MB. It is printed in 3 s and 317 MiB, and committed in 8 s and 567 MiB.
 
@@ -101,8 +101,7 @@ which is the part of reconciling that can be done at once. If a commit that an e
 
 ## What is left
 - If an original arrives after its copy, without the later commits that replaced its values, those values are conflicts. That takes `--give-up`, or a rescue of commits that another boat also has.
-  A member who rescues should sync first, as only what its head holds is skipped.
-- A backup doesn't know what the folder sent after it was taken. Its `repair` fetches such a commit in port, but at sea gives it up.
+- A rescuer had to sync first, and a backup gave up at sea what its original might have sent. [Both have since been fixed](bugs/breaking-import-undo-and-repair.md).
 
 ## Tests that were replaced
 | Test | Why | Now |

@@ -21,10 +21,11 @@ func (p *plan) leavesOut(r *row) bool { return !p.Replace && !r.surplus && r.isL
 
 // refusal returns why a row that has been looked up stops the import, if it does.
 func (p *plan) refusal(r *row) error {
-	if p.Replace {
+	if p.Replace || p.leavesOut(r) {
 		return nil
 	}
-	if !p.Corrects && r.marks&markMade != 0 && !p.isOfSameTable(&r.past) {
+	dropped := r.surplus && r.past.old != nil && r.past.old.spare() // by an import that has passed this check
+	if !p.Corrects && r.marks&markMade != 0 && !dropped && !p.isOfSameTable(&r.past) {
 		why := "whose ids start alike"
 		if len(r.past.last) == 0 || r.past.last[0].Kind == history.Old {
 			why = "which an older build imported"
@@ -74,11 +75,8 @@ func (p *plan) otherDataset(r *row) string {
 		return ""
 	}
 	is := provenance{r.print.names(), p.Table}
-	if len(r.past.last) == 0 && r.oldFinds != nil {
-		return is.differsFrom(provenance{names: r.oldFinds.names})
-	}
-	for _, e := range r.past.last {
-		if why := is.differsFrom(provenance{e.print.names(), e.label.Table}); why != "" && len(e.print) > 0 {
+	for was := range r.lastRows() {
+		if why := is.differsFrom(was); why != "" {
 			return why
 		}
 	}
@@ -87,7 +85,7 @@ func (p *plan) otherDataset(r *row) string {
 
 // decide counts a row, and notes its edit. The caller holds mu.
 func (p *plan) decide(r *row) error {
-	switch {
+	switch p.compare(r); {
 	case r.surplus:
 		return p.decideCopy(r)
 	case p.leavesOut(r):
@@ -95,7 +93,7 @@ func (p *plan) decide(r *row) error {
 			return p.amender.Drop(r.line)
 		}
 		// The digest may be that of an older build's reading, which the record then still has.
-		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print.dataset()...)
+		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print[digestSize:]...)
 	default:
 		if p.count(r); !r.same || r.pending && r.marks&markLarge == 0 {
 			return p.write(r)
