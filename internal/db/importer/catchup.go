@@ -32,18 +32,25 @@ func (im *Importer) CatchUp(ctx context.Context, next history.Version) error {
 	}
 	defer im.db.Work()()
 	head := im.db.Head()
-	_, err := im.catchUp(withLookupTimeout(ctx), history.Version{Bases: next.Bases}.With(slices.Concat(head.Tips, next.Tips)...), false)
+	v := history.Version{Bases: next.Bases}.With(slices.Concat(head.Tips, next.Tips)...)
+	_, err := im.catchUpWith(withLookupTimeout(ctx), openLedger, v, false)
 	return err
 }
 
 // catchUp returns the ledger once it has all of this member's imports in v. With rebuild, it starts from nothing.
 func (im *Importer) catchUp(ctx context.Context, v history.Version, rebuild bool) (*ledger, error) {
+	return im.catchUpWith(ctx, loadLedger, v, rebuild)
+}
+
+// catchUpWith is catchUp for a ledger that is read with open. Its notes are loaded if v may add to them.
+func (im *Importer) catchUpWith(ctx context.Context, open func(*chunk.Store) (*ledger, error), v history.Version,
+	rebuild bool) (*ledger, error) {
 	ctx, err := im.ledgerMu.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer im.ledgerMu.Unlock()
-	l, err := loadLedger(im.store)
+	l, err := open(im.store)
 	if rebuild = rebuild || errors.Is(err, errDamaged); err != nil && !rebuild || im.db.Config().Signer == nil {
 		return l, err
 	}
@@ -95,20 +102,40 @@ func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) err
 
 // lacking returns the commits of v that l may lack, and the log up to which it has then caught up.
 func (im *Importer) lacking(ctx context.Context, l *ledger, v history.Version) ([]history.Stretch, chunk.Hash, error) {
-	var lacking []history.Stretch
-	var until chunk.Hash
-	author, indexed := im.db.Config().Signer.PublicKey(), map[record.Writer]uint64{}
+	ends, until, err := im.markedEnds(ctx, v, l.Until)
+	if err != nil || len(ends) == 0 {
+		return nil, until, err
+	}
+	if err := l.loadNotes(); err != nil {
+		return nil, until, err
+	}
+	indexed := map[record.Writer]uint64{}
 	for _, c := range l.commits {
 		indexed[c.Writer] = max(indexed[c.Writer], c.Last)
 	}
-	// A number says which commits the ledger has only up to the writer's fork, if it has one.
-	add := func(tip history.Tip, trunk uint64) {
-		if !atlas.HasMark(tip.Writer, author) || im.isStranger(tip.Writer) {
-			return
+	var lacking []history.Stretch
+	for _, end := range ends {
+		if known := max(min(indexed[end.Writer], end.trunk), l.old.lastKnown(l.store, end.Writer)); known < end.Seq {
+			lacking = append(lacking, history.StretchTo(known, end.Tip))
 		}
-		known := max(min(indexed[tip.Writer], trunk), l.old.lastKnown(l.store, tip.Writer))
-		if known < tip.Seq {
-			lacking = append(lacking, history.StretchTo(known, tip))
+	}
+	return lacking, until, nil
+}
+
+// A markedEnd is the last commit of a writer that has this member's mark, or of one of its branches.
+type markedEnd struct {
+	history.Tip
+	// trunk is where the writer forks, if it does. A number says which commits the ledger has only up to there.
+	trunk uint64
+}
+
+// markedEnds returns those of v that are pending, or have changed since an earlier log, and the log of v.
+func (im *Importer) markedEnds(ctx context.Context, v history.Version, earlier chunk.Hash) (ends []markedEnd,
+	until chunk.Hash, _ error) {
+	author := im.db.Config().Signer.PublicKey()
+	add := func(tip history.Tip, trunk uint64) {
+		if atlas.HasMark(tip.Writer, author) && !im.isStranger(tip.Writer) {
+			ends = append(ends, markedEnd{tip, trunk})
 		}
 	}
 	for _, tip := range v.Tips {
@@ -127,13 +154,13 @@ func (im *Importer) lacking(ctx context.Context, l *ledger, v history.Version) (
 				return nil
 			})
 		}
-		if until = base.Log; since(atlas.Offline(ctx), l.Until) != nil { // that log may have been collected
+		if until = base.Log; since(atlas.Offline(ctx), earlier) != nil { // that log may have been collected
 			if err := since(ctx, chunk.Hash{}); err != nil {
 				return nil, until, err
 			}
 		}
 	}
-	return lacking, until, nil
+	return ends, until, nil
 }
 
 func (im *Importer) isStranger(w record.Writer) bool {

@@ -70,30 +70,56 @@ func noteOf(c atlas.Logged) commitNote {
 type ledger struct {
 	ledgerState
 	store   *chunk.Store
-	commits []commitNote
 	old     oldLog
+	commits []commitNote // once loaded is set
+	loaded  bool
 }
 
-// loadLedger fails with errDamaged if a note is missing or can't be read. The caller holds ledgerMu.
-func loadLedger(store *chunk.Store) (l *ledger, err error) {
+// openLedger reads all but the notes, of which there is one for each import. It fails with errDamaged if that can't be
+// read. The caller holds ledgerMu.
+func openLedger(store *chunk.Store) (l *ledger, err error) {
 	l = &ledger{store: store}
 	var found bool
 	if l.ledgerState, found, err = history.ReadMeta[ledgerState](store, ledgerKey); err == nil {
 		l.old, _, err = history.ReadMeta[oldLog](store, oldLogKey)
 	}
-	if err == nil {
-		err = history.ScanMeta(store, commitPrefix, func(key string, c commitNote) error {
-			if !found || key != commitKey(len(l.commits)) {
-				return errDamaged
-			}
-			l.commits = append(l.commits, c)
-			return nil
-		})
+	if err == nil && !found {
+		err = store.ScanMeta(commitPrefix, func(string, []byte) error { return errDamaged })
 	}
-	if errors.Is(err, history.ErrUnreadableMeta) {
-		err = fmt.Errorf("%w: %w", errDamaged, err)
+	return l, asDamage(err)
+}
+
+// loadLedger is openLedger with the notes.
+func loadLedger(store *chunk.Store) (*ledger, error) {
+	l, err := openLedger(store)
+	if err == nil {
+		err = l.loadNotes()
 	}
 	return l, err
+}
+
+// loadNotes fails with errDamaged if a note is missing or can't be read. The caller has held ledgerMu since openLedger.
+func (l *ledger) loadNotes() error {
+	if l.loaded {
+		return nil
+	}
+	l.commits = nil
+	err := history.ScanMeta(l.store, commitPrefix, func(key string, c commitNote) error {
+		if key != commitKey(len(l.commits)) {
+			return errDamaged
+		}
+		l.commits = append(l.commits, c)
+		return nil
+	})
+	l.loaded = err == nil
+	return asDamage(err)
+}
+
+func asDamage(err error) error {
+	if errors.Is(err, history.ErrUnreadableMeta) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
 }
 
 func commitKey(n int) string { return fmt.Sprintf("%s%08x", commitPrefix, n) }
@@ -117,7 +143,7 @@ func (l *ledger) empty(keepOld bool) error {
 		b.Delete(oldLogKey)
 		l.old = oldLog{}
 	}
-	l.ledgerState, l.commits = ledgerState{Epoch: l.Epoch + 1}, nil
+	l.ledgerState, l.commits, l.loaded = ledgerState{Epoch: l.Epoch + 1}, nil, true
 	l.save(&b, l.ledgerState)
 	return l.store.Apply(&b)
 }
