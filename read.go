@@ -249,7 +249,8 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	}
 	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.core.DB)
 	for i, c := range found {
-		if changes[i] = (Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.Simplified().AppendJSON(nil)}); c.Hash.IsZero() {
+		changes[i] = Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.Simplified().AppendJSON(nil)}
+		if changes[i].Withdrawn = c.Edit.Op == record.Withdraw; c.Hash.IsZero() {
 			changes[i].Root, changes[i].Author = "", p.author(authors.Of(ctx, c.Dot))
 		}
 	}

@@ -296,6 +296,8 @@ type WriterTip struct {
 type Change struct {
 	CommitInfo
 	Edit json.RawMessage `json:"edit"`
+	// Withdrawn marks a delete that only takes back the row of its member's import. Any record that the row hid shows again.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
 // History is the edits of one record, newest first.

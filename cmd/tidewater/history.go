@@ -33,7 +33,8 @@ says so on stderr, and as "truncated" with --json, and exits 3.
 			}
 			return a.report(a.withStale(a.withUnseen(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated})), func(w io.Writer) {
 				for _, c := range h.Changes {
-					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), c.Edit)
+					edit := either(c.Withdrawn, "Took back its own row. Any record that the row hid shows again.", string(c.Edit))
+					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), edit)
 				}
 			})
 		},

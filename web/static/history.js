@@ -27,7 +27,8 @@ export async function drawHistory(id) {
   $('#history ol').replaceChildren(...answer.changes.map(item), el('li', {}, unseen(answer), age(answer)));
 }
 
-function describeEdit({ root, edit: { op, set = {}, unset = [] } }) {
+function describeEdit({ root, withdrawn, edit: { op, set = {}, unset = [] } }) {
+  if (withdrawn) return 'Took back their own row';
   if (!root && Object.keys(set).length > 3) return `Wrote ${Object.keys(set).length} of its fields`;
   if (op !== 'patch') return op === 'put' ? 'Wrote the whole record' : 'Deleted it';
   const describe = ([name, value]) => (isMeasurements(value) ? `Changed ${name}` : `Set ${name} to ${plain(value)}`);

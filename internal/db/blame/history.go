@@ -12,8 +12,10 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A Change is one commit's edit of one record.
@@ -241,7 +243,7 @@ func follow(ctx context.Context, db *atlas.DB, l *lead, id string) (err error) {
 	return err
 }
 
-// getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
+// getUnlessCollected is get for a root that may well have been collected ashore, which it finds out without
 // first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
 // has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
 func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Version, id string, dispensable,
@@ -253,7 +255,7 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
 		timeout := op.Timeout(ctx)
-		state, err := db.Get(op.Within(ctx, atlas.AskTimeout), version, id)
+		state, err := get(op.Within(ctx, atlas.AskTimeout), db, version, id)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
 		} else if db.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
@@ -263,7 +265,7 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 			return state, err
 		}
 	}
-	state, err := db.Get(ctx, version, id)
+	state, err := get(ctx, db, version, id)
 	if dispensable && errors.Is(err, op.ErrUnreachable) && db.PartlyCollected(aside, version) {
 		op.Moved(ctx)
 		return state, atlas.ErrCollected
@@ -275,6 +277,28 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 }
 
 const askAfterWaiting = 750 * time.Millisecond
+
+// get returns a record's state. What a record shows has no trace of a pending import that was withdrawn, but reading
+// that brings its settled state aboard, and with it all that the whole state needs.
+func get(ctx context.Context, db *atlas.DB, version history.Version, id string) (record.State, error) {
+	snapshot, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	keys := prolly.Keys{index.DocKey(nil, []byte(id))}
+	shown, err := snapshot.States(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	if !version.IsSettled() {
+		whole, held, err := snapshot.With(atlas.SnapshotOptions{Conflicts: true}).HeldStates(atlas.Offline(ctx), keys)
+		if err == nil && held[0] {
+			return whole[0], nil
+		}
+	}
+	return shown[0], nil
+}
 
 // A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.
 type dotOn struct {

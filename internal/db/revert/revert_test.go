@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // rows returns the edits by which an import adds records that it has not had before.
@@ -332,9 +333,8 @@ func TestRevertOfACrowdedRecord(t *testing.T) {
 	}
 }
 
-func TestRevertListsOnlyTheFirstThousand(t *testing.T) {
-	t.Parallel()
-	p := NewSea(t, 8).Add()
+// leavesTooManyToList reverts a commit whose records have all been patched since.
+func leavesTooManyToList(p *Peer) revert.Result {
 	each := func(edit func(id, fields string) string) (edits []string) {
 		for i := range revert.MaxListed + 5 {
 			edits = append(edits, edit(fmt.Sprintf("%04d", i), `"x":1`))
@@ -343,7 +343,22 @@ func TestRevertListsOnlyTheFirstThousand(t *testing.T) {
 	}
 	root := p.CommitLines(each(Put)...)
 	p.CommitLines(each(Patch)...)
-	r := undo(p, root)
+	return undo(p, root)
+}
+
+// See journal/bugs/breaking-the-fixes-to-undo-and-rescue.md.
+func TestKnownBugARevertCannotListAllThatItLeft(t *testing.T) {
+	knownbug.Expect(t, "it lists 1000 of", func(t *testing.T) {
+		if r := leavesTooManyToList(NewSea(t, 8).Add()); int64(len(r.Left)) != r.LeftCount {
+			t.Errorf("it lists %d of %d", len(r.Left), r.LeftCount)
+		}
+	})
+}
+
+func TestRevertListsOnlyTheFirstThousand(t *testing.T) {
+	t.Parallel()
+	p := NewSea(t, 8).Add()
+	r := leavesTooManyToList(p)
 	if r.Records != 0 || r.LeftCount != revert.MaxListed+5 || len(r.Left) != revert.MaxListed || r.Left[0].ID != "0000" {
 		t.Errorf("it changes %d records, and lists %d of %d", r.Records, len(r.Left), r.LeftCount)
 	}

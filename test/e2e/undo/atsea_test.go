@@ -95,6 +95,27 @@ func (v trip) returns(docs ...string) {
 	v.has(docs...)
 }
 
+func TestHistory_ListsAWithdrawnRowBeforeAndAfterItSettles(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	boat := f.Join("boat")
+	boat.MustSync()
+	f.CutOff(true)
+	rows := westerly(IDOf(10), 1) + "\n" + westerly("new", 1)
+	Must(boat.Revert(Hasty, RevertOptions{Root: Must(boat.Import(Hasty, strings.NewReader(rows), ImportOptions{})).Root}))
+	f.CutOff(false)
+	for _, when := range []string{"pending", "settled"} {
+		for id, edits := range map[string]int{IDOf(10): 3, "new": 2} {
+			h, err := boat.History(Patient, id, Must(boat.Status(Patient)).Root)
+			if err != nil || len(h.Changes) != edits || !h.Changes[0].Withdrawn || h.Changes[1].Withdrawn {
+				t.Errorf("%s, the history of %s is %+v: %v", when, id, h.Changes, err)
+			}
+		}
+		boat.MustSync()
+	}
+}
+
 func TestRevertAtSea(t *testing.T) {
 	t.Parallel()
 	none := context.Background() // no timeout

@@ -1,0 +1,26 @@
+# An attempt to break the fixes to undo and rescue
+
+[The attempt before](breaking-import-undo-and-repair.md) made four fixes that nobody else had seen, and left five things open. This one tried those fixes on real processes, and went through the five.
+
+## Found and fixed
+| Steps | Got | Now | Test |
+|---|---|---|---|
+| Import at sea, undo, and ask for `history` in port before the sync | Neither commit was listed, **with exit 0**. A new id had "no such record" | Both are listed | `TestHistory_ListsAWithdrawnRowBeforeAndAfterItSettles` |
+| The same after the sync | The undoing was shown as a delete, even where another's record showed again | It is marked `withdrawn`, and the command and the page say what it did | The same |
+| Sync after many imports | The ledger read a note for each | It reads none, unless the sync has an import of this member's, or the undoing of one | `TestCatchUp_WithNoNewImportReadsNoEarlierOne` |
+
+**The history.** A boat reads a withdrawn row as if neither commit had edited it, so that it needs nothing from the shore. A history follows the dots of a state, and that one has neither commit's.
+It now takes the whole state where that is aboard, as it is once the first read has succeeded. Reading only whole states would have failed at sea for every pending import, whose history starts with what is aboard.
+The edit stays a delete in JSON, as programs take a history's edits for lines that `commit` reads. Whether a record showed again would take one more read of an old root, which may be collected.
+
+**The notes.** They are needed only to tell how far a marked writer has been indexed, so they are read once such a writer has changed. A damaged note is therefore found by the next import, and not by the next sync,
+as damage to the ledger's tree always was. At sea that import exits 3, and the next sync rebuilds the ledger.
+
+## Still open
+- **An import reads every note,** to know which of them the head holds and which the new commit has seen. So does the sync that settles it. Reading notes by number would mend the first only. The second needs a stored
+  summary for each writer, and a folder may have a writer for each import.
+- **A copy replays a damaged journal as it opens.** It takes damage at one place in both of the journal's files, and an original that has sent the lost commit. To wait, as `repair` does, the folder would have to open with the intact
+  commits set aside, or not open at all. The first is the state that replay did away with, and the second would stop a boat at sea for good. The loss is reported, in either folder.
+- **A revert lists 1,000 of the records that it left.** Its answer is one message, and a million ids of any length don't fit the bound on memory. Listing all takes a stream, on the socket and over HTTP.
+
+A field that comes back unlisted, after `--give-up` or two rescues, is among the [proved limits](../../docs/known-issues.md#commits-and-tags).
