@@ -6,15 +6,21 @@ export const wrap = lon => lon >= -180 && lon <= 180 ? lon : ((lon + 180) % 360 
 /** The copy of a longitude that is nearest to another. */
 export const nearest = (lon, to) => lon + 360 * Math.round((to - lon) / 360);
 
+const upTo = (limit, x) => Math.max(-limit, Math.min(limit, x));
+
+/** The edges that the peer reads in a box's text, which stop at the antimeridian and at the poles. */
+const edges = text => text.split(',').map((x, i) => upTo(i % 2 ? 90 : 180, Number(x)));
+
 export function parseBox(text) {
-  const [w, s, e, n] = text.split(',').map(Number);
+  const [w, s, e, n] = edges(text);
   return [w, s, e < w ? e + 360 : e, n];
 }
 
-export function formatBox([w, s, e, n], digits = 6) {
+export function formatBox(box, digits = 6) {
+  const round = x => Number(x.toFixed(digits));
+  const [w, s, e, n] = box.map(round); // first, or the edges of a box that nearly circles the globe could become one
   const [west, east] = e - w >= 360 ? [-180, 180] : [wrap(w), wrap(e)];
-  const latitude = lat => Math.max(-90, Math.min(90, lat));
-  return [west, latitude(s), east, latitude(n)].map(x => Number(x.toFixed(digits))).join(',');
+  return [west, upTo(90, s), east, upTo(90, n)].map(round).join(',');
 }
 
 /** The copy of a box that is nearest to a longitude. */
@@ -32,7 +38,7 @@ export function within(area, view) {
 }
 
 export function describeBox(text) {
-  const [w, s, e, n] = text.split(',').map(Number);
+  const [w, s, e, n] = edges(text);
   const angle = (x, [above, below]) => `${Math.abs(x)}°${x < 0 ? below : above}`;
   return `${angle(s, 'NS')} to ${angle(n, 'NS')}, ${angle(w, 'EW')} to ${angle(e, 'EW')}`;
 }

@@ -7,6 +7,7 @@ import { $, el } from './dom.js';
 const cellPixels = 12;
 const ramp = ['#f6c667', '#f29e4c', '#e56b3c', '#c53d3d', '#8e2150', '#4d1553'];
 const corners = ([w, s, e, n]) => [[s, w], [n, e]];
+const boxOf = bounds => [bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth()];
 
 export class Chart {
   onMove = () => {};
@@ -32,8 +33,7 @@ export class Chart {
 
   /** The box in sight, and the width in degrees that a cell of density should have. */
   get view() {
-    const b = this.map.getBounds();
-    return { box: [b.getWest(), b.getSouth(), b.getEast(), b.getNorth()], cell: cellPixels * this.#degreesPerPixel() };
+    return { box: boxOf(this.map.getBounds()), cell: cellPixels * this.#degreesPerPixel() };
   }
 
   fit(box) {
@@ -83,7 +83,7 @@ export class Chart {
       on('pointermove', event => start && stretch(event));
       on('pointerup', event => {
         if (start && Math.abs(event.clientX - start.clientX) > 3 && Math.abs(event.clientY - start.clientY) > 3) {
-          finish(formatBox(parseBox(stretch(event).getBounds().toBBoxString()), this.#digits()));
+          finish(formatBox(boxOf(stretch(event).getBounds()), this.#digits()));
         }
         start = undefined;
       });

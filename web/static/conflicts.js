@@ -27,7 +27,8 @@ export class Conflicts {
     if (redraw) this.#latestList = request;
     const button = $('#show-conflicts');
     try {
-      const answer = await api.get('conflicts', { limit: redraw ? pageSize : 1, skip: this.#skip, partial: true });
+      const limit = redraw ? pageSize : 1;
+      const answer = await api.get('conflicts', { limit, skip: this.#skip, partial: true, choices: true });
       const label = !answer.unseen
         ? count(answer.count, 'conflict')
         : answer.count
@@ -89,9 +90,14 @@ export class Conflicts {
     const others = listed
       .filter(conflict => !isCoordinate(conflict))
       .map(({ field }) => detailed.find(conflict => conflict.field === field));
+    // Any edit would keep a record that was also deleted, so the peer takes that choice first.
+    const deleted = detailed.some(isDeletion);
     return [
-      ...others.map(conflict => this.#fieldCard(conflict)),
-      ...(listed.some(isCoordinate) ? [this.#positionCard(detailed.filter(isCoordinate))] : []),
+      ...others.filter(isDeletion).map(conflict => this.#fieldCard(conflict)),
+      ...[
+        ...others.filter(conflict => !isDeletion(conflict)).map(conflict => this.#fieldCard(conflict)),
+        ...(listed.some(isCoordinate) ? [this.#positionCard(detailed.filter(isCoordinate))] : []),
+      ].map(card => (deleted ? postponed(card) : card)),
     ];
   }
 
@@ -173,6 +179,14 @@ function card(id, record, title, ...content) {
   const describe = doc => [doc.scientificName, doc.eventDate, ''].filter(v => v != null).map(plain).join(' · ');
   record.then(doc => doc && about.prepend(describe(doc)));
   return el('section', { className: 'conflict' }, el('h3', {}, title), about, ...content);
+}
+
+const isDeletion = ({ field }) => field === '_deleted';
+
+function postponed(card) {
+  card.querySelectorAll('button').forEach(button => (button.disabled = true));
+  card.append(el('p', { className: 'advice' }, 'First choose whether to keep this record or to delete it.'));
+  return card;
 }
 
 const sides = choices => el('div', { className: 'sides' }, ...choices);

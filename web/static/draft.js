@@ -80,17 +80,27 @@ export class Draft {
     Object.assign(this, { doc, root, conflicts, deleted: false });
     kept.forEach(([name, change]) => this.changes.set(name, change));
     kept.forEach(([name]) => this.overtaken.add(name));
-    kept.forEach(([name, { text, value }]) => (text === undefined ? this.set(name, value) : this.type(name, text)));
+    kept.forEach(([name]) => this.#holds(name) && this.#change(name, undefined));
     return differing;
+  }
+
+  /** Whether the record has the value that a change would write, however that was typed. */
+  #holds(name) {
+    try {
+      return same(this.#read(name), this.old(name));
+    } catch {
+      return false;
+    }
+  }
+
+  #read(name) {
+    const text = this.changes.get(name)?.text?.trim();
+    return text === undefined ? (this.value(name) ?? null) : text ? valueOf(name, text, this.old(name)) : null;
   }
 
   /** The values to write, by field, with null to unset. It throws if one can't be read. */
   get written() {
-    const read = name => {
-      const text = this.changes.get(name)?.text?.trim();
-      return text === undefined ? (this.value(name) ?? null) : text ? valueOf(name, text, this.old(name)) : null;
-    };
-    return new Map([...this.changes.keys()].flatMap(unitOf).map(name => [name, read(name)]));
+    return new Map([...this.changes.keys()].flatMap(unitOf).map(name => [name, this.#read(name)]));
   }
 
   /** The record as it would be saved. */

@@ -11,11 +11,10 @@ import { RecordForm } from './recordform.js';
 import { Stored } from './stored.js';
 import { describeChange, describeConflict, overtaken, replaced, shortcomings } from './warnings.js';
 
-const drafts = new Stored('draft'); // by id
 const complain = complainIn('#editor-error');
 
-async function read(id) {
-  const { doc, root, conflicted } = await api.get('record', { id, timeout: '5s' });
+async function read(id, timeout = '5s') {
+  const { doc, root, conflicted } = await api.get('record', { id, timeout });
   const { conflicts } = conflicted ? await api.get('conflicts', { id, root, partial: true }) : { conflicts: [] };
   return { doc, root, conflicts };
 }
@@ -23,7 +22,9 @@ async function read(id) {
 export class Editor {
   onSaved = () => {};
   #draft; // of the open record, if there is one
+  #drafts; // of this atlas, by id. Tabs that edit the same record share its draft
   #editing = false;
+  #maybeSaved = false; // the record is new, but another page or a request whose answer was lost may have saved it
   #news = ''; // what the last readings of it have found
   #doubt = ''; // why the last one failed
   #typedPosition = false;
@@ -45,7 +46,15 @@ export class Editor {
     $('#history').ontoggle = () =>
       $('#history').open &&
       drawHistory(this.#draft.id).then(() => $('#history').scrollIntoView({ block: 'nearest' }), complain);
-    addEventListener('beforeunload', event => this.#draft?.dirty && !this.#store() && event.preventDefault());
+    addEventListener('beforeunload', event => this.#atRisk() && event.preventDefault());
+  }
+
+  /** Opens a draft of this atlas that another page has left unsaved, if there is one. */
+  start(atlas) {
+    this.#drafts = new Stored(`draft:${atlas}`);
+    this.#drafts.watch(id => this.#editing && id === this.#draft.id && this.#followOtherTab());
+    if (this.#draft) return this.#draft.dirty && this.#store();
+    for (const [id] of this.#drafts.all()) if (this.#resume(id)) return;
   }
 
   async open(id) {
@@ -56,20 +65,38 @@ export class Editor {
       const reading = await read(id);
       if (turn !== this.#turn) return;
       $('#panel').close();
-      if (drafts.get(id)) return this.resume(drafts.get(id));
-      this.#show(new Draft(reading), false);
+      if (!this.#resume(id)) this.#show(new Draft(reading), false);
     } catch (error) {
       notify(error.code === 'not_found' ? `The record ${id} has been deleted.` : error.message, true);
     }
   }
 
-  /** Opens a draft that an earlier page left unsaved, if there is one. */
-  resume(stored = drafts.all()[0]?.[1]) {
-    if (!stored) return;
+  /** Opens the stored draft of a record, and returns whether there is one. */
+  #resume(id) {
+    const stored = this.#drafts?.get(id);
+    if (!stored?.changes.length) {
+      this.#drafts?.delete(id);
+      return false;
+    }
+    this.#showStored(stored);
+    return true;
+  }
+
+  #showStored(stored) {
     this.#show(new Draft(stored), true);
-    [this.#news, this.#typedPosition] = ['This draft has not been saved yet.', true];
+    this.#news = this.#draft.dirty ? 'This draft has not been saved yet.' : '';
+    this.#typedPosition = this.#maybeSaved = true;
     this.#note();
     this.follow();
+  }
+
+  /** Takes what another tab has typed. If that has closed the draft, this one keeps whatever was not saved there. */
+  async #followOtherTab() {
+    const [draft, stored] = [this.#draft, this.#drafts.get(this.#draft.id)];
+    if (stored) return this.#writing || this.#showStored(stored);
+    this.#maybeSaved = true;
+    await this.follow();
+    if (draft === this.#draft && draft.dirty && !this.#drafts.get(draft.id)) this.#store();
   }
 
   /** Reads the open record again. If that fails, a save is still safe, as it names the root that was read. */
@@ -78,10 +105,24 @@ export class Editor {
     return (this.#following = this.#following
       .catch(() => {})
       .then(async () => {
-        if (draft !== this.#draft || !draft?.root) return;
-        const reading = await read(draft.id).catch(error => ({ error }));
-        if (draft === this.#draft) this.#take(reading);
+        if (!draft || draft !== this.#draft || !(draft.root || this.#maybeSaved)) return;
+        // At sea, to look for a record that was never saved takes the whole timeout.
+        const reading = await read(draft.id, draft.root ? undefined : '1s').catch(error => ({ error }));
+        if (draft !== this.#draft) return;
+        const wasDirty = draft.dirty;
+        if (draft.root) this.#take(reading);
+        else this.#takeAdded(reading);
+        if (wasDirty && !draft.dirty) this.#drafts?.delete(draft.id);
       }));
+  }
+
+  /** A new record that turns out to be saved goes on as any other. */
+  #takeAdded({ error, ...reading }) {
+    if (error) return void (this.#maybeSaved = !['not_found', 'unreachable'].includes(error.code));
+    this.#draft.rebase(reading);
+    this.#show(this.#draft, this.#draft.dirty);
+    this.#news = `This record has been saved${this.#draft.dirty ? ', but not your later changes' : ''}.`;
+    this.#note();
   }
 
   #take({ error, ...reading }) {
@@ -90,7 +131,6 @@ export class Editor {
     this.#doubt = error && !gone ? `This record may have changed, and can't be read again. ${error.message}` : '';
     if (gone) Object.assign(draft, { deleted: true, conflicts: [] });
     else if (!error) this.#redraw(draft.rebase(reading));
-    if (this.#editing) this.#store();
     this.#note();
   }
 
@@ -112,11 +152,13 @@ export class Editor {
     $('#delete').hidden = draft.adds;
   }
 
-  /** Returns whether the draft would outlive the page. */
+  /** Returns whether the draft would outlive the page. One with no changes left is stored too, for other tabs to follow. */
   #store() {
-    if (this.#draft.dirty) return drafts.set(this.#draft.id, this.#draft.stored);
-    drafts.delete(this.#draft.id);
-    return true;
+    return this.#drafts?.set(this.#draft.id, this.#draft.stored);
+  }
+
+  #atRisk() {
+    return this.#draft?.dirty && !this.#drafts?.get(this.#draft.id) && !this.#store();
   }
 
   async #mayLeave() {
@@ -173,7 +215,7 @@ export class Editor {
   async #beginEdit() {
     const turn = ++this.#turn;
     await this.follow();
-    if (turn !== this.#turn || this.#draft.deleted) return;
+    if (turn !== this.#turn || this.#draft.deleted || this.#resume(this.#draft.id)) return;
     this.#editing = true;
     this.#draw();
   }
@@ -181,6 +223,7 @@ export class Editor {
   #show(draft, editing) {
     this.#turn++;
     [this.#draft, this.#editing, this.#news, this.#doubt, this.#typedPosition] = [draft, editing, '', '', false];
+    this.#maybeSaved = false;
     this.chart.pickWith(draft.root ? undefined : (lon, lat) => this.#pick(lon, lat));
     $('#editor-id').textContent = draft.id;
     $('#editor-error').textContent = '';
@@ -204,7 +247,7 @@ export class Editor {
 
   #close() {
     this.#turn++;
-    if (this.#editing) drafts.delete(this.#draft.id);
+    if (this.#editing) this.#drafts?.delete(this.#draft.id);
     [this.#draft, this.#editing, $('#editor').hidden, $('#finder').hidden] = [undefined, false, true, false];
     closeHistory();
     this.chart.pickWith(undefined);
@@ -264,6 +307,7 @@ export class Editor {
   }
 
   async #commit(draft, request) {
+    this.#maybeSaved = true;
     const { root } = await api.post('commit', request);
     if (draft === this.#draft) this.#close();
     notify(`Saved, as commit ${root.slice(0, 10)}.`);

@@ -90,7 +90,7 @@ export class Importer {
           el(
             'details',
             { open: ['flaw', 'not_data'].includes(note.kind) },
-            el('summary', {}, `${withoutFlags(note.meaning)}: ${note.count.toLocaleString('en')}`),
+            el('summary', {}, `${this.#inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
             ...note.examples.map(example => el('p', { className: 'id' }, example)),
           ),
         ),
@@ -102,11 +102,17 @@ export class Importer {
     }
   }
 
+  /** The peer's advice names the command's flags. This names the form's options in their place, and leaves quoted text alone. */
+  #inPageTerms(advice) {
+    return advice.replace(/"(?:[^"\\]|\\.)*"|(?<=[ (])--([a-z-]+)(?: NAME| "([^"]*)")?/g, (text, flag, value) => {
+      if (!flag) return text;
+      const option = this.#form.elements.namedItem(flag.replaceAll('-', '_'));
+      return option ? `“${labelOf(option)}”${value ? ` ${value}` : ''}` : `the command line's ${text}`;
+    });
+  }
+
   #complain(error) {
-    const message = error.message.replace(
-      /--(dataset|licence|corrects|decimal|date-format|positions)( NAME)?/g,
-      (_, flag) => `“${labelOf(this.#form[flag.replace('-', '_')])}”`,
-    );
+    const message = this.#inPageTerms(error.message);
     if (message !== error.message) $('#importer details').open = true;
     $('#preview').replaceChildren(
       el('p', { className: 'error', role: 'alert' }, message),
@@ -194,5 +200,6 @@ function describe(r) {
   if (r.contested)
     parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
+  if (r.not_removed) parts.push(`and ${r.not_removed} spare copies stay until the file is imported again in port`);
   return `${count(r.records, 'record')}: ${parts.join(', ')}.`;
 }

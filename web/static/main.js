@@ -59,8 +59,10 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
 };
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
-let head, online;
+let atlas, head, online;
 peer.onStatus = status => {
+  if (!atlas) editor.start(atlas = status.atlas);
+  if (status.atlas !== atlas) return location.reload(); // another is served at this address, and nothing here is of that one
   [activity.status, results.online] = [status, status.online];
   if (!head && !results.filter) followAddress();
   if (status.root !== head || status.online !== online) { // a link may make known what was not
@@ -71,5 +73,4 @@ peer.onStatus = status => {
   results.noteHead(head = status.root);
 };
 peer.poll();
-editor.resume();
 importer.resume();

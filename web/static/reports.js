@@ -5,6 +5,9 @@ import { pagedTable, pagesOf, windows } from './pages.js';
 
 const pageSize = 1000;
 
+// A spreadsheet would run a name that starts like a formula, even in quotes.
+const csvCell = value => `"${String(value).replace(/^\s*[-=+@]/, "'$&").replaceAll('"', '""')}"`;
+
 export const reports = {
   checklist: search => checklist(search, false),
   years: search => checklist(search, true),
@@ -29,7 +32,7 @@ const checklist = (search, byYear) => panel(byYear ? 'Checklist by year' : 'Chec
   const { checklist: lines, unnamed } = await api.get('checklist', { ...search, by_year: byYear });
   const headings = ['Species', ...byYear ? ['Year'] : [], 'Records', 'Of which absences'];
   const rows = lines.map(line => [line.scientificName, ...byYear ? [line.year ?? 'No date'] : [], line.records, line.absences ?? 0]);
-  const csv = () => [headings, ...rows].map(row => `${row.map(cell => `"${String(cell).replaceAll('"', '""')}"`).join(',')}\n`).join('');
+  const csv = () => [headings, ...rows].map(row => `${row.map(csvCell).join(',')}\n`).join('');
   return [el('p', {}, count(new Set(lines.map(line => line.scientificName)).size, 'name'), unnamed ? `, and ${count(unnamed, 'record')} with none. ` : '. ',
     link('Save as CSV', () => save('checklist.csv', new Blob([csv()])))),
   ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];

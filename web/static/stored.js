@@ -25,6 +25,11 @@ export class Stored {
     localStorage.removeItem(this.prefix + key);
   }
 
+  /** Calls changed(key) whenever another tab has set or deleted a value. */
+  watch(changed) {
+    addEventListener('storage', ({ key }) => key?.startsWith(this.prefix) && changed(key.slice(this.prefix.length)));
+  }
+
   /** Returns every [key, value]. */
   all() {
     const keys = Object.keys(localStorage)

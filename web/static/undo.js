@@ -2,6 +2,7 @@
 import * as api from './api.js';
 import { count, el, link, panel } from './dom.js';
 import { pagedTable, pagesOf } from './pages.js';
+import { writeBack } from './writeback.js';
 
 const reasons = new Map([
   ['_deleted', 'Deleted or written whole since'],
@@ -15,9 +16,7 @@ export class Undo {
   async revert(root) {
     const result = await api
       .askingFirst('Undo anyway', options => api.post('revert', { root, anyway: true, ...options }))
-      .catch(error => {
-        throw new Error((error.description ?? error.message).replace(root, 'that commit'));
-      }); // it says what else can be done at sea
+      .catch(error => this.#refused(root, error));
     if (!result) return;
     this.onUndone();
     const row = ({ id, fields }) => [
@@ -28,6 +27,14 @@ export class Undo {
       ...describe(result).map(text => el('p', {}, text)),
       ...(await pagedTable(['Record', 'Left alone'], pagesOf(result.left_alone ?? [], 200), row)),
     ]);
+  }
+
+  async #refused(root, error) {
+    const done = error.code === 'unreachable' && (await writeBack(root));
+    // The peer's own words say what else can be done at sea.
+    if (!done) throw new Error((error.description ?? error.message).replace(root, 'that commit'));
+    this.onUndone();
+    await panel('Written back', () => [el('p', {}, done)]);
   }
 }
 

@@ -6,7 +6,7 @@ import { cod, fill, put, row, shore, skip } from './scenes.js';
 
 test('conflicts', { skip }, async t => {
   const { station, open, boat } = await shore(t);
-  station.commit(put('both'), put('half'), put('script'));
+  station.commit(put('both'), put('half'), put('script'), put('gone'));
   await station.serve();
   station.run(['sync']);
   const [skua, tern] = [await boat('Skua'), await boat('Tern')];
@@ -26,7 +26,7 @@ test('conflicts', { skip }, async t => {
     await where.locator('#editor').waitFor({ state: 'hidden' });
   };
   const choose = async (text, choices) => {
-    await page.locator('#show-conflicts').click();
+    await press(page, '1 conflict');
     await shows(page, '.side', text);
     await picture(page, `choice of ${text}`);
     assert.equal(await page.locator('section.conflict').count(), 1);
@@ -68,6 +68,23 @@ test('conflicts', { skip }, async t => {
     meet();
     await choose('(empty)', ['(empty)', 'male']);
     assert.deepEqual(JSON.parse(skua.run(['get', 'twice'])), put('twice').doc);
+  });
+
+  await t.test('a position waits for the choice of whether to keep its record', async () => {
+    await move(page, 'gone', { Latitude: '56', Longitude: '4' });
+    await move(other, 'gone', { Latitude: '57', Longitude: '5' });
+    station.commit({ op: 'delete', id: 'gone' });
+    [station, skua, tern, skua].forEach(peer => peer.run(['sync']));
+    await press(page, '2 conflicts');
+    const button = text => page.locator('.side').filter({ hasText: text }).first().getByRole('button');
+    await shows(page, '.conflict', 'First choose whether');
+    await picture(page, 'position-waits');
+    assert.ok(await button('Latitude 56').isDisabled());
+    await button('Keep the record').click();
+    await button('Latitude 56').click();
+    await shows(page, '#conflict-list', 'No conflicts are left');
+    await page.keyboard.press('Escape');
+    assert.equal(position('gone'), '56,4');
   });
 
   await t.test('a sync that could not count its conflicts says so', async () => {

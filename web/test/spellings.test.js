@@ -26,3 +26,20 @@ test('an ambiguous file is imported once its options are given', { skip }, async
   await shows(page, '#summary', '1 not on WGS 84');
   assert.equal(JSON.parse(station.run(['get', 'a'])).eventDate, '2021-04-03');
 });
+
+test("the advice on a refused import names the page's options", { skip }, async t => {
+  const { station, open } = await shore(t);
+  const table = name => `occurrenceID,scientificName,datasetID\n1 --replace,Abra,${name}\n`;
+  station.run(['import', '-', '--format', 'csv'], table('A'));
+  await station.serve();
+  const page = await open(station.url, laptop);
+  await press(page, 'Import');
+  await page.locator('[name=file]').setInputFiles({ name: 'b.csv', mimeType: 'text/csv', buffer: Buffer.from(table('B')) });
+  await shows(page, '#preview .error', /"1 --replace" of another data set.*give “Prefix for every id”/);
+  await page.getByLabel('Prefix for every id').fill('b:');
+  await page.keyboard.press('Enter');
+  await press(page, 'Import these records');
+  await shows(page, '#notice', '1 new');
+  const datasets = ['1 --replace', 'b:1 --replace'].map(id => JSON.parse(station.run(['get', id])).datasetID);
+  assert.deepEqual(datasets, ['A', 'B']);
+});

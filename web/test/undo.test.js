@@ -12,9 +12,9 @@ async function choose(page, name, rows) {
   await page.getByRole('button', { name: 'Import these records' }).waitFor({ timeout: 120_000 });
 }
 
-async function undo(page, message) {
+async function undo(page, message, which = 'last') {
   await press(page, 'Changes');
-  await page.locator('#panel tr').filter({ hasText: message }).last().getByRole('button').click();
+  await page.locator('#panel tr').filter({ hasText: message })[which]().getByRole('button').click();
   await page.locator('#question .primary').click();
 }
 
@@ -54,6 +54,43 @@ test('at sea', { skip }, async t => {
     await undo(page, 'Added on the map');
     await shows(page, '#panel', 'changes 1 record');
     assert.equal(count('Orcinus orca'), '0');
+  });
+
+  await part('a correction and a delete of an added record are written back', async page => {
+    const stored = () => skua.run(['query', '--bbox=2,54,6,57', '--species', 'Lamna nasus']);
+    const saved = () => page.locator('#editor').waitFor({ state: 'hidden' });
+    const edit = async () => {
+      await page.locator('#rows tr').filter({ hasText: 'Lamna nasus' }).click();
+      await press(page, 'Edit');
+    };
+    const undoLast = async (message, answer) => {
+      await undo(page, message, 'first');
+      await shows(page, '#panel', answer);
+      await picture(page, 'written-back');
+      await page.keyboard.press('Escape');
+    };
+    await press(page, 'Add a record');
+    await fill(page, { Species: 'Lamna nasus', Latitude: '55.50', Longitude: '3', Count: '2' });
+    await press(page, 'Save');
+    await saved();
+    const added = JSON.parse(stored());
+    await edit();
+    await fill(page, { Latitude: '56', Count: '', Remarks: 'thin' });
+    await press(page, 'Save');
+    await saved();
+    for (const answer of ['written back, as a new edit', 'already shows']) {
+      await undoLast('Corrected on the map', answer);
+      assert.deepEqual(JSON.parse(stored()), added);
+    }
+    skua.run(['patch', added.occurrenceID, 'individualCount=9']);
+    await undoLast('Corrected on the map', 'nothing was undone');
+    await edit();
+    await press(page, 'Delete');
+    await page.locator('#question .primary').click();
+    await saved();
+    await undoLast('Deleted on the map', 'written back, as a new edit');
+    assert.deepEqual(JSON.parse(stored()), { ...added, individualCount: 9 });
+    assert.match(stored(), /55\.50/);
   });
 
   await part('an undo says which records wait for a station', async page => {

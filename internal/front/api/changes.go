@@ -13,6 +13,7 @@ import (
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
+	"tidewater/internal/model/record"
 )
 
 // The endpoints in this file tell who changed what, and undo it.
@@ -50,11 +51,11 @@ func (r *reply) readAt(root string, stale *tidewater.Stale) {
 
 // get reads one record. If an old head lacks it, the error says so.
 func (s *server) get(r *http.Request, id, root string) (tidewater.Record, error) {
-	record, err := s.db.Get(r.Context(), id, root)
-	if err != nil && record.Stale != nil {
+	found, err := s.db.Get(r.Context(), id, root)
+	if err != nil && found.Stale != nil {
 		err = fmt.Errorf("%w; that root may be stale, as this peer isn't following the stations", err)
 	}
-	return record, err
+	return found, err
 }
 
 // withStale adds to an answer how old its root is, if stale isn't nil.
@@ -74,8 +75,9 @@ func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err
 }
 
 // lines replies with the NDJSON that write gives, as a list of the lines in the request's window, and the count of all.
-// Lines up to the id that the request has as after are no part of either.
-func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, write func(io.Writer) error) error {
+// If omit isn't nil, it sees each line in turn, and those that it reports are no part of either.
+func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, omit func(line []byte) bool,
+	write func(io.Writer) error) error {
 	wanted, err := windowOf(request.URL.Query(), 1<<62)
 	if err != nil {
 		return err
@@ -99,7 +101,7 @@ func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale
 	}
 	r.header.Set("Content-Type", "application/json")
 	fmt.Fprintf(r, `{%q:[`, name) // a spool's failure sticks
-	lines, after := bufio.NewReader(all), request.URL.Query().Get("after")
+	lines := bufio.NewReader(all)
 	for count, separator := int64(0), ""; ; {
 		line, err := lines.ReadBytes('\n')
 		if err == io.EOF {
@@ -107,7 +109,7 @@ func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale
 			return err
 		} else if err != nil {
 			return err
-		} else if after != "" && gjson.GetBytes(line, "id").Str <= after {
+		} else if omit != nil && omit(line) {
 			continue
 		}
 		if wanted.has(count) {
@@ -136,11 +138,38 @@ func (s *server) conflicts(out *reply, r *http.Request) error {
 	if q.ID != "" {
 		q.Before = 100
 	}
-	return out.lines(r, "conflicts", s.stale(r, "root"), func(w io.Writer) error { return s.db.ExplainConflicts(op.WithUser(r.Context(), anyClient), q, w) })
+	// With choices=true a position counts once, as one resolution ends the conflicts of both coordinates. Off, as programs
+	// expect a line for each field. Turn it on where a person chooses, as on the page. See journal/bugs/page-second-trial.md.
+	choices, err := boolOf(r.URL.Query(), "choices")
+	if err != nil {
+		return err
+	}
+	var omit func([]byte) bool
+	if choices {
+		omit = secondCoordinates()
+	}
+	return out.lines(r, "conflicts", s.stale(r, "root"), omit, func(w io.Writer) error {
+		return s.db.ExplainConflicts(op.WithUser(r.Context(), anyClient), q, w)
+	})
+}
+
+// secondCoordinates returns a test of conflicts, in their order, for that of a coordinate whose other has come before.
+func secondCoordinates() func(line []byte) bool {
+	var moved string // the last record with a conflict in its position
+	return func(line []byte) bool {
+		if record.OtherCoordinate(gjson.GetBytes(line, "field").Str) == "" {
+			return false
+		}
+		last := moved
+		moved = gjson.GetBytes(line, "id").Str
+		return moved == last
+	}
 }
 
 func (s *server) pending(out *reply, r *http.Request) error {
-	return out.lines(r, "pending", nil, func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(r.URL.Query()), w) })
+	p := r.URL.Query()
+	listed := func(line []byte) bool { return gjson.GetBytes(line, "id").Str <= p.Get("after") }
+	return out.lines(r, "pending", nil, listed, func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(p), w) })
 }
 
 func (s *server) pendingEdits(out *reply, r *http.Request) error {
@@ -163,7 +192,9 @@ func (s *server) diff(out *reply, r *http.Request) error {
 	if !p.Has("from") {
 		return op.BadInput("%s needs the parameter from, a root", r.URL.Path)
 	}
-	return out.lines(r, "changes", s.stale(r, "to"), func(w io.Writer) error { return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w) })
+	return out.lines(r, "changes", s.stale(r, "to"), nil, func(w io.Writer) error {
+		return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w)
+	})
 }
 
 func (s *server) revert(out *reply, r *http.Request) error {

@@ -6,6 +6,19 @@ import (
 	"testing"
 )
 
+func TestConflicts_choicesCountAPositionOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, 2), Options{})
+	base := s.get("/api/status").Get("root").Str
+	for _, n := range []int{11, 12} {
+		s.post("/api/commit", fmt.Sprintf(`{"parent":%q,"edits":[
+			{"op":"patch","id":"r0000","set":{"decimalLatitude":%[2]d,"decimalLongitude":%[2]d,"sex":"%[2]d"}},
+			{"op":"patch","id":"r0001","set":{"decimalLongitude":%[2]d}}]}`, base, n))
+	}
+	want(t, s.get("/api/conflicts"), "count", "4")
+	want(t, s.get("/api/conflicts?choices=true&skip=1"), "conflicts.#.id", `["r0000","r0001"]`, "count", "3")
+}
+
 func TestPages(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, newStation(t, 5), Options{})

@@ -262,7 +262,8 @@ paths:
       summary: The fields that hold differing concurrent values.
       parameters:
         [*timeout, *root, *partial, *skip, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
-         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
+         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}},
+         {name: choices, in: query, description: "List and count a position once, by the first of its coordinates that is in conflict.", schema: {type: boolean}}]
       responses:
         "200":
           description: The conflicts.

@@ -103,7 +103,7 @@ func (s *server) routes() []route {
 		{"POST /api/import/outcome", nil, s.importOutcome},
 		{"GET /api/record", []string{"id", "root"}, s.record},
 		{"GET /api/history", []string{"id", "root", "partial"}, s.history},
-		{"GET /api/conflicts", []string{"root", "limit", "skip", "id", "partial"}, s.conflicts},
+		{"GET /api/conflicts", []string{"root", "limit", "skip", "id", "partial", "choices"}, s.conflicts},
 		{"GET /api/pending", with("limit", "after"), s.pending},
 		{"GET /api/pending/edits", with(), s.pendingEdits},
 		{"GET /api/log", []string{"root", "limit", "partial"}, s.commits},

@@ -1,0 +1,40 @@
+// What stands in for an undo at sea, where the peer can't revert an edit of a record that was added or imported there.
+// That edit may have replaced a value ashore too, which only a revert in port can bring back. What this boat saw can be written again.
+import * as api from './api.js';
+import { differences, Draft } from './draft.js';
+
+const timeout = '1s'; // all that is needed is aboard
+
+/** Resolves to { id, before, after } if a commit is this member's edit of one record, to which nobody else is known to have written. */
+async function ownChange(root) {
+  const [commit, previous] = (await api.get('log', { root, limit: 2, partial: true })).commits;
+  if (commit?.root !== root || commit.kind !== 'edit' || commit.edits !== 1 || !previous) return;
+  const { changes, count } = await api.get('diff', { from: previous.root, to: root, limit: 1, timeout });
+  if (count !== 1 || !changes[0].before) return;
+  const { changes: history } = await api.get('history', { id: changes[0].id, partial: true });
+  if (history.every(edit => edit.yours) && history.some(edit => edit.root === root)) return changes[0];
+}
+
+/** Resolves to the record as it is now, which has no doc if it is deleted. */
+const current = id =>
+  api.get('record', { id, timeout }).catch(error => (error.code === 'not_found' ? {} : Promise.reject(error)));
+
+const alike = (a, b) => (a && b ? !differences(a, b).length : !a && !b);
+
+function restoring(before, now) {
+  if (!now.doc) return { edits: [{ op: 'put', doc: before }], add: true };
+  const draft = new Draft(now);
+  differences(before, now.doc).forEach(name => draft.set(name, before[name] ?? null));
+  return { edits: [draft.edit], parent: now.root };
+}
+
+/** Writes back what a commit replaced, if its record is as it left it. Resolves to an account of that, or to undefined if it can't be done. */
+export async function writeBack(root) {
+  const change = await ownChange(root).catch(() => {});
+  const now = change && (await current(change.id).catch(() => {}));
+  if (!now || now.conflicted) return;
+  if (alike(now.doc, change.before)) return 'The record already shows its earlier values, so nothing was changed.';
+  if (!alike(now.doc, change.after)) return;
+  await api.post('commit', { ...restoring(change.before, now), message: `Wrote back what ${root.slice(0, 12)} replaced` });
+  return 'No station is in reach, so the values that the record showed before were written back, as a new edit.';
+}
