@@ -39,10 +39,10 @@ with the base that status shows in the oldest backup, and only then start them.
 That gives up what was settled after that root, but for what boats bring again.
 A station that is left out gives the later roots back to the others.
 
-No sync is fresh after all stations were restored or copied, or after witnesses
-were given up that may alone have had the newest root. Status says so. If no other
-station can be started, run repair --accept-loss on one witness. That gives up
-what only those had, but for what boats bring again.`,
+No sync is fresh after most witnesses were restored, copied or emptied at once, or
+after some were given up that may alone have had the newest root. Status says so. If
+no other station can be started, run repair --accept-loss on one witness. That gives
+up what only those had, but for what boats bring again.`,
 		Example: "  tidewater repair\n  tidewater repair --back-to 3f9a0c1b2d4e",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

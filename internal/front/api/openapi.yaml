@@ -189,7 +189,7 @@ paths:
         - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
-        - {name: corrects, in: query, description: Take the file for a correction of another version or sheet., schema: {type: boolean}}
+        - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}
         - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
         - {name: message, in: query, schema: {type: string}}
@@ -466,7 +466,7 @@ paths:
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
                   left_alone:
                     type: array
-                    description: The first thousand records with fields that have been written since, and were not touched. One that is out of reach has only the field _out_of_reach.
+                    description: The first thousand records with fields that have been written since, and were not touched. One that is out of reach has only the field _out_of_reach. One whose values and conflicts are too large to bring back also has _crowded.
                     items: {type: object, required: [id, fields], properties: {id: {type: string}, fields: {type: array, items: {type: string}}}}
         default: *error
   /api/tag:
@@ -725,7 +725,9 @@ components:
       type: object
       description: Present if the head was read on a peer that isn't following the stations, which may have a newer root.
       additionalProperties: false
-      properties: {synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}}
+      properties:
+        synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}
+        restored: {type: boolean, description: "The only station's folder is a copy. Not a sync, but repair --accept-loss ends that."}
     Records:
       type: object
       additionalProperties: false
