@@ -62,11 +62,12 @@ Each of these differs from the design's first model, loses no edit, and is now i
 
 - A revert that brings nothing back writes nothing, and it lists a field only if its values are not back.
 - Without stamps, a revert leaves a field that an old put may have removed.
+- A rescue on a folder whose writer has forked may be refused until it has synced.
 - A settled import may be withdrawn too.
 - A row that meets another member's *deleted* record, or a rescued copy, may become a conflict in place of a refusal.
 - A sync reports a conflict only if one of its commits is party to it. The test demands it only where those commits gave a record its first.
 
-The checks of a revert's promises were too strict in five cases, in which product and model agreed: a concurrent delete that a later patch had ended, a field that an old import left out,
+The checks of a revert's promises were too strict in six cases, in which product and model agreed: a concurrent delete that a later patch had ended, a field that an old import left out, a value that an old put had since removed,
 a second copy of a commit that the target had seen, a value that shows again when the import that hid it is undone, and a revert that leaves only a conflict with null. The last means that such a conflict may end without being listed.
 
 One of the first model's 30 sequences is not played: orphans that forget a row after the stations have lost a settled commit. No station is restored here.

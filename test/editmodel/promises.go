@@ -106,8 +106,10 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {
 		changed := comesOrGoes || !slices.Equal(was.values(field), is.values(field)) // and not just which is hidden
 		isBack := is.state(field) == before.state(field)
+		standing := latest(where(rivals, func(d *Commit) bool { return d.writes(id, field) && d.Edits[id].Op != Delete }))
+		standing = append(standing, where(rivals, func(d *Commit) bool { return d.Edits[id].Op == Delete })...)
 		switch {
-		case changed && slices.ContainsFunc(rivals, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
+		case changed && slices.ContainsFunc(standing, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
 		case changed && !isBack:
 			return fmt.Errorf("the revert made %s %v, and it had been %v", id, is, before)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	. "tidewater"
@@ -252,7 +253,11 @@ func (w *world) rescue(f *folder, s step) {
 	for _, c := range w.Commits(from.pending()) {
 		had = had.Union(c.Past.Minus(from.pending()))
 	}
-	Must(f.Commit(Patient, &file, CommitOptions{}))
+	_, err := f.Commit(Patient, &file, CommitOptions{})
+	if err != nil && w.met["a writer forks"] > 0 && strings.Contains(err.Error(), "another branch") {
+		return // it has changed nothing, and says to sync first
+	}
+	Check(w, err)
 	w.readHoldings(f)
 	had = had.Union(f.Settled)
 	copies, both := f.Head.Minus(had), had.Union(from.pending())
