@@ -110,6 +110,8 @@ type QueryResult struct {
 // is the only one and has been restored from a backup. The stations may have a newer root.
 type Stale struct {
 	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
+	// Restored says that the only station's folder is a copy. A sync doesn't end that, but RepairOptions.AcceptLoss does.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Plan says how a query was answered.
@@ -442,7 +444,7 @@ type RepairOptions struct {
 	// GiveUp gives up a lost pending commit although another peer may have it, so that the later ones can settle.
 	// If it settles after all, values that those had replaced come back as conflicts.
 	GiveUp bool
-	// AcceptLoss, on a witness, lets syncs be fresh again after all stations were restored, or after witnesses were given up that
+	// AcceptLoss, on a witness, lets syncs be fresh again after most witnesses were restored, or after some were given up that
 	// may alone have had the newest root. What only they had is given up, until a boat brings it again. The other stations hear
 	// of it while this one serves. Nothing else is done, and no other option may be set.
 	AcceptLoss bool

@@ -189,7 +189,7 @@ paths:
         - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
-        - {name: corrects, in: query, description: Take the file for a correction of another version or sheet., schema: {type: boolean}}
+        - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}
         - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
         - {name: message, in: query, schema: {type: string}}
@@ -262,7 +262,8 @@ paths:
       summary: The fields that hold differing concurrent values.
       parameters:
         [*timeout, *root, *partial, *skip, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
-         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
+         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}},
+         {name: choices, in: query, description: "List and count a position once, by the first of its coordinates that is in conflict.", schema: {type: boolean}}]
       responses:
         "200":
           description: The conflicts.
@@ -724,7 +725,9 @@ components:
       type: object
       description: Present if the head was read on a peer that isn't following the stations, which may have a newer root.
       additionalProperties: false
-      properties: {synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}}
+      properties:
+        synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}
+        restored: {type: boolean, description: "The only station's folder is a copy. Not a sync, but repair --accept-loss ends that."}
     Records:
       type: object
       additionalProperties: false

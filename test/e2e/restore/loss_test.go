@@ -49,12 +49,14 @@ func TestRestoredFounderCallsNothingFreshByItself(t *testing.T) {
 	restore()
 	for range 2 { // it must remember what it has found out
 		s[0].OpenAtRest()
-		if !asksToAcceptALoss(s[0]) || Must(s[0].Query(Patient, Query{}, io.Discard)).Stale == nil {
-			t.Error("it answers from its old root without a warning")
-		}
-		syncsNotFresh(s[0])
-		if _, err := s[0].ShareTag(AWhile, "cited", ""); err == nil {
-			t.Error("it gives a name that the others may have given")
+		for range 2 { // before a sync has opened it as a station, and after
+			if _, err := s[0].ShareTag(AWhile, "cited", ""); err == nil {
+				t.Error("it gives a name that the others may have given")
+			}
+			if stale := Must(s[0].Query(Patient, Query{}, io.Discard)).Stale; !asksToAcceptALoss(s[0]) || stale == nil || !stale.Restored {
+				t.Error("it answers from its old root without a warning")
+			}
+			syncsNotFresh(s[0])
 		}
 		Stop(s[0])
 	}
@@ -137,6 +139,49 @@ func TestRevokingTheLastWitnessThatHasARoot(t *testing.T) {
 	}
 }
 
+func TestRetiringTheLastWitnessThatHasARootBesideADiskRolledBack(t *testing.T) {
+	t.Parallel()
+	s := oneWitnessHasTheRoot(t, (*TestPeer).Image, (*TestPeer).LosePower)
+	Check(t, s[0].Retire(Patient, s[1].Core().Self.ID().String()))
+	awaitCaughtUp(s[0], s[2])
+	freshOnlyOnceAccepted(s[2], s[0])
+}
+
+// The others have kept their disks, and never saw the root or its tag. The last station is no witness.
+func TestRestoringAllWitnessesThatHaveARoot(t *testing.T) {
+	t.Parallel()
+	_, s := Witnesses(t, 7)
+	holders, others := s[:4], s[4:]
+	Stop(s...)
+	var restores []func()
+	for _, p := range holders {
+		restores = append(restores, p.BackUp())
+	}
+	Start(s...)
+	awaitCaughtUp(s...)
+	Stop(others...)
+	if !s[0].MustSync().Fresh {
+		t.Fatal("four of six witnesses find no root fresh")
+	}
+	Must(s[0].ShareTag(Patient, "cited", ""))
+	for _, restore := range restores {
+		restore()
+	}
+	Start(s...)
+	awaitCaughtUp(s...)
+	s[6].MustCommit(Put(1))
+	syncsNotFresh(s[6])
+	for _, p := range others {
+		if _, err := p.ShareTag(AWhile, "cited", ""); err == nil {
+			t.Error("a name is given to a second root")
+		}
+	}
+	Eventually(t, "the others told of the loss", func() bool {
+		return asksToAcceptALoss(s[4]) && strings.Contains(strings.Join(Must(s[6].Status(Patient)).Waiting, " "), "call no sync fresh")
+	})
+	freshOnlyOnceAccepted(s[6], s[4])
+}
+
 // No rule can close the next three: see journal/limits-of-freshness.md.
 
 func TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone(t *testing.T) {
@@ -160,12 +205,22 @@ func TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet(
 	})
 }
 
-func TestKnownBugRetiringAWitnessBesideADiskRolledBackMakesAStaleRootFresh(t *testing.T) {
+func TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) {
-		s := oneWitnessHasTheRoot(t, (*TestPeer).Image, (*TestPeer).LosePower)
-		Check(t, s[0].Retire(Patient, s[1].Core().Self.ID().String()))
-		awaitCaughtUp(s[0], s[2])
+		_, s := Witnesses(t, 3)
+		Stop(s...)
+		rollBacks := []func(){s[0].Image(), s[1].Image()}
+		Start(s...)
+		awaitCaughtUp(s...)
+		Stop(s[2])
+		settleFresh(s[0], 1)
+		Reboot(s[:2]...)
+		for _, rollBack := range rollBacks {
+			rollBack()
+		}
+		Start(s...)
+		awaitCaughtUp(s...)
 		lacksNothingIfFresh(s[2], 1)
 	})
 }
