@@ -262,7 +262,8 @@ paths:
       summary: The fields that hold differing concurrent values.
       parameters:
         [*timeout, *root, *partial, *skip, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
-         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
+         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}},
+         {name: choices, in: query, description: "List and count a position once, by the first of its coordinates that is in conflict.", schema: {type: boolean}}]
       responses:
         "200":
           description: The conflicts.
@@ -755,7 +756,8 @@ components:
         {root: *hash, peer: *string, name: *string, yours: &yours {type: boolean, description: The member is this peer.}, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
          message: *string, edits: *integer, kind: {type: string, enum: [edit, import, revert], description: A commit of a version before protocol 7 has none.},
          part: {type: integer, description: "From 1 to parts, if the command took several commits. Revert takes the last."}, parts: *integer,
-         copy: {type: boolean, description: A repair or a rescue made it again. It has its original's time.}, edit: {$ref: "#/components/schemas/Edit"}}
+         copy: {type: boolean, description: A repair or a rescue made it again. It has its original's time.}, edit: {$ref: "#/components/schemas/Edit"},
+         withdrawn: {type: boolean, description: "The edit is given as a delete, but only takes back the row of its member's import. Any record that the row hid shows again."}}
     PendingRecord:
       type: object
       additionalProperties: false
