@@ -329,7 +329,9 @@ Each is held against c9c2a4b.
 | The forged rows, votes and parcels of `test/attack` and `tools/checker/hostile` | Yes. They follow the new encodings and names, without which they would be refused for the wrong reason |
 | `checker mutants` | No: the edit of `drop-concurrent-value` no longer applied to the new merge rule. It does again. All eleven are caught, `early-hand-over` by its second seed and the rest by their first |
 
-That reader then changed these, for [two reversed choices](limits-of-freshness.md#two-choices-that-were-reversed). **They have had no second reader.**
+That reader then changed these, for [two reversed choices](limits-of-freshness.md#two-choices-that-were-reversed). A third reader, who wrote none of it, went through the diffs of `amnesia` and the simulator.
+What they demand of fresh roots is as strict or stricter. What they demand of progress is weaker in one way, which is the product's decision: once most witnesses have lost their disks, a person
+must accept the loss before a root is fresh again. The simulator guards the other side of that, as a loss that is feared without cause is a violation.
 
 | Test | Change |
 |---|---|
