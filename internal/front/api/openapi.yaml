@@ -189,7 +189,7 @@ paths:
         - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
-        - {name: corrects, in: query, description: Take the file for a correction of another version or sheet., schema: {type: boolean}}
+        - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}
         - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
         - {name: message, in: query, schema: {type: string}}
@@ -262,7 +262,8 @@ paths:
       summary: The fields that hold differing concurrent values.
       parameters:
         [*timeout, *root, *partial, *skip, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
-         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
+         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}},
+         {name: choices, in: query, description: "List and count a position once, by the first of its coordinates that is in conflict.", schema: {type: boolean}}]
       responses:
         "200":
           description: The conflicts.
@@ -755,7 +756,8 @@ components:
         {root: *hash, peer: *string, name: *string, yours: &yours {type: boolean, description: The member is this peer.}, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
          message: *string, edits: *integer, kind: {type: string, enum: [edit, import, revert], description: A commit of a version before protocol 7 has none.},
          part: {type: integer, description: "From 1 to parts, if the command took several commits. Revert takes the last."}, parts: *integer,
-         copy: {type: boolean, description: A repair or a rescue made it again. It has its original's time.}, edit: {$ref: "#/components/schemas/Edit"}}
+         copy: {type: boolean, description: A repair or a rescue made it again. It has its original's time.}, edit: {$ref: "#/components/schemas/Edit"},
+         withdrawn: {type: boolean, description: "The edit is given as a delete, but only takes back the row of its member's import. Any record that the row hid shows again."}}
     PendingRecord:
       type: object
       additionalProperties: false
