@@ -27,7 +27,15 @@ So a fingerprint has, after the digest, 3 bytes for each of seven fields that na
 
 "Any name differs" would refuse each new GBIF download, whose package id is new, and each archive whose `datasetName` gains a year. So the most trustworthy name that both rows have decides:
 `datasetKey`, `datasetID`, the import's own name, and last the other fields and the title together. A row that shares none of an earlier row's names is refused too.
-Two files with no names at all can't be told from a file and its correction. Nor can a file with names from an earlier one without.
+Files that share no such identifier are [told apart by their observations](tables-that-share-ids.md).
+
+## Reverts that leave a row in doubt
+Two histories left a row out, although the record didn't show it. In both, the last import was on, and a revert's values had taken its place.
+
+- An import that only saw its row leaves no stamp, so an earlier import can still be reverted or redone under it. Such a revert puts it in doubt.
+- A repair loses a redo, and a later revert and redo restore only what they changed. So an import whose reverts outnumber its redos is in doubt.
+
+Making the redone import the last one would mend only half of the first. Doubt is safe either way: the row is compared with its record, or written, and at worst a later edit becomes a conflict.
 
 ## Older builds
 The old log is frozen, and counts as each id's oldest import. It doesn't say on which commits a row rests, so it is dropped once the head lacks any commit that it had at the upgrade.
@@ -57,7 +65,7 @@ A million rows of NDJSON (300 MB) on a boat, with its station on the same machin
 | All corrected | 5.70 (5.06–7.68) | 6.24 (5.28–6.49) | 35.6 MB | 38.0 MB |
 
 The differences are within the noise. An earlier set of three runs each, with the old build always first, had the ledger 0.4 to 0.8 s slower in all four.
-Peak memory is 575 to 584 thousand KiB before, and 541 to 593 thousand after: both run against the same limit on the heap, and the new binary takes 15 MB more before it does anything.
+Peak memory is 575 to 584 thousand KiB before, and 541 to 593 thousand after: both run against the same limit on the heap, and the new binary [seemed to take 15 MB more](tables-that-share-ids.md#start-up) before it did anything.
 Each further correction of a row adds about 11 bytes, for good, where the log stayed the same size.
 
 The first version took 0.6 s more CPU for the same file again. Reading data sets' names was 0.25 s of that. A bitmap of the lines that are left out, in place of sorting them, saved 0.3 s.
@@ -66,7 +74,6 @@ Reading the ledger's leaves ahead looked worth a third of the serial stage, and 
 **Not measured:** a sync asks once about each new writer that has the member's mark by chance, one in 16,384, at about two round trips. It also reads the notes of all the member's imports.
 
 ## What remains
-- A revert that brings back a correction doesn't make it the last import, if the earlier row was imported in between and only seen. That row is then left out, as after any edit. The same can follow two repairs amid reverts of reverts. `--replace` writes it.
 - A record that is too large for one edit has, in a rebuilt ledger, the digest of its first part. It is then compared with its record, and refused if that was edited.
 - A row that an older build corrected at sea, and that no sync had checked before the upgrade, is not checked for fields that an old put had removed.
 - A copy whose original is on no peer counts as its copier's. So after rescuing another member's record, an import of its id makes conflicts, and is not refused.
@@ -85,6 +92,6 @@ The old tests were in `atlas`. All others there are cases of the tables in `inte
 | `TestAnOlderBuildsRestoredFolder…`, `TestAnOlderBuildsLogCatchesUp…` | `TestOldLog/import_since_the_backup`, `TestRestoredFolder/by_a_swap` | Unmarked writers are not searched |
 | `…ARowThatListsNoCommitsCountsAgainWhenAnyLeavesTheHead`, `TestNoRowIsLeftOutOnceTheCommitThatShowedIt…`, `TestARowThatCountsAgain…` | `TestSameFileAfterARepair`, `TestNoRowIsLeftOutAfterARepair` | A row that a pending commit shows is written |
 | `TestARestoredFolderImportsTheGoodRowOverWhatARevertHasLeft` | `TestImportAfterReverts/field_that_a_put_removed_after_a_partial_revert` | A revert that edits an id turns its import off, so the earlier row is left out |
-| The case "that was the second, and gave up an earlier revert" of `TestNoRowIsLeftOutAfterARepair` | None | The latest revert decides: see "What remains" |
+| The case "that was the second, and gave up an earlier revert" of `TestNoRowIsLeftOutAfterARepair` | Its case `second_one_amid_reverts_of_reverts` | It is the same story |
 | `TestTheSameFileDoesNotReadAJournalOnceForEachOfItsEdits`, `TestTheSameFileChangesNothingAfterAnOlderBuildsRescue…`, `TestOnlyTheMarkTellsARevert` | `TestImport/again_leaves_corrections_alone` | No row is judged by the commits in its record, nor a revert by its message |
 | In `dwc`, `TestAnImportTakesNoMeasurementAwayUnasked` expected a refusal | It expects the row to be unchanged | `WasPrefix` |

@@ -39,6 +39,8 @@ Someone who had not written [the reading of local spellings](../local-spellings.
 - 131 variants of a CSV file and a workbook showed nothing new.
 
 ## What remains
+The first of these, the later sheets and the `.xls` were [mended later](../tables-that-share-ids.md).
+
 - Two files that name no data set, and share an id, are one table: the second replaces the first one's record.
 - `--bbox=177,-20,183,-15` ends at 180°, as its edges are plain numbers. A polygon with those corners goes on.
 - A workbook's later sheets, an `.xls` and a table with unknown headings in another folder are listed in the summary, and not read.

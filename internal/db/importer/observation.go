@@ -21,17 +21,20 @@ const (
 	aspectName = iota
 	aspectPosition
 	aspectDate
-	aspectRest // all other fields. They count only if the id is a mere number, and one of the three is missing
+	// A row has one of these two if its id is a mere number.
+	aspectRest  // all other fields, if one of those three is missing
+	aspectCount // or else how many there were, which tells apart two samples of one site and day
 	aspects
 )
 
-var aspectWords = [aspects]string{"name", "position", "date", "other fields"}
+var aspectWords = [aspects]string{"name", "position", "date", "other fields", "count"}
 
 // An observation has a hash of each aspect of a row, or 0 where it has none.
 type observation [aspects]uint16
 
 var nameField, dateField = record.NameOf("scientificName")[0], record.NameOf("eventDate")[0]
 var latitudeField, longitudeField = record.NameOf("decimalLatitude")[0], record.NameOf("decimalLongitude")[0]
+var countField, quantityField = record.NameOf("individualCount")[0], record.NameOf("organismQuantity")[0]
 
 // uniqueIDSize is that of a UUID without its dashes. Tables don't share an id so long by chance.
 const uniqueIDSize = 32
@@ -45,8 +48,8 @@ func observationOf(id, fields []byte) (o observation) {
 	}
 	var scratch [128]byte
 	var latitude, longitude []byte
-	var others uint64
-	counted := isNumber(id)
+	var others, count uint64
+	isMereNumber := isNumber(id)
 	for name, value, rest := record.CutField(fields); name != nil; name, value, rest = record.CutField(rest) {
 		switch text := value.Bytes; {
 		case name[0] == nameField && len(text) > 0:
@@ -57,8 +60,10 @@ func observationOf(id, fields []byte) (o observation) {
 			latitude = withoutTrailingZeros(text)
 		case name[0] == longitudeField && isDecimal(text):
 			longitude = withoutTrailingZeros(text)
-		case counted:
-			others = xxh3.HashSeed(text, others)
+		case isMereNumber:
+			if others = xxh3.HashSeed(text, others); name[0] == countField || name[0] == quantityField {
+				count = xxh3.HashSeed(withoutTrailingZeros(text), count)
+			}
 		}
 	}
 	if latitude != nil && longitude != nil {
@@ -66,6 +71,8 @@ func observationOf(id, fields []byte) (o observation) {
 	}
 	if others != 0 && min(o[aspectName], o[aspectPosition], o[aspectDate]) == 0 {
 		o[aspectRest] = aspectHash(others)
+	} else if count != 0 {
+		o[aspectCount] = aspectHash(count)
 	}
 	return o
 }
@@ -95,7 +102,8 @@ func withoutTrailingZeros(decimal []byte) []byte {
 	return bytes.TrimSuffix(bytes.TrimRight(decimal, "0"), []byte("."))
 }
 
-// A difference has a bit for each aspect that two rows both have, and that differs.
+// A difference has a bit for each aspect that two rows both have, and that differs. A count has one only beside the
+// name, as counts are what is corrected most.
 type difference uint8
 
 func (o observation) differsFrom(earlier observation) (d difference) {
@@ -103,6 +111,9 @@ func (o observation) differsFrom(earlier observation) (d difference) {
 		if o[i] != 0 && earlier[i] != 0 && o[i] != earlier[i] {
 			d |= 1 << i
 		}
+	}
+	if d&(1<<aspectName) == 0 {
+		d &^= 1 << aspectCount
 	}
 	return d
 }

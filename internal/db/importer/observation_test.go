@@ -34,9 +34,11 @@ func TestTablesThatShareIDs(t *testing.T) {
 		as            options
 		differsIn     string // if it is refused
 	}{
-		"all_differs":     {first: counted(1, cod), second: counted(1, krill), differsIn: "name, position and date"},
-		"one_species":     {first: counted(1, cod), second: counted(1, sighting("Cod", 61, 2)), differsIn: "position and date"},
-		"one_day":         {first: under("obs-1", cod), second: under("obs-1", sighting("Ling", 61, 1)), differsIn: "name and position"},
+		"all_differs": {first: counted(1, cod), second: counted(1, krill), differsIn: "name, position and date"},
+		"one_species": {first: counted(1, cod), second: counted(1, sighting("Cod", 61, 2)), differsIn: "position and date"},
+		"one_day":     {first: under("obs-1", cod), second: under("obs-1", sighting("Ling", 61, 1)), differsIn: "name and position"},
+		"two_samples": {first: counted(1, cod+`,"individualCount":1`), differsIn: "name and count",
+			second: counted(1, sighting("Ling", 60, 1)+`,"individualCount":2`)},
 		"one_institution": {first: one(cod + `,"institutionCode":"a"`), second: one(krill + `,"institutionCode":"a"`), differsIn: "name"},
 		"name_added":      {first: one(cod), second: one(krill + `,"datasetID":"a"`), differsIn: "name"},
 		"unmapped_columns": {first: counted(1, `"scientificName":"Cod","lat":"60"`), second: counted(1, `"scientificName":"Krill","lat":"-60"`),
@@ -48,6 +50,7 @@ func TestTablesThatShareIDs(t *testing.T) {
 		"names":              {first: counted(1, cod, cod), second: counted(1, times(2, sighting("Gadus", 60, 1)+`,"n":1`)...)},
 		"signs":              {first: counted(1, cod, cod), second: counted(1, times(2, sighting("Cod", -60, 1))...)},
 		"one_thing_in_each":  {first: counted(1, cod, cod), second: counted(1, sighting("Cod", 60, 2), sighting("Ling", 60, 1))},
+		"position_and_count": {first: counted(1, cod+`,"individualCount":1`), second: counted(1, sighting("Cod", 61, 1)+`,"individualCount":2`)},
 		"one_row_wholly":     {first: counted(1, cod, cod), second: counted(1, cod, krill)},
 		"signs_and_one_name": {first: counted(1, times(12, cod)...), second: counted(1, append(times(11, sighting("Cod", -60, 1)), krill)...)},
 		"filled_in":          {first: one(`"scientificName":"Cod"`), second: one(krill)},
@@ -87,9 +90,10 @@ func TestTablesThatShareIDs(t *testing.T) {
 	}
 	stories["row_that_was_only_seen"] = func(h *harbour) {
 		named := `,"datasetKey":"a","datasetID":"a","datasetName":"a","institutionID":"a","institutionCode":"a","collectionID":"a","collectionCode":"a"`
-		h.correct(Put("h1", cod), Put("h2", cod+named)) // the longest fingerprint
-		h.afterABackup(func() { h.bring(h.a, plain, rows(cod, cod+named)...) })
-		h.refuses(h.a, plain, op.ErrBadInput, "--corrects", rows(krill)...)
+		named += `,"individualCount":1` // for the longest fingerprint
+		h.correct(Put("1", cod), Put("2", cod+named))
+		h.afterABackup(func() { h.bring(h.a, plain, counted(1, cod, cod+named)...) })
+		h.refuses(h.a, plain, op.ErrBadInput, "--corrects", counted(1, krill)...)
 	}
 	stories["joined_end_to_end"] = func(h *harbour) {
 		h.refuses(h.a, plain, op.ErrBadInput, "line 3", append(counted(1, cod, cod), counted(1, krill, krill)...)...)

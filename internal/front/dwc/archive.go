@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -157,13 +156,13 @@ type archiveTable struct {
 	exported bool
 }
 
-var yearDayMonth = regexp.MustCompile(`(?i)^Y+\W?D+\W?M`)
+var yearDayMonth = lazyRegexp(`(?i)^Y+\W?D+\W?M`)
 
 func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	if len(t.Files) == 0 {
 		return op.BadInput("%s: meta.xml names no file for %s", t.archive, t.RowType)
 	}
-	if yearDayMonth.MatchString(t.DateFormat) { // whose dates would pass for ISO 8601
+	if yearDayMonth().MatchString(t.DateFormat) { // whose dates would pass for ISO 8601
 		return op.BadInput("%s: meta.xml has the dateFormat %q, which can't be read; write the dates as YYYY-MM-DD, and declare that",
 			t.archive, clip(t.DateFormat, 40))
 	}

@@ -1,7 +1,6 @@
 package dwc
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,11 +45,11 @@ func sameDate(o, event object, read func(string) (int, error)) bool {
 	return true
 }
 
-var calendarDate = regexp.MustCompile(`^(\d{4})(?:-?(\d\d)(?:-?(\d\d))?)?(?:\D|$)`)
+var calendarDate = lazyRegexp(`^(\d{4})(?:-?(\d\d)(?:-?(\d\d))?)?(?:\D|$)`)
 
 // datePart returns the year (0), month (1) or day (2) that a date is written with.
 func datePart(date string, i int) (n int, known bool) {
-	parts := calendarDate.FindStringSubmatch(date)
+	parts := calendarDate().FindStringSubmatch(date)
 	if parts == nil {
 		return 0, false
 	}

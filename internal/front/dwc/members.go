@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,19 +14,19 @@ import (
 )
 
 var (
-	textName     = regexp.MustCompile(`(?i)\.(csv|tsv|txt)$`)
-	tableName    = regexp.MustCompile(`(?i)\.(csv|tsv|txt|tab|xls[xmb]?|ods|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
-	documentName = regexp.MustCompile(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b.*\.txt$|` +
+	textName     = lazyRegexp(`(?i)\.(csv|tsv|txt)$`)
+	tableName    = lazyRegexp(`(?i)\.(csv|tsv|txt|tab|xls[xmb]?|ods|parquet|geojson|json|ndjson|jsonl|zip)(\.gz)?$`)
+	documentName = lazyRegexp(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b.*\.txt$|` +
 		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
 	// cutLine matches a line with a delimiter that is no sentence's punctuation.
-	cutLine = regexp.MustCompile(`(?m)^.*(\t|\||[,;]\S).*$`)
+	cutLine = lazyRegexp(`(?m)^.*(\t|\||[,;]\S).*$`)
 )
 
 func isTable(name string) bool {
-	return tableName.MatchString(name) && !documentName.MatchString(path.Base(name))
+	return tableName().MatchString(name) && !documentName().MatchString(path.Base(name))
 }
 
-func isText(name string) bool { return isTable(name) && textName.MatchString(name) }
+func isText(name string) bool { return isTable(name) && textName().MatchString(name) }
 
 func isMeta(name string) bool { return strings.EqualFold(path.Base(name), metaFile) }
 
@@ -176,7 +175,7 @@ func (s *source) roleOf(files fs.FS, name string, rename *renamer) (found role) 
 		return m.roleOfZip()
 	}
 	head, _ := m.in.Peek(m.in.Size())
-	isNotes := strings.EqualFold(path.Ext(name), ".txt") && 2*len(cutLine.FindAll(head, -1)) < max(1, bytes.Count(head, []byte("\n")))
+	isNotes := strings.EqualFold(path.Ext(name), ".txt") && 2*len(cutLine().FindAll(head, -1)) < max(1, bytes.Count(head, []byte("\n")))
 	check := func(at place, cols []column) error {
 		if found = roleOfColumns(cols); found == "" {
 			return errEnough

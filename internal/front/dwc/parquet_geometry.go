@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -106,13 +105,13 @@ func (g geometry) place(r *row, column string, shape []byte) {
 	}
 }
 
-var pointText = regexp.MustCompile(`^"(?:MULTI)?POINT(?: ?Z?M?) ?\(\(?(\S+) ([^\s,)]+)[^,]*"$`)
+var pointText = lazyRegexp(`^"(?:MULTI)?POINT(?: ?Z?M?) ?\(\(?(\S+) ([^\s,)]+)[^,]*"$`)
 
 // onlyPoint returns the position of a geometry that is one point, or a list of one. It is JSON: WKT, an x and a y,
 // or a list of coordinates.
 func onlyPoint(geometry string) object {
 	var lon, lat string
-	if m := pointText.FindStringSubmatch(geometry); m != nil {
+	if m := pointText().FindStringSubmatch(geometry); m != nil {
 		lon, lat = m[1], m[2]
 	} else if g := gjson.Parse(geometry); g.IsObject() {
 		lon, lat = g.Get("x").Raw, g.Get("y").Raw

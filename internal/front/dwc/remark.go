@@ -2,7 +2,6 @@ package dwc
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -19,13 +18,13 @@ type remarks struct {
 }
 
 var (
-	totalWord = regexp.MustCompile(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
+	totalWord = lazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
 		`sum|summe|somme|gesamt|totaal|totalt|totale|average|mean)(:|$| \(| of )`)
-	footerText = regexp.MustCompile(`(?i)^(` +
+	footerText = lazyRegexp(`(?i)^(` +
 		`(sources?|notes?|licen[cs]e|citation|contact|comments?) ?(:|$)|` +
 		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
 		`©|\*+ |\(?\d+ (rows?|records?)\b|(end|eof)$|` + "```" + `|[-=_*]{3,}$)`)
-	unitText = regexp.MustCompile(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
+	unitText = lazyRegexp(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
 		`dd(\.d+)?|wgs ?84|[ckm]?m|met(er|re)s?|ft|feet|fathoms?|k?g|(n|no|ind|g|kg)\.? ?/ ?(k?m[23²³]?|l|h)|` +
 		`utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|` +
 		`n|no\.?|count|number|ind(ividuals|\.)?|units?|unitless|none|n/a|text|string|date|id|name)$`)
@@ -69,11 +68,11 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	}
 	alone := countFilled(cells) == 1
 	switch {
-	case !named && totalWord.MatchString(text):
+	case !named && totalWord().MatchString(text):
 		return !slices.ContainsFunc(cells[first+1:], isNoSum)
 	case first > 0 && !alone || looksLikeRecord(cells, r.cols):
 		return false
-	case footerText.MatchString(text):
+	case footerText().MatchString(text):
 		return true
 	}
 	// Any other text by itself is one only where it can be neither a name, nor the rest of the line before.
@@ -93,7 +92,7 @@ func isNoSum(cell string) bool {
 	if startsAsValue(cell) {
 		return len(cell) > len("20060102") && usableDate(quoted(cell))
 	}
-	return !textual.isAbsent(cell) && !unitText.MatchString(cell) && !totalWord.MatchString(cell) && !strings.EqualFold(cell, "all")
+	return !textual.isAbsent(cell) && !unitText().MatchString(cell) && !totalWord().MatchString(cell) && !strings.EqualFold(cell, "all")
 }
 
 // identified reports whether a cell, other than the given one, says what was seen or which row this is.
@@ -119,7 +118,7 @@ func (r *remarks) areUnits(cells []string) bool {
 	found := false
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
 		text := strings.TrimSpace(toUTF8(cells[i]))
-		typed, unit := c.kind.isNumeric() || c.kind.isQuantity() || c.kind == dated, unitText.MatchString(text)
+		typed, unit := c.kind.isNumeric() || c.kind.isQuantity() || c.kind == dated, unitText().MatchString(text)
 		if text != "" && !unit && (identifies(c) || typed && startsAsValue(text)) {
 			return false
 		}

@@ -3,7 +3,6 @@ package dwc
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,18 +28,18 @@ var metresIn = map[string]float64{
 }
 
 var (
-	headingWord = regexp.MustCompile(`\p{Lu}+\p{Ll}*|\p{Ll}+`)
+	headingWord = lazyRegexp(`\p{Lu}+\p{Ll}*|\p{Ll}+`)
 	possessive  = strings.NewReplacer("'s ", " ", "’s ", " ")
 	// besideHemisphere are the words that show one to be no part of a name, as it is of "South Bay".
-	besideHemisphere = regexp.MustCompile(`^(lat|lon|lng|deg|dec|dd|dm|pos|start|end|wgs|in$)`)
+	besideHemisphere = lazyRegexp(`^(lat|lon|lng|deg|dec|dd|dm|pos|start|end|wgs|in$)`)
 	// signedHeading matches one that explains its signs, as "Lon (W negative)" and "Lat (-S)" do.
-	signedHeading = regexp.MustCompile(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]`)
-	ownHemisphere = regexp.MustCompile(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
+	signedHeading = lazyRegexp(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]`)
+	ownHemisphere = lazyRegexp(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
 )
 
 // headingWords splits a heading at its capitals too, and spells each hemisphere as its letter.
 func headingWords(heading string) []string {
-	words := headingWord.FindAllString(possessive.Replace(heading), -1)
+	words := headingWord().FindAllString(possessive.Replace(heading), -1)
 	for i, word := range words {
 		if words[i] = strings.ToLower(word); slices.Contains([]string{"north", "south", "east", "west"}, words[i]) {
 			words[i] = words[i][:1]
@@ -80,11 +79,11 @@ func signIn(heading string, k kind, others []column) float64 {
 	words, hemispheres := headingWords(heading), strings.ToLower(string(k.axis()))
 	at := slices.Index(words, hemispheres[1:])
 	switch {
-	case at < 0, slices.Contains(words, hemispheres[:1]), signedHeading.MatchString(heading):
+	case at < 0, slices.Contains(words, hemispheres[:1]), signedHeading().MatchString(heading):
 		return 0
 	case at > 0 && words[at] == "s" && words[at-1] == "m": // seconds
 		return 0
-	case at+1 < len(words) && !besideHemisphere.MatchString(words[at+1]) && (at == 0 || !besideHemisphere.MatchString(words[at-1])):
+	case at+1 < len(words) && !besideHemisphere().MatchString(words[at+1]) && (at == 0 || !besideHemisphere().MatchString(words[at-1])):
 		return 0
 	}
 	for _, c := range others {
@@ -137,7 +136,7 @@ func (s *respeller) scaled(sc *scale, r *row, c cell, n float64) (string, error)
 		return metres, nil
 	}
 	switch {
-	case ownHemisphere.MatchString(c.text) || s.positions.beside[c.kind-latitude].letter(r, c.kind.axis()) != "":
+	case ownHemisphere().MatchString(c.text) || s.positions.beside[c.kind-latitude].letter(r, c.kind.axis()) != "":
 		return "", nil
 	case n < 0 && sc.negative == nil:
 		sc.negative = r.quote(c)

@@ -26,14 +26,14 @@ type positions struct {
 // companions name the other columns that a coordinate is spread over, if any.
 type companions struct{ hemisphere, minutes, seconds string }
 
-var hemisphereHeadings = map[spelling.Axis]*regexp.Regexp{
+var hemisphereHeadings = map[spelling.Axis]func() *regexp.Regexp{
 	spelling.Latitude:  hemisphereHeading("lat(itude)?", "ns|northsouth"),
 	spelling.Longitude: hemisphereHeading("(lon(g|gitude)?|lng)", "ew|we|eo|oe|eastwest"),
 }
 
-func hemisphereHeading(axis, letters string) *regexp.Regexp {
+func hemisphereHeading(axis, letters string) func() *regexp.Regexp {
 	word := "(" + letters + "|h|hem|hemi|hemis|hemisphere|dir|direction|ref|ind|indicator)"
-	return regexp.MustCompile("^((" + letters + ")" + word + "?|(decimal|gps)?" + axis + word + "|" + word + axis + ")$")
+	return lazyRegexp("^((" + letters + ")" + word + "?|(decimal|gps)?" + axis + word + "|" + word + axis + ")$")
 }
 
 // findCompanions finds none in an export, whose coordinates are whole, and may have been corrected since they had any.
@@ -49,7 +49,7 @@ func findCompanions(h *header, k kind) (found companions) {
 		heading := letters(c.heading)
 		part, ofStem := strings.CutPrefix(heading, stem)
 		switch {
-		case hemisphereHeadings[k.axis()].MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
+		case hemisphereHeadings[k.axis()]().MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
 			found.hemisphere = c.name
 		case heading == "hemisphere": // which may be that of both coordinates
 			found.hemisphere = cmp.Or(found.hemisphere, c.name)

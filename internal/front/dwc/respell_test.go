@@ -198,7 +198,7 @@ func TestRespellByHeading(t *testing.T) {
 		heading, _, _ := strings.Cut(rows[0], ";")
 		text, o := "scientificName;"+rows[0]+"\n", Options{Map: map[string]string{heading: c.field}}
 		for _, r := range rows[1:] {
-			if !unitText.MatchString(r) {
+			if !unitText().MatchString(r) {
 				text += "Cod"
 			}
 			text += ";" + r + "\n"

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -66,13 +65,13 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 }
 
 // separatorLine is a first line that tells Excel the delimiter.
-var separatorLine = regexp.MustCompile(`(?i)^"?sep=([^"\r\n])"?[,;\t]*[\r\n]`)
+var separatorLine = lazyRegexp(`(?i)^"?sep=([^"\r\n])"?[,;\t]*[\r\n]`)
 
 // atHeadings returns a splitter whose next row is the headings, and the lines above those.
 func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
 	head, _ := text.Peek(text.Size())
 	declared := ""
-	if m := separatorLine.FindSubmatch(head); m != nil {
+	if m := separatorLine().FindSubmatch(head); m != nil {
 		declared = string(m[1])
 	}
 	search := headingSearch{rename: t.rename, check: t.check}

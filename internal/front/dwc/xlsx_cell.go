@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -21,14 +20,14 @@ type richText struct {
 
 func (t richText) String() string { return t.Whole + strings.Join(t.Pieces, "") }
 
-var cellEscapes = regexp.MustCompile(`(_x[0-9A-Fa-f]{4}_)+`)
+var cellEscapes = lazyRegexp(`(_x[0-9A-Fa-f]{4}_)+`)
 
 // unescapeCell decodes what XML can't hold, which is written as units of UTF-16: _x000D_ is a carriage return.
 func unescapeCell(text string) string {
 	if !strings.Contains(text, "_x") {
 		return text
 	}
-	return cellEscapes.ReplaceAllStringFunc(text, func(escapes string) string {
+	return cellEscapes().ReplaceAllStringFunc(text, func(escapes string) string {
 		var units []uint16
 		for ; escapes != ""; escapes = escapes[len("_x000D_"):] {
 			unit, _ := strconv.ParseUint(escapes[2:6], 16, 16) // the pattern has checked it

@@ -1,0 +1,67 @@
+# Tables that share ids
+
+## The problem
+[The ledger](import-ledger.md#data-sets-that-share-ids) refused a row of another data set only if rows or archives named theirs.
+Two plain tables, both numbered from 1, still replaced each other with exit status 0: the second passed for a correction.
+A boat at sea has no records to compare, and a correction must go on importing with no option, under any file name or from a pipe.
+
+## The rule
+A fingerprint has a 16-bit hash of its row's name, position and date. A row that differs from its last import in two of them looks like another observation.
+A file is refused if such rows outnumber those that differ in none, with a tenth of those that differ in one. The code is in `internal/db/importer/observation.go`.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Two aspects | All three | Tracking data have one species, and a monitoring site one position |
+| The whole file decides | Each row | One row that was typed a line too low is a correction, and its unchanged neighbours show that |
+| A row that differs in one counts a tenth | Fully, or not at all | Fully lets next year's table from one site pass if its commonest species fills most rows. Not at all refuses a corrected sign with one corrected name |
+| A count for each import that first brought ids | One for the file | A table that grows into another's ids would vouch for those rows with its own |
+| Ids of 32 bytes, URNs and URLs are exempt | All ids; or only mere numbers | They don't collide by chance, and so cost nothing. `obs-1` does collide |
+| A shared `datasetKey`, `datasetID` or `--dataset` exempts a row | Any shared name | One institution has many tables |
+| The file's name is not used | Trusting the same name | Two downloads are both `occurrence.csv`, and a correction is `final2.csv` |
+| 16 bits | 8 | A table of one haul has one position and date, so one file in 128 would pass by chance |
+| Only ISO dates and decimal positions count | Any text | An older build kept `55°30'N` and `14/03/2021` as text, so a new reading would differ in two |
+
+Mere numbers collide most, so they get two more aspects. If name, position or date is missing, as with columns that were not mapped, all other fields stand in.
+Otherwise the count does, but only beside the name. That was added when the trial below let three pairs of eDNA samples pass.
+Lines of one NDJSON input with the same mere number are judged alike, as `cat north south` lost rows in the same way.
+For a row that an older build imported, the aspects come from its record, which its correction needs in reach anyway.
+
+## Trials
+Slices of 1, 10, 100 and 1,000 records, in order of date, from four published data sets (tracking, benthos, seagrass and eDNA). Each was numbered from 1, and lost its data set's names.
+
+| The second file | Refused |
+|---|---|
+| Another data set | 45 of 45 |
+| Any other slice of the same | 45 of 45 |
+| The very next slice, of 100 or more | 21 of 21 |
+| The very next slice, of 1 or 10 | 12 of 24 |
+| Corrections: every sign, time zone or name; a new column; 5% of rows in all three; every sign and 2% of names; only the corrected rows | 0 of 147 |
+| Every sign and every time zone at once | 21 of 21, which then needs `--corrects` |
+
+The twelve that passed are of the benthos and the seagrass. By the rule's terms they can't be told from a correction of one thing.
+
+A million rows with mere numbers and random values, which is the worst case, on a lone peer. Three runs of each build in mixed order, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| First import, seconds of CPU | 13.5 to 14.9 | 14.5 to 14.9 |
+| The same again | 3.3 | 3.6 to 3.8 |
+| The folder, MiB | 192.9 | 201.2 |
+
+That is 9 bytes a row. Other short ids take 7, and unique ones none.
+
+## What remains
+Two tables that differ in only one aspect replace each other: one species at one site on two days, or two lists of ids and names.
+They have the very bytes of a file and its correction, which must import. `--dataset` or `--id-prefix` tells them apart.
+
+## Other records that were left out
+- **A workbook's later sheets** were listed in the summary, in the same words for `Notes` as for `2021`. One that holds occurrences makes the import ask for `--sheet`.
+  Reading them all was ruled out, as their made ids are the same. A list of species, a glossary, a blank form, events and measurements don't count.
+  Two cases of `TestATableIsNotTakenForACorrectionOfAnother` took the first of two such sheets unasked. One names it, and the other has a workbook of one sheet. `TestLaterSheets` has the refusal.
+- **An `.xls`, `.xlsb` or `.ods` beside a table in a zip** can't be read, so its first 16 MiB of text are searched for a heading of ids or names. Refusing all of them would refuse every zip with a sheet of notes.
+  The tests have hand-made bytes, and no file that a spreadsheet wrote.
+- **What is unpacked to `$TMPDIR`** may have 256 MiB and 200 times the input's size, over all layers. A fixed limit would refuse a large sound tar.
+
+## Start-up
+`--help` seemed to take 15 MB more than at `5e6d719c`. The same binary takes 40 MB as the linker left it, and 23 MB once copied, so that is how the kernel maps the file, and not the program.
+Between copies the growth was 1.4 MB. Compiling the readers' regular expressions on first use took it to 0.3 MB (23.6 against 23.2, the means of three runs).
