@@ -33,13 +33,19 @@ var (
 	// besideHemisphere are the words that show one to be no part of a name, as it is of "South Bay".
 	besideHemisphere = lazyRegexp(`^(lat|lon|lng|deg|dec|dd|dm|pos|start|end|wgs|in$)`)
 	// signedHeading matches one that explains its signs, as "Lon (W negative)" and "Lat (-S)" do.
-	signedHeading = lazyRegexp(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]`)
+	signedHeading = lazyRegexp(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]|[-−](ve| ?(for|is|if|means))\b`)
+	// otherW matches a W that is short for "WGS" or "with".
+	otherW = lazyRegexp(`[Ww]84|\bw/ `)
+	// loneWord matches a word in brackets, which is where a column's own unit stands.
+	loneWord = lazyRegexp(`[(\[] *(?i:in )?\pL+\.? *[)\]]`)
+	// sizeOfThing matches a length that describes the next word, as in "5 mm net" and "20cm core".
+	sizeOfThing   = lazyRegexp(`(?:^|[ _(\[])[\d.]+[ -]?\pL+[ _]+(\pL)`)
 	ownHemisphere = lazyRegexp(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
 )
 
 // headingWords splits a heading at its capitals too, and spells each hemisphere as its letter.
 func headingWords(heading string) []string {
-	words := headingWord().FindAllString(possessive.Replace(heading), -1)
+	words := headingWord().FindAllString(otherW().ReplaceAllString(possessive.Replace(heading), " "), -1)
 	for i, word := range words {
 		if words[i] = strings.ToLower(word); slices.Contains([]string{"north", "south", "east", "west"}, words[i]) {
 			words[i] = words[i][:1]
@@ -63,9 +69,14 @@ func findScales(cols []column) (scales []scale) {
 	return scales
 }
 
-// lengthIn returns the metres in the first unit that a heading names, or 0.
+// lengthIn returns the metres in the unit that a heading gives its column, or 0.
 func lengthIn(heading string) float64 {
-	for _, word := range headingWords(heading) {
+	bracketed := strings.Join(loneWord().FindAllString(heading, -1), " ")
+	return cmp.Or(firstLength(bracketed), firstLength(sizeOfThing().ReplaceAllString(heading, " $1")))
+}
+
+func firstLength(text string) float64 {
+	for _, word := range headingWords(text) {
 		if metresIn[word] != 0 {
 			return metresIn[word]
 		}

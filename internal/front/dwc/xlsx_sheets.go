@@ -62,11 +62,17 @@ func (t workbookTable) columnsOverRows(book workbook) []column {
 // holdsRecords tells occurrences from a list of species, which has neither an occasion nor the first sheet's columns.
 // It also passes over a glossary that starts with the term occurrenceID.
 func holdsRecords(cols, first []column) bool {
-	if roleOfColumns(cols) != ofOccurrences {
+	if roleOfColumns(cols) != ofOccurrences || isExtension(cols) {
 		return false
 	}
 	isLacking := func(c column) bool { return c.name != "" && !hasColumn(cols, c.name) }
 	return hasColumn(cols, "eventID", "eventDate", "year", "decimalLatitude", "individualCount", "organismQuantity") ||
 		hasColumn(cols, idField) && hasColumn(cols, "scientificName") ||
 		first != nil && !slices.ContainsFunc(first, isLacking)
+}
+
+// isExtension reports whether a sheet has the sequences or media of occurrences, and names no taxon of its own.
+func isExtension(cols []column) bool {
+	return !hasColumn(cols, "scientificName", "scientificNameID", "taxonID", "eventDate", "decimalLatitude") &&
+		hasColumn(cols, "DNA_sequence", "target_gene", "accessURI", "identifier")
 }

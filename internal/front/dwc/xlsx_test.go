@@ -91,6 +91,9 @@ func TestLaterSheets(t *testing.T) {
 		"blank form":      {first[:1], false},
 		"list of species": {[]string{"scientificName|taxonID", "Cod|126436"}, false},
 		"glossary":        {[]string{"Term|Meaning", "occurrenceID|Its id", "scientificName|Its name"}, false},
+		"sequences":       {[]string{"eventID|occurrenceID|DNA_sequence", "e|a|ACGT"}, false},
+		"media":           {[]string{"occurrenceID|eventID|identifier", "a|e|a.jpg"}, false},
+		"named sequences": {[]string{"eventID|scientificName|DNA_sequence", "e|Ling|ACGT"}, true},
 		"events":          {[]string{"eventID|eventDate", "e|2020"}, false},
 		"measurements":    {[]string{"occurrenceID|eventID|measurementType", "a|e|sex"}, false},
 	} {
