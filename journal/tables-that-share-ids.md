@@ -52,7 +52,7 @@ That is 9 bytes a row. Other short ids take 7, and unique ones none.
 
 ## What remains
 Two tables that differ in only one aspect replace each other: one species at one site on two days, or two lists of ids and names.
-They have the very bytes of a file and its correction, which must import. `--dataset` or `--id-prefix` tells them apart.
+They have the very bytes of a file and its correction, which must import. `--dataset` or `--id-prefix` tells them apart. `TestKnownBugTablesThatDifferInOneAspectReplaceEachOther` shows it.
 
 ## Other records that were left out
 - **A workbook's later sheets** were listed in the summary, in the same words for `Notes` as for `2021`. One that holds occurrences makes the import ask for `--sheet`.

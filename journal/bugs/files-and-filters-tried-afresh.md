@@ -57,3 +57,25 @@ Half a million rows with semicolons, decimal commas and day-first dates, importe
 
 So decimal commas cost nothing, and respelt dates about a fifth. A profile has no one cause: 6% is the digest of each row's literal reading, 3% copying and comparing that reading, and 3% looking the date up.
 The older build also had no usable date to index. The digest is needed only for rows that an older build imported, but which those are is known only after sorting. So nothing was changed.
+
+## A second look
+Someone else then tried the mends: 78 small files and two large archives beside the build of `5e6d719c`, 7 pairs of tables, and 16 histories of imports, reverts and redos.
+
+| Input | Gave | Rule that mends it | Test |
+|---|---|---|---|
+| 10 under `Depth of 5 mm net (m)`, `Depth at 3 nm (m)` or `FM depth (m)` | 0.01, 18520 and 18.288, as the first unit counted | A unit that is alone in brackets goes first. One between a number and a word is the size of a thing | `TestRespellByHeading` |
+| `Lon (- for W)`, `Long_W84`, `Lon w/ offset` | East became west | The first explains its signs, and the other two have no hemisphere | the same |
+| A workbook with a sheet of DNA sequences or media, by `eventID` and `occurrenceID` | A refusal | Such a sheet holds no records, unless it has a taxon, date or position | `TestLaterSheets` |
+
+These were seen, and left:
+
+- `Latitude(s)` is read as south, and `Depth at 3 nm` as nautical miles. Either may be meant.
+- A sheet of totals by species, a list of species with a `year`, a hidden sheet of records, and measurements with names all need `--sheet`. Their headings are those of occurrences.
+  A zip must be unpacked if it has any of those, a glossary of terms, a blank form, a table of sequences or media, or a zip with a `.txt`.
+- A later sheet that goes on with no headings is not read.
+- A correction needs `--corrects` if it rounds every position and drops the seconds of every time, as a spreadsheet may. So does one of names that adds a column, in a table with mere numbers and no positions.
+- Ids of 32 bytes that merely count, such as a survey's long name and a number, pass for unique. And a `locality` is no position, so two tables of one species with ids such as `a1` and no coordinates differ only in their dates.
+- Import a file, import it with `--replace`, revert the first import, and undo that revert. The rows are then in doubt. The same file overrides a later patch, and brings back a deleted record. Both are listed as conflicts.
+
+No history lost a patch or a deletion without a conflict. A zip and a tar that unpack to 300 MB, over 800 times their size, were read.
+A workbook that the older build had imported was not doubled when its first sheet was named.

@@ -1,13 +1,16 @@
 package importer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/test/knownbug"
 )
 
 // sighting returns the fields of a record in the east, which the boats don't hold.
@@ -108,4 +111,19 @@ func TestTablesThatShareIDsWithAnOlderBuilds(t *testing.T) {
 	krill := sighting("Krill", -60, 2)
 	h.refuses(h.a, plain, op.ErrBadInput, "name, position and date", rows(krill, krill)...)
 	h.bring(h.a, plain, rows(cod, krill, sighting("Ling", 60, 1))...)
+}
+
+// The second table has the very bytes of a correction of the first one's dates, which must import.
+func TestKnownBugTablesThatDifferInOneAspectReplaceEachOther(t *testing.T) {
+	knownbug.Expect(t, "the first table's record is gone", func(t *testing.T) {
+		h := newHarbour(t)
+		h.bring(h.a, plain, counted(1, sighting("Cod", 60, 1))...)
+		if _, err := h.try(h.a, plain, counted(1, sighting("Cod", 60, 2))...); !errors.Is(err, op.ErrBadInput) {
+			Check(h, err)
+		}
+		h.call(h.a)
+		if shown := fmt.Sprint(h.station.All(h.station.Head())); !strings.Contains(shown, "2020-03-01") {
+			t.Errorf("the first table's record is gone: the atlas shows %s", shown)
+		}
+	})
 }
