@@ -4,6 +4,9 @@ import { parse, stringify } from './exact.js';
 
 let asking; // the one question for a token, however many requests want it
 
+/** How many requests have got no answer. */
+export let unanswered = 0;
+
 export function queryString(params) {
   const query = new URLSearchParams();
   for (const [name, value] of Object.entries(params)) {
@@ -16,7 +19,9 @@ async function send(path, params, init) {
   const token = localStorage.getItem('token');
   const headers = { ...init.headers, ...token && { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` } }; // a header is bytes
   const response = await fetch(`api/${path}?${queryString(params)}`, { ...init, headers }).catch(error => {
-    throw error.name === 'AbortError' ? error : new Error('Tidewater is not answering. Is "tidewater serve" still running?');
+    if (error.name === 'AbortError') throw error;
+    unanswered++;
+    throw new Error('Tidewater is not answering. Is "tidewater serve" still running?');
   });
   if (response.status === 401 && await (asking ??= askForToken(token))) {
     return send(path, params, init);

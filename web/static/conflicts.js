@@ -185,7 +185,7 @@ const isDeletion = ({ field }) => field === '_deleted';
 
 function postponed(card) {
   card.querySelectorAll('button').forEach(button => (button.disabled = true));
-  card.append(el('p', { className: 'advice' }, 'First choose whether to keep this record or to delete it.'));
+  card.lastChild.before(el('p', { className: 'advice' }, 'First choose whether to keep this record or to delete it.'));
   return card;
 }
 

@@ -79,8 +79,12 @@ export class Draft {
       .map(name => [name, this.changes.get(name) ?? { value: this.old(name) ?? null }]);
     Object.assign(this, { doc, root, conflicts, deleted: false });
     kept.forEach(([name, change]) => this.changes.set(name, change));
-    kept.forEach(([name]) => this.overtaken.add(name));
-    kept.forEach(([name]) => this.#holds(name) && this.#change(name, undefined));
+    for (const [name] of kept) {
+      this.overtaken.add(name);
+      if (!this.#holds(name)) continue;
+      this.overtaken.delete(name);
+      this.#change(name, undefined);
+    }
     return differing;
   }
 

@@ -2,10 +2,10 @@
 // A correction sends only the fields that were changed, on the root of that last reading. So it replaces only what
 // the user has seen, and what someone else wrote meanwhile merges, or becomes a conflict.
 import * as api from './api.js';
-import { $, ask, busy, complainIn, notify } from './dom.js';
+import { $, ask, busy, complainIn, count, notify } from './dom.js';
 import { differences, Draft } from './draft.js';
 import { plain, stringify } from './exact.js';
-import { coordinates, labelOf } from './fields.js';
+import { addedPrefix, coordinates, labelOf } from './fields.js';
 import { closeHistory, drawHistory } from './history.js';
 import { RecordForm } from './recordform.js';
 import { Stored } from './stored.js';
@@ -23,6 +23,7 @@ export class Editor {
   onSaved = () => {};
   #draft; // of the open record, if there is one
   #drafts; // of this atlas, by id. Tabs that edit the same record share its draft
+  #unstored = false; // the browser had no room for its last change
   #editing = false;
   #maybeSaved = false; // the record is new, but another page or a request whose answer was lost may have saved it
   #news = ''; // what the last readings of it have found
@@ -54,7 +55,10 @@ export class Editor {
     this.#drafts = new Stored(`draft:${atlas}`);
     this.#drafts.watch(id => this.#editing && id === this.#draft.id && this.#followOtherTab());
     if (this.#draft) return this.#draft.dirty && this.#store();
-    for (const [id] of this.#drafts.all()) if (this.#resume(id)) return;
+    const ids = this.#drafts.all().flatMap(([id, { changes }]) => (changes.length ? [id] : []));
+    const own = sessionStorage.getItem('draft'); // which this tab had before a reload
+    if (!ids.length || !this.#resume(ids.includes(own) ? own : ids[0]) || ids.length === 1) return;
+    notify(`This browser has ${count(ids.length, 'unsaved draft')}. Save or cancel this one, and reload for the next.`, true);
   }
 
   async open(id) {
@@ -93,7 +97,7 @@ export class Editor {
   /** Takes what another tab has typed. If that has closed the draft, this one keeps whatever was not saved there. */
   async #followOtherTab() {
     const [draft, stored] = [this.#draft, this.#drafts.get(this.#draft.id)];
-    if (stored) return this.#writing || this.#showStored(stored);
+    if (stored) return this.#writing || this.#unstored || this.#showStored(stored);
     this.#maybeSaved = true;
     await this.follow();
     if (draft === this.#draft && draft.dirty && !this.#drafts.get(draft.id)) this.#store();
@@ -154,11 +158,13 @@ export class Editor {
 
   /** Returns whether the draft would outlive the page. One with no changes left is stored too, for other tabs to follow. */
   #store() {
-    return this.#drafts?.set(this.#draft.id, this.#draft.stored);
+    this.#unstored = !this.#drafts?.set(this.#draft.id, this.#draft.stored);
+    if (!this.#unstored) sessionStorage.setItem('draft', this.#draft.id);
+    return !this.#unstored;
   }
 
   #atRisk() {
-    return this.#draft?.dirty && !this.#drafts?.get(this.#draft.id) && !this.#store();
+    return this.#draft?.dirty && (this.#unstored || !this.#drafts?.get(this.#draft.id)) && !this.#store();
   }
 
   async #mayLeave() {
@@ -182,7 +188,7 @@ export class Editor {
   #add() {
     const random = [...crypto.getRandomValues(new Uint8Array(16))].map(b => b.toString(16).padStart(2, '0')).join('');
     const doc = {
-      occurrenceID: `tidewater:${random}`,
+      occurrenceID: addedPrefix + random,
       eventDate: `${new Date().toISOString().slice(0, 19)}Z`,
       basisOfRecord: 'HumanObservation',
       occurrenceStatus: 'present',
@@ -223,7 +229,7 @@ export class Editor {
   #show(draft, editing) {
     this.#turn++;
     [this.#draft, this.#editing, this.#news, this.#doubt, this.#typedPosition] = [draft, editing, '', '', false];
-    this.#maybeSaved = false;
+    this.#maybeSaved = this.#unstored = false;
     this.chart.pickWith(draft.root ? undefined : (lon, lat) => this.#pick(lon, lat));
     $('#editor-id').textContent = draft.id;
     $('#editor-error').textContent = '';

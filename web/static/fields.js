@@ -12,6 +12,9 @@ export const labels = new Map([
 ]);
 export const labelOf = name => labels.get(name) ?? name;
 
+/** How the id of a record that was added on the page starts. The rest is random. */
+export const addedPrefix = 'tidewater:';
+
 export const hemispheres = new Map([
   ['decimalLatitude', 'NS'],
   ['decimalLongitude', 'EW'],

@@ -2,7 +2,7 @@
 // index.html, and tells the others what happened through its on… properties.
 import { Activity } from './activity.js';
 import { names, opening } from './advice.js';
-import { queryString } from './api.js';
+import { queryString, unanswered } from './api.js';
 import { Chart, NoChart } from './chart.js';
 import { Conflicts } from './conflicts.js';
 import { Editor } from './editor.js';
@@ -59,17 +59,18 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
 };
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
-let atlas, head, online;
+let atlas, head, online, missed;
 peer.onStatus = status => {
   if (!atlas) editor.start(atlas = status.atlas);
   if (status.atlas !== atlas) return location.reload(); // another is served at this address, and nothing here is of that one
   [activity.status, results.online] = [status, status.online];
   if (!head && !results.filter) followAddress();
-  if (status.root !== head || status.online !== online) { // a link may make known what was not
+  // A link, or a peer that answers again, may make known what was not.
+  if (status.root !== head || status.online !== online || unanswered !== missed) {
     conflicts.refresh();
     editor.follow();
   }
-  online = status.online;
+  [online, missed] = [status.online, unanswered];
   results.noteHead(head = status.root);
 };
 peer.poll();

@@ -34,7 +34,7 @@ export class Undo {
     // The peer's own words say what else can be done at sea.
     if (!done) throw new Error((error.description ?? error.message).replace(root, 'that commit'));
     this.onUndone();
-    await panel('Written back', () => [el('p', {}, done)]);
+    await panel('Undone at sea', () => [el('p', {}, done)]);
   }
 }
 

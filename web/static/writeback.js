@@ -1,16 +1,18 @@
-// What stands in for an undo at sea, where the peer can't revert an edit of a record that was added or imported there.
-// That edit may have replaced a value ashore too, which only a revert in port can bring back. What this boat saw can be written again.
+// What stands in for an undo at sea, where the peer can't revert an edit of a record that was added there. For all that
+// it knows, the edit replaced a value ashore under the same id, which only a revert in port can bring back.
+// No such value has an id that this page drew at random, so there it is enough to write the earlier values again.
 import * as api from './api.js';
 import { differences, Draft } from './draft.js';
+import { addedPrefix } from './fields.js';
 
 const timeout = '1s'; // all that is needed is aboard
 
-/** Resolves to { id, before, after } if a commit is this member's edit of one record, to which nobody else is known to have written. */
+/** Resolves to { id, before, after } if a commit edited one added record, to which only this member has written. */
 async function ownChange(root) {
   const [commit, previous] = (await api.get('log', { root, limit: 2, partial: true })).commits;
   if (commit?.root !== root || commit.kind !== 'edit' || commit.edits !== 1 || !previous) return;
   const { changes, count } = await api.get('diff', { from: previous.root, to: root, limit: 1, timeout });
-  if (count !== 1 || !changes[0].before) return;
+  if (count !== 1 || !changes[0].before || !changes[0].id.startsWith(addedPrefix)) return;
   const { changes: history } = await api.get('history', { id: changes[0].id, partial: true });
   if (history.every(edit => edit.yours) && history.some(edit => edit.root === root)) return changes[0];
 }
@@ -28,7 +30,10 @@ function restoring(before, now) {
   return { edits: [draft.edit], parent: now.root };
 }
 
-/** Writes back what a commit replaced, if its record is as it left it. Resolves to an account of that, or to undefined if it can't be done. */
+/**
+ * Writes back what a commit replaced, if its record is as it left it.
+ * Resolves to an account of that, or to undefined if it can't be done.
+ */
 export async function writeBack(root) {
   const change = await ownChange(root).catch(() => {});
   const now = change && (await current(change.id).catch(() => {}));

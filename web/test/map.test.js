@@ -33,7 +33,7 @@ test('the map', { skip }, async t => {
     await picture(page, 'antimeridian');
   });
 
-  await t.test('keeps every longitude of an area that is drawn round the globe', async () => {
+  await t.test('searches every longitude of an area that is drawn round the globe', async () => {
     const page = await open(`${skua.url}#bbox=-180,-90,180,90&species=none`, laptop);
     await shows(page, '#summary', /^0 records/);
     await page.getByRole('button', { name: 'none ×' }).click();

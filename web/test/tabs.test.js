@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { laptop, picture, press, shows } from './fleet.js';
-import { field, fill, put, row, shore, skip } from './scenes.js';
+import { field, fill, holding, put, row, shore, skip } from './scenes.js';
 
 const holds = (page, name, text) =>
   page.waitForFunction(([name, text]) => document.querySelector(`#editor [name=${name}]`)?.value === text, [name, text]);
@@ -79,6 +79,25 @@ test('a draft', { skip }, async t => {
     assert.ok(await (await tab()).locator('#editor').isHidden(), 'a saved draft has come back');
   });
 
+  await part('comes back in its own tab, which tells of the others', async (page, tab) => {
+    const tabs = { Abra: page, Molva: await tab() };
+    for (const [name, one] of Object.entries(tabs)) await add(one, name);
+    for (const [name, one] of Object.entries(tabs)) {
+      await one.reload();
+      await holds(one, 'scientificName', name);
+      await shows(one, '#notice', '2 unsaved drafts');
+    }
+  });
+
+  await part('follows its record again once the peer answers', async page => {
+    await correct(page, 'c', 'thin');
+    await page.route(/api\/record/, route => route.abort());
+    station.run(['patch', 'c', 'individualCount=6']);
+    await shows(page, '#editor-note', 'not answering');
+    await page.unroute(/api\/record/);
+    await holds(page, 'individualCount', '6');
+  });
+
   const afterwards = {
     'a reload': page => page.reload().then(() => shows(page, '#editor-note', 'has been saved')),
     'more typing': async page => {
@@ -90,7 +109,7 @@ test('a draft', { skip }, async t => {
   for (const [what, goOn] of Object.entries(afterwards)) {
     await part(`whose save got no answer is found saved after ${what}`, async (page, tab) => {
       await add(page, what);
-      await page.route(/api\/status/, () => {}); // so that the page doesn't find out by itself
+      await holding(page, /api\/status/, () => {}); // so that the page doesn't find out by itself
       await page.route(/api\/commit/, route => route.fetch().then(() => route.abort()), { times: 1 });
       await press(page, 'Save');
       await shows(page, '#editor-error', 'not answering');

@@ -93,6 +93,14 @@ test('at sea', { skip }, async t => {
     assert.match(stored(), /55\.50/);
   });
 
+  await part('a delete of an imported row waits for port, as it may have deleted a record ashore', async page => {
+    skua.run(['import', '-'], JSON.stringify(put('r1556').doc));
+    skua.run(['commit', '-', '-m', 'a slip'], JSON.stringify({ op: 'delete', id: 'r1556' }));
+    await undo(page, 'a slip');
+    await shows(page, '#panel .error', 'revert it in port');
+    assert.throws(() => skua.run(['get', 'r1556']));
+  });
+
   await part('an undo says which records wait for a station', async page => {
     skua.run(
       ['commit', '-', '-m', 'two puts'],
@@ -148,6 +156,7 @@ test('at sea', { skip }, async t => {
     await station.serve();
     skua.run(['sync']);
     assert.deepEqual([count('Abra'), count('Orcinus orca'), skua.run(['conflicts'])], ['0', '0', '']);
+    assert.equal(count('Lamna nasus'), '1');
   });
 });
 
