@@ -49,6 +49,7 @@ test('a draft', { skip }, async t => {
   await part('is shared with a tab that had only read the record', async (page, tab) => {
     const other = await tab();
     await row(other, 'b');
+    await other.locator('#edit').waitFor();
     await correct(page, 'b', 'thin');
     await press(other, 'Edit');
     await holds(other, 'occurrenceRemarks', 'thin');
