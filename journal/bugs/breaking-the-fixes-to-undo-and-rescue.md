@@ -16,6 +16,17 @@ The edit stays a delete in JSON, as programs take a history's edits for lines th
 **The notes.** They are needed only to tell how far a marked writer has been indexed, so they are read once such a writer has changed. A damaged note is therefore found by the next import, and not by the next sync,
 as damage to the ledger's tree always was. At sea that import exits 3, and the next sync rebuilds the ledger.
 
+**A rescue needs what a sync needs.** With one of two stations down it exits 3, and told a member who was in port to commit the file in port. The message now names the condition.
+
+## What held
+- **Withdrawn marks.** 30 random histories had two voyages each, of three boats and up to two copied folders: imports, reverts and patches at sea, of a crowded record, a plain one and a new one.
+  They made 156 withdrawals and 153 rescue files, which boats or the station committed in any order among the syncs. Each boat's `query` and `conflicts` were the same at its head as at that head's `merge`, all got one root, and `verify --commits` passed.
+  Another 13 histories ended early, as my script took the refusal of another member's id for a failure. A copied folder starts a new writer, so none of these had a fork.
+- **A rescue** on a boat that keeps an area, serves with `--sync manual`, has pending patches and is 3,000 records behind: its area was whole at sea, after `gc` too. So was that of a second boat, which skipped the whole file.
+  An only station rescues whether it serves or not. A lost base is refused without `--root`, and with it the commits settle.
+- **A copy's `repair`,** with a run and its spare zeroed after the original had sent it, exits 3 at sea. In port it fetches the run, and a later delete stands.
+- **An edit of a row that was imported at sea** is refused there. In port its undoing brings back the other member's hidden value as a conflict, and undoing the import then shows that member's record.
+
 ## Still open
 - **An import reads every note,** to know which of them the head holds and which the new commit has seen. So does the sync that settles it. Reading notes by number would mend the first only. The second needs a stored
   summary for each writer, and a folder may have a writer for each import.

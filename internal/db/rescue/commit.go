@@ -137,7 +137,7 @@ func (c *committer) resolveNewest(ctx context.Context) error {
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		return op.Unreachable("only a station can tell whether the file's commits have settled, or been rescued before, "+
-			"so nothing was committed; commit it in port: %w", err)
+			"so nothing was committed; commit it in port, when the stations can settle a sync: %w", err)
 	}
 	return err
 }
