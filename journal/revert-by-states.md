@@ -102,6 +102,6 @@ These kept their names:
 An edit of a record that was added at sea used to be undone from what showed. The random test found what that costs: if the shore has the id too, the edit has removed
 that member's hidden value, and the undoing came back without it, with exit 0. Ids are typed by people, so they can meet.
 
-Limiting it to ids that look random was no use, as the page makes none. Listing the record for a second revert in port fails too, as the first has by then written the field.
-So such an edit now waits for port, like that of any imported row, and the code for it is gone. The page can still put the earlier values back, as an ordinary edit that says so.
+I dismissed limiting it to ids that look random, in the wrong belief that the page makes none. It does, unless an id is typed, so that remains a way to give such records the undoing back. Listing the record for a second revert in port fails, as the first has by then written the field.
+So such an edit now waits for port, like that of any imported row, and the code for it is gone. For a record with one of its own random ids, the page puts the earlier values back as an ordinary edit, and says so.
 `edits_of_a_new_row` became three tests that expect exit 3 at sea and the whole undoing in port, the known bug's history is a named sequence, and the random test no longer avoids it.
