@@ -50,7 +50,27 @@ Fields merge one by one, so two moves could show, or be resolved to, one boat's 
 That other coordinate is in the record's state if one commit wrote both. If not, it is read at that commit's root. Sides are told apart by origin as well as by dot, as a revert brings both back under one dot.
 If that root is out of reach, a value that no rival wrote is taken; otherwise the side can't be chosen, and both numbers must be given.
 
-Two scripts that each `commit` a different coordinate alone still merge without a conflict, as any two fields do.
+### Two commits of one coordinate each
+`TestKnownBugCommitsOfOneCoordinateEachAreMixed`
+
+A record is at 50, 0. On one parent, a script commits the latitude 51 alone, and another the longitude 1. They merge to 51, 1 without a conflict, as any two fields do.
+
+**No rule can show the right position.** These two runs have the same commits, byte for byte:
+
+| Run | Needs |
+|---|---|
+| 1. Each script mends a typing error in its own coordinate | 51, 1 |
+| 2. The scripts report the places 51, 0 and 50, 1, and leave out what they didn't change | One of those, and never 51, 1 |
+
+A root depends only on its commits, so both runs show the same. The interface decides for run 1: each top-level field merges as a unit, and a patch writes only the fields that it names.
+So each coordinate has one new value and no rival. To add the other coordinate to such a patch, or to refuse it, would break that meaning, on which `update` and `import --update` rest too.
+
+**The silence could be fixed, so this is a bug and no proved limit.** Concurrent edits of one record may be listed as a conflict, and nothing limits that to edits of one field: `_deleted` is such a case.
+The record could show 51, 1 and be listed under a reserved name, with the two positions as its values. Run 1 would pay one needless `resolve`, and run 2 would be noticed.
+
+That is not built. A record's state doesn't say whether the writers of its two coordinates had seen each other. A new patch of one coordinate would have to mark the values of the other that it covers,
+which is a change of the format, and old commits would keep their rule. The test would then ask for the listing, as the position that it asks for can't be had.
+Until then the page, `patch` and `resolve` write both coordinates, so their moves do conflict.
 
 ## Tests that changed
 - "consent is for the file that was asked about" pressed Cancel and expected the import to go on. It chooses the second file without Cancel, and "before consent is asked for asks nothing" covers Cancel.

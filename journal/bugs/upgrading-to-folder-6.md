@@ -39,6 +39,34 @@ A wrong guess: the imports of folder 0 were taken for import edits. They are put
 The commits have no stamps, so the merge rule can't tell either, and the check itself was a search of old roots that this build doesn't have.
 The migration sees that such rows exist, and `status` and `sync` then warn of it. `TestKnownBugAnOlderBuildsCorrectionAtSeaBringsBackAField`
 
+This is a bug and no limit: the commits hold all that a fix needs. To see how much is missing, a station and a boat of `5e6d719c` played three histories as real processes.
+The boat imports `n` and `x`, the station puts the record without `x`, and the boat corrects `n` at sea. `x` shows in every outcome.
+
+| The put | `5e6d719c` syncs | Both are upgraded first |
+|---|---|---|
+| Was synced before the correction | Conflict in `x` | No conflict, and the warning |
+| The same, with no field but the id | Conflicts in `n` and `x` | No conflict, and the warning |
+| Came during the voyage | **No conflict and no warning** | No conflict, and the warning |
+
+A wrong guess was that the old check would close the test. That check reads the import's parent, so it misses the third history, which was the only one that the test played. It plays the first too.
+
+The mending itself works. In all three upgraded fleets, `commit --root` of a patch that unsets `x`, on the import's parent, gave the conflict, and rewrote no commit.
+What is hard is to find the records. These ways were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| A merge rule for old imports | It changes the hashes of old roots |
+| The old check, at the first sync | It is 342 lines, on top of a backward search and a writer of many parents. It misses the third history |
+| Ask the commits of the record's other sources whether they are puts | It finds the first and third. An import leaves no trace of a put with no field, nor does a put whose fields were all patched |
+| Contest each field that only the import has, wherever there is another source | An old record doesn't tell a put from a patch, so one patch would put all the other fields in conflict |
+| `blame.History` of each noted row | It costs a trail for each row, and once old roots are collected a search of all commits for each, which a large atlas refuses |
+
+A whole fix takes the third way, and also reads the parents of the noted imports in batches, with one search of commits for those that are collected. The frozen log still has the flag of each such row.
+It then commits the unsets on each import's parent, dated before the import so that the file's value shows, and has the same sync settle them. `atlas.Command` has no such date.
+That is a sync that writes edits by itself, where a wrong guess puts good values in conflict for the whole fleet, so it needs fault tests of its own.
+Until then the warning is the default. It loses nothing, as `history` has the put.
+
+### Lesser costs
 These cost a conflict or a refusal where `5e6d719c` had none, and lose nothing:
 - A corrected row conflicts with what its member's own older revert wrote: that of a patch, in any version, or of an import of folder version 1.
 - After a backup of folder version 2 or 3, a row that only the lost imports had, and that another member has edited, is refused as that member's.

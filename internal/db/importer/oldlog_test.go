@@ -296,7 +296,7 @@ func TestOldLogInPort(t *testing.T) {
 			h.shows(one(`"n":1`))
 		},
 		"rows_that_no_sync_has_checked": func(h *harbour) {
-			h.correctAtSeaAndUpgrade()
+			h.correctAtSeaAndUpgrade(false)
 			if lost := h.a.Cfg.Store.Lost(); len(lost) != 1 || !strings.Contains(lost[0], "corrected imported rows at sea") {
 				h.Errorf("the folder warns of %q", lost)
 			}
@@ -317,11 +317,15 @@ func TestOldLogInPort(t *testing.T) {
 }
 
 // correctAtSeaAndUpgrade has an older build correct a row, unaware that another's put has removed its field x.
-func (h *harbour) correctAtSeaAndUpgrade() {
+// If synced is set, the boat's head holds that put, though the record is not aboard.
+func (h *harbour) correctAtSeaAndUpgrade(synced bool) {
 	first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
 	h.call(h.a)
 	h.oldEdit(h.station, Put("h", `"n":2`))
 	h.station.Settle()
+	if synced {
+		h.call(h.a)
+	}
 	c := h.oldImport(map[string]string{"h": `"n":2,"x":1`}, first.Dot.Writer)
 	var b chunk.Batch
 	b.Set("unchecked-rows", history.Marshal(true))
@@ -331,9 +335,13 @@ func (h *harbour) correctAtSeaAndUpgrade() {
 }
 
 func TestKnownBugAnOlderBuildsCorrectionAtSeaBringsBackAField(t *testing.T) {
-	knownbug.Expect(t, `with the conflicts \[\], want`, func(t *testing.T) {
-		h := newHarbour(t)
-		h.correctAtSeaAndUpgrade()
-		h.shows(one(`"n":2,"x":1`), "h.x null 1")
-	})
+	for name, synced := range map[string]bool{"put_before_the_last_sync": true, "put_during_the_voyage": false} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, `with the conflicts \[\], want`, func(t *testing.T) {
+				h := newHarbour(t)
+				h.correctAtSeaAndUpgrade(synced)
+				h.shows(one(`"n":2,"x":1`), "h.x null 1")
+			})
+		})
+	}
 }
