@@ -53,9 +53,9 @@ have tests that count records.
 
 No history gave two roots for the same commits.
 
-**What remains of the first.** A record that was added by hand can still be corrected at sea, and that undone from what shows. If the shore has the same id, its value of that field
-doesn't come back. To refuse would close this, but then Add, correct, Undo would fail at sea for every new record. See `TestKnownBugUndoAtSeaMissesWhatAnAddedRecordHid`.
-The random histories make that one revert in port.
+**What remained of the first.** A record that was added by hand could still be corrected at sea, and that undone from what showed. If the shore had the same id, its value of that field
+didn't come back. We first kept that as a known bug, as to refuse makes Add, correct, Undo fail at sea for every new record. It is closed: [such an undo waits for
+port](revert-by-states.md#the-second-way-of-undoing-at-sea-was-taken-out), and the random histories make it at sea too.
 
 ## Where the model gave way
 Each of these differs from the design's first model, loses no edit, and is now in `editmodel` or in what the test allows:

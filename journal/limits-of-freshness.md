@@ -168,7 +168,7 @@ The simulator has no check of the heads after a restore, and no tags: `test/e2e/
 One of the first hundred seeds failed, by the simulator's own fault. Its operator accepted a loss at a witness that had yet to catch up, and so to learn of it. A real station waits for that, and so the simulator's does.
 
 ## Tests that changed
-[changed-tests.md](changed-tests.md#the-fault-tests-of-six-witnesses-losses-and-the-new-edits) has a second reader's verdicts, and the tests of the two reversed choices.
+[changed-tests.md](changed-tests.md#the-fault-tests-of-six-witnesses-losses-and-the-new-edits-by-a-second-reader) has a second reader's verdicts, and the tests of the two reversed choices.
 
 | Test | Now |
 |---|---|
