@@ -35,3 +35,20 @@ as damage to the ledger's tree always was. At sea that import exits 3, and the n
 - **A revert lists 1,000 of the records that it left.** Its answer is one message, and a million ids of any length don't fit the bound on memory. Listing all takes a stream, on the socket and over HTTP.
 
 A field that comes back unlisted, after `--give-up` or two rescues, is among the [proved limits](../../docs/known-issues.md#commits-and-tags).
+
+## A try at the copy's journal, not kept
+The idea was to open in the state that a lost run leaves, which `repair` already handles. The journal is replayed, but the head and the copies' parents also name the last lost commit.
+Its hash is lost with it, so they name a made-up one. The prototype ran on peers in memory that had lost their first 13 commits. The folder opened and took a commit, its commits could not be sent, and `repair` refused. But:
+
+| Settled of the original's commits | Moving to the shore's root | After `--give-up`, the only way on |
+|---|---|---|
+| None | Works | The delete stands |
+| The first, as in the test | Fails for lack of commits 2 to 13 | **The record is back** |
+| All but the delete | Fails: "holds another branch" | **The record is back** |
+| All | Fails: "holds another branch" | The delete stands |
+
+No peer can supply a made-up hash, so `repair` refused even where the station had every commit. The copy was stopped in all four cases, and saved in none.
+
+A fix has to keep the intact entries uncopied until `repair` has fetched the lost commits by writer and number. Their run gives the nonce and the hash from which the later ones can be rebuilt as they were.
+Copies would not do, as they would bring back what the original deletes afterwards. That takes a stored place for the entries, a rule for reads and commits in the meantime, and a way to ask for a commit without its hash.
+The test would have to change too. Only the first of its lost commits is ashore, so a copy that waits sends no delete, and the station still shows the record. The original must send the rest first.
