@@ -79,3 +79,8 @@ These were seen, and left:
 
 No history lost a patch or a deletion without a conflict. A zip and a tar that unpack to 300 MB, over 800 times their size, were read.
 A workbook that the older build had imported was not doubled when its first sheet was named.
+
+### A record of repeated bytes stopped a station from settling
+Of 200 new seeds of `test/oracle`, from 770000 on, one failed. In 770063 a `sync` ended with "it has stopped getting anywhere". The import in that history was not the cause: a dump showed the station in `chunk.findRuns`.
+All windows of a repeated byte share one slot, which has the last of them. Each run from there gained about 16 bytes, and grew backwards over all earlier ones, so the time grew with the square of the stretch. The oracle pads values with 900 KiB of spaces.
+The search has a budget of 64 passes over the target, and past it the chunk is stored whole. `TestDeltaGivesUpOnRunsThatGainLittle` has the case, and the seed passes. How often ordinary leaves reach the budget was not measured.

@@ -19,6 +19,7 @@ const (
 	nearby    = 2048 // bytes of the base, on either side of the changes, that new rows may borrow from
 	tableBits = 11
 	tagBits   = 10 // what a window's number in a chunk of MaxSize leaves of 32
+	maxPasses = 64 // times that the search may compare as many bytes as the target has
 )
 
 // A run is a stretch of the target that is also in the base.
@@ -58,6 +59,7 @@ func gives(delta, base, target []byte) bool {
 }
 
 // findRuns covers target with runs, in order, unless more than limit bytes stay uncovered.
+// It gives up if it compares the same bytes over and over, as in a long stretch that repeats itself.
 func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
 	// Most rewrites touch one place, so only what lies between the common ends is searched.
 	head := commonPrefix(base, target)
@@ -68,6 +70,7 @@ func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
 		runs = append(runs, run{0, 0, head})
 	}
 	last := run{len(target) - tail, len(base) - tail, tail}
+	budget := maxPasses * len(target)
 	target = target[:last.at]
 	covered, done, shift := head, head, 0 // shift is from-at of the last run
 	for at := head; at+window <= len(target); at++ {
@@ -83,6 +86,9 @@ func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
 		// row. Growing backwards replaces them.
 		back := commonSuffix(base[:from], target[:at])
 		r = run{at - back, from - back, r.n + back}
+		if budget -= r.n; budget < 0 {
+			return nil, false
+		}
 		for len(runs) > 0 && runs[len(runs)-1].at >= r.at {
 			covered -= runs[len(runs)-1].n
 			runs = runs[:len(runs)-1]
