@@ -348,3 +348,5 @@ All of them pass but one.
 | Reproduction | Why it is out of date | As strict |
 |---|---|---|
 | `rescue-after-swap-drops-an-edit` | Its set-up reads the first line of `pending --edits` as an edit, to choose which boat to revoke. That file starts with a header, [on purpose](replay.md) | `TestARescueAfterASwapKeepsBothBoatsEdits` takes the same steps, revokes each boat in turn, and wants both values, where that wanted one |
+
+A second reader found that replacement stricter than the reproduction.

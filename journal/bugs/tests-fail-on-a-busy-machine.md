@@ -102,3 +102,7 @@ A station that stands still takes over a lost station's runs that much later. No
 Three runs of `make test` beside other work failed, at loads of 60 to 200. `TestSegmentsThatAreLostWithTheSequencerAreReplayed` was in all three, `TestOldRootsGo…` in two, and seven more failed at the highest load, most as their stations missed pings.
 The first gives a `sync` a minute without progress, and its replay had not reached its second stage by then. With twelve copies on eight cores, that took 31 to over 40 s, as much with `fd2c534` as with `5205a2c`.
 With two cores to itself it passed with both. No test was changed.
+
+## After folder 6
+`make test` ran twice beside other work. At `f4ffdb5c`, under a load of up to 140, no test failed for want of time. At `52bf28d5`, under 150, `TestSegmentsThatAreLostWithTheSequencerAreReplayed` did,
+under the race detector, with epochs that kept failing for a lost chunk. It was not traced, and the test is unchanged.
