@@ -83,4 +83,8 @@ A workbook that the older build had imported was not doubled when its first shee
 ### A record of repeated bytes stopped a station from settling
 Of 200 new seeds of `test/oracle`, from 770000 on, one failed. In 770063 a `sync` ended with "it has stopped getting anywhere". The import in that history was not the cause: a dump showed the station in `chunk.findRuns`.
 All windows of a repeated byte share one slot, which has the last of them. Each run from there gained about 16 bytes, and grew backwards over all earlier ones, so the time grew with the square of the stretch. The oracle pads values with 900 KiB of spaces.
-The search has a budget of 64 passes over the target, and past it the chunk is stored whole. `TestDeltaGivesUpOnRunsThatGainLittle` has the case, and the seed passes. How often ordinary leaves reach the budget was not measured.
+The search has a budget of 64 passes over the target, and past it the chunk is stored whole. `TestDeltaGivesUpOnRunsThatGainLittle` has the case, and the seed passes. No chunk in the tests of `prolly`, `settle` and `importer` reaches the budget.
+
+### Still open
+Of 48 more seeds, from 770200 on, 770206 failed. A boat imports, another rescues that commit, both sync, and the first reverts its import. Its records go, but its ledger still takes their rows for imported, so the same file leaves them out.
+The cause was not traced. The import has settled twice, as the original and as the copy, so the revert may name another commit than the one that the ledger has. `TestKnownBugARescuedImportThatWasUndoneIsLeftOut` has the history.
