@@ -136,6 +136,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Readers believed the tree of a commit's parent](history-and-revert-believe-a-false-parent.md)
 - [History listed a replaced edit as the newest](history-order-follows-the-clock.md)
 - [An import was refused for the row of a deleted record](import-refused-for-a-deleted-record.md)
+- [An attempt to break the fixes to undo and rescue](breaking-the-fixes-to-undo-and-rescue.md)
 
 ## Files
 - [Shifted, split and cut rows were imported](csv-shifted-rows.md)
@@ -158,6 +159,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An import left out rows without a word](rows-that-an-import-left-out.md)
 - [An export came back changed, or without its credits](an-export-comes-back-changed.md)
 - [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
+- [Files and filters, tried afresh](files-and-filters-tried-afresh.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)
@@ -182,6 +184,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
 - [`log --writers` listed a writer twice](a-writer-is-listed-twice.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
+- [A second trial of the page: tabs, lost answers and other atlases](page-second-trial.md)
 
 ## Waits and stalls
 - [Large calls waited for copies that were done](large-calls-wait-for-copies-that-are-done.md)
