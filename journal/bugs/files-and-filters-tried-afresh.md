@@ -69,7 +69,7 @@ Someone else then tried the mends: 78 small files and two large archives beside 
 
 These were seen, and left:
 
-- `Latitude(s)` is read as south, and `Depth at 3 nm` as nautical miles. Either may be meant.
+- `Depth at 3 nm` is read as nautical miles, which may be meant. `Latitude(s)` was read as south. A small `(s)` straight after four letters or more is a plural, so `lat(s)`, `Latitude (s)` and `LATITUDE(S)` are still south.
 - A sheet of totals by species, a list of species with a `year`, a hidden sheet of records, and measurements with names all need `--sheet`. Their headings are those of occurrences.
   A zip must be unpacked if it has any of those, a glossary of terms, a blank form, a table of sequences or media, or a zip with a `.txt`.
 - A later sheet that goes on with no headings is not read.
@@ -85,6 +85,10 @@ Of 200 new seeds of `test/oracle`, from 770000 on, one failed. In 770063 a `sync
 All windows of a repeated byte share one slot, which has the last of them. Each run from there gained about 16 bytes, and grew backwards over all earlier ones, so the time grew with the square of the stretch. The oracle pads values with 900 KiB of spaces.
 The search has a budget of 64 passes over the target, and past it the chunk is stored whole. `TestDeltaGivesUpOnRunsThatGainLittle` has the case, and the seed passes. No chunk in the tests of `prolly`, `settle` and `importer` reaches the budget.
 
-### Still open
-Of 48 more seeds, from 770200 on, 770206 failed. A boat imports, another rescues that commit, both sync, and the first reverts its import. Its records go, but its ledger still takes their rows for imported, so the same file leaves them out.
-The cause was not traced. The import has settled twice, as the original and as the copy, so the revert may name another commit than the one that the ledger has. `TestKnownBugARescuedImportThatWasUndoneIsLeftOut` has the history.
+### A revert of a rescued copy missed the ledger
+Of 48 more seeds, from 770200 on, 770206 failed. A boat imports, another rescues that commit, both sync, and the first reverts its import. Its records went, but its ledger still took their rows for imported, so the same file left them out.
+The import had settled twice, and the boat reverted the rescuer's copy. The first guess was that the revert named the wrong commit, but it names the origin, as the ledger does. A print of the ledger showed that the revert was not there at all: it got a marked writer only if its member had signed the target.
+It also gets one if the target is a copy whose origin's writer has the member's mark. Nothing stored changes shape, and a revert that an earlier build made in this way stays unknown to the ledger: give `--replace`. `TestARescuedImportThatWasUndoneCountsAgain` has the histories.
+
+What such a revert restores stays pinned, so the next import shows its rows, and lists conflicts. A writer can have the mark by chance. That is harmless in the ledger, but to drop the pin on it would let another member's import remove an operator's revert in silence.
+A rescued copy can lack the rows that its original only saw. A revert of that copy leaves those rows counted as imported, and doesn't change their records.

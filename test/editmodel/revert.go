@@ -16,7 +16,7 @@ type Undoing struct {
 // PlanUndo decides on one record of a revert.
 func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 	e := target.Edits[id]
-	if e.Op == Seen && target.isOwnOf(f.Member) {
+	if e.Op == Seen && target.Original.Member == f.Member {
 		return Undoing{Edit: Edit{Op: Seen}}
 	} else if e.Op == Seen {
 		return Undoing{}

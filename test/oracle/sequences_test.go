@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 var sequences = flag.String("sequences", "testdata/sequences.txt", "the `file` of named histories")
@@ -30,8 +29,18 @@ func mustPlay(t *testing.T, history string) {
 	}
 }
 
-func TestKnownBugARescuedImportThatWasUndoneIsLeftOut(t *testing.T) {
-	knownbug.Expect(t, "Unchanged:1 .* the model has 0 unchanged", func(t *testing.T) {
-		mustPlay(t, "i: b import q:x=1; a rescue b; a sync b; b revert i; b import q:x=1; b sees q x=1")
-	})
+// A label names the last copy of its commit, so b reverts the copy that a has made.
+// What a revert of another's commit restores is pinned, so the next import contests it.
+func TestARescuedImportThatWasUndoneCountsAgain(t *testing.T) {
+	t.Parallel()
+	const undone = "i: b import q:x=1; a rescue b; a sync b; r: b revert i; b sees q nothing; "
+	for name, history := range map[string]string{
+		"import":  undone + "b import q:x=1; b wrote q; b sees q x=1 _deleted?false|true",
+		"redone":  undone + "b revert r; b import q:x=1; b wrote; b sees q x=1",
+		"rescued": undone + "a rescue b; a sync b; b revert r; b import q:x=1; b wrote; b sees q x=1",
+		"correction": "b import q:x=0; b sync; i: b import q:x=1; a rescue b; a sync b; b revert i; b sees q x=0; " +
+			"b import q:x=1; b wrote q; b sees q x=1 x?0|1",
+	} {
+		t.Run(name, func(t *testing.T) { mustPlay(t, history) })
+	}
 }

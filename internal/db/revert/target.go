@@ -23,7 +23,9 @@ type target struct {
 	commits []atlas.Logged // newest first; only a large command has several
 	edits   *extsort.Set   // key of a document → an edit
 	own     bool           // this member made it
-	whole   bool           // it writes a whole record, as an import does
+	// originMarked is set for a copy whose original's writer has this member's mark.
+	originMarked bool
+	whole        bool // it writes a whole record, as an import does
 }
 
 // An edit is what a target did to one record.
@@ -54,7 +56,12 @@ func (t *target) origin(e edit) record.Dot { return t.commits[e.part].Origin() }
 
 // inLedger reports whether the member's ledger of imports must learn of the revert, which it does from a marked
 // writer. The oldest imports had none, and can't be told from edits.
-func (t *target) inLedger() bool { return t.own && (t.last().Marked || t.last().Kind == history.Old) }
+//
+// The ledger knows a command by its origin, so it makes no difference who made the copy that is undone.
+// A mark that another's writer has by chance only adds entries about a command that the ledger lacks.
+func (t *target) inLedger() bool {
+	return t.originMarked || t.own && (t.last().Marked || t.last().Kind == history.Old)
+}
 
 // mayBeAnothers reports whether another member made the target or, for all that is known, its original. A member's
 // copies of its own imports have its mark. Its copies of plain edits count as its own.
@@ -94,7 +101,8 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 	for found := true; found; {
 		c, err := db.ReadCommit(ctx, tip, add)
 		if t.commits = append(t.commits, c); err == nil && len(t.commits) == 1 {
-			t.own = c.Author == db.Config().Signer.PublicKey()
+			self := db.Config().Signer.PublicKey()
+			t.own, t.originMarked = c.Author == self, c.IsCopy() && atlas.HasMark(c.Origin().Writer, self)
 			err = check()
 		}
 		if err == nil {

@@ -36,6 +36,8 @@ var (
 	signedHeading = lazyRegexp(`(?i)neg|minus|[<=]|[(\[ ][-−][sw]|[sw] ?[-−] ?[)\]]|[-−](ve| ?(for|is|if|means))\b`)
 	// otherW matches a W that is short for "WGS" or "with".
 	otherW = lazyRegexp(`[Ww]84|\bw/ `)
+	// plural matches the end of "Latitude(s)". After a space or an abbreviation, or as a capital, the letter is the south.
+	plural = lazyRegexp(`(\pL{4})\(s\)`)
 	// loneWord matches a word in brackets, which is where a column's own unit stands.
 	loneWord = lazyRegexp(`[(\[] *(?i:in )?\pL+\.? *[)\]]`)
 	// sizeOfThing matches a length that describes the next word, as in "5 mm net" and "20cm core".
@@ -45,7 +47,8 @@ var (
 
 // headingWords splits a heading at its capitals too, and spells each hemisphere as its letter.
 func headingWords(heading string) []string {
-	words := headingWord().FindAllString(otherW().ReplaceAllString(possessive.Replace(heading), " "), -1)
+	heading = plural().ReplaceAllString(possessive.Replace(heading), "$1 ")
+	words := headingWord().FindAllString(otherW().ReplaceAllString(heading, " "), -1)
 	for i, word := range words {
 		if words[i] = strings.ToLower(word); slices.Contains([]string{"north", "south", "east", "west"}, words[i]) {
 			words[i] = words[i][:1]
