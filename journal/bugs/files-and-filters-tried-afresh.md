@@ -91,4 +91,3 @@ The import had settled twice, and the boat reverted the rescuer's copy. The firs
 It also gets one if the target is a copy whose origin's writer has the member's mark. Nothing stored changes shape, and a revert that an earlier build made in this way stays unknown to the ledger: give `--replace`. `TestARescuedImportThatWasUndoneCountsAgain` has the histories.
 
 What such a revert restores stays pinned, so the next import shows its rows, and lists conflicts. A writer can have the mark by chance. That is harmless in the ledger, but to drop the pin on it would let another member's import remove an operator's revert in silence.
-A rescued copy can lack the rows that its original only saw. A revert of that copy leaves those rows counted as imported, and doesn't change their records.

@@ -38,6 +38,8 @@ func TestARescuedImportThatWasUndoneCountsAgain(t *testing.T) {
 		"import":  undone + "b import q:x=1; b wrote q; b sees q x=1 _deleted?false|true",
 		"redone":  undone + "b revert r; b import q:x=1; b wrote; b sees q x=1",
 		"rescued": undone + "a rescue b; a sync b; b revert r; b import q:x=1; b wrote; b sees q x=1",
+		"seen": "a put q:x=1; a sync b; i: b import q:x=1; a rescue b; a sync b; b revert i; " +
+			"b patch q:x=2; b import q:x=1; b wrote q",
 		"correction": "b import q:x=0; b sync; i: b import q:x=1; a rescue b; a sync b; b revert i; b sees q x=0; " +
 			"b import q:x=1; b wrote q; b sees q x=1 x?0|1",
 	} {
