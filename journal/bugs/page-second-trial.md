@@ -41,3 +41,7 @@ and Undo in port left it alone, as it had been written since. So it is done only
 ## What remains
 - At sea, a second Undo of an add or an import that is already undone is refused with the advice to revert it in port. It changes nothing, and in port it says that nothing was left.
 - For up to two seconds after another atlas takes an address, an open page has not noticed, and a save goes to that atlas.
+
+## A race in one of these tests
+"…is found saved after a reload" failed once in `make test`. It let the held status through just before the reload, so the old page could find the record saved by itself and rightly leave no draft.
+A pause at that point made it fail at once. Now only the new page gets a status. The page and the assertions are unchanged.

@@ -100,7 +100,14 @@ test('a draft', { skip }, async t => {
   });
 
   const afterwards = {
-    'a reload': page => page.reload().then(() => shows(page, '#editor-note', 'has been saved')),
+    'a reload': async page => {
+      // Only the new page gets a status. With one, the old page would find the record saved, and leave no draft.
+      let reloaded = false;
+      page.once('framenavigated', () => (reloaded = true));
+      await page.route(/api\/status/, route => reloaded && route.continue());
+      await page.reload();
+      await shows(page, '#editor-note', 'has been saved');
+    },
     'more typing': async page => {
       await fill(page, { Count: '4' });
       await press(page, 'Save');
@@ -114,7 +121,6 @@ test('a draft', { skip }, async t => {
       await page.route(/api\/commit/, route => route.fetch().then(() => route.abort()), { times: 1 });
       await press(page, 'Save');
       await shows(page, '#editor-error', 'not answering');
-      if (what === 'a reload') await page.unroute(/api\/status/);
       await goOn(page);
       assert.deepEqual(records(what).map(doc => doc.individualCount), [what === 'a reload' ? undefined : 4]);
       assert.ok(await (await tab()).locator('#editor').isHidden(), 'a saved draft has come back');
