@@ -1321,3 +1321,56 @@ The load was 30 to 250 on 32 cores. No limit, workload or seed was changed.
 | 194b0d8 | `.ci/run`, alone on the machine | **Failed**: `TestOldRootsGo…`, which gives a read 1 s. The raced tests have grown enough to starve each other, so at most 18 now run at once |
 
 So the aim of 30 ordinary and 3 large seeds on the last change was **missed**, and none ran on that very commit.
+
+## With the new edits and six witnesses (2027-01-08)
+The recorder's judge was rewritten where the contract had changed: every import and revert makes a commit, and the merge rule, the ledger and `revert` follow their specification.
+It gained two checks. A `sync` must name each record in which its pending commits are party to a conflict. And `fresh` is judged after four of six disks are emptied too, until the loss is accepted.
+It catches all 19 falsified answers. It never calls `pending --edits`. Between 14 and 57 answers of a run can't be judged.
+
+Four things were allowed after a run had failed for them:
+
+| Seen in | What | Why it is allowed |
+|---|---|---|
+| 9101 to 9103, 9105 | A sync left out a conflict between other members, in a record that it had edited | The new check was too wide. A sync tells of the conflicts that its own edits met |
+| 9102 | A commit of only puts went on at a wiped station | The contract says that puts do |
+| 9111 | New shared names were refused after the loss, with exit 1 | [That is meant](limits-of-freshness.md#two-choices-that-were-reversed), until the loss is accepted |
+| 9131 to 9134 | Corrections that change name, position and date at once were refused | [That is meant](tables-that-share-ids.md). The judge checks the cause of each, and from 9141 on the client then gives `--corrects` |
+
+Late exits are given as two counts: those with no fault ending meanwhile, and the others, which may have been making progress. The load was 30 to 130 on 32 cores.
+
+| Commit | Profile and seed | Calls | Late exits | Verdict, apart from those |
+|---|---|---|---|---|
+| 3c57435 | mixed 9101, 9102, 9106 | 12,411 | 4 + 1 | Held |
+| | retention 9103; large 9104 | 3,664; 1,806 | 0 + 1; none | Held |
+| | loss 9105 | 2,930 | 8 + 5 | Held |
+| 39acaa6 | loss 9111 | 2,428 | 11 + 11 | Held. Ten of the late ones are of one moment, as the faults ended |
+| | retention 9112; large 9113 | 3,826; 1,814 | 1 + 0; none | Held |
+| 401d2e0 | mixed 9121; loss 9122 | 4,043; 3,127 | 1 + 0; 2 + 6 | Held |
+| 059d71e | mixed 9131, 9132; retention 9133; large 9134 | 13,886 | 1 + 2 | **Failed** for the refused corrections, and held when judged again |
+| 1be0f3e | mixed 9141, 9143; retention 9142 | 11,479 | 3 + 2 | Held |
+| 4e076da | mixed 9151 | 4,131 | None | **Failed**: a sync missed a conflict |
+| | mixed 9152; retention 9153; large 9154 | 9,885 | 0 + 2 | Held |
+| | loss 9155 | 2,828 | 2 + 7 | Held |
+| 057b314 | mixed 9161 | 4,224 | None | **Failed**: a sync missed two conflicts |
+| | retention 9162 | 3,602 | 0 + 3 | Held |
+| 5e6d719, with the earlier judge | mixed 9101; retention 9103 | 6,723 | 1 + 0 | Held |
+| | loss 9105, 9111 | 4,828 | 8 + 13 | Held |
+
+The first five starts, of 9101 to 9105, recorded nothing, as `nft` was missing. In no run did a query give wrong records, or a stale root pass for fresh, or a saved commit go missing outside `loss`.
+No `loss` run could settle after its loss was accepted, so none shows that syncs are then fresh. `test/e2e/restore` and the simulator do.
+
+### Still open: a station's sync that is not fresh can report no conflicts
+In 9151 and 9161 a station's own `sync` exited 0 with `"conflicts": 0` and `"fresh": false`, while its root had conflicts to which the commits that it had just handed over were party.
+That breaks promise 82, in two syncs of 23 runs. No record was wrong. **The cause was not found, and there is no test.** In 9151 a split had just healed.
+The guess is that the sequencer [called its list of suspects whole](conflicts-of-a-sync.md) although the call's root came in part from another sequencer's work. The earlier judge had no such check, so it is not known whether 5e6d719 does this too.
+
+### Other runs
+| Commit | Run | Verdict |
+|---|---|---|
+| bdc6f5e | Campaign seeds 9200 to 9203 | Passed, with 198 faults and 11,990 commits merged |
+| bdc6f5e | Simulator seeds 1000 to 2999 | **One violation**, [by a wrong check](changed-tests.md#the-fault-tests-of-six-witnesses-losses-and-the-new-edits). None with that replaced |
+| After 39acaa6 | `amnesia`, seeds 1 to 3, and seven drills of restores, losses and shared tags | Seed 2 **failed**, and passed once the trial accepted the loss. The rest passed |
+| 39acaa6, bdc6f5e | Upgrades from 5e6d719 of 3, 6, 7 and 8 stations, together, in turn and with reboots, with pending commits and shared tags. Then a site down, and retired | No commit or tag was lost. With one station down syncs were fresh at once. With two witnesses down they were not, and after a reboot of all with one down they waited for it, both as documented |
+| 39acaa6 | An only station that is moved, copied, or restored, serving and at rest | It stayed usable. **Two bugs**, both fixed: a copy's reads advised a `sync`, which changes nothing, and at rest it gave new shared names |
+| bdc6f5e | Five stations that join at once; all moved one at a time; a power cut that costs one disk | Fresh, with no word of the operator's |
+| bdc6f5e | Most witnesses of 3, 6 and 28 stations copied at once | Fresh once the loss was accepted at a witness that had kept its disk |
