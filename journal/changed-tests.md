@@ -350,3 +350,6 @@ All of them pass but one.
 | `rescue-after-swap-drops-an-edit` | Its set-up reads the first line of `pending --edits` as an edit, to choose which boat to revoke. That file starts with a header, [on purpose](replay.md) | `TestARescueAfterASwapKeepsBothBoatsEdits` takes the same steps, revokes each boat in turn, and wants both values, where that wanted one |
 
 A second reader found that replacement stricter than the reproduction.
+
+That reader also read two later changes. `acceptFearedLoss` now looks at every roster's witnesses, which is looser, but right, as successors inherit a loss.
+`TestARescuedImportThatWasUndoneCountsAgain` expects a listed `_deleted` conflict where the known bug's history, at a step that it never reached, expected none. The row is written, which is what that bug lacked.

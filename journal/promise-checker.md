@@ -1368,7 +1368,7 @@ The guess is that the sequencer [called its list of suspects whole](conflicts-of
 | Commit | Run | Verdict |
 |---|---|---|
 | bdc6f5e | Campaign seeds 9200 to 9203 | Passed, with 198 faults and 11,990 commits merged |
-| bdc6f5e | Simulator seeds 1000 to 2999 | **One violation**, [by a wrong check](changed-tests.md#the-fault-tests-of-six-witnesses-losses-and-the-new-edits). None with that replaced |
+| bdc6f5e | Simulator seeds 1000 to 2999 | **One violation**, [by a wrong check](changed-tests.md#the-fault-tests-of-six-witnesses-losses-and-the-new-edits-by-a-second-reader). None with that replaced |
 | After 39acaa6 | `amnesia`, seeds 1 to 3, and seven drills of restores, losses and shared tags | Seed 2 **failed**, and passed once the trial accepted the loss. The rest passed |
 | 39acaa6, bdc6f5e | Upgrades from 5e6d719 of 3, 6, 7 and 8 stations, together, in turn and with reboots, with pending commits and shared tags. Then a site down, and retired | No commit or tag was lost. With one station down syncs were fresh at once. With two witnesses down they were not, and after a reboot of all with one down they waited for it, both as documented |
 | 39acaa6 | An only station that is moved, copied, or restored, serving and at rest | It stayed usable. **Two bugs**, both fixed: a copy's reads advised a `sync`, which changes nothing, and at rest it gave new shared names |
