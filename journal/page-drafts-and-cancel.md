@@ -65,12 +65,12 @@ A record is at 50, 0. On one parent, a script commits the latitude 51 alone, and
 A root depends only on its commits, so both runs show the same. The interface decides for run 1: each top-level field merges as a unit, and a patch writes only the fields that it names.
 So each coordinate has one new value and no rival. To add the other coordinate to such a patch, or to refuse it, would break that meaning, on which `update` and `import --update` rest too.
 
-**The silence could be fixed, so this is a bug and no proved limit.** Concurrent edits of one record may be listed as a conflict, and nothing limits that to edits of one field: `_deleted` is such a case.
-The record could show 51, 1 and be listed under a reserved name, with the two positions as its values. Run 1 would pay one needless `resolve`, and run 2 would be noticed.
+**Listing it would change the merge rule.** The record could show 51, 1 and be listed under a reserved name, with the two positions as its values. Run 1 would pay one needless `resolve`, and run 2 would be noticed.
+For that reason this was first filed as a bug. But a record's state doesn't say whether the writers of its two coordinates had seen each other, so a new patch of one coordinate would have to mark the values of the other.
+And the manual of `5e6d719c` promises a conflict only where "some field's values differ", or for a delete against an edit. A script that mends one coordinate while another mends the other follows that manual, and would begin to fail.
 
-That is not built. A record's state doesn't say whether the writers of its two coordinates had seen each other. A new patch of one coordinate would have to mark the values of the other that it covers,
-which is a change of the format, and old commits would keep their rule. The test would then ask for the listing, as the position that it asks for can't be had.
-Until then the page, `patch` and `resolve` write both coordinates, so their moves do conflict.
+So it is filed as a limit of merging by field, and its test is unchanged. That is a judgement of what the interface promises, and no fix. The safest default is built: the page, `patch` and `resolve` write both coordinates,
+so their moves do conflict. Only `commit`, which writes exactly the lines that it is given, can set one alone.
 
 ## Tests that changed
 - "consent is for the file that was asked about" pressed Cancel and expected the import to go on. It chooses the second file without Cancel, and "before consent is asked for asks nothing" covers Cancel.
