@@ -76,7 +76,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 	var shown peer.ShownConflicts
 	write := func(key []byte, state record.State) error {
 		id := string(index.ID(key))
-		if q.ID != "" && id != q.ID {
+		if q.ID != "" && id != q.ID || record.IsTaxon(index.ID(key)) {
 			return nil
 		} else if found = q.ID != ""; state.Crowded() {
 			err := p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &shown, author)

@@ -100,6 +100,11 @@ type FullDB interface {
 	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
 	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
 	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
+	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, and "records".
+	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
+	// ImportTaxa commits a classification in place of the head's. It takes NDJSON with taxonID, parentNameUsageID,
+	// acceptedNameUsageID, scientificName and taxonRank. Filter.Taxon then also finds all that lies under a name.
+	ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error)
 	// RepairWith is Repair with options.
 	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 }

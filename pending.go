@@ -52,11 +52,18 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 	if err != nil || reflect.ValueOf(f).IsZero() {
 		return nil, err
 	}
-	return m.Match, m.SettleTaxa(func(see func([]byte, record.State) bool) error {
-		err := atlas.EachPending(ctx, p.core.DB, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+	showPending := func(see func([]byte, record.State) bool) error {
+		return atlas.EachPending(ctx, p.core.DB, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+	}
+	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		err := showPending(see)
 		p.showAboard(ctx, f, see)
 		return err
 	})
+	if err == nil {
+		err = p.core.DB.Classify(ctx, p.core.DB.Head(), m, showPending)
+	}
+	return m.Match, err
 }
 
 // Pending implements DB.
@@ -69,7 +76,7 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	out := bufio.NewWriterSize(w, peer.OutputBytes)
 	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
 	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
-		if match != nil && !match(r.ID, r.State) {
+		if record.IsTaxon(r.ID) || match != nil && !match(r.ID, r.State) {
 			return nil
 		}
 		line := PendingRecord{ID: string(r.ID), Op: r.Op.String(), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}

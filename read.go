@@ -35,19 +35,15 @@ const cheapCount = 250_000
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = op.Begin(ctx)
 	ctx = fetch.ForTrees(ctx)
-	query := atlas.Query{Filter: index.Filter(q.Filter)}
-	if _, err := index.Compile(query.Filter); err != nil {
+	query, err := q.compile()
+	if err != nil {
 		return QueryResult{}, err
 	}
-	var err error
 	if query.After, err = base64.RawURLEncoding.DecodeString(q.After); err != nil || q.Limit < 0 {
 		return QueryResult{}, op.BadInput("the limit, or the place to go on from, is not one that a query can have")
 	}
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
-	}
-	if q.Scan {
-		query.Range = index.Documents
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
@@ -57,7 +53,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
 	tally, rights, datums := credit.Tally{}, credit.Rights{}, datum.Counter{}
-	placesMatter := q.Credits || q.BBox != "" || q.WKT != ""
+	placesMatter := q.Credits || q.hasArea()
 	reading, err := p.core.DB.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -105,10 +101,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	result.OtherDatums = datums.Others
-	result.Plan = Plan{
-		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
-		PendingEdits: reading.PendingEdits, Fetched: reading.Fetched.Nodes, FetchedBytes: reading.Fetched.Bytes,
-	}
+	result.Plan = planOf(reading)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 
@@ -137,6 +130,9 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 func checkID(id string) error {
 	if id == "" || len(id) > record.MaxID {
 		return op.BadInput("an id has from 1 to %d bytes", record.MaxID)
+	}
+	if record.IsTaxon([]byte(id)) {
+		return op.BadInput("id %+q is reserved for the classification, so no record has it", id)
 	}
 	return nil
 }

@@ -57,8 +57,10 @@ type Filter struct {
 	WKT      string   `json:"wkt,omitempty"`     // a polygon or multipolygon
 	MinDepth string   `json:"min_depth,omitempty"`
 	MaxDepth string   `json:"max_depth,omitempty"`
-	Where    []string `json:"where,omitempty"` // such as "sex=female" or "individualCount>=10"
-	Taxon    []string `json:"taxon,omitempty"` // any of these, of any rank, whatever the case and authorship
+	Where    []string `json:"where,omitempty"`   // such as "sex=female" or "individualCount>=10"
+	Taxon    []string `json:"taxon,omitempty"`   // any of these, of any rank, whatever the case and authorship
+	Dataset  []string `json:"dataset,omitempty"` // datasetID, datasetKey or datasetName is any of these
+	Event    string   `json:"event,omitempty"`   // of this event, or of one under it
 }
 
 // A Query asks for the records of one root that match a filter.

@@ -29,6 +29,8 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags.SortFlags = false
 	flags.StringArrayVar(&f.Species, "species", nil, "scientificName is exactly `NAME`; repeat it for any of several")
 	flags.StringArrayVar(&f.Taxon, "taxon", nil, "in the species, genus or higher taxon `NAME`, whatever the case and authorship; repeat it for any of several")
+	flags.StringArrayVar(&f.Dataset, "dataset", nil, "datasetID, datasetKey or datasetName is `NAME`; repeat it for any of several")
+	flags.Var((*once)(&f.Event), "event", "of the event `ID`, or of one under it at any depth")
 	flags.Var((*once)(&f.BBox), "bbox", "position inside `W,S,E,N`, edges included; W > E crosses the antimeridian")
 	flags.Var((*once)(&f.WKT), "wkt", "position inside this `POLYGON` or multipolygon")
 	flags.Var((*once)(&f.From), "from", "eventDate at or after `T`")
@@ -117,8 +119,9 @@ func describeFilter(f tidewater.Filter) string {
 	}
 	add("species", f.Species...)
 	add("taxon", f.Taxon...)
+	add("dataset", f.Dataset...)
 	for _, part := range [][2]string{
-		{"bbox", f.BBox}, {"wkt", f.WKT}, {"from", f.From}, {"to", f.To},
+		{"event", f.Event}, {"bbox", f.BBox}, {"wkt", f.WKT}, {"from", f.From}, {"to", f.To},
 		{"min-depth", f.MinDepth}, {"max-depth", f.MaxDepth}, {"id-from", f.IDFrom}, {"id-to", f.IDTo},
 	} {
 		if part[1] != "" {

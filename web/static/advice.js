@@ -42,7 +42,8 @@ export async function* alternatives(filter, knownNames, signal) {
     ...alike.map(name => [`Spelled “${name}”`, { ...without(filter, 'taxon'), species: [name] }]),
     species.length && !taxon.length && ['As a group, in any case and with any author', { ...without(filter, 'species'), taxon: species }],
     filter.absences !== 'include' && [filter.absences === 'only' ? 'With presences' : 'With absences', { ...filter, absences: 'include' }],
-    ...[['At any date', 'from', 'to'], ['Anywhere', 'bbox', 'wkt'], ['Without the conditions', 'where'], ['Of any species', 'species', 'taxon']]
+    ...[['At any date', 'from', 'to'], ['Anywhere', 'bbox', 'wkt'], ['Without the conditions', 'where'],
+      ['In any data set', 'dataset'], ['Of any event', 'event'], ['Of any species', 'species', 'taxon']]
       .map(([text, ...names]) => names.some(name => filter[name]) && [text, without(filter, ...names)]),
   ];
   for (const [text, other] of nearby.filter(Boolean)) {

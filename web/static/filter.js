@@ -3,15 +3,15 @@
 import { describeBox } from './box.js';
 import { $, el } from './dom.js';
 
-const formParts = ['species', 'taxon', 'bbox', 'from', 'to', 'where', 'absences'];
-const lists = ['species', 'taxon', 'where'];
+const formParts = ['species', 'taxon', 'dataset', 'event', 'bbox', 'from', 'to', 'where', 'absences'];
+const lists = ['species', 'taxon', 'dataset', 'where'];
 const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
 const describePart = (name, value) => name === 'wkt' ? 'inside a polygon' : `${name.replace('_', ' ')} ${value}`;
 
 export function describeFilter(f) {
   const parts = [f.species?.join(' or '), f.taxon?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
-    ...f.where ?? [], ...otherParts(f).map(name => describePart(name, f[name]))];
+    f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where ?? [], ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
 }
 
@@ -48,7 +48,8 @@ export class FilterForm {
   /** What the form says now, a name or a condition still being typed included. */
   get filter() {
     const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
-    const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])), absences: $('#absences').value };
+    const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
+      event: $('#event').value.trim(), absences: $('#absences').value };
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value?.length));
   }
 
@@ -69,6 +70,7 @@ export class FilterForm {
   show(filter) {
     this.#filter = { ...filter };
     for (const name of lists) $(`#${name}`).value = '';
+    $('#event').value = filter.event ?? '';
     $('#absences').value = filter.absences ?? 'exclude';
     this.#render();
   }
@@ -103,7 +105,8 @@ export class FilterForm {
       ...['species', 'taxon'].flatMap(part => (f[part] ?? []).map(name =>
         chip(el('i', {}, part === 'taxon' ? `all ${name}` : name), { [part]: f[part].filter(other => other !== name) }))),
       ...otherParts(f).map(name => chip(describePart(name, f[name]), { [name]: '' })));
-    $('#conditions').replaceChildren(...(f.where ?? []).map(text => chip(text, { where: f.where.filter(other => other !== text) })));
+    $('#conditions').replaceChildren(...['dataset', 'where'].flatMap(part => (f[part] ?? []).map(text =>
+      chip(part === 'dataset' ? `data set ${text}` : text, { [part]: f[part].filter(other => other !== text) }))));
     for (const name of ['from', 'to']) $(`#${name}`).value = f[name] ? `${f[name]}-01-01`.slice(0, 10) : ''; // "2020" is 2020-01-01
     this.chart.show({ area: f.bbox });
   }

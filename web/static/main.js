@@ -10,6 +10,7 @@ import { FilterForm, filterInAddress } from './filter.js';
 import { Importer } from './importer.js';
 import { Peer } from './peer.js';
 import { Results } from './results.js';
+import { offerTaxaImport } from './taxa.js';
 import { Undo } from './undo.js';
 
 const chart = window.L && window.topojson ? new Chart() : new NoChart();
@@ -57,6 +58,7 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
   if (!results.refresh()) form.onReset();
   peer.poll();
 };
+offerTaxaImport(refresh);
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 let atlas, head, online, missed;

@@ -1,16 +1,19 @@
-// What else can be asked of the search that is shown: its checklist, its flaws and its credits.
+// What else can be asked of the search that is shown: its checklist, a summary, its flaws and its credits.
 import * as api from './api.js';
 import { count, el, link, panel, save } from './dom.js';
+import { plain } from './exact.js';
 import { pagedTable, pagesOf, windows } from './pages.js';
 
 const pageSize = 1000;
 
 // A spreadsheet would run a name that starts like a formula, even in quotes.
 const csvCell = value => `"${String(value).replace(/^\s*[-=+@]/, "'$&").replaceAll('"', '""')}"`;
+const saveAsCSV = (name, rows) => link('Save as CSV', () => save(name, new Blob([rows.map(row => `${row.map(csvCell).join(',')}\n`).join('')])));
 
 export const reports = {
   checklist: search => checklist(search, false),
   years: search => checklist(search, true),
+  summary: search => summary(search, 'year'),
 
   flaws: (search, onRecord) => panel('Flaws', async () => {
     const { first: { count: total }, pages } = await windows('flaws', { ...search, absences: 'include', limit: pageSize });
@@ -32,8 +35,23 @@ const checklist = (search, byYear) => panel(byYear ? 'Checklist by year' : 'Chec
   const { checklist: lines, unnamed } = await api.get('checklist', { ...search, by_year: byYear });
   const headings = ['Species', ...byYear ? ['Year'] : [], 'Records', 'Of which absences'];
   const rows = lines.map(line => [line.scientificName, ...byYear ? [line.year ?? 'No date'] : [], line.records, line.absences ?? 0]);
-  const csv = () => [headings, ...rows].map(row => `${row.map(csvCell).join(',')}\n`).join('');
   return [el('p', {}, count(new Set(lines.map(line => line.scientificName)).size, 'name'), unnamed ? `, and ${count(unnamed, 'record')} with none. ` : '. ',
-    link('Save as CSV', () => save('checklist.csv', new Blob([csv()])))),
+    saveAsCSV('checklist.csv', [headings, ...rows])),
   ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];
+});
+
+const summary = (search, by) => panel('Summary', async () => {
+  const input = el('input', { value: by, required: true, autocapitalize: 'off', spellcheck: false });
+  const onsubmit = event => {
+    event.preventDefault();
+    summary(search, input.value.trim());
+  };
+  const chooser = el('form', { onsubmit }, el('label', { className: 'field' },
+    el('span', { className: 'label' }, 'Count by year, month, cell:DEGREES or fields, such as datasetName, year'), input), el('button', {}, 'Count'));
+  const answer = await api.get('summary', { ...search, by }).catch(error => ({ error }));
+  if (answer.error) return [chooser, el('p', { className: 'error' }, answer.error.message)];
+  const headings = Object.keys(answer.groups[0] ?? {});
+  const rows = answer.groups.map(group => headings.map(name => plain(group[name])));
+  return [chooser, el('p', {}, `${count(answer.count, 'record')} in ${count(rows.length, 'group')}. `, saveAsCSV('summary.csv', [headings, ...rows])),
+    ...await pagedTable(headings, pagesOf(rows, pageSize), row => row)];
 });

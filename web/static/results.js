@@ -86,7 +86,7 @@ export class Results {
       $('#advice').append(el('p', {}, link(text, () => this.form.search(other)), `: ${count(n, 'record')}`));
     }
     if (filter.species) intro.append(' A species must be spelled exactly, with its author if the records give one.');
-    if (filter.taxon) intro.append(' A family or a higher group finds only the records that name it.');
+    if (filter.taxon) intro.append(' Until a classification is imported, a family or a higher group finds only the records that name it.');
   }
 
   async #sortBy(heading) {

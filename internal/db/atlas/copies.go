@@ -116,6 +116,9 @@ func (v *view) holdKept(ctx context.Context) error {
 			err = v.db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
 		}
 	}
+	if err == nil {
+		_, err = v.db.keptTaxa(ctx, v.base, kept...)
+	}
 	return err
 }
 

@@ -41,7 +41,7 @@ func openViews(ctx context.Context, db *DB, versions ...history.Version) (views 
 			release()
 			return nil, nil, err
 		}
-		v.piecemeal, views = true, append(views, v)
+		v.piecemeal, v.within, views = true, allButTaxa, append(views, v)
 	}
 	return views, release, nil
 }
@@ -49,7 +49,12 @@ func openViews(ctx context.Context, db *DB, versions ...history.Version) (views 
 // suspects adds to out the keys of the documents that differ in the bases or have pending edits.
 func (db *DB) suspects(ctx context.Context, views []*view, out *extsort.Set) error {
 	if a, b := views[0].base, views[1].base; a != b {
-		err := db.merger.DiffDocuments(ctx, a, b, out, func(w *extsort.Writer, key, _, _ []byte) error { return w.Add(key, nil) })
+		err := db.merger.DiffDocuments(ctx, a, b, out, func(w *extsort.Writer, key, _, _ []byte) error {
+			if index.TaxaSpan.Contains(key) {
+				return nil
+			}
+			return w.Add(key, nil)
+		})
 		if err != nil {
 			return err
 		}

@@ -82,14 +82,15 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 		return head, 0, err
 	}
 	selection := index.Selection{Range: reading.Range, Filter: filter}
-	if crowded {
-		base, err := db.Base(ctx, head)
-		if err == nil {
-			err = db.fetchShares(ctx, base, selection)
-		}
-		if err != nil {
-			return head, 0, err
-		}
+	base, err := db.Base(ctx, head)
+	if err == nil && crowded {
+		err = db.fetchShares(ctx, base, selection)
+	}
+	if err == nil {
+		_, err = db.keptTaxa(ctx, base, selection)
+	}
+	if err != nil {
+		return head, 0, err
 	}
 	var b chunk.Batch
 	b.Set(keepKey(filter), history.Marshal(selection))
@@ -295,5 +296,11 @@ func (db *DB) KeptAt(ctx context.Context, root history.Root) ([]index.Selection,
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(kept, db.keptShares(ctx, root, kept)), nil
+	needed := slices.Concat(kept, db.keptShares(ctx, root, kept))
+	if entries, err := db.keptTaxa(Offline(ctx), root, kept...); err != nil {
+		needed = append(needed, index.Selection{Spans: prolly.Spans{index.TaxaSpan}})
+	} else if len(entries.Keys) > 0 {
+		needed = append(needed, entries)
+	}
+	return needed, nil
 }

@@ -128,25 +128,13 @@ func (db *DB) find(ctx context.Context, base history.Root, keys prolly.Keys, f f
 
 // readKeys calls f for each of the keys that base has.
 func (db *DB) readKeys(ctx context.Context, base history.Root, keys prolly.Keys, f func(key, value []byte)) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	w := fetch.Want{From: history.Tree(base.Top), Select: index.Selection{Keys: keys}}
-	return db.reader.Scan(ctx, w, func(key, value []byte) error {
-		for len(keys) > 0 && bytes.Compare(keys[0], key) < 0 {
-			keys = keys[1:]
-		}
-		if len(keys) > 0 && bytes.Equal(keys[0], key) {
-			f(key, value)
-		}
-		return nil
-	})
+	return db.reader.Lookup(ctx, history.Tree(base.Top), keys, func(i int, value []byte) { f(keys[i], value) })
 }
 
 // hints returns, in order, index keys in leaves that the store holds, under
 // which those of the given documents may lie whose own leaves it lacks.
 func (db *DB) hints(ctx context.Context, base history.Root, keys prolly.Keys) (prolly.Keys, error) {
-	if len(keys) == 0 {
+	if len(keys) == 0 || index.TaxaSpan.Contains(keys[0]) && index.TaxaSpan.Contains(keys[len(keys)-1]) { // no index has taxa
 		return nil, nil
 	}
 	_, lacked, err := db.splitHeld(ctx, base, keys)

@@ -127,7 +127,7 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 		return err
 	}
 	defer v.close()
-	v.conflicts, v.piecemeal = true, true
+	v.conflicts, v.piecemeal, v.within = true, true, allButTaxa
 	listed := prolly.Spans{prolly.RangeSpan(byte(index.Conflicts))}
 	missing, err := fetch.Missing(ctx, db.store, history.Tree(v.base.Top), listed, fetch.Leaves)
 	if err != nil {
@@ -145,7 +145,7 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 	w := suspects.NewWriter()
 	for _, place := range places {
 		err = cmp.Or(err, db.scanHeld(ctx, v.base, place, func(key, state []byte) error {
-			if !record.State(state).HasConflict() {
+			if !record.State(state).HasConflict() || record.IsTaxon(index.ID(key)) {
 				return nil
 			}
 			return w.Add(index.DocKey(nil, index.ID(key)), state)
@@ -243,6 +243,9 @@ func keptSuspects(ctx context.Context, db *DB, views []*view, out *extsort.Set) 
 		sel, diffErr := k.Selector()
 		if diffErr == nil {
 			diffErr = prolly.Diff(ctx, db.reader, history.Tree(views[0].base.Top), history.Tree(views[1].base.Top), sel, func(key, _, _ []byte) error {
+				if index.TaxaSpan.Contains(key) {
+					return nil
+				}
 				return w.Add(index.DocKey(nil, index.ID(key)), nil)
 			})
 		}

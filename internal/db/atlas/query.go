@@ -61,6 +61,7 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 		return Reading{}, err
 	}
 	defer v.close()
+	v.within = allButTaxa
 	if q.Range == 0 {
 		began := time.Now()
 		if q.Range, err = db.plan(ctx, v.base, q.Filter, m); err != nil {
@@ -72,7 +73,7 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 	if v.conflicts = q.Range == index.Conflicts; v.conflicts {
 		selection = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(q.Range))}}
 	}
-	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+	scan := func(see func([]byte, record.State) bool) error {
 		_, err := v.readAny(ctx, q.Range, others, selection, func([]byte, record.State) bool { return true }, func(key []byte, state record.State) error {
 			if see(index.ID(key), state) {
 				return Stop
@@ -83,7 +84,10 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 			return nil
 		}
 		return err
-	})
+	}
+	if err = m.SettleTaxa(scan); err == nil {
+		m, err = v.classify(ctx, m, scan)
+	}
 	if err != nil {
 		return Reading{}, err
 	}

@@ -34,6 +34,7 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	mayBeCrowded := db.askIfCrowded(ctx, root)
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(keptAtOnce)
+	g.Go(func() error { return db.refreshTaxaPaths(ctx, root) })
 	for _, k := range kept {
 		g.Go(func() error {
 			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
@@ -55,6 +56,9 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	}
 	if err = g.Wait(); mayBeCrowded() && err == nil {
 		err = db.fetchShares(whole, root, kept...)
+	}
+	if err == nil {
+		_, err = db.keptTaxa(whole, root, kept...)
 	}
 	if err != nil {
 		return fmt.Errorf("refresh a kept area: %w", err)

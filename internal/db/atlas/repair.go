@@ -94,6 +94,9 @@ func (db *DB) RepairKept(ctx context.Context) error {
 	if err == nil && db.mayBeCrowded(ctx, base) {
 		err = db.fetchShares(ctx, base, kept...)
 	}
+	if err == nil {
+		_, err = db.keptTaxa(ctx, base, kept...)
+	}
 	db.refreshes.Add(1)
 	if err == nil && !db.cfg.Ashore {
 		err = db.FetchPriors(ctx, head)

@@ -101,7 +101,7 @@ func (db *DB) ConflictsAmong(ctx context.Context, root chunk.Hash, s Suspects) (
 	}
 	selection, wanted := s.selection()
 	err = db.reader.Scan(ctx, fetch.Want{From: history.Tree(base.Top), Select: selection}, func(key, value []byte) error {
-		if !wanted(key) {
+		if !wanted(key) || record.IsTaxon(index.ID(key)) {
 			return nil
 		}
 		state := record.State(value)

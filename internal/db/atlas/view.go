@@ -31,6 +31,8 @@ type view struct {
 	tombstones []prolly.Selector
 	// conflicts is set if conflicts are wanted. Otherwise a state may lack what a pending import displaces.
 	conflicts bool
+	// within, unless it is nil, has the only documents whose pending edits are wanted, where none are named.
+	within prolly.Spans
 	// heldOnly has an offline eachPrior leave out the records that the store lacks.
 	heldOnly bool
 	// piecemeal has states fail with a tooLarge, for a caller that reads through InPieces.
@@ -113,6 +115,8 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 		for _, key := range only {
 			spans = append(spans, prolly.Span{Lo: key, Hi: append(slices.Clip(key), 0)})
 		}
+	} else if v.within != nil {
+		spans = v.within
 	}
 	it := extsort.Merge(sets, spans[0].Lo, spans[0].Hi)
 	defer it.Close()
@@ -321,14 +325,7 @@ func (v *view) visit(ctx context.Context, keys prolly.Keys, f func(i int, state 
 	if len(keys) == 0 {
 		return nil
 	}
-	pending := make([]bool, len(keys))
-	err := v.overlay(ctx, keys, func(key []byte, state record.State) error {
-		if i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare); state != nil {
-			pending[i] = true
-			f(i, state)
-		}
-		return nil
-	})
+	pending, err := v.visitPending(ctx, keys, f)
 	if err != nil {
 		return err
 	}
@@ -341,6 +338,18 @@ func (v *view) visit(ctx context.Context, keys prolly.Keys, f func(i int, state 
 	}
 	_, err = v.db.find(ctx, v.base, rest, func(i int, state []byte) { f(places[i], state) })
 	return err
+}
+
+// visitPending is visit for the documents that have pending edits, and reports which those are.
+func (v *view) visitPending(ctx context.Context, keys prolly.Keys, f func(i int, state record.State)) ([]bool, error) {
+	pending := make([]bool, len(keys))
+	return pending, v.overlay(ctx, keys, func(key []byte, state record.State) error {
+		if i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare); state != nil {
+			pending[i] = true
+			f(i, state)
+		}
+		return nil
+	})
 }
 
 // Get returns a record's state at a version: nil if it was never written.

@@ -53,6 +53,8 @@ const (
 	NewWriter
 	// NewMarkedWriter is a NewWriter with this member's mark.
 	NewMarkedWriter
+	// TaxaWriter is a NewWriter that shows in a root's log as one of a classification.
+	TaxaWriter
 )
 
 // lastOf returns where s notes the last commit of a writer that goes on from one command to the next, or nil.
@@ -84,6 +86,9 @@ func (tx *Tx) NewChain(ctx context.Context, choice WriterChoice, parent history.
 	}
 	if run.First == 1 && (choice == ImportWriter || choice == NewMarkedWriter) {
 		run.Nonce = WithMark(run.Nonce, run.Author)
+	}
+	if choice == TaxaWriter {
+		run.Nonce = history.NewTaxaNonce()
 	}
 	last = own{Nonce: run.Nonce, Tip: history.Tip{Writer: run.Writer(), Seq: run.First - 1, Hash: run.Prev}}
 	return &Chain{tx: tx, choice: choice, last: last}, nil

@@ -135,6 +135,12 @@ func TestAVoyage(t *testing.T) {
 		unplacedPath, unplacedPath + "/schema", unplacedPath + "/items", unplacedPath + "/items/new%2F1"} {
 		boat.get(path)
 	}
+	taxa := "taxonID,parentNameUsageID,scientificName\n1,,Lotidae\n2,1,Molva\n"
+	classified, _ := boat.do(http.StatusOK, "POST", "/api/taxa/import?name=taxa.csv", taxa, "Content-Type", fileType)
+	want(t, classified, "taxa", "2")
+	want(t, boat.get("/api/summary?by=scientificName,month&taxon=Lotidae&id_to=r0003"), "count", "1",
+		"groups", `[{"scientificName":"Molva molva","month":"2020-05","records":1}]`)
+	want(t, boat.get("/api/summary?by=year&dataset=a&dataset=b&event=c"), "count", "0", "groups", "[]")
 
 	doc, _ := served()
 	for _, item := range doc.Paths.Map() {
@@ -223,6 +229,11 @@ func (db lateFailure) Query(ctx context.Context, q tidewater.Query, w io.Writer)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 
+func (db lateFailure) Summary(ctx context.Context, q tidewater.SummaryQuery, w io.Writer) (tidewater.QueryResult, error) {
+	res, err := db.FullDB.Summary(ctx, q, w)
+	return res, errors.Join(err, tidewater.ErrUnreachable)
+}
+
 func (db lateFailure) ExplainConflicts(_ context.Context, _ tidewater.ConflictQuery, w io.Writer) error {
 	fmt.Fprintln(w, `{"id":"r0001"}`)
 	return tidewater.ErrUnreachable
@@ -232,7 +243,8 @@ func TestAFailureNeverLooksLikeAnAnswer(t *testing.T) {
 	t.Parallel()
 	station := newStation(t, 1000)
 	s := newSite(t, lateFailure{station}, Options{})
-	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/checklist", "/api/conflicts", collectionPath + "/items"} {
+	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/checklist",
+		"/api/summary?by=year", "/api/conflicts", collectionPath + "/items"} {
 		if body, r := s.do(503, "GET", path, ""); strings.Contains(body.Raw, "r0001") || r.Header.Get("Tidewater-Root") != "" {
 			t.Errorf("%s: %v %s", path, r.Header, body.Raw)
 		}

@@ -15,6 +15,8 @@ x-lists: # of parameters that several operations share
     - {name: view, in: query, description: "From the collection's links. A view's pages are of its schema's root, and fail if that did, or if it is forgotten.", schema: {type: string}}
     - &species {$ref: "#/components/parameters/species"}
     - &taxon {$ref: "#/components/parameters/taxon"}
+    - &dataset {$ref: "#/components/parameters/dataset"}
+    - &event {$ref: "#/components/parameters/event"}
     - &bbox {$ref: "#/components/parameters/bbox"}
     - &wkt {$ref: "#/components/parameters/wkt"}
     - &from {$ref: "#/components/parameters/from"}
@@ -51,7 +53,7 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives next only if occurrenceID is among the fields.", schema: {type: string}},
@@ -81,7 +83,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        [*timeout, *root, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -111,7 +113,7 @@ paths:
     get:
       operationId: checklist
       summary: How many matching records have each scientific name, as it is spelled.
-      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: by_year, in: query, description: A line for each name and year., schema: {type: boolean}}]
       responses:
         "200":
@@ -130,11 +132,49 @@ paths:
                     type: array
                     items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, year: {type: integer}, records: {type: integer}, absences: {type: integer}}}
         default: *error
+  /api/summary:
+    get:
+      operationId: summary
+      summary: How many matching records fall in each group.
+      parameters: [*timeout, *root, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        {name: by, in: query, required: true, description: "Keys, with commas between them: year, month, cell:DEGREES, _absent or a field's name.",
+         schema: {type: array, items: {type: string}}}]
+      responses:
+        "200":
+          description: The groups, in order. Each has every key under its own name, with null for what its records lack.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, count, groups]
+                properties:
+                  root: *hash
+                  stale: *stale
+                  count: {type: integer, description: Matching records.}
+                  groups: {type: array, items: {type: object, required: [records], properties: {records: {type: integer}}}}
+        default: *error
+  /api/taxa/import:
+    post:
+      operationId: importTaxa
+      summary: Commit the classification in a Darwin Core Taxon table or archive, in place of the head's.
+      parameters:
+        - *timeout
+        - {name: name, in: query, description: "The file's name, for its format and for errors.", schema: {type: string}}
+        - {name: message, in: query, schema: {type: string}}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: What `tidewater taxa import --json` prints.
+          content:
+            application/json:
+              schema: {type: object, required: [root, taxa, changed], properties: {root: *hash, taxa: {type: integer}, changed: {type: integer}}}
+        default: *error
   /api/credits:
     get:
       operationId: credits
       summary: The title, licence and citation of each data set that a matching record was imported with, and the terms that records state.
-      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         &partial {name: partial, in: query, description: "Take a part of the answer, which says that it is one, in place of 503.", schema: {type: boolean}}]
       responses:
         "200":
@@ -156,7 +196,7 @@ paths:
     get:
       operationId: flaws
       summary: The values of matching records that can't be right.
-      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *root, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}},
         &skip {name: skip, in: query, description: How many to pass over before those that are listed., schema: {type: integer, minimum: 0}}]
       responses:
@@ -283,7 +323,7 @@ paths:
     get:
       operationId: pending
       summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
-      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+      parameters: [*timeout, *limit, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
         {name: after, in: query, description: List and count only the records after this id., schema: {type: string}}]
       responses:
         "200":
@@ -300,7 +340,7 @@ paths:
     get:
       operationId: pendingEdits
       summary: The unsettled commits, as pending --edits prints them. Any member can POST that to /api/commit, to rescue them.
-      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: A header line for each commit, and then its edits of the matching records. It is empty if there are none.
@@ -374,7 +414,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *species, *taxon, *dataset, *event, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: An estimate.
@@ -666,7 +706,9 @@ components:
     root: {name: root, in: query, description: The snapshot to read. The head by default., schema: *string}
     after: {name: after, in: query, description: The next of the page before. Needs that page's root and filters., schema: *string}
     species: {name: species, in: query, description: scientificName is exactly one of these., schema: *strings}
-    taxon: {name: taxon, in: query, description: "In one of these taxa, of any rank, whatever the case and authorship.", schema: *strings}
+    taxon: {name: taxon, in: query, description: "In one of these taxa, of any rank, whatever the case and authorship. The root's classification adds what lies under them, and synonyms.", schema: *strings}
+    dataset: {name: dataset, in: query, description: "datasetID, datasetKey or datasetName is one of these.", schema: *strings}
+    event: {name: event, in: query, description: "Of the event with this id, or of one under it at any depth.", schema: *string}
     bbox:
       name: bbox
       in: query
@@ -746,7 +788,7 @@ components:
       additionalProperties: false
       properties:
         {species: *strings, bbox: *string, wkt: *string, from: *string, to: *string, min_depth: *string, max_depth: *string,
-         id_from: *string, id_to: *string, where: *strings, taxon: *strings}
+         id_from: *string, id_to: *string, where: *strings, taxon: *strings, dataset: *strings, event: *string}
     Change:
       type: object
       additionalProperties: false

@@ -30,7 +30,7 @@ func parseQuery(r *http.Request) (url.Values, error) {
 		return nil, op.BadInput("the query string: %w", err)
 	}
 	for name, values := range params {
-		switch isList := name == "species" || name == "taxon" || name == "where" || name == "fields" || name == "map"; {
+		switch isList := slices.Contains([]string{"species", "taxon", "dataset", "where", "fields", "by", "map"}, name); {
 		case slices.Contains(values, ""):
 			return nil, errEmpty(name)
 		case isList || len(slices.Compact(slices.Clone(values))) == 1:
@@ -51,7 +51,7 @@ func errEmpty(name string) error {
 }
 
 func filterParams() []string {
-	return []string{"species", "taxon", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where", "absences"}
+	return []string{"species", "taxon", "dataset", "event", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where", "absences"}
 }
 
 func filterOf(p url.Values) tidewater.Filter {
@@ -59,7 +59,7 @@ func filterOf(p url.Values) tidewater.Filter {
 	return tidewater.Filter{
 		Species: p["species"], BBox: p.Get("bbox"), WKT: p.Get("wkt"), From: p.Get("from"), To: p.Get("to"),
 		MinDepth: p.Get("min_depth"), MaxDepth: p.Get("max_depth"), IDFrom: p.Get("id_from"), IDTo: p.Get("id_to"),
-		Where: append(p["where"], absences...), Taxon: p["taxon"],
+		Where: append(p["where"], absences...), Taxon: p["taxon"], Dataset: p["dataset"], Event: p.Get("event"),
 	}
 }
 
@@ -68,16 +68,23 @@ func queryOf(p url.Values, defaultLimit int64) (tidewater.Query, error) {
 	if q.After != "" && q.Root == "" {
 		return q, op.BadInput("after needs the root of the first page, so that all pages are of one snapshot")
 	}
-	for _, list := range p["fields"] {
+	var err error
+	if q.Fields, err = namesOf(p["fields"]); err == nil {
+		q.Limit, err = limitOf(p, defaultLimit)
+	}
+	return q, err
+}
+
+// namesOf joins the values of a parameter, each of which is a list of names.
+func namesOf(lists []string) (all []string, err error) {
+	for _, list := range lists {
 		names, err := dwc.ParseFields(list)
 		if err != nil {
-			return q, err
+			return nil, err
 		}
-		q.Fields = append(q.Fields, names...)
+		all = append(all, names...)
 	}
-	var err error
-	q.Limit, err = limitOf(p, defaultLimit)
-	return q, err
+	return all, nil
 }
 
 func limitOf(p url.Values, otherwise int64) (int64, error) { return numberOf(p, "limit", 1, otherwise) }

@@ -95,6 +95,8 @@ func (s *server) routes() []route {
 		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort", "partial"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
 		{"GET /api/checklist", with("root", "by_year"), s.checklist},
+		{"GET /api/summary", with("root", "by"), s.summary},
+		{"POST /api/taxa/import", []string{"name", "message"}, s.importTaxa},
 		{"GET /api/credits", with("root", "partial"), s.credits},
 		{"GET /api/flaws", with("root", "limit", "skip"), s.flaws},
 		{"POST /api/check", nil, s.check},

@@ -82,6 +82,14 @@ func (c *Client) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tid
 	return exchange[tidewater.QueryResult](ctx, c, "query", q, nil, w)
 }
 
+func (c *Client) Summary(ctx context.Context, q tidewater.SummaryQuery, w io.Writer) (tidewater.QueryResult, error) {
+	return exchange[tidewater.QueryResult](ctx, c, "summary", q, nil, w)
+}
+
+func (c *Client) ImportTaxa(ctx context.Context, taxa io.Reader, o tidewater.TaxaOptions) (tidewater.TaxaResult, error) {
+	return exchange[tidewater.TaxaResult](ctx, c, "import-taxa", o, taxa, io.Discard)
+}
+
 func (c *Client) Get(ctx context.Context, id, root string) (tidewater.Record, error) {
 	return call[tidewater.Record](ctx, c, "get", pair{id, root})
 }

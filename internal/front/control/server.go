@@ -84,6 +84,8 @@ func routes(db tidewater.FullDB) http.Handler {
 	handle(mux, "revert", db.Revert)
 
 	handleDownload(mux, "query", db.Query)
+	handleDownload(mux, "summary", db.Summary)
+	handleUpload(mux, "import-taxa", db.ImportTaxa)
 	handle(mux, "get", func(ctx context.Context, p pair) (tidewater.Record, error) { return db.Get(ctx, p.First, p.Second) })
 	handleDownload(mux, "conflicts", func(ctx context.Context, root string, w io.Writer) (none, error) {
 		return none{}, db.Conflicts(ctx, root, w)

@@ -1,15 +1,14 @@
 package dwc
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater"
-	"tidewater/internal/model/index"
+	"tidewater/internal/model/tally"
 )
 
 // A Checklist counts the records of an answer by their scientific names.
@@ -28,31 +27,33 @@ type NameCount struct {
 }
 
 // AskChecklist lists names as they are spelled, so that each one works as a filter by species.
-func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root string, byYear bool) (Checklist, error) {
-	fields := []string{"scientificName", "eventDate", "occurrenceStatus", "individualCount"}
-	a, err := Ask(ctx, db, tidewater.Query{Filter: f, Root: root, Fields: fields}, NDJSON)
-	if err != nil {
+func AskChecklist(ctx context.Context, db tidewater.FullDB, f tidewater.Filter, root string, byYear bool) (c Checklist, err error) {
+	by := []string{"scientificName", tally.Absent}
+	if byYear {
+		by = slices.Insert(by, 1, "year")
+	}
+	var groups strings.Builder
+	if c.QueryResult, err = db.Summary(ctx, tidewater.SummaryQuery{Filter: f, Root: root, By: by}, &groups); err != nil {
 		return Checklist{}, err
 	}
-	defer a.Close()
-	c, lines := Checklist{QueryResult: a.QueryResult}, map[NameCount]NameCount{}
-	err = a.objects(func(o object) error {
-		name := gjson.Parse(o.get("scientificName"))
-		if name.Type != gjson.String {
-			c.Unnamed++
-			return nil
-		}
-		key := NameCount{Name: name.Str}
-		if year, ok := index.Year(dateText(o.get("eventDate"))); byYear && ok {
-			key.Year = year
-		}
-		line := cmp.Or(lines[key], key)
-		if line.Records++; index.IsAbsence([]byte(o.text("occurrenceStatus")), []byte(o.text("individualCount"))) {
-			line.Absences++
-		}
-		lines[key] = line
-		return nil
-	})
-	c.Names = slices.SortedFunc(maps.Values(lines), func(a, b NameCount) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Year-b.Year) })
-	return c, err
+	for group := range strings.Lines(groups.String()) {
+		c.add(gjson.Parse(group))
+	}
+	return c, nil
+}
+
+// add takes the next group of a summary.
+func (c *Checklist) add(group gjson.Result) {
+	name, year, records := group.Get("scientificName"), int(group.Get("year").Int()), group.Get("records").Int()
+	if name.Type != gjson.String {
+		c.Unnamed += records
+		return
+	}
+	if n := len(c.Names); n == 0 || c.Names[n-1].Name != name.Str || c.Names[n-1].Year != year {
+		c.Names = append(c.Names, NameCount{Name: name.Str, Year: year})
+	}
+	line := &c.Names[len(c.Names)-1]
+	if line.Records += records; group.Get(tally.Absent).Bool() {
+		line.Absences += records
+	}
 }

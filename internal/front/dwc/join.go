@@ -76,6 +76,7 @@ type join struct {
 
 	lineage   []event // of the last occurrence, which the next usually shares
 	lineageOf string
+	higher    higherEvents
 	added     [1 << 12]int // to the lists whose keys hash alike, since one of them was measured
 }
 
@@ -132,7 +133,9 @@ func (j *join) bothReadings(r *row, complete func(*join, *row) error) (err error
 	case r.literal != nil:
 		err = complete(j, r.literal)
 	}
-	return cmp.Or(err, complete(j, r))
+	err = cmp.Or(err, complete(j, r))
+	r.higherEvents = j.eventsAbove(*r)
+	return err
 }
 
 func (j *join) keyDiffers(r row) bool {

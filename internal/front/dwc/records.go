@@ -9,6 +9,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
@@ -100,11 +101,17 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
 	rw.line = rw.line[:0]
+	if r.higherEvents != "" && r.fields.has(index.HigherEventsField) {
+		r.higherEvents = "" // the row's own stands
+	}
 	if rw.ids.options.marked {
 		rw.mark(r, repeat, oldestID)
 	}
 	start := len(rw.line)
 	fields := r.fields.set(idField, quoted(toUTF8(id)))
+	if r.higherEvents != "" {
+		fields = fields.set(index.HigherEventsField, r.higherEvents)
+	}
 	rw.line = fields.appendJSON(rw.line)
 	if size := len(rw.line) - start; size > maxRecord && !restorable(fields, id) {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, size)
@@ -142,6 +149,12 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 		prefix(tidewater.MadePrefix)
 	}
 	differences := r.literalDifferences()
+	if r.higherEvents != "" { // which builds up to folder version 6 left out
+		if len(differences) > 0 {
+			was(object{{index.HigherEventsField, "null"}})
+		}
+		differences = differences.set(index.HigherEventsField, "null")
+	}
 	if len(differences) > 0 {
 		was(differences)
 	}

@@ -30,6 +30,8 @@ type row struct {
 	amended object // fields to set, or with no value to remove
 	coreID  string // a link that the literal reading doesn't see
 
+	higherEvents string // see lineage.go
+
 	literal    *row   // nil if that is the row itself
 	withStrays object // its lists as builds up to folder version 4 made them, where that is otherwise
 	idReading

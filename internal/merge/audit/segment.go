@@ -145,7 +145,7 @@ func (t *teller) document(key, value []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w %q: %w", errRecord, index.ID(key), err)
 	}
-	if state.Live() {
+	if state.Live() && !record.IsTaxon(index.ID(key)) {
 		t.records++
 	}
 	return t.deriver.Changes(index.ID(key), nil, state, t.owed)

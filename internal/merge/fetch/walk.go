@@ -1,11 +1,13 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
+	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -57,6 +59,23 @@ func (r Reader) Walk(ctx context.Context, w Want, visit func(prolly.Subtree, *pr
 func (r Reader) Scan(ctx context.Context, w Want, f func(key, value []byte) error) error {
 	_, err := r.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return Entries(n, f) })
 	return err
+}
+
+// Lookup passes f the value of each keys[i] that a tree has, in order. The keys must ascend.
+func (r Reader) Lookup(ctx context.Context, tree []prolly.Subtree, keys prolly.Keys, f func(i int, value []byte)) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	i := 0
+	return r.Scan(ctx, Want{From: tree, Select: index.Selection{Keys: keys}}, func(key, value []byte) error {
+		for i < len(keys) && bytes.Compare(keys[i], key) < 0 {
+			i++
+		}
+		if i < len(keys) && bytes.Equal(keys[i], key) {
+			f(i, value)
+		}
+		return nil
+	})
 }
 
 // Entries calls f for each entry of n, if n is a leaf.

@@ -9,25 +9,19 @@ import (
 
 var statusField, countField = record.NameOf("occurrenceStatus"), record.NameOf("individualCount")
 
-// IsAbsence reports whether a record with this occurrenceStatus and individualCount is an absence.
-// As at GBIF, a count of 0 makes it one if it has no status.
-func IsAbsence(status, count []byte) bool {
+// IsAbsence reports whether a record says that something was not found. As at GBIF, a count of 0 does if it has no status.
+func IsAbsence(s record.State) bool {
+	var scratch textBuffer
+	value := s.Lookup(statusField)
+	status := value.Bytes
+	if value.Quoted {
+		status = value.Unescaped(scratch[:])
+	}
 	if status = bytes.TrimSpace(status); len(status) > 0 {
 		return bytes.EqualFold(status, []byte("absent")) || bytes.EqualFold(status, []byte("notDetected"))
 	}
-	n, ok := parseDecimal(count)
+	n, ok := parseDecimal(s.Lookup(countField).Bytes)
 	return ok && n.sign == 0
-}
-
-func isAbsence(s record.State) bool {
-	var status []byte
-	var scratch textBuffer
-	if value := s.Lookup(statusField); !value.IsNull() {
-		if status = value.Bytes; value.Quoted {
-			status = value.Unescaped(scratch[:])
-		}
-	}
-	return IsAbsence(status, s.Lookup(countField).Bytes)
 }
 
 // Absences returns the conditions for "include", "exclude" or "only".

@@ -49,10 +49,8 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 	if len(doubts) == 0 {
 		return nil
 	}
-	others := *m
-	others.taxa = nil
 	err := scan(func(id []byte, s record.State) bool {
-		if others.Match(id, s) {
+		if m.matchAnyTaxon(id, s) {
 			for i := range doubts {
 				doubts[i].see(s)
 			}

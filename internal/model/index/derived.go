@@ -26,7 +26,7 @@ func During(from, to string) string { return duringPrefix + from + "/" + to }
 func parseDerived(text string) (func(record.State) bool, error) {
 	switch text {
 	case OnlyPresences, OnlyAbsences:
-		return func(s record.State) bool { return isAbsence(s) == (text == OnlyAbsences) }, nil
+		return func(s record.State) bool { return IsAbsence(s) == (text == OnlyAbsences) }, nil
 	case OnlyPlaced, OnlyUnplaced:
 		return func(s record.State) bool { return isPlaced(s) == (text == OnlyPlaced) }, nil
 	}

@@ -32,6 +32,10 @@ type Filter struct {
 	Where []string `json:"where,omitempty" cbor:"10,keyasint,omitempty"`
 	// Taxon holds names of any rank, in one of which a record must be.
 	Taxon []string `json:"taxon,omitempty" cbor:"11,keyasint,omitempty"`
+	// Dataset holds names, of which a record's datasetID, datasetKey or datasetName must be one.
+	Dataset []string `json:"dataset,omitempty" cbor:"12,keyasint,omitempty"`
+	// Event is the id of the record's event, or of any above that.
+	Event string `json:"event,omitempty" cbor:"13,keyasint,omitempty"`
 }
 
 // Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
@@ -70,7 +74,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.taxa = append(m.taxa, t)
 	}
-	return m, m.compileDepth(f)
+	return m, cmp.Or(m.compileMemberships(f), m.compileDepth(f))
 }
 
 // Doubts lists what may be a slip in a valid filter, for when it has matched nothing.

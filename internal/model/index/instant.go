@@ -64,12 +64,6 @@ func IsDate(value record.Text) bool {
 	return ok
 }
 
-// Year returns the year in which a filter by time finds this value, which is that of its first instant in UTC.
-func Year(value record.Text) (year int, ok bool) {
-	t, ok := readInstant(value, new(textBuffer))
-	return time.Unix(t.second+epoch, 0).UTC().Year(), ok
-}
-
 // parseInstant returns the first instant of an ISO 8601 date, time or interval.
 func parseInstant(text []byte) (instant, bool) {
 	slash := bytes.IndexByte(text, '/')

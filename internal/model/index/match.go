@@ -17,19 +17,25 @@ type Matcher struct {
 	minDepth, maxDepth *decimal
 	conditions         []condition
 	derived            []func(record.State) bool
+	memberships        []membership
 	taxa               []taxon
+	classified         map[string]bool // the names that a classification puts in those taxa
 
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }
 
 // Match reports whether a record is live and meets every condition.
 func (m *Matcher) Match(id []byte, s record.State) bool {
-	if !s.Live() || !m.scope.hasID(id) {
+	return m.matchAnyTaxon(id, s) && m.matchTaxa(s)
+}
+
+func (m *Matcher) matchAnyTaxon(id []byte, s record.State) bool {
+	if !s.Live() || !m.scope.hasID(id) || record.IsTaxon(id) {
 		return false
 	}
 	name, longitude, latitude, date := s.Indexed()
 	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s)
+		m.matchDepth(s) && m.matchConditions(id, s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {
@@ -87,6 +93,11 @@ func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
 func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 	for i := range m.conditions {
 		if !m.conditions[i].holds(id, s) {
+			return false
+		}
+	}
+	for _, c := range m.memberships {
+		if !c.holds(s) {
 			return false
 		}
 	}

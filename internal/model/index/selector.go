@@ -3,6 +3,8 @@ package index
 import (
 	"bytes"
 	"slices"
+
+	"tidewater/internal/store/prolly"
 )
 
 // A scope is a filter as far as keys can show it. A nil field allows anything,
@@ -46,7 +48,7 @@ type selector struct {
 
 // Overlaps implements prolly.Selector.
 func (s *selector) Overlaps(lo, hi []byte) bool {
-	if s.layout == nil {
+	if s.layout == nil || s.layout.prefix == Documents && TaxaSpan.Covers(prolly.Span{Lo: lo, Hi: hi}) {
 		return false
 	}
 	prefix := byte(s.layout.prefix)

@@ -105,7 +105,7 @@ func (m *Matcher) matchTaxa(s record.State) bool {
 	for _, field := range taxonFields {
 		if value := s.Lookup(field); value.Quoted {
 			name := bytes.TrimSpace(value.Unescaped(scratch[:]))
-			if slices.ContainsFunc(m.taxa, func(t taxon) bool { return t.begins(name) }) {
+			if m.classified[string(name)] || slices.ContainsFunc(m.taxa, func(t taxon) bool { return t.begins(name) }) {
 				return true
 			}
 		}

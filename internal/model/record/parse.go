@@ -296,6 +296,9 @@ func (p *Parser) finish(o Op, id []byte) (Edit, error) {
 	if err := checkID(id); err != nil {
 		return Edit{}, err
 	}
+	if IsTaxon(id) && !p.exact {
+		return Edit{}, op.BadInput("id %+q is reserved for the classification; give the record another", clip(id))
+	}
 	p.sortGiven()
 	p.fields = p.fields[:0]
 	var last *given

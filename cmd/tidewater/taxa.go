@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
+)
+
+func (a *app) taxaCommand() *cobra.Command {
+	var how tidewater.TaxaOptions
+	cmd := &cobra.Command{
+		Use:   "taxa import FILE",
+		Short: "Commit a classification, for --taxon",
+		Long: `Taxa import commits a classification in place of the head's, and prints the root.
+--taxon NAME then also finds all that lies under NAME, and their synonyms.
+
+FILE is a Darwin Core Taxon table, or an archive with one; - is stdin. Its columns
+are taxonID, parentNameUsageID, acceptedNameUsageID, scientificName and taxonRank.
+A cycle, or a link to a taxon that the file lacks, refuses the whole file.
+
+Taxa are no records: no query, count or export has them. Revert undoes the import.`,
+		Example: "  tidewater taxa import taxon.txt\n  tidewater checklist --taxon Mollusca",
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) != 2 || args[0] != "import" {
+				return op.BadInput("taxa takes the word import, and then a file")
+			}
+			return nil
+		},
+		RunE: func(_ *cobra.Command, args []string) error { return a.importTaxa(args[1], how) },
+	}
+	cmd.Flags().StringVarP(&how.Message, "message", "m", "", "say in the log where the classification is from, as `TEXT`")
+	return cmd
+}
+
+func (a *app) importTaxa(path string, how tidewater.TaxaOptions) error {
+	var o dwc.Options
+	if path == "-" {
+		in, err := a.openInput(path)
+		if err != nil {
+			return err
+		}
+		o.Stdin = in.r
+	}
+	result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.TaxaResult, error) {
+		return dwc.ImportTaxa(ctx, db, path, how, o)
+	})
+	if err != nil {
+		return err
+	}
+	a.hint("Taxa read: %s. Names that are new, gone or placed otherwise: %s.", humanize.Comma(result.Taxa), humanize.Comma(result.Changed))
+	return a.reportLine(result, "%s", result.Root)
+}

@@ -1,0 +1,106 @@
+// Package classification commits a table of taxa in place of the head's. Package taxa says how that is stored.
+package classification
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/taxa"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+)
+
+// A Result describes an import of taxa.
+type Result struct {
+	Root chunk.Hash
+	Taxa int64 // read
+	// Changed counts the names that are new, gone or placed otherwise.
+	Changed int64
+}
+
+// Import reads NDJSON taxa, and commits the entries in which they differ from the head's classification.
+func Import(ctx context.Context, db *atlas.DB, r io.Reader, message string) (result Result, err error) {
+	if err := db.MayWrite(message); err != nil {
+		return result, err
+	}
+	entries, edits := db.Config().Space.NewSet(), db.Config().Space.NewSet()
+	defer entries.Close()
+	defer edits.Close()
+	if result.Taxa, err = read(ctx, r, entries); err != nil {
+		return result, err
+	}
+	defer db.Work()()
+	head, release := db.HoldHead()
+	defer release()
+	if err := differences(ctx, db, head, entries, edits); err != nil {
+		return result, err
+	}
+	entries.Close()
+	result.Changed = edits.Rows()
+	commits, err := db.Write(ctx, atlas.Command{
+		Parent: head, Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit},
+		Message: cmp.Or(message, "Import a classification"), Edits: editsIn(edits),
+		DraftOptions: atlas.DraftOptions{InParts: true, Count: result.Changed},
+	})
+	if err == nil {
+		result.Root = commits[len(commits)-1].Hash
+	}
+	return result, err
+}
+
+// read adds the fields of each entry of a table to a set, by id, and returns the number of taxa.
+func read(ctx context.Context, r io.Reader, entries *extsort.Set) (int64, error) {
+	table, err := taxa.Read(ctx, r)
+	if err != nil {
+		return 0, err
+	}
+	w := entries.NewWriter()
+	err = table.Entries(func(e record.Edit) error { return w.Add(e.ID, e.Fields) })
+	return int64(table.Len()), cmp.Or(err, w.Close())
+}
+
+// differences adds to edits the entries that head lacks or has otherwise, and nil for those that only head has.
+func differences(ctx context.Context, db *atlas.DB, head history.Version, entries, edits *extsort.Set) error {
+	it, w := entries.Read(nil, nil), edits.NewWriter()
+	defer it.Close()
+	more := it.Next()
+	addBefore := func(id []byte) {
+		for ; more && (id == nil || bytes.Compare(it.Key(), id) < 0); more = it.Next() {
+			_ = w.Add(it.Key(), it.Value()) // a writer's failure sticks
+		}
+	}
+	var shown []byte
+	err := db.EachTaxon(ctx, head, func(id []byte, s record.State) error {
+		if addBefore(id); !more || !bytes.Equal(it.Key(), id) {
+			return w.Add(id, nil)
+		}
+		if shown = s.AppendShown(shown[:0]); bytes.Equal(shown, it.Value()) && !s.HasConflict() {
+			more = it.Next()
+		}
+		return nil
+	})
+	if err == nil {
+		addBefore(nil)
+	}
+	return cmp.Or(err, it.Err(), w.Close())
+}
+
+func editsIn(set *extsort.Set) atlas.Edits {
+	return func(f func(record.Edit) error) (err error) {
+		it := set.Read(nil, nil)
+		defer it.Close()
+		for err == nil && it.Next() {
+			e := record.Edit{Op: record.Put, ID: it.Key(), Fields: it.Value()}
+			if e.Fields == nil {
+				e.Op = record.Delete
+			}
+			err = f(e)
+		}
+		return cmp.Or(err, it.Err())
+	}
+}

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+
+	"tidewater"
+	"tidewater/internal/front/dwc"
+)
+
+func (s *server) summary(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	by, err := namesOf(p["by"])
+	if err != nil {
+		return err
+	}
+	var lines bytes.Buffer
+	res, err := s.db.Summary(r.Context(), tidewater.SummaryQuery{Filter: filterOf(p), By: by, Root: p.Get("root")}, &lines)
+	groups := []json.RawMessage{}
+	for line := range bytes.Lines(lines.Bytes()) {
+		groups = append(groups, line)
+	}
+	return out.result(struct {
+		Root   string            `json:"root"`
+		Stale  *tidewater.Stale  `json:"stale,omitempty"`
+		Count  int64             `json:"count"`
+		Groups []json.RawMessage `json:"groups"`
+	}{res.Root, res.Stale, res.Records, groups}, err)
+}
+
+func (s *server) importTaxa(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	how := tidewater.TaxaOptions{Message: p.Get("message")}
+	return out.result(dwc.ImportTaxa(r.Context(), s.db, "-", how, dwc.Options{Stdin: r.Body, Name: p.Get("name")}))
+}

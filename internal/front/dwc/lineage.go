@@ -1,0 +1,31 @@
+package dwc
+
+import (
+	"slices"
+	"strings"
+)
+
+// A record names its event and that event's parent. So that a search finds it by any event above those, an import
+// lists them in index.HigherEventsField.
+
+// higherEvents is that list for one parentEventID, as JSON, or "" if there are none.
+type higherEvents struct{ parent, list string }
+
+// eventsAbove returns the list for a complete row. The next row usually has the same.
+func (j *join) eventsAbove(r row) string {
+	parent := r.fields.text("parentEventID")
+	if j.events == nil || parent == j.higher.parent {
+		return j.higher.list
+	}
+	ids := []string{quoted(parent)}
+	for id := parent; len(ids) <= maxGenerations; ids = append(ids, quoted(id)) {
+		id = parseObject(nil, j.scratch.get(eventKey+j.linkOf(id))).text("parentEventID")
+		if id == "" || slices.Contains(ids, quoted(id)) { // some publishers mark the top event as its own parent
+			break
+		}
+	}
+	if j.higher = (higherEvents{parent: parent}); len(ids) > 1 {
+		j.higher.list = "[" + strings.Join(ids[1:], ",") + "]"
+	}
+	return j.higher.list
+}

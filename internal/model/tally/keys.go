@@ -1,0 +1,119 @@
+package tally
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+)
+
+// Absent is the key that says whether a record is an absence.
+const Absent = "_absent"
+
+const maxKeys = 8
+
+// A key appends what a record has for it as JSON, or nothing if it lacks that.
+type key func(dst, id []byte, s record.State) []byte
+
+// NameOf returns the name under which a key's values are given.
+func NameOf(key string) string {
+	if strings.HasPrefix(key, "cell:") {
+		return "cell"
+	}
+	return key
+}
+
+func parseKeys(texts []string) (keys []key, err error) {
+	if len(texts) > maxKeys {
+		return nil, op.BadInput("a summary may have %d keys at most", maxKeys)
+	}
+	names := []string{"records"}
+	for _, text := range texts {
+		if slices.Contains(names, NameOf(text)) {
+			return nil, op.BadInput("by %q: each line would have %q twice; leave this key out", text, NameOf(text))
+		}
+		k, err := parseKey(text)
+		if err != nil {
+			return nil, err
+		}
+		keys, names = append(keys, k), append(names, NameOf(text))
+	}
+	return keys, nil
+}
+
+func parseKey(text string) (key, error) {
+	switch NameOf(text) {
+	case "year":
+		return appendYear, nil
+	case "month":
+		return appendMonth, nil
+	case "cell":
+		return parseCell(text)
+	case Absent:
+		return func(dst, _ []byte, s record.State) []byte { return strconv.AppendBool(dst, index.IsAbsence(s)) }, nil
+	case record.IDField:
+		return func(dst, id []byte, _ record.State) []byte { return appendString(dst, id) }, nil
+	}
+	if text == "" || text[0] == '_' {
+		return nil, op.BadInput("by %q: a key is year, month, cell:DEGREES or a field's name", text)
+	}
+	field := record.NameOf(text)
+	return func(dst, _ []byte, s record.State) []byte {
+		value := s.Lookup(field)
+		if value.Quoted {
+			return appendString(dst, value.Unescaped(nil))
+		}
+		return append(dst, value.Bytes...)
+	}, nil
+}
+
+// appendString spells a string in one way, whatever escapes it came with.
+func appendString(dst, text []byte) []byte {
+	if !slices.ContainsFunc(text, func(c byte) bool { return c < ' ' || c == '"' || c == '\\' }) {
+		return append(append(append(dst, '"'), text...), '"')
+	}
+	out := bytes.NewBuffer(dst)
+	e := json.NewEncoder(out)
+	e.SetEscapeHTML(false)
+	_ = e.Encode(string(text)) // a string can't fail
+	return bytes.TrimSuffix(out.Bytes(), []byte("\n"))
+}
+
+func appendYear(dst, _ []byte, s record.State) []byte {
+	if t, ok := index.Start(s); ok {
+		return strconv.AppendInt(dst, int64(t.Year()), 10)
+	}
+	return dst
+}
+
+func appendMonth(dst, _ []byte, s record.State) []byte {
+	if t, ok := index.Start(s); ok {
+		return t.AppendFormat(dst, `"2006-01"`)
+	}
+	return dst
+}
+
+// million is the microdegrees in a degree.
+const million = 1e6
+
+func parseCell(text string) (key, error) {
+	width, ok := index.ParseMicrodegrees(strings.TrimPrefix(text, "cell:"))
+	if !ok || width < 1 || width > 360*million {
+		return nil, op.BadInput("by %q: give a cell's width in degrees, up to 360 and with at most six decimals, such as cell:0.5", text)
+	}
+	edge := func(dst []byte, at int64) []byte {
+		at -= (at%width + width) % width
+		return strconv.AppendFloat(dst, float64(at)/million, 'f', -1, 64)
+	}
+	return func(dst, _ []byte, s record.State) []byte {
+		if x, y, ok := index.Microdegrees(s); ok {
+			return append(edge(append(edge(append(dst, '['), x), ','), y), ']')
+		}
+		return dst
+	}, nil
+}

@@ -1,0 +1,113 @@
+// Package tally reduces the records of an answer to counts. A tally depends only on the set of its records.
+package tally
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/datum"
+	"tidewater/internal/model/record"
+)
+
+// A Spec says what to count, besides the records.
+type Spec struct {
+	By     []string `cbor:"1,keyasint,omitempty"` // the keys of the groups
+	Datums bool     `cbor:"2,keyasint,omitempty"` // the records on other datums than WGS 84
+}
+
+// A tally is held in memory, so its groups are bounded.
+const (
+	maxGroups     = 1_000_000
+	maxGroupBytes = 64 << 20
+)
+
+// A Tally counts records, from one goroutine.
+type Tally struct {
+	Records int64
+
+	spec       Spec
+	keys       []key
+	datums     datum.Counter
+	groups     map[string]*int64 // by their values as JSON, each followed by a newline
+	groupBytes int
+	scratch    []byte
+}
+
+// New returns a tally of no records. Its errors are op.ErrBadInput.
+func New(spec Spec) (*Tally, error) {
+	keys, err := parseKeys(spec.By)
+	return &Tally{spec: spec, keys: keys, groups: map[string]*int64{}}, err
+}
+
+// OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
+func (t *Tally) OtherDatums() int64 { return t.datums.Others }
+
+// Add counts a record. It fails with op.ErrBadInput once there are too many groups.
+func (t *Tally) Add(id []byte, s record.State) error {
+	if t.Records++; t.spec.Datums {
+		t.datums.Add(s)
+	}
+	if len(t.keys) == 0 {
+		return nil
+	}
+	t.scratch = t.scratch[:0]
+	for _, k := range t.keys {
+		t.scratch = append(k(t.scratch, id, s), '\n')
+	}
+	return t.addToGroup(t.scratch, 1)
+}
+
+func (t *Tally) addToGroup(values []byte, n int64) error {
+	if count := t.groups[string(values)]; count != nil {
+		*count += n
+		return nil
+	}
+	if t.groupBytes += len(values); len(t.groups) == maxGroups || t.groupBytes > maxGroupBytes {
+		return op.BadInput("the answer has more than %d groups, or %d MiB of their values; narrow the search, or use fewer or coarser keys",
+			maxGroups, maxGroupBytes>>20)
+	}
+	t.groups[string(values)] = new(n)
+	return nil
+}
+
+// A Group is the records that agree in every key.
+type Group struct {
+	Values  []string // as JSON
+	Records int64
+}
+
+// Groups lists the groups in the order of their values. What is lacking comes first.
+func (t *Tally) Groups() []Group {
+	groups := make([]Group, 0, len(t.groups))
+	for text, n := range t.groups {
+		values := make([]string, len(t.keys))
+		for i := range values {
+			values[i], text, _ = strings.Cut(text, "\n")
+			values[i] = cmp.Or(values[i], "null")
+		}
+		groups = append(groups, Group{values, *n})
+	}
+	slices.SortFunc(groups, func(a, b Group) int { return slices.CompareFunc(a.Values, b.Values, compareJSON) })
+	return groups
+}
+
+func compareJSON(a, b string) int {
+	if a == b {
+		return 0
+	}
+	return cmp.Or(compareValues(gjson.Parse(a), gjson.Parse(b)), strings.Compare(a, b))
+}
+
+func compareValues(a, b gjson.Result) int {
+	if a.IsArray() && b.IsArray() { // as a cell is
+		if order := cmp.Compare(a.Get("0").Num, b.Get("0").Num); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.Get("1").Num, b.Get("1").Num)
+	}
+	return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Num, b.Num), strings.Compare(a.Str, b.Str))
+}

@@ -1,0 +1,63 @@
+package taxa
+
+import "tidewater/internal/base/op"
+
+// checkLinks refuses a table that is empty, points to a taxon that it lacks, or leads round in a circle.
+func (t *Table) checkLinks() error {
+	if len(t.rows) == 0 {
+		return op.BadInput("there are no taxa to import; to take a classification back, revert its root")
+	}
+	for _, link := range []struct {
+		term string
+		of   func(*row) int32
+	}{
+		{"parentNameUsageID", func(r *row) int32 { return r.parent }},
+		{"acceptedNameUsageID", func(r *row) int32 { return r.accepted }},
+	} {
+		for i := range t.rows {
+			if to := link.of(&t.rows[i]); to != none && t.rows[to].key == "" {
+				return op.BadInput("taxon %q has the %s %.200q, which is no taxonID of the table; add that taxon, or empty the cell",
+					t.rows[i].id, link.term, t.rows[to].id)
+			}
+		}
+		if err := t.refuseCircles(link.term, link.of); err != nil {
+			return err
+		}
+	}
+	for _, start := range t.circles((*row).up) {
+		t.leaveCircleByParents(start)
+	}
+	return t.refuseCircles("parent or accepted name", (*row).up)
+}
+
+func (t *Table) refuseCircles(what string, next func(*row) int32) error {
+	if found := t.circles(next); len(found) > 0 {
+		return op.BadInput("the %s of taxon %q leads round in a cycle; correct it, or empty it if the taxon is the highest",
+			what, t.rows[found[0]].id)
+	}
+	return nil
+}
+
+// circles returns one row of each circle that a link makes.
+func (t *Table) circles(next func(*row) int32) (found []int32) {
+	reachedFrom := make([]int32, len(t.rows)) // counting from 1
+	for start := range int32(len(t.rows)) {
+		at := start
+		for ; at != none && reachedFrom[at] == 0; at = next(&t.rows[at]) {
+			reachedFrom[at] = start + 1
+		}
+		if at != none && reachedFrom[at] == start+1 {
+			found = append(found, at)
+		}
+	}
+	return found
+}
+
+// leaveCircleByParents puts the synonyms of a circle under their own parents, if they have any.
+func (t *Table) leaveCircleByParents(start int32) {
+	for at, more := start, true; more; more = at != start {
+		r := &t.rows[at]
+		at = r.up()
+		r.encloses = r.accepted != none && r.parent != none
+	}
+}

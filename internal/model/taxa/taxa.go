@@ -1,0 +1,152 @@
+// Package taxa is the classification: how a table of taxa becomes entries of the tree, and how those say which taxa
+// a name lies in. It does no I/O of its own.
+//
+// There is one entry for each name, and it points upward. So to place a name takes only the entries of its ancestors,
+// however large the taxon that is asked for. journal/classification.md has the reasons.
+package taxa
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// usagesField is the one field of an entry. It lists the name's usages.
+var usagesField = record.NameOf("usages")
+
+// A usage is one row of the table. A name has several if it is a homonym.
+type usage struct {
+	ID string `json:"id,omitempty"` // its taxonID, if the name has several usages
+	// Up is the key of its accepted name if it is a synonym, and else that of its parent. UpID is that usage's ID.
+	Up   string `json:"up,omitempty"`
+	UpID string `json:"upID,omitempty"`
+	// Also has the keys of the synonyms that stand for it in a filter.
+	Also []string `json:"also,omitempty"`
+}
+
+func docKey(name string) []byte { return index.DocKey(nil, []byte(record.TaxonPrefix+name)) }
+
+// A Lookup passes f, in any order, the state of each keys[i] that a root has.
+type Lookup func(keys prolly.Keys, f func(i int, s record.State)) error
+
+// namesAtOnce bounds the entries in memory. Each batch costs a lookup for each rank.
+const namesAtOnce = 16 << 10
+
+// Within returns those of some records' names that lie in one of the taxa with the given keys. A name that the
+// classification lacks lies where its species or genus does. It reads the same entries whatever the taxa are.
+func Within(names, taxa []string, lookup Lookup) (within []string, err error) {
+	for batch := range slices.Chunk(names, namesAtOnce) {
+		a := ascent{taxa: taxa, entries: map[string][]usage{}, verdicts: map[*usage]bool{}}
+		starts := make([][]string, len(batch))
+		for i, name := range batch {
+			starts[i] = index.NameKeys(name)
+		}
+		if err := a.load(slices.Concat(starts...), lookup); err != nil {
+			return nil, err
+		}
+		for i, name := range batch {
+			if a.isWithin(starts[i]) {
+				within = append(within, name)
+			}
+		}
+	}
+	return within, nil
+}
+
+// An ascent has some entries with all that are above them.
+type ascent struct {
+	taxa     []string
+	entries  map[string][]usage
+	verdicts map[*usage]bool
+}
+
+func (a *ascent) load(names []string, lookup Lookup) error {
+	slices.Sort(names)
+	for names = slices.Compact(names); len(names) > 0; {
+		keys, above := make(prolly.Keys, len(names)), map[string]bool{}
+		for i, name := range names {
+			keys[i], a.entries[name] = docKey(name), nil
+		}
+		err := lookup(keys, func(i int, s record.State) {
+			var usages []usage
+			if json.Unmarshal(s.Lookup(usagesField).Bytes, &usages) != nil {
+				return // it is deleted
+			}
+			a.entries[names[i]] = usages
+			for _, u := range usages {
+				above[u.Up] = true
+			}
+		})
+		if err != nil {
+			return err
+		}
+		names = slices.DeleteFunc(slices.Sorted(maps.Keys(above)), func(name string) bool {
+			_, loaded := a.entries[name]
+			return loaded || name == ""
+		})
+	}
+	return nil
+}
+
+// isWithin goes by the first of some keys that has an entry.
+func (a *ascent) isWithin(keys []string) bool {
+	for _, key := range keys {
+		usages := a.entries[key]
+		for i := range usages {
+			if a.leadsToTaxon(&usages[i]) {
+				return true
+			}
+		}
+		if len(usages) > 0 {
+			break
+		}
+	}
+	return false
+}
+
+func (a *ascent) leadsToTaxon(u *usage) (found bool) {
+	var path []*usage
+	for ; u != nil && !found; u = a.above(u) {
+		if verdict, seen := a.verdicts[u]; seen { // perhaps on this path: concurrent imports can merge into a circle
+			found = verdict
+			break
+		}
+		a.verdicts[u], path = false, append(path, u)
+		found = slices.ContainsFunc(a.taxa, func(taxon string) bool {
+			rest, begins := strings.CutPrefix(u.Up, taxon)
+			return begins && (rest == "" || rest[0] == ' ') || slices.Contains(u.Also, taxon)
+		})
+	}
+	for _, u := range path {
+		a.verdicts[u] = found
+	}
+	return found
+}
+
+func (a *ascent) above(u *usage) *usage {
+	usages := a.entries[u.Up]
+	if len(usages) == 0 {
+		return nil
+	}
+	return &usages[max(slices.IndexFunc(usages, func(up usage) bool { return up.ID == u.UpID }), 0)]
+}
+
+// Names is a set of the names that records have.
+type Names map[string]struct{}
+
+// Add adds those of one record.
+func (n Names) Add(s record.State) {
+	index.EachName(s, func(name []byte) {
+		if _, known := n[string(name)]; !known {
+			n[string(name)] = struct{}{}
+		}
+	})
+}
+
+// Sorted lists the names, so that those of a batch lie together in the tree.
+func (n Names) Sorted() []string { return slices.Sorted(maps.Keys(n)) }

@@ -1,0 +1,90 @@
+package taxa
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// tableOf reads rows of "id|parent|accepted|name", and maybe "|rank".
+func tableOf(t *testing.T, rows ...string) (*Table, error) {
+	var lines strings.Builder
+	for _, row := range rows {
+		c := strings.Split(row+"|", "|")
+		fmt.Fprintf(&lines, `{"taxonID":%q,"parentNameUsageID":%q,"acceptedNameUsageID":%q,"scientificName":%q,"taxonRank":%q}`+"\n",
+			c[0], c[1], c[2], c[3], c[4])
+	}
+	return Read(t.Context(), strings.NewReader(lines.String()))
+}
+
+func TestReadRefuses(t *testing.T) {
+	for name, c := range map[string]struct {
+		rows []string
+		says string
+	}{
+		"nothing":          {nil, "no taxa"},
+		"unknown_parent":   {[]string{"1|9||Aus"}, `parentNameUsageID "9"`},
+		"unknown_accepted": {[]string{"1||9|Aus"}, `acceptedNameUsageID "9"`},
+		"own_parent":       {[]string{"1|1||Aus"}, "cycle"},
+		"parents":          {[]string{"0|||Top", "1|3||Aus", "2|1||Bus", "3|2||Cus"}, "cycle"},
+		"synonyms":         {[]string{"0|||Top", "1|0|2|Aus", "2|0|1|Bus"}, "cycle"},
+		"both_links":       {[]string{"1|2||Aus", "2||1|Bus"}, "cycle"},
+		"repeated_id":      {[]string{"1|||Aus", "1|||Bus"}, "taxon number 2"},
+		"no_name":          {[]string{"1|||"}, "scientificName"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if _, err := tableOf(t, c.rows...); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), c.says) {
+				t.Errorf("got %v, want bad input that says %q", err, c.says)
+			}
+		})
+	}
+}
+
+func TestWithin(t *testing.T) {
+	table, err := tableOf(t,
+		"5|4|5|Gadus morhua Linnaeus, 1758", "4|3||Gadus", "3|1||Gadidae", "1|||Animalia", // children may come first
+		"6|4|5|Gadus callarias", "7||6|Morhua vulgaris", // a synonym of a synonym
+		"8|1||Lotidae", "9|8||Molva molva", "10|4|9|Gadus molva", // which lies where its accepted name does
+		"11|||Plantae", "12|11||Morus", "13|1||Morus", "14|12||Morus alba", "15|13||Morus bassanus", // homonyms
+		"16|4|8|Gadus (Lota)|Subgenus",
+		"17|8|18|Lota lota", "18|17||Lota lota lota", // accepted as its own subspecies
+	)
+	if err != nil {
+		t.Fatal(err)
+	}
+	states := map[string]record.State{}
+	err = table.Entries(func(e record.Edit) (err error) {
+		states[string(e.ID)], err = record.Apply(nil, nil, e, record.Commit{}, func(record.Dot) bool { return true })
+		return errors.Join(err, e.Validate())
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	lookup := func(keys prolly.Keys, f func(int, record.State)) error {
+		for i, key := range keys {
+			if s := states[string(index.ID(key))]; s != nil {
+				f(i, s)
+			}
+		}
+		return nil
+	}
+	names := []string{"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris", "Gadus molva", "Morus alba", "Morus bassanus", "Lota lota lota", "Aus", ""}
+	for taxon, want := range map[string][]string{
+		"gadidae":         {"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris"},
+		"lotidae":         {"Gadus molva", "Lota lota lota"},
+		"plantae":         {"Morus alba"},
+		"gadus callarias": {"GADUS MORHUA L.", "Morhua vulgaris"},
+		"gad":             nil,
+	} {
+		if got, err := Within(names, []string{taxon}, lookup); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s has %q, %v; want %q", taxon, got, err, want)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package tidewater
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/tally"
+	"tidewater/internal/peer"
+)
+
+// A SummaryQuery asks how many of one root's matching records fall in each group.
+type SummaryQuery struct {
+	Filter
+	// By has the keys of the groups: "year", "month", "cell:DEGREES", "_absent" or a field's name.
+	By   []string `json:"by"`
+	Root string   `json:"root,omitempty"`
+	Scan bool     `json:"scan,omitempty"` // as in Query
+}
+
+// Summary implements FullDB.
+func (p *Peer) Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error) {
+	if len(q.By) == 0 {
+		return QueryResult{}, op.BadInput("a summary needs a key to group by: year, month, cell:DEGREES or a field's name")
+	}
+	t, result, err := p.tally(ctx, Query{Filter: q.Filter, Root: q.Root, Scan: q.Scan}, tally.Spec{By: q.By})
+	if err != nil {
+		return result, err
+	}
+	names := make([][]byte, len(q.By))
+	for i, key := range q.By {
+		names[i], _ = json.Marshal(tally.NameOf(key)) // a string can't fail
+	}
+	out := bufio.NewWriterSize(w, peer.OutputBytes) // keeps its first error for Flush
+	for _, g := range t.Groups() {
+		out.WriteByte('{')
+		for i, value := range g.Values {
+			fmt.Fprintf(out, "%s:%s,", names[i], value)
+		}
+		fmt.Fprintf(out, "\"records\":%d}\n", g.Records)
+	}
+	return result, out.Flush()
+}
+
+// tally counts the matches of a query's filter at its root.
+func (p *Peer) tally(ctx context.Context, q Query, spec tally.Spec) (*tally.Tally, QueryResult, error) {
+	ctx = fetch.ForTrees(op.Begin(ctx))
+	query, err := q.compile()
+	if err == nil {
+		_, err = tally.New(spec)
+	}
+	if err != nil {
+		return nil, QueryResult{}, err
+	}
+	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
+	defer release()
+	if err != nil {
+		return nil, QueryResult{}, err
+	}
+	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
+	spec.Datums = q.hasArea()
+	t, reading, err := p.core.DB.Tally(ctx, root.Version, query, spec)
+	if result.Plan = planOf(reading); err == nil {
+		result.Records, result.OtherDatums = t.Records, t.OtherDatums()
+	}
+	return t, result, p.core.Explain(ctx, err, root.Version)
+}
+
+// compile checks the query's filter, and says where to read.
+func (q Query) compile() (atlas.Query, error) {
+	query := atlas.Query{Filter: index.Filter(q.Filter)}
+	if q.Scan {
+		query.Range = index.Documents
+	}
+	_, err := index.Compile(query.Filter)
+	return query, err
+}
+
+func (f Filter) hasArea() bool { return f.BBox != "" || f.WKT != "" }
+
+func planOf(r atlas.Reading) Plan {
+	return Plan{
+		Index: r.Range.String(), Nodes: r.Nodes, Leaves: r.Leaves, Entries: r.Entries,
+		PendingEdits: r.PendingEdits, Fetched: r.Fetched.Nodes, FetchedBytes: r.Fetched.Bytes,
+	}
+}

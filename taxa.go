@@ -1,0 +1,35 @@
+package tidewater
+
+import (
+	"context"
+	"io"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/classification"
+)
+
+// TaxaOptions are the optional parts of an import of taxa.
+type TaxaOptions struct {
+	Message string `json:"message,omitempty"`
+}
+
+// TaxaResult describes an imported classification.
+type TaxaResult struct {
+	Root    string `json:"root"`
+	Taxa    int64  `json:"taxa"`    // read
+	Changed int64  `json:"changed"` // names that are new, gone or placed otherwise
+}
+
+// ImportTaxa implements FullDB.
+func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error) {
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return TaxaResult{}, err
+	}
+	w, err := classification.Import(ctx, p.core.DB, taxa, o.Message)
+	if err != nil {
+		return TaxaResult{}, err
+	}
+	result := TaxaResult{Root: w.Root.String(), Taxa: w.Taxa, Changed: w.Changed}
+	return result, p.settleIfAlone(ctx, result.Root)
+}
