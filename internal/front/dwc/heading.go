@@ -22,6 +22,14 @@ func (l line) width() int {
 	return n
 }
 
+// size counts the bytes of the cells, and one for each.
+func (l line) size() (n int) {
+	for _, text := range l.cells {
+		n += len(text) + 1
+	}
+	return n
+}
+
 const (
 	// maxAbove is how many lines of titles and comments may stand above the headings.
 	maxAbove = 200

@@ -183,8 +183,10 @@ func (s *source) roleOf(files fs.FS, name string, rename *renamer) (found role) 
 		return nil
 	}
 	if t, err := m.table(newRenamer(rename.mapping), check, false); err == nil {
-		if book, ok := t.(workbookTable); ok && book.laterRecords() != nil {
-			return ofOccurrences
+		if book, ok := t.(workbookTable); ok {
+			if names, _ := book.laterRecords(); names != nil {
+				return ofOccurrences
+			}
 		}
 		_ = t.each(new(Summary), func(r row) error {
 			if r.header == nil { // JSON has no headings

@@ -136,9 +136,7 @@ func (t workbookTable) eachLine(book workbook, f func(raw sheetRow, l line, forI
 func (t workbookTable) findHeadings(book workbook) (headings line, above []line, err error) {
 	search, size := headingSearch{rename: t.rename, check: t.check}, 0
 	err = t.eachLine(book, func(raw sheetRow, l line, _ map[int]string) error {
-		for _, text := range l.cells {
-			size += len(text) + 1
-		}
+		size += l.size()
 		if raw.Merged != "" || size > textAhead && len(search.lines) > 0 || size <= maxCell && !search.add(l) {
 			return errEnough
 		} else if size > maxCell {

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -105,6 +106,46 @@ func TestLaterSheets(t *testing.T) {
 				o.Sheet = "a"
 			}
 			if got, _ := converted(t, writeFile(t, "a.xlsx", book), o); columnOf(got, "scientificName") != `"Cod"` {
+				t.Errorf("the first sheet gives %s", got)
+			}
+		})
+	}
+}
+
+func TestLaterSheetsWithoutHeadings(t *testing.T) {
+	wide := []string{"occurrenceID|scientificName|eventDate|lat|sex", "h1|Gadus morhua|2020-03-01|60.5|", "h2|Cod|2020-03-01|61|male"}
+	narrow, words := []string{"scientificName|haul", "Cod|1"}, []string{"scientificName|locality", "Cod|Oban"}
+	const row = "h3|Molva molva|2020-03-02|-59|"
+	for name, c := range map[string]struct {
+		first, later []string
+		goesOn       bool
+	}{
+		"one row":        {wide, []string{row}, true},
+		"many rows":      {wide, slices.Repeat([]string{row}, 500), true},
+		"under a title":  {wide, []string{"Continued", row}, true},
+		"above a total":  {wide, []string{row, row, "Total|2"}, true},
+		"with gaps":      {wide, []string{"h3|Ling|2020-03-02|NA|female"}, true},
+		"another margin": {wide, []string{"||" + row}, true},
+		"two columns":    {narrow, []string{"Ling|2"}, true},
+		"only words":     {words, []string{"Ling|Mull", "Cod|Mull"}, true},
+
+		"notes":                {wide, []string{"Notes", "The net tore on haul 2, so its counts are low", "2020-03-05"}, false},
+		"details":              {narrow, []string{"Vessel|Skua", "Year|2021", "Hauls|12"}, false},
+		"a log":                {wide, []string{"2020-03-01|Left port", "2020-03-02|Gale"}, false},
+		"notes on records":     {wide, []string{"h1|Thin", "h2|Tagged"}, false},
+		"numbered notes":       {[]string{"occurrenceID|scientificName", "1|Cod"}, []string{"1|All counts were made by eye"}, false},
+		"totals":               {narrow, []string{"Kind|Total", "Cod|12", "Ling|3"}, false},
+		"notes beside words":   {words, []string{"Vessel|Skua", "Sorted by|Ann"}, false},
+		"species beside words": {words, []string{"scientificName|family", "Cod|Gadidae"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			book, o := bookOf(t, c.first, c.later), Options{}
+			if c.goesOn {
+				refused(t, "a.xlsx", book, o, `without headings on ["b"]`)
+				refused(t, "a.zip", zipped(t, map[string]string{"a.xlsx": book}), o, "without headings")
+				o.Sheet = "a"
+			}
+			if got, _ := converted(t, writeFile(t, "a.xlsx", book), o); len(got) != len(c.first)-1 {
 				t.Errorf("the first sheet gives %s", got)
 			}
 		})
