@@ -80,7 +80,7 @@ func explainRevert(err error, root string, atSea bool) error {
 	switch {
 	case errors.Is(err, ErrUnreachable) && atSea:
 		return op.Unreachable("no station is in reach, and what the atlas held before %s is not all aboard, so nothing was undone; "+
-			"revert it in port, or delete or correct its records, which pending lists", root)
+			"unless it was undone before, revert it in port, or delete or correct its records, which pending lists", root)
 	case errors.Is(err, atlas.ErrCollected):
 		return fmt.Errorf("what the atlas held before %s %w after the retention period, so nothing was undone; "+
 			"history still shows each record's earlier values", root, atlas.ErrCollected)

@@ -33,6 +33,8 @@ const (
 type reading struct {
 	stored [roots]record.State
 	whole  bool // all of it was read
+	// withdrawn is set if it is out of reach, but a pending revert has taken the target's row back.
+	withdrawn bool
 }
 
 var (
@@ -81,7 +83,7 @@ func (r *reader) read(ctx context.Context, keys prolly.Keys, edits []edit) ([]re
 		r.probed, r.probe = r.probe(ctx), nil
 	}
 	if ctx = r.context(ctx); atlas.IsOffline(ctx) {
-		return readings, r.readAboard(ctx, keys, places, readings)
+		return readings, r.readAboard(ctx, keys, edits, places, readings)
 	}
 	return readings, r.readWhole(ctx, keys, places, readings)
 }
@@ -123,19 +125,35 @@ func (r *reader) readWhole(ctx context.Context, keys prolly.Keys, places []int, 
 		}
 	}
 	for n, i := range places {
-		readings[i] = reading{[roots]record.State{states[before][n], states[after][n], states[now][n]}, true}
+		readings[i] = reading{stored: [roots]record.State{states[before][n], states[after][n], states[now][n]}, whole: true}
 	}
 	return nil
 }
 
 // readAboard is readWhole at sea, where each record is read as far as it can be.
-func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, places []int, readings []reading) error {
+func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, edits []edit, places []int, readings []reading) error {
 	if err := r.open(ctx); err != nil && (r.snapshots[now] == nil || !errors.Is(err, op.ErrUnreachable)) {
 		return err
 	}
 	places, err := r.readHeld(ctx, wholeStates, keys, places, readings)
-	if err == nil && len(places) > 0 {
-		_, err = r.readHeld(ctx, shownStates, keys, places, readings)
+	if err != nil || len(places) == 0 {
+		return err
+	}
+	if _, err = r.readHeld(ctx, shownStates, keys, places, readings); err != nil {
+		return err
+	}
+	return r.findWithdrawn(keys, edits, places, readings)
+}
+
+// findWithdrawn marks those of the readings at the given places whose rows are undone already.
+func (r *reader) findWithdrawn(keys prolly.Keys, edits []edit, places []int, readings []reading) error {
+	origins := make([]record.Dot, len(places))
+	for n, i := range places {
+		origins[n] = r.target.origin(edits[i])
+	}
+	withdrawn, err := r.snapshots[now].Withdrawn(keysAt(keys, places), origins)
+	for n, is := range withdrawn {
+		readings[places[n]].withdrawn = is
 	}
 	return err
 }

@@ -59,7 +59,9 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading)
 	switch {
 	case e.op == record.Seen && r.target.inLedger():
 		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
-	case e.op == record.Seen:
+	case read.withdrawn && read.stored[now].Live(): // a later commit has brought the record back
+		return verdict{left: []string{record.DeletedField}}, nil
+	case e.op == record.Seen, read.withdrawn:
 		return verdict{}, nil
 	case read.whole:
 		u, err := r.reader.states(ctx, key, read)

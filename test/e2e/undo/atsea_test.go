@@ -154,12 +154,30 @@ func TestRevertAtSea(t *testing.T) {
 		v := sail(t, nil)
 		root := v.adds(westerly("new", 1))
 		v.undoes(none, root, 1, "[]")
-		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
-			t.Errorf("the second revert gives %v", err)
-		}
+		v.undoes(none, root, 0, "[]")
 		v.has()
 		v.returns()
 		v.undoes(Patient, root, 0, "[]")
+	})
+	t.Run("import_twice", func(t *testing.T) {
+		v := sail(t, nil)
+		root := v.imports(westerly("new", 1), westerly(IDOf(219), 1))
+		v.undoes(none, root, 2, "[]")
+		v.Restart()
+		v.MustCollect()
+		v.undoes(Hasty, root, 0, "[]")
+		v.imports(westerly("new", 2))
+		v.undoes(none, root, 0, "[{new [_deleted]}]")
+		v.returns(westerly("new", 2))
+	})
+	t.Run("twice_with_a_row_that_waits_for_port", func(t *testing.T) {
+		v := sail(t, nil)
+		root := v.imports(westerly("new1", 1), westerly("new2", 1))
+		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":2}}`)
+		Must(v.Revert(none, RevertOptions{Root: root}))
+		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("the second revert gives %v", err)
+		}
 	})
 	t.Run("rows_that_hid_the_shores", func(t *testing.T) {
 		v := sail(t, nil)
