@@ -23,7 +23,10 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if err != nil {
 		return ImportResult{}, err
 	}
-	result := ImportResult{Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved}
+	result := ImportResult{
+		Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved,
+		TakenAsCorrected: w.TakenAsCorrected,
+	}
 	if w.Unchecked == 0 {
 		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
 	}

@@ -217,6 +217,9 @@ type ImportResult struct {
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
 	// NotRemoved counts such records that were out of reach. The next import of the file with a station in reach removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
+	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
+	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
+	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
 }
 
 // ImportCounts say what an import did with its records.

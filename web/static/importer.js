@@ -201,5 +201,9 @@ function describe(r) {
     parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
   if (r.not_removed) parts.push(`and ${r.not_removed} spare copies stay until the file is imported again in port`);
-  return `${count(r.records, 'record')}: ${parts.join(', ')}.`;
+  const doubt = r.taken_as_corrected
+    ? ` The file is taken for a correction: it replaces ${count(r.taken_as_corrected, 'record')} that you imported` +
+      ' with the same ids and other observations. If it is another table, it needs a prefix for its ids.'
+    : '';
+  return `${count(r.records, 'record')}: ${parts.join(', ')}.${doubt}`;
 }

@@ -53,6 +53,7 @@ type Result struct {
 	Contested               int64 // changed, and the record has values that no import of this member wrote
 	Removed                 int64 // copies that the input no longer has
 	NotRemoved              int64 // those that were out of reach
+	TakenAsCorrected        int64 // written over rows that may be another table's
 }
 
 // Import writes NDJSON records on the head, as a chain of bounded commits that joins it only when whole. It makes a

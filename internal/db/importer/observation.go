@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,8 +14,8 @@ import (
 )
 
 // Tables that name no data set may share ids too. Then only the observations tell: a correction changes a thing here
-// and there, or one thing everywhere, while another table differs in two or more of what, where and when.
-// journal/tables-that-share-ids.md has the trials.
+// and there, or one thing everywhere, while another table differs in two or more of what, where and when, or in one
+// with no pattern (mapping.go). journal/tables-that-share-ids.md has the trials.
 
 // The aspects of an observation. Their order is stored in fingerprints.
 const (
@@ -36,20 +37,44 @@ var nameField, dateField = record.NameOf("scientificName")[0], record.NameOf("ev
 var latitudeField, longitudeField = record.NameOf("decimalLatitude")[0], record.NameOf("decimalLongitude")[0]
 var countField, quantityField = record.NameOf("individualCount")[0], record.NameOf("organismQuantity")[0]
 
-// uniqueIDSize is that of a UUID without its dashes. Tables don't share an id so long by chance.
-const uniqueIDSize = 32
+// longIDSize is that of a UUID without its dashes.
+const longIDSize = 32
+
+// stem drops the number of a like row, as those swap their numbers.
+func stem(id []byte) []byte {
+	id, _, _ = bytes.Cut(id, []byte("#"))
+	return id
+}
+
+// isLong reports whether an id is meant to be unique in the world. Tables share such ids only if a template counts them.
+func isLong(id []byte) bool {
+	id = stem(id)
+	return len(id) >= longIDSize || bytes.HasPrefix(id, []byte("urn:")) || bytes.Contains(id, []byte("://"))
+}
+
+// counts reports whether an id ends in a serial number, or in one and words that are set apart from it, as "a-12-fish"
+// does. The end of a UUID or a hash is none, as it has more digits, hexadecimal ones included.
+func counts(id []byte) bool {
+	const mostDigits = 9
+	id = stem(id)
+	end := bytes.LastIndexAny(id, "0123456789") + 1
+	if end == 0 || end < len(id) && unicode.IsLetter(rune(id[end])) {
+		return false
+	}
+	start := len(bytes.TrimRight(id[:end], "0123456789abcdefABCDEF"))
+	return len(bytes.TrimLeft(id[start:end], "0")) <= mostDigits
+}
 
 // observationOf returns nothing for an id that is unique in the world, as its rows can only be corrections.
 // A position or date that is not in the standard's form doesn't count, as another reading of the same cell may be.
 func observationOf(id, fields []byte) (o observation) {
-	id, _, _ = bytes.Cut(id, []byte("#")) // like rows swap their numbers
-	if len(id) >= uniqueIDSize || bytes.HasPrefix(id, []byte("urn:")) || bytes.Contains(id, []byte("://")) {
+	if isLong(id) && !counts(id) {
 		return o
 	}
 	var scratch [128]byte
 	var latitude, longitude []byte
 	var others, count uint64
-	isMereNumber := isNumber(id)
+	isMereNumber := isNumber(stem(id))
 	for name, value, rest := record.CutField(fields); name != nil; name, value, rest = record.CutField(rest) {
 		switch text := value.Bytes; {
 		case name[0] == nameField && len(text) > 0:
@@ -135,6 +160,10 @@ func (d difference) String() string {
 // Each such import has its own, or a table that grows into another's ids would vouch for those rows too.
 type comparison struct {
 	none, one, more int64
+	mappings        [aspectRest]mapping // of name, position and date, where the ids count
+	// Of the rows that differ in more than one:
+	aspects int  // how many differ in all
+	short   bool // one has an id that is not long
 	// Of the first line that differs in more than one:
 	line       uint64
 	id         string
@@ -148,6 +177,7 @@ func (c *comparison) add(r *row, d difference) {
 	case 1:
 		c.one++
 	default:
+		c.aspects, c.short = c.aspects+d.size(), c.short || !isLong(r.id())
 		if c.more++; c.more == 1 || r.line < c.line {
 			c.line, c.id, c.difference = r.line, string(r.id()), d
 		}
@@ -158,7 +188,40 @@ func (c *comparison) add(r *row, d difference) {
 // table from one site has many of them, as its commonest species recur.
 const weakEvidence = 10
 
-func (c *comparison) showsOtherTable() bool { return c.more > c.none+c.one/weakEvidence }
+// fewestAspects must differ before long ids are doubted: two rows wholly, or three in two aspects each.
+const fewestAspects = 6
+
+// showsOtherTable judges by the rows that differ in several aspects. Long ids seldom collide, so they take more proof.
+func (c *comparison) showsOtherTable() bool {
+	if c.short {
+		return c.more > c.none+c.one/weakEvidence
+	}
+	return c.more > c.none+c.one && c.aspects >= fewestAspects
+}
+
+// manyRows is how many it takes for the lack of a pattern to mean something. A few are retyped in any way.
+const manyRows = 20
+
+// scrambled returns an aspect that differs with no pattern, in many rows and in four fifths of all, or else -1.
+// Two tables agree in some rows by chance, as their commonest species recur.
+func (c *comparison) scrambled() int {
+	for i := range c.mappings {
+		if m := &c.mappings[i]; m.rows >= manyRows && 5*m.rows >= 4*(c.none+c.one+c.more) && !m.hasPattern() {
+			return i
+		}
+	}
+	return -1
+}
+
+// addValues notes what has become of a row's name, position and date.
+func (c *comparison) addValues(was, is observation) {
+	d := is.differsFrom(was)
+	for i := range c.mappings {
+		if d&(1<<i) != 0 {
+			c.mappings[i].add(pair{was[i], is[i]})
+		}
+	}
+}
 
 // compare counts a row against its id's last imports. The caller holds mu.
 func (p *plan) compare(r *row) {
@@ -166,11 +229,12 @@ func (p *plan) compare(r *row) {
 		return
 	}
 	var d difference
+	var earlier observation
 	if !r.same && !p.leavesOut(r) {
 		is, found := provenance{r.print.names(), p.Table}, false
 		for was, observed := range r.lastRows() {
 			if found = true; !is.sharesIdentifier(was) {
-				d |= r.print.observation().differsFrom(observed)
+				d, earlier = d|r.print.observation().differsFrom(observed), observed
 			}
 		}
 		if !found {
@@ -180,7 +244,21 @@ func (p *plan) compare(r *row) {
 	if p.comparisons[r.past.first] == nil {
 		p.comparisons[r.past.first] = new(comparison)
 	}
-	p.comparisons[r.past.first].add(r, d)
+	c := p.comparisons[r.past.first]
+	if c.add(r, d); d != 0 && counts(r.id()) {
+		c.addValues(earlier, r.print.observation())
+	}
+}
+
+// takenAsCorrected counts the rows that differ in an aspect, wherever at least half of an earlier import's do.
+// Nothing tells those from another table's.
+func (p *plan) takenAsCorrected() (n int64) {
+	for _, c := range p.comparisons {
+		if c.one+c.more >= c.none {
+			n += c.one + c.more
+		}
+	}
+	return n
 }
 
 // checkComparisons refuses an input that seems to be another table than one whose ids it has.
@@ -190,20 +268,30 @@ func (p *plan) checkComparisons() error {
 			"if these are different tables, import each by itself with an --id-prefix of its own; "+
 			"if the later lines correct the earlier, give --corrects", c.line, c.id, c.difference)
 	}
+	const advice = "so this may be another data set, and nothing was imported; " +
+		"if they are different records, give --id-prefix; if this corrects them, give --corrects"
 	var first *comparison
+	var scrambled [aspectRest]int64
 	for _, c := range p.comparisons {
 		if c.showsOtherTable() && (first == nil || c.line < first.line) {
 			first = c
+		} else if aspect := c.scrambled(); aspect >= 0 {
+			scrambled[aspect] += c.mappings[aspect].rows
 		}
 	}
-	if first == nil {
-		return nil
+	if first != nil {
+		others := ""
+		if first.more > 1 {
+			others = fmt.Sprintf(" (%d records differ as much)", first.more)
+		}
+		return op.BadInput("record %q differs in %v from the one that you imported under that id%s, "+advice,
+			first.id, first.difference, others)
 	}
-	others := ""
-	if first.more > 1 {
-		others = fmt.Sprintf(" (%d records differ as much)", first.more)
+	for aspect, rows := range scrambled {
+		if rows > 0 {
+			return op.BadInput("%d records differ in %s from those that you imported under their ids, "+
+				"and the new values don't follow from the old, "+advice, rows, aspectWords[aspect])
+		}
 	}
-	return op.BadInput("record %q differs in %v from the one that you imported under that id%s, so this may be another data set, "+
-		"and nothing was imported; if they are different records, give --id-prefix; if this corrects them, give --corrects",
-		first.id, first.difference, others)
+	return nil
 }

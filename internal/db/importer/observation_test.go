@@ -3,6 +3,7 @@ package importer_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,37 @@ func counted(from int, fields ...string) (docs []string) {
 	}
 	return docs
 }
+
+// templated returns a table whose ids are a format's for 1, 2, 3 and so on.
+func templated(format string, fields ...string) (docs []string) {
+	for i, f := range fields {
+		docs = append(docs, Doc(fmt.Sprintf(format, i+1), f))
+	}
+	return docs
+}
+
+// varied returns a table with a row for each of some values, which a function makes into its fields.
+func varied(format string, row func(int) string, values []int) []string {
+	var fields []string
+	for _, v := range values {
+		fields = append(fields, row(v))
+	}
+	return templated(format, fields...)
+}
+
+// drawn returns n values, each one of so many kinds.
+func drawn(seed uint64, n, kinds int) (values []int) {
+	for dice := rand.New(rand.NewPCG(seed, 0)); len(values) < n; {
+		values = append(values, dice.IntN(kinds))
+	}
+	return values
+}
+
+func species(v int) string { return sighting(fmt.Sprint("Species ", v), 60, 1) }
+func site(v int) string    { return sighting("Cod", 1+float64(v)/1e5, 1) }
+func day(v int) string     { return sighting("Cod", 60, 1+v) }
+
+const longID = "north-sea-demersal-trawl-survey-sample-%d"
 
 func TestTablesThatShareIDs(t *testing.T) {
 	cod, krill := sighting("Cod", 60, 1), sighting("Krill", -60, 2)
@@ -49,6 +81,33 @@ func TestTablesThatShareIDs(t *testing.T) {
 		"one_site_in_another_year": {first: counted(1, times(10, cod)...), differsIn: `"9" differs in name and date`,
 			second: counted(1, append(times(8, sighting("Cod", 60, 2)), times(2, sighting("Ling", 60, 2))...)...)},
 		"one_row_alike_by_chance": {first: counted(1, cod, cod, cod), second: counted(1, cod, krill, krill), differsIn: "(2 records"},
+
+		"long_ids_that_count": {first: templated(longID, cod, cod), second: templated(longID, krill, krill), differsIn: "(2 records"},
+		"urns_that_count": {first: templated("urn:a:%012d:fish", cod, cod, cod), differsIn: "position and date",
+			second: templated("urn:a:%012d:fish", times(3, sighting("Cod", 61, 2))...)},
+		"other_names": {first: varied("%d", species, drawn(1, 40, 12)), second: varied("%d", species, drawn(2, 40, 12)),
+			differsIn: "differ in name from"},
+		"other_sites": {first: varied(longID, site, drawn(1, 3000, 200)), second: varied(longID, site, drawn(2, 3000, 200)),
+			differsIn: "differ in position from"},
+		"other_days": {first: varied("a%d", day, slices.Sorted(slices.Values(drawn(1, 60, 10)))), differsIn: "60 records differ in date",
+			second: varied("a%d", func(v int) string { return day(v + 10) }, slices.Sorted(slices.Values(drawn(2, 60, 10))))},
+
+		"long_ids_of_a_tiny_file": {first: templated(longID, cod, cod), second: templated(longID, times(2, sighting("Cod", 61, 2))...)},
+		"long_ids_with_signs_and_names": {first: templated(longID, times(8, cod)...),
+			second: templated(longID, append(times(5, sighting("Cod", -60, 1)), krill, krill, krill)...)},
+		"uuids": {first: templated(uuid[:35]+"%d", cod, cod, cod), second: templated(uuid[:35]+"%d", krill, krill, krill)},
+		"every_name_renamed": {first: varied("%d", species, drawn(1, 40, 12)),
+			second: varied("%d", func(v int) string { return species(v + 1) }, drawn(1, 40, 12))},
+		"every_site_rounded": {first: varied("%d", site, drawn(1, 60, 30)),
+			second: varied("%d", func(v int) string { return site(100 + v/5) }, drawn(1, 60, 30))},
+		"every_day_filled_in":   {first: counted(1, times(40, day(20))...), second: varied("%d", day, drawn(1, 40, 10))},
+		"every_fix_taken_again": {first: varied("%d", site, drawn(1, 3000, 1e6)), second: varied("%d", site, drawn(2, 3000, 1e6))},
+		"column_sorted_alone": {first: varied("%d", species, slices.Sorted(slices.Values(drawn(1, 60, 12)))),
+			second: varied("%d", species, drawn(1, 60, 12))},
+		"column_a_row_too_low": {first: varied("%d", species, drawn(1, 60, 12)), second: varied("%d", species, drawn(1, 61, 12)[1:])},
+		"few_names_retyped":    {first: varied("%d", species, drawn(1, 15, 6)), second: varied("%d", species, drawn(2, 15, 6))},
+		"half_the_names_retyped": {first: varied("%d", species, drawn(1, 80, 12)),
+			second: varied("%d", species, append(drawn(1, 40, 12), drawn(2, 40, 12)...))},
 
 		"names":              {first: counted(1, cod, cod), second: counted(1, times(2, sighting("Gadus", 60, 1)+`,"n":1`)...)},
 		"signs":              {first: counted(1, cod, cod), second: counted(1, times(2, sighting("Cod", -60, 1))...)},
@@ -101,6 +160,30 @@ func TestTablesThatShareIDs(t *testing.T) {
 	stories["joined_end_to_end"] = func(h *harbour) {
 		h.refuses(h.a, plain, op.ErrBadInput, "line 3", append(counted(1, cod, cod), counted(1, krill, krill)...)...)
 		h.bring(h.a, plain, Doc("1", cod), Doc("1", sighting("Ling", 60, 1)))
+	}
+	inBothPlaces(t, stories)
+}
+
+func TestImportCountsWhatItTakesAsCorrected(t *testing.T) {
+	first, later := counted(1, day(0), day(0), day(0)), counted(1, day(1), day(1), day(1), day(1))
+	stories := map[string]story{}
+	for name, c := range map[string]struct {
+		second []string
+		as     options
+		want   int64
+	}{
+		"every_date":    {later, plain, 3},
+		"one_date":      {counted(1, day(0), day(1), day(0)), plain, 0},
+		"another_field": {counted(1, day(0)+`,"n":1`), plain, 0},
+		"told_so":       {later, corrects, 0},
+		"one_data_set":  {later, named("a"), 0},
+	} {
+		stories[name] = func(h *harbour) {
+			h.bring(h.a, c.as, first...)
+			if w := h.bring(h.a, c.as, c.second...); w.TakenAsCorrected != c.want {
+				h.Errorf("it reports %+v, want %d taken as corrected", w, c.want)
+			}
+		}
 	}
 	inBothPlaces(t, stories)
 }

@@ -75,6 +75,7 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
 	err = cmp.Or(err, p.checkComparisons())
+	p.result.TakenAsCorrected = p.takenAsCorrected()
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
 	}
