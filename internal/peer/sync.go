@@ -148,7 +148,8 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	case err != nil:
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
-		result, err = p.portCall(ctx, caller, peer.ID, &calls)
+		err = recovery.AroundCall(ctx, p.DB, func() (chunk.Hash, error) { return p.Boat.Newest(ctx, peer.ID) },
+			func() (err error) { result, err = p.portCall(ctx, caller, peer.ID, &calls); return err })
 		if err == nil && result.Settled && !automatic { // nobody reads an automatic sync's result
 			if result.Conflicts, result.ConflictIDs, err = caller.Conflicts(ctx, &calls); err != nil {
 				result.ConflictsError, err = err.Error(), nil
@@ -211,7 +212,7 @@ func (p *Peer) NewestRoot(ctx context.Context) (chunk.Hash, error) {
 	if ctx = p.OfflineIfAtSea(ctx, ""); atlas.IsOffline(ctx) {
 		return chunk.Hash{}, op.Unreachable("no station answers")
 	}
-	return p.Boat.Newest(ctx)
+	return p.Boat.Newest(ctx, member.ID{})
 }
 
 // Partner works out whom to sync with. A station with no ID means the nearest.

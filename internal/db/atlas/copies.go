@@ -151,6 +151,8 @@ func (db *DB) LackedRecords(ctx context.Context, next history.Version, staged []
 // tell them apart. One that an earlier build wrote has no writer in its dot.
 type DamagedJournal struct {
 	Lost    int
+	Sound   int // how many commits of the run come before the first lost one
+	Gap     int // how many are lost before the first of Commits
 	Commits []Logged
 	Edits   [][]record.Edit // of each
 }
@@ -163,13 +165,16 @@ func (db *DB) replayDamagedJournal(ctx context.Context, entries [][]byte) error 
 	var j DamagedJournal
 	parent := db.state.Head
 	if db.open != nil {
-		parent = db.open.version()
+		parent, j.Sound = db.open.version(), len(db.open.hashes)
 	}
 	for i, data := range entries {
 		c, edits, err := readStrandedEntry(data)
 		if err != nil {
 			j.Lost++
 			continue
+		}
+		if len(j.Commits) == 0 {
+			j.Gap = j.Lost
 		}
 		if c.Dot.Seq == 0 {
 			c.Dot.Seq = uint64(i + 1)
@@ -178,6 +183,7 @@ func (db *DB) replayDamagedJournal(ctx context.Context, entries [][]byte) error 
 		j.Commits, j.Edits, parent = append(j.Commits, c), append(j.Edits, edits), c.Version()
 	}
 	db.replayingJournal = true
+	db.claimUnsentNotes() // first, as the copies are this folder's own even if the journal is not
 	err := db.cfg.ReplayJournal(ctx, db, j)
 	if db.replayingJournal = false; err != nil {
 		return err

@@ -34,11 +34,17 @@ func (r *damageReport) lost() []history.Stretch {
 
 func stretchOf(p history.Part) history.Stretch { return history.StretchTo(p.From-1, p.EndTip()) }
 
+// lacks reports whether a commit comes after the last sound one of its writer.
+func (r *damageReport) lacks(t history.Tip) bool {
+	sound, known := r.sound[t.Writer]
+	return known && t.Seq > sound.Seq
+}
+
 // soundTips returns what is sound of some tips.
 func (r *damageReport) soundTips(tips []history.Tip) (sound []history.Tip) {
 	for _, t := range tips {
-		if last, known := r.sound[t.Writer]; known && last.Seq < t.Seq {
-			t = last
+		if r.lacks(t) {
+			t = r.sound[t.Writer]
 		}
 		if t.Seq > 0 {
 			sound = append(sound, t)
@@ -197,9 +203,8 @@ func (r *damageReport) inspectCarried(ctx context.Context, db *atlas.DB, base hi
 
 // findSound takes out of stranded the parts that have all their past, and leaves the rest with their past first.
 func (r *damageReport) findSound() {
-	lacked := func(t history.Tip) bool { sound, pending := r.sound[t.Writer]; return pending && t.Seq > sound.Seq }
 	r.stranded = slices.DeleteFunc(history.PastFirst(r.stranded), func(p history.Part) bool {
-		if p.From != r.sound[p.Writer].Seq+1 || slices.ContainsFunc(p.Parent.Tips, lacked) {
+		if p.From != r.sound[p.Writer].Seq+1 || slices.ContainsFunc(p.Parent.Tips, r.lacks) {
 			return false
 		}
 		r.sound[p.Writer] = p.EndTip()

@@ -191,28 +191,25 @@ func TestJournal_LostSector(t *testing.T) {
 	}
 }
 
-// See journal/bugs/breaking-the-fixes-to-undo-and-rescue.md.
-func TestKnownBugACopyReplaysADamagedJournalThatItsOriginalHasSent(t *testing.T) {
-	knownbug.Expect(t, "the deleted record is back", func(t *testing.T) {
-		station, boat, _ := newVoyage(t)
-		boat.Cfg.Place = "the laptop"
-		boat.Restart()
-		mistake := boat.CommitLines(Put("mistake", ""))
-		fillJournal(boat, 2)
-		boat.CommitLines(Remove("mistake"))
-		backup := vfs.NewMem()
-		boat.Stop()
-		Must(vfs.Clone(boat.Disk, backup, "/peer", "/peer"))
-		Check(t, boat.Start())
-		station.Settle(Must(boat.Resolve(ctx, mistake.String())).Version) // all that has come ashore of the laptop's
-		boat.Stop()
-		boat.Disk, boat.Cfg.Place = backup, "its backup"
-		zeroSector(boat, 0, journals...)
-		Check(t, boat.Start())
-		if boat.Call(station); station.All(station.Head())["mistake"] != "" {
-			t.Error("the deleted record is back")
-		}
-	})
+func TestJournal_OfACopyWhoseOriginalHasSentIt(t *testing.T) {
+	station, boat, _ := newVoyage(t)
+	boat.Cfg.Place = "the laptop"
+	boat.Restart()
+	mistake := boat.CommitLines(Put("mistake", ""))
+	fillJournal(boat, 2)
+	boat.CommitLines(Remove("mistake"))
+	backup := vfs.NewMem()
+	boat.Stop()
+	Must(vfs.Clone(boat.Disk, backup, "/peer", "/peer"))
+	Check(t, boat.Start())
+	station.Settle(Must(boat.Resolve(ctx, mistake.String())).Version) // all that has come ashore of the laptop's
+	boat.Stop()
+	boat.Disk, boat.Cfg.Place = backup, "its backup"
+	zeroSector(boat, 0, journals...)
+	Check(t, boat.Start())
+	if boat.Call(station); station.All(station.Head())["mistake"] != "" {
+		t.Error("the deleted record is back")
+	}
 }
 
 func TestJournal_LostSectorAndLostBase(t *testing.T) {

@@ -37,13 +37,18 @@ func (h *held) editKey(i int, e record.Edit) []byte {
 	return append(indexKey(h.origins[h.script.commits[i].Origin()]), sum[:]...)
 }
 
+// newHeld returns one that has no script, and has found nothing.
+func newHeld(ctx context.Context, db *atlas.DB, head history.Version) *held {
+	return &held{
+		db: db, head: head, past: history.NewPast(ctx, db.Reader(), head), origins: map[record.Dot]int{},
+		commits: map[int][]standIn{}, tips: map[history.Tip]history.Version{}, days: map[[dayBytes]byte][]record.Writer{},
+	}
+}
+
 // findHeld compares a script with a head. Under an offline context it goes by what is aboard.
 func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version) (*held, error) {
-	h := &held{
-		db: db, script: s, head: head, past: history.NewPast(ctx, db.Reader(), head), origins: map[record.Dot]int{},
-		commits: map[int][]standIn{}, edits: db.Config().Space.NewMembers(),
-		tips: map[history.Tip]history.Version{}, days: map[[dayBytes]byte][]record.Writer{},
-	}
+	h := newHeld(ctx, db, head)
+	h.script, h.edits = s, db.Config().Space.NewMembers()
 	err := h.findCommits(ctx)
 	if mayGoOn(ctx, err) {
 		err = cmp.Or(h.findTips(ctx), h.past.Err())
@@ -68,7 +73,7 @@ func (h *held) findCommits(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	runs, err := h.findRuns(ctx, want)
+	runs, err := findRuns(ctx, h.db, want)
 	if !mayGoOn(ctx, err) {
 		return err
 	}
@@ -86,8 +91,8 @@ func (h *held) findCommits(ctx context.Context) error {
 }
 
 // findRuns fails unless it finds all of the stretches.
-func (h *held) findRuns(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
-	runs, err := h.db.FindRuns(ctx, want)
+func findRuns(ctx context.Context, db *atlas.DB, want []history.Stretch) ([]history.Info, error) {
+	runs, err := db.FindRuns(ctx, want)
 	if lacking := history.Uncovered(want, runs); err == nil && len(lacking) > 0 {
 		err = op.Unreachable("no peer in reach has the commits of writer %s", lacking[0].Writer)
 	}
@@ -137,6 +142,15 @@ func (h *held) copiers(ctx context.Context, o Original) (found []history.Stretch
 		}
 	}
 	return found, nil
+}
+
+// runsOfCopiers returns the runs of the head's writers that may have copied those of a commit's.
+func (h *held) runsOfCopiers(ctx context.Context, t history.Tip) ([]history.Info, error) {
+	want, err := h.copiers(ctx, Original{Tip: t})
+	if err != nil {
+		return nil, err
+	}
+	return findRuns(ctx, h.db, want)
 }
 
 // read notes those of a run's commits that the head holds, and that have an origin of the script.
@@ -234,9 +248,8 @@ func (h *held) leftOf(ctx context.Context, lost history.Tip) (left history.Versi
 	if last.Seq > 0 {
 		left = left.With(last)
 	}
-	want, copiersErr := h.copiers(ctx, Original{Tip: lost})
-	runs, runsErr := h.findRuns(ctx, want)
-	if err = cmp.Or(err, copiersErr, runsErr); err != nil {
+	runs, runsErr := h.runsOfCopiers(ctx, lost)
+	if err = cmp.Or(err, runsErr); err != nil {
 		return left, err
 	}
 	for _, info := range runs {

@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// ReplayJournal is [atlas.Config.ReplayJournal]. A journal's commits have never left the peer, so they need no repair.
-// Nor can the opening of a folder wait for a record that is out of reach, which it reports instead.
+// ReplayJournal is [atlas.Config.ReplayJournal]. The opening of a folder can't wait for a record that is out of reach,
+// which it reports instead. Nor can it ask whether a copy of the folder has sent the lost commits: [AroundCall] does.
 func ReplayJournal(ctx context.Context, db *atlas.DB, j atlas.DamagedJournal) error {
 	script := NewScript(db.Config().Space)
 	defer script.Close()
@@ -28,7 +28,10 @@ func ReplayJournal(ctx context.Context, db *atlas.DB, j atlas.DamagedJournal) er
 		"the %d intact ones after them were committed again, with new roots", j.Lost, today(db), len(j.Commits)))
 	err := db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
 		tx.SetHoldings(tx.Holdings()) // the lost commits' numbers must not be used again
-		_, err := replayScript(ctx, db, tx, script, tx.Holdings().Head)
+		done, err := replayScript(ctx, db, tx, script, tx.Holdings().Head)
+		if len(done.Runs) > 0 && !script.At(0).Anonymous {
+			gapOf(j).save(tx.Batch)
+		}
 		return err
 	}, nil)
 	if err != nil {

@@ -6,6 +6,8 @@ const (
 	probeKey = "recovery/probe"
 	// givenUpPrefix and the hash of a root that GoBack took from under pending commits hold the root that it went back to.
 	givenUpPrefix = "given-up/"
+	// gapPrefix, a writer and the number of a run's first commit hold a journalGap.
+	gapPrefix = "journal-gap/"
 	// unsentNotedKey says that Migrate has read the old notes of what was sent. Without those, all would seem unsent.
 	unsentNotedKey = "recovery/unsent-noted"
 )

@@ -188,11 +188,14 @@ func replayParts(ctx context.Context, db *atlas.DB, tx *atlas.Tx, parts []histor
 	}
 	script := NewScript(db.Config().Space)
 	defer script.Close()
-	for _, p := range parts {
-		if err := script.AddPart(ctx, db, p, keep); err != nil {
-			return nil, err
-		}
+	if err := script.addParts(ctx, db, parts, keep); err != nil {
+		return nil, err
 	}
+	return replayAboard(ctx, db, tx, script, was)
+}
+
+// replayAboard is replayParts for the script of those parts.
+func replayAboard(ctx context.Context, db *atlas.DB, tx *atlas.Tx, script *Script, was atlas.Holdings) ([]history.Info, error) {
 	h := tx.Holdings()
 	done, err := replayScript(ctx, db, tx, script, h.Head.With(OwnCarried(ctx, db, h)...))
 	if err != nil {

@@ -165,6 +165,20 @@ func (s *Script) AddPart(ctx context.Context, runs RunReader, p history.Part, ke
 	return nil
 }
 
+func (s *Script) addParts(ctx context.Context, runs RunReader, parts []history.Part, keep EditFilter) error {
+	for _, p := range parts {
+		if err := s.AddPart(ctx, runs, p, keep); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// widenParent adds a version to the parent of commit i, and so to the past of those that build on it.
+func (s *Script) widenParent(i int, v history.Version) {
+	s.commits[i].Parent, s.commits[i].follows = history.Union(s.At(i).Parent, v), false
+}
+
 // MapParents replaces each commit's parent by another way of writing it.
 func (s *Script) MapParents(f func(history.Version) history.Version) {
 	for i := range s.commits {

@@ -114,9 +114,9 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 }
 
 // Newest returns the root that a sync would get. It hands nothing over, and leaves the head where it is.
-func (b Boat) Newest(ctx context.Context) (chunk.Hash, error) {
+func (b Boat) Newest(ctx context.Context, first member.ID) (chunk.Hash, error) {
 	c := b.newCall(b.DB.Head().Bases, nil, nil, nil)
-	report, err := c.run(ctx, member.ID{}, false)
+	report, err := c.run(ctx, first, false)
 	if err == nil {
 		_, err = c.settled(ctx, report)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -184,9 +185,12 @@ func (p *Peer) LastRun(root chunk.Hash) history.Info {
 
 // Call has a station settle all that a boat holds, and moves the boat to that root.
 func (p *Peer) Call(station *Peer) {
-	h, _, err := p.Outgoing(ctx)
-	Check(p.Sea.T, err)
-	Check(p.Sea.T, p.Advance(ctx, station.Settle(history.Version{Bases: h.Head.Bases, Tips: h.Tips()})))
+	newest := func() (chunk.Hash, error) { return station.Head().Bases[0], nil }
+	Check(p.Sea.T, recovery.AroundCall(ctx, p.DB, newest, func() error {
+		h, _, err := p.Outgoing(ctx)
+		Check(p.Sea.T, err)
+		return p.Advance(ctx, station.Settle(history.Version{Bases: h.Head.Bases, Tips: h.Tips()}))
+	}))
 }
 
 // ConflictsAt lists the conflicts at a peer's head, each as id.field and its values.
