@@ -32,6 +32,7 @@ as damage to the ledger's tree always was. At sea that import exits 3, and the n
   summary for each writer, and a folder may have a writer for each import.
 - **A copy replays a damaged journal as it opens.** It takes damage at one place in both of the journal's files, and an original that has sent the lost commit. To wait, as `repair` does, the folder would have to open with the intact
   commits set aside, or not open at all. The first is the state that replay did away with, and the second would stop a boat at sea for good. The loss is reported, in either folder.
+  This has [since been fixed](../journal-gaps.md): the folder replays at once, and its first sync takes the originals in place of the copies.
 - **A revert lists 1,000 of the records that it left.** Its answer is one message, and a million ids of any length don't fit the bound on memory. Listing all takes a stream, on the socket and over HTTP.
 
 A field that comes back unlisted, after `--give-up` or two rescues, is among the [proved limits](../../docs/known-issues.md#commits-and-tags).
