@@ -15,7 +15,7 @@ A file is refused if such rows outnumber those that differ in none, with a tenth
 | The whole file decides | Each row | One row that was typed a line too low is a correction, and its unchanged neighbours show that |
 | A row that differs in one counts a tenth | Fully, or not at all | Fully lets next year's table from one site pass if its commonest species fills most rows. Not at all refuses a corrected sign with one corrected name |
 | A count for each import that first brought ids | One for the file | A table that grows into another's ids would vouch for those rows with its own |
-| Ids of 32 bytes, URNs and URLs are exempt | All ids; or only mere numbers | They don't collide by chance, and so cost nothing. `obs-1` does collide |
+| Ids of 32 bytes, URNs and URLs are exempt, [unless they count](#long-ids-and-one-aspect) | All ids; or only mere numbers | They don't collide by chance, and so cost nothing. `obs-1` does collide |
 | A shared `datasetKey`, `datasetID` or `--dataset` exempts a row | Any shared name | One institution has many tables |
 | The file's name is not used | Trusting the same name | Two downloads are both `occurrence.csv`, and a correction is `final2.csv` |
 | 16 bits | 8 | A table of one haul has one position and date, so one file in 128 would pass by chance |
@@ -50,14 +50,51 @@ A million rows with mere numbers and random values, which is the worst case, on 
 
 That is 9 bytes a row. Other short ids take 7, and unique ones none.
 
+## Long ids, and one aspect
+All that this rule let pass was first called a proved limit. The argument covered only a file that could be a correction, and two kinds lay outside it.
+
+**Long ids that count.** A template gives two tables the same long prefix, URN or URL, and 1, 2, 3. Such rows have hashes too, at 7 bytes each, while UUIDs and hashes still have none.
+They take more proof than short ids: most rows must differ in several aspects, and six aspects in all. So one row that is retyped wholly still imports, as does every sign with a third of the names.
+Rows that the ledger took without these hashes get them when they are next corrected.
+
+**One aspect with no pattern** (`mapping.go`). Take the distinct pairs of an old and a new value. A file is refused if a quarter of them, and at least four, repeat an old value, and as many repeat a new one.
+The aspect must differ in 20 rows or more, and in four fifths of all.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Both sides must repeat | Refusing when one old value gets several new | One placeholder date becomes each row's own, and a genus becomes species |
+| The same values in other rows pass, give or take one | Refusing all that is many to many | A column that was sorted alone, or pasted a row too low, is put right so |
+| Only name, position and date | The count and other fields too | Counts that are taken again are many to many |
+| A sample of 1,024 distinct pairs, by a fixed rank | All pairs; or the first rows | Among tens of thousands, hashes of 16 bits repeat by chance. The first rows of a sorted table have one date |
+
+These thresholds are judgements. They were tried on the made-up tables of `TestTablesThatShareIDs`, and the trials above were not repeated.
+
 ## What remains
-Two tables that differ in only one aspect replace each other: one species at one site on two days, or two lists of ids and names.
-They have the very bytes of a file and its correction, which must import. `--dataset` or `--id-prefix` tells them apart. `TestKnownBugTablesThatDifferInOneAspectReplaceEachOther` shows it.
+A second table B replaces the rows of a table A with the same ids, if neither names its data set and B is one of these:
+
+1. A with some rows changed in any way, or with other fields than name, position and date changed. Tables that have only a `locality` for a place differ so.
+2. A with one aspect changed by a pattern. That is any change if the old values, or the new, are all alike or all distinct, as the times of a track are.
+3. A with one aspect changed in any way, in fewer than 20 rows or four fifths of all.
+4. Any table, if the ids are long and don't count, or are long and too few.
+
+**No rule gets these right.** Take two users who have imported the same A. One corrects it in such a way, and saves the result B. The other has surveyed again, and has a table with the very bytes and name of B.
+Both run the same command, on equal folders, in equal atlases. An import has no other input, so it does the same for both.
+The first was promised that a corrected file replaces its earlier import, with no option and no conflict. The second needs A's rows to stay. To replace fails the second, and to refuse or keep both fails the first.
+
+The same holds of any B at all, as anything might be a correction. So the argument shows that some user loses, and not where the line belongs. It is drawn to refuse what no usual correction makes,
+and `--corrects` serves the rare one that does.
+
+**The safest default** that keeps the promise is to replace, and say so. Nothing is destroyed: `revert` brings A back, and `history` has its values. If at least half the ids shared with an earlier import differ in an aspect,
+the summary says that the file is taken for a correction, also at sea, in a dry run and on the page (`taken_as_corrected`). Where only other fields differ, or the ids are long and don't count, it has only the count of changed records.
+`TestKnownBugTablesThatDifferInOneAspectReplaceEachOther` shows the smallest case.
 
 ## Other records that were left out
 - **A workbook's later sheets** were listed in the summary, in the same words for `Notes` as for `2021`. One that holds occurrences makes the import ask for `--sheet`.
   Reading them all was ruled out, as their made ids are the same. A list of species, a glossary, a blank form, events and measurements don't count.
   Two cases of `TestATableIsNotTakenForACorrectionOfAnother` took the first of two such sheets unasked. One names it, and the other has a workbook of one sheet. `TestLaterSheets` has the refusal.
+- **A later sheet with no headings** stops the import if most of its first 200 lines fit the first sheet. A line fits if three quarters of its cells have a form that their column has there: a number, a code, a few words, or prose.
+  The columns' types would not do, as `lat` or `haul` has none. Reading the sheet was ruled out: with no headings, nothing shows that two columns of numbers have not changed places.
+  `TestLaterSheetsWithoutHeadings` has such sheets, and notes that pass. Notes that are mostly a word and a number each need `--sheet` beside a table of just names and numbers.
 - **An `.xls`, `.xlsb` or `.ods` beside a table in a zip** can't be read, so its first 16 MiB of text are searched for a heading of ids or names. Refusing all of them would refuse every zip with a sheet of notes.
   The tests have hand-made bytes, and no file that a spreadsheet wrote.
 - **What is unpacked to `$TMPDIR`** may have 256 MiB and 200 times the input's size, over all layers. A fixed limit would refuse a large sound tar.

@@ -72,9 +72,9 @@ These were seen, and left:
 - `Depth at 3 nm` is read as nautical miles, which may be meant. `Latitude(s)` was read as south. A small `(s)` straight after four letters or more is a plural, so `lat(s)`, `Latitude (s)` and `LATITUDE(S)` are still south.
 - A sheet of totals by species, a list of species with a `year`, a hidden sheet of records, and measurements with names all need `--sheet`. Their headings are those of occurrences.
   A zip must be unpacked if it has any of those, a glossary of terms, a blank form, a table of sequences or media, or a zip with a `.txt`.
-- A later sheet that goes on with no headings is not read.
+- A later sheet that goes on with no headings is not read. It is [refused since](../tables-that-share-ids.md#other-records-that-were-left-out).
 - A correction needs `--corrects` if it rounds every position and drops the seconds of every time, as a spreadsheet may. So does one of names that adds a column, in a table with mere numbers and no positions.
-- Ids of 32 bytes that merely count, such as a survey's long name and a number, pass for unique. And a `locality` is no position, so two tables of one species with ids such as `a1` and no coordinates differ only in their dates.
+- Ids of 32 bytes that merely count, such as a survey's long name and a number, pass for unique ([mended since](../tables-that-share-ids.md#long-ids-and-one-aspect)). And a `locality` is no position, so two tables of one species with ids such as `a1` and no coordinates differ only in their dates.
 - Import a file, import it with `--replace`, revert the first import, and undo that revert. The rows are then in doubt. The same file overrides a later patch, and brings back a deleted record. Both are listed as conflicts.
 
 No history lost a patch or a deletion without a conflict. A zip and a tar that unpack to 300 MB, over 800 times their size, were read.

@@ -40,6 +40,8 @@ and Undo in port left it alone, as it had been written since. So it is done only
 
 ## What remains
 - At sea, a second Undo of an add or an import that is already undone is refused with the advice to revert it in port. It changes nothing, and in port it says that nothing was left.
+  This was mended later: `Snapshot.Withdrawn` finds in the pending edits that the import is cancelled, so the revert has nothing to undo, and lists the record only if it is back.
+  `TestRevertAtSea/twice` expected the refusal, and expects that answer. Once the first undo has settled, a boat without the record can't know whether another member has redone the import, so its refusal says "unless it was undone before".
 - For up to two seconds after another atlas takes an address, an open page has not noticed, and a save goes to that atlas.
 
 ## A race in one of these tests
