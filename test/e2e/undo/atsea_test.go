@@ -170,15 +170,6 @@ func TestRevertAtSea(t *testing.T) {
 		v.undoes(none, root, 0, "[{new [_deleted]}]")
 		v.returns(westerly("new", 2))
 	})
-	t.Run("twice_with_a_row_that_waits_for_port", func(t *testing.T) {
-		v := sail(t, nil)
-		root := v.imports(westerly("new1", 1), westerly("new2", 1))
-		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":2}}`)
-		Must(v.Revert(none, RevertOptions{Root: root}))
-		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
-			t.Errorf("the second revert gives %v", err)
-		}
-	})
 	t.Run("rows_that_hid_the_shores", func(t *testing.T) {
 		v := sail(t, nil)
 		v.undoes(none, v.imports(westerly(IDOf(19), 1), westerly(IDOf(219), 1)), 2, "[]")
@@ -206,6 +197,9 @@ func TestRevertAtSea(t *testing.T) {
 		root := v.imports(westerly("new1", 1), westerly("new2", 1))
 		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":2}}`)
 		v.undoes(none, root, 1, "[{new1 [_out_of_reach]}]")
+		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("a second revert, which has only that row left, gives %v", err)
+		}
 		v.has(westerly("new1", 2))
 		v.returns(westerly("new1", 2))
 		v.undoes(Patient, root, 0, "[{new1 [x]}]")
