@@ -148,8 +148,8 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	case err != nil:
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
-		result, err = p.portCall(ctx, caller, peer.ID, &calls)
-		if err == nil && result.Settled && !automatic { // nobody reads an automatic sync's result
+		result, err = p.checkedPortCall(ctx, caller, peer.ID, &calls)
+		if err == nil && result.Settled && result.ConflictsError == "" && !automatic { // nobody reads an automatic sync's result
 			if result.Conflicts, result.ConflictIDs, err = caller.Conflicts(ctx, &calls); err != nil {
 				result.ConflictsError, err = err.Error(), nil
 			} else {
@@ -235,6 +235,27 @@ func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Membe
 		err = p.Boat.Remember(peer.ID, with.Addr)
 	}
 	return peer, err
+}
+
+// checkedPortCall is a port call, and another if old commits that it has settled turn out to need conflicts which the
+// merge rule can't give them. The check never keeps commits from being handed over. While it fails, a sync's conflicts
+// count as unknown.
+func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
+	noteErr := p.Importer.NoteUnchecked(ctx, p.NewestRoot)
+	result, err := p.portCall(ctx, caller, station, calls)
+	if err != nil || !result.Settled {
+		return result, err
+	}
+	if noteErr != nil {
+		p.Log.Debug("the pending commits could not be noted; those of the upgrade were noted then", "error", noteErr)
+	}
+	committed, err := p.Importer.ContestRemovedFields(ctx)
+	if committed {
+		return p.portCall(ctx, caller, station, calls)
+	} else if err != nil {
+		result.ConflictsError = fmt.Sprintf("an earlier version's commits could not be checked for removed fields: %v", err)
+	}
+	return result, nil
 }
 
 // portCall makes one more call of a sync, and adds it to calls. Its result is of them all.

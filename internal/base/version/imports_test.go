@@ -143,6 +143,7 @@ func TestGoldenImports(t *testing.T) {
 	binary := compile(t)
 	for name, test := range map[string]func(*testing.T, recordedImports, *peer, *peer){
 		"pending_commits": carriesOn, "rows_at_sea": remembersRows, "reverts": revertsOldImports,
+		"put_during_the_voyage": contestsRemovedField,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -203,5 +204,22 @@ func revertsOldImports(t *testing.T, r recordedImports, station, boat *peer) {
 		}
 		p.load(c.file)
 		p.must("get", c.id)
+	}
+}
+
+// The boat has corrected h19 at sea. Its first sync has the field that a put has removed meanwhile settle as a conflict.
+func contestsRemovedField(t *testing.T, _ recordedImports, station, boat *peer) {
+	station.serve()
+	var doc map[string]any
+	check(t, json.Unmarshal([]byte(station.must("get", "h19")), &doc))
+	delete(doc, "eventDate")
+	station.feed(string(must(json.Marshal(map[string]any{"op": "put", "doc": doc}))), "commit", "-")
+	station.must("sync")
+	root := boat.must("sync", "--peer", station.addr)
+	if conflicts := station.must("conflicts"); strings.Count(conflicts, `"id":"h19","field":"eventDate"`) != 1 {
+		t.Errorf("the conflicts are %s", conflicts)
+	}
+	if again := boat.must("sync"); again != root {
+		t.Errorf("the sync gave %s, and the next %s", root, again)
 	}
 }

@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ type Command struct {
 	Parent history.Version
 	Writer WriterChoice
 	Header history.Header // its parts are counted here
+	Time   int64          // in Unix milliseconds; 0 for the clock's
 	// Messages returns the commits' messages, given the first one's writer and number. The edits get the last.
 	// Each of the others goes before them, in a commit of no edits. If it is nil, all have Message.
 	Messages func(w record.Writer, first uint64) []string
@@ -102,6 +104,7 @@ func (tx *Tx) write(ctx context.Context, c Command, drafted func() ([]Draft, err
 		return nil, err
 	}
 	first := record.Dot{Time: tx.db.cfg.Now().UnixMilli(), Writer: chain.Last().Writer, Seq: chain.Last().Seq + 1}
+	first.Time = cmp.Or(c.Time, first.Time)
 	if c.Beside != nil {
 		if err := c.Beside(ctx, tx.Batch, first); err != nil {
 			return nil, err

@@ -24,6 +24,8 @@ type backSearch struct {
 	isFinal func(Change) bool // says that the edits which a change had seen don't matter
 }
 
+const searchStage = "searching old commits"
+
 // maxFinals is the most commits whose pasts a backSearch compares. Each costs a lookup for every writer.
 const maxFinals = 64
 
@@ -33,7 +35,7 @@ func searchBack(ctx context.Context, db *atlas.DB, parts []history.Part, s backS
 	slices.SortStableFunc(parts, func(a, b history.Part) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.To, a.To)) })
 	byID, ended, finals := map[string][]Change{}, map[string]bool{}, map[chunk.Hash]history.Version{}
 	for read := 0; len(parts) > 0; {
-		op.Report(ctx, op.Progress{Stage: "searching old commits", Unit: "runs", Done: int64(read), Total: int64(read + len(parts))})
+		op.Report(ctx, op.Progress{Stage: searchStage, Unit: "runs", Done: int64(read), Total: int64(read + len(parts))})
 		n, edits := 0, uint64(0)
 		for ; n < len(parts) && edits <= s.atOnce; n++ {
 			edits += min(parts[n].Edits, s.atOnce+1)
@@ -80,16 +82,21 @@ func fetchedTogether(parts []history.Part) (n int) {
 // skimmedAtOnce is how many runs are read at a time if they can't be fetched ahead. Each has several blocks in memory.
 const skimmedAtOnce = 4
 
-// skim returns the edits of some records in the parts.
-func skim(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (changes []Change, err error) {
+// skimEach fetches the parts, and has f read them.
+func skimEach(ctx context.Context, db *atlas.DB, parts []history.Part, f func(context.Context, *history.Part) error) error {
 	ctx, atOnce := fetch.ForSkimming(ctx), 1
 	if db.Reader().SparesDisk(ctx) {
 		atOnce = skimmedAtOnce
 	} else if err := fetchLogged(ctx, db, history.RunsOf(parts), 0); err != nil {
-		return nil, err
+		return err
 	}
+	return eachAtOnce(ctx, parts, atOnce, f)
+}
+
+// skim returns the edits of some records in the parts.
+func skim(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (changes []Change, err error) {
 	var mu sync.Mutex
-	err = eachAtOnce(ctx, parts, atOnce, func(ctx context.Context, p *history.Part) error {
+	err = skimEach(ctx, db, parts, func(ctx context.Context, p *history.Part) error {
 		some, err := changesIn(ctx, db, *p, func(e record.Edit) bool { return ids[string(e.ID)] })
 		mu.Lock()
 		defer mu.Unlock()

@@ -10,6 +10,8 @@ const (
 	strangerPrefix = "ledger/stranger/"
 	// oldLogKey holds the oldLog.
 	oldLogKey = "ledger/old-log"
+	// uncheckedKey holds the uncheckedNote.
+	uncheckedKey = "ledger/unchecked"
 	// madePrefix holds, for each writer, the number of the last commit that the old log knows of. Older builds wrote it.
 	madePrefix = "made/"
 )

@@ -42,10 +42,7 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 		base, _ := history.LoadRoot(ctx, store, head.Bases[0]) // without it, all writers are looked at
 		until = base.Log
 	}
-	if _, some, _ := store.Meta(formerUncheckedKey); some {
-		store.NoteLoss("an older build has corrected imported rows at sea, and was upgraded before a sync had checked them: " +
-			"a field that another's put had removed from one of those records is back with no conflict; see its history")
-	}
+	noteAtUpgrade(ctx, db, b, tree)
 	if !tree.IsZero() {
 		b.Set(oldLogKey, history.Marshal(oldLog{Tree: tree, Head: head, HeldBy: head.Bases[0]}))
 	}
@@ -112,10 +109,11 @@ const unknownRow = 1
 
 // The flags of an entry.
 const (
-	oldHeld     = 1 << 0 // the last row has been neither undone nor removed
-	oldNumbered = 1 << 1 // the id only numbers like rows
-	oldApart    = 1 << 4 // the writer makes only imports. Those of folder version 1 made edits too
-	oldSpare    = 1 << 5 // the row is a copy that its table has dropped, and its record was out of reach
+	oldHeld      = 1 << 0 // the last row has been neither undone nor removed
+	oldNumbered  = 1 << 1 // the id only numbers like rows
+	oldApart     = 1 << 4 // the writer makes only imports. Those of folder version 1 made edits too
+	oldSpare     = 1 << 5 // the row is a copy that its table has dropped, and its record was out of reach
+	oldUnchecked = 1 << 6 // the row was corrected while its record was out of reach, and no sync has looked at it since
 )
 
 // readOldEntry reads an entry, whose length says which of these parts it has:

@@ -3,7 +3,6 @@ package importer_test
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -17,12 +16,11 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
-	"tidewater/test/knownbug"
 )
 
 // Folders that real builds wrote are migrated in internal/base/version. These tests write the old log's bytes by hand.
 
-const held, repeat, apart, spare = 1, 2, 16, 32 // an entry's flags
+const held, repeat, apart, spare, flagged = 1, 2, 16, 32, 64 // an entry's flags
 
 func parsed(line string) record.Edit { return Must(new(record.Parser).Edit([]byte(line))) }
 
@@ -295,12 +293,6 @@ func TestOldLogInPort(t *testing.T) {
 			h.bring(h.a, plain, made(one(`"n":1`)...)...)
 			h.shows(one(`"n":1`))
 		},
-		"rows_that_no_sync_has_checked": func(h *harbour) {
-			h.correctAtSeaAndUpgrade(false)
-			if lost := h.a.Cfg.Store.Lost(); len(lost) != 1 || !strings.Contains(lost[0], "corrected imported rows at sea") {
-				h.Errorf("the folder warns of %q", lost)
-			}
-		},
 		"made_id_with_a_table": func(h *harbour) {
 			hash := binary.BigEndian.AppendUint32(nil, uint32(xxh3.HashString("V01/"))|1)[1:]
 			h.upgradeWith(held|apart, first, hash, hash)
@@ -314,34 +306,4 @@ func TestOldLogInPort(t *testing.T) {
 			h.shows(one(`"datasetID":"a","n":2`))
 		},
 	})
-}
-
-// correctAtSeaAndUpgrade has an older build correct a row, unaware that another's put has removed its field x.
-// If synced is set, the boat's head holds that put, though the record is not aboard.
-func (h *harbour) correctAtSeaAndUpgrade(synced bool) {
-	first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
-	h.call(h.a)
-	h.oldEdit(h.station, Put("h", `"n":2`))
-	h.station.Settle()
-	if synced {
-		h.call(h.a)
-	}
-	c := h.oldImport(map[string]string{"h": `"n":2,"x":1`}, first.Dot.Writer)
-	var b chunk.Batch
-	b.Set("unchecked-rows", history.Marshal(true))
-	Check(h, h.a.Cfg.Store.Save(&b))
-	h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":2,"x":1`, c)}, first, c)
-	h.call(h.a)
-}
-
-func TestKnownBugAnOlderBuildsCorrectionAtSeaBringsBackAField(t *testing.T) {
-	for name, synced := range map[string]bool{"put_before_the_last_sync": true, "put_during_the_voyage": false} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, `with the conflicts \[\], want`, func(t *testing.T) {
-				h := newHarbour(t)
-				h.correctAtSeaAndUpgrade(synced)
-				h.shows(one(`"n":2,"x":1`), "h.x null 1")
-			})
-		})
-	}
 }
