@@ -215,11 +215,13 @@ func contestsRemovedField(t *testing.T, _ recordedImports, station, boat *peer) 
 	delete(doc, "eventDate")
 	station.feed(string(must(json.Marshal(map[string]any{"op": "put", "doc": doc}))), "commit", "-")
 	station.must("sync")
-	root := boat.must("sync", "--peer", station.addr)
+	if report := boat.must("sync", "--json", "--peer", station.addr); !strings.Contains(report, `"h19"`) {
+		t.Errorf("the sync reports %s", report)
+	}
 	if conflicts := station.must("conflicts"); strings.Count(conflicts, `"id":"h19","field":"eventDate"`) != 1 {
 		t.Errorf("the conflicts are %s", conflicts)
 	}
-	if again := boat.must("sync"); again != root {
-		t.Errorf("the sync gave %s, and the next %s", root, again)
+	if again := boat.must("sync", "--json"); !strings.Contains(again, `"commits":0`) {
+		t.Errorf("the next sync reports %s", again)
 	}
 }

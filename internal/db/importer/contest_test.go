@@ -64,6 +64,7 @@ func (v voyage) play(h *harbour) {
 	ashore(v.synced)
 	h.call(h.b)
 	ashore(v.unseen)
+	h.tick() // or the commit that is dated just before the import would tie with the last of those
 	c := h.oldImport(map[string]string{"h": corrected}, first.Dot.Writer)
 	h.upgrade(map[string][]byte{"h": oldEntry(held|apart, corrected, c)}, first, c)
 }
