@@ -138,7 +138,9 @@ func (b *bench) makeCall(ctx context.Context, t *boat) error {
 	if b.Outage > 0 && !t.Small {
 		defer b.scheduleOutage(t)()
 	}
+	uploaded := watchUpload(t.machine)
 	synced, err := t.Do(ctx, b.syncArgs(t.query)...)
+	t.UploadSeconds = uploaded()
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,9 @@ package portcall
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +31,7 @@ type options struct {
 
 	Boats       int    `json:"boats"`
 	Waves       int    `json:"waves"`
+	WarmUp      int    `json:"warm_up"`
 	Edits       int    `json:"edits"`
 	Corrections int    `json:"corrections"`
 	Results     int64  `json:"results"`
@@ -63,8 +66,10 @@ type options struct {
 	KillAt   time.Duration `json:"kill_at_ns"`
 	Silent   bool          `json:"silent"`
 
-	binary, dir, json, logs string
-	timeout                 time.Duration
+	binary, beside, dir, json, logs, cpuProfile string
+	repeat                                      int
+	verify                                      bool
+	timeout                                     time.Duration
 }
 
 const (
@@ -82,6 +87,13 @@ func parseOptions(args []string) (*options, error) {
 	}
 	fs := cli.Flags("portcall")
 	fleet.BinaryFlag(fs, &o.binary)
+	addCaseFlag(fs)
+	fs.StringVar(&o.beside, "beside", "", "also measure this other `binary`, in turn, and give the ratios")
+	fs.IntVar(&o.repeat, "repeat", 1, "runs of each binary")
+	fs.StringVar(&o.cpuProfile, "cpu-profile", "", "merge the stations' CPU profiles into this `file`, and the part until the root into FILE.root")
+	// Off, as it takes longer than a wave. It gains no speed. Turn it on after a change to how copies are made or stored
+	// (journal/measuring-the-port-call.md).
+	fs.BoolVar(&o.verify, "verify", false, "at the end, have the stations verify every copy of the last root")
 	fs.StringVar(&o.dir, "dir", "", "keep the loaded fleet in this `folder`, and reuse it if it is there (default: a temporary one)")
 	fs.StringVar(&o.json, "json", "", "also write the report to this `file`; - prints it instead of the table")
 	fs.StringVar(&o.logs, "logs", "", "copy the peers' logs into this `folder`")
@@ -96,6 +108,7 @@ func parseOptions(args []string) (*options, error) {
 
 	fs.IntVar(&o.Boats, "boats", 4, "boats that call at once")
 	fs.IntVar(&o.Waves, "waves", 1, "bursts of calls, one after the other, each by new boats")
+	fs.IntVar(&o.WarmUp, "warm-up", 0, "waves before those, which are checked but not measured")
 	fs.IntVar(&o.Edits, "edits", 200_000, "edits that each boat hands in")
 	fs.IntVar(&o.Corrections, "corrections", -1, "`percent` of those that change existing records; -1 is 30 for survey, 50 for scattered")
 	fs.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
@@ -148,10 +161,12 @@ func parseOptions(args []string) (*options, error) {
 
 func (o *options) validate() error {
 	switch {
-	case min(o.Stations, o.Boats, o.Waves, o.Edits, o.EarlierEdits) < 1 || min(o.Records, o.Results) < 1 || min(o.Down, o.Up) <= 0:
-		return errors.New("stations, boats, waves, records, edits, results and link rates must be above 0")
-	case o.Small < 0 || o.Earlier < 0:
-		return errors.New("--small and --earlier must not be negative")
+	case min(o.Stations, o.Boats, o.Waves, o.Edits, o.EarlierEdits, o.repeat) < 1 || min(o.Records, o.Results) < 1 || min(o.Down, o.Up) <= 0:
+		return errors.New("stations, boats, waves, repeats, records, edits, results and link rates must be above 0")
+	case min(o.Small, o.Earlier, o.WarmUp) < 0:
+		return errors.New("--small, --earlier and --warm-up must not be negative")
+	case o.cpuProfile != "" && (o.Kill != "" || o.Herd > 0 || o.Sustain > 0):
+		return errors.New("--cpu-profile doesn't go with --kill, --herd or --sustain")
 	case o.Shape != allShapes && !slices.Contains(survey.Shapes(), survey.Shape(o.Shape)):
 		return fmt.Errorf("unknown --shape %q: use one of %v, or %s", o.Shape, survey.Shapes(), allShapes)
 	case o.Kill != "" && o.Kill != "station" && o.Kill != "coordinator":
@@ -168,6 +183,35 @@ func (o *options) validate() error {
 		return errors.New("--contested and --one-record don't go together: the model could not tell how much of a boat's work a root holds")
 	}
 	return nil
+}
+
+// besideOptions returns the options of the other build, which has files of its own.
+func (o *options) besideOptions() *options {
+	other := o.withOutputs("beside")
+	other.binary = o.beside
+	if o.dir != "" {
+		other.dir = filepath.Join(o.dir, "beside")
+	}
+	return other
+}
+
+// ofRun returns the options of one of the repeats, which count from 0.
+func (o *options) ofRun(run int) *options {
+	if run == 0 {
+		return new(*o)
+	}
+	return o.withOutputs(strconv.Itoa(run + 1))
+}
+
+// withOutputs returns a copy whose reports, logs and profiles have a suffix.
+func (o *options) withOutputs(suffix string) *options {
+	c := *o
+	for _, path := range []*string{&c.json, &c.logs, &c.cpuProfile} {
+		if *path != "" && *path != "-" {
+			*path = filepath.Clean(*path) + "." + suffix
+		}
+	}
+	return &c
 }
 
 // An interval is a flag such as 150ms or 50ms-300ms.

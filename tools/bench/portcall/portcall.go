@@ -5,13 +5,16 @@
 package portcall
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"tidewater/tools/internal/fleet"
@@ -23,14 +26,15 @@ import (
 // A bench is one run of the benchmark.
 type bench struct {
 	*options
-	world   *survey.World
-	ledger  *oracle.Ledger
-	network netem.Network
-	shore   group
-	history history
-	killed  *fleet.Peer // the station that is down on purpose
-	scratch string      // holds the boats, their answers and a built binary; never kept
-	report  report
+	world    *survey.World
+	ledger   *oracle.Ledger
+	network  netem.Network
+	shore    group
+	history  history
+	killed   *fleet.Peer // the station that is down on purpose
+	scratch  string      // holds the boats, their answers and a built binary; never kept
+	report   report
+	profiler profiler
 }
 
 // Run runs the benchmark with the given flags.
@@ -42,11 +46,41 @@ func Run(ctx context.Context, args []string) error {
 	if _, err := exec.LookPath("zstd"); err != nil {
 		return fmt.Errorf("the link floor is defined by zstd -3, so install zstd: %w", err)
 	}
+	builds := []*options{o}
+	if o.beside != "" {
+		builds = append(builds, o.besideOptions())
+	}
+	digests := make([]*digest, len(builds))
+	for i, build := range builds {
+		digests[i] = &digest{name: filepath.Base(cmp.Or(build.binary, "this"))}
+	}
+	for run := range o.repeat {
+		for i, build := range slices.Backward(builds) {
+			if err := measure(ctx, build.ofRun(run), digests[i]); err != nil {
+				return fmt.Errorf("%s: %w", digests[i].name, err)
+			}
+		}
+	}
+	if o.json == "-" || o.Herd > 0 {
+		return nil
+	}
+	return printDigests(os.Stdout, digests)
+}
+
+// measure makes one run of one build.
+func measure(ctx context.Context, o *options, d *digest) error {
 	setup := fleet.Setup{Config: o.Config, Binary: o.binary, Parent: o.dir} // on the same disk as the stations
 	return setup.Run(ctx, "portcall", func(rig *fleet.Rig) error {
 		o.binary = rig.Binary
 		b := &bench{options: o, world: rig.World, ledger: oracle.NewLedger(rig.World), scratch: rig.Dir, report: report{Options: o}}
-		return b.run(ctx)
+		if o.cpuProfile != "" {
+			b.profiler = profiler{shore: &b.shore, scratch: rig.Dir}
+		}
+		err := b.run(ctx)
+		if err == nil && len(b.report.Calls) > 0 {
+			d.add(&b.report)
+		}
+		return err
 	})
 }
 
@@ -55,7 +89,11 @@ func (b *bench) run(ctx context.Context) (err error) {
 	if err := b.openShore(ctx); err != nil {
 		return errors.Join(err, b.shore.Crashes())
 	}
-	if err = b.runCalls(ctx); err != nil {
+	if err = b.runCalls(ctx); err == nil && b.verify {
+		log.Print("verifying every copy")
+		_, err = b.shore.Fleet[0].Do(ctx, "verify", "--all-copies")
+	}
+	if err != nil {
 		err = errors.Join(err, b.shore.Crashes())
 	}
 	if ctx.Err() != nil || len(b.report.Calls) == 0 {
@@ -71,12 +109,15 @@ func (b *bench) runCalls(ctx context.Context) error {
 	if b.Sustain > 0 {
 		return b.sustain(ctx)
 	}
-	for wave := range b.Waves {
+	for wave := range b.WarmUp + b.Waves {
+		if wave == b.WarmUp {
+			b.report.Waves, b.report.Calls = nil, nil
+		}
 		if err := b.runWave(ctx, wave); err != nil {
 			return err
 		}
 	}
-	return nil
+	return b.profiler.write(ctx, b.cpuProfile)
 }
 
 // A group is peers and the machine of each.
@@ -104,6 +145,9 @@ func (b *bench) add(g *group, dir, role string, number int, link netem.Link) err
 	}
 	if role == fleet.Station {
 		p.Retention = b.Retention
+	}
+	if role == fleet.Station && b.cpuProfile != "" {
+		p.Metrics = metricsAddr
 	}
 	if b.Procs > 0 {
 		p.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Procs)}

@@ -126,3 +126,31 @@ func TestSpreadUsesNearestRanks(t *testing.T) {
 		t.Errorf("of 1 to 3: %+v", got)
 	}
 }
+
+func TestCases(t *testing.T) {
+	for _, p := range presets {
+		if _, err := parseOptions([]string{"--case", p.name}); err != nil {
+			t.Errorf("%s: %v", p.name, err)
+		}
+	}
+	o, err := parseOptions(strings.Fields("--boats 9 --case quick,scattered --stations 3"))
+	if err != nil || o.Boats != 2 || o.Stations != 3 || o.Corrections != 50 {
+		t.Errorf("a case must override earlier flags, and yield to later ones: %+v, %v", o, err)
+	}
+}
+
+func TestDigest(t *testing.T) {
+	fast, slow := &digest{name: "fast", answers: 3}, &digest{name: "slow", answers: 1}
+	for _, v := range []float64{30, 10, 12} {
+		fast.note("CPU", v)
+	}
+	slow.note("CPU", 48)
+	var out strings.Builder
+	if err := printDigests(&out, []*digest{fast, slow}); err != nil {
+		t.Fatal(err)
+	}
+	const want = "fast slow ratio CPU 12.0 (10.0-30.0) 48.0 0.25 all 4 answers are exactly right"
+	if got := strings.Join(strings.Fields(out.String()), " "); got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

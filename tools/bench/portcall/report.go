@@ -37,13 +37,14 @@ type loadReport struct {
 
 type waveReport struct {
 	Seconds      float64         `json:"seconds"`       // until the last call ended
-	QuietSeconds float64         `json:"quiet_seconds"` // until every station held all that it should
+	QuietSeconds float64         `json:"quiet_seconds"` // until every station held all that it should, and was idle
 	MachineBusy  float64         `json:"machine_busy"`  // fraction of all cores, during the calls
 	EmulatorCPU  float64         `json:"emulator_cpu_seconds"`
 	Killed       string          `json:"killed,omitempty"`
-	Stations     []stationReport `json:"stations"`   // until quiet
-	UntilRoot    shoreCost       `json:"until_root"` // until the last large call's sync ended
-	InAll        shoreCost       `json:"in_all"`     // until quiet
+	Stations     []stationReport `json:"stations"`           // until quiet
+	UntilRoot    shoreCost       `json:"until_root"`         // until the last large call's sync ended
+	DiskAtRest   int64           `json:"disk_at_rest_bytes"` // of the stations' folders, once quiet
+	InAll        shoreCost       `json:"in_all"`             // until quiet
 }
 
 // A shoreCost is the work of all stations together, from link up until some moment.
@@ -71,14 +72,15 @@ type call struct {
 	DueSeconds  float64 `json:"due_seconds,omitempty"`  // in a sustained run
 	LateSeconds float64 `json:"late_seconds,omitempty"` // after that, until the boat was ready
 
-	Seconds     float64 `json:"seconds"`
-	SyncSeconds float64 `json:"sync_seconds"`
-	Floor       float64 `json:"floor_seconds"` // F
-	Edits       int     `json:"edits"`
-	Results     int     `json:"results"`
-	U           int64   `json:"u"`
-	D           int64   `json:"d"`
-	Outage      bool    `json:"outage"` // one began during the call
+	Seconds       float64 `json:"seconds"`
+	SyncSeconds   float64 `json:"sync_seconds"`
+	UploadSeconds float64 `json:"upload_seconds"`
+	Floor         float64 `json:"floor_seconds"` // F
+	Edits         int     `json:"edits"`
+	Results       int     `json:"results"`
+	U             int64   `json:"u"`
+	D             int64   `json:"d"`
+	Outage        bool    `json:"outage"` // one began during the call
 
 	Link            netem.Traffic `json:"link"`
 	SyncLink        netem.Traffic `json:"sync_link"`

@@ -52,7 +52,10 @@ func figures(o *options, small bool) []figure {
 	return slices.Concat([]figure{
 		{"seconds", "time, s", func(c *call) float64 { return c.Seconds }, timeTarget},
 		{"sync_seconds", "  in sync", func(c *call) float64 { return c.SyncSeconds }, 0},
+		{"upload_seconds", "    uploading", func(c *call) float64 { return c.UploadSeconds }, 0},
+		{"wait_seconds", "    after that", func(c *call) float64 { return c.SyncSeconds - c.UploadSeconds }, 0},
 		{"query_seconds", "  in query", func(c *call) float64 { return c.Seconds - c.SyncSeconds }, 0},
+		{"beyond_upload_seconds", "time - upload, s", func(c *call) float64 { return c.Seconds - c.UploadSeconds }, 0},
 		{"floor_seconds", "link floor F, s", func(c *call) float64 { return c.Floor }, 0},
 		{"excess_seconds", "time - 1.5 F, s", excess, excessTarget},
 		{"results", "results", func(c *call) float64 { return float64(c.Results) }, 0},
@@ -99,8 +102,6 @@ func (r *report) printTable(out io.Writer) error {
 	r.printShore(w)
 	if r.Failed > 0 {
 		fmt.Fprintf(w, "\n%d of %d calls FAILED, and are in none of the figures above\n", r.Failed, len(r.Calls))
-	} else {
-		fmt.Fprintf(w, "\nall %d answers are exactly right\n", len(r.Calls))
 	}
 	return w.Flush()
 }

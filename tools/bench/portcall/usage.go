@@ -3,9 +3,11 @@
 package portcall
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	"tidewater/tools/internal/cli"
 	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
 )
@@ -61,6 +63,29 @@ func (m *meter) cost() shoreCost {
 		c.BetweenStations += station.SentBytes
 	}
 	return c
+}
+
+// finish waits for a second in which the stations are idle, and reports what they did before it. Work that they put
+// off until they have said that all is replicated is thus counted too.
+func (m *meter) finish(ctx context.Context, result *waveReport) {
+	const (
+		idleCPU    = 0.1 // of a core, on the busiest
+		maxSeconds = 30
+	)
+	for range maxSeconds {
+		result.QuietSeconds, result.Stations, result.InAll = time.Since(m.start).Seconds(), m.read(), m.cost()
+		cli.Sleep(ctx, time.Second)
+		busiest := 0.0
+		for i, now := range m.read() {
+			busiest = max(busiest, now.CPU-result.Stations[i].CPU)
+		}
+		if busiest < idleCPU {
+			break
+		}
+	}
+	for _, p := range m.shore.Fleet {
+		result.DiskAtRest += fleet.Measure(p.Dir).OnDisk
+	}
 }
 
 func (m *meter) read() []stationReport {

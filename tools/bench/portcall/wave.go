@@ -43,6 +43,11 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 		return err
 	}
 
+	if number >= b.WarmUp {
+		if err := b.profiler.start(); err != nil {
+			return err
+		}
+	}
 	log.Printf("wave %d: links up", number+1)
 	meter := startMeter(&b.shore)
 	meter.watchBoats(afloat.machines)
@@ -56,9 +61,10 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 	}
 	// The stations' work is counted to its end, before the checks add queries of their own.
 	_, unsettled := b.shore.AwaitReplicated(ctx, b.timeout)
-	result.QuietSeconds, result.Stations, result.InAll = time.Since(meter.start).Seconds(), meter.read(), meter.cost()
+	meter.finish(ctx, &result)
+	unprofiled := b.profiler.stop(ctx, &b.profiler.afterRoot)
 	b.report.Waves = append(b.report.Waves, result)
-	if err := errors.Join(b.checkAll(ctx, wave, afloat.Fleet, boats), unsettled); err != nil {
+	if err := errors.Join(b.checkAll(ctx, wave, afloat.Fleet, boats), unsettled, unprofiled); err != nil {
 		return err
 	}
 	return b.end(ctx, wave)
@@ -141,12 +147,14 @@ func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result 
 	upload := transferTime(u/int64(b.Boats), b.Up)
 
 	machine := fleet.ReadMachineCPU()
-	var calls, killer sync.WaitGroup
+	var calls, aside sync.WaitGroup
+	var unprofiled error
 	var roots atomic.Int64
 	for _, t := range boats[:b.Boats] {
 		t.onRoot = func() {
 			if roots.Add(1) == int64(b.Boats) {
 				result.UntilRoot = meter.cost()
+				aside.Go(func() { unprofiled = b.profiler.atRoot(ctx) })
 			}
 		}
 	}
@@ -160,15 +168,15 @@ func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result 
 	}
 	during, over := context.WithCancel(ctx)
 	if b.Kill != "" {
-		killer.Go(func() { result.Killed, err = b.killAtPeak(during, upload, meter) })
+		aside.Go(func() { result.Killed, err = b.killAtPeak(during, upload, meter) })
 	}
 	calls.Wait()
 	seconds, now := time.Since(meter.start).Seconds(), fleet.ReadMachineCPU()
 	over()
-	killer.Wait()
+	aside.Wait()
 	result.Seconds = seconds
 	result.MachineBusy, result.EmulatorCPU = now.Since(machine)
-	return result, errors.Join(err, context.Cause(ctx))
+	return result, errors.Join(err, unprofiled, context.Cause(ctx))
 }
 
 func (b *bench) checkAll(ctx context.Context, wave *oracle.Wave, afloat fleet.Fleet, boats []*boat) error {

@@ -1,0 +1,61 @@
+//go:build linux
+
+package portcall
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A preset is a name for some flags, so that everyone measures a case alike.
+type preset struct{ name, flags string }
+
+var presets = []preset{
+	// Fleets.
+	{"quick", "stations=6 procs=1 records=500000 earlier=0 boats=2 edits=100000 results=100000 rtt=50ms station-rtt=20ms"},
+	{"burst", "stations=16 procs=1 records=5000000 earlier=300 boats=8"},
+	{"lone", "stations=6 procs=1 records=2000000 earlier=30 boats=1 warm-up=1 waves=3 rtt=150ms station-rtt=150ms"},
+	// A call edits one record in 1,000, as a full one does at 200 million records.
+	{"quick-sparse", "case=quick,scattered records=1000000 edits=1000 results=1000 warm-up=1 waves=4"},
+	{"burst-sparse", "case=burst,scattered edits=5000 results=5000 warm-up=1 waves=2"},
+
+	// Workloads, to follow a fleet.
+	{"scattered", "profile=scattered"},
+	{"hot", "hot-spot=true hot-species=true"},
+	{"moves", "moves=true"},
+	{"contested", "contested=true"},
+	{"large", "payload=20000 records=10000 edits=500 results=500 earlier=0"},
+}
+
+// addCaseFlag declares --case. Its flags take effect where it stands, so later ones override them.
+func addCaseFlag(fs *flag.FlagSet) {
+	var usage strings.Builder
+	usage.WriteString("set the flags of these `cases`, with commas between them:")
+	for _, p := range presets {
+		fmt.Fprintf(&usage, "\n%s: %s", p.name, p.flags)
+	}
+	fs.Func("case", usage.String(), func(names string) error {
+		for name := range strings.SplitSeq(names, ",") {
+			if err := applyPreset(fs, name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func applyPreset(fs *flag.FlagSet, name string) error {
+	i := slices.IndexFunc(presets, func(p preset) bool { return p.name == name })
+	if i < 0 {
+		return fmt.Errorf("no case is called %q", name)
+	}
+	for setting := range strings.FieldsSeq(presets[i].flags) {
+		flagName, value, _ := strings.Cut(setting, "=")
+		if err := fs.Set(flagName, value); err != nil {
+			return fmt.Errorf("case %s: %w", name, err)
+		}
+	}
+	return nil
+}
