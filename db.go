@@ -100,6 +100,17 @@ type FullDB interface {
 	// PendingEdits writes the unsettled commits themselves, with the edits of the matching records, as NDJSON that
 	// Commit replays on any member. That rescues the work of a peer that can't hand it over.
 	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
+	// Update patches all the records that match, in one commit on the root that it read. With one coordinate it writes
+	// the other too, as it is. The only station of an atlas also settles the commit.
+	Update(ctx context.Context, u Update) (CorrectionResult, error)
+	// Delete is Update, but deletes the records.
+	Delete(ctx context.Context, s Selection) (CorrectionResult, error)
+	// DiffWith is Diff with a filter. With Stat it returns counts, and writes nothing.
+	DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error)
+	// SyncToFile writes the pending and carried commits, signed as they are. It needs no link, and they stay aboard.
+	SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, error)
+	// SyncFromFile takes those in on a boat or station, as a swap does. A cut or damaged file is bad input.
+	SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error)
 	// RepairWith is Repair with options.
 	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 }

@@ -32,17 +32,21 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		result.Root = head.Hash.String()
 		return result, err
 	}
+	return result, p.settleIfAlone(ctx, result.Root)
+}
+
+// settleIfAlone follows a command that may have written very many records, and returned root.
+func (p *Peer) settleIfAlone(ctx context.Context, root string) error {
 	if !p.core.IsOnlyStation() {
 		p.core.NoteWrite()
-		return result, nil
+		return nil
 	}
-	_, err = p.Sync(ctx, SyncOptions{})
-	if errors.Is(err, op.ErrUnreachable) || err != nil && ctx.Err() != nil { // to pass that on would say that nothing was imported
+	_, err := p.Sync(ctx, SyncOptions{})
+	if errors.Is(err, op.ErrUnreachable) || err != nil && ctx.Err() != nil { // to pass that on would say that nothing was written
 		p.core.Log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
 		p.core.NoteWrite()
-		return result, nil
 	} else if err != nil {
-		return result, fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", result.Root, err)
+		return fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", root, err)
 	}
-	return result, nil
+	return nil
 }

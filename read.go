@@ -2,12 +2,9 @@ package tidewater
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -145,42 +142,6 @@ func checkID(id string) error {
 func dotTime(d record.Dot) time.Time {
 	const first, last = -62135596800_000, 253402300799_999 // the years 1 to 9999
 	return time.UnixMilli(min(max(d.Time, first), last)).UTC()
-}
-
-// Diff implements DB.
-func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
-	ctx = op.Begin(ctx)
-	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), b)
-	versions, err := p.versions(ctx, a, b)
-	if err != nil {
-		return p.core.ExplainIfOffline(ctx, err)
-	}
-	type line struct {
-		ID     string          `json:"id"`
-		Before json.RawMessage `json:"before,omitempty"`
-		After  json.RawMessage `json:"after,omitempty"`
-		Unseen string          `json:"unseen,omitempty"`
-	}
-	out := bufio.NewWriterSize(w, peer.OutputBytes)
-	encoder := newEncoder(out)
-	write := func(id, before, after []byte, unseen string) error {
-		if before == nil && unseen != "before" {
-			before = []byte("null")
-		}
-		if after == nil && unseen != "after" {
-			after = []byte("null")
-		}
-		return encoder.Encode(line{string(id), before, after, unseen})
-	}
-	if atlas.IsOffline(ctx) {
-		err = atlas.HeldDiff(ctx, p.core.DB, versions[0], versions[1], write)
-	} else {
-		err = p.core.DB.Diff(ctx, versions[0], versions[1], func(id, before, after []byte) error { return write(id, before, after, "") })
-	}
-	if err != nil && !errors.Is(err, ErrPartial) {
-		return p.core.Explain(ctx, err, versions...)
-	}
-	return cmp.Or(out.Flush(), peer.Unseen(err, "records that are not aboard are left out, and so is a side that is marked as unseen"))
 }
 
 func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {

@@ -3,8 +3,11 @@ package tidewater
 import (
 	"context"
 	"encoding/json"
+	"io"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
+	"tidewater/internal/net/boat"
 	"tidewater/internal/peer"
 )
 
@@ -26,4 +29,46 @@ func (r SyncResult) MarshalJSON() ([]byte, error) {
 		fields
 		Conflicts *int64 `json:"conflicts"`
 	}{fields: fields(r)})
+}
+
+// FileSyncResult describes a hand-over by file.
+type FileSyncResult struct {
+	Commits int64  `json:"commits"` // in the file, whether this peer had them or not
+	Edits   int64  `json:"edits"`
+	Root    string `json:"root"`    // the head, afterwards
+	Carried int64  `json:"carried"` // as in SyncResult
+}
+
+// SyncToFile implements FullDB.
+func (p *Peer) SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, error) {
+	ctx = op.Begin(ctx)
+	given, err := p.core.Boat.WriteFile(ctx, w)
+	if err != nil {
+		return FileSyncResult{}, err
+	}
+	return p.fileSyncResult(ctx, given)
+}
+
+// SyncFromFile implements FullDB.
+func (p *Peer) SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error) {
+	ctx = op.Begin(ctx)
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return FileSyncResult{}, err
+	}
+	taken, err := p.core.Boat.ReadFile(ctx, r)
+	if err != nil {
+		return FileSyncResult{}, err
+	}
+	p.core.NoteWrite()
+	return p.fileSyncResult(ctx, taken)
+}
+
+func (p *Peer) fileSyncResult(ctx context.Context, file boat.Given) (FileSyncResult, error) {
+	holdings := p.core.DB.Holdings()
+	backlog, err := p.core.DB.Backlog(ctx, holdings)
+	if err != nil {
+		return FileSyncResult{}, err
+	}
+	head, err := p.core.DB.Name(ctx, holdings.Head)
+	return FileSyncResult{Commits: file.Commits, Edits: file.Edits, Root: head.Hash.String(), Carried: backlog.Carried}, err
 }

@@ -23,6 +23,9 @@ A condition is a field, one of = != < <= > >=, and a value. Put it in quotes, or
 the shell takes < and > for files. Numbers are compared exactly, dates by their
 first instant, and a value in quotes of its own as text: --where 'locality>="M"'.`
 
+// neededFilterHelp is filterHelp for a command that never takes every record by default.
+var neededFilterHelp = strings.Replace(filterHelp, "no filter means every record", "at least one must be given", 1)
+
 // addFilterFlags gives cmd the flags that fill f.
 func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags := cmd.Flags()

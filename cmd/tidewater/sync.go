@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/base/op"
 )
 
 // conflictsShown is how many ids a summary lists.
@@ -17,6 +18,7 @@ func (a *app) syncCommand() *cobra.Command {
 	var peer address
 	var filter tidewater.Filter
 	var noWait bool
+	var toFile, fromFile text
 	cmd := &cobra.Command{
 		Use:   "sync [FILTERS]",
 		Short: "Hand over pending commits, and move to the newest root",
@@ -34,13 +36,26 @@ settle without this peer. The head stays pending until the next sync. With
 filters too, it first fetches their data as it is at that head. With no commits
 to hand over, it syncs as usual. It is refused with a boat as --peer.
 
+With no link, --to-file saves the pending and carried commits, signed as they are,
+and --from-file takes them in on another boat or a station, as a swap does. They
+keep their author, and arriving twice changes nothing. The file is not encrypted.
+
 ` + filterHelp,
 		Example: `  tidewater sync
   tidewater sync --bbox=-10,50,5,62 --from 2015
   tidewater sync --no-wait
-  tidewater sync --peer 192.168.1.20:7400`,
+  tidewater sync --peer 192.168.1.20:7400
+  tidewater sync --to-file /media/stick/tern.commits`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
+			switch {
+			case toFile+fromFile != "" && (toFile != "" && fromFile != "" || peer != "" || noWait || !noFilter(filter)):
+				return op.BadInput("--to-file and --from-file each go alone, without filters, --peer or --no-wait")
+			case toFile != "":
+				return a.syncToFile(string(toFile))
+			case fromFile != "":
+				return a.syncFromFile(string(fromFile))
+			}
 			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait}
 			if !noFilter(filter) {
 				a.warnOfScan(filter)
@@ -68,6 +83,8 @@ to hand over, it syncs as usual. It is refused with a boat as --peer.
 	// after 14.8 s (journal/prefetch.md).
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "exit once the commits are handed over, without waiting for them to settle")
 	cmd.Flags().Var(&peer, "peer", "the station or boat to sync with, and not the nearest station")
+	cmd.Flags().Var(&toFile, "to-file", "save the pending and carried commits in `FILE`, and use no link")
+	cmd.Flags().Var(&fromFile, "from-file", "take in the commits that --to-file saved in `FILE`")
 	return cmd
 }
 
@@ -78,9 +95,7 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 	fmt.Fprintf(w, "Up:    %s with %s, %s\n", count(r.Commits, "commit"), count(r.Edits, "edit"), size(r.SentBytes))
 	fmt.Fprintf(w, "Down:  %s\n", size(r.ReceivedBytes))
 	describeRoot(w, r)
-	if r.Carried > 0 {
-		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(r.Carried, "commit"))
-	}
+	describeCarried(w, r.Carried)
 	for _, name := range r.LateTags {
 		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root, or lost it in a restore. Delete it, or move it to a newer root.\n", name)
 	}
@@ -108,5 +123,11 @@ func describeRoot(w io.Writer, r tidewater.SyncResult) {
 		fmt.Fprintf(w, "Root:  %s (settled, but it may not be the newest; status on a station says why)\n", r.Root)
 	default:
 		fmt.Fprintf(w, "Root:  %s (settled and fresh)\n", r.Root)
+	}
+}
+
+func describeCarried(w io.Writer, commits int64) {
+	if commits > 0 {
+		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(commits, "commit"))
 	}
 }

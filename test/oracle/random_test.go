@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed = flag.Int("seed", 0, "the first random history")
-	seeds     = flag.Int("seeds", 12, "how many random histories to play")
+	seeds     = flag.Int("seeds", 20, "how many random histories to play")
 	length    = flag.Int("steps", 70, "the steps of each")
 	patience  = flag.Duration("shrink", time.Minute, "how long to look for a shorter history after a failure")
 )
@@ -45,6 +45,9 @@ func newDealer(w *world, seed int) *dealer {
 		if !d.oneIn(3) {
 			common[verb] = rare[verb]
 		}
+	}
+	if seed%20 >= 12 {
+		common["update"], common["erase"] = 16, 3
 	}
 	switch seed % 8 {
 	case 3, 4:
@@ -155,6 +158,8 @@ func (d *dealer) command(f *folder, verb string) string {
 			return fmt.Sprintf(" %s:%s=%s", id, field, oneOf(d, conflicts[field]...))
 		}
 		return ""
+	case "update", "erase":
+		return d.correction(f, verb)
 	case "add":
 		return fmt.Sprintf(" %s:%v", id, d.row())
 	}

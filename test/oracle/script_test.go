@@ -42,6 +42,8 @@ func init() {
 		"resolve": (*world).resolve, // ID:FIELD=VALUE
 		"import":  (*world).load,    // ID:ROW... [+replace] [+corrects] [+table=NAME, which makes the ids made ones] [+old]
 		"revert":  (*world).revert,  // LABEL
+		"update":  (*world).correct, // set:ROW +where=FIELD=VALUE [+on=LABEL]
+		"erase":   (*world).correct, // the same without a row, which deletes
 
 		"sync":    (*world).sync,    // [WHO]..., in turn
 		"swap":    (*world).swap,    // WHO

@@ -43,11 +43,11 @@ type Lines struct {
 
 // ReadLines parses the edits of a commit. The result must be closed.
 func (db *DB) ReadLines(ctx context.Context, edits io.Reader, message string) (*Lines, error) {
-	if err := db.MayWrite(message); err != nil {
+	l, err := db.newLines(message)
+	if err != nil {
 		return nil, err
 	}
-	l := &Lines{folder: editFolder{db: db, in: newInput(db.cfg.Space)}, message: message, release: func() {}}
-	err := l.folder.in.read(ctx, edits, func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+	err = l.folder.in.read(ctx, edits, func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
 		e, err := parseEdit(p, line, text)
 		if e.Op != record.Put && !l.reads.Load() {
 			l.reads.Store(true)
@@ -59,6 +59,13 @@ func (db *DB) ReadLines(ctx context.Context, edits io.Reader, message string) (*
 		return nil, err
 	}
 	return l, nil
+}
+
+func (db *DB) newLines(message string) (*Lines, error) {
+	if err := db.MayWrite(message); err != nil {
+		return nil, err
+	}
+	return &Lines{folder: editFolder{db: db, in: newInput(db.cfg.Space)}, message: message, release: func() {}}, nil
 }
 
 // Len returns how many edits there are, before those of one record are folded.

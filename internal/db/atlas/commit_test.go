@@ -45,8 +45,8 @@ func TestFromImportToSettledRoot(t *testing.T) {
 	Same(t, p.All(p.At(imported.Root)), before)
 
 	var changed []string
-	Check(t, p.Diff(ctx, p.At(imported.Root), p.Head(), func(id, before, after []byte) error {
-		changed = append(changed, fmt.Sprint(string(id), " ", before != nil, after != nil))
+	Check(t, p.Diff(ctx, atlas.DiffQuery{From: p.At(imported.Root), To: p.Head()}, func(d atlas.Difference) error {
+		changed = append(changed, fmt.Sprint(string(d.ID), " ", d.Before.Live(), d.After.Live()))
 		return nil
 	}))
 	if !slices.Equal(changed, []string{"new false true", gone + " true false"}) {

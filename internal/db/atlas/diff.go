@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
+	"sync/atomic"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -12,17 +14,43 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// Diff calls f, in order of id, for each record that shows differently at a
-// and at b. The records are JSON, or nil where there is none, and are valid during the call.
-func (db *DB) Diff(ctx context.Context, a, b history.Version, f func(id, before, after []byte) error) error {
-	views, release, err := openViews(ctx, db, a, b)
+// A DiffQuery asks for the records that show differently at two versions, and match a filter at either.
+type DiffQuery struct {
+	From, To history.Version
+	Filter   index.Filter
+}
+
+// A Difference is one record at two versions. A state that isn't live stands for no record.
+type Difference struct {
+	ID            []byte
+	Before, After record.State
+	Unseen        string // "before" or "after", if that side is not aboard
+}
+
+// Diff calls f for each difference, in order of id. It is valid during the call.
+// Under an Offline context it gives those that are aboard, and ErrPartial if there may be others.
+func (db *DB) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) error {
+	views, release, err := openViews(ctx, db, q.From, q.To)
 	if err != nil {
 		return err
 	}
 	defer release()
+	if f, err = db.onlyMatching(ctx, q, f); err != nil {
+		return err
+	}
 	suspects := db.cfg.Space.NewSet()
 	defer suspects.Close()
-	if err := db.suspects(ctx, views, suspects); err != nil {
+	if IsOffline(ctx) {
+		return db.heldDiff(ctx, q, views, suspects, f)
+	}
+	limit := int64(math.MaxInt64)
+	if q.filtered() {
+		limit = fewChanges
+	}
+	if err = db.suspects(ctx, views, limit, suspects); errors.Is(err, errManyChanges) {
+		err = db.differingMatches(ctx, q, suspects)
+	}
+	if err != nil {
 		return err
 	}
 	return EachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
@@ -47,9 +75,16 @@ func openViews(ctx context.Context, db *DB, versions ...history.Version) (views 
 }
 
 // suspects adds to out the keys of the documents that differ in the bases or have pending edits.
-func (db *DB) suspects(ctx context.Context, views []*view, out *extsort.Set) error {
+// It stops with errManyChanges once the bases differ in more than limit.
+func (db *DB) suspects(ctx context.Context, views []*view, limit int64, out *extsort.Set) error {
 	if a, b := views[0].base, views[1].base; a != b {
-		err := db.merger.DiffDocuments(ctx, a, b, out, func(w *extsort.Writer, key, _, _ []byte) error { return w.Add(key, nil) })
+		var found atomic.Int64
+		err := db.merger.DiffDocuments(ctx, a, b, out, func(w *extsort.Writer, key, _, _ []byte) error {
+			if found.Add(1) > limit {
+				return errManyChanges
+			}
+			return w.Add(key, nil)
+		})
 		if err != nil {
 			return err
 		}
@@ -58,7 +93,7 @@ func (db *DB) suspects(ctx context.Context, views []*view, out *extsort.Set) err
 	return errors.Join(views[0].addEdited(w), views[1].addEdited(w), w.Close())
 }
 
-func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(id, before, after []byte) error) error {
+func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(Difference) error) error {
 	var states [2][]record.State
 	for side, v := range views {
 		var err error
@@ -66,20 +101,19 @@ func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(id, be
 			return err
 		}
 	}
-	var bufs [2][]byte
 	for i, key := range keys {
-		var docs [2][]byte
-		for side := range docs {
-			if s := states[side][i]; s.Live() {
-				bufs[side] = s.AppendJSON(bufs[side][:0], index.ID(key))
-				docs[side] = bufs[side]
-			}
-		}
-		if !bytes.Equal(docs[0], docs[1]) {
-			if err := f(index.ID(key), docs[0], docs[1]); err != nil {
+		if before, after := states[0][i], states[1][i]; !showSame(before, after) {
+			if err := f(Difference{ID: index.ID(key), Before: before, After: after}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func showSame(a, b record.State) bool {
+	if !a.Live() || !b.Live() {
+		return a.Live() == b.Live()
+	}
+	return bytes.Equal(a.AppendShown(nil), b.AppendShown(nil))
 }

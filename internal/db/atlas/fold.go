@@ -217,7 +217,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		case e.firstOp != record.Put && (!prior.live || absent[string(e.ID)]):
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case prior.outgrown:
-			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))
+			f.bad.note(e.line, errOutgrown(e.ID))
 		case e.Op == record.Patch && prior.crowded:
 			if err := f.holdShares(ctx, e.key); err != nil {
 				return err
@@ -273,4 +273,16 @@ func outgrows(state record.State, patch record.Edit) bool {
 	}
 	patched, err := record.Apply(nil, state, patch, record.Commit{Dot: record.Dot{Seq: 1}}, func(record.Dot) bool { return true })
 	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > max(record.MaxSize, len(state.AppendJSON(nil, patch.ID)))
+}
+
+func errOutgrown(id []byte) error {
+	return op.BadInput("record %q would be larger than %d MiB", id, record.MaxSize>>20)
+}
+
+// CheckGrowth refuses a patch for its record's size, as a commit would.
+func CheckGrowth(state record.State, patch record.Edit) error {
+	if outgrows(state, patch) {
+		return errOutgrown(patch.ID)
+	}
+	return nil
 }

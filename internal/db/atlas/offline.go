@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"tidewater/internal/base/op"
@@ -184,18 +185,16 @@ func onlyState(suspects *extsort.Iter, key []byte) (state record.State, ok bool)
 	return state, true
 }
 
-// HeldDiff is Diff for the records of which at least one side is aboard. unseen is "before" or
-// "after" if the other is not. It returns ErrPartial unless it has given all of the difference.
-func HeldDiff(ctx context.Context, db *DB, a, b history.Version, f func(id, before, after []byte, unseen string) error) error {
-	ctx = Offline(ctx)
-	views, release, err := openViews(ctx, db, a, b)
-	if err != nil {
-		return err
+// heldDiff is Diff for a peer at sea. It fills suspects, which is empty.
+func (db *DB) heldDiff(ctx context.Context, q DiffQuery, views []*view, suspects *extsort.Set, f func(Difference) error) error {
+	err := db.suspects(ctx, views, math.MaxInt64, suspects)
+	if q.filtered() { // if the matches are aboard, no other record matters
+		matches := db.cfg.Space.NewSet()
+		defer matches.Close()
+		if db.differingMatches(ctx, q, matches) == nil {
+			suspects, err = matches, nil
+		}
 	}
-	defer release()
-	suspects := db.cfg.Space.NewSet()
-	defer suspects.Close()
-	err = db.suspects(ctx, views, suspects)
 	whole := err == nil
 	if NotAboard(ctx, err) {
 		err = keptSuspects(ctx, db, views, suspects)
@@ -208,16 +207,16 @@ func HeldDiff(ctx context.Context, db *DB, a, b history.Version, f func(id, befo
 		after, heldAfter, err := views[1].heldStates(ctx, keys)
 		err = cmp.Or(errBefore, err)
 		for i := 0; i < len(keys) && err == nil; i++ {
-			id := index.ID(keys[i])
-			was, is := shown(before[i], id), shown(after[i], id)
+			d := Difference{ID: index.ID(keys[i]), Before: before[i], After: after[i]}
 			switch whole = whole && heldBefore[i] && heldAfter[i]; {
 			case heldAfter[i] && !heldBefore[i]:
-				err = f(id, nil, is, "before")
+				d.Unseen = "before"
 			case heldBefore[i] && !heldAfter[i]:
-				err = f(id, was, nil, "after")
-			case !bytes.Equal(was, is):
-				err = f(id, was, is, "")
+				d.Unseen = "after"
+			case showSame(d.Before, d.After):
+				continue
 			}
+			err = f(d)
 		}
 		return err
 	})
@@ -225,14 +224,6 @@ func HeldDiff(ctx context.Context, db *DB, a, b history.Version, f func(id, befo
 		return ErrPartial
 	}
 	return err
-}
-
-// shown returns a record as JSON, or nil if there is none.
-func shown(s record.State, id []byte) []byte {
-	if !s.Live() {
-		return nil
-	}
-	return s.AppendJSON(nil, id)
 }
 
 // keptSuspects is suspects for the kept areas, as far as the store still has them at both bases.

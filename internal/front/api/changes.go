@@ -187,16 +187,6 @@ func (s *server) commits(out *reply, r *http.Request) error {
 	return out.perhapsPartial(r, withStale(map[string]any{"commits": list(commits)}, stale), err)
 }
 
-func (s *server) diff(out *reply, r *http.Request) error {
-	p := r.URL.Query()
-	if !p.Has("from") {
-		return op.BadInput("%s needs the parameter from, a root", r.URL.Path)
-	}
-	return out.lines(r, "changes", s.stale(r, "to"), nil, func(w io.Writer) error {
-		return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w)
-	})
-}
-
 func (s *server) revert(out *reply, r *http.Request) error {
 	var o tidewater.RevertOptions
 	if err := readBody(r, &o); err != nil {

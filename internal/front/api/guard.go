@@ -59,7 +59,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 				w.Header().Set("WWW-Authenticate", "Bearer")
 			}
 			refuse(w, http.StatusUnauthorized, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN', or as the password of any user")
-		case r.Method == http.MethodPost && kind != "application/json" && kind != ndjsonType && (kind != fileType || r.URL.Path != "/api/import"):
+		case r.Method == http.MethodPost && kind != "application/json" && kind != ndjsonType && (kind != fileType || r.URL.Path != "/api/import" && r.URL.Path != syncFilePath):
 			refuse(w, http.StatusUnsupportedMediaType, "bad_input", "send 'Content-Type: application/json'")
 		default:
 			next.ServeHTTP(w, r)

@@ -325,10 +325,14 @@ paths:
   /api/diff:
     get:
       operationId: diff
-      summary: The records that differ between two roots.
+      summary: The records that differ between two roots, and match every filter given at either.
       parameters:
         [*timeout, *limit, *skip, *partial, {name: from, in: query, required: true, schema: {type: string}},
-         {name: to, in: query, description: The head by default., schema: {type: string}}]
+         {name: to, in: query, description: The head by default., schema: {type: string}},
+         *species, *taxon, *bbox, *wkt, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+         {name: date_from, in: query, description: What from is in a query., schema: {type: string}},
+         {name: date_to, in: query, description: What to is in a query., schema: {type: string}},
+         {name: stat, in: query, description: "Give added, removed, changed and fields, in place of changes and count.", schema: {type: boolean}}]
       responses:
         "200":
           description: The records, in order of id. One that isn't there is null.
@@ -337,8 +341,12 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [changes, count]
+                oneOf: [{required: [changes, count]}, {required: [added, removed, changed, fields]}]
                 properties:
+                  added: {type: integer}
+                  removed: {type: integer}
+                  changed: {type: integer}
+                  fields: {type: object, description: In how many of the changed records each field differs., additionalProperties: {type: integer}}
                   count: *count
                   unseen: *unseen
                   stale: *stale
@@ -505,6 +513,86 @@ paths:
         content: {application/json: {schema: {type: object, additionalProperties: false, required: [member], properties: {member: {type: string}}}}}
       responses:
         "200": {description: The member., content: {application/json: {schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}}}}
+        default: *error
+  /api/update:
+    post:
+      operationId: update
+      summary: Patch all the records that match, in one commit on the root that was read. With one coordinate, the other is written too.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [filter]
+              properties:
+                <<: &selection
+                  filter: {$ref: "#/components/schemas/Filter"}
+                  parent: {type: string, description: "The root to read and commit on, such as a dry run's. The head by default."}
+                  message: {type: string}
+                  dry_run: {type: boolean, description: "Count, give a sample, and write nothing."}
+                  ask: {type: boolean, description: As for a commit.}
+                set: {type: object}
+                unset: {type: array, items: {type: string}}
+      responses:
+        "200": &corrected
+          description: The commit, which is made even if nothing matches. A dry run gives the root that it read.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, records, changed]
+                properties:
+                  root: *hash
+                  records: {type: integer, description: How many match.}
+                  changed: {type: integer, description: How many of those show otherwise afterwards.}
+                  stale: *stale
+                  sample:
+                    type: array
+                    description: The first ten changes of a dry run.
+                    items: {type: object, required: [id, before, after], properties: {id: {type: string}, before: {type: object}, after: {type: object, nullable: true}}}
+        default: *error
+  /api/delete:
+    post:
+      operationId: delete
+      summary: Delete all the records that match, in one commit on the root that was read.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [filter], properties: *selection}}}
+      responses:
+        "200": *corrected
+        default: *error
+  /api/sync/file:
+    get:
+      operationId: syncToFile
+      summary: The pending and carried commits, signed as they are. They stay aboard.
+      parameters: [*timeout]
+      responses:
+        "200":
+          description: The file.
+          headers:
+            Tidewater-Commits: {required: true, description: How many commits it holds., schema: {type: integer}}
+          content: {application/octet-stream: {}}
+        default: *error
+    post:
+      operationId: syncFromFile
+      summary: Take in such a file, as a swap does. One that is cut or damaged changes nothing.
+      parameters: [*timeout]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: What the file holds, and the head afterwards.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commits, edits, root, carried]
+                properties: {commits: {type: integer}, edits: {type: integer}, root: *hash, carried: {type: integer}}
         default: *error
   /api/sync:
     post:

@@ -82,6 +82,7 @@ func routes(db tidewater.FullDB) http.Handler {
 	handleUpload(mux, "import", db.Import)
 	handle(mux, "resolve", db.Resolve)
 	handle(mux, "revert", db.Revert)
+	bulkRoutes(mux, db)
 
 	handleDownload(mux, "query", db.Query)
 	handle(mux, "get", func(ctx context.Context, p pair) (tidewater.Record, error) { return db.Get(ctx, p.First, p.Second) })

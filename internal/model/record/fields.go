@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"strings"
 	"unicode/utf8"
 
@@ -264,4 +265,32 @@ func clip(b []byte) string {
 		return strings.ToValidUTF8(string(b[:most]), "") + "..."
 	}
 	return string(b)
+}
+
+// Patched returns a record's fields after a patch with the given ones.
+func Patched(fields, patch []byte) []byte { return appendSet(nil, overlay(fields, patch)) }
+
+// Differing yields the names that only one of two lists has, or that have other values in them.
+func Differing(a, b []byte) iter.Seq[Name] {
+	return func(yield func(Name) bool) {
+		for len(a)+len(b) > 0 {
+			name, value, restA := CutField(a)
+			nameB, valueB, restB := CutField(b)
+			switch {
+			case name == nil && nameB == nil:
+				return
+			case nameB == nil || name != nil && name.Compare(nameB) < 0:
+				a = restA
+			case name == nil || name.Compare(nameB) > 0:
+				name, b = nameB, restB
+			default:
+				if a, b = restA, restB; value.Equal(valueB) {
+					continue
+				}
+			}
+			if !yield(name) {
+				return
+			}
+		}
+	}
 }

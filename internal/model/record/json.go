@@ -282,3 +282,6 @@ func appendCompact(dst, text []byte) []byte {
 	}
 	return dst
 }
+
+// AppendString appends text as a JSON string.
+func AppendString(dst, text []byte) []byte { return appendQuoted(dst, text) }

@@ -49,6 +49,13 @@ func (b Boat) Serve() {
 // Given counts what the other boat lacked, and was sent.
 type Given struct{ Commits, Edits int64 }
 
+func (g *Given) add(runs []history.Info) {
+	for _, run := range runs {
+		g.Commits += int64(run.Last - run.First + 1)
+		g.Edits += int64(run.Edits)
+	}
+}
+
 // Swap leaves this boat and another with each other's commits.
 func (b Boat) Swap(ctx context.Context, with link.Target) (given Given, err error) {
 	stream, err := b.X.Node.Open(ctx, with, swapMethod)
@@ -112,27 +119,48 @@ func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error)
 // greet tells the other boat what not to send, and returns what it holds.
 func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
 	var theirs swapHello
-	hello := swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists()}
-	if err := stream.Send(hello); err != nil {
+	if err := stream.Send(b.hello(ours)); err != nil {
 		return theirs.Holdings, err
 	}
 	if err := stream.Recv(&theirs); err != nil {
 		return theirs.Holdings, err
 	}
+	return theirs.Holdings, b.takeHello(stream.Peer(), theirs)
+}
+
+func (b Boat) hello(ours atlas.Holdings) swapHello {
+	return swapHello{Holdings: ours, Roster: b.X.Rosters.Roster().Encode(), Stations: b.X.StationLists()}
+}
+
+// takeHello learns what another member knows of the roster, and refuses that member if it is shut out.
+func (b Boat) takeHello(from member.Member, theirs swapHello) error {
 	if !theirs.Holdings.Head.WellFormed() {
-		return theirs.Holdings, op.BadInput("the other boat's head is malformed")
+		return op.BadInput("the other boat's head is malformed")
 	}
-	if _, err := b.X.Rosters.MergeFrom(stream.Peer().ID, theirs.Roster); err != nil {
-		return theirs.Holdings, err
+	if _, err := b.X.Rosters.MergeFrom(from.ID, theirs.Roster); err != nil {
+		return err
 	}
 	if err := b.X.LearnStations(theirs.Roster, theirs.Stations); err != nil { // after the revocations, which may be of a signer
-		return theirs.Holdings, err
+		return err
 	}
-	if err := b.X.Rosters.Roster().Admit(stream.Peer()); err != nil {
-		return theirs.Holdings, errors.Join(err, link.ErrDenied)
-	}
-	return theirs.Holdings, nil
+	return b.admit(from)
 }
+
+func (b Boat) admit(m member.Member) error {
+	if err := b.X.Rosters.Roster().Admit(m); err != nil {
+		return errors.Join(err, link.ErrDenied)
+	}
+	return nil
+}
+
+// A parcel goes by a stream or by a file.
+type (
+	sender interface {
+		Queue(any) error
+		Send(any) error
+	}
+	receiver interface{ Recv(any) error }
+)
 
 // trade sends a parcel and takes one in.
 func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) (missed []record.Writer, err error) {
@@ -147,7 +175,7 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdi
 	}
 	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs, given)) })
 	g.Go(func() (err error) {
-		parcel, err = b.receiveParcel(ctx, stream)
+		parcel, err = b.receiveParcel(ctx, stream, new(Given))
 		return abandon(err)
 	})
 	if err := g.Wait(); err != nil {
@@ -164,7 +192,7 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdi
 	return b.DB.Missed(ctx, parcel)
 }
 
-func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) error {
+func (b Boat) sendParcel(ctx context.Context, stream sender, theirs atlas.Holdings, given *Given) error {
 	var sent int64
 	parcel, err := b.DB.Pack(ctx, theirs, func(c chunk.Chunk) error {
 		sent += int64(len(c.Data))
@@ -174,10 +202,7 @@ func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.
 	if err != nil {
 		return err
 	}
-	for _, run := range parcel.Runs {
-		given.Commits += int64(run.Last - run.First + 1)
-		given.Edits += int64(run.Edits)
-	}
+	given.add(parcel.Runs)
 	attestations, err := b.attestationsUnder(parcel.Runs)
 	if err != nil {
 		return err
@@ -198,7 +223,7 @@ func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.
 	return stream.Send(swapItem{Parcel: &parcel})
 }
 
-func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Parcel, error) {
+func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) (atlas.Parcel, error) {
 	for received, checked := int64(0), int64(0); ; {
 		var item swapItem
 		if err := stream.Recv(&item); err != nil {
@@ -210,7 +235,7 @@ func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Par
 		if slices.ContainsFunc(item.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
 			return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
 		}
-		if item.Parcel != nil {
+		if taken.add(item.Runs); item.Parcel != nil {
 			return *item.Parcel, nil
 		}
 		if len(item.Runs) > 0 {

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/tidwall/gjson"
+
+	"tidewater"
+	"tidewater/internal/front/dwc"
+)
+
+const correctionHelp = `It is one commit, which one revert undoes. It replaces only the values that it
+read: what another member writes meanwhile becomes a conflict. With --dry-run it
+shows the first changes and names the root that it read. Give that as --root to
+change exactly the records that it counted.`
+
+func (a *app) updateCommand() *cobra.Command {
+	var u tidewater.Update
+	cmd := &cobra.Command{
+		Use:   "update FILTERS [FIELD=VALUE]... [--unset FIELD]...",
+		Short: "Change some fields of all the records that match",
+		Long: "Update patches all the records that match, as patch does one, and prints a root.\n" +
+			correctionHelp + "\n\n" + valueHelp + "\n\n" + neededFilterHelp,
+		Example: `  tidewater update --species "Gadus morrhua" "scientificName=Gadus morhua" --dry-run
+  tidewater update --where eventID=haul-7 --unset sex -m "not recorded"`,
+		Args: noEmptyArgs(cobra.ArbitraryArgs),
+		RunE: func(_ *cobra.Command, args []string) error {
+			e, err := patchEdit("each record", args, u.Unset)
+			if err != nil {
+				return err
+			}
+			u.Set = e.Set
+			err = a.correct(&u.Selection, "update", func(ctx context.Context, db tidewater.FullDB) (tidewater.CorrectionResult, error) {
+				return db.Update(ctx, u)
+			})
+			if line, _ := json.Marshal(e); err == nil {
+				for _, flaw := range dwc.EditFlaws(string(line)) {
+					a.note("tidewater: warning: %v", flaw)
+				}
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringArrayVar(&u.Unset, "unset", nil, "remove `FIELD`; may be repeated")
+	addSelectionFlags(cmd, &u.Selection)
+	return cmd
+}
+
+func addSelectionFlags(cmd *cobra.Command, s *tidewater.Selection) {
+	addFilterFlags(cmd, &s.Filter)
+	// Shows a slip in the filter before it is committed. Off, as the command is meant to write. Turn it on first for any
+	// large correction. It costs one query (journal/corrections-in-bulk.md).
+	cmd.Flags().BoolVar(&s.DryRun, "dry-run", false, "count the records that match, show the first changes, and write nothing")
+	cmd.Flags().Var((*text)(&s.Parent), "root", "read and commit on `PARENT` and not on the head, which then includes the commit")
+	addMessageFlag(cmd, &s.Message)
+}
+
+// correct makes a correction of the selected records, and reports it. verb ends in e.
+func (a *app) correct(s *tidewater.Selection, verb string,
+	run func(context.Context, tidewater.FullDB) (tidewater.CorrectionResult, error)) error {
+	var r tidewater.CorrectionResult
+	if err := a.askingFirst("", &s.Ask, func() (err error) { r, err = ask(a, run); return err }); err != nil {
+		return err
+	}
+	a.stale = r.Stale
+	if a.explainNothing(s.Filter, r.Records); !s.DryRun {
+		a.hint("%s %sd%s.", count(r.Records, "record"), verb, alreadySo(r))
+		return a.reportLine(r, "%s", r.Root)
+	}
+	return a.report(r, func(w io.Writer) {
+		fmt.Fprintf(w, "This would %s %s at root %s%s. Nothing was written.\n", verb, count(r.Records, "record"), short(r.Root), alreadySo(r))
+		describeChanges(w, r.Sample, r.Changed)
+	})
+}
+
+func alreadySo(r tidewater.CorrectionResult) string {
+	if r.Changed == r.Records {
+		return ""
+	}
+	return fmt.Sprintf(", of which %d had those values already", r.Records-r.Changed)
+}
+
+// describeChanges lists a sample of so many changes.
+func describeChanges(w io.Writer, sample []tidewater.RecordChange, all int64) {
+	for _, c := range sample {
+		fmt.Fprintf(w, "  %s\n", printable(c.ID))
+		before, after := gjson.ParseBytes(c.Before).Map(), gjson.ParseBytes(c.After).Map()
+		fields := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
+		slices.Sort(fields)
+		for _, field := range slices.Compact(fields) {
+			if was, is := before[field].Raw, after[field].Raw; was != is && len(after) > 0 {
+				fmt.Fprintf(w, "    %s: %.200s -> %.200s\n", printable(field), printable(cmp.Or(was, "unset")), printable(cmp.Or(is, "unset")))
+			}
+		}
+	}
+	if more := all - int64(len(sample)); more > 0 {
+		fmt.Fprintf(w, "  and %d more\n", more)
+	}
+}

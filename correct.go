@@ -1,0 +1,119 @@
+package tidewater
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"maps"
+	"unicode/utf8"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/bulk"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+)
+
+// A Selection is the records that a correction is for.
+type Selection struct {
+	Filter Filter `json:"filter"` // it must have a condition
+	// Parent is the root to read and commit on, if not the head. Give that of a dry run to correct exactly what it saw.
+	Parent  string `json:"parent,omitempty"`
+	Message string `json:"message,omitempty"`
+	DryRun  bool   `json:"dry_run,omitempty"` // count, give a sample, and write nothing
+	Ask     bool   `json:"ask,omitempty"`     // as in CommitOptions
+}
+
+// An Update sets and removes the same fields in many records.
+type Update struct {
+	Selection
+	Set   map[string]json.RawMessage `json:"set,omitempty"`
+	Unset []string                   `json:"unset,omitempty"`
+}
+
+// CorrectionResult describes an update, or a deletion by filter.
+type CorrectionResult struct {
+	Root    string `json:"root"`    // the commit's, which is made even if nothing matches. A dry run gives the one that it read
+	Records int64  `json:"records"` // that match
+	Changed int64  `json:"changed"` // those of them that show otherwise afterwards
+	// Sample has the first ten changes of a dry run.
+	Sample []RecordChange `json:"sample,omitempty"`
+	Stale  *Stale         `json:"stale,omitempty"`
+}
+
+// A RecordChange is one record before and after. One that isn't there is null.
+type RecordChange struct {
+	ID     string          `json:"id"`
+	Before json.RawMessage `json:"before"`
+	After  json.RawMessage `json:"after"`
+}
+
+// Update implements FullDB.
+func (p *Peer) Update(ctx context.Context, u Update) (CorrectionResult, error) {
+	fields, err := u.fields()
+	if err != nil {
+		return CorrectionResult{}, err
+	}
+	return p.correct(ctx, u.Selection, func(ctx context.Context, f index.Filter, o bulk.Options) (bulk.Result, error) {
+		return bulk.Update(ctx, p.core.DB, f, fields, o)
+	})
+}
+
+// Delete implements FullDB.
+func (p *Peer) Delete(ctx context.Context, s Selection) (CorrectionResult, error) {
+	return p.correct(ctx, s, func(ctx context.Context, f index.Filter, o bulk.Options) (bulk.Result, error) {
+		return bulk.Delete(ctx, p.core.DB, f, o)
+	})
+}
+
+// fields returns those of the patch that u makes of each record.
+func (u Update) fields() ([]byte, error) {
+	set := map[string]json.RawMessage{}
+	for _, field := range u.Unset {
+		if _, both := u.Set[field]; both {
+			return nil, op.BadInput("the field %q is both set and removed; choose one", field)
+		}
+		set[field] = nil
+	}
+	maps.Copy(set, u.Set)
+	if len(set) == 0 {
+		return nil, op.BadInput("nothing to change; name a field to set or to remove")
+	}
+	for field := range set {
+		if field == record.IDField || !utf8.ValidString(field) {
+			return nil, op.BadInput("%q is no field that an update can change", field)
+		}
+	}
+	var line bytes.Buffer
+	if err := newEncoder(&line).Encode(map[string]any{"op": "patch", "id": "each", "set": set}); err != nil {
+		return nil, op.BadInput("a value to set is not JSON: %w", err)
+	}
+	patch, err := new(record.Parser).Edit(bytes.TrimSpace(line.Bytes()))
+	return patch.Fields, err
+}
+
+func (p *Peer) correct(ctx context.Context, s Selection,
+	run func(context.Context, index.Filter, bulk.Options) (bulk.Result, error)) (CorrectionResult, error) {
+	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" { // an empty list is no condition either
+		return CorrectionResult{}, op.BadInput("no filter was given, and that would mean every record; say which are meant")
+	}
+	ctx = op.Begin(ctx)
+	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
+	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
+	if err != nil {
+		return CorrectionResult{}, p.core.Explain(ctx, err)
+	}
+	result := CorrectionResult{
+		Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Sample: sampleOf(done), Stale: p.stale(s.Parent),
+	}
+	if s.DryRun {
+		return result, nil
+	}
+	return result, p.settleIfAlone(ctx, result.Root)
+}
+
+func sampleOf(done bulk.Result) (sample []RecordChange) {
+	for _, c := range done.Sample {
+		sample = append(sample, RecordChange{c.ID, c.Before, c.After})
+	}
+	return sample
+}

@@ -1,0 +1,86 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"reflect"
+
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/extsort"
+)
+
+// A filtered diff can start from the changes, and test each, or from the matches at both roots, and compare those.
+// Either may be the whole atlas while the other is a handful. So it starts from the changes, and turns to the matches
+// once it has seen fewChanges of them.
+const fewChanges = 1024
+
+var errManyChanges = errors.New("the roots differ in many records")
+
+// onlyMatching returns f for just the differences that match a filter on either side.
+func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, f func(Difference) error) (func(Difference) error, error) {
+	if !q.filtered() {
+		return f, nil
+	}
+	before, errBefore := db.matcherAt(ctx, q.From, q.Filter)
+	after, err := db.matcherAt(ctx, q.To, q.Filter)
+	return func(d Difference) error {
+		if before.Match(d.ID, d.Before) || after.Match(d.ID, d.After) {
+			return f(d)
+		}
+		return nil
+	}, cmp.Or(errBefore, err)
+}
+
+func (q DiffQuery) filtered() bool { return !reflect.ValueOf(q.Filter).IsZero() }
+
+// matcherAt returns the test that a query at version makes of each record.
+func (db *DB) matcherAt(ctx context.Context, version history.Version, filter index.Filter) (*index.Matcher, error) {
+	m, err := index.Compile(filter)
+	if err != nil {
+		return nil, err
+	}
+	filter.Taxon = nil
+	return m, m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		_, err := db.Query(ctx, version, Query{Filter: filter}, func(key []byte, state record.State) error {
+			if see(index.ID(key), state) {
+				return Stop
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+// differingMatches adds to out the keys of the documents that match on one side only, or on both with other fields.
+func (db *DB) differingMatches(ctx context.Context, q DiffQuery, out *extsort.Set) error {
+	digests := db.cfg.Space.NewSet()
+	defer digests.Close()
+	for _, version := range []history.Version{q.From, q.To} {
+		var key, fields []byte
+		w := digests.NewWriter()
+		_, err := db.Query(ctx, version, Query{Filter: q.Filter}, func(entry []byte, state record.State) error {
+			key, fields = index.DocKey(key[:0], index.ID(entry)), state.AppendShown(fields[:0])
+			digest := chunk.Sum(fields)
+			return w.Add(key, digest[:])
+		})
+		if err = cmp.Or(err, w.Close()); err != nil {
+			return err
+		}
+	}
+	it, w := digests.Read(nil, nil), out.NewWriter()
+	defer it.Close()
+	var err error
+	groups := settle.NewGroups(it)
+	for _, more := groups.Peek(); more && err == nil; _, more = groups.Peek() {
+		if key, sides := groups.Take(); len(sides) == 1 || !bytes.Equal(sides[0], sides[1]) {
+			err = w.Add(key, nil)
+		}
+	}
+	return cmp.Or(err, it.Err(), w.Close())
+}

@@ -1,0 +1,110 @@
+// Package bulk corrects many records with one command.
+//
+// Each command reads one root, works out plain patches and deletes, and makes one ordinary commit on that root. So it
+// replaces only the values that it read, whatever is written meanwhile becomes a conflict, and one revert undoes it.
+package bulk
+
+import (
+	"context"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
+)
+
+// Options are what all corrections have in common.
+type Options struct {
+	Parent  string // the root to read and commit on; empty for the head
+	Message string
+	DryRun  bool
+}
+
+// A Result describes a correction.
+type Result struct {
+	Root    chunk.Hash // the commit's or, of a dry run, the one that was read
+	Records int64      // that matched, or that the rows name
+	Changed int64      // those of them that show otherwise afterwards
+	Sample  []Change   // the first of those, for a dry run
+}
+
+// A Change is a record as JSON, before and after. After is nil if it is deleted.
+type Change struct {
+	ID            string
+	Before, After []byte
+}
+
+// sampleSize bounds Result.Sample.
+const sampleSize = 10
+
+// A correction collects the edits of one command.
+type correction struct {
+	Options
+	version history.Version
+	emit    func(record.Edit) error
+	result  Result
+	scratch []byte
+}
+
+// run has plan work out a correction's edits, and commits them. It commits even none, so that a revert of the root
+// that it returns never undoes another command.
+func run(ctx context.Context, db *atlas.DB, o Options, plan func(*correction) error) (Result, error) {
+	if err := db.MayWrite(o.Message); err != nil && !o.DryRun {
+		return Result{}, err
+	}
+	defer db.Work()()
+	root, release, err := db.ResolveToRead(ctx, o.Parent)
+	defer release()
+	if err != nil {
+		return Result{}, err
+	}
+	c := &correction{Options: o, version: root.Version, result: Result{Root: root.Hash}}
+	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(c) }
+	if o.DryRun {
+		err = edits(func(record.Edit) error { return nil })
+		return c.result, err
+	}
+	lines, err := db.LinesOf(edits, o.Message)
+	if err != nil {
+		return Result{}, err
+	}
+	defer lines.Close()
+	written, err := lines.Commit(ctx, root.Hash.String())
+	c.result.Root = written.Root
+	return c.result, err
+}
+
+// Update patches each record that matches with fields, which are those of a patch.
+func Update(ctx context.Context, db *atlas.DB, f index.Filter, fields []byte, o Options) (Result, error) {
+	return eachMatch(ctx, db, f, o, func(c *correction, id []byte, s record.State) error { return c.patch(id, s, fields) })
+}
+
+// Delete deletes each record that matches.
+func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Result, error) {
+	return eachMatch(ctx, db, f, o, (*correction).delete)
+}
+
+func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
+	edit func(*correction, []byte, record.State) error) (Result, error) {
+	return run(ctx, db, o, func(c *correction) error {
+		_, err := db.Query(ctx, c.version, atlas.Query{Filter: f}, func(key []byte, state record.State) error {
+			c.result.Records++
+			return edit(c, index.ID(key), state)
+		})
+		return err
+	})
+}
+
+func (c *correction) delete(id []byte, state record.State) error {
+	if c.countChange() {
+		c.result.Sample = append(c.result.Sample, Change{ID: string(id), Before: state.AppendJSON(nil, id)})
+	}
+	return c.emit(record.Edit{Op: record.Delete, ID: id})
+}
+
+// countChange reports whether the change belongs in the sample.
+func (c *correction) countChange() bool {
+	c.result.Changed++
+	return c.DryRun && c.result.Changed <= sampleSize
+}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+
+	"tidewater"
+	"tidewater/internal/base/op"
+)
+
+// The endpoints in this file correct many records at once, and show what has changed.
+
+func (s *server) update(out *reply, r *http.Request) error {
+	var u tidewater.Update
+	if err := readCorrection(r, &u); err != nil {
+		return err
+	}
+	return out.result(s.db.Update(r.Context(), u))
+}
+
+func (s *server) delete(out *reply, r *http.Request) error {
+	var selection tidewater.Selection
+	if err := readCorrection(r, &selection); err != nil {
+		return err
+	}
+	return out.result(s.db.Delete(r.Context(), selection))
+}
+
+// readCorrection is readBody, but refuses a filter with an empty part, which would select more than was meant.
+func readCorrection(r *http.Request, v any) error {
+	var body json.RawMessage
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	var only struct{ Filter json.RawMessage }
+	_ = json.Unmarshal(body, &only) // what isn't an object has no filter
+	if _, err := parseFilter(only.Filter, r.URL.Path+" needs the member filter"); err != nil {
+		return err
+	}
+	return decode(bytes.NewReader(body), v)
+}
+
+// diffParams has from and to for the roots, so the filter's dates go by other names.
+func diffParams() []string {
+	return slices.Concat(filterParams(), []string{"date_from", "date_to", "stat", "limit", "skip", "partial"})
+}
+
+func (s *server) diff(out *reply, r *http.Request) (err error) {
+	p := r.URL.Query()
+	if !p.Has("from") {
+		return op.BadInput("%s needs the parameter from, a root", r.URL.Path)
+	}
+	q, stale := tidewater.DiffQuery{From: p.Get("from"), To: p.Get("to"), Filter: filterOf(p)}, s.stale(r, "to")
+	q.Filter.From, q.Filter.To = p.Get("date_from"), p.Get("date_to")
+	if q.Stat, err = boolOf(p, "stat"); err != nil {
+		return err
+	} else if !q.Stat {
+		return out.lines(r, "changes", stale, nil, func(w io.Writer) error {
+			_, err := s.db.DiffWith(r.Context(), q, w)
+			return err
+		})
+	}
+	stat, err := s.db.DiffWith(r.Context(), q, io.Discard)
+	answer := map[string]any{"added": stat.Added, "removed": stat.Removed, "changed": stat.Changed, "fields": stat.Fields}
+	return out.perhapsPartial(r, withStale(answer, stale), err)
+}

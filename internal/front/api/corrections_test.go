@@ -1,0 +1,38 @@
+package api
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestCorrections(t *testing.T) {
+	s := newSite(t, newStation(t, 10), Options{})
+	const first = `"filter":{"id_to":"r0004"}`
+	preview := s.post("/api/update", `{`+first+`,"set":{"sex":"male"},"dry_run":true}`)
+	want(t, preview, "records", "4", "sample.3.after.sex", `"male"`)
+	diff := "/api/diff?from=" + preview.Get("root").Str
+	want(t, s.get(diff), "count", "0")
+	for _, body := range []string{`{}`, `{"filter":{}}`, `{"filter":{"from":"2020","species":[]}}`, `{` + first + `,"set":{"n":1}}`} {
+		s.do(400, "POST", "/api/delete", body)
+	}
+	want(t, s.post("/api/update", `{`+first+`,"set":{"sex":"male"}}`), "changed", "4")
+	want(t, s.post("/api/delete", `{"filter":{"id_from":"r0009"}}`), "records", "1")
+	want(t, s.get(diff+"&stat=true"), "removed", "1", "changed", "4", "fields", `{"sex":4}`)
+	want(t, s.get(diff+"&date_from=2020-05-04"), "changes.#.id", `["r0003","r0009"]`)
+}
+
+func TestSyncFile(t *testing.T) {
+	station := newStation(t, 1)
+	boat := newBoat(t, station)
+	ashore, aboard := newSite(t, station, Options{}), newSite(t, boat, Options{})
+	aboard.post("/api/commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"a","n":1}}]}`)
+	if _, answer := aboard.do(200, "GET", syncFilePath, ""); answer.Header.Get("Tidewater-Commits") != "1" {
+		t.Fatal(answer.Header)
+	}
+	var file strings.Builder
+	_, err := boat.SyncToFile(t.Context(), &file)
+	must(t, err)
+	ashore.do(400, "POST", syncFilePath, file.String()[:200], "Content-Type", fileType)
+	ashore.do(200, "POST", syncFilePath, file.String(), "Content-Type", fileType)
+	want(t, ashore.get("/api/record?id=a"), "doc.n", "1")
+}
