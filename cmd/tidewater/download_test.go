@@ -21,8 +21,8 @@ func (halfAnswers) Conflicts(_ context.Context, _ string, w io.Writer) error {
 	return op.Unreachable("the link went down")
 }
 
-func (h halfAnswers) Diff(ctx context.Context, _, _ string, w io.Writer) error {
-	return h.Conflicts(ctx, "", w)
+func (h halfAnswers) DiffWith(ctx context.Context, _ tidewater.DiffQuery, w io.Writer) (tidewater.DiffStat, error) {
+	return tidewater.DiffStat{}, h.Conflicts(ctx, "", w)
 }
 
 func (h halfAnswers) Query(ctx context.Context, _ tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {

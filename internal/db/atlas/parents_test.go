@@ -178,7 +178,7 @@ func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
 		t.Errorf("%d of %d records are pending", seen, records)
 	}
 	seen = 0
-	Check(t, p.Diff(ctx, history.Version{Bases: p.Head().Bases}, p.Head(), func(_, _, _ []byte) error {
+	Check(t, p.Diff(ctx, atlas.DiffQuery{From: history.Version{Bases: p.Head().Bases}, To: p.Head()}, func(atlas.Difference) error {
 		if seen++; seen == 1 && heap()-before > records*size*3/4 {
 			t.Errorf("a diff takes %d MiB", (heap()-before)>>20)
 		}

@@ -100,6 +100,10 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/diff?from=paper&limit=1"), "count", "10", "changes.#", "1", "changes.0.after", "null")
 	want(t, boat.post("/api/revert", `{"ask":true,"root":`+deleted.Raw+`}`), "edits", "10", "left_alone", "[]")
 	want(t, boat.get("/api/diff?from=paper"), "count", "0")
+	want(t, boat.post("/api/update", `{"filter":{"id_to":"r0002"},"unset":["sex"],"dry_run":true}`), "changed", "0")
+	want(t, boat.post("/api/delete", `{"filter":{"id_to":"r0002"},"dry_run":true}`), "changed", "3")
+	boat.do(200, "GET", syncFilePath, "")
+	boat.do(200, "POST", syncFilePath, handOverFile(t, station), "Content-Type", fileType)
 
 	const secret = "0123456789abcdef"
 	operator := newSite(t, station, Options{Token: secret})

@@ -3,6 +3,8 @@ package api
 import (
 	"strings"
 	"testing"
+
+	"tidewater"
 )
 
 func TestCorrections(t *testing.T) {
@@ -29,10 +31,15 @@ func TestSyncFile(t *testing.T) {
 	if _, answer := aboard.do(200, "GET", syncFilePath, ""); answer.Header.Get("Tidewater-Commits") != "1" {
 		t.Fatal(answer.Header)
 	}
-	var file strings.Builder
-	_, err := boat.SyncToFile(t.Context(), &file)
-	must(t, err)
-	ashore.do(400, "POST", syncFilePath, file.String()[:200], "Content-Type", fileType)
-	ashore.do(200, "POST", syncFilePath, file.String(), "Content-Type", fileType)
+	file := handOverFile(t, boat)
+	ashore.do(400, "POST", syncFilePath, file[:200], "Content-Type", fileType)
+	ashore.do(200, "POST", syncFilePath, file, "Content-Type", fileType)
 	want(t, ashore.get("/api/record?id=a"), "doc.n", "1")
+}
+
+func handOverFile(t *testing.T, p *tidewater.Peer) string {
+	var file strings.Builder
+	_, err := p.SyncToFile(t.Context(), &file)
+	must(t, err)
+	return file.String()
 }

@@ -17,7 +17,9 @@ const notAll = part("Some are missing.")
 func (shortDB) ExplainConflicts(context.Context, tidewater.ConflictQuery, io.Writer) error {
 	return notAll
 }
-func (shortDB) Diff(context.Context, string, string, io.Writer) error { return notAll }
+func (shortDB) DiffWith(context.Context, tidewater.DiffQuery, io.Writer) (tidewater.DiffStat, error) {
+	return tidewater.DiffStat{Fields: map[string]int64{}}, notAll
+}
 func (shortDB) Log(context.Context, string, int) ([]tidewater.CommitInfo, error) {
 	return nil, notAll
 }
