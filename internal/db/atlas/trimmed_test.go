@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/importer"
@@ -45,7 +46,7 @@ func TestBugADiffFailsIfTheCacheIsTrimmedMeanwhile(t *testing.T) {
 
 	meanwhile = func() { Must(gc.Collect(ctx, boat.DB, gc.Policy{})) }
 	changed := 0
-	err := boat.Diff(ctx, old, boat.Head(), func(_, _, _ []byte) error { changed++; return nil })
+	err := boat.Diff(ctx, atlas.DiffQuery{From: old, To: boat.Head()}, func(atlas.Difference) error { changed++; return nil })
 	if meanwhile != nil {
 		t.Fatal("the diff fetched nothing, so this shows nothing")
 	}
