@@ -3,6 +3,8 @@ package recovery_test
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +15,7 @@ import (
 	"tidewater/internal/db/gc"
 	"tidewater/internal/db/recovery"
 	. "tidewater/internal/db/recovery/recoverytest"
+	"tidewater/internal/model/index"
 	"tidewater/internal/store/chunk"
 )
 
@@ -179,4 +182,91 @@ func TestJournalGap_CallBreaksOff(t *testing.T) {
 	}
 	callFromSea(backup, station)
 	shows(t, station, map[string]string{"mistake": "", "ours": ""})
+}
+
+// A backup's first call must end as it would have without the damage, whatever all have done since.
+func TestJournalGap_RandomVoyages(t *testing.T) {
+	for seed := range uint64(max(2, Sample(150))) {
+		station, boat, other := newVoyage(t, Put("a", `"f0":0`))
+		disk, crew := withCrashableDisk(boat), NewCrew(seed)
+		boat.Call(station)
+		edit := func(peers ...*Peer) {
+			id, fields := Pick(crew.Rand, IDs), fmt.Sprintf(`"f%d":%d`, crew.IntN(3), crew.IntN(4))
+			line := Pick(crew.Rand, []string{Put(id, fields), Patch(id, fields), Remove(id)})
+			if slices.ContainsFunc(peers, func(p *Peer) bool { return p.All(p.Head())[id] == "" }) {
+				line = Put(id, fields)
+			}
+			for _, p := range peers {
+				p.CommitLines(line)
+			}
+		}
+		_, _, err := boat.Keep(ctx, index.Filter{})
+		Check(t, err)
+		for edit(boat); sizeOf(boat, journals[0]) < 3*4096+1000; {
+			edit(boat)
+			boat.CommitLines(Put("padding", noise(100)))
+		}
+		backup, intact := backUp(boat, disk), backUp(boat, disk)
+		damage(backup, crew.Int64N(3), crew.Int64N(3))
+		damage(intact)
+		for range 4 {
+			edit(backup, intact)
+			for _, p := range []*Peer{boat, other} {
+				crew.Act(p)
+				p.Call(station)
+			}
+		}
+		intact.Offline.Store(false)
+		want := Sight(intact, intact.Head(), station.Head())
+		intact.Offline.Store(true)
+		callFromSea(backup, station)
+		if got := Sight(station, station.Head()); !maps.Equal(got, want) {
+			t.Fatalf("with seed %d the shore has\n%v, not\n%v", seed, got, want)
+		}
+		station.Sea.Close()
+	}
+}
+
+// callsAfter has a damaged backup delete a record of an intact commit, do something more, and call after its original.
+func callsAfter(t *testing.T, between func(backup, other *Peer)) *Peer {
+	station, boat, other := newVoyage(t)
+	disk := withCrashableDisk(boat)
+	sealed(boat, Put("before", ""))
+	boat.CommitLines(Put("mistake", ""))
+	fillJournal(boat, 2)
+	boat.CommitLines(Remove("mistake"), Put("ours", ""))
+	backup := backUp(boat, disk)
+	damage(backup, 0)
+	backup.CommitLines(Remove("ours"))
+	between(backup, other)
+	boat.Call(station)
+	callFromSea(backup, station)
+	shows(t, station, map[string]string{"before": Doc("before", ""), "mistake": ""})
+	return station
+}
+
+func TestJournalGap_BetweenTheDamageAndTheCall(t *testing.T) {
+	for name, between := range map[string]func(backup, other *Peer){
+		"a repair": func(backup, _ *Peer) { lose(backup, sealed(backup, Put("lost", "")).Tip) },
+		"a revert": func(backup, _ *Peer) { Revert(backup, backup.CommitLines(Put("undone", ""))) },
+		"another boat's commits come aboard": func(backup, other *Peer) {
+			other.CommitLines(Put("swapped", ""))
+			Swap(other, backup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { shows(t, callsAfter(t, between), map[string]string{"ours": "", "undone": ""}) })
+	}
+}
+
+// See "What is left" in journal/journal-gaps.md.
+func TestJournalGap_OriginalsBesideCopiesAreListedAsAConflict(t *testing.T) {
+	for name, leave := range map[string]func(backup, other *Peer){
+		"a call":               func(backup, _ *Peer) { callFromSea(backup, backup.Sea.Peers[0]) },
+		"a swap":               Swap,
+		"the folder is copied": func(backup, _ *Peer) { backup.Cfg.Place = "elsewhere"; backup.Restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shows(t, callsAfter(t, leave), map[string]string{"ours": Doc("ours", "") + " _deleted=false|true"})
+		})
+	}
 }
