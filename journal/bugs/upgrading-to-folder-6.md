@@ -34,10 +34,12 @@ The first form of that fix deleted a surplus copy that the lost import had made 
 
 A wrong guess: the imports of folder 0 were taken for import edits. They are puts, so no build can tell them from a person's edit.
 
-## Still open
+## Closed later
+The bug below [has been fixed](../old-imports-and-puts.md), and its warning is gone. `TestOldCorrectionConflictsWithARemoval` plays all three histories. This is the account from before that.
+
 **A row that an older build corrected at sea can bring back a field.** That build left the check to its next sync, which a boat can't make once the stations are upgraded.
 The commits have no stamps, so the merge rule can't tell either, and the check itself was a search of old roots that this build doesn't have.
-The migration sees that such rows exist, and `status` and `sync` then warn of it. `TestKnownBugAnOlderBuildsCorrectionAtSeaBringsBackAField`
+The migration sees that such rows exist, and `status` and `sync` then warn of it.
 
 This is a bug and no limit: the commits hold all that a fix needs. To see how much is missing, a station and a boat of `5e6d719c` played three histories as real processes.
 The boat imports `n` and `x`, the station puts the record without `x`, and the boat corrects `n` at sea. `x` shows in every outcome.
@@ -66,7 +68,7 @@ It then commits the unsets on each import's parent, dated before the import so t
 That is a sync that writes edits by itself, where a wrong guess puts good values in conflict for the whole fleet, so it needs fault tests of its own.
 Until then the warning is the default. It loses nothing, as `history` has the put.
 
-### Lesser costs
+## Lesser costs
 These cost a conflict or a refusal where `5e6d719c` had none, and lose nothing:
 - A corrected row conflicts with what its member's own older revert wrote: that of a patch, in any version, or of an import of folder version 1.
 - After a backup of folder version 2 or 3, a row that only the lost imports had, and that another member has edited, is refused as that member's.
