@@ -17,7 +17,7 @@ type TaxaOptions struct {
 type TaxaResult struct {
 	Root    string `json:"root"`
 	Taxa    int64  `json:"taxa"`    // read
-	Changed int64  `json:"changed"` // names that are new, gone or placed otherwise
+	Changed int64  `json:"changed"` // names that are new, gone or changed
 }
 
 // ImportTaxa implements FullDB.

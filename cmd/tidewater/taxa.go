@@ -52,6 +52,6 @@ func (a *app) importTaxa(path string, how tidewater.TaxaOptions) error {
 	if err != nil {
 		return err
 	}
-	a.hint("Taxa read: %s. Names that are new, gone or placed otherwise: %s.", humanize.Comma(result.Taxa), humanize.Comma(result.Changed))
+	a.hint("Taxa read: %s. Names that are new, gone or changed: %s.", humanize.Comma(result.Taxa), humanize.Comma(result.Changed))
 	return a.reportLine(result, "%s", result.Root)
 }

@@ -18,16 +18,7 @@ import (
 // A Scan passes see some records, until it has had enough.
 type Scan = func(see func(id []byte, s record.State) (enough bool)) error
 
-// SettleMatcher makes m ready for the records that scan passes, with a version's classification.
-// It calls scan up to twice, and only if the filter has a taxon.
-func (db *DB) SettleMatcher(ctx context.Context, version history.Version, m *index.Matcher, scan Scan) error {
-	if err := m.SettleTaxa(scan); err != nil {
-		return err
-	}
-	return db.Classify(ctx, version, m, scan)
-}
-
-// Classify is SettleMatcher for a matcher whose taxa are settled.
+// Classify tells m, whose taxa are settled, what a version's classification says of the records that scan passes.
 func (db *DB) Classify(ctx context.Context, version history.Version, m *index.Matcher, scan Scan) error {
 	if len(m.TaxonKeys()) == 0 {
 		return nil

@@ -19,7 +19,7 @@ import (
 type Result struct {
 	Root chunk.Hash
 	Taxa int64 // read
-	// Changed counts the names that are new, gone or placed otherwise.
+	// Changed counts the names that are new, gone or changed.
 	Changed int64
 }
 

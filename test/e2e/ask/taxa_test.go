@@ -65,7 +65,7 @@ func TestTaxaAreVersioned(t *testing.T) {
 
 	moved := append(slices.Clone(animals[:5]), "8|2||Gadus")
 	second := Must(boat.ImportTaxa(Patient, taxaOf(moved...), TaxaOptions{}))
-	if second.Taxa != 6 || second.Changed != 4 {
+	if second.Taxa != 6 || second.Changed != 5 { // three are gone, one has moved, and one has lost its synonym
 		t.Errorf("the second import: %+v", second)
 	}
 	finds(t, boat, inTaxon("Mollusca", ""), "cod", "mussel")
@@ -75,6 +75,15 @@ func TestTaxaAreVersioned(t *testing.T) {
 	finds(t, reader, inTaxon("Mollusca", ""), "cod", "mussel")
 	finds(t, reader, inTaxon("Mollusca", classified), "mussel", "synonym")
 	finds(t, reader, inTaxon("Mollusca", before))
+	boat.MustCommit(`{"op":"patch","id":"cod","set":{"sex":"f"}}`, seen("other", "Aus bus", 1))
+	var changed, pending bytes.Buffer
+	Must(boat.DiffWith(Patient, DiffQuery{From: classified, Filter: inTaxon("Mollusca", "").Filter}, &changed))
+	Check(t, boat.Pending(Patient, inTaxon("Mollusca", "").Filter, &pending))
+	for _, lines := range []string{changed.String(), pending.String()} {
+		if ids := gjson.Get(lines, "..#.id").Raw; ids != `["cod"]` {
+			t.Errorf("the edited molluscs are %s", ids)
+		}
+	}
 
 	Must(boat.Revert(Patient, RevertOptions{Root: second.Root}))
 	finds(t, boat, inTaxon("Mollusca", ""), "mussel", "synonym")

@@ -1,0 +1,48 @@
+// Searching by data set, by event and by a classification, and counting what is found.
+import { test } from 'node:test';
+import { laptop, picture, press, shows } from './fleet.js';
+import { put, shore, skip } from './scenes.js';
+
+test('groups of records', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(put('a', { scientificName: 'Abra alba', datasetName: 'north', parentEventID: 'cruise', eventDate: '2020' }),
+    put('b', { scientificName: 'Abra nitida', datasetName: 'north', eventDate: '2021' }),
+    put('c', { scientificName: 'Gadus morhua', datasetName: '<b>south</b>', eventDate: '2021' }));
+  await station.serve();
+
+  await t.test('are found by data set and by event', async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^3 records/);
+    await page.fill('#dataset', 'north');
+    await press(page, 'Search');
+    await shows(page, '#summary', /^2 records/);
+    await page.fill('#event', 'cruise');
+    await press(page, 'Search');
+    await shows(page, '#summary', /^1 record/);
+    await page.reload();
+    await shows(page, '#summary', /^1 record/);
+  });
+
+  await t.test('are counted by any field', async () => {
+    const page = await open(station.url, laptop);
+    await shows(page, '#summary', /^3 records/);
+    await page.selectOption('#reports', 'summary');
+    await shows(page, '#panel', /3 records in 2 groups/);
+    await page.fill('#panel input', 'datasetName, year');
+    await press(page, 'Count');
+    await shows(page, '#panel', /3 records in 3 groups[^]*<b>south<\/b>/);
+    await picture(page, 'summary');
+  });
+
+  await t.test('are found by a classification', async () => {
+    const page = await open(`${station.url}#taxon=Mollusca`, laptop);
+    await shows(page, '#summary', /^0 records/);
+    await page.click('#import');
+    await page.click('#import-taxa');
+    const buffer = Buffer.from('taxonID,parentNameUsageID,scientificName\n1,,Mollusca\n2,1,Abra\n');
+    await page.setInputFiles('#panel input', { name: 'taxa.csv', mimeType: 'text/csv', buffer });
+    await press(page, 'Import these taxa');
+    await shows(page, '#panel', /Taxa imported: 2/);
+    await shows(page, '#summary', /^2 records/);
+  });
+});
