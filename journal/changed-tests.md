@@ -353,3 +353,7 @@ A second reader found that replacement stricter than the reproduction.
 
 That reader also read two later changes. `acceptFearedLoss` now looks at every roster's witnesses, which is looser, but right, as successors inherit a loss.
 `TestARescuedImportThatWasUndoneCountsAgain` expects a listed `_deleted` conflict where the known bug's history, at a step that it never reached, expected none. The row is written, which is what that bug lacked.
+
+## The oracle took the past of a carried commit for cargo
+Seed 1002 of `TestRandomHistories` said that a repair had lost two commits that built on nothing damaged. The boat's holdings, printed before and after, show that it never had them.
+They were settled, and lay in the base of a commit that it only carried. The check leaves out such commits (`onlyNamed`), and the history is among the fixed sequences.

@@ -143,7 +143,7 @@ func (w *world) damage(f *folder, s step) {
 		return
 	}
 	spoilt := w.spoil(f, c, s.has("spare"))
-	had, aboard := f.Head, f.aboard()
+	had, aboard, named := f.Head, f.aboard(), w.onlyNamed(f)
 	mustAsk := w.repair(f, s)
 	if mustAsk {
 		f.givenUp = f.givenUp.Union(spoilt)
@@ -151,7 +151,7 @@ func (w *world) damage(f *folder, s step) {
 	w.readHoldings(f)
 	// Another member's commits go with those that they build on. Their author has both.
 	lost := w.Originals(aboard).Minus(w.Originals(f.aboard()))
-	gone, copies := aboard.Minus(f.aboard()), f.aboard().Minus(aboard)
+	gone, copies := aboard.Minus(named).Minus(f.aboard()), f.aboard().Minus(aboard)
 	var blank model.Set
 	for _, d := range w.Commits(gone) {
 		if spoilt.Has(d) || d.Member != f.Member {
@@ -177,6 +177,17 @@ func (w *world) damage(f *folder, s step) {
 			w.Fatalf("after the repair %s is %v, and without [%s] it would be %v", id, f.View(id), w.describe(blank), want)
 		}
 	}
+}
+
+// onlyNamed returns the commits that a folder has never held, although they are in the past of one that it carries.
+func (w *world) onlyNamed(f *folder) (named model.Set) {
+	held := history.Version{Tips: f.Core().DB.Holdings().Carried}
+	for _, c := range w.Commits(f.carried) {
+		if held.Seq(w.tips[c].Writer) < w.tips[c].Seq {
+			named = named.With(c)
+		}
+	}
+	return named
 }
 
 // spoil damages the run of a commit, and returns the commits that share those bytes.
