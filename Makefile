@@ -110,7 +110,7 @@ sim:
 	@GOGC=400 go run ./test/sim --seed $(SEED) --seeds $(SEEDS) $(if $(TRACE),--trace)
 
 # The same machines with costs in place of data, to predict large fleets. The default is a burst of 100 calls on 250 stations.
-capacity: FLAGS ?= --stations 250 --segments 48000 --calls 100
+capacity: FLAGS ?= --stations 250 --segments 58000 --calls 100
 capacity:
 	@GOGC=400 go run ./test/sim/capacity $(FLAGS)
 

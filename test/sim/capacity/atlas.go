@@ -61,7 +61,7 @@ const usualEdits = 200_000
 // The spots give the segments that real calls changed at 20 million records, and the leaves are from journal/index-layout.md.
 var (
 	survey    = &profile{0.7, [ranges]float64{34, 4000, 150, 100}, [ranges]float64{1, 1, 1, 1}, [ranges]float64{3700, 20_000, 3600, 4800}}
-	scattered = &profile{0.5, [ranges]float64{1e5, 1e5, 1e5, 1e5}, [ranges]float64{0.11, 0.85, 0.85, 0.85}, [ranges]float64{2e5, 130_000, 110_000, 110_000}}
+	scattered = &profile{0.5, [ranges]float64{1e5, 1e5, 1e5, 1e5}, [ranges]float64{1, 0.85, 0.85, 0.85}, [ranges]float64{2e5, 130_000, 110_000, 110_000}}
 	imported  = &profile{1, [ranges]float64{12, 4000, 150, 100}, [ranges]float64{1, 1, 1, 1}, [ranges]float64{0, 20_000, 3600, 4800}}
 )
 
@@ -85,7 +85,7 @@ func (a *atlas) hits(c *call, stage epoch.Stage, hot bool) (hits []hit) {
 			continue
 		}
 		// Smaller calls have fewer rows in each spot. The exponent fits calls of 10, 1,000 and 200,000 edits.
-		rows, scale, reach := edits, math.Pow(edits/usualEdits, 0.39), c.profile.reach[r]
+		rows, scale, reach := edits, math.Pow(edits/usualEdits, 0.39), c.reach(r)
 		if hot && hotShares[r] > 0 {
 			add(a.at(r, 0.5), edits*hotShares[r], edits*hotShares[r]/nodeEntries)
 			rows -= edits * hotShares[r]

@@ -7,7 +7,7 @@ import (
 )
 
 func fleetOf26(segments int) config {
-	return config{seed: 1, stations: 26, segments: segments, bursts: 2, costs: fittedCosts, design: productDesign}
+	return config{seed: 1, stations: 26, segments: segments, bursts: 2, randomIDs: 0.11, costs: fittedCosts, design: productDesign}
 }
 
 func playCleanly(t *testing.T, c config, s scenario, calls, seeds int) map[string][]float64 {
@@ -19,20 +19,15 @@ func playCleanly(t *testing.T, c config, s scenario, calls, seeds int) map[strin
 	return runs
 }
 
-// The real runs were of the design that copied before it answered. That moved the same bytes, but kept boats waiting for them.
+// The figures are the means of the five runs in docs/scale.md. The costs were fitted to the run on 250 stations, and not to these.
 func TestTheModelIsNearWhatRealStationsDid(t *testing.T) {
 	t.Parallel()
-	runs := playCleanly(t, fleetOf26(4900), bursts, 10, 3)
-	// The means of three runs at d110210, to which the costs were not fitted.
-	for figure, real := range map[string]float64{"small p50": 3.7, "own CPU a burst": 13, "MB a burst": 195} {
+	c := fleetOf26(4900)
+	c.bursts = 1
+	runs := playCleanly(t, c, bursts, 10, 3)
+	for figure, real := range map[string]float64{"survey p50": 30.3, "p99": 44, "small p99": 4.8, "MB a burst": 195} {
 		if got := mean(runs[figure]); math.Abs(got/real-1) > 0.25 {
 			t.Errorf("%s is %.1f, and was %.1f on real stations", figure, got, real)
-		}
-	}
-	for figure, real := range map[string]float64{"survey p50": 39.4, "p99": 54.2} {
-		// The model predicts two thirds. If it gets much quicker it has lost a cost, or real stations should be measured again.
-		if got := mean(runs[figure]); got > 0.8*real || got < 0.55*real {
-			t.Errorf("%s is %.1f, and was %.1f on real stations with copies on the path", figure, got, real)
 		}
 	}
 	if lag := mean(runs["longest lag"]); lag > 60 {

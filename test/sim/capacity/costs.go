@@ -33,8 +33,8 @@ type costs struct {
 }
 
 var fittedCosts = costs{
-	SortEdit: 8, MoveRow: 1.8, DocumentEdit: 13, IndexRow: 6.5, Leaf: 180, MoveEntry: 2, Task: 1000, Pull: 3500,
-	ListTask: 20, ListCover: 0.35, TopNode: 100, Message: 100, Megabyte: 41_000,
+	SortEdit: 10.4, MoveRow: 2.3, DocumentEdit: 17, IndexRow: 8.5, Leaf: 230, MoveEntry: 2.6, Task: 1300, Pull: 4500,
+	ListTask: 26, ListCover: 0.13, TopNode: 130, Message: 100, Megabyte: 55_000,
 	SpeedSpread: 0.13, MovedShare: 0.7, BusyWait: 150_000,
 	RunBytes: 45, RowBytes: 73, EntryBytes: 100, DeltaBytes: 1050, WindowBytes: 384 << 10,
 }
@@ -45,8 +45,8 @@ const (
 	boatBytesPerSecond    = 10e6 / 8
 	// greeting is a boat's round trips before its upload and after its root.
 	greeting   = 800 * time.Millisecond
-	largeQuery = 4500 * time.Millisecond
-	smallQuery = 1500 * time.Millisecond
+	largeQuery = 6200 * time.Millisecond
+	smallQuery = 1100 * time.Millisecond
 	queryBytes = 12e6 // of a large query, which the boat's station gathers
 )
 
