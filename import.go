@@ -36,7 +36,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		p.core.NoteWrite()
 		return result, nil
 	}
-	_, err = p.Sync(ctx, SyncOptions{})
+	err = p.core.Settle(ctx)
 	if errors.Is(err, op.ErrUnreachable) || err != nil && ctx.Err() != nil { // to pass that on would say that nothing was imported
 		p.core.Log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
 		p.core.NoteWrite()

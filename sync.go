@@ -19,7 +19,7 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 // MarshalJSON writes a count of conflicts that is not known as null.
 func (r SyncResult) MarshalJSON() ([]byte, error) {
 	type fields SyncResult
-	if r.ConflictsError == "" {
+	if r.Settled && r.ConflictsError == "" {
 		return json.Marshal(fields(r))
 	}
 	return json.Marshal(struct {

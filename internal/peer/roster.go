@@ -95,7 +95,7 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 	if s == nil || !p.IsServing() {
 		return op.BadInput("the other stations fetch this one's data from it, so start serve before you retire it")
 	}
-	if _, err := p.Sync(ctx, SyncOptions{}); err != nil {
+	if err := p.Settle(ctx); err != nil {
 		return fmt.Errorf("settle this station's own commits: %w", err)
 	}
 	err := s.Leave(ctx, func() error { return p.noteRetired(p.Self.ID()) })

@@ -26,6 +26,8 @@ type SyncOptions struct {
 	Peer              string
 	Filter            *index.Filter
 	NoWait, Recompute bool
+
+	unread bool // no user sees the result
 }
 
 // SyncResult has the fields of tidewater.SyncResult, which explains them.
@@ -115,6 +117,12 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	return result, err
 }
 
+// Settle is a sync that is a step of another command. It leaves its conflicts for the next Sync to report.
+func (p *Peer) Settle(ctx context.Context) error {
+	_, err := p.Sync(ctx, SyncOptions{unread: true})
+	return err
+}
+
 // RunSync makes one sync. An automatic one gives way to those that users ask for.
 func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (result SyncResult, err error) {
 	var next *atlas.Prefetch
@@ -144,33 +152,12 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		err = s.AwaitIntact(ctx)
 	}
 	var calls boat.Report
+	var awaitDirectory func()
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		finish := p.refreshDirectory(ctx, automatic)
+		awaitDirectory = p.refreshDirectory(ctx, automatic)
 		result, err = p.portCall(ctx, caller, peer.ID, &calls)
-		if err == nil && result.Settled && !automatic { // nobody reads an automatic sync's result
-			if result.Conflicts, result.ConflictIDs, err = caller.Conflicts(ctx, &calls); err != nil {
-				result.ConflictsError, err = err.Error(), nil
-			} else {
-				defer func() {
-					if err == nil && ctx.Err() == nil {
-						caller.Reported(&calls)
-					}
-				}()
-			}
-		}
-		if err == nil {
-			finish()
-			p.NoteKeptCredits(ctx, automatic)
-			if automatic {
-				p.RenewClaim(ctx, automaticRenewal)
-			} else {
-				p.RenewClaim(ctx, 0)
-			}
-			p.noteVersions()
-			result.LateTags = p.lateTags()
-		}
 	case o.NoWait:
 		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait", with.Addr, peer.Role)
 	default:
@@ -192,18 +179,61 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	holdings := p.DB.Holdings()
 	backlog, err := p.DB.Backlog(ctx, holdings)
-	if err == nil && result.Root == "" {
-		head, nameErr := p.DB.Name(ctx, holdings.Head)
-		result.Root, result.Settled, err = head.Hash.String(), holdings.Head.IsSettled(), nameErr
+	if err != nil {
+		return SyncResult{}, err
 	}
-	if next != nil && err == nil {
+	root := calls.Root.Hash
+	if !result.Settled { // no call has brought a root, but the head may be one that has settled
+		head, err := p.DB.Name(ctx, holdings.Head)
+		if err != nil {
+			return SyncResult{}, err
+		}
+		root, result.Settled = head.Hash, holdings.Head.IsSettled()
+	}
+	result.Root = root.String()
+	// Every settled root that a user gets is counted here, however the sync came by it.
+	counts := result.Settled && !automatic && !o.unread
+	if counts {
+		p.countConflicts(ctx, &result, &calls, root)
+	}
+	if peer.Role == member.Station {
+		awaitDirectory()
+		p.afterCall(ctx, automatic)
+		result.LateTags = p.lateTags()
+	}
+	if next != nil {
 		if err := caller.Prefetcher.Finish(ctx); err != nil {
 			result.PrefetchError = err.Error()
 		}
 	}
 	nowSent, nowReceived := p.Node.Traffic()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
-	return result, err
+	if counts && result.ConflictsError == "" && ctx.Err() == nil {
+		p.Boat.Reported(&calls)
+	}
+	return result, nil
+}
+
+// countConflicts gives the result of a sync the conflicts at its settled root, or the reason that they are not known.
+func (p *Peer) countConflicts(ctx context.Context, result *SyncResult, calls *boat.Report, root chunk.Hash) {
+	if !result.HandedOver { // a swap waits for no station
+		ctx = atlas.Offline(ctx)
+	}
+	var err error
+	if result.Conflicts, result.ConflictIDs, err = p.Boat.Conflicts(ctx, calls, root); err != nil {
+		result.ConflictsError = err.Error()
+	}
+}
+
+// afterCall does what else is due while a station is in reach.
+func (p *Peer) afterCall(ctx context.Context, automatic bool) {
+	p.NoteKeptCredits(ctx, automatic)
+	if automatic {
+		p.RenewClaim(ctx, automaticRenewal)
+	} else {
+		p.RenewClaim(ctx, 0)
+	}
+	p.noteVersions()
 }
 
 // NewestRoot returns the root that a sync would get, and changes nothing. At sea it fails at once.
@@ -246,11 +276,11 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if p.Syncer.broken.Store(err != nil || report.Left); err != nil {
 		return SyncResult{}, err
 	}
-	if report.Include(*calls); report.Left {
+	report.Include(*calls)
+	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
 	p.noteSynced(began)
-	*calls = report
 	return SyncResult{
 		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,

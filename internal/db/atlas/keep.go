@@ -239,6 +239,9 @@ func (db *DB) moveBase(ctx context.Context, old history.Version, root history.Ro
 	if err := db.names.Renew(&b, old.Bases...); err != nil {
 		return err
 	}
+	if err := db.noteLeftBehind(ctx, &b, root, held); err != nil {
+		return err
+	}
 	noteOutgrown(&b, old.Bases...)
 	if len(next.Head.Tips) == 0 {
 		b.Delete(pinsKey)

@@ -12,6 +12,8 @@ const (
 	unsentPrefix = "unsent/"
 	// unsentPlaceKey holds the Config.Place of the folder that wrote those notes.
 	unsentPlaceKey = "unsent-place"
+	// leftBehindPrefix, a writer and a commit's number hold a part that has settled, until a sync has taken it up.
+	leftBehindPrefix = "left-behind/"
 	// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
 	authorPrefix = "author/"
 

@@ -20,6 +20,8 @@ type Suspects struct {
 	// Keys has the records' keys in the range of conflicts, in order. If they are too many, Span has them all instead.
 	Keys prolly.Keys  `cbor:",omitempty"`
 	Span *prolly.Span `cbor:",omitempty"`
+	// Incomplete says that a note of other such records could not be read.
+	Incomplete bool `cbor:",omitempty"`
 }
 
 // Empty reports whether there is no record.
@@ -73,11 +75,14 @@ func conflictKey(id []byte) []byte { return append([]byte{byte(index.Conflicts)}
 // Suspect adds all the records that some parts have edited. If a part can't be read, that may be any.
 func (db *DB) Suspect(ctx context.Context, s *Suspects, parts []history.Part) {
 	for _, p := range parts {
-		_, _, err := db.merger.ReadRun(ctx, p.Info, func(_ record.Dot, e record.Edit) error {
-			s.addKey(conflictKey(e.ID))
-			return nil
-		})
-		if err != nil {
+		var err error
+		if !p.Hash.IsZero() {
+			_, _, err = db.merger.ReadRun(ctx, p.Info, func(_ record.Dot, e record.Edit) error {
+				s.addKey(conflictKey(e.ID))
+				return nil
+			})
+		}
+		if err != nil || p.Hash.IsZero() {
 			s.Keys, s.Span = nil, &prolly.Span{Lo: conflictKey(nil), Hi: []byte{byte(index.Conflicts) + 1}}
 			break
 		}

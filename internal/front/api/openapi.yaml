@@ -815,7 +815,7 @@ components:
         edits: *integer
         sent_bytes: *integer
         received_bytes: *integer
-        conflicts: {type: integer, nullable: true, description: "Records that are in conflict at the root, among those of commits that no sync has reported on. Null if they could not be read."}
+        conflicts: {type: integer, nullable: true, description: "Records that are in conflict at the root, among those of commits that no sync has reported on. Null if the root is not settled, or they could not be read."}
         conflict_ids: *strings
         conflicts_error: {type: string, description: Why the conflicts could not be counted. The next sync counts them.}
         late_tags: *strings

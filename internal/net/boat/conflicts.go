@@ -2,6 +2,7 @@ package boat
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // They are always read from that root. The stations only narrow the search, when they can list every record that may have one.
 // Mostly that list is empty, and nothing is read.
 
-// suspectsKey notes the records that are still to be looked at. It is written before the head leaves their commits behind.
+// suspectsKey notes the records that are still to be looked at. A call writes it before it moves the head.
 const suspectsKey = "conflict-suspects"
 
 // countTimeout is how long a count may get nowhere. It outlasts a silent station.
@@ -33,44 +34,81 @@ func (r *Report) follow(earlier Report) {
 	r.unlisted = append(append(r.unlisted, earlier.unlisted...), earlier.parts...)
 }
 
+// suspects returns the records that are still to be looked at. A sync reads their note once.
+func (b Boat) suspects(r *Report) *atlas.Suspects {
+	if r.suspects == nil {
+		noted, _, err := history.ReadMeta[atlas.Suspects](b.X.Store, suspectsKey)
+		noted.Incomplete = noted.Incomplete || err != nil
+		r.suspects = &noted
+	}
+	return r.suspects
+}
+
 // noteSuspects adds the records of a report's commits to those that are still to be looked at.
 func (b Boat) noteSuspects(ctx context.Context, r *Report) {
-	r.suspects, _, _ = history.ReadMeta[atlas.Suspects](b.X.Store, suspectsKey) // `conflicts` lists what an unreadable note had
 	if len(r.parts) == 0 || r.Listed && len(r.Suspects) == 0 {
 		return
 	}
 	if r.Listed {
-		r.suspects.Add(r.parts, r.Suspects)
+		b.suspects(r).Add(r.parts, r.Suspects)
 	} else {
-		b.DB.Suspect(fetch.ForReading(ctx), &r.suspects, r.parts)
+		b.DB.Suspect(fetch.ForReading(ctx), b.suspects(r), r.parts)
 	}
-	b.saveSuspects(r.suspects)
+	b.saveSuspects(new(chunk.Batch), r)
 }
 
-func (b Boat) saveSuspects(suspects atlas.Suspects) {
+// noteLeftBehind does the same for the commits that the head has left behind by itself, and that root has.
+func (b Boat) noteLeftBehind(ctx context.Context, r *Report, root history.Root) {
 	var batch chunk.Batch
-	batch.Set(suspectsKey, history.Marshal(suspects))
-	_ = b.X.Store.Apply(&batch) // this sync counts without it
+	if b.DB.SuspectLeftBehind(fetch.ForReading(ctx), &batch, b.suspects(r), root, r.parts) {
+		b.saveSuspects(&batch, r)
+	}
 }
 
-// Conflicts counts the conflicts of a sync that has settled, and lists the first of them.
-// Until Reported is called, later syncs count them too.
-func (b Boat) Conflicts(ctx context.Context, r *Report) (count int64, ids []string, err error) {
+func (b Boat) saveSuspects(batch *chunk.Batch, r *Report) {
+	batch.Set(suspectsKey, history.Marshal(*b.suspects(r)))
+	_ = b.X.Store.Apply(batch) // this sync counts without it
+}
+
+var errSuspectsLost = errors.New("this peer's note of the records that its commits have edited could not be read")
+
+// Conflicts counts the conflicts of a sync that returns a settled root, and lists the first of them.
+// r is empty if the sync has made no call. Until Reported is called, later syncs count them too.
+func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count int64, ids []string, err error) {
 	defer b.DB.Work()()
 	ctx = op.Within(fetch.ForReading(ctx), countTimeout) // a full disk can count too
-	if len(r.unlisted) > 0 {
-		b.DB.Suspect(ctx, &r.suspects, r.unlisted)
-		b.saveSuspects(r.suspects)
+	if err = b.gatherSuspects(ctx, r, at); err == nil {
+		count, ids, err = b.DB.ConflictsAmong(ctx, at, *b.suspects(r))
 	}
-	if count, ids, err = b.DB.ConflictsAmong(ctx, r.Root.Hash, r.suspects); err != nil {
-		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", r.Root.Hash.Short(), err)
+	if err != nil {
+		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", at.Short(), err)
 	}
 	return count, ids, nil
 }
 
+// gatherSuspects completes the records to look at in a root. If some are not known, it fails once.
+func (b Boat) gatherSuspects(ctx context.Context, r *Report, at chunk.Hash) error {
+	root, err := history.LoadRoot(ctx, b.DB.Merger().Reader, at)
+	if err != nil {
+		return err
+	}
+	b.noteLeftBehind(ctx, r, root)
+	suspects := b.suspects(r)
+	if len(r.unlisted) > 0 {
+		b.DB.Suspect(ctx, suspects, r.unlisted)
+		b.saveSuspects(new(chunk.Batch), r)
+	}
+	if suspects.Incomplete {
+		suspects.Incomplete = false // no later sync could know more
+		b.saveSuspects(new(chunk.Batch), r)
+		return errSuspectsLost
+	}
+	return nil
+}
+
 // Reported says that a user is being told of the conflicts that Conflicts has counted.
 func (b Boat) Reported(r *Report) {
-	if !r.suspects.Empty() {
+	if !b.suspects(r).Empty() {
 		var batch chunk.Batch
 		batch.Delete(suspectsKey)
 		_ = b.X.Store.Apply(&batch) // or they are told again

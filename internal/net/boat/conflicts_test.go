@@ -63,7 +63,7 @@ func (d *brimmingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 // syncAndCount does what a sync that a user has asked for does.
 func syncAndCount(ctx context.Context, b Boat, station member.ID) ([]string, error) {
 	r := got(b.Sync(ctx, station, true))
-	_, ids, err := b.Conflicts(ctx, &r)
+	_, ids, err := b.Conflicts(ctx, &r, r.Root.Hash)
 	if err == nil {
 		b.Reported(&r)
 	}
@@ -106,5 +106,22 @@ func TestConflictsThatCannotBeCountedAreLeftToTheNextSync(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnUnreadableNoteOfSuspectsIsNoCountOfZero(t *testing.T) {
+	ctx := op.WithTimeout(t.Context(), time.Minute)
+	shore, _ := newShore(ctx, t)
+	for _, key := range []string{suspectsKey, "left-behind/a"} {
+		var batch chunk.Batch
+		batch.Set(key, []byte{0xff})
+		if err := shore.X.Store.Apply(&batch); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range []error{errSuspectsLost, nil} {
+			if _, err := syncAndCount(ctx, shore, shore.X.Self.ID()); !errors.Is(err, want) {
+				t.Errorf("with %s damaged, the count ends with %v, and not %v", key, err, want)
+			}
+		}
 	}
 }

@@ -53,7 +53,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 			report, err = c.run(ctx, report.Station, true)
 		}
 		if sum.Station, sum.Left = report.Station, report.Left; err != nil || report.Left {
-			if c.handedOver { // the head may move on without another call, in a swap or if it is a station's
+			if c.handedOver { // they settle without another call
 				b.noteSuspects(ctx, &sum)
 			}
 			return sum, err
@@ -72,7 +72,11 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 	if err := b.disown(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	return sum, b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+	if err == nil {
+		b.noteLeftBehind(ctx, &sum, sum.Root)
+	}
+	return sum, err
 }
 
 // uncountLeftOut takes the parts that a call's root lacks off those that count as handed over.

@@ -44,9 +44,9 @@ type Report struct {
 	Commits, Edits int64 // handed over
 	Left           bool  // the call ended at the hand-over, so there is no Result
 
-	parts    []history.Part // handed over
-	unlisted []history.Part // handed over by earlier calls of the same sync
-	suspects atlas.Suspects
+	parts    []history.Part  // handed over
+	unlisted []history.Part  // handed over by earlier calls of the same sync
+	suspects *atlas.Suspects // nil until their note is read
 }
 
 // A call is one port call, over as many attempts as it takes.

@@ -161,3 +161,94 @@ func TestARepeatedSyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T
 		t.Errorf("the sync reports %+v", r)
 	}
 }
+
+// carriedAshore gives p a pending commit that will meet a conflict in record a, and has another boat carry it.
+// Once settle has returned, that boat has brought it ashore, and p's head has left it behind without a call.
+func carriedAshore(f *Fleet, p *TestPeer) (carrier *TestPeer, settle func()) {
+	carrier, rival := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Join("boat")
+	rival.MustCommit(PutA(`"x":1`))
+	p.MustCommit(PutA(`"x":2`))
+	p.SyncWith(carrier.Addr())
+	rival.MustSync()
+	return carrier, func() {
+		call := Must(carrier.Core().Boat.Sync(Patient, member.ID{}, false))
+		Check(f.T, p.Core().DB.Advance(Patient, call.Root)) // as a station's head does by itself
+	}
+}
+
+// namesAOnce checks that a sync of p has named record a, and that the next names nothing.
+func namesAOnce(t *testing.T, p *TestPeer, r SyncResult) {
+	t.Helper()
+	if text := string(Must(json.Marshal(r))); !r.Settled || !strings.Contains(text, `"conflicts":1,"conflict_ids":["a"]`) {
+		t.Errorf("the sync reports %s", text)
+	}
+	if text := string(Must(json.Marshal(p.MustSync()))); !strings.Contains(text, `"conflicts":0`) {
+		t.Errorf("the next sync reports %s", text)
+	}
+}
+
+func TestASyncNamesItsConflictsIfItsCommitsSettleThoughItDoesNotWait(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 4)
+	station := f.Stations[1]
+	rival := f.Join("boat")
+	rival.MustCommit(PutA(`"x":1`))
+	station.MustCommit(PutA(`"x":2`))
+	rival.MustSync()
+	var once sync.Once
+	settle := func() { Must(station.Core().Boat.Sync(Patient, station.Core().Self.ID(), false)) }
+	meanwhile := WithProgress(Patient, func(Progress) { once.Do(settle) })
+	namesAOnce(t, station, Must(station.Sync(meanwhile, SyncOptions{NoWait: true})))
+}
+
+func TestASyncNamesTheConflictsOfCommitsThatTheHeadHasLeftBehind(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ swap, automaticFirst bool }{
+		"call":                    {},
+		"swap":                    {swap: true},
+		"after_an_automatic_sync": {automaticFirst: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			p, with := f.Join("boat"), ""
+			carrier, settle := carriedAshore(f, p)
+			if settle(); c.swap {
+				with = carrier.Addr()
+				if r := p.SyncWith(with); r.ConflictsError == "" {
+					t.Errorf("without the conflicts aboard, the swap reports %+v", r)
+				}
+				sightOf(p.Peer) // which brings them
+			}
+			if c.automaticFirst {
+				Must(p.Core().RunSync(Patient, peer.SyncOptions{}, true))
+			}
+			namesAOnce(t, p, p.SyncWith(with))
+		})
+	}
+}
+
+func TestASyncWhoseRootIsNotSettledCountsNull(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	boat := f.Join("boat")
+	carrier, _ := carriedAshore(f, boat)
+	for _, o := range []SyncOptions{{Peer: carrier.Addr()}, {NoWait: true}} {
+		r := Must(boat.Sync(Patient, o))
+		if text := string(Must(json.Marshal(r))); r.Settled || !strings.Contains(text, `"conflicts":null`) {
+			t.Errorf("with %+v, the sync reports %s", o, text)
+		}
+	}
+	namesAOnce(t, boat, boat.MustSync())
+}
+
+func TestASyncNamesTheConflictsThatAnOnlyStationsImportHasSettled(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	station, rival := f.Stations[0], f.Join("boat")
+	rival.MustCommit(PutA(`"x":1`))
+	station.MustCommit(PutA(`"x":2`))
+	rival.MustSync()
+	Must(station.Import(Patient, strings.NewReader(`{"occurrenceID":"b"}`), ImportOptions{}))
+	namesAOnce(t, station, station.MustSync())
+}
