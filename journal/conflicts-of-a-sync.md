@@ -32,3 +32,31 @@ In the last row the worst call is the same, 2.34 / 2.35 MB. The bytes follow the
 **Tests that changed.** A sync that can't count exits 0 with `null`, where it exited 3. So `TestASyncThatCannotCountItsConflictsLeavesThemToTheNext`,
 `TestAFullBoatThatCannotCountItsConflictsSaysSoAndMovesOn` and `…NoLaterSyncCountsWhatAFullBoatCouldNot` are the cases of `TestConflictsThatCannotBeCountedAreLeftToTheNextSync`.
 `…ASyncMissesAConflictThatIsMadeBeforeItEnds` is `TestASyncNamesAConflictThatIsMadeBeforeItEnds`. In the sequencer's scenario `votes`, the earlier party to a conflict hears of it too.
+
+## A count that is not known is never 0
+
+**The problem.** [Twice under faults](promise-checker.md#a-stations-sync-that-was-not-fresh-reported-no-conflicts), a station's sync returned a settled root
+with conflicts of its commits, and counted 0. A change of sequencer was suspected, but reading the sequencer's paths showed no hole.
+The histories did: both syncs had `--no-wait`, one of them in the body of its HTTP request. Such a sync ends at the hand-over and returns the head.
+A station's head follows the shore, and had settled in those few milliseconds. Only a sync that had waited was counted, so the count kept its zero value.
+No fault is needed, and `fresh` was false only because nobody had asked.
+
+**The rule.** A count is read from the settled root that the sync returns, in one place, however the sync came by that root. Any other count is `null`.
+
+| Way to a false 0 | What closes it |
+|---|---|
+| `--no-wait` or a swap returns a head that has settled | It is counted. A swap reads only what is aboard |
+| Either returns a head that is pending | The count is `null` |
+| The head leaves commits behind that no call has answered for, so that even later syncs miss them. A boat commits on a newer root that has them, or a station's call ends before it hears of its hand-over | They are noted in the batch that moves the head, and the next sync takes them up |
+| An only station's `import`, or `retire`, syncs and drops the result, which counted as telling the user | Such a sync leaves the count to the next |
+| The note of suspects can't be decoded, and passed for an empty one | The count is `null` once, with the reason |
+
+| Option | Outcome |
+|---|---|
+| Always `null` after `--no-wait` and swaps | Needs another field or an error for Go callers, as `Settled` would not tell, and closes only the first two ways |
+| Note the suspects before every upload | Decodes every call's commits again, which the sequencer's list is there to spare |
+| Decode the commits as the head leaves them behind | A station's head mostly moves before its own call ends, so each large import would be decoded again under the write lock |
+| **Note only their runs, and let a call strike off those that it answers for** | Chosen. A boat's usual call writes nothing more, and scans an empty prefix twice. That was not timed |
+
+A sync that no user reads still takes the sequencer's list as of its own root. A conflict that another member makes later, in another of its records,
+is reported by that member's sync, and listed by `conflicts`.

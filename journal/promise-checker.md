@@ -1359,10 +1359,12 @@ Late exits are given as two counts: those with no fault ending meanwhile, and th
 The first five starts, of 9101 to 9105, recorded nothing, as `nft` was missing. In no run did a query give wrong records, or a stale root pass for fresh, or a saved commit go missing outside `loss`.
 No `loss` run could settle after its loss was accepted, so none shows that syncs are then fresh. `test/e2e/restore` and the simulator do.
 
-### Still open: a station's sync that is not fresh can report no conflicts
+### A station's sync that was not fresh reported no conflicts
 In 9151 and 9161 a station's own `sync` exited 0 with `"conflicts": 0` and `"fresh": false`, while its root had conflicts to which the commits that it had just handed over were party.
-That breaks promise 82, in two syncs of 23 runs. No record was wrong. **The cause was not found, and there is no test.** Both times a cut had lately healed, and the next sync of that station named the records, though in 9151 a later import may explain that.
+That breaks promise 82, in two syncs of 23 runs. No record was wrong. The cause was not found at first. Both times a cut had lately healed, and the next sync of that station named the records, though in 9151 a later import may explain that.
 The guess is that the sequencer [called its list of suspects whole](conflicts-of-a-sync.md) although the call's root came in part from another sequencer's work. The earlier judge had no such check, so it is not known whether 5e6d719 does this too.
+
+**Fixed, and the guess was wrong.** Both syncs had `--no-wait`, and [never counted](conflicts-of-a-sync.md#a-count-that-is-not-known-is-never-0).
 
 ### Other runs
 | Commit | Run | Verdict |
