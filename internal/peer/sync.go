@@ -157,7 +157,8 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	case err != nil:
 	case peer.Role == member.Station:
 		awaitDirectory = p.refreshDirectory(ctx, automatic)
-		result, err = p.portCall(ctx, caller, peer.ID, &calls)
+		err = recovery.AroundCall(ctx, p.DB, func() (chunk.Hash, error) { return p.Boat.Newest(ctx, peer.ID) },
+			func() (err error) { result, err = p.checkedPortCall(ctx, caller, peer.ID, &calls); return err })
 	case o.NoWait:
 		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait", with.Addr, peer.Role)
 	default:
@@ -192,7 +193,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	}
 	result.Root = root.String()
 	// Every settled root that a user gets is counted here, however the sync came by it.
-	counts := result.Settled && !automatic && !o.unread
+	counts := result.Settled && result.ConflictsError == "" && !automatic && !o.unread
 	if counts {
 		p.countConflicts(ctx, &result, &calls, root)
 	}
@@ -241,7 +242,7 @@ func (p *Peer) NewestRoot(ctx context.Context) (chunk.Hash, error) {
 	if ctx = p.OfflineIfAtSea(ctx, ""); atlas.IsOffline(ctx) {
 		return chunk.Hash{}, op.Unreachable("no station answers")
 	}
-	return p.Boat.Newest(ctx)
+	return p.Boat.Newest(ctx, member.ID{})
 }
 
 // Partner works out whom to sync with. A station with no ID means the nearest.
@@ -265,6 +266,27 @@ func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Membe
 		err = p.Boat.Remember(peer.ID, with.Addr)
 	}
 	return peer, err
+}
+
+// checkedPortCall is a port call, and another if old commits that it has settled turn out to need conflicts which the
+// merge rule can't give them. The check never keeps commits from being handed over. While it fails, a sync's conflicts
+// count as unknown.
+func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
+	noteErr := p.Importer.NoteUnchecked(ctx, p.NewestRoot)
+	result, err := p.portCall(ctx, caller, station, calls)
+	if err != nil || !result.Settled {
+		return result, err
+	}
+	if noteErr != nil {
+		p.Log.Debug("the pending commits could not be noted; those of the upgrade were noted then", "error", noteErr)
+	}
+	committed, err := p.Importer.ContestRemovedFields(ctx)
+	if committed {
+		return p.portCall(ctx, caller, station, calls)
+	} else if err != nil {
+		result.ConflictsError = fmt.Sprintf("an earlier version's commits could not be checked for removed fields: %v", err)
+	}
+	return result, nil
 }
 
 // portCall makes one more call of a sync, and adds it to calls. Its result is of them all.
