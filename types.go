@@ -217,6 +217,9 @@ type ImportResult struct {
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
 	// NotRemoved counts such records that were out of reach. The next import of the file with a station in reach removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
+	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
+	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
+	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
 }
 
 // ImportCounts say what an import did with its records.
@@ -363,19 +366,21 @@ type SyncOptions struct {
 
 // SyncResult describes a sync.
 type SyncResult struct {
-	Root          string   `json:"root"`
-	Settled       bool     `json:"settled"`              // Root is a settled root
-	Fresh         bool     `json:"fresh"`                // it holds every earlier fresh sync
-	Recomputed    bool     `json:"recomputed,omitempty"` // as SyncOptions asked
-	Carried       int64    `json:"carried"`              // commits aboard that the head doesn't hold yet
-	HandedOver    bool     `json:"handed_over"`          // the commits are safe ashore, and settle without this peer
-	Peer          string   `json:"peer"`
-	Commits       int64    `json:"commits"` // handed over, or given to a boat
-	Edits         int64    `json:"edits"`
-	SentBytes     int64    `json:"sent_bytes"`
-	ReceivedBytes int64    `json:"received_bytes"`
-	Conflicts     int64    `json:"conflicts"`              // at Root, in the records of commits that no sync has reported on
-	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
+	Root          string `json:"root"`
+	Settled       bool   `json:"settled"`              // Root is a settled root
+	Fresh         bool   `json:"fresh"`                // it holds every earlier fresh sync
+	Recomputed    bool   `json:"recomputed,omitempty"` // as SyncOptions asked
+	Carried       int64  `json:"carried"`              // commits aboard that the head doesn't hold yet
+	HandedOver    bool   `json:"handed_over"`          // the commits are safe ashore, and settle without this peer
+	Peer          string `json:"peer"`
+	Commits       int64  `json:"commits"` // handed over, or given to a boat
+	Edits         int64  `json:"edits"`
+	SentBytes     int64  `json:"sent_bytes"`
+	ReceivedBytes int64  `json:"received_bytes"`
+	// Conflicts counts those at Root, in the records of commits that no sync has reported on.
+	// It is known only if Root is Settled. Otherwise it is 0, and null in JSON.
+	Conflicts   int64    `json:"conflicts"`
+	ConflictIDs []string `json:"conflict_ids,omitempty"` // the first hundred
 	// ConflictsError says why the conflicts could not be counted. Conflicts is then 0, and null in JSON. The next sync counts them.
 	ConflictsError string   `json:"conflicts_error,omitempty"`
 	LateTags       []string `json:"late_tags,omitempty"` // whose roots the stations had collected before they heard of them
