@@ -116,6 +116,9 @@ type FullDB interface {
 	SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, error)
 	// SyncFromFile takes those in on a boat or station, as a swap does. A cut or damaged file is bad input.
 	SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, error)
+	// SetCopies sets how many stations keep each part of the atlas: 3, 4 or [CopiesBySize]. It needs the atlas key.
+	// The stations then fetch their new shares in the background, and drop nothing until those are complete.
+	SetCopies(ctx context.Context, copies int) error
 	// RepairWith is Repair with options.
 	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 }

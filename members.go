@@ -75,3 +75,11 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	return p.core.Retire(ctx, peer)
 }
+
+// CopiesBySize is a new atlas's setting for [FullDB.SetCopies]: three copies, and four from 30 stations on.
+const CopiesBySize = member.CopiesBySize
+
+// SetCopies implements FullDB.
+func (p *Peer) SetCopies(ctx context.Context, copies int) error {
+	return p.core.SetCopies(ctx, copies)
+}

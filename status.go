@@ -54,6 +54,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	station := p.core.WorkingStation()
 	st.Serving = p.core.IsServing()
 	roster, versions := p.core.Rosters.Roster(), p.core.KnownVersions()
+	st.Copies = min(roster.Copies(), len(roster.Stations()))
 	for _, e := range roster.Stations() {
 		up := e.ID == p.core.Self.ID() || p.core.Node.Connected(e.ID)
 		if station != nil {

@@ -422,6 +422,7 @@ type Status struct {
 	Sequencer   string `json:"sequencer,omitempty"`   // that it follows
 	Coordinator string `json:"coordinator,omitempty"` // the same, under its older name
 	Segments    int64  `json:"segments,omitempty"`    // in this station's custody
+	Copies      int    `json:"copies,omitempty"`      // how many stations keep each segment and run
 	Replicated  bool   `json:"replicated"`            // this station holds all that it should
 	AllCopies   bool   `json:"all_copies"`            // so does every other, and all are up
 	Unsettled   int64  `json:"unsettled,omitempty"`   // handed-over runs

@@ -95,7 +95,7 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
 	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())
 	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand())
-	a.addGroup(root, "Members", a.membersCommand(), a.nameCommand(), a.revokeCommand(), a.retireCommand())
+	a.addGroup(root, "Members", a.membersCommand(), a.nameCommand(), a.revokeCommand(), a.retireCommand(), a.copiesCommand())
 	a.addGroup(root, "About", a.versionCommand(), a.completionCommand())
 	root.SetHelpCommandGroupID("About")
 	return root

@@ -76,7 +76,7 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	}
 	if s.Role == "station" && s.Serving {
 		row("Custody", "%s, %s", count(s.Segments, "segment"), either(s.Replicated, "all here", "some still to fetch"))
-		row("Copies", "%s", either(s.AllCopies, "everything has all its copies", "some are missing, or on stations that are down"))
+		row("Copies", "%d; %s", s.Copies, either(s.AllCopies, "everything has all its copies", "some are missing, or on stations that are down"))
 		row("Checkpoint", "%s", either(s.CheckpointLag == 0, "at the head", fmt.Sprintf("%.0f s behind; newer roots are still being copied", s.CheckpointLag)))
 	}
 	if s.Unsettled > 0 {

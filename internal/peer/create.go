@@ -25,11 +25,15 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 		return nil, err
 	}
 	p, err := open(dir, self, o)
-	if err == nil {
-		p.marker.Level(p.Store)
-		p.marker.Found(self.ID())
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	p.marker.Level(p.Store)
+	p.marker.Found(self.ID())
+	if err := p.noteCopies(member.CopiesBySize, time.Time{}); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
 }
 
 // createAlone saves a new atlas's key and first identity in an unused folder. Its lock keeps two commands from replacing each other's.

@@ -108,6 +108,18 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 	return cmp.Or(p.refuseLast(p.Self.ID()), err)
 }
 
+// SetCopies puts the number of copies on the roster, and tells the stations.
+func (p *Peer) SetCopies(ctx context.Context, setting int) error {
+	if err := p.noteCopies(setting, time.Now()); err != nil {
+		return err
+	}
+	return p.SpreadRoster(op.Begin(ctx))
+}
+
+func (p *Peer) noteCopies(setting int, now time.Time) error {
+	return p.AmendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithCopies(p.Self, setting, now) })
+}
+
 // SpreadRoster tells every station that it can reach of a change, and fails if that is none.
 func (p *Peer) SpreadRoster(ctx context.Context) error { return p.tellStations(ctx, math.MaxInt) }
 

@@ -150,7 +150,7 @@ func TestBoatsThatPromiseEverythingDoNotHideALastCopy(t *testing.T) {
 	link.HandleCall(holder.Node, link.Method{Name: "seek"}, func(ctx context.Context, _ member.Member, _ any) (bool, error) {
 		return true, op.Sleep(ctx, 200*time.Millisecond) // it is farther away than the liars
 	})
-	for range member.Copies {
+	for range member.MinCopies {
 		f.rogue("reader").attend().answer("seek", true)
 	}
 	must(holder.call(f.stations[0], holder.keep(history.NewRoot(segmentBits, chunk.Sum(nil), chunk.Hash{}))))

@@ -203,7 +203,7 @@ func (p *process) copyQueued() {
 		case !p.working() || p.w.now-p.learnedAt[roots[0]] >= copyTimeout:
 			all := slices.Concat(p.bases, roots)
 			p.bases = nil
-			p.copyIn(all, p.among(member.Copies), func() {
+			p.copyIn(all, p.among(p.roster.Copies()), func() {
 				if replays {
 					p.copyOrReplay(roots, func(*item) bool { return true }, done)
 				} else {
@@ -222,7 +222,7 @@ func (p *process) copyQueued() {
 
 // copyOrReplay gets some of its share of the first roots in the queue. It has those replayed that it can't copy, until that fails.
 func (p *process) copyOrReplay(roots []history.Root, wanted func(*item) bool, then func(ok bool)) {
-	likely := p.among(member.Copies)
+	likely := p.among(p.roster.Copies())
 	find := func(it *item) *station {
 		if !wanted(it) {
 			return nil

@@ -63,7 +63,7 @@ func (w *world) some(share float64) []*station {
 
 func (w *world) groupOf(st *station) (group []*station) {
 	ids := w.roster().ids
-	for k := range member.Copies {
+	for k := range w.roster().Copies() {
 		group = append(group, w.station(ids[(max(slices.Index(ids, st.id), 0)+k)%len(ids)]))
 	}
 	return group
@@ -242,7 +242,7 @@ func (w *world) join(through *station) (end func()) {
 // retire takes a station off the roster, whether it is up or not. When the fault ends, it has handed over its data and is switched off.
 func (w *world) retire(st *station) (end func()) {
 	at := w.station(pick(w.dice, w.roster().ids...))
-	if st.retired || at == st || !at.process.running() || len(w.roster().ids) <= max(member.Copies, w.stations-2) || !w.rosterIsSettled() || !w.canLose(st) {
+	if st.retired || at == st || !at.process.running() || len(w.roster().ids) <= max(member.MinCopies, w.stations-2) || !w.rosterIsSettled() || !w.canLose(st) {
 		return nil
 	}
 	st.retired = true

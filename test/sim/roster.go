@@ -13,7 +13,7 @@ import (
 )
 
 // A roster stands in for a member.Roster, whose keys are random. Each station
-// and the two after it are a group, and the oldest are the witnesses.
+// and the two or three after it are a group, and the oldest are the witnesses.
 type roster struct {
 	version          int
 	ids              []member.ID // of the active stations, oldest first
@@ -47,12 +47,14 @@ func numberOf(id member.ID) int { return int(binary.BigEndian.Uint16(id[len(id)-
 
 func (r *roster) Succession() []member.ID { return slices.Clone(r.ids) }
 
+func (r *roster) Copies() int { return member.CopiesFor(member.CopiesBySize, len(r.ids)) }
+
 func (r *roster) Order(key []byte) iter.Seq[member.ID] {
 	h := xxh3.Hash(key)
 	// The group is that of the next station by number, so a change of roster moves only some keys.
 	group, _ := slices.BinarySearchFunc(r.ids, int(h>>8%uint64(numberOf(r.ids[len(r.ids)-1])+1)),
 		func(id member.ID, n int) int { return cmp.Compare(numberOf(id), n) })
-	size := min(member.Copies, len(r.ids))
+	size := min(r.Copies(), len(r.ids))
 	return func(yield func(member.ID) bool) {
 		for k := range r.ids {
 			if k < size {
@@ -77,7 +79,7 @@ func (r *roster) firstOf(key []byte, n int, except []member.ID) (ids []member.ID
 	return ids
 }
 
-func (r *roster) custodians(key []byte) []member.ID { return r.firstOf(key, member.Copies, nil) }
+func (r *roster) custodians(key []byte) []member.ID { return r.firstOf(key, r.Copies(), nil) }
 
 func (r *roster) custodiansOf(it *item) []member.ID {
 	if it.roster != r {

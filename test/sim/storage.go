@@ -164,7 +164,7 @@ func (p *process) copyOut(items []*item, down []member.ID, done func(ok bool)) {
 	var to batches
 	lacking := map[*item]bool{}
 	for _, it := range items {
-		others := slices.DeleteFunc(p.roster.firstOf(it.key, member.Copies, down), func(id member.ID) bool { return id == p.id })
+		others := slices.DeleteFunc(p.roster.firstOf(it.key, p.roster.Copies(), down), func(id member.ID) bool { return id == p.id })
 		if lacking[it] = true; len(others) == 0 {
 			p.after(0, func() { done(false) })
 			return

@@ -186,6 +186,10 @@ func (c *Client) Revoke(ctx context.Context, peer string) error {
 	return errorOf(call[none](ctx, c, "revoke", peer))
 }
 
+func (c *Client) SetCopies(ctx context.Context, copies int) error {
+	return errorOf(call[none](ctx, c, "copies", copies))
+}
+
 func (c *Client) Retire(ctx context.Context, peer string) error {
 	return errorOf(call[none](ctx, c, "retire", peer))
 }

@@ -130,6 +130,7 @@ func routes(db tidewater.FullDB) http.Handler {
 	handle(mux, "name", func(ctx context.Context, p pair) (none, error) { return none{}, db.Name(ctx, p.First, p.Second) })
 	handle(mux, "members", noArgs(db.Members))
 	handle(mux, "revoke", noResult(db.Revoke))
+	handle(mux, "copies", noResult(db.SetCopies))
 	handle(mux, "retire", noResult(db.Retire))
 	handle(mux, "collect", noArgs(db.Collect))
 	handle(mux, "repair", db.RepairWith)

@@ -29,7 +29,7 @@ const (
 
 // likelyHolders is how many stations of a key's order are asked one by one: its
 // custodians, and those who stood in for them. After that, everyone is asked at once.
-const likelyHolders = member.Copies + 2
+func likelyHolders(roster *member.Roster) int { return roster.Copies() + 2 }
 
 // A job is one Fetch.
 type job struct {
@@ -247,7 +247,7 @@ func (j *job) holders(anchor []byte) []member.ID {
 	} else {
 		ids = append(ids, j.x.Builders.Of(anchor)...)
 	}
-	most := len(ids) + likelyHolders
+	most := len(ids) + likelyHolders(roster)
 	for id := range roster.Order(anchor) {
 		if ids = append(ids, id); len(ids) == most {
 			break
@@ -374,9 +374,9 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, timeout time
 		if holds && !j.x.Health.Down(boat.ID) {
 			trusted++
 		}
-		return trusted == member.Copies
+		return trusted == member.MinCopies
 	})
-	holders = j.x.Health.UpFirst(holders)[:min(len(holders), member.Copies)]
+	holders = j.x.Health.UpFirst(holders)[:min(len(holders), member.MinCopies)]
 	left := j.inTurn(ctx, todo, func([]byte) []member.ID { return holders })
 	if slices.EqualFunc(left, todo, func(a, b prolly.Subtree) bool { return a.Hash == b.Hash }) {
 		for _, id := range holders {

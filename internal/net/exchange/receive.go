@@ -169,7 +169,7 @@ const directStall = 5 * time.Second
 func (r *reception) fromPacker(ctx context.Context, segment prolly.Subtree) error {
 	req, end := parcelRequest{Label: label{segment, r.want.Select}}, endBroken
 	packers := r.x.packersOf(req.Label)
-	for _, id := range packers[:min(len(packers), member.Copies-1)] {
+	for _, id := range packers[:min(len(packers), member.MinCopies-1)] {
 		_, err := r.x.askParcel(ctx, id, req, directStall, nil, func(in *watch) error {
 			return r.unpack(in, func(u *unpacker, keep func(chunk.Frame, chunk.Chunk) error) (err error) {
 				end, err = u.parcel(segment, r.sel, keep)

@@ -141,7 +141,7 @@ func (r *relay) ask(ctx context.Context, numbers []uint64, turn int) {
 // writers lists who is asked for a segment's recipe: its builder if it is new, or else this station, if that is a custodian.
 func (r *relay) writers(anchor []byte) []member.ID {
 	ranked, self := r.x.Rosters.Roster().Rank(anchor), r.x.Self.ID()
-	custodians := ranked[:min(len(ranked), member.Copies)]
+	custodians := ranked[:min(len(ranked), r.x.Rosters.Roster().Copies())]
 	if r.x.Builders.uncopied(anchor) {
 		custodians = r.x.Builders.Before(anchor, custodians)
 	} else if slices.Contains(custodians, self) {

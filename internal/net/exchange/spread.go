@@ -105,10 +105,11 @@ func (x *Exchange) refer(ahead []member.ID) (r referral) {
 // packersOf lists the stations to ask for a parcel. Different selections of one
 // segment start at different custodians, unless it has just been built.
 func (x *Exchange) packersOf(l label) []member.ID {
-	ranked, key := x.Rosters.Roster().Rank(l.Segment.Anchor), l.key()
-	if n := min(len(ranked), member.Copies); n > 0 {
+	roster := x.Rosters.Roster()
+	ranked, key := roster.Rank(l.Segment.Anchor), l.key()
+	if n := min(len(ranked), roster.Copies()); n > 0 {
 		first := int(key[0]) % n
-		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders)])
+		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders(roster))])
 	}
 	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Down(id) })
 }

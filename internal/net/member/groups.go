@@ -7,15 +7,20 @@ import (
 	"slices"
 )
 
-// Keys are kept by groups of three stations, and there are few groups: some key
+// Keys are kept by groups of three or four stations, and there are few groups: some key
 // is out of reach only if a whole group is down. journal/placement.md has the figures.
 
 // minGroups is enough to share the keys evenly among the stations of a small fleet.
 const minGroups = 120
 
-// groupCount gives each station of a large fleet 3.75 groups on average, so that
-// one with four is little over the mean, and few need a fifth.
-func groupCount(stations int) int { return max(minGroups, stations*5/4) }
+// GroupCount gives each station of a large fleet 3.75 groups of three on average, so that one with four is little over
+// the mean, and few need a fifth. Groups of four stay as few as they can be while most stations are in two.
+func GroupCount(stations, copies int) int {
+	if copies == MinCopies {
+		return max(minGroups, stations*5/4)
+	}
+	return max(minGroups, stations*2/5)
+}
 
 // pickGroup returns a key's group out of n. Each group beyond minGroups takes an
 // equal part of the keys of all before it, and no other key moves (Lamping and
@@ -57,26 +62,42 @@ type seating struct {
 	spent  []bool  // by seat, that no group will ever take it again
 }
 
-// formGroups accepts bids, best first, as long as the seat has no more than its
-// even share of groups; then again with one more for each seat, until all are full.
-func formGroups(seats []seat, sites int) [][]int {
-	s := seating{
-		seats: seats, size: min(Copies, len(seats)), perSite: max(1, Copies+1-sites),
-		groups: make([][]int, groupCount(len(seats))), load: make([]int, len(seats)), spent: make([]bool, len(seats)),
-	}
+// formGroups forms groups of three, and then gives each a fourth seat if there are four copies. So a fleet that takes
+// on a fourth copy, and keeps its number of groups, moves none of the first three.
+func formGroups(seats []seat, sites, copies int) [][]int {
+	s := seating{seats: seats, groups: make([][]int, GroupCount(len(seats), copies)), load: make([]int, len(seats))}
 	if len(seats) == 0 {
 		return s.groups
 	}
+	s.fill(MinCopies, max(1, MinCopies+1-sites))
+	if copies > MinCopies {
+		// A fourth site is worth having, but not at the price of putting the whole atlas on a site of one station.
+		s.fill(copies, (copies+sites-1)/sites, max(2, copies+1-sites))
+	}
+	return s.groups
+}
+
+// fill brings the groups up to a size. It accepts bids, best first, as long as the seat has no more than its even share
+// of groups; then again with one more for each seat, until all are full. It tries the limits for a site in turn, but
+// only the first while the shares leave some group open in any case.
+func (s *seating) fill(size int, perSite ...int) {
+	s.size = min(size, len(s.seats))
 	for g := range s.groups {
 		s.open = append(s.open, g)
 	}
-	for share := s.size * len(s.groups) / len(seats); len(s.open) > 0; share++ {
-		// Few bids are ever accepted, so they are listed and sorted a band at a time.
-		for shift := bits.Len(uint(len(s.open))); shift >= 0; shift-- {
-			s.accept(s.bids(share, math.MaxUint64>>shift), share)
+	spent, places := make([]bool, len(perSite)*len(s.seats)), s.size*len(s.groups)
+	for share := places / len(s.seats); len(s.open) > 0; share++ {
+		for i, limit := range perSite {
+			if i > 0 && share*len(s.seats) < places {
+				break
+			}
+			s.perSite, s.spent = limit, spent[i*len(s.seats):]
+			// Few bids are ever accepted, so they are listed and sorted a band at a time.
+			for shift := bits.Len(uint(len(s.open))); shift >= 0; shift-- {
+				s.accept(s.bids(share, math.MaxUint64>>shift), share)
+			}
 		}
 	}
-	return s.groups
 }
 
 // bids lists, best first, those with a score up to limit that could be accepted now.

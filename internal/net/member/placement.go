@@ -11,19 +11,18 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const (
-	// Copies is the number of custodians of a segment or a run.
-	Copies = 3
-	// MaxWitnesses is the most stations that vote on a root. A majority of six outlasts two that are down, as one of
-	// five does. But any two such majorities share two witnesses, so one that has forgotten unawares does no harm.
-	MaxWitnesses = 6
-)
+// MaxWitnesses is the most stations that vote on a root. A majority of six outlasts two that are down, as one of
+// five does. But any two such majorities share two witnesses, so one that has forgotten unawares does no harm.
+const MaxWitnesses = 6
 
 // placement is the active stations, oldest first, in the form that ranking needs.
 type placement struct {
 	seats  []seat
 	sites  int
+	copies int
 	groups func() [][]int // formed on first use, as most rosters are only merged
+	// earlier is the groups for the other number of copies. It is nil unless the data may have been in those, and they differ widely.
+	earlier func() [][]int
 }
 
 type seat struct {
@@ -32,8 +31,8 @@ type seat struct {
 	site int // a station that names no site has one to itself
 }
 
-func newPlacement(stations []Entry) placement {
-	p := placement{seats: make([]seat, len(stations))}
+func newPlacement(stations []Entry, copies int, changed bool) placement {
+	p := placement{seats: make([]seat, len(stations)), copies: copies}
 	numbers := make(map[string]int)
 	for i, e := range stations {
 		site, known := numbers[e.Site]
@@ -43,7 +42,10 @@ func newPlacement(stations []Entry) placement {
 		}
 		p.seats[i] = seat{e.ID, binary.LittleEndian.Uint64(e.ID[:]), site}
 	}
-	p.groups = sync.OnceValue(func() [][]int { return formGroups(p.seats, p.sites) })
+	p.groups = sync.OnceValue(func() [][]int { return formGroups(p.seats, p.sites, copies) })
+	if other := MinCopies + MaxCopies - copies; changed && GroupCount(len(stations), other) != GroupCount(len(stations), copies) {
+		p.earlier = sync.OnceValue(func() [][]int { return formGroups(p.seats, p.sites, other) })
+	}
 	return p
 }
 
@@ -63,12 +65,12 @@ func appendGroup(listed, group []int, keyHash uint64) []int {
 	return listed
 }
 
-// Custodians returns the first three of Order.
+// Custodians returns the first of Order, one for each copy.
 func (r *Roster) Custodians(key []byte) []ID {
 	groups, keyHash := r.placement.groups(), xxh3.Hash(key)
 	group, _ := pickGroup(keyHash, len(groups))
-	ids := make([]ID, 0, Copies)
-	for _, i := range appendGroup(make([]int, 0, Copies), groups[group], keyHash) {
+	ids := make([]ID, 0, MaxCopies)
+	for _, i := range appendGroup(make([]int, 0, MaxCopies), groups[group], keyHash) {
 		ids = append(ids, r.placement.seats[i].id)
 	}
 	return ids
@@ -76,13 +78,19 @@ func (r *Roster) Custodians(key []byte) []ID {
 
 // Order yields all active stations in a key's order. First are its custodians,
 // in different sites where there are any. Then come their stand-ins: the group
-// that kept the key when the fleet was smaller, and so may still hold it, and
-// the rest from a place that the key picks.
+// that kept the key when the fleet was smaller or had another number of copies, and
+// so may still hold it, and the rest from a place that the key picks.
 func (r *Roster) Order(key []byte) iter.Seq[ID] {
 	return func(yield func(ID) bool) {
 		seats, groups, keyHash := r.placement.seats, r.placement.groups(), xxh3.Hash(key)
 		group, former := pickGroup(keyHash, len(groups))
-		first := appendGroup(make([]int, 0, 2*Copies), groups[group], keyHash)
+		first := appendGroup(make([]int, 0, 3*MaxCopies), groups[group], keyHash)
+		if r.placement.earlier != nil { // one of them is enough, and readers ask only two stand-ins
+			earlier := r.placement.earlier()
+			was, _ := pickGroup(keyHash, len(earlier))
+			more := appendGroup(first, earlier[was], keyHash)
+			first = more[:min(len(more), len(first)+1)]
+		}
 		if former >= 0 {
 			first = appendGroup(first, groups[former], keyHash)
 		}

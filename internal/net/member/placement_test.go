@@ -41,10 +41,10 @@ func TestRankListsEveryStationOnceAndSpreadsCustodians(t *testing.T) {
 		for i := range 100 {
 			rank, custodians := r.Rank(segmentKey(i)), r.Custodians(segmentKey(i))
 			distinct := slices.Compact(slices.SortedFunc(slices.Values(rank), ID.Compare))
-			if len(rank) != len(r.active) || len(distinct) != len(rank) || !slices.Equal(custodians, rank[:min(Copies, len(rank))]) {
+			if len(rank) != len(r.active) || len(distinct) != len(rank) || !slices.Equal(custodians, rank[:min(MinCopies, len(rank))]) {
 				t.Fatalf("sites %v: rank %v, custodians %v", sizes, rank, custodians)
 			}
-			if len(perSite(r, custodians)) != min(Copies, len(sizes)) {
+			if len(perSite(r, custodians)) != min(MinCopies, len(sizes)) {
 				t.Fatalf("sites %v: custodians in %v", sizes, perSite(r, custodians))
 			}
 		}
@@ -72,7 +72,7 @@ func TestPlacementIsBalanced(t *testing.T) {
 				fullest = max(fullest, held[id])
 			}
 		}
-		ratio := float64(fullest) / (keys * Copies / 250)
+		ratio := float64(fullest) / (keys * MinCopies / 250)
 		t.Logf("sites %v: the fullest station holds %.2fx the mean", c.sizes, ratio)
 		if ratio > c.limit {
 			t.Errorf("that is over %.2f", c.limit)
@@ -81,13 +81,13 @@ func TestPlacementIsBalanced(t *testing.T) {
 }
 
 func TestGroupsAreFewAndEvenAtAnySize(t *testing.T) {
-	for n := Copies; n < 400; n += 1 + n/16 {
+	for n := MinCopies; n < 400; n += 1 + n/16 {
 		for _, sizes := range [][]int{{n}, {n / 2, (n + 1) / 2}, {n / 4, (n + 1) / 4, (n + 2) / 4, (n + 3) / 4}} {
 			groups, load := shore(sizes...).placement.groups(), make([]int, n)
 			for _, i := range slices.Concat(groups...) {
 				load[i]++
 			}
-			mean := float64(Copies*len(groups)) / float64(n)
+			mean := float64(MinCopies*len(groups)) / float64(n)
 			if float64(slices.Max(load)) > 1.4*mean || slices.Min(load) == 0 || len(groups) > max(120, 2*n) {
 				t.Errorf("sites %v: %d groups, and a station is in %d to %d", sizes, len(groups), slices.Min(load), slices.Max(load))
 			}
@@ -122,16 +122,16 @@ func TestAKeyIsStillFoundWhenTheFleetGrows(t *testing.T) {
 	before, after := shore(50, 50, 50), shore(50, 50, 51)
 	for i := range 5000 {
 		old := before.Custodians(segmentKey(i))
-		if !slices.ContainsFunc(after.Rank(segmentKey(i))[:Copies+2], func(id ID) bool { return slices.Contains(old, id) }) {
+		if !slices.ContainsFunc(after.Rank(segmentKey(i))[:MinCopies+2], func(id ID) bool { return slices.Contains(old, id) }) {
 			t.Fatalf("key %d is on none of the first five", i)
 		}
 	}
 }
 
 func TestAnyCustodianMayComeFirstOrSecond(t *testing.T) {
-	r, orders := shore(3), map[[Copies]ID]int{}
+	r, orders := shore(3), map[[MinCopies]ID]int{}
 	for i := range 6000 {
-		orders[[Copies]ID(r.Custodians(segmentKey(i)))]++
+		orders[[MinCopies]ID(r.Custodians(segmentKey(i)))]++
 	}
 	if counts := slices.Collect(maps.Values(orders)); len(counts) != 6 || slices.Min(counts) < 900 {
 		t.Errorf("the orders came up %v times", counts)

@@ -35,7 +35,8 @@ type Entry struct {
 	Retired bool
 }
 
-// A Roster lists an atlas's stations and revocations. It is an immutable set of
+// A Roster lists an atlas's stations and revocations, and its number of copies.
+// It is an immutable set of
 // self-verifying statements, so it may come from anyone (see Book.MergeFrom), and rosters merge to
 // the same result in any order. Callers must not change the slices that it returns.
 type Roster struct {
@@ -74,7 +75,8 @@ func newRoster(atlas ID, statements map[slot]*statement) *Roster {
 		last.Retired = false
 		r.byID[last.ID], r.active, r.former = last, []Entry{last}, r.former[:n-1]
 	}
-	r.placement = newPlacement(r.active)
+	setting, changed := r.copiesSetting()
+	r.placement = newPlacement(r.active, CopiesFor(setting, len(r.active)), changed)
 	r.witnesses = r.placement.witnesses()
 	return r
 }

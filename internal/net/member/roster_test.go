@@ -202,7 +202,7 @@ func BenchmarkRoster(b *testing.B) {
 		{"MergeOneNew", func() { must(old.MergeEncoded(encoded)) }},
 		{"MergeStale", func() { must(r.MergeEncoded(stale)) }},
 		{"MergeEqual", func() { must(r.MergeEncoded(encoded)) }},
-		{"FormGroups", func() { formGroups(r.placement.seats, r.placement.sites) }},
+		{"FormGroups", func() { formGroups(r.placement.seats, r.placement.sites, MinCopies) }},
 		{"Rank", func() { r.Rank(encoded[:40]) }},
 		{"Custodians", func() { r.Custodians(encoded[:40]) }},
 	} {

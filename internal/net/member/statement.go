@@ -23,6 +23,7 @@ const (
 	kindRetire kind = 3 // invite key; signed by the atlas key
 	kindRevoke kind = 4 // short id of a member or an invite; signed by the atlas key
 	kindBar    kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
+	kindCopies kind = 6 // the setting for the number of copies, version; signed by the atlas key
 )
 
 const maxName = 255 // of an address or a site
@@ -44,9 +45,11 @@ type statement struct {
 	credential []byte // nil in those signed by the atlas key
 	member     Member // what the credential claims
 
+	version uint64 // of an entry or a setting
+	copies  int    // the setting
+
 	// Entries only.
 	redeemed, joined int64 // Unix ns
-	version          uint64
 	addr, site       string
 }
 
@@ -80,6 +83,10 @@ func parseStatement(raw []byte) (*statement, error) {
 		r.Fill(s.key[:len(shortID{})])
 	case kindBar:
 		s.readCredential(&r, Reader)
+	case kindCopies:
+		if s.copies, s.version = int(r.Byte()), r.Uvarint(); !isCopiesSetting(s.copies) {
+			r.Fail()
+		}
 	default:
 		r.Fail()
 	}
@@ -127,13 +134,21 @@ func signStatement(atlas ID, key ed25519.PrivateKey, k kind, body []byte) []byte
 
 func barStatement(credential []byte) []byte { return append([]byte{byte(kindBar)}, credential...) }
 
-// entryStatement makes the entry that follows old, which may be nil. Versions
-// keep up with the clock, so that a station which has forgotten its latest
-// entry still beats it; and they exceed old's, in case the clock is behind.
-func entryStatement(i *Identity, old *statement, addr, site string, now time.Time) []byte {
-	joined, version := now.UnixNano(), uint64(max(now.UnixMilli(), 0))
+// versionAfter returns the version that follows that of old, which may be nil. Versions keep up with the clock, so
+// that a peer which has forgotten its latest statement still beats it; and they exceed old's, in case the clock is behind.
+func versionAfter(old *statement, now time.Time) uint64 {
+	version := uint64(max(now.UnixMilli(), 0))
 	if old != nil {
-		joined, version = old.joined, max(version, old.version+1)
+		return max(version, old.version+1)
+	}
+	return version
+}
+
+// entryStatement makes the entry that follows old, which may be nil.
+func entryStatement(i *Identity, old *statement, addr, site string, now time.Time) []byte {
+	joined, version := now.UnixNano(), versionAfter(old, now)
+	if old != nil {
+		joined = old.joined
 	}
 	b := binary.AppendVarint(bytes.Clone(i.credential), i.redeemed)
 	b = binary.AppendUvarint(binary.AppendVarint(b, joined), version)

@@ -3,7 +3,6 @@ package assembler
 import (
 	"slices"
 
-	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/prolly"
 )
@@ -41,9 +40,9 @@ func (a *Assembler) outOfReach(st *stage) (tasks []int) {
 	isDown := func(seg prolly.Subtree) bool {
 		rank := 0
 		for id := range a.fleet.Order(seg.Anchor) {
-			if rank++; rank > member.Copies || a.fleet.Up(id) {
+			if rank++; rank > a.fleet.Copies() || a.fleet.Up(id) {
 				break
-			} else if rank == member.Copies {
+			} else if rank == a.fleet.Copies() {
 				return true
 			}
 		}

@@ -211,7 +211,7 @@ func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, e
 // one station that is down doesn't make every cache grow.
 func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 	roster := cu.roster()
-	copies := min(member.Copies, len(roster.Stations()))
+	copies := min(roster.Copies(), len(roster.Stations()))
 	for batch := range slices.Chunk(sur.segments, holdsBatch) {
 		counts := cu.countSegmentHolders(ctx, roster, batch)
 		for i, seg := range batch {

@@ -181,7 +181,7 @@ func (c *verifier) run(ctx context.Context, req auditRequest, tasks []*task, fou
 		for _, t := range left {
 			if !req.HashesOnly && len(t.failed) >= len(t.readers) {
 				rank := c.roster().Rank(t.segment.Anchor)
-				t.readers = rank[:min(len(rank), member.Copies+auditStandIns)]
+				t.readers = rank[:min(len(rank), c.roster().Copies()+auditStandIns)]
 			}
 		}
 		return false, fmt.Errorf("%d left, such as %s", len(left), left[0])

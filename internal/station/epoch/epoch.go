@@ -39,6 +39,8 @@ type Roster interface {
 	Succession() []member.ID
 	// Order yields them in a key's order: its custodians, and then their stand-ins.
 	Order(key []byte) iter.Seq[member.ID]
+	// Copies is how many custodians a key has, if there are so many stations.
+	Copies() int
 }
 
 // A Name stands for an epoch, a job or the rows that a job makes.

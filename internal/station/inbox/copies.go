@@ -94,7 +94,7 @@ func (ib *Inbox) CopyRuns(ctx context.Context, runs []history.Info) (copied map[
 	defer cancel()
 	askCtx, stopAsking := context.WithTimeout(ctx, peers.PingTimeout)
 	defer stopAsking()
-	holders, lackers := ib.custody.FindCopies(askCtx, runs, func(run history.Info) []member.ID { return ib.copyHolders(run.Key(), nil, member.Copies) })
+	holders, lackers := ib.custody.FindCopies(askCtx, runs, func(run history.Info) []member.ID { return ib.copyHolders(run.Key(), nil, member.MinCopies) })
 	copied = map[string]bool{}
 	rep := ib.newReplication(relayMethod(true), func() {})
 	var alone []history.Info

@@ -276,7 +276,7 @@ func (rep *replication) secure(ctx context.Context, groups [][]member.ID, key fu
 func (ib *Inbox) copyHolders(key []byte, down []member.ID, atLeast int) (ids []member.ID) {
 	up := 0
 	for i, id := range ib.roster().Rank(key) {
-		if i >= member.Copies && up >= atLeast {
+		if i >= ib.roster().Copies() && up >= atLeast {
 			break
 		}
 		if id == ib.self {

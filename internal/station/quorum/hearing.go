@@ -94,7 +94,7 @@ func (w *Witness) beginHearing(now time.Duration) {
 func (w *Witness) toAsk() []member.ID {
 	others := w.roster.Others
 	if len(others) > askAllUpTo && !w.last.askAll {
-		others = w.config.UpFirst(others)[:member.Copies]
+		others = w.config.UpFirst(others)[:member.MinCopies]
 	}
 	ids := sorted(others, w.roster.Witnesses, w.standing.Served, w.last.awaited)
 	if slices.Contains(w.roster.Witnesses, w.config.Self) {

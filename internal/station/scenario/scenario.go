@@ -223,6 +223,9 @@ type Roster string
 // Succession implements epoch.Roster.
 func (r Roster) Succession() []member.ID { return IDs(string(r)) }
 
+// Copies implements epoch.Roster.
+func (Roster) Copies() int { return member.MinCopies }
+
 // Order yields the stations that the key spells, and then the others. So b, c and d are the custodians of segment "bcd".
 func (r Roster) Order(key []byte) iter.Seq[member.ID] {
 	var order []member.ID

@@ -135,8 +135,8 @@ func (s *Sequencer) moveCheckpoint() {
 	}
 	slices.Sort(up)
 	slices.Sort(ready)
-	// A segment has three custodians, so it is on two disks if all stations but one have their shares.
-	if len(up) == len(s.succession) && len(up) >= member.Copies {
+	// A segment has three custodians or more, so it is on two disks if all stations but one have their shares.
+	if len(up) == len(s.succession) && len(up) >= member.MinCopies {
 		up = up[1:]
 	}
 	if len(up) == 0 {

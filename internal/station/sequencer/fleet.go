@@ -69,6 +69,8 @@ func (f *fleet) listed() []*station { return f.inOrder }
 
 func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(key) }
 
+func (f *fleet) Copies() int { return f.roster.Copies() }
+
 func (f *fleet) Size() int { return len(f.succession) }
 
 func (f *fleet) Stalled(id member.ID) { f.stalled = append(f.stalled, id) }

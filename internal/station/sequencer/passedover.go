@@ -131,7 +131,7 @@ func (s *Sequencer) hidden() (ids []member.ID) {
 func (s *Sequencer) noteUnreached() {
 	missedBy := s.countMisses()
 	for _, st := range s.listed() {
-		if !st.up || !slices.Contains(s.unreached, st.id) && missedBy[st.id] < member.Copies-1 {
+		if !st.up || !slices.Contains(s.unreached, st.id) && missedBy[st.id] < member.MinCopies-1 {
 			st.unreached = 0
 		} else {
 			st.unreached += epoch.TickInterval

@@ -358,7 +358,7 @@ func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testin
 	Stop(boat)
 	if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool {
 		return slices.ContainsFunc(holdsAlone(f, s, root), func(seg prolly.Subtree) bool {
-			return slices.Index(s.Core().Exchange.Rosters.Roster().Rank(seg.Anchor), s.Core().Self.ID()) >= member.Copies+2
+			return slices.Index(s.Core().Exchange.Rosters.Roster().Rank(seg.Anchor), s.Core().Self.ID()) >= member.MinCopies+2
 		})
 	}) {
 		t.Fatal("every segment is on one of its likely holders")

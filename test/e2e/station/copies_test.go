@@ -33,7 +33,7 @@ func TestAllCopiesWaitsForCommitsThatAreHandedOverButNotSettled(t *testing.T) {
 	run := boat.LastRun()
 	f.LeaveWith(holder, boat, run)
 	f.AwaitAllCopies()
-	if n := copiesOf(f, run); n < member.Copies {
+	if n := copiesOf(f, run); n < member.MinCopies {
 		t.Fatalf("every station says that all has its copies, while a run is on %d", n)
 	}
 	f.Drop(holder)
@@ -68,7 +68,7 @@ func TestARunThatCannotSettleKeepsItsCopies(t *testing.T) {
 	f.AwaitAllCopies()
 	f.Stations[1].Reopen(Options{}, f.Stations[1].Wipe)
 	f.AwaitAllCopies()
-	if n := copiesOf(f, run); n < member.Copies {
+	if n := copiesOf(f, run); n < member.MinCopies {
 		t.Fatalf("every station says that all has its copies, while a run is on %d", n)
 	}
 }

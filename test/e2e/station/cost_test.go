@@ -102,7 +102,7 @@ func countSmallCalls(f *Fleet, boat *TestPeer) map[string]Cost {
 	for _, s := range f.Stations {
 		shares += int(Must(s.Status(Patient)).Segments)
 	}
-	if f.T.Logf("counted with %d segments", segments); shares != member.Copies*segments {
+	if f.T.Logf("counted with %d segments", segments); shares != member.MinCopies*segments {
 		f.T.Errorf("the stations say that they have %d copies of %d segments", shares, segments)
 	}
 	return means

@@ -48,7 +48,7 @@ func awaitPlaced(f *Fleet, runs []history.Info) {
 		for _, s := range f.Stations {
 			s.MustCollect()
 		}
-		return !slices.ContainsFunc(runs, func(run history.Info) bool { return copiesOf(f, run) != member.Copies })
+		return !slices.ContainsFunc(runs, func(run history.Info) bool { return copiesOf(f, run) != member.MinCopies })
 	})
 }
 
