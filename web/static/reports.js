@@ -47,7 +47,7 @@ const summary = (search, by) => panel('Summary', async () => {
     summary(search, input.value.trim());
   };
   const chooser = el('form', { onsubmit }, el('label', { className: 'field' },
-    el('span', { className: 'label' }, 'Count by year, month, cell:DEGREES or fields, such as datasetName, year'), input), el('button', {}, 'Count'));
+    el('span', { className: 'label' }, 'Count by year, month, cell:DEGREES or fields, such as datasetName, year'), input), el('button', {}, 'Show counts'));
   const answer = await api.get('summary', { ...search, by }).catch(error => ({ error }));
   if (answer.error) return [chooser, el('p', { className: 'error' }, answer.error.message)];
   const headings = Object.keys(answer.groups[0] ?? {});

@@ -29,7 +29,7 @@ test('groups of records', { skip }, async t => {
     await page.selectOption('#reports', 'summary');
     await shows(page, '#panel', /3 records in 2 groups/);
     await page.fill('#panel input', 'datasetName, year');
-    await press(page, 'Count');
+    await press(page, 'Show counts');
     await shows(page, '#panel', /3 records in 3 groups[^]*<b>south<\/b>/);
     await picture(page, 'summary');
   });
