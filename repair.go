@@ -17,11 +17,8 @@ func (p *Peer) Repair(ctx context.Context) (RepairResult, error) {
 
 // RepairWith implements FullDB.
 func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairResult, err error) {
-	if o.AcceptLoss {
-		return p.acceptLoss(op.Begin(ctx), o)
-	}
-	if !p.core.IsStation() { // a station's vain waits are how it finds what to rebuild, and its custody keeps count of them
-		ctx = op.Begin(ctx)
+	if ctx = op.Begin(ctx); o.AcceptLoss {
+		return p.acceptLoss(ctx, o)
 	}
 	op.Report(ctx, op.Progress{Stage: "checking the disk"})
 	if err := p.core.Store.Scrub(ctx, func(chunk.Hash) { result.Damaged++ }); err != nil {

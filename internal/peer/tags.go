@@ -195,17 +195,10 @@ func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, diffe
 // ClaimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
 func (p *Peer) ClaimTags(ctx context.Context) { p.RenewClaim(ctx, renewInterval) }
 
-// leastClaim is what a command whose timeout is spent has at sea to find a station.
-const leastClaim = 500 * time.Millisecond
-
-// claimTagsInTime is ClaimTags within what is left of a command's timeout, if the peer is at sea.
-// In port a claim that is cut short could lose the root, or the word that the tag came too late.
+// claimTagsInTime is ClaimTags as the last step of a command.
 func (p *Peer) claimTagsInTime(ctx context.Context) {
-	if left := op.Timeout(ctx); left > 0 && !p.Online() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(left, leastClaim))
-		defer cancel()
-	}
+	ctx, cancel := op.Last(ctx)
+	defer cancel()
 	p.ClaimTags(ctx)
 }
 

@@ -29,7 +29,7 @@ func TestAWaitOnAFastLinkDoesNotRememberEveryNode(t *testing.T) {
 			Arriving(ctx, node, 1)
 			wait.Advanced()
 		}
-		if n := len(wait.arrived.reached); n > 100 {
+		if n := len(wait.arrived.marks); n > 100 {
 			t.Errorf("it remembers %d nodes", n)
 		}
 	})

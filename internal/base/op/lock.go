@@ -102,9 +102,9 @@ func (t *Lock) queue(ctx context.Context) (lost time.Duration, err error) {
 
 // A timeout is what WithTimeout set.
 type timeout struct {
-	full time.Duration
-	lost *atomic.Int64 // in queues; nil outside a turn, as the context may serve many operations
-	owed *debt         // nil outside a command
+	full  time.Duration
+	lost  *atomic.Int64 // in queues; nil outside a turn, as the context may serve many operations
+	clock *clock        // nil outside a command
 }
 
 // left keeps a quarter, so that an operation which comes to its turn late still gets to try.
@@ -162,7 +162,7 @@ func Repeating(ctx context.Context) (_ context.Context, done func()) {
 }
 
 // EndIfStuck returns a context that ends with why once its work has only waited for the timeout, while hopeless reports true
-// of that time. It is for work whose waits can't share a debt, as it may have to sit out many before it gets anywhere.
+// of that time. It is for work with many waits that have limits of their own (see Waiting).
 func EndIfStuck(ctx context.Context, hopeless func(since time.Time) bool, why error) (context.Context, context.CancelFunc) {
 	timeout := Timeout(ctx)
 	ctx, waiting := Waits(ctx)

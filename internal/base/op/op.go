@@ -55,10 +55,11 @@ func WithProgress(ctx context.Context, f func(Progress)) context.Context {
 	return context.WithValue(ctx, progressKey{}, f)
 }
 
-// Report passes p to the context's listener, if it has one. Work that is counted has Moved, unless it takes only a moment.
+// Report passes p to the context's listener, if it has one. A stage that gets further than ever sets the command's
+// clock back, unless that takes only a moment.
 func Report(ctx context.Context, p Progress) {
 	if p.Done > 0 {
-		debtOf(ctx).count()
+		clockOf(ctx).count(p)
 	}
 	if f, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
 		f(p)
@@ -77,7 +78,7 @@ type timeoutKey struct{}
 // WithTimeout sets how long the context's operations wait for peers without
 // getting anywhere. It is not a deadline: work that advances may take longer.
 func WithTimeout(ctx context.Context, d time.Duration) context.Context {
-	return context.WithValue(ctx, timeoutKey{}, timeout{full: d, owed: debtOf(ctx)})
+	return context.WithValue(ctx, timeoutKey{}, timeout{full: d, clock: clockOf(ctx)})
 }
 
 // Timeout returns what WithTimeout set, less what the command has lost since it last got somewhere; or 0.
@@ -109,12 +110,12 @@ type Watchdog struct {
 	timer    *alarm
 	limit    time.Duration
 	ended    atomic.Bool
-	even     atomic.Bool // its end is neither progress nor a loss
 	cancel   context.CancelCauseFunc
 	listener func()  // may be nil
 	holder   *holder // of the turns under which it waits
-	owed     *debt   // may be nil
-	start    start
+	clock    *clock  // may be nil
+	start    *start  // on that clock
+	began    time.Time
 	ctx      context.Context
 	arrived  Furthest[any]
 	advanced atomic.Int64 // when Advanced was last called, as a time since its start; or 0
@@ -134,13 +135,12 @@ func WithAdvances(ctx context.Context, f func()) context.Context {
 func Wait(ctx context.Context) (context.Context, *Watchdog) {
 	first, later := FirstContactTimeout, outageTimeout
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
-	limit, lost := t.next()
+	limit, _ := t.next()
 	if t.full > 0 {
 		first, later = limit, t.left()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	p := &Watchdog{limit: later, cancel: cancel, owed: t.owed}
-	p.ctx, p.start = ctx, start{time.Now(), first, lost}
+	p := &Watchdog{limit: later, cancel: cancel, ctx: ctx, clock: t.clock, start: t.clock.run(first), began: time.Now()}
 	p.listener, _ = ctx.Value(advancesKey{}).(func())
 	p.holder, _ = ctx.Value(holderKey{}).(*holder)
 	for h := p.holder; h != nil; h = h.outer {
@@ -159,7 +159,7 @@ func Arriving(ctx context.Context, what any, part int64) bool {
 	p, _ := ctx.Value(waitKey{}).(*Watchdog)
 	if p == nil {
 		return false
-	} else if last := time.Duration(p.advanced.Load()); last > 0 && time.Since(p.start.at)-last < justNow {
+	} else if last := time.Duration(p.advanced.Load()); last > 0 && time.Since(p.began)-last < justNow {
 		return true
 	} else if !p.arrived.Passes(what, part) {
 		return false
@@ -168,14 +168,14 @@ func Arriving(ctx context.Context, what any, part int64) bool {
 	return true
 }
 
-// Advanced notes that the wait got somewhere.
+// Advanced notes that the wait has got something new. That renews its limit, and sets the command's clock back.
 func (p *Watchdog) Advanced() {
-	p.advanced.Store(int64(time.Since(p.start.at)))
+	p.advanced.Store(int64(time.Since(p.began)))
 	p.renew()
 }
 
 func (p *Watchdog) renew() {
-	p.owed.clear()
+	p.clock.set(0)
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
 	}
@@ -187,11 +187,8 @@ func (p *Watchdog) renew() {
 	}
 }
 
-// GiveUp notes that the wait is to end although it has not got what it was for.
+// GiveUp notes that the wait is to end although it has got nothing new.
 func (p *Watchdog) GiveUp() { p.cancel(context.Canceled) }
-
-// BreakEven notes that the wait is to end with an answer that came at once, but is not progress in itself.
-func (p *Watchdog) BreakEven() { p.even.Store(true) }
 
 // End releases the watch and cancels its context. A wait that ends before its context does has got somewhere.
 func (p *Watchdog) End() {
@@ -202,9 +199,9 @@ func (p *Watchdog) End() {
 		h.waits.Add(-1)
 	}
 	if !p.timer.Stop() || p.ctx.Err() != nil {
-		p.owed.addVain(p.start)
-	} else if !p.even.Load() {
-		p.owed.clear()
+		p.clock.stop(p.start)
+	} else {
+		p.clock.answered(p.start)
 	}
 	p.cancel(context.Canceled)
 }

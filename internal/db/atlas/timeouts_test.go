@@ -132,7 +132,7 @@ func (l longLink) inTime(ctx context.Context) bool {
 
 func (l longLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
 	if l.inTime(ctx) && l.Link.Fetch(ctx, w, got) == nil {
-		op.Moved(ctx)
+		op.Reached(ctx, &w, 1)
 		return nil
 	}
 	op.Charge(ctx, op.Timeout(ctx))

@@ -151,7 +151,7 @@ func trace(ctx context.Context, db *atlas.DB, version history.Version, id string
 		err = eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error {
 			err := follow(ctx, db, l, id)
 			if err == nil && !l.missed && !silent { // else edits that are here already would give each other parent a whole timeout
-				op.Moved(ctx)
+				op.Reached(ctx, l.on, 1)
 			}
 			return err
 		})
@@ -259,7 +259,7 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
 		} else if db.PartlyCollected(ctx, version) { // on a long link that takes more than an aside
-			op.Moved(ctx) // the search of the commits can begin
+			op.Reached(ctx, collected(version.Digest()), 1) // the search of the commits can begin
 			return state, atlas.ErrCollected
 		} else if timeout > 0 && timeout <= atlas.AskTimeout { // that was all of it, and a second try could overrun it at every parent
 			return state, err
@@ -267,7 +267,7 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 	}
 	state, err := get(ctx, db, version, id)
 	if dispensable && errors.Is(err, op.ErrUnreachable) && db.PartlyCollected(aside, version) {
-		op.Moved(ctx)
+		op.Reached(ctx, collected(version.Digest()), 1)
 		return state, atlas.ErrCollected
 	}
 	if dispensable || atlas.IsOffline(ctx) {
@@ -275,6 +275,9 @@ func getUnlessCollected(ctx context.Context, db *atlas.DB, version history.Versi
 	}
 	return state, db.Explain(aside, err, version)
 }
+
+// collected names the word that a version was collected, by its digest.
+type collected chunk.Hash
 
 const askAfterWaiting = 750 * time.Millisecond
 

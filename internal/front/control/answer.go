@@ -18,6 +18,7 @@ var errAnswered = errors.New("the call has been answered")
 // An answer is the serving side of one response.
 type answer struct {
 	ticker *time.Timer
+	clock  func() op.Reading
 
 	// Progress has a lock of its own, so that a client that stops reading never
 	// holds up a reporter: it may be doing work that other calls share.
@@ -30,11 +31,11 @@ type answer struct {
 	err  error  // once set, w is not touched again
 }
 
-func startAnswer(w http.ResponseWriter) *answer {
+func startAnswer(w http.ResponseWriter, clock func() op.Reading) *answer {
 	// Progress goes out while the upload comes in. This can't fail on HTTP/1.
 	http.NewResponseController(w).EnableFullDuplex()
 	w.Header().Set("Content-Type", "application/octet-stream")
-	a := &answer{w: w}
+	a := &answer{w: w, clock: clock}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.ticker = time.AfterFunc(flushInterval, a.tick)
@@ -74,6 +75,9 @@ func (a *answer) tick() {
 	a.sendGathered()
 	a.sendProgress()
 	a.send(appendHeader(nil, frameAlive, 0))
+	if clock := a.clock(); clock.Timeout > 0 {
+		a.sendMessage(frameClock, clock)
+	}
 	a.flush()
 	if a.err == nil {
 		a.ticker.Reset(flushInterval)
@@ -122,9 +126,13 @@ func (a *answer) sendProgress() {
 	a.progress = nil
 	a.progressMu.Unlock()
 	for _, p := range reports {
-		if frame, err := encodeMessage(frameProgress, p); err == nil {
-			a.send(frame)
-		}
+		a.sendMessage(frameProgress, p)
+	}
+}
+
+func (a *answer) sendMessage(kind byte, message any) {
+	if frame, err := encodeMessage(kind, message); err == nil {
+		a.send(frame)
 	}
 }
 

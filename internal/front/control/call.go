@@ -3,7 +3,6 @@ package control
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +32,8 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 	if in != nil {
 		in = input
 	}
-	request, err := newRequest(method, arguments[A]{args, op.Timeout(ctx), op.User(ctx)}, in, cancel)
+	clock := op.Read(ctx)
+	request, err := newRequest(method, arguments[A]{args, clock, op.User(ctx)}, in, cancel)
 	if err != nil {
 		return result, err
 	}
@@ -44,8 +44,8 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go request.Write(conn) // if this fails, the answer or its absence says why
 
-	answer := &watchedConn{Conn: conn, limit: cmp.Or(op.Timeout(ctx), defaultWait) + silenceSlack}
-	end, err := readResponse[R](ctx, bufio.NewReader(answer), out)
+	answer := &watchedConn{Conn: conn, clock: clock}
+	end, err := readResponse[R](ctx, answer, out)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return result, context.Cause(ctx)
@@ -53,7 +53,8 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 		return result, silenceError(c.dir, method, in != nil && input.withhold())
 	case err != nil:
 		return result, err
-	case end.Err != nil:
+	}
+	if op.Resume(ctx, end.Clock); end.Err != nil {
 		return end.Result, end.Err
 	}
 	return end.Result, nil
@@ -62,16 +63,24 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 // silenceSlack lets a peer on a busy machine be late with a sign of life, however short the timeout.
 const silenceSlack = time.Second
 
-// A watchedConn fails a read that gets nothing within limit.
+// A watchedConn fails a read if the peer is silent for what was left on its clock, and silenceSlack more.
 type watchedConn struct {
 	net.Conn
-	limit  time.Duration
+	clock  op.Reading // as last heard, with the time that reads have waited since
 	silent bool
 }
 
+func (c *watchedConn) left() time.Duration {
+	if c.clock.Timeout <= 0 {
+		return defaultWait
+	}
+	return max(c.clock.Left(), 0)
+}
+
 func (c *watchedConn) Read(p []byte) (n int, err error) {
+	defer func(began time.Time) { c.clock.Lost += time.Since(began) }(time.Now())
 	// It looks once more, as it may be this process that was stopped.
-	for _, wait := range []time.Duration{c.limit, 2 * flushInterval} {
+	for _, wait := range []time.Duration{c.left() + silenceSlack, 2 * flushInterval} {
 		if c.silent {
 			break
 		}
@@ -150,19 +159,19 @@ func (u sentUpload) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func readResponse[R any](ctx context.Context, r *bufio.Reader, out io.Writer) (outcome[R], error) {
-	response, err := http.ReadResponse(r, nil)
+func readResponse[R any](ctx context.Context, conn *watchedConn, out io.Writer) (outcome[R], error) {
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	if err != nil {
 		return outcome[R]{}, cutShort(err)
 	}
 	if response.StatusCode != http.StatusOK {
 		return outcome[R]{}, fmt.Errorf("the running peer is another version of tidewater, and didn't understand the command (%s): restart it with this version, or use its own; nothing was changed", response.Status)
 	}
-	return readAnswer[R](ctx, response.Body, out)
+	return readAnswer[R](ctx, response.Body, out, &conn.clock)
 }
 
-// readAnswer passes on data and progress until the outcome arrives.
-func readAnswer[R any](ctx context.Context, r io.Reader, out io.Writer) (end outcome[R], err error) {
+// readAnswer passes on data, progress and the clock until the outcome arrives.
+func readAnswer[R any](ctx context.Context, r io.Reader, out io.Writer, clock *op.Reading) (end outcome[R], err error) {
 	var buffer []byte
 	for {
 		kind, size, err := readHeader(r)
@@ -178,6 +187,10 @@ func readAnswer[R any](ctx context.Context, r io.Reader, out io.Writer) (end out
 				return end, err
 			}
 		case frameAlive:
+		case frameClock:
+			if err := readMessage(r, size, clock); err != nil {
+				return end, cutShort(err)
+			}
 		case frameProgress:
 			var p op.Progress
 			if err := readMessage(r, size, &p); err != nil {

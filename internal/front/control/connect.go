@@ -27,9 +27,11 @@ func Connect(ctx context.Context, dir string, o tidewater.Options) (tidewater.Fu
 		return nil, err
 	case client != nil:
 		// A peer that is stopped would carry out a request once it goes on, so it is sent none.
+		began := time.Now()
 		if _, err := call[none](ctx, client, "ping", none{}); err != nil {
 			return nil, err
 		}
+		op.Charge(ctx, time.Since(began))
 		return client, nil
 	}
 	return peer, nil

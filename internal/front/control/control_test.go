@@ -177,7 +177,7 @@ func wholeAnswer() []byte {
 func TestCutAnswerNeverEnds(t *testing.T) {
 	whole := wholeAnswer()
 	for n := range len(whole) + 1 {
-		_, err := readAnswer[tidewater.Status](t.Context(), iotest.DataErrReader(bytes.NewReader(whole[:n])), io.Discard)
+		_, err := readAnswer[tidewater.Status](t.Context(), iotest.DataErrReader(bytes.NewReader(whole[:n])), io.Discard, new(op.Reading))
 		if (err == nil) != (n == len(whole)) || errors.Is(err, io.EOF) {
 			t.Errorf("%d of %d bytes: %v", n, len(whole), err)
 		}
@@ -273,7 +273,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		readArguments[tidewater.Query](bytes.NewReader(b))
 		var data bytes.Buffer
-		readAnswer[tidewater.Status](t.Context(), bytes.NewReader(b), &data)
+		readAnswer[tidewater.Status](t.Context(), bytes.NewReader(b), &data, new(op.Reading))
 		if data.Len() > len(b) {
 			t.Fatalf("%d bytes of data out of %d", data.Len(), len(b))
 		}

@@ -9,9 +9,11 @@
 // 32-bit length, and that many bytes.
 //
 //	request:  arguments frame, then the raw upload if the call takes one
-//	response: any data, progress and empty frames, then one outcome frame
+//	response: any data, progress, clock and empty frames, then one outcome frame
 //
 // The empty frames are signs of life, by which a command tells a peer that is working from one that is stopped.
+// They renew no timeout. The command's clock goes to the peer with the arguments, and runs there. Clock frames and the
+// outcome bring it back.
 //
 // Neither side takes silence for an end. An upload is whole only once its last
 // HTTP chunk has arrived, and an answer only once its outcome has.
@@ -24,11 +26,11 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/base/version"
 	"tidewater/internal/base/wire"
 )
@@ -42,6 +44,7 @@ const (
 	frameData      byte = 'd'
 	frameProgress  byte = 'p'
 	frameAlive     byte = 'l'
+	frameClock     byte = 'c'
 	frameOutcome   byte = 'o'
 
 	headerSize = 5
@@ -53,9 +56,9 @@ const (
 
 // arguments is what a call passes besides its upload.
 type arguments[A any] struct {
-	Args    A
-	Timeout time.Duration
-	User    string
+	Args  A
+	Clock op.Reading
+	User  string
 }
 
 // outcome ends an answer. A DB may return a result beside an error, as Sync
@@ -63,6 +66,7 @@ type arguments[A any] struct {
 type outcome[R any] struct {
 	Result R
 	Err    *remoteError
+	Clock  op.Reading
 }
 
 // none stands for the arguments or the result of a call that has none.

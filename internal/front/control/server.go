@@ -166,14 +166,14 @@ func handleCall[A, R any](mux *http.ServeMux, method string, f func(context.Cont
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		out := startAnswer(w)
+		ctx := op.Resume(op.WithUser(r.Context(), call.User), call.Clock)
+		out := startAnswer(w, func() op.Reading { return op.Read(ctx) })
 		defer out.stop()
-		ctx := op.WithProgress(op.WithTimeout(op.WithUser(r.Context(), call.User), call.Timeout), out.report)
-		result, err := f(ctx, call.Args, &receivedUpload{body: r.Body}, out)
+		result, err := f(op.WithProgress(ctx, out.report), call.Args, &receivedUpload{body: r.Body}, out)
 		if errors.Is(err, context.Canceled) && context.Cause(ctx) == errStopping {
 			err = errStopping
 		}
-		out.finish(outcome[R]{Result: result, Err: toRemote(err)})
+		out.finish(outcome[R]{Result: result, Err: toRemote(err), Clock: op.Read(ctx)})
 	})
 }
 

@@ -103,27 +103,61 @@ func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
 	})
 }
 
-func TestKnownBugAPeerThatIsStoppedDuringACallGetsASecondTimeout(t *testing.T) {
-	knownbug.Expect(t, "without progress", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const timeout = 3 * time.Second
-			conn, peer := net.Pipe()
-			defer peer.Close()
-			go io.Copy(io.Discard, peer)
-			go func() { // it waits in vain for most of the timeout, and is then stopped
-				io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
-				for range (timeout - time.Second) / flushInterval {
-					time.Sleep(flushInterval)
-					peer.Write(appendHeader(nil, frameAlive, 0))
-				}
-			}()
-			began := time.Now()
-			_, err := (&Client{spare: conn}).Status(op.WithTimeout(t.Context(), timeout))
-			if took := time.Since(began); !errors.Is(err, tidewater.ErrUnreachable) {
-				t.Errorf("it ended with: %v", err)
-			} else if took > timeout+1500*time.Millisecond {
-				t.Errorf("it took %v without progress", took)
+func TestAPeerThatIsStoppedDuringACallGetsNoSecondTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		conn, peer := net.Pipe()
+		defer peer.Close()
+		go io.Copy(io.Discard, peer)
+		go func() { // it waits in vain for most of the timeout, and is then stopped
+			io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
+			for range (timeout - time.Second) / flushInterval {
+				time.Sleep(flushInterval)
+				peer.Write(appendHeader(nil, frameAlive, 0))
 			}
-		})
+		}()
+		began := time.Now()
+		_, err := (&Client{spare: conn}).Status(op.WithTimeout(t.Context(), timeout))
+		if took := time.Since(began); !errors.Is(err, tidewater.ErrUnreachable) {
+			t.Errorf("it ended with: %v", err)
+		} else if took > timeout+1500*time.Millisecond {
+			t.Errorf("it took %v without progress", took)
+		}
+	})
+}
+
+func TestTheClockGoesToThePeerAndComesBack(t *testing.T) {
+	t.Parallel()
+	_, client := start(t, t.TempDir(), scriptedDB{query: func(ctx context.Context, _ tidewater.Query, _ io.Writer) error {
+		if clock := op.Read(ctx); clock != (op.Reading{Timeout: time.Hour, Lost: time.Minute}) {
+			t.Errorf("the peer got %+v", clock)
+		}
+		op.Charge(ctx, time.Minute)
+		return nil
+	}})
+	ctx := op.Charge(op.WithTimeout(t.Context(), time.Hour), time.Minute)
+	if _, err := client.Query(ctx, tidewater.Query{}, io.Discard); err != nil || op.Read(ctx).Lost != 2*time.Minute {
+		t.Errorf("the command got back %+v: %v", op.Read(ctx), err)
+	}
+}
+
+func TestAPeerThatIsStoppedAfterProgressHasTheWholeTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		conn, peer := net.Pipe()
+		defer peer.Close()
+		go io.Copy(io.Discard, peer)
+		go func() {
+			io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
+			clock, _ := encodeMessage(frameClock, op.Reading{Timeout: timeout})
+			end, _ := encodeMessage(frameOutcome, outcome[tidewater.Status]{})
+			for _, frame := range [][]byte{clock, clock, clock, end} {
+				time.Sleep(timeout)
+				peer.Write(frame)
+			}
+		}()
+		if _, err := (&Client{spare: conn}).Status(op.WithTimeout(t.Context(), timeout)); err != nil {
+			t.Error(err)
+		}
 	})
 }

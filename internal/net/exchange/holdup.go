@@ -43,7 +43,7 @@ func (h *holdUp) noteGaveUp(why error) {
 	}
 }
 
-// charge gives the command back the debt that those nodes have cleared.
+// charge puts that silence back on the command's clock, which those nodes have set back.
 func (h *holdUp) charge(ctx context.Context) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // In these tests the timeout is too long to end a wait, however busy the machine is. What counts is how much of it is left.
@@ -149,17 +148,24 @@ func TestASearchThatFindsARootLeavesTheWholeTimeoutToFetchIt(t *testing.T) {
 	}
 }
 
-func TestKnownBugEachSearchForACollectedRootRenewsATimeout(t *testing.T) {
-	knownbug.Expect(t, "that brought nothing new", func(t *testing.T) {
-		root := chunk.Hash{1}
-		asker, ctx := askerOfACollectedRoot(t, root), op.Begin(op.WithTimeout(t.Context(), time.Hour))
-		for range 3 {
-			must(asker.Locate(ctx, root.String()))
-		}
-		if op.Timeout(ctx) == time.Hour {
-			t.Error("after two searches that brought nothing new, the command still has its whole timeout")
-		}
-	})
+func TestASearchThatIsRepeatedRenewsNoTimeout(t *testing.T) {
+	root := chunk.Hash{1}
+	asker, ctx := askerOfACollectedRoot(t, root), op.Begin(op.WithTimeout(t.Context(), time.Hour))
+	for range 3 {
+		must(asker.Locate(ctx, root.String()))
+	}
+	if op.Timeout(ctx) == time.Hour {
+		t.Error("after two searches that brought nothing new, the command still has its whole timeout")
+	}
+}
+
+func TestASearchThatIsCutShortDoesNotCallARetainedRootCollected(t *testing.T) {
+	root := chunk.Hash{1}
+	asker, ctx := askerOfACollectedRoot(t, root), op.Begin(op.WithTimeout(t.Context(), time.Hour))
+	op.Reached(ctx, finding{root: root, hearsay: true}, 1) // as if an earlier search had found it on a boat
+	if found, err := asker.Locate(op.Charge(ctx, time.Hour), root.String()); !errors.Is(err, op.ErrUnreachable) || len(found) > 0 {
+		t.Errorf("it found %v: %v", found, err)
+	}
 }
 
 // checkThatBreaksOff has a station give the notices of each try, and then pause and break off, but for the last.
@@ -202,18 +208,20 @@ func TestACheckThatStartsAgainDoesNotCountTheSameWorkAsProgress(t *testing.T) {
 }
 
 func TestACheckThatStartsAgainGoesOnWhileItMoves(t *testing.T) {
+	began := time.Now()
 	given, earned := checkThatBreaksOff(t, 50*time.Millisecond, []op.Progress{read(1)}, []op.Progress{read(1), read(1), read(2), read(1)})
 	// The last notice is of another pass of that stage.
-	if want := []time.Duration{time.Hour, given[1], 0, time.Hour, time.Hour}; !slices.Equal(earned, want) {
+	if want := []time.Duration{time.Hour, earned[1], 0, time.Hour, time.Hour}; !slices.Equal(earned, want) {
 		t.Errorf("the notices earned %v, and not %v", earned, want)
+	}
+	if least := time.Hour - time.Since(began); earned[1] < least || earned[1] > given[1] {
+		t.Errorf("the segment that was read again left %v, and not from %v to %v", earned[1], least, given[1])
 	}
 }
 
-func TestKnownBugWorkThatACheckRepeatsRenewsWhatIsLeftOfItsTimeout(t *testing.T) {
-	knownbug.Expect(t, "that had been read before", func(t *testing.T) {
-		same := []op.Progress{read(1)}
-		if given, earned := checkThatBreaksOff(t, 0, same, same); earned[1] >= given[1] {
-			t.Errorf("a segment that had been read before gave the try all of its %v again", given[1])
-		}
-	})
+func TestWorkThatACheckRepeatsRenewsNoTimeout(t *testing.T) {
+	same := []op.Progress{read(1)}
+	if given, earned := checkThatBreaksOff(t, 0, same, same); earned[1] >= given[1] {
+		t.Errorf("a segment that had been read before gave the try all of its %v again", given[1])
+	}
 }

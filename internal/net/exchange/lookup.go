@@ -264,23 +264,25 @@ type locateRequest struct {
 // root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	began, lost := time.Now(), time.Duration(0)
-	s := &search{memory: op.Memory(ctx), moved: began}
 	defer func() {
 		if err == nil { // a boat's answer doesn't make up for the vain wait for a station
 			op.Charge(ctx, lost)
 		}
 	}()
 	err = retry(ctx, "find root "+prefix, func(ctx context.Context, watchdog *op.Watchdog) (bool, error) {
-		if s.watchdog = watchdog; x.isStation() {
+		if x.isStation() {
 			var own []history.Named
 			if x.library != nil {
 				own, _ = x.known(ctx, prefix) // the caller has read it, and knows if that fails
 				own = x.withAliases(ctx, prefix, own)
 			}
-			if found = x.locate(ctx, prefix, everyone, own, s); !slices.ContainsFunc(found, saysWhatItIs) {
+			if found = x.locate(ctx, prefix, everyone, own, watchdog.Advanced); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
+			} else if ctx.Err() != nil && missesARetainer(ctx, found) {
+				found = nil
+				return false, errors.New("the peer that retains it has not answered")
 			}
-			s.end(found, 0)
+			conclude(ctx, watchdog, found)
 			return true, nil
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
@@ -297,8 +299,8 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
 			} else if err == nil {
-				s.hear(ctx, to.ID, found)
-				if charged := s.end(found, lost+2*x.rtt(to.ID)); charged {
+				hear(ctx, to.ID, found)
+				if !conclude(ctx, watchdog, found) { // all its time stays on the clock
 					lost = 0
 				}
 			}
@@ -388,7 +390,7 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
 	own := x.withAliases(ctx, req.Prefix, found)
-	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, own, new(search)), nil
+	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, own, func() {}), nil
 }
 
 // distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
@@ -399,7 +401,7 @@ const retainerTimeout = time.Second
 
 // locate adds other peers' answers to this station's own. Each station collects in its own time and by its own
 // clock, so the word that a root was collected doesn't end the search, and is hearsay unless most witnesses give it.
-func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named, s *search) (found []history.Named) {
+func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named, renew func()) (found []history.Named) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limit := time.AfterFunc(x.locateLimit, cancel)
@@ -423,7 +425,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
 		if from != x.Self.ID() {
-			s.hear(ctx, from, named)
+			hear(ctx, from, named)
 		}
 		if _, station := x.Rosters.Roster().Station(from); station {
 			unheard--
@@ -446,8 +448,8 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 			}
 			if enough = enough || whole && !n.Collected; n.Collected && slices.Contains(witnesses, from) {
 				if collected[n.Hash]++; r == everyone && collected[n.Hash] == len(witnesses)/2+1 {
-					if s.note(ctx, word{root: n.Hash, collected: true}) {
-						s.watchdog.Advanced() // a retainer must have its time, or the root would be called collected too soon
+					if op.Reached(ctx, word{root: n.Hash, collected: true}, 1) {
+						renew() // a retainer must have its time, or the root would be called collected too soon
 					}
 					limit.Reset(retainerTimeout)
 				}

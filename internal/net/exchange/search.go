@@ -2,9 +2,6 @@ package exchange
 
 import (
 	"context"
-	"slices"
-	"sync"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
@@ -12,18 +9,8 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// A search for a root succeeds if anybody has answered, however long it then waits for the others, and a command may make several.
-// So its end is mostly no progress. A word that the command has not heard before is, at the moment that it comes.
-
-// promptAnswer is how long a search may go on without news, beyond its round trip, before that time counts as lost.
-const promptAnswer = 400 * time.Millisecond
-
-// A search is one call of Locate. Without a memory, as on another peer's behalf, it notes nothing.
-type search struct {
-	memory   *sync.Map // the command's
-	watchdog *op.Watchdog
-	moved    time.Time
-}
+// A search for a root succeeds if anybody has answered, however long it then waits for the others, and a command may
+// make several. So what it hears and what it ends with have names on the command's clock, and each counts only once.
 
 // A word is what a root is, or that it was collected.
 type word struct {
@@ -32,52 +19,48 @@ type word struct {
 	by                 member.ID // who has collected it; zero for most witnesses
 }
 
-func (s *search) hear(ctx context.Context, from member.ID, answers []history.Named) {
+// A finding is a word with which a search has ended.
+type finding word
+
+// hear gives the command time for what follows, but the search no more to wait for silent peers.
+func hear(ctx context.Context, from member.ID, answers []history.Named) {
 	for _, n := range answers {
 		if !saysWhatItIs(n) {
 			continue
 		}
 		if !n.Collected || !n.Version.IsSettled() {
-			s.note(ctx, word{root: n.Hash, hearsay: n.Hearsay})
+			op.Reached(ctx, word{root: n.Hash, hearsay: n.Hearsay}, 1)
 		}
 		if n.Collected { // of a commit, that is said for its base
 			for _, base := range n.Version.Bases {
-				s.note(ctx, word{base, n.Hearsay, true, from})
+				op.Reached(ctx, word{base, n.Hearsay, true, from}, 1)
 			}
 		}
 	}
 }
 
-// note reports whether a word is new. That gives the command time for what follows, but the search no more to wait for silent peers.
-func (s *search) note(ctx context.Context, w word) (news bool) {
-	if s.memory == nil {
-		return false
+// conclude reports whether a search has newly found where to read a root: at a peer that retains it, or only on boats.
+// The fetch then has the whole timeout, as it may have to wait for the same silent peers. Any other search was in vain.
+func conclude(ctx context.Context, search *op.Watchdog, found []history.Named) (isNew bool) {
+	for _, n := range found {
+		if !n.Collected || !n.Hearsay && n.Version.IsSettled() {
+			isNew = op.Reached(ctx, finding{root: n.Hash, hearsay: n.Hearsay, collected: n.Collected}, 1) || isNew
+		}
 	}
-	_, old := s.memory.LoadOrStore(w, true)
-	if !old {
-		s.moved = time.Now()
-		op.Moved(ctx)
+	if !isNew {
+		search.GiveUp()
 	}
-	return !old
+	return isNew
 }
 
-// end charges a search that has found nothing to read for the time since the last news, unless that is only a moment more than is excused.
-// Any other must leave the whole timeout to the fetch, which may have to wait for the same silent peers.
-//
-// The word that only a boat can have a root is progress even if it is old. The search for that boat, and the fetch from it,
-// need their whole time, or the root would be called collected. For the same reason no answer is kept: a boat may miss one search.
-func (s *search) end(found []history.Named, excused time.Duration) (charged bool) {
-	leftToBoats := func(n history.Named) bool {
-		return n.Collected && !n.Hearsay && n.Version.IsSettled() || !n.Collected && n.Hearsay
+// missesARetainer reports whether the answers call a root collected that an earlier search of the command found on some
+// peer. If the timeout has cut this one short, that peer may only have been too late for it.
+func missesARetainer(ctx context.Context, found []history.Named) (misses bool) {
+	for _, n := range found {
+		if !n.Collected {
+			return false
+		}
+		misses = misses || op.HasReached(ctx, finding{root: n.Hash}) || op.HasReached(ctx, finding{root: n.Hash, hearsay: true})
 	}
-	if s.memory == nil || slices.ContainsFunc(found, leftToBoats) {
-		return false
-	}
-	retained := slices.ContainsFunc(found, func(n history.Named) bool { return !n.Collected })
-	if charged = !retained && time.Since(s.moved) > excused+promptAnswer; charged {
-		s.watchdog.GiveUp()
-	} else {
-		s.watchdog.BreakEven()
-	}
-	return charged
+	return misses
 }

@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// The debt counts a wait's limit, and not how late its timer was, so a busy machine changes nothing here.
+// The clock counts a wait's limit, and not how late its timer was, so a busy machine changes nothing here.
 func TestRecipesThatDoNotComeLeaveHalfOfTheTimeout(t *testing.T) {
 	const timeout = 4 * time.Second
 	sh := newShore(t, 1, 1, 1, 1)

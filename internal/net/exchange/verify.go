@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 )
 
 // VerifyMethod has a station lead the custodians in a check of a root. Any member
@@ -100,29 +102,31 @@ func watchNotices(ctx context.Context, timeout, overrun time.Duration, giveUp fu
 
 // A pass is one of a check's runs over some segments. Several in a row may have the same stage.
 type pass struct {
+	root   chunk.Hash
 	stage  string
 	number int
 }
 
-// verify has its tries share the timeout. Only work that no earlier try has done makes that whole again.
-// But a check that starts afresh must read it all again, so the time for which it is moving is not lost.
+// verify runs the command's clock through all its tries. It tells heard how long each notice leaves the check.
 func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest, heard func(more time.Duration)) (audit.Report, error) {
-	var furthest op.Furthest[pass]
-	timeout, lost, moved := req.Timeout, time.Duration(0), time.Now()
+	ctx = op.Begin(op.WithTimeout(ctx, cmp.Or(op.Read(ctx).Timeout, req.Timeout)))
+	defer op.Spend(ctx)()
 	for attempt := 1; ; attempt++ {
 		to := station
-		err := Retry(ctx, "reach a station", func(ctx context.Context, _ func()) (done bool, err error) {
+		err := retry(ctx, "reach a station", func(ctx context.Context, wait *op.Watchdog) (done bool, err error) {
 			if station == (member.ID{}) {
 				to, err = x.Nearest(ctx)
+			}
+			if err == nil {
+				wait.GiveUp() // a sign of life is no progress
 			}
 			return !errors.Is(err, op.ErrUnreachable), err
 		})
 		if err != nil {
 			return audit.Report{}, err
 		}
-		if attempt > 1 {
-			lost, moved = lost+time.Since(moved), time.Now()
-			req.Timeout = max(timeout-lost, min(timeout, leastTry))
+		if clock := op.Read(ctx); attempt > 1 {
+			req.Timeout = max(clock.Left(), min(clock.Timeout, leastTry))
 		}
 		var before op.Progress
 		passes := map[string]int{}
@@ -133,11 +137,10 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 			} else if p.Stage != before.Stage || before.Done == before.Total {
 				passes[p.Stage]++
 			}
-			if before, moved = p, time.Now(); furthest.Passes(pass{p.Stage, passes[p.Stage]}, p.Done) {
-				lost = 0
-				heard(timeout)
+			if before = p; op.Reached(ctx, pass{req.Root.Hash, p.Stage, passes[p.Stage]}, p.Done) {
+				heard(op.Read(ctx).Timeout)
 			} else {
-				heard(req.Timeout)
+				heard(op.Read(ctx).Left())
 			}
 			op.Report(ctx, p)
 		})

@@ -241,6 +241,7 @@ func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
 		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)
 	}
 	cu.metrics.rebuilds.Inc()
+	op.Reached(ctx, remade(h), 1)
 	cu.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
 	return cu.store.Sync()
 }

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -108,7 +109,11 @@ func (p *pass) run(ctx context.Context) error {
 		c.seen = new(hashSet) // the heads are checked again, by the marks that are left
 	}
 	failure := p.repairHeads(ctx)
-	runsErr := p.fetchRuns(ctx, c.runsOf, p.head)
+	fetching := ctx
+	if len(p.gaps) > 0 {
+		fetching = p.leavingTimeToRebuild(ctx)
+	}
+	runsErr := p.fetchRuns(fetching, c.runsOf, p.head)
 	if runsErr == nil {
 		c.mu.Lock()
 		c.runsOf, c.runsHeld, c.runsRoster = p.head, p.head, p.rosterWas
@@ -367,6 +372,16 @@ func (p *pass) searchAfter(ctx context.Context, failure error, root chunk.Hash, 
 	return failure
 }
 
+// leavingTimeToRebuild shortens the waits of a search that an operator waits for. They run the same clock as the rebuild
+// that follows if they fail, and that needs time to fetch its commits.
+func (p *pass) leavingTimeToRebuild(ctx context.Context) context.Context {
+	if !p.urgent || p.attempts.timeout == 0 {
+		return ctx
+	}
+	command, limit := op.WithTimeout(ctx, p.attempts.timeout), peers.FetchTimeout(p.x)
+	return op.WithTimeout(ctx, max(op.Spare(command, limit), op.Share(command, limit)))
+}
+
 // fetchSegments fetches and marks some segments of a root.
 // It first takes all that the likely holders have, so that what is lost holds up nothing else.
 func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) error {
@@ -384,7 +399,7 @@ func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []pr
 		for len(lacking) > 0 && err == nil {
 			var left []prolly.Subtree
 			n := min(len(lacking), repairBatch)
-			left, err = p.fetchBatch(ctx, p.reader, lacking[:n])
+			left, err = p.fetchBatch(p.leavingTimeToRebuild(ctx), p.reader, lacking[:n])
 			lacking = append(lacking[n:], left...)
 		}
 		return err

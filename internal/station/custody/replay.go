@@ -233,19 +233,27 @@ type attempts struct {
 
 func (a *attempts) overdue() bool { return !a.until.IsZero() && time.Now().After(a.until) }
 
-// replayInTime is replay within what is left of the caller's timeout.
+// remade names, on the caller's clock, a root that has been replayed or rebuilt.
+type remade chunk.Hash
+
+// replayInTime is replay within what is left of the caller's timeout. All replays that fail have one timeout together,
+// although each rebuild between them is progress.
 func (cu *Custodian) replayInTime(ctx context.Context, base, root history.Root, a *attempts) (err error) {
 	if a.timeout > 0 {
-		if a.vain >= a.timeout {
+		left := a.timeout - max(a.vain, op.Read(ctx).Lost)
+		if left <= 0 {
 			return op.ErrUnreachable
 		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, a.timeout-a.vain)
+		ctx, cancel = context.WithTimeout(ctx, left)
 		defer cancel()
 	}
+	defer op.Spend(ctx)()
 	began := time.Now()
 	if err = cu.replay(ctx, base, root); err != nil {
 		a.vain += time.Since(began)
+	} else {
+		op.Reached(ctx, remade(root.Hash), 1)
 	}
 	return err
 }

@@ -261,8 +261,8 @@ func (cu *Custodian) queueUnlisted() {
 
 // repair makes a pass over this station's share, and again whenever it has replayed, rebuilt or given up a root.
 func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
-	timeout := op.AtMost(ctx, peers.FetchTimeout(cu.x))
-	a := &attempts{tried: map[chunk.Hash]bool{}, failed: map[chunk.Hash]bool{}, urgent: urgent, timeout: op.Timeout(ctx)}
+	timeout := op.Read(op.Within(ctx, peers.FetchTimeout(cu.x))).Timeout
+	a := &attempts{tried: map[chunk.Hash]bool{}, failed: map[chunk.Hash]bool{}, urgent: urgent, timeout: op.Read(ctx).Timeout}
 	ctx, err := cu.state.running.Take(ctx)
 	if err != nil {
 		return err

@@ -28,11 +28,11 @@ type progress struct {
 	toldLanesAt epoch.Time
 }
 
-// setbacks are the epochs of a lane that have failed since one last reached the tip. Work may be done again once.
-// After that an epoch counts only once it has got well past those, or when it reaches the tip.
+// setbacks are the epochs of a lane that have failed since one last reached the tip. The next ones do that work again,
+// so they count only once they have passed a mark, or when they reach the tip.
 type setbacks struct {
-	failures int
 	vain     time.Duration // the longest that one of them had moved, and at least leastVain
+	mark     time.Duration // how long an epoch must have moved
 	failedAt epoch.Time
 }
 
@@ -46,11 +46,16 @@ func (b *setbacks) noteFailed(now epoch.Time, f *flight) {
 	if f.cut-b.failedAt > vainMemory {
 		*b = setbacks{}
 	}
-	b.failures, b.vain, b.failedAt = b.failures+1, max(b.vain, f.worked, leastVain), now
+	b.vain, b.failedAt = max(b.vain, f.worked, leastVain), now
+	if b.mark > 0 {
+		b.mark = 2 * b.vain
+	} else { // a second try is mostly sound, and its callers could not wait for a large one to catch up with the first
+		b.mark = min(f.worked, longestMove) + longestMove
+	}
 }
 
 func (b *setbacks) doubts(f *flight) bool {
-	return b.failures >= 2 && f.cut-b.failedAt <= vainMemory && f.worked < 2*b.vain
+	return f.cut-b.failedAt <= vainMemory && f.worked < b.mark
 }
 
 // remaking is how some replays are getting on. Doing the same again is no progress, so one that repeats

@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestStationsThatAreWipedInTurnKeepOldRootsTagsAndCommits(t *testing.T) {
@@ -364,32 +363,30 @@ func TestOneWitnessCannotSayThatARootIsCollected(t *testing.T) {
 	Eventually(t, "three were enough", func() bool { return f.Stations[0].Core().Exchange.MostHaveCollected(Patient, root) })
 }
 
-func TestKnownBugAStationsRepairOfWhatIsLostForGoodTakesSeveralTimeouts(t *testing.T) {
+func TestAStationsRepairOfWhatIsLostForGoodEndsInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "with a timeout of", func(t *testing.T) {
-		const timeout = time.Second
-		f := NewFleet(t, 2, 5)
-		keeper, asked, boat := f.Stations[0], f.Stations[1], f.Join("boat")
-		boat.MustCommit(Puts(0, 100)...)
-		runs := []history.Info{boat.LastRun()}
-		boat.MustSync()
-		Stop(boat)
-		f.AwaitAllCopies()
-		for _, s := range f.Stations {
-			Check(t, s.Core().DB.Unshelve(runs))
-		}
-		for _, s := range f.Stations {
-			lose(s)
-		}
-		asked.Gate = nil // so that nothing but the repair fetches
-		asked.Reopen(Options{})
-		keeper.Reopen(Options{})
-		began := time.Now()
-		if _, err := asked.Repair(WithTimeout(Patient, timeout)); !errors.Is(err, ErrUnreachable) {
-			t.Fatalf("the repair ended with: %v", err)
-		}
-		if took := time.Since(began); took > timeout+1500*time.Millisecond {
-			t.Fatalf("it took %v, with a timeout of %v", took, timeout)
-		}
-	})
+	const timeout = time.Second
+	f := NewFleet(t, 2, 5)
+	keeper, asked, boat := f.Stations[0], f.Stations[1], f.Join("boat")
+	boat.MustCommit(Puts(0, 100)...)
+	runs := []history.Info{boat.LastRun()}
+	boat.MustSync()
+	Stop(boat)
+	f.AwaitAllCopies()
+	for _, s := range f.Stations {
+		Check(t, s.Core().DB.Unshelve(runs))
+	}
+	for _, s := range f.Stations {
+		lose(s)
+	}
+	asked.Gate = nil // so that nothing but the repair fetches
+	asked.Reopen(Options{})
+	keeper.Reopen(Options{})
+	began := time.Now()
+	if _, err := asked.Repair(WithTimeout(Patient, timeout)); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("the repair ended with: %v", err)
+	}
+	if took := time.Since(began); took > timeout+1500*time.Millisecond {
+		t.Fatalf("it took %v, with a timeout of %v", took, timeout)
+	}
 }

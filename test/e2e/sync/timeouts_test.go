@@ -22,7 +22,6 @@ import (
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestTheSearchForAStationComesOffTheTimeout(t *testing.T) {
@@ -280,33 +279,31 @@ func TestAStationsAnswerToACheckCountsWhileAnotherIsSilent(t *testing.T) {
 }
 
 // A busy machine only makes the waits longer, or ends a try before the station's word.
-func TestKnownBugAVerifyWhoseStationIsLateStillAsksWhyItFailed(t *testing.T) {
+func TestAVerifyWhoseStationIsLateEndsInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "without progress", func(t *testing.T) {
-		const timeout = time.Second
-		f := NewFleet(t, 1, 5)
-		boat := f.Join("boat")
-		f.Stations[0].Core().Node.Handle(link.Method{Name: "verify", Least: member.Reader}, func(ctx context.Context, s *link.Stream) error {
-			err := s.Recv(new(exchange.VerifyRequest))
-			for began := time.Now(); err == nil && time.Since(began) < timeout+time.Second; err = op.Sleep(ctx, exchange.NoticeInterval) {
-				_ = s.Send(exchange.VerifyNotice{Progress: new(op.Progress)})
-			}
-			return s.Send(exchange.VerifyNotice{Unreachable: "a custodian is silent"})
-		})
-		f.Stations[0].Core().Node.Handle(link.Method{Name: "locate", Least: member.Reader}, func(ctx context.Context, _ *link.Stream) error {
-			return op.Sleep(ctx, time.Hour)
-		})
-		var took time.Duration
-		Eventually(t, "the station's word came", func() bool {
-			began := time.Now()
-			_, err := boat.Verify(WithTimeout(Patient, timeout), "", VerifyOptions{Ashore: true})
-			took = time.Since(began)
-			return errors.Is(err, ErrUnreachable) && strings.Contains(err.Error(), "a custodian is silent")
-		})
-		if took > timeout+1500*time.Millisecond {
-			t.Errorf("it took %v without progress", took)
+	const timeout = time.Second
+	f := NewFleet(t, 1, 5)
+	boat := f.Join("boat")
+	f.Stations[0].Core().Node.Handle(link.Method{Name: "verify", Least: member.Reader}, func(ctx context.Context, s *link.Stream) error {
+		err := s.Recv(new(exchange.VerifyRequest))
+		for began := time.Now(); err == nil && time.Since(began) < timeout+time.Second; err = op.Sleep(ctx, exchange.NoticeInterval) {
+			_ = s.Send(exchange.VerifyNotice{Progress: new(op.Progress)})
 		}
+		return s.Send(exchange.VerifyNotice{Unreachable: "a custodian is silent"})
 	})
+	f.Stations[0].Core().Node.Handle(link.Method{Name: "locate", Least: member.Reader}, func(ctx context.Context, _ *link.Stream) error {
+		return op.Sleep(ctx, time.Hour)
+	})
+	var took time.Duration
+	Eventually(t, "the station's word came", func() bool {
+		began := time.Now()
+		_, err := boat.Verify(WithTimeout(Patient, timeout), "", VerifyOptions{Ashore: true})
+		took = time.Since(began)
+		return errors.Is(err, ErrUnreachable) && strings.Contains(err.Error(), "a custodian is silent")
+	})
+	if took > timeout+1500*time.Millisecond {
+		t.Errorf("it took %v without progress", took)
+	}
 }
 
 func TestARequestThatIsNeverAnsweredEndsByTheTimeout(t *testing.T) {

@@ -387,22 +387,20 @@ func TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk(t *testing.T) {
 }
 
 // A busy machine only makes the wait longer.
-func TestKnownBugATagGetsASecondTimeoutToBeClaimed(t *testing.T) {
+func TestATagInPortGetsNoSecondTimeoutToBeClaimed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "though its timeout was spent", func(t *testing.T) {
-		const timeout = 3 * time.Second
-		f := NewFleet(t, 1, 5)
-		boat := f.Join("boat").MustServe(ServeOptions{ManualSync: true})
-		link.HandleCall(f.Stations[0].Core().Node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
-			return exchange.ClaimAnswer{}, op.Sleep(ctx, time.Hour)
-		})
-		Eventually(t, "the boat was in port", boat.Core().Online)
-		began := time.Now()
-		Must(boat.Tag(op.Charge(op.WithTimeout(Patient, timeout), timeout), "paper", ""))
-		if took := time.Since(began); took > timeout*3/4 {
-			t.Errorf("it waited for %v, though its timeout was spent", took)
-		}
+	const timeout = 3 * time.Second
+	f := NewFleet(t, 1, 5)
+	boat := f.Join("boat").MustServe(ServeOptions{ManualSync: true})
+	link.HandleCall(f.Stations[0].Core().Node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
+		return exchange.ClaimAnswer{}, op.Sleep(ctx, time.Hour)
 	})
+	Eventually(t, "the boat was in port", boat.Core().Online)
+	began := time.Now()
+	Must(boat.Tag(op.Charge(op.WithTimeout(Patient, timeout), timeout), "paper", ""))
+	if took := time.Since(began); took > timeout*3/4 {
+		t.Errorf("it waited for %v, though its timeout was spent", took)
+	}
 }
 
 // A busy machine may take longer than a claim is given, so one try that hears will do.

@@ -50,10 +50,11 @@ func TestVainWaitsShareTheTimeoutOfTheirCommand(t *testing.T) {
 }
 
 func TestProgressMakesTheTimeoutOfACommandWholeAgain(t *testing.T) {
+	var done int64
 	for name, move := range map[string]func(context.Context){
 		"an answer":    func(ctx context.Context) { waitFor(ctx, time.Second) },
-		"counted work": func(ctx context.Context) { Report(ctx, Progress{Done: 1}) },
-		"a step":       Moved,
+		"counted work": func(ctx context.Context) { done++; Report(ctx, Progress{Done: done}) },
+		"a step": func(ctx context.Context) { done++; Reached(ctx, "steps", done) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx := Begin(WithTimeout(t.Context(), whole))
@@ -125,7 +126,7 @@ func TestAStepHasItsWholeLimitAgainOnceItMoves(t *testing.T) {
 		if Timeout(step) != lastWord {
 			t.Errorf("its first wait has %v", Timeout(step))
 		}
-		if Moved(step); Timeout(step) != whole/2 || Timeout(Within(ctx, time.Hour)) != whole {
+		if Reached(step, "steps", 1); Timeout(step) != whole/2 || Timeout(Within(ctx, time.Hour)) != whole {
 			t.Errorf("its next has %v, and that of a longer step %v", Timeout(step), Timeout(Within(ctx, time.Hour)))
 		}
 	})
@@ -153,6 +154,51 @@ func TestAMomentOfLocalWorkDoesNotMakeUpForTheWaitForAFolder(t *testing.T) {
 		ctx := Charge(WithTimeout(t.Context(), 3*time.Second), 2*time.Second)
 		if Report(ctx, Progress{Stage: "reading", Done: 1}); Timeout(ctx) != time.Second+grace {
 			t.Errorf("%v are left", Timeout(ctx))
+		}
+	})
+}
+
+func TestClock(t *testing.T) {
+	const step = 500 * time.Millisecond
+	for name, c := range map[string]struct {
+		gap   time.Duration // before each mark
+		marks []int64
+		lost  time.Duration
+	}{
+		"new work sets it back":             {step, []int64{1, 2, 3}, 0},
+		"the same mark lets it run":         {step, []int64{1, 1, 1}, 2 * step},
+		"each new start lets it run":        {step, []int64{3, 1, 3, 1}, 2 * step},
+		"repeated work that moves stops it": {step, []int64{9, 1, 2, 3, 4, 5, 6, 7, 8, 9}, step},
+		"repeated work that waits doesn't":  {3 * longestStep, []int64{9, 1, 2}, 5 * longestStep},
+		"a try that gets further":           {step, []int64{2, 1, 2, 3}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx := Begin(WithTimeout(t.Context(), whole))
+				stop := Spend(ctx)
+				for _, mark := range c.marks {
+					time.Sleep(c.gap)
+					Reached(ctx, "work", mark)
+				}
+				during := Read(ctx)
+				if stop(); during.Lost != c.lost || Read(ctx) != during {
+					t.Errorf("it showed %v and then %v, and not %v", during.Lost, Read(ctx).Lost, c.lost)
+				}
+			})
+		})
+	}
+}
+
+func TestLocalWorkThatIsRepeatedDoesNotRenewATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := Begin(WithTimeout(t.Context(), whole))
+		for range 3 {
+			time.Sleep(time.Hour)
+			Report(ctx, Progress{Stage: "checking", Done: 1})
+			waitFor(WithTimeout(ctx, time.Second), time.Hour)
+		}
+		if lost := Read(ctx).Lost; lost != 3*time.Second {
+			t.Errorf("the clock shows %v", lost)
 		}
 	})
 }
