@@ -54,7 +54,7 @@ func TestProgressMakesTheTimeoutOfACommandWholeAgain(t *testing.T) {
 	for name, move := range map[string]func(context.Context){
 		"an answer":    func(ctx context.Context) { waitFor(ctx, time.Second) },
 		"counted work": func(ctx context.Context) { done++; Report(ctx, Progress{Done: done}) },
-		"a step": func(ctx context.Context) { done++; Reached(ctx, "steps", done) },
+		"a step":       func(ctx context.Context) { done++; Reached(ctx, "steps", done) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx := Begin(WithTimeout(t.Context(), whole))
