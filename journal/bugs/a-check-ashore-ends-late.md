@@ -38,3 +38,6 @@ To leave that question out would turn "collected" into exit 3 whenever a station
 **Work that is repeated.** Found by a second reader of the tests, and not seen in a run. A try that reads the same segments again no longer makes the timeout whole, but each of them renews what that try was given.
 The contract counts none of that as progress. But without it, a check that takes longer than its timeout could never finish once it had lost its station (`TestACheckThatStartsAgainGoesOnWhileItMoves`).
 `TestKnownBugWorkThatACheckRepeatsRenewsWhatIsLeftOfItsTimeout` in `exchange` shows it.
+
+## Afterwards
+A check runs the command's clock, which repeated work only stops, and the question after it has what is left. [One clock](../one-clock.md) has the fix, and the new names of the tests.

@@ -28,3 +28,6 @@ A repair that has the turn still sits out one wait after another: for the likely
 Only time is lost, and only where both segments and their commits have no copy in reach. `TestKnownBugAStationsRepairOfWhatIsLostForGoodTakesSeveralTimeouts` shows it.
 
 Making those waits share one timeout, as a boat's do, was not tried. The first search would use it up, and the rebuild, which is what mends a lost segment, would have no time to fetch its commits. A fix would have to try the ways side by side.
+
+## Afterwards
+A station's repair counts all these waits against one timeout, and its searches leave half of that to the rebuild. [One clock](../one-clock.md) has the fix, and the new names of the tests.

@@ -17,3 +17,6 @@ In port the claim still has a timeout of its own, of at most 4 s, and first wait
 
 To cut it short there too was tried, and taken back. The claim may then reach no station, so that the root is collected, or the command may exit 0 without the word that the tag came too late.
 `TestATagInPortWhoseTimeoutIsSpentStillHearsThatItCameTooLate` fails with that.
+
+## Afterwards
+The claim has what is left of the timeout and 1.25 s more, in port as at sea. [One clock](../one-clock.md) has the fix, and the new names of the tests.

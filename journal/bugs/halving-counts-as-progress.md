@@ -104,3 +104,6 @@ Where the second try moves at once and fails later, the call still lasts 13.7 s 
 
 No rule can do both. Take two runs that are the same until a call's timeout ends, with a try that has just moved. In one that try reaches the tip a moment later, and in the other it fails. Whatever ends the call in the second run cuts off moving work in the first.
 Taking the renewal back when the try fails has the same fault one try later, and would need a new message. What is left is the number of tries that are believed, which is two.
+
+## Afterwards
+A second try counts only once it has got further than the first, or has worked for a second. [One clock](../one-clock.md) has the fix, and the new names of the tests.

@@ -65,3 +65,6 @@ Likewise a command whose first ping is answered late, as its peer goes on, then 
 
 It stays open. The command can't see the peer's progress, so to give up sooner it would need a new frame on the socket. And a busy peer that was silent for a second near the end of a timeout would then pass for stopped,
 so a read that was about to succeed would exit 3, and a write [would exit 1](stopped-peer-hangs-every-command.md#a-write-whose-input-has-not-all-been-sent). `TestKnownBugAPeerThatIsStoppedDuringACallGetsASecondTimeout` in `control` shows it.
+
+## Afterwards
+The command's clock crosses the socket, so a paused peer gets no second timeout. [One clock](../one-clock.md) has the fix, and the new names of the tests.

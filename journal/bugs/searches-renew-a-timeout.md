@@ -50,3 +50,6 @@ Only the search for a root that this peer did not know is then charged again, wi
 
 To charge that wait was tried, as told above. The fetch that follows may have to wait for the same silent peer before it turns to the boat, and then needs the whole timeout.
 `TestKnownBugEachSearchForACollectedRootRenewsATimeout` in `exchange` shows it.
+
+## Afterwards
+A search counts only the first time that it finds where a root is. [One clock](../one-clock.md) has the fix, and the new names of the tests.

@@ -162,7 +162,8 @@ func TestASearchThatIsRepeatedRenewsNoTimeout(t *testing.T) {
 func TestASearchThatIsCutShortDoesNotCallARetainedRootCollected(t *testing.T) {
 	root := chunk.Hash{1}
 	asker, ctx := askerOfACollectedRoot(t, root), op.Begin(op.WithTimeout(t.Context(), time.Hour))
-	op.Reached(ctx, finding{root: root, hearsay: true}, 1) // as if an earlier search had found it on a boat
+	must(asker.Locate(ctx, root.String()))
+	op.Reached(ctx, finding{root: root, hearsay: true}, 1) // as if that search had found it on a boat
 	if found, err := asker.Locate(op.Charge(ctx, time.Hour), root.String()); !errors.Is(err, op.ErrUnreachable) || len(found) > 0 {
 		t.Errorf("it found %v: %v", found, err)
 	}

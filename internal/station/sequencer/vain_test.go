@@ -7,10 +7,17 @@ import (
 
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/scenario"
+	"tidewater/test/knownbug"
 )
 
-// Each try moves once, just within the calls' timeout, and then fails for a segment that is lost.
-func TestASecondTryThatGetsNoFurtherRenewsNoTimeout(t *testing.T) {
+func TestASecondTryThatGetsNoFurtherRenewsNoTimeout(t *testing.T) { checkTwoVainTries(t, 1) }
+
+func TestKnownBugALongSecondTryRenewsATimeout(t *testing.T) {
+	knownbug.Expect(t, "a call that gets nowhere lasts", func(t *testing.T) { checkTwoVainTries(t, 2) })
+}
+
+// checkTwoVainTries has each try move so many times, just within the calls' timeout, and then fail for a segment that is lost.
+func checkTwoVainTries(t *testing.T, moves int) {
 	const timeout = 5 * time.Second
 	w := newWorld(new(scenario.Script))
 	do := func(line string) { w.Do(strings.Fields(line)) }
@@ -28,8 +35,10 @@ func TestASecondTryThatGetsNoFurtherRenewsNoTimeout(t *testing.T) {
 	}
 	for _, try := range []string{"E1", "E2"} {
 		pass(timeout - time.Second)
-		do("moves " + try)
-		pass(500 * time.Millisecond)
+		for range moves {
+			do("moves " + try)
+			pass(500 * time.Millisecond)
+		}
 		do("block " + try + " for=d")
 	}
 	if ends > 2*timeout {
