@@ -10,8 +10,8 @@ The migration notes the pending commits, and the imports that the old log has fl
 Once a call has settled them, `importer.ContestRemovedFields` runs, and the same sync settles what it writes.
 
 1. **States only clear records.** A record is clear if a root from before the call still had something of its earlier row, and only the noted imports have written to it since.
-   That root is the boat's base or, if that has been collected, the one that the stations had just before the call.
-2. **Only commits put a field in conflict.** An earlier row had the field, a put that had seen that row lacks it, no put has followed that one, and the field's only value is the correction's.
+   That root is the one that the stations had just before the call or, if it has the imports already, the boat's base.
+2. **Only commits put a field in conflict.** A put that had seen an earlier row lacks the field, no put has followed that one, and the field's only value is the correction's.
    The check reads the commits of the record's sources, and then the importer's. If none of those is the put, it reads all that the earlier row had not seen. Commits are never collected, so it needs no old root.
 3. **One commit unsets all such fields, on the empty root.** It has seen nothing, so it removes nothing. It is dated just before the imports, so the file's value shows.
 
@@ -25,7 +25,14 @@ A failed check never holds up the handover. The sync reports its conflicts as un
 | Decide by states alone: the earlier row is gone, so a put came | Not built. A patch of all fields looks the same, and a boat that carried the import leaves no root from before it |
 | Check only the rows that the old log has flagged | That was the account's design, and a wrong guess. A row whose record was aboard has no flag, and meets a put during the voyage just the same |
 | Unset on each import's parent | That was its design too. It takes a commit for each parent, and a patch there also removes a delete's mark, which would end that conflict in silence |
-| Contest every field that the put lacks, as the merge rule does | A column that is new in the correction was never removed, so it is left alone |
+| Contest only the fields that the earlier row had | Built first, and dropped. It missed a field that a patch had added before the put, and a row whose first import wrote nothing. The merge rule and the old check both contest every field that the put lacks |
+| Read only the writers that the last import lists | Built first, and wrong. After two corrections by different writers it never found the row that the put had seen |
+
+## What it costs
+It runs once. These are single runs on a busy machine, with folders that `5e6d719c` made. The first sync of 200,000 corrected rows took 7 s and downloaded 770 kB, against 0.4 s and 2 kB without the check.
+
+The last step of the search reads all that the fleet has committed since the earlier row, or ever if that row wrote nothing, which may be much. It is needed only for a record that no root has cleared and that shows no put:
+one whose put or row has left no trace, or any corrected one if the import has settled by another way and the boat's base has been collected. It is repeated for each million fields of such records.
 
 ## What it doesn't cover
 A put by this version that settles after the old import has been checked meets it as it meets any settled old import that it had not seen: as a concurrent put.
@@ -33,5 +40,8 @@ The field is then never absent from a settled root. An older build's put that co
 
 ## Tests
 `TestOldCorrectionConflictsWithARemoval` replaces the test of the known bug, and `TestOldLogInPort/rows_that_no_sync_has_checked`, which tested the warning.
-It has eight kinds of edit, of which five must give no conflict, before and during the voyage, with old roots retained and collected.
+It has nine kinds of edit, of which five must give no conflict, before and during the voyage, with old roots retained and collected.
 `TestOldCorrectionIsCheckedAfterAFault` cuts the power after each step of each, and the link at each request. `TestGoldenImports/put_during_the_voyage` uses real folders.
+
+As real processes, with folders that `5e6d719c` made, all three histories gave their conflicts: also after a collection, two corrections and `sync --no-wait` by either build.
+In 48 more fleets the boat or the station was killed at random times in the sync, until one ended. Each had the right conflicts, and exactly one such commit.

@@ -29,6 +29,9 @@ const (
 	contestMessage = "Keep as conflicts the removed fields that an import brought back"
 	// contestTimeout ends a wait for commits that nobody has, if the sync has no timeout of its own.
 	contestTimeout = 10 * atlas.LookupTimeout
+	// fieldsAtOnce bounds the memory of the suspects for which the commits are read together. Each counts as its own
+	// fields and suspectFields more.
+	fieldsAtOnce, suspectFields = 1 << 20, 16
 )
 
 // ContestRemovedFields comes after a port call that has settled. It checks the commits that were noted, and reports
@@ -104,21 +107,40 @@ func (c *contest) run(ctx context.Context) error {
 		return err
 	}
 	defer now.Close()
-	return atlas.EachKeys(writes, func(keys prolly.Keys) error {
-		suspects, err := c.suspectsAmong(ctx, keys, writes, before, now)
-		if err != nil || len(suspects) == 0 {
+	suspects, fields := map[string]*suspect{}, 0
+	err = atlas.EachKeys(writes, func(keys prolly.Keys) error {
+		some, err := c.suspectsAmong(ctx, keys, writes, before, now)
+		if err != nil {
 			return err
 		}
+		for id, s := range some {
+			suspects[id], fields = s, fields+len(s.lone)+suspectFields
+		}
+		if fields < fieldsAtOnce {
+			return nil
+		}
+		defer clear(suspects)
+		fields = 0
 		return c.judge(ctx, suspects)
 	})
+	if err != nil {
+		return err
+	}
+	return c.judge(ctx, suspects)
 }
 
-// earlierRoot returns the first of the note's roots that is retained. The head will do too, but clears no record.
+// earlierRoot returns the retained root of the note that clears most records: the last one that lacks this member's
+// noted imports. The head will do too, but clears none.
 func (c *contest) earlierRoot(ctx context.Context) history.Version {
-	for _, h := range c.note.Roots {
+	for i, h := range slices.Backward(c.note.Roots) {
+		root := history.Settled(h)
+		inRoot := history.NewPast(ctx, c.db.Reader(), root)
+		late := i > 0 && slices.ContainsFunc(c.note.From, func(f writerSeq) bool {
+			return atlas.HasMark(f.Writer, c.db.Config().Signer.PublicKey()) && inRoot.Seq(f.Writer) >= f.Seq
+		})
 		held, _ := history.NewPast(ctx, c.db.Reader(), c.head).HasRoot(h)
-		if held && !c.db.PartlyCollected(ctx, history.Settled(h)) {
-			return history.Settled(h)
+		if held && !late && !c.db.PartlyCollected(ctx, root) {
+			return root
 		}
 	}
 	return c.head

@@ -70,8 +70,8 @@ func (v voyage) play(h *harbour) {
 }
 
 var (
-	withoutX, emptied = []string{Put("h", `"n":2`)}, []string{Put("h", "")}
-	inX, inBoth       = []string{"h.x null 1"}, []string{"h.n null 2", "h.x null 1"}
+	withoutX, emptied = []string{Put("h", `"n":2,"y":1`)}, []string{Put("h", "")}
+	inX, inBoth       = []string{"h.x null 1"}, []string{"h.n null 2", "h.x null 1", "h.y null 1"}
 )
 
 func voyages() map[string]voyage {
@@ -79,10 +79,11 @@ func voyages() map[string]voyage {
 	for name, v := range map[string]struct{ edits, conflicts []string }{
 		"put":                  {withoutX, inX},
 		"put_of_no_field":      {emptied, inBoth},
-		"put_that_was_patched": {[]string{Put("h", `"n":5`), Patch("h", `"n":2`)}, inX},
-		"put_of_all_fields":    {[]string{Put("h", `"n":2,"x":1`)}, nil},
-		"put_and_put_back":     {[]string{Put("h", ""), Put("h", `"n":2,"x":1`)}, nil},
-		"put_and_patched_back": {[]string{Put("h", `"n":2`), Patch("h", `"x":1`)}, nil},
+		"put_that_was_patched": {[]string{Put("h", `"n":5,"y":1`), Patch("h", `"n":2`)}, inX},
+		"put_of_all_fields":    {[]string{Put("h", corrected)}, nil},
+		"put_and_put_back":     {[]string{Put("h", ""), Put("h", corrected)}, nil},
+		"put_and_patched_back": {[]string{withoutX[0], Patch("h", `"x":1`)}, nil},
+		"put_of_the_first_row": {[]string{Patch("h", `"y":1`), Put("h", `"n":2,"x":1`)}, []string{"h.y null 1"}},
 		"patch":                {[]string{Patch("h", `"n":2`)}, nil},
 		"patch_of_all_fields":  {[]string{Patch("h", `"n":2,"x":1`)}, nil},
 	} {
@@ -157,6 +158,35 @@ func TestOldCorrectionConflictsWithARemoval(t *testing.T) {
 		restore()
 		h.sync(h.a)
 		h.shows(one(corrected))
+	}
+	stories["each_import_by_another_writer"] = func(h *harbour) {
+		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
+		h.call(h.a)
+		h.oldEdit(h.station, withoutX[0])
+		second := h.oldImport(map[string]string{"h": `"n":7,"x":1`}, first.Dot.Writer)
+		c := h.oldImport(map[string]string{"h": corrected}, second.Dot.Writer)
+		h.upgrade(map[string][]byte{"h": oldEntry(held|apart, corrected, c)}, first, second, c)
+		h.sync(h.a)
+		h.shows(one(corrected), inX...)
+	}
+	for name, v := range map[string]struct {
+		flags     byte
+		put       string
+		conflicts []string
+	}{
+		"unwritten_row/put":             {flagged, withoutX[0], inX},
+		"unwritten_row/put_of_no_field": {flagged, emptied[0], inBoth},
+		"first_row":                     {0, withoutX[0], nil},
+	} {
+		stories[name] = func(h *harbour) {
+			h.oldEdit(h.station, Put("h", `"n":1,"x":1`))
+			h.oldEdit(h.station, v.put)
+			h.call(h.a)
+			c := h.oldImport(map[string]string{"h": corrected})
+			h.upgrade(map[string][]byte{"h": oldEntry(held|apart|v.flags, corrected, c)}, c)
+			h.sync(h.a)
+			h.shows(one(corrected), v.conflicts...)
+		}
 	}
 	stories["own_old_revert"] = func(h *harbour) {
 		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})

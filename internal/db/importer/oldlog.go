@@ -98,6 +98,7 @@ type oldEntry struct {
 	lastSeq uint64        // the writer's last commit, if known; it is not stored here
 	writer  record.Writer // of the last import that wrote the record; zero if none had to
 	undoer  record.Writer // of a revert of that import, or of such a revert, or of the removal of a spare copy
+	since   writerSeq     // the first commit of the import that set oldUnchecked
 	// table and earlierTable are those rows' oldTableHash, or 0 if there was no table or it isn't known.
 	table, earlierTable uint32
 	flags               byte
@@ -118,7 +119,7 @@ const (
 
 // readOldEntry reads an entry, whose length says which of these parts it has:
 //
-//	flags, digest, writer, [undoer, [a dot of 28 bytes]], [earlier, more flags], [table, earlierTable], [writers and numbers]
+//	flags, digest, writer, [undoer, [since, its time]], [earlier, more flags], [table, earlierTable], [writers and numbers]
 //
 // The last part comes only after all others, and has 20 bytes for each.
 func readOldEntry(b []byte) (e oldEntry) {
@@ -140,6 +141,9 @@ func readOldEntry(b []byte) (e oldEntry) {
 	}
 	e.flags, e.digest, e.writer = b[0], binary.BigEndian.Uint64(b[1:]), record.Writer(b[9:])
 	copy(e.undoer[:], b[short:])
+	if len(b) == full {
+		e.since = writerSeq{Writer: record.Writer(b[undone:]), Seq: binary.BigEndian.Uint64(b[undone+len(e.writer):])}
+	}
 	return e
 }
 

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -14,14 +15,15 @@ import (
 )
 
 // An old state doesn't tell a put from a patch, and may have no trace of a put at all. So only commits prove that a
-// field was removed and has come back: a row had it, a put that had seen that row lacks it, and its only value is that of
-// a correction of the row.
+// put has replaced a row. As in the merge rule, it then conflicts with each field that it lacks, and that only the
+// row's correction has.
 
 // A suspect is a record in which that may have happened.
 type suspect struct {
-	sources []record.Dot
-	lone    map[string]record.Dot // by its stored name, each field that has one value, and the commit of that
-	writes  []wholeWrite          // those that have been read so far
+	sources   []record.Dot
+	lone      map[string]record.Dot // by its stored name, each field that has one value, and the commit of that
+	writes    []wholeWrite          // those that have been read so far
+	corrected bool                  // the old log says that its row is not the first
 }
 
 // A wholeWrite is a put or an import of a suspect.
@@ -31,6 +33,7 @@ type wholeWrite struct {
 	unsets      []byte          // its fields, with null for each value
 	replaces    []record.Writer // nil for a put
 	old         bool            // it has no stamp
+	noted       bool            // as unchecked
 }
 
 func (w wholeWrite) saw(o wholeWrite) bool {
@@ -85,26 +88,35 @@ func (s *suspect) importers(row wholeWrite) []record.Writer {
 	return writers
 }
 
-// eachRepeated passes f each field whose only value is a correction's, with each earlier row that had it too, and
-// whether a put is known to have removed it from one of those.
-func (s *suspect) eachRepeated(f func(name record.Name, correction wholeWrite, earlier []wholeWrite, removed bool)) {
+// A correction is an import that has the only value of some fields.
+type correction struct {
+	wholeWrite
+	earlier []wholeWrite // the rows that it corrects
+	puts    []wholeWrite // that have replaced one of those, and that no other put has
+	// unwritten is set if only the old log knows of the first row, as its record showed it already.
+	unwritten bool
+}
+
+// corrections returns those that are known from the writes read so far.
+func (s *suspect) corrections() (all []correction) {
+	holders := slices.Collect(maps.Values(s.lone))
 	for _, row := range s.writes {
-		own := s.importers(row)
-		for field := record.Iterate(row.unsets); field.Next(); {
-			if s.lone[string(field.Name)] != row.dot {
-				continue
-			}
-			earlier := slices.DeleteFunc(slices.Clone(s.writes), func(w wholeWrite) bool {
-				return !slices.Contains(own, w.origin.Writer) || !w.has(field.Name) || !row.saw(w)
-			})
-			if len(earlier) > 0 {
-				f(field.Name, row, earlier, slices.ContainsFunc(s.writes, func(w wholeWrite) bool {
-					return (w.old || row.old) && s.isLastPut(w) && !slices.Contains(own, w.origin.Writer) &&
-						!w.has(field.Name) && slices.ContainsFunc(earlier, w.saw)
-				}))
+		if row.replaces == nil || !slices.Contains(holders, row.dot) {
+			continue
+		}
+		c, own := correction{wholeWrite: row}, s.importers(row)
+		for _, w := range s.writes {
+			if isOwn := slices.Contains(own, w.origin.Writer); isOwn && row.saw(w) {
+				c.earlier = append(c.earlier, w)
+			} else if !isOwn && s.isLastPut(w) {
+				c.puts = append(c.puts, w)
 			}
 		}
+		c.unwritten = s.corrected && !slices.ContainsFunc(c.earlier, func(w wholeWrite) bool { return !w.noted })
+		c.puts = slices.DeleteFunc(c.puts, func(put wholeWrite) bool { return !c.unwritten && !slices.ContainsFunc(c.earlier, put.saw) })
+		all = append(all, c)
 	}
+	return all
 }
 
 func (s *suspect) isLastPut(w wholeWrite) bool {
@@ -121,12 +133,8 @@ type trial struct {
 // judge adds the suspects' removed fields to the unsets. Each step reads the commits that the one before has shown to matter.
 func (c *contest) judge(ctx context.Context, suspects map[string]*suspect) (err error) {
 	t := trial{contest: c, suspects: suspects, pasts: map[chunk.Hash]*history.Past{}}
-	for _, step := range []func(context.Context) ([]history.Stretch, error){t.ofSources, t.ofImporters, t.sinceOpenRows} {
-		stretches, err := step(ctx)
-		if err == nil {
-			err = t.read(ctx, stretches)
-		}
-		if err != nil {
+	for _, step := range []func(context.Context) error{t.readOldLog, t.readSources, t.readImporters, t.search} {
+		if err := step(ctx); err != nil {
 			return err
 		}
 	}
@@ -141,11 +149,14 @@ func (c *contest) judge(ctx context.Context, suspects map[string]*suspect) (err 
 
 func (c *contest) unset(id string, s *suspect) error {
 	var names []record.Name
-	s.eachRepeated(func(name record.Name, correction wholeWrite, _ []wholeWrite, removed bool) {
-		if removed {
-			names, c.earliest = append(names, name), min(c.earliest, correction.origin.Time)
+	for _, row := range s.corrections() {
+		for field := record.Iterate(row.unsets); field.Next(); {
+			omits := func(put wholeWrite) bool { return (put.old || row.old) && !put.has(field.Name) }
+			if s.lone[string(field.Name)] == row.dot && slices.ContainsFunc(row.puts, omits) {
+				names, c.earliest = append(names, field.Name), min(c.earliest, row.origin.Time)
+			}
 		}
-	})
+	}
 	if len(names) == 0 {
 		return nil
 	}
@@ -168,6 +179,7 @@ func (t trial) read(ctx context.Context, stretches []history.Stretch) error {
 			t.pasts[run.Hash] = history.NewPast(ctx, t.db.Reader(), run.Parent)
 		}
 		w := wholeWrite{dot: d, origin: run.Origin(d), past: t.pasts[run.Hash], replaces: replacedBy(run, d, e), old: run.IsOld()}
+		w.noted = t.note.has(d)
 		for field := record.Iterate(e.Plain()); field.Next(); {
 			w.unsets = record.AppendField(w.unsets, field.Name, record.Text{})
 		}
@@ -176,51 +188,78 @@ func (t trial) read(ctx context.Context, stretches []history.Stretch) error {
 	})
 }
 
-// ofSources returns the commits of which the suspects still hold something: the corrections, and most puts.
-func (t trial) ofSources(context.Context) (stretches []history.Stretch, _ error) {
+func (t trial) readOldLog(ctx context.Context) error {
+	old, _, err := history.ReadMeta[oldLog](t.db.Store(), oldLogKey)
+	log := cursor{store: t.db.Store(), root: old.Tree}
+	for _, id := range slices.Sorted(maps.Keys(t.suspects)) {
+		value, err := log.get(ctx, []byte(id))
+		if err != nil && !errors.Is(err, errDamaged) {
+			return err
+		}
+		e := readOldEntry(value)
+		t.suspects[id].corrected = e.flags&oldUnchecked != 0 || e.earlier != 0
+	}
+	return history.SkipUnreadable(err)
+}
+
+// readSources reads the commits of which the suspects still hold something: the corrections, and most puts.
+func (t trial) readSources(ctx context.Context) error {
+	var stretches []history.Stretch
 	for _, s := range t.suspects {
 		for _, d := range s.sources {
 			stretches = append(stretches, history.Stretch{Writer: d.Writer, From: d.Seq, To: d.Seq})
 		}
 	}
-	return stretches, nil
+	return t.read(ctx, stretches)
 }
 
-// ofImporters returns the commits that may have the rows which were corrected.
-func (t trial) ofImporters(ctx context.Context) ([]history.Stretch, error) {
-	writers := map[writerSeq]bool{}
-	for _, s := range t.suspects {
-		for _, w := range s.writes {
-			for _, writer := range w.replaces {
-				writers[writerSeq{Writer: writer, Seq: 1}] = true
+// readImporters reads the commits that may have the rows which were corrected. An old import lists only the last writer.
+func (t trial) readImporters(ctx context.Context) error {
+	for done := map[record.Writer]bool{}; ; {
+		var next []writerSeq
+		for _, s := range t.suspects {
+			for _, c := range s.corrections() {
+				for _, w := range s.importers(c.wholeWrite) {
+					if !done[w] {
+						next, done[w] = append(next, writerSeq{Writer: w, Seq: 1}), true
+					}
+				}
 			}
 		}
+		stretches, err := t.upToHead(ctx, next)
+		if err != nil || len(stretches) == 0 {
+			return err
+		}
+		if err := t.read(ctx, stretches); err != nil {
+			return err
+		}
 	}
-	return t.upToHead(ctx, slices.Collect(maps.Keys(writers)))
 }
 
-// sinceOpenRows returns the commits that may have a put which has left no trace: for the suspects that have no put so
+// search reads the commits that may have a put which has left no trace: for the corrections that have met no put so
 // far, all those that their earlier rows had not seen.
-func (t trial) sinceOpenRows(ctx context.Context) (stretches []history.Stretch, _ error) {
-	pasts := map[*history.Past]bool{}
+func (t trial) search(ctx context.Context) error {
+	pasts, nothing := map[*history.Past]bool{}, history.NewPast(ctx, t.db.Reader(), history.Settled(t.db.Empty().Hash))
 	for _, s := range t.suspects {
-		own, open := map[*history.Past]bool{}, true
-		s.eachRepeated(func(_ record.Name, _ wholeWrite, earlier []wholeWrite, _ bool) {
-			for _, row := range earlier {
-				own[row.past] = true
-				open = open && !slices.ContainsFunc(s.writes, func(w wholeWrite) bool {
-					return w.replaces == nil && slices.Contains(s.sources, w.dot) && w.saw(row)
-				})
+		for _, c := range s.corrections() {
+			if !slices.ContainsFunc(c.puts, func(put wholeWrite) bool { return slices.Contains(s.sources, put.dot) }) {
+				if c.unwritten { // nothing says when that row was imported
+					pasts[nothing] = true
+				}
+				for _, row := range c.earlier {
+					pasts[row.past] = true
+				}
 			}
-		})
-		if open {
-			maps.Copy(pasts, own)
 		}
 	}
 	if len(pasts) == 0 {
-		return nil, nil
+		return nil
 	}
 	tips, err := t.db.LogTips(ctx, t.head)
+	if err != nil {
+		return err
+	}
+	var stretches []history.Stretch
 	for _, tip := range tips {
 		seen := tip.Seq
 		for past := range pasts {
@@ -228,5 +267,5 @@ func (t trial) sinceOpenRows(ctx context.Context) (stretches []history.Stretch, 
 		}
 		stretches = append(stretches, history.StretchTo(seen, tip))
 	}
-	return stretches, err
+	return t.read(ctx, stretches)
 }

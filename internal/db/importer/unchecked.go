@@ -49,7 +49,9 @@ func noteAtUpgrade(ctx context.Context, db *atlas.DB, b *chunk.Batch, oldLog chu
 	if _, flagged, _ := db.Store().Meta(formerUncheckedKey); flagged {
 		_ = prolly.Scan(ctx, db.Store(), history.Tree(oldLog), prolly.Spans{{}}, func(_, value []byte) error {
 			if e := readOldEntry(value); e.flags&oldUnchecked != 0 {
-				n.add(e.writer, 1)
+				if n.add(e.since.Writer, max(e.since.Seq, 1)); e.writer != e.since.Writer {
+					n.add(e.writer, 1)
+				}
 			}
 			return nil
 		})
