@@ -154,12 +154,21 @@ func TestRevertAtSea(t *testing.T) {
 		v := sail(t, nil)
 		root := v.adds(westerly("new", 1))
 		v.undoes(none, root, 1, "[]")
-		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
-			t.Errorf("the second revert gives %v", err)
-		}
+		v.undoes(none, root, 0, "[]")
 		v.has()
 		v.returns()
 		v.undoes(Patient, root, 0, "[]")
+	})
+	t.Run("import_twice", func(t *testing.T) {
+		v := sail(t, nil)
+		root := v.imports(westerly("new", 1), westerly(IDOf(219), 1))
+		v.undoes(none, root, 2, "[]")
+		v.Restart()
+		v.MustCollect()
+		v.undoes(Hasty, root, 0, "[]")
+		v.imports(westerly("new", 2))
+		v.undoes(none, root, 0, "[{new [_deleted]}]")
+		v.returns(westerly("new", 2))
 	})
 	t.Run("rows_that_hid_the_shores", func(t *testing.T) {
 		v := sail(t, nil)
@@ -188,6 +197,9 @@ func TestRevertAtSea(t *testing.T) {
 		root := v.imports(westerly("new1", 1), westerly("new2", 1))
 		v.MustCommit(`{"op":"patch","id":"new1","set":{"x":2}}`)
 		v.undoes(none, root, 1, "[{new1 [_out_of_reach]}]")
+		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("a second revert, which has only that row left, gives %v", err)
+		}
 		v.has(westerly("new1", 2))
 		v.returns(westerly("new1", 2))
 		v.undoes(Patient, root, 0, "[{new1 [x]}]")
