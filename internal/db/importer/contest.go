@@ -230,7 +230,7 @@ func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *e
 // clearedOf returns a record's earlier sources if no put has come before them or among its noted writes, and else nil.
 // A put would have left nothing of the row that is corrected.
 func (c *contest) clearedOf(earlier []record.Source, writes [][]byte) []record.Source {
-	remains := false
+	remains := len(earlier) == 0 // the row is among the noted writes
 	for _, writers := range writes {
 		if len(writers) == 0 {
 			return nil
@@ -242,5 +242,5 @@ func (c *contest) clearedOf(earlier []record.Source, writes [][]byte) []record.S
 	if !remains {
 		return nil
 	}
-	return earlier
+	return append([]record.Source{}, earlier...)
 }

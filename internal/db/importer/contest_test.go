@@ -188,6 +188,16 @@ func TestOldCorrectionConflictsWithARemoval(t *testing.T) {
 			h.shows(one(corrected), v.conflicts...)
 		}
 	}
+	stories["new_row_and_its_correction_cost_no_search"] = func(h *harbour) {
+		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
+		c := h.oldImport(map[string]string{"h": corrected}, first.Dot.Writer)
+		h.upgrade(map[string][]byte{"h": oldEntry(held|apart|flagged, corrected, c)}, first, c)
+		other := h.station.LastRun(h.station.CommitLines(Put("z", "")))
+		h.run(h.a, h.syncSteps(h.a)[:2])
+		h.station.LoseBlocks(other) // a search would fail
+		h.sync(h.a)
+		h.shows(one(corrected))
+	}
 	stories["own_old_revert"] = func(h *harbour) {
 		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
 		undoer := h.oldEdit(h.a, Put("h", `"n":0`))

@@ -20,10 +20,10 @@ import (
 
 // A suspect is a record in which that may have happened.
 type suspect struct {
-	sources   []record.Dot
-	lone      map[string]record.Dot // by its stored name, each field that has one value, and the commit of that
-	writes    []wholeWrite          // those that have been read so far
-	corrected bool                  // the old log says that its row is not the first
+	sources []record.Dot
+	lone    map[string]record.Dot // by its stored name, each field that has one value, and the commit of that
+	writes  []wholeWrite          // those that have been read so far
+	logged  oldEntry
 }
 
 // A wholeWrite is a put or an import of a suspect.
@@ -33,7 +33,6 @@ type wholeWrite struct {
 	unsets      []byte          // its fields, with null for each value
 	replaces    []record.Writer // nil for a put
 	old         bool            // it has no stamp
-	noted       bool            // as unchecked
 }
 
 func (w wholeWrite) saw(o wholeWrite) bool {
@@ -112,11 +111,22 @@ func (s *suspect) corrections() (all []correction) {
 				c.puts = append(c.puts, w)
 			}
 		}
-		c.unwritten = s.corrected && !slices.ContainsFunc(c.earlier, func(w wholeWrite) bool { return !w.noted })
+		c.unwritten = s.logged.hasRowBefore(c.earlier)
 		c.puts = slices.DeleteFunc(c.puts, func(put wholeWrite) bool { return !c.unwritten && !slices.ContainsFunc(c.earlier, put.saw) })
 		all = append(all, c)
 	}
 	return all
+}
+
+// hasRowBefore reports whether the entry is that of a correction, whose first row came before all the given ones.
+func (e oldEntry) hasRowBefore(rows []wholeWrite) bool {
+	if e.flags&oldUnchecked == 0 {
+		return e.earlier != 0 && len(rows) == 0
+	}
+	since := record.Dot{Writer: e.since.Writer, Seq: e.since.Seq}
+	return !slices.ContainsFunc(rows, func(w wholeWrite) bool {
+		return !(w.dot.Writer == since.Writer && w.dot.Seq >= since.Seq) && !w.past.Has(since)
+	})
 }
 
 func (s *suspect) isLastPut(w wholeWrite) bool {
@@ -179,7 +189,6 @@ func (t trial) read(ctx context.Context, stretches []history.Stretch) error {
 			t.pasts[run.Hash] = history.NewPast(ctx, t.db.Reader(), run.Parent)
 		}
 		w := wholeWrite{dot: d, origin: run.Origin(d), past: t.pasts[run.Hash], replaces: replacedBy(run, d, e), old: run.IsOld()}
-		w.noted = t.note.has(d)
 		for field := record.Iterate(e.Plain()); field.Next(); {
 			w.unsets = record.AppendField(w.unsets, field.Name, record.Text{})
 		}
@@ -196,8 +205,7 @@ func (t trial) readOldLog(ctx context.Context) error {
 		if err != nil && !errors.Is(err, errDamaged) {
 			return err
 		}
-		e := readOldEntry(value)
-		t.suspects[id].corrected = e.flags&oldUnchecked != 0 || e.earlier != 0
+		t.suspects[id].logged = readOldEntry(value)
 	}
 	return history.SkipUnreadable(err)
 }
