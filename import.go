@@ -44,7 +44,7 @@ func (p *Peer) settleIfAlone(ctx context.Context, root string) error {
 		p.core.NoteWrite()
 		return nil
 	}
-	_, err := p.Sync(ctx, SyncOptions{})
+	err := p.core.Settle(ctx)
 	if errors.Is(err, op.ErrUnreachable) || err != nil && ctx.Err() != nil { // to pass that on would say that nothing was written
 		p.core.Log.Warn("the records are saved, but not indexed yet; run sync", "error", err)
 		p.core.NoteWrite()

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
 )
 
 // A filtered diff can start from the changes, and test each, or from the matches at both roots, and compare those.
@@ -23,12 +24,17 @@ const fewChanges = 1024
 var errManyChanges = errors.New("the roots differ in many records")
 
 // onlyMatching returns f for just the differences that match a filter on either side.
-func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, f func(Difference) error) (func(Difference) error, error) {
+func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, suspects *extsort.Set,
+	f func(Difference) error) (func(Difference) error, error) {
 	if !q.filtered() {
 		return f, nil
 	}
 	before, errBefore := db.matcherAt(ctx, q.From, q.Filter)
 	after, err := db.matcherAt(ctx, q.To, q.Filter)
+	if errBefore == nil && err == nil {
+		before, errBefore = views[0].classify(ctx, before, views[0].scanOf(ctx, suspects))
+		after, err = views[1].classify(ctx, after, views[1].scanOf(ctx, suspects))
+	}
 	return func(d Difference) error {
 		if before.Match(d.ID, d.Before) || after.Match(d.ID, d.After) {
 			return f(d)
@@ -39,7 +45,23 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, f func(Difference) 
 
 func (q DiffQuery) filtered() bool { return !reflect.ValueOf(q.Filter).IsZero() }
 
-// matcherAt returns the test that a query at version makes of each record.
+// scanOf returns a scan of some documents. Under an Offline context it leaves out those that are not aboard.
+func (v *view) scanOf(ctx context.Context, documents *extsort.Set) Scan {
+	return func(see func([]byte, record.State) bool) error {
+		return EachKeys(documents, func(keys prolly.Keys) error {
+			if !IsOffline(ctx) {
+				return v.visit(ctx, keys, func(i int, s record.State) { see(index.ID(keys[i]), s) })
+			}
+			states, _, err := v.heldStates(ctx, keys)
+			for i, s := range states {
+				see(index.ID(keys[i]), s)
+			}
+			return err
+		})
+	}
+}
+
+// matcherAt returns the test that a query at version makes of each record, but for the classification.
 func (db *DB) matcherAt(ctx context.Context, version history.Version, filter index.Filter) (*index.Matcher, error) {
 	m, err := index.Compile(filter)
 	if err != nil {
