@@ -187,6 +187,9 @@ func replacedBy(run history.Info, d record.Dot, e record.Edit) []record.Writer {
 	return append(listed, run.Origin(d).Writer)
 }
 
+// readAtTheHead names on the command's clock, by their first key, records that the earlier root could not give.
+type readAtTheHead string
+
 // suspectsAmong returns, by id, the records that may have met a put since their rows were first imported.
 func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *extsort.Set,
 	before, now *atlas.Snapshot) (map[string]*suspect, error) {
@@ -197,7 +200,7 @@ func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *e
 	}
 	err := before.Visit(ctx, keys, note)
 	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) { // that root only saves work
-		op.Moved(ctx)
+		op.Reached(ctx, readAtTheHead(keys[0]), 1)
 		err = now.Visit(ctx, keys, note)
 	}
 	if err != nil {

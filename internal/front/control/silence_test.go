@@ -106,9 +106,7 @@ func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
 func TestAPeerThatIsStoppedDuringACallGetsNoSecondTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 3 * time.Second
-		conn, peer := net.Pipe()
-		defer peer.Close()
-		go io.Copy(io.Discard, peer)
+		conn, peer := pipeToAPeer(t)
 		go func() { // it waits in vain for most of the timeout, and is then stopped
 			io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
 			for range (timeout - time.Second) / flushInterval {
@@ -144,9 +142,7 @@ func TestTheClockGoesToThePeerAndComesBack(t *testing.T) {
 func TestAPeerThatIsStoppedAfterProgressHasTheWholeTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 3 * time.Second
-		conn, peer := net.Pipe()
-		defer peer.Close()
-		go io.Copy(io.Discard, peer)
+		conn, peer := pipeToAPeer(t)
 		go func() {
 			io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
 			clock, _ := encodeMessage(frameClock, op.Reading{Timeout: timeout})
@@ -160,4 +156,12 @@ func TestAPeerThatIsStoppedAfterProgressHasTheWholeTimeout(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// pipeToAPeer returns a connection to a peer that reads any request. The test writes its answer.
+func pipeToAPeer(t *testing.T) (conn, peer net.Conn) {
+	conn, peer = net.Pipe()
+	t.Cleanup(func() { peer.Close() })
+	go io.Copy(io.Discard, peer)
+	return conn, peer
 }

@@ -283,22 +283,7 @@ func nameRootWith(p *TestPeer, segments []prolly.Subtree) chunk.Hash {
 
 func TestARepairThatCannotMendTheHeadSaysSoWithoutSearchingForOlderRoots(t *testing.T) {
 	t.Parallel()
-	f := NewFleet(t, 2, 5)
-	keeper, asked, boat := f.Stations[0], f.Stations[1], f.Join("boat")
-	boat.MustCommit(Puts(0, 100)...)
-	runs := []history.Info{boat.LastRun()}
-	boat.MustSync()
-	Stop(boat)
-	f.AwaitAllCopies()
-	for _, s := range f.Stations {
-		Check(t, s.Core().DB.Unshelve(runs))
-	}
-	for _, s := range f.Stations {
-		lose(s)
-	}
-	asked.Gate = nil // so that nothing but the repair fetches
-	asked.Reopen(Options{})
-	keeper.Reopen(Options{})
+	keeper, asked := stationsWithAllLost(t)
 	for i := range 200 {
 		nameRootWith(keeper, []prolly.Subtree{{Anchor: []byte("x"), Hash: chunk.Hash{1, byte(i)}, Count: 1, Kind: prolly.Leaf}})
 	}
@@ -366,6 +351,18 @@ func TestOneWitnessCannotSayThatARootIsCollected(t *testing.T) {
 func TestAStationsRepairOfWhatIsLostForGoodEndsInTime(t *testing.T) {
 	t.Parallel()
 	const timeout = time.Second
+	_, asked := stationsWithAllLost(t)
+	began := time.Now()
+	if _, err := asked.Repair(WithTimeout(Patient, timeout)); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("the repair ended with: %v", err)
+	}
+	if took := time.Since(began); took > timeout+1500*time.Millisecond {
+		t.Fatalf("it took %v, with a timeout of %v", took, timeout)
+	}
+}
+
+// stationsWithAllLost returns two stations that have lost the segments of their head, and its commits.
+func stationsWithAllLost(t *testing.T) (keeper, asked *TestPeer) {
 	f := NewFleet(t, 2, 5)
 	keeper, asked, boat := f.Stations[0], f.Stations[1], f.Join("boat")
 	boat.MustCommit(Puts(0, 100)...)
@@ -382,11 +379,5 @@ func TestAStationsRepairOfWhatIsLostForGoodEndsInTime(t *testing.T) {
 	asked.Gate = nil // so that nothing but the repair fetches
 	asked.Reopen(Options{})
 	keeper.Reopen(Options{})
-	began := time.Now()
-	if _, err := asked.Repair(WithTimeout(Patient, timeout)); !errors.Is(err, ErrUnreachable) {
-		t.Fatalf("the repair ended with: %v", err)
-	}
-	if took := time.Since(began); took > timeout+1500*time.Millisecond {
-		t.Fatalf("it took %v, with a timeout of %v", took, timeout)
-	}
+	return keeper, asked
 }
