@@ -1,7 +1,7 @@
 # Thin leaves: a prototype that lost
 
 **None of the figures here is from our own runs for this entry.** They were reported with the prototype, which was measured against
-`f704318`, and have not been repeated. Its code is in commit `6bfbe8e`, and the next commit removes it. There we checked only that it compiles.
+`f704318`, and have not been repeated. Its code is in commit `6bfbe8e`, and the next commit removes it; [the patch](trials/thin-leaves.patch) applies to `f704318`. In that commit we checked only that it compiles.
 
 ## The problem
 A leaf holds about 32 whole records. To change one of them, a station unpacks the leaf, hashes it, and then hashes, packs and stores

@@ -1,0 +1,12 @@
+# Trials before the round that began at `5e6d719c`
+At that commit the slowest of 100 calls on 250 stations took 83 s, where its link needed 16. These trials asked why, and what would help.
+Each note has its method and what it leaves out. Their figures were not measured again for this page. The code is in patches, which no build sees:
+apply one with `git apply` to the commit named.
+
+| Trial | Found, survey / scattered | Advice | Code |
+|---|---|---|---|
+| [Where the cost goes](ledger.md) | A call costs the stations 24 / 70 s of CPU, against an estimated floor of 5.4 / 11.5. Copying and rewriting leaves are most of it | No one change will do | None |
+| [A model of 250 stations](tail/README.md) | The mean station is under half busy. Five changes to who does what take a modelled 64 s to 40. Smaller epochs, backup tasks and a pipeline are worse | Make those five first, and keep the epochs | [What-ifs](tail/whatif.patch) and [placement](tail/placement.patch), on `5e6d719c` |
+| [Cheaper copies](cheap-copies.md) | Sealed packs and sampled checks take 1.3 / 1.4 times less CPU in all. Sparse copies cost 7 times less. LZ4 takes a quarter more disk | Take the packs and the sampling | [Patch](cheap-copies.patch), on `5e6d719c` |
+| [Bases and logs of rows](segment-log.md) | The root takes 2.2 / 3.1 to 3.7 times less CPU. But every holder must fold, and 3 billion records don't fit in memory | Take its parts, not the whole | [Patch](segment-log.patch), on `5e6d719c` |
+| [Leaves of digests](../thin-leaves.md) | The root takes 1.8 / 3.5 times less CPU, but survey calls cost more in all | No: every root would change | [Patch](thin-leaves.patch), on `f704318` |
