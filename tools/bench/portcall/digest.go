@@ -3,8 +3,10 @@
 package portcall
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"text/tabwriter"
 )
@@ -31,10 +33,33 @@ func (d *digest) note(label string, value float64) {
 // add takes the figures of a run in which every call was right.
 func (d *digest) add(r *report) {
 	d.answers += len(r.Calls)
-	d.addCalls(r)
-	d.addCosts(r)
+	if r.Options.Faults != nil {
+		d.addFaults(r)
+	} else {
+		d.addCalls(r)
+		d.addCosts(r)
+	}
 	d.note("station peak, MiB", mib(r.Shore.PeakMemory))
 	d.note("machine busy, %", 100*r.meanOfWaves(func(w waveReport) float64 { return w.MachineBusy }))
+}
+
+// addFaults notes the slowest calls of each wave, and when status named its victim.
+func (d *digest) addFaults(r *report) {
+	for i, w := range r.Waves {
+		slowest := map[bool]float64{}
+		for _, c := range r.Calls {
+			if c.Wave == r.Options.WarmUp+i+1 {
+				slowest[c.Small] = max(slowest[c.Small], c.Seconds)
+			}
+		}
+		d.note(string(w.Fault)+" large, s", slowest[false])
+		if r.Options.Small > 0 {
+			d.note(string(w.Fault)+" small, s", slowest[true])
+		}
+		if w.Victim != "" {
+			d.note(string(w.Fault)+" named, s", cmp.Or(w.NamedSeconds, math.Inf(1)))
+		}
+	}
 }
 
 func (d *digest) addCalls(r *report) {
@@ -57,6 +82,9 @@ func (d *digest) addCalls(r *report) {
 }
 
 func (d *digest) addCosts(r *report) {
+	if r.Options.Sustain > 0 {
+		return // it has no waves, and its periods have the costs
+	}
 	d.note("CPU until root, s", r.meanOfWaves(func(w waveReport) float64 { return w.UntilRoot.CPU }))
 	d.note("CPU in all, s", r.meanOfWaves(func(w waveReport) float64 { return w.InAll.CPU }))
 	d.note("between stations, MB", r.meanOfWaves(func(w waveReport) float64 { return mb(w.InAll.BetweenStations) }))
@@ -92,6 +120,9 @@ func (d *digest) cell(label string) string {
 }
 
 func brief(v float64) string {
+	if math.IsInf(v, 0) {
+		return "never"
+	}
 	if v >= 10 && v < 100 {
 		return fmt.Sprintf("%.1f", v)
 	}
@@ -124,7 +155,7 @@ func printDigests(out io.Writer, digests []*digest) error {
 }
 
 func ratio(a, b float64) string {
-	if b == 0 {
+	if b == 0 || math.IsInf(a+b, 0) {
 		return "-"
 	}
 	return fmt.Sprintf("%.2f", a/b)

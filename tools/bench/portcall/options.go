@@ -5,6 +5,7 @@ package portcall
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -20,6 +21,7 @@ import (
 type layout struct {
 	survey.Config
 	Stations     int `json:"stations"`
+	Sites        int `json:"sites"`
 	SegmentBits  int `json:"segment_bits"`
 	Earlier      int `json:"earlier_commits"`
 	EarlierEdits int `json:"earlier_edits"`
@@ -62,9 +64,9 @@ type options struct {
 
 	Outage   time.Duration `json:"outage_ns"`
 	OutageAt time.Duration `json:"outage_at_ns"`
-	Kill     string        `json:"kill"`
-	KillAt   time.Duration `json:"kill_at_ns"`
-	Silent   bool          `json:"silent"`
+	Faults   faultList     `json:"faults"`
+	FaultAt  time.Duration `json:"fault_at_ns"`
+	FaultFor time.Duration `json:"fault_for_ns"`
 
 	binary, beside, dir, json, logs, cpuProfile string
 	repeat                                      int
@@ -101,6 +103,7 @@ func parseOptions(args []string) (*options, error) {
 
 	o.AddFlags(fs, 2_000_000)
 	fs.IntVar(&o.Stations, "stations", 5, "number of stations")
+	fs.IntVar(&o.Sites, "sites", 0, "deal the stations out to this many sites")
 	fs.IntVar(&o.SegmentBits, "segment-bits", 0, "passed to init")
 	fs.IntVar(&o.Earlier, "earlier", 3000, "commits made after the load and before the first wave")
 	fs.IntVar(&o.EarlierEdits, "earlier-edits", 10, "edits in each of those")
@@ -145,11 +148,10 @@ func parseOptions(args []string) (*options, error) {
 
 	fs.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
 	fs.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
-	fs.StringVar(&o.Kill, "kill", "", "SIGKILL the \"coordinator\", or the busiest other \"station\", in each wave")
-	fs.DurationVar(&o.KillAt, "kill-at", 0, "when, after link up (default: U / uplink + 1s, as the uploads end)")
-	// Off, as a killed process resets its connections. Turn it on to measure a loss of power, which only a timeout shows. It gains no
-	// speed (journal/recovering-from-a-loss.md).
-	fs.BoolVar(&o.Silent, "silent", false, "with --kill: also cut the station off, so that no connection is reset")
+	fs.Var(&o.Faults, "fault", fmt.Sprintf("a wave for each of these `faults`, with commas between them: %s, or one of %v.\n"+
+		"It strikes the busiest station but the sequencer, or add :%s or :%s", noFault, slices.Sorted(maps.Keys(strikes)), idlest, sequencer))
+	fs.DurationVar(&o.FaultAt, "fault-at", 0, "when, after link up (default: as half of the uploads have ended)")
+	fs.DurationVar(&o.FaultFor, "fault-for", 3*time.Minute, "the longest that it lasts; it ends with the calls")
 	if err := cli.Parse(fs, args); err != nil {
 		return nil, err
 	}
@@ -165,18 +167,18 @@ func (o *options) validate() error {
 		return errors.New("stations, boats, waves, repeats, records, edits, results and link rates must be above 0")
 	case min(o.Small, o.Earlier, o.WarmUp) < 0:
 		return errors.New("--small, --earlier and --warm-up must not be negative")
-	case o.cpuProfile != "" && (o.Kill != "" || o.Herd > 0 || o.Sustain > 0):
-		return errors.New("--cpu-profile doesn't go with --kill, --herd or --sustain")
+	case o.cpuProfile != "" && (o.Faults != nil || o.Herd > 0 || o.Sustain > 0):
+		return errors.New("--cpu-profile doesn't go with --fault, --herd or --sustain")
 	case o.Shape != allShapes && !slices.Contains(survey.Shapes(), survey.Shape(o.Shape)):
 		return fmt.Errorf("unknown --shape %q: use one of %v, or %s", o.Shape, survey.Shapes(), allShapes)
-	case o.Kill != "" && o.Kill != "station" && o.Kill != "coordinator":
-		return fmt.Errorf("--kill takes station or coordinator, not %q", o.Kill)
-	case o.Kill != "" && o.Stations < 3:
-		return errors.New("--kill needs at least 3 stations")
+	case o.Faults != nil && o.Stations < 3:
+		return errors.New("--fault needs at least 3 stations")
+	case o.Faults.has(siteCut) && o.Sites < 3:
+		return errors.New("--fault site needs --sites of 3 or more")
 	case o.Sustain < 0 || min(o.Every, o.Lead, o.Slice) <= 0:
 		return errors.New("--sustain, --every, --lead and --slice must be above 0")
-	case o.Sustain > 0 && (o.Waves > 1 || o.Small > 0 || o.Kill != "" || o.Contested || o.KeepOn):
-		return errors.New("--sustain doesn't go with --waves, --small, --kill, --contested or --keep-on")
+	case o.Sustain > 0 && (o.Waves > 1 || o.Small > 0 || o.Faults != nil || o.Contested || o.KeepOn):
+		return errors.New("--sustain doesn't go with --waves, --small, --fault, --contested or --keep-on")
 	case o.Prefetch && o.KeepOn:
 		return errors.New("--prefetch and --keep-on don't go together: the bytes of the refresh could not be told from those of the query")
 	case o.Contested && o.OneRecord:

@@ -20,6 +20,7 @@ import (
 	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
 	"tidewater/tools/internal/oracle"
+	"tidewater/tools/internal/slow"
 	"tidewater/tools/internal/survey"
 )
 
@@ -31,8 +32,9 @@ type bench struct {
 	network  netem.Network
 	shore    group
 	history  history
-	killed   *fleet.Peer // the station that is down on purpose
-	scratch  string      // holds the boats, their answers and a built binary; never kept
+	disks    []*slow.Disk // of the stations, if a fault needs them
+	killed   *fleet.Peer  // the station that is down on purpose
+	scratch  string       // holds the boats, their answers and a built binary; never kept
 	report   report
 	profiler profiler
 }
@@ -109,7 +111,7 @@ func (b *bench) runCalls(ctx context.Context) error {
 	if b.Sustain > 0 {
 		return b.sustain(ctx)
 	}
-	for wave := range b.WarmUp + b.Waves {
+	for wave := range b.WarmUp + b.Waves*max(len(b.Faults), 1) {
 		if wave == b.WarmUp {
 			b.report.Waves, b.report.Calls = nil, nil
 		}
@@ -144,10 +146,7 @@ func (b *bench) add(g *group, dir, role string, number int, link netem.Link) err
 		Listen: netip.AddrPortFrom(m.Addr, peerPort).String(), Timeout: b.timeout, Within: m.Do,
 	}
 	if role == fleet.Station {
-		p.Retention = b.Retention
-	}
-	if role == fleet.Station && b.cpuProfile != "" {
-		p.Metrics = metricsAddr
+		b.equip(p, number)
 	}
 	if b.Procs > 0 {
 		p.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Procs)}

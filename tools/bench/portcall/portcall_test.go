@@ -48,12 +48,38 @@ func TestARunAndItsReuse(t *testing.T) {
 			}
 		}
 	}
+	checkProfiles(t, args)
+	checkFaults(t, args, path)
 	if err := Run(t.Context(), append(args, strings.Fields("--sustain 900ms --every 300ms --lead 1s --slice 600ms")...)); err != nil {
 		t.Fatal(err)
 	}
 	r := readReport(t, path)
 	if p := r.Periods; len(p) != 2 || p[0].Calls != 2 || p[1].Calls != 1 || p[1].DiskBytes == 0 {
 		t.Errorf("a sustained run of three calls reports %+v", p)
+	}
+}
+
+func checkProfiles(t *testing.T, args []string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "cpu")
+	if err := Run(t.Context(), append(args, "--cpu-profile", path, "--verify")); err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{path, path + ".root"} {
+		if out, err := exec.Command("go", "tool", "pprof", "-top", file).CombinedOutput(); !strings.Contains(string(out), "Type: cpu") {
+			t.Errorf("%s is no CPU profile: %v: %s", file, err, out)
+		}
+	}
+}
+
+func checkFaults(t *testing.T, args []string, reportPath string) {
+	t.Helper()
+	faults := strings.Fields("--fault kill:sequencer,slow-disk --fault-at 1ms --fault-for 1s")
+	if err := Run(t.Context(), append(args, faults...)); err != nil {
+		t.Fatal(err)
+	}
+	if w := readReport(t, reportPath).Waves; len(w) != 2 || w[0].Victim == "" || w[1].Victim == "" || w[1].Fault != slowDisk {
+		t.Errorf("a run of two faults reports %+v", w)
 	}
 }
 

@@ -36,15 +36,15 @@ type loadReport struct {
 }
 
 type waveReport struct {
-	Seconds      float64         `json:"seconds"`       // until the last call ended
-	QuietSeconds float64         `json:"quiet_seconds"` // until every station held all that it should, and was idle
-	MachineBusy  float64         `json:"machine_busy"`  // fraction of all cores, during the calls
-	EmulatorCPU  float64         `json:"emulator_cpu_seconds"`
-	Killed       string          `json:"killed,omitempty"`
-	Stations     []stationReport `json:"stations"`           // until quiet
-	UntilRoot    shoreCost       `json:"until_root"`         // until the last large call's sync ended
-	DiskAtRest   int64           `json:"disk_at_rest_bytes"` // of the stations' folders, once quiet
-	InAll        shoreCost       `json:"in_all"`             // until quiet
+	Seconds      float64 `json:"seconds"`       // until the last call ended
+	QuietSeconds float64 `json:"quiet_seconds"` // until every station held all that it should, and was idle
+	MachineBusy  float64 `json:"machine_busy"`  // fraction of all cores, during the calls
+	EmulatorCPU  float64 `json:"emulator_cpu_seconds"`
+	faultReport
+	Stations   []stationReport `json:"stations"`           // until quiet
+	UntilRoot  shoreCost       `json:"until_root"`         // until the last large call's sync ended
+	DiskAtRest int64           `json:"disk_at_rest_bytes"` // of the stations' folders, once quiet
+	InAll      shoreCost       `json:"in_all"`             // until quiet
 }
 
 // A shoreCost is the work of all stations together, from link up until some moment.

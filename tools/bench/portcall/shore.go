@@ -19,6 +19,7 @@ import (
 	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
 	"tidewater/tools/internal/oracle"
+	"tidewater/tools/internal/slow"
 	"tidewater/tools/internal/survey"
 )
 
@@ -53,7 +54,7 @@ func (b *bench) openShore(ctx context.Context) error {
 		dir = filepath.Dir(b.scratch)
 	}
 	for i := range b.Stations {
-		if err := b.add(&b.shore, dir, fleet.Station, i, b.stationLink()); err != nil {
+		if err := b.add(&b.shore, dir, fleet.Station, i, netem.Limited(b.StationRate)); err != nil {
 			return err
 		}
 	}
@@ -79,11 +80,19 @@ func (b *bench) openShore(ctx context.Context) error {
 	return b.moveApart(ctx)
 }
 
-func (b *bench) stationLink() netem.Link {
-	if b.StationRate == 0 {
-		return netem.Link{}
+// equip gives a station the settings that boats lack.
+func (b *bench) equip(p *fleet.Peer, number int) {
+	p.Retention = b.Retention
+	if b.Sites > 0 {
+		p.Site = fmt.Sprint("site-", number%b.Sites)
 	}
-	return netem.Link{Down: b.StationRate, Up: b.StationRate, RTT: time.Millisecond, Queue: 100} // a queue of 100 ms
+	if b.cpuProfile != "" {
+		p.Metrics = metricsAddr
+	}
+	if b.Faults.has(slowDisk) {
+		disk := new(slow.Disk)
+		b.disks, p.OnDisk = append(b.disks, disk), disk.Start
+	}
 }
 
 // moveApart restarts the stations at their distances. A connection that lived

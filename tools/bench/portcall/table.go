@@ -163,8 +163,8 @@ func (r *report) printShore(w io.Writer) {
 	for i, wave := range r.Waves {
 		fmt.Fprintf(w, "wave %d\t%.1f s, replicated by %.1f s; machine %.0f%% busy, emulated links %.1f CPU s",
 			i+1, wave.Seconds, wave.QuietSeconds, 100*wave.MachineBusy, wave.EmulatorCPU)
-		if wave.Killed != "" {
-			fmt.Fprintf(w, "; killed %s", wave.Killed)
+		if wave.Victim != "" {
+			fmt.Fprintf(w, "; %s struck %s at %.1f s", wave.Fault, wave.Victim, wave.AtSeconds)
 		}
 		fmt.Fprintln(w)
 		if wave.UntilRoot != (shoreCost{}) {

@@ -3,9 +3,11 @@
 package portcall
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"tidewater/tools/internal/cli"
 	"tidewater/tools/internal/netem"
 )
 
@@ -42,4 +44,26 @@ func watchUpload(m *netem.Machine) (stop func() float64) {
 func (w *uploadWatch) end() float64 {
 	most := slices.Max(w.payload) * 98 / 100
 	return w.seconds[max(slices.IndexFunc(w.payload, func(n int64) bool { return n >= most }), 0)]
+}
+
+// awaitUploads returns when about half of the boats have ended their uploads: when together they send at under
+// half of their highest rate.
+func awaitUploads(ctx context.Context, boats []*boat) {
+	const (
+		every  = 100 * time.Millisecond
+		window = 5 // samples over which a rate is taken
+	)
+	var sent []int64
+	var highest int64
+	for cli.Sleep(ctx, every) {
+		var now, u int64
+		for _, t := range boats {
+			now, u = now+t.machine.Traffic().Up.Bytes, u+t.U
+		}
+		sent = append(sent, now)
+		rate := now - sent[max(0, len(sent)-1-window)]
+		if highest = max(highest, rate); rate < highest/2 && now-sent[0] > u/3 { // an upload is over half of U
+			return
+		}
+	}
 }

@@ -43,6 +43,10 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 		return err
 	}
 
+	blow, err := b.planBlow(ctx, number)
+	if err != nil {
+		return err
+	}
 	if number >= b.WarmUp {
 		if err := b.profiler.start(); err != nil {
 			return err
@@ -51,7 +55,7 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 	log.Printf("wave %d: links up", number+1)
 	meter := startMeter(&b.shore)
 	meter.watchBoats(afloat.machines)
-	result, err := b.burst(ctx, boats, meter)
+	result, err := b.burst(ctx, boats, meter, blow)
 	if err != nil {
 		return err
 	}
@@ -138,7 +142,7 @@ func (b *bench) prepare(ctx context.Context, wave *oracle.Wave, afloat fleet.Fle
 // burst starts the large calls at once, and the small ones at even steps through the time
 // in which the large ones are likely to upload and settle. A call that fails is noted in its
 // figures; the others go on.
-func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result waveReport, err error) {
+func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter, blow *blow) (result waveReport, err error) {
 	const settling = 5 * time.Second
 	var u int64
 	for _, t := range boats[:b.Boats] {
@@ -167,14 +171,13 @@ func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result 
 		})
 	}
 	during, over := context.WithCancel(ctx)
-	if b.Kill != "" {
-		aside.Go(func() { result.Killed, err = b.killAtPeak(during, upload, meter) })
-	}
+	blow.meter = meter
+	aside.Go(func() { err = blow.strikeAtPeak(during, boats[:b.Boats]) })
 	calls.Wait()
 	seconds, now := time.Since(meter.start).Seconds(), fleet.ReadMachineCPU()
 	over()
 	aside.Wait()
-	result.Seconds = seconds
+	result.Seconds, result.faultReport = seconds, blow.faultReport
 	result.MachineBusy, result.EmulatorCPU = now.Since(machine)
 	return result, errors.Join(err, unprofiled, context.Cause(ctx))
 }

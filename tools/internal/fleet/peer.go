@@ -49,6 +49,8 @@ type Peer struct {
 	Timeout time.Duration `json:"-"`
 	// Within, if set, wraps the start of each process: to put it in a network namespace, say.
 	Within func(start func() error) error `json:"-"`
+	// OnDisk, if set, wraps the start of the serving process too: to give it a disk that can be slowed.
+	OnDisk func(cmd *exec.Cmd, start func() error) error `json:"-"`
 }
 
 // Name is the last element of the folder.
@@ -180,16 +182,23 @@ type Report struct {
 	Conflicts     int64 `json:"conflicts"`
 
 	// From status.
-	Pending     int64      `json:"pending"`
-	Coordinator string     `json:"coordinator"`
-	Replicated  bool       `json:"replicated"`
-	Unsettled   int64      `json:"unsettled"` // runs handed over to this station
-	DiskBytes   int64      `json:"disk_bytes"`
-	Segments    int64      `json:"segments"`
-	Peers       []struct{} `json:"peers"` // the stations on the roster
-	Waiting     []string   `json:"waiting"`
+	Pending     int64         `json:"pending"`
+	Coordinator string        `json:"coordinator"`
+	Replicated  bool          `json:"replicated"`
+	Unsettled   int64         `json:"unsettled"` // runs handed over to this station
+	DiskBytes   int64         `json:"disk_bytes"`
+	Segments    int64         `json:"segments"`
+	Peers       []RosterEntry `json:"peers"` // the stations on the roster
+	Waiting     []string      `json:"waiting"`
 
 	CheckpointLag float64 `json:"checkpoint_lag_seconds"`
+}
+
+// A RosterEntry is a station, as another peer's status describes it.
+type RosterEntry struct {
+	Peer string `json:"peer"`
+	Up   bool   `json:"up"`
+	Slow bool   `json:"slow"`
 }
 
 // Do runs a command with --json.

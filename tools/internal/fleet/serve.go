@@ -49,7 +49,7 @@ func (p *Peer) Serve(ctx context.Context) error {
 	if p.Detached {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}
-	if err := p.start(cmd); err != nil {
+	if err := p.startServing(cmd); err != nil {
 		return fmt.Errorf("serve %s: %w", p.Name(), err)
 	}
 	p.PID = cmd.Process.Pid
@@ -60,6 +60,13 @@ func (p *Peer) Serve(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+func (p *Peer) startServing(cmd *exec.Cmd) error {
+	if p.OnDisk == nil {
+		return p.start(cmd)
+	}
+	return p.OnDisk(cmd, func() error { return p.start(cmd) })
 }
 
 func (p *Peer) serveArgs() []string {

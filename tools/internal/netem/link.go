@@ -17,6 +17,14 @@ type Link struct {
 	NAT      bool    // others can't open TCP connections to the machine
 }
 
+// Limited returns a short link of some Mbit/s each way, or a perfect one for 0.
+func Limited(mbit float64) Link {
+	if mbit == 0 {
+		return Link{}
+	}
+	return Link{Down: mbit, Up: mbit, RTT: time.Millisecond, Queue: 100} // a queue of 100 ms
+}
+
 func (l Link) shaped() bool { return l.Down > 0 || l.Up > 0 || l.Loss > 0 }
 
 // Traffic is what a link has carried from the machine (Up) and to it (Down).
@@ -68,6 +76,8 @@ func (d *direction) configure(l Link, mbit float64) {
 	if l.Queue == 0 {
 		l.Queue = 1
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.rate, d.loss = mbit*1e6/8, l.Loss/100
 	d.queue = max(l.Queue*d.rate*l.RTT.Seconds(), minQueue)
 }

@@ -23,6 +23,7 @@ type Network struct {
 	ports    map[netip.Addr]*Port
 	gateway  *Port
 	distance func(a, b netip.Addr) time.Duration
+	inside   map[netip.Addr]bool // one side of a partition
 	pumps    [maxPumps]pump
 	attached int // ports so far, to deal them out to the pumps
 }
@@ -32,6 +33,13 @@ func (n *Network) SetDistance(roundTrip func(a, b netip.Addr) time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.distance = roundTrip
+}
+
+// Partition drops what is sent between some addresses and all others. Nil heals it.
+func (n *Network) Partition(inside map[netip.Addr]bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.inside = inside
 }
 
 // SetGateway sends p the packets for addresses that no port has.
@@ -44,6 +52,9 @@ func (n *Network) SetGateway(p *Port) {
 func (n *Network) route(from, to netip.Addr) (*Port, time.Duration) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
+	if n.inside[from] != n.inside[to] {
+		return nil, 0
+	}
 	p := n.ports[to]
 	if p == nil {
 		p = n.gateway
@@ -61,7 +72,7 @@ type Port struct {
 	network  *Network
 	pump     *pump
 	tun      *TUN
-	link     Link
+	link     atomic.Pointer[Link]
 	cut      atomic.Bool
 	up, down direction
 	arrivals timetable
@@ -69,9 +80,8 @@ type Port struct {
 
 // Attach connects a device whose address is addr. The port owns the device.
 func (n *Network) Attach(tun *TUN, addr netip.Addr, link Link) *Port {
-	p := &Port{Addr: addr, network: n, tun: tun, link: link}
-	p.up.configure(link, link.Up)
-	p.down.configure(link, link.Down)
+	p := &Port{Addr: addr, network: n, tun: tun}
+	p.setLink(link)
 	n.mu.Lock()
 	if n.ports == nil {
 		n.ports = map[netip.Addr]*Port{}
@@ -82,6 +92,19 @@ func (n *Network) Attach(tun *TUN, addr netip.Addr, link Link) *Port {
 	n.mu.Unlock()
 	p.pump.add(p)
 	return p
+}
+
+// Throttle replaces the link by one that is Limited, until heal. Packets in flight arrive as they would have.
+func (p *Port) Throttle(mbit float64) (heal func()) {
+	old := *p.link.Load()
+	p.setLink(Limited(mbit))
+	return func() { p.setLink(old) }
+}
+
+func (p *Port) setLink(link Link) {
+	p.link.Store(&link)
+	p.up.configure(link, link.Up)
+	p.down.configure(link, link.Down)
 }
 
 // Cut cuts or restores the link. A cut drops packets silently, those in flight too.
@@ -105,7 +128,7 @@ func (p *Port) forward(f frame) {
 		return
 	}
 	to, distance := p.network.route(p.Addr, f.destination())
-	if to == nil || to.link.NAT && f.opensConnection() {
+	if to == nil || to.link.Load().NAT && f.opensConnection() {
 		return
 	}
 	now := time.Now()
@@ -113,7 +136,7 @@ func (p *Port) forward(f frame) {
 		now = now.Add(time.Nanosecond) // equal times could be delivered in either order
 		p.send(f, to, now, distance)
 	}
-	if p.link.shaped() || to.link.shaped() {
+	if p.link.Load().shaped() || to.link.Load().shaped() {
 		f.split(send)
 	} else {
 		send(f.clone()) // nothing treats its packets differently, so a burst costs one write
@@ -127,7 +150,7 @@ func (p *Port) send(f frame, to *Port, now time.Time, distance time.Duration) {
 		return
 	}
 	if at, ok = to.down.admit(f.size(), at, to.cut.Load()); ok {
-		to.arrivals.add(arrival{f, p, at.Add(p.link.RTT/2 + distance + to.link.RTT/2)})
+		to.arrivals.add(arrival{f, p, at.Add(p.link.Load().RTT/2 + distance + to.link.Load().RTT/2)})
 	}
 }
 
