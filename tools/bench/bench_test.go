@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/tools/bench/busy"
 	"tidewater/tools/bench/corebench"
 	"tidewater/tools/internal/fleet"
 )
@@ -25,6 +26,7 @@ func TestSmallRuns(t *testing.T) {
 		"loaddisk":   {loadDisk, "--records 500 --stations 2 --steps 2"},
 		"steadyload": {steadyLoad, "--records 500 --stations 2 --calls 2 --edits 5 --pace 0 --idle 0 --gc"},
 		"upkeepcost": {upkeepCost, "--records 200 --stations 3 --boats 1 --roots 2 --idle 0"},
+		"busy":       {busy.Run, "--profile scattered --records 1000 --stations 2 --boats 2 --for 0 --phases steady,grow,retire,flood,rest"},
 		"corebench":  {corebench.Run, "--records 1000 --edits 100 merge"},
 	} {
 		t.Run(name, func(t *testing.T) {

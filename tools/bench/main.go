@@ -5,6 +5,7 @@ package main
 
 import (
 	"tidewater/tools/bench/aged"
+	"tidewater/tools/bench/busy"
 	"tidewater/tools/bench/corebench"
 	"tidewater/tools/bench/portcall"
 	"tidewater/tools/bench/scale"
@@ -20,6 +21,7 @@ func main() {
 		{Name: "corebench", Does: "an import, merges and one-record commits on one peer", Run: corebench.Run},
 		{Name: "loaddisk", Does: "the stations' disks while one member imports everything", Run: loadDisk},
 		{Name: "steadyload", Does: "whether the stations' disks level off under a steady load", Run: steadyLoad},
+		{Name: "busy", Does: "disks, changes of the roster and floods, while large calls never rest", Run: busy.Run},
 		{Name: "upkeepcost", Does: "what peers spend on looking after themselves", Run: upkeepCost},
 		{Name: "aged", Does: "what a long history and many segments cost, against a young fleet", Run: aged.Run},
 	}}.Main()
