@@ -96,6 +96,7 @@ func (r *rig) play() {
 	if r.only != "" || r.seed%4 == 2 {
 		r.playScenarios(r.allowedScenarios(sequencerFaults()))
 	}
+	r.playSlowFaults()
 }
 
 func (r *rig) playScenarios(all []scenario) {

@@ -21,6 +21,7 @@ import (
 	"tidewater/tools/checker/traffic"
 	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
+	"tidewater/tools/internal/slow"
 )
 
 // A rig is a local fleet under traffic, with the means to break it.
@@ -56,6 +57,7 @@ type machine struct {
 	server          *fleet.Peer
 	client          *traffic.Peer
 	disk            disk
+	flushes         slow.Disk // of the serving process, in a run that slows a disk
 	port            *netem.Machine
 	losses, turned  int
 	peak            int // MiB
@@ -170,6 +172,9 @@ func (r *rig) newMachine(role, site string) *machine {
 		if r.must(err); err == nil {
 			m.port, m.server.Within = port, port.Do
 		}
+	}
+	if !r.isLarge() && slices.ContainsFunc(r.slowFaultsOfSeed(), func(s scenario) bool { return s.name == slowDisk }) {
+		m.server.OnDisk = m.flushes.Start
 	}
 	m.server.Listen = m.addr.String() + ":7400"
 	// Ten peers that each assume the whole machine would spend it on idle threads.
