@@ -2,12 +2,9 @@ package tidewater
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -35,19 +32,15 @@ const cheapCount = 250_000
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = op.Begin(ctx)
 	ctx = fetch.ForTrees(ctx)
-	query := atlas.Query{Filter: index.Filter(q.Filter)}
-	if _, err := index.Compile(query.Filter); err != nil {
+	query, err := q.compile()
+	if err != nil {
 		return QueryResult{}, err
 	}
-	var err error
 	if query.After, err = base64.RawURLEncoding.DecodeString(q.After); err != nil || q.Limit < 0 {
 		return QueryResult{}, op.BadInput("the limit, or the place to go on from, is not one that a query can have")
 	}
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
-	}
-	if q.Scan {
-		query.Range = index.Documents
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
@@ -57,7 +50,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
 	tally, rights, datums := credit.Tally{}, credit.Rights{}, datum.Counter{}
-	placesMatter := q.Credits || q.BBox != "" || q.WKT != ""
+	placesMatter := q.Credits || q.hasArea()
 	reading, err := p.core.DB.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -105,10 +98,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	result.OtherDatums = datums.Others
-	result.Plan = Plan{
-		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
-		PendingEdits: reading.PendingEdits, Fetched: reading.Fetched.Nodes, FetchedBytes: reading.Fetched.Bytes,
-	}
+	result.Plan = planOf(reading)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 
@@ -138,6 +128,9 @@ func checkID(id string) error {
 	if id == "" || len(id) > record.MaxID {
 		return op.BadInput("an id has from 1 to %d bytes", record.MaxID)
 	}
+	if record.IsTaxon([]byte(id)) {
+		return op.BadInput("id %+q is reserved for the classification, so no record has it", id)
+	}
 	return nil
 }
 
@@ -145,42 +138,6 @@ func checkID(id string) error {
 func dotTime(d record.Dot) time.Time {
 	const first, last = -62135596800_000, 253402300799_999 // the years 1 to 9999
 	return time.UnixMilli(min(max(d.Time, first), last)).UTC()
-}
-
-// Diff implements DB.
-func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
-	ctx = op.Begin(ctx)
-	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), b)
-	versions, err := p.versions(ctx, a, b)
-	if err != nil {
-		return p.core.ExplainIfOffline(ctx, err)
-	}
-	type line struct {
-		ID     string          `json:"id"`
-		Before json.RawMessage `json:"before,omitempty"`
-		After  json.RawMessage `json:"after,omitempty"`
-		Unseen string          `json:"unseen,omitempty"`
-	}
-	out := bufio.NewWriterSize(w, peer.OutputBytes)
-	encoder := newEncoder(out)
-	write := func(id, before, after []byte, unseen string) error {
-		if before == nil && unseen != "before" {
-			before = []byte("null")
-		}
-		if after == nil && unseen != "after" {
-			after = []byte("null")
-		}
-		return encoder.Encode(line{string(id), before, after, unseen})
-	}
-	if atlas.IsOffline(ctx) {
-		err = atlas.HeldDiff(ctx, p.core.DB, versions[0], versions[1], write)
-	} else {
-		err = p.core.DB.Diff(ctx, versions[0], versions[1], func(id, before, after []byte) error { return write(id, before, after, "") })
-	}
-	if err != nil && !errors.Is(err, ErrPartial) {
-		return p.core.Explain(ctx, err, versions...)
-	}
-	return cmp.Or(out.Flush(), peer.Unseen(err, "records that are not aboard are left out, and so is a side that is marked as unseen"))
 }
 
 func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {

@@ -23,12 +23,17 @@ A condition is a field, one of = != < <= > >=, and a value. Put it in quotes, or
 the shell takes < and > for files. Numbers are compared exactly, dates by their
 first instant, and a value in quotes of its own as text: --where 'locality>="M"'.`
 
+// neededFilterHelp is filterHelp for a command that never takes every record by default.
+var neededFilterHelp = strings.Replace(filterHelp, "no filter means every record", "at least one must be given", 1)
+
 // addFilterFlags gives cmd the flags that fill f.
 func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringArrayVar(&f.Species, "species", nil, "scientificName is exactly `NAME`; repeat it for any of several")
 	flags.StringArrayVar(&f.Taxon, "taxon", nil, "in the species, genus or higher taxon `NAME`, whatever the case and authorship; repeat it for any of several")
+	flags.StringArrayVar(&f.Dataset, "dataset", nil, "datasetID, datasetKey or datasetName is `NAME`; repeat it for any of several")
+	flags.Var((*once)(&f.Event), "event", "of the event `ID`, or of one under it at any depth")
 	flags.Var((*once)(&f.BBox), "bbox", "position inside `W,S,E,N`, edges included; W > E crosses the antimeridian")
 	flags.Var((*once)(&f.WKT), "wkt", "position inside this `POLYGON` or multipolygon")
 	flags.Var((*once)(&f.From), "from", "eventDate at or after `T`")
@@ -117,8 +122,9 @@ func describeFilter(f tidewater.Filter) string {
 	}
 	add("species", f.Species...)
 	add("taxon", f.Taxon...)
+	add("dataset", f.Dataset...)
 	for _, part := range [][2]string{
-		{"bbox", f.BBox}, {"wkt", f.WKT}, {"from", f.From}, {"to", f.To},
+		{"event", f.Event}, {"bbox", f.BBox}, {"wkt", f.WKT}, {"from", f.From}, {"to", f.To},
 		{"min-depth", f.MinDepth}, {"max-depth", f.MaxDepth}, {"id-from", f.IDFrom}, {"id-to", f.IDTo},
 	} {
 		if part[1] != "" {

@@ -42,10 +42,7 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 		base, _ := history.LoadRoot(ctx, store, head.Bases[0]) // without it, all writers are looked at
 		until = base.Log
 	}
-	if _, some, _ := store.Meta(formerUncheckedKey); some {
-		store.NoteLoss("an older build has corrected imported rows at sea, and was upgraded before a sync had checked them: " +
-			"a field that another's put had removed from one of those records is back with no conflict; see its history")
-	}
+	noteAtUpgrade(ctx, db, b, tree)
 	if !tree.IsZero() {
 		b.Set(oldLogKey, history.Marshal(oldLog{Tree: tree, Head: head, HeldBy: head.Bases[0]}))
 	}
@@ -101,6 +98,7 @@ type oldEntry struct {
 	lastSeq uint64        // the writer's last commit, if known; it is not stored here
 	writer  record.Writer // of the last import that wrote the record; zero if none had to
 	undoer  record.Writer // of a revert of that import, or of such a revert, or of the removal of a spare copy
+	since   writerSeq     // the first commit of the import that set oldUnchecked
 	// table and earlierTable are those rows' oldTableHash, or 0 if there was no table or it isn't known.
 	table, earlierTable uint32
 	flags               byte
@@ -112,15 +110,16 @@ const unknownRow = 1
 
 // The flags of an entry.
 const (
-	oldHeld     = 1 << 0 // the last row has been neither undone nor removed
-	oldNumbered = 1 << 1 // the id only numbers like rows
-	oldApart    = 1 << 4 // the writer makes only imports. Those of folder version 1 made edits too
-	oldSpare    = 1 << 5 // the row is a copy that its table has dropped, and its record was out of reach
+	oldHeld      = 1 << 0 // the last row has been neither undone nor removed
+	oldNumbered  = 1 << 1 // the id only numbers like rows
+	oldApart     = 1 << 4 // the writer makes only imports. Those of folder version 1 made edits too
+	oldSpare     = 1 << 5 // the row is a copy that its table has dropped, and its record was out of reach
+	oldUnchecked = 1 << 6 // the row was corrected while its record was out of reach, and no sync has looked at it since
 )
 
 // readOldEntry reads an entry, whose length says which of these parts it has:
 //
-//	flags, digest, writer, [undoer, [a dot of 28 bytes]], [earlier, more flags], [table, earlierTable], [writers and numbers]
+//	flags, digest, writer, [undoer, [since, its time]], [earlier, more flags], [table, earlierTable], [writers and numbers]
 //
 // The last part comes only after all others, and has 20 bytes for each.
 func readOldEntry(b []byte) (e oldEntry) {
@@ -142,6 +141,9 @@ func readOldEntry(b []byte) (e oldEntry) {
 	}
 	e.flags, e.digest, e.writer = b[0], binary.BigEndian.Uint64(b[1:]), record.Writer(b[9:])
 	copy(e.undoer[:], b[short:])
+	if len(b) == full {
+		e.since = writerSeq{Writer: record.Writer(b[undone:]), Seq: binary.BigEndian.Uint64(b[undone+len(e.writer):])}
+	}
 	return e
 }
 
