@@ -29,6 +29,9 @@ const (
 	contestMessage = "Keep as conflicts the removed fields that an import brought back"
 	// contestTimeout ends a wait for commits that nobody has, if the sync has no timeout of its own.
 	contestTimeout = 10 * atlas.LookupTimeout
+	// fieldsAtOnce bounds the memory of the suspects for which the commits are read together. Each counts as its own
+	// fields and suspectFields more.
+	fieldsAtOnce, suspectFields = 1 << 20, 16
 )
 
 // ContestRemovedFields comes after a port call that has settled. It checks the commits that were noted, and reports
@@ -104,21 +107,40 @@ func (c *contest) run(ctx context.Context) error {
 		return err
 	}
 	defer now.Close()
-	return atlas.EachKeys(writes, func(keys prolly.Keys) error {
-		suspects, err := c.suspectsAmong(ctx, keys, writes, before, now)
-		if err != nil || len(suspects) == 0 {
+	suspects, fields := map[string]*suspect{}, 0
+	err = atlas.EachKeys(writes, func(keys prolly.Keys) error {
+		some, err := c.suspectsAmong(ctx, keys, writes, before, now)
+		if err != nil {
 			return err
 		}
+		for id, s := range some {
+			suspects[id], fields = s, fields+len(s.lone)+suspectFields
+		}
+		if fields < fieldsAtOnce {
+			return nil
+		}
+		defer clear(suspects)
+		fields = 0
 		return c.judge(ctx, suspects)
 	})
+	if err != nil {
+		return err
+	}
+	return c.judge(ctx, suspects)
 }
 
-// earlierRoot returns the first of the note's roots that is retained. The head will do too, but clears no record.
+// earlierRoot returns the retained root of the note that clears most records: the last one that lacks this member's
+// noted imports. The head will do too, but clears none.
 func (c *contest) earlierRoot(ctx context.Context) history.Version {
-	for _, h := range c.note.Roots {
+	for i, h := range slices.Backward(c.note.Roots) {
+		root := history.Settled(h)
+		inRoot := history.NewPast(ctx, c.db.Reader(), root)
+		late := i > 0 && slices.ContainsFunc(c.note.From, func(f writerSeq) bool {
+			return atlas.HasMark(f.Writer, c.db.Config().Signer.PublicKey()) && inRoot.Seq(f.Writer) >= f.Seq
+		})
 		held, _ := history.NewPast(ctx, c.db.Reader(), c.head).HasRoot(h)
-		if held && !c.db.PartlyCollected(ctx, history.Settled(h)) {
-			return history.Settled(h)
+		if held && !late && !c.db.PartlyCollected(ctx, root) {
+			return root
 		}
 	}
 	return c.head
@@ -165,6 +187,9 @@ func replacedBy(run history.Info, d record.Dot, e record.Edit) []record.Writer {
 	return append(listed, run.Origin(d).Writer)
 }
 
+// readAtTheHead names on the command's clock, by their first key, records that the earlier root could not give.
+type readAtTheHead string
+
 // suspectsAmong returns, by id, the records that may have met a put since their rows were first imported.
 func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *extsort.Set,
 	before, now *atlas.Snapshot) (map[string]*suspect, error) {
@@ -175,7 +200,7 @@ func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *e
 	}
 	err := before.Visit(ctx, keys, note)
 	if errors.Is(err, op.ErrUnreachable) || errors.Is(err, atlas.ErrCollected) { // that root only saves work
-		op.Moved(ctx)
+		op.Reached(ctx, readAtTheHead(keys[0]), 1)
 		err = now.Visit(ctx, keys, note)
 	}
 	if err != nil {
@@ -208,7 +233,7 @@ func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *e
 // clearedOf returns a record's earlier sources if no put has come before them or among its noted writes, and else nil.
 // A put would have left nothing of the row that is corrected.
 func (c *contest) clearedOf(earlier []record.Source, writes [][]byte) []record.Source {
-	remains := false
+	remains := len(earlier) == 0 // the row is among the noted writes
 	for _, writers := range writes {
 		if len(writers) == 0 {
 			return nil
@@ -220,5 +245,5 @@ func (c *contest) clearedOf(earlier []record.Source, writes [][]byte) []record.S
 	if !remains {
 		return nil
 	}
-	return earlier
+	return append([]record.Source{}, earlier...)
 }
