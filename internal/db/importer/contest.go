@@ -208,6 +208,7 @@ func (c *contest) suspectsAmong(ctx context.Context, keys prolly.Keys, writes *e
 	var rewritten prolly.Keys
 	var cleared [][]record.Source
 	for i, groups := 0, settle.NewGroups(it); i < len(keys) && it.Err() == nil; i++ {
+		groups.Peek() // which is keys[i]
 		if _, rows := groups.Take(); len(earlier[i]) > 0 || len(rows) > 1 {
 			rewritten, cleared = append(rewritten, keys[i]), append(cleared, c.clearedOf(earlier[i], rows))
 		}

@@ -37,6 +37,17 @@ func (h *harbour) run(boat *Peer, steps []func()) {
 
 func (h *harbour) sync(boat *Peer) { h.run(boat, h.syncSteps(boat)) }
 
+// syncWithoutSearch checks that boat a finds no conflict, and doesn't read a commit of another record to know that.
+func (h *harbour) syncWithoutSearch() {
+	other := h.station.LastRun(h.station.CommitLines(Put("z", "")))
+	h.station.Settle()
+	h.run(h.a, h.syncSteps(h.a)[:1])
+	h.call(h.a)
+	h.station.LoseBlocks(other)
+	h.sync(h.a)
+	h.shows(one(corrected))
+}
+
 // dropOldTrees leaves the station with the tree of its head alone.
 func (h *harbour) dropOldTrees() {
 	Must(gc.Collect(ctx, h.station.DB, gc.Policy{Trees: func(ctx context.Context, m gc.Marker, _ []history.Root) error {
@@ -192,11 +203,21 @@ func TestOldCorrectionConflictsWithARemoval(t *testing.T) {
 		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
 		c := h.oldImport(map[string]string{"h": corrected}, first.Dot.Writer)
 		h.upgrade(map[string][]byte{"h": oldEntry(held|apart|flagged, corrected, c)}, first, c)
-		other := h.station.LastRun(h.station.CommitLines(Put("z", "")))
-		h.run(h.a, h.syncSteps(h.a)[:2])
-		h.station.LoseBlocks(other) // a search would fail
+		h.syncWithoutSearch()
+	}
+	stories["patch_costs_no_search"] = func(h *harbour) {
+		voyage{unseen: []string{Patch("h", `"n":2`)}}.play(h)
+		h.syncWithoutSearch()
+	}
+	stories["new_row_put_and_corrected_at_sea"] = func(h *harbour) {
+		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
+		Swap(h.a, h.b)
+		h.oldEdit(h.b, emptied[0])
+		Swap(h.b, h.a)
+		c := h.oldImport(map[string]string{"h": corrected}, first.Dot.Writer)
+		h.upgrade(map[string][]byte{"h": oldEntry(held|apart, corrected, c)}, first, c)
 		h.sync(h.a)
-		h.shows(one(corrected))
+		h.shows(one(corrected), inBoth...)
 	}
 	stories["own_old_revert"] = func(h *harbour) {
 		first := h.oldImport(map[string]string{"h": `"n":1,"x":1`})
