@@ -169,6 +169,19 @@ func TestASearchThatIsCutShortDoesNotCallARetainedRootCollected(t *testing.T) {
 	}
 }
 
+func TestASearchThatFindsTheSameBoatAgainDoesNotWaitForASilentStation(t *testing.T) {
+	root := chunk.Hash{1}
+	asker, ctx := askerOfACollectedRoot(t, root), op.Begin(op.WithTimeout(t.Context(), time.Hour))
+	asker.library = append(asker.library.(roots), history.Named{Hash: root, Version: history.Settled(root), Hearsay: true})
+	const repeats = 20
+	for range 1 + repeats {
+		must(asker.Locate(ctx, root.String()))
+	}
+	if lost := op.Read(ctx).Lost; lost >= repeats*retainerTimeout {
+		t.Errorf("they lost %v", lost)
+	}
+}
+
 // checkThatBreaksOff has a station give the notices of each try, and then pause and break off, but for the last.
 // It returns the timeout that each try was given, and the time that each notice earned.
 func checkThatBreaksOff(t *testing.T, pause time.Duration, tries ...[]op.Progress) (given, earned []time.Duration) {

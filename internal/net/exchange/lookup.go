@@ -258,12 +258,14 @@ type locateRequest struct {
 	Prefix  string
 	Reach   reach
 	Timeout time.Duration `cbor:",omitempty"` // the asker's
+	Again   bool          `cbor:",omitempty"` // its command has found the root only on boats before; the same answers end the search
 }
 
 // Locate implements atlas.Network. It goes on asking until somebody knows such a
 // root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	began, lost := time.Now(), time.Duration(0)
+	search := locateRequest{Prefix: prefix, Reach: everyone, Again: foundOnlyOnBoats(ctx, prefix)}
 	defer func() {
 		if err == nil { // a boat's answer doesn't make up for the vain wait for a station
 			op.Charge(ctx, lost)
@@ -276,7 +278,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 				own, _ = x.known(ctx, prefix) // the caller has read it, and knows if that fails
 				own = x.withAliases(ctx, prefix, own)
 			}
-			if found = x.locate(ctx, prefix, everyone, own, watchdog.Advanced); !slices.ContainsFunc(found, saysWhatItIs) {
+			if found = x.locate(ctx, search, own, watchdog.Advanced); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
 			} else if ctx.Err() != nil && missesARetainer(ctx, found) {
 				found = nil
@@ -290,7 +292,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			if lost = 0; !station {
 				lost = time.Since(began)
 			}
-			req := locateRequest{Prefix: prefix, Reach: everyone}
+			req := search
 			if station {
 				req.Timeout = op.Timeout(ctx)
 			}
@@ -390,7 +392,7 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
 	own := x.withAliases(ctx, req.Prefix, found)
-	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, own, func() {}), nil
+	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req, own, func() {}), nil
 }
 
 // distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
@@ -401,7 +403,8 @@ const retainerTimeout = time.Second
 
 // locate adds other peers' answers to this station's own. Each station collects in its own time and by its own
 // clock, so the word that a root was collected doesn't end the search, and is hearsay unless most witnesses give it.
-func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named, renew func()) (found []history.Named) {
+func (x *Exchange) locate(ctx context.Context, req locateRequest, own []history.Named, renew func()) (found []history.Named) {
+	prefix, r := req.Prefix, req.Reach
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limit := time.AfterFunc(x.locateLimit, cancel)
@@ -455,7 +458,9 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 				}
 			}
 		}
-		return enough
+		return enough || req.Again && slices.ContainsFunc(found, func(n history.Named) bool {
+			return !n.Collected && collected[n.Hash] > len(witnesses)/2
+		})
 	}
 	to := x.Node.Attending()
 	if r == everyone {

@@ -53,6 +53,13 @@ func conclude(ctx context.Context, search *op.Watchdog, found []history.Named) (
 	return isNew
 }
 
+// foundOnlyOnBoats reports whether a search of the command has found that the stations have collected a root which a boat has.
+func foundOnlyOnBoats(ctx context.Context, prefix string) bool {
+	h, err := chunk.ParseHash(prefix)
+	return err == nil && op.HasReached(ctx, finding{root: h, collected: true}) &&
+		op.HasReached(ctx, finding{root: h, hearsay: true}) && !op.HasReached(ctx, finding{root: h})
+}
+
 // missesARetainer reports whether the answers call a root collected that an earlier search of the command found on some
 // peer. If the timeout has cut this one short, that peer may only have been too late for it.
 func missesARetainer(ctx context.Context, found []history.Named) (misses bool) {
