@@ -35,9 +35,6 @@ func (db *DB) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) e
 		return err
 	}
 	defer release()
-	if f, err = db.onlyMatching(ctx, q, f); err != nil {
-		return err
-	}
 	suspects := db.cfg.Space.NewSet()
 	defer suspects.Close()
 	if IsOffline(ctx) {
@@ -49,6 +46,9 @@ func (db *DB) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) e
 	}
 	if err = db.suspects(ctx, views, limit, suspects); errors.Is(err, errManyChanges) {
 		err = db.differingMatches(ctx, q, suspects)
+	}
+	if err == nil {
+		f, err = db.onlyMatching(ctx, q, views, suspects, f)
 	}
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func openViews(ctx context.Context, db *DB, versions ...history.Version) (views 
 			release()
 			return nil, nil, err
 		}
-		v.piecemeal, views = true, append(views, v)
+		v.piecemeal, v.within, views = true, allButTaxa, append(views, v)
 	}
 	return views, release, nil
 }
@@ -80,7 +80,9 @@ func (db *DB) suspects(ctx context.Context, views []*view, limit int64, out *ext
 	if a, b := views[0].base, views[1].base; a != b {
 		var found atomic.Int64
 		err := db.merger.DiffDocuments(ctx, a, b, out, func(w *extsort.Writer, key, _, _ []byte) error {
-			if found.Add(1) > limit {
+			if index.TaxaSpan.Contains(key) {
+				return nil
+			} else if found.Add(1) > limit {
 				return errManyChanges
 			}
 			return w.Add(key, nil)
