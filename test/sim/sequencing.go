@@ -45,12 +45,12 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 	case epoch.Divide:
 		divided, inline := m.divide(a)
 		p.flight(a.Flight).inline[a.Stage] = inline
-		p.onRoot(a.Flight, a.Base, times(len(divided.Tasks), costs.listSegment), func(err string) epoch.Event {
+		p.onRoot(a.Flight, a.Base, times(divided.Tasks.Len(), costs.listSegment), func(err string) epoch.Event {
 			divided.Err = err
 			return divided
 		})
 	case epoch.Assemble:
-		p.onRoot(a.Flight, a.From, times(len(a.Tasks), costs.listSegment), func(err string) epoch.Event { return p.assemble(a, err) })
+		p.onRoot(a.Flight, a.From, times(a.Built.Len(), costs.listSegment), func(err string) epoch.Event { return p.assemble(a, err) })
 	case epoch.End:
 		p.flight(a.Flight).ended = true
 		delete(p.flights, a.Flight)
@@ -129,7 +129,7 @@ func (p *process) assemble(a epoch.Assemble, err string) epoch.Assembled {
 	if err != "" {
 		return epoch.Assembled{Flight: a.Flight, Err: err}
 	}
-	root := m.assemble(a.From, a.Tasks, a.Segments, a.Log)
+	root := m.assemble(a.From, a.Built.All(), slices.Collect(a.Built.Segments()), a.Log)
 	if p.store(m.byHash[root.Hash]); a.Check != nil && p.flights[a.Flight] != nil {
 		p.flights[a.Flight].frames = []*item{m.byHash[root.Hash]}
 	}

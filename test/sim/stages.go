@@ -83,18 +83,19 @@ func (m *model) divide(a epoch.Divide) (d epoch.Divided, inline []row) {
 		}
 	}
 	all = slices.DeleteFunc(append(all, inline...), func(r row) bool { return !wanted(r) })
-	d = epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: m.tasks(a.Base, all, added, removed)}
-	d.Weights = make([]int, len(d.Tasks))
+	tasks := m.tasks(a.Base, all, added, removed)
+	d = epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: prolly.ListTasks(tasks...)}
+	d.Weights = make([]int, len(tasks))
 	for _, r := range all {
-		d.Weights[taskAt(d.Tasks, r.key)] += int(r.weight)
+		d.Weights[taskAt(tasks, r.key)] += int(r.weight)
 	}
 	for _, in := range a.Inputs {
 		var touches epoch.Bits
 		if in.Rows.Held() {
-			touches = epoch.NewBits(len(d.Tasks))
+			touches = epoch.NewBits(len(tasks))
 		}
 		for _, r := range decodeRows(in.Rows.Cover.Cells) {
-			if t := taskAt(d.Tasks, r.key); t >= 0 {
+			if t := taskAt(tasks, r.key); t >= 0 {
 				touches.Set(t)
 			}
 		}
@@ -241,14 +242,14 @@ func sumOfTask(old []prolly.Subtree, built prolly.Subtree) uint64 {
 // check returns what is wrong with an epoch's sums, if anything is.
 func (m *model) check(c *epoch.Check) string {
 	var segments uint64
-	for i, t := range c.Tasks {
+	for built := range c.Segments {
 		var old []prolly.Subtree
 		for _, seg := range m.tops[c.Base.Top] {
-			if !seg.Hash.IsZero() && seg.Span.Overlaps(t.Span) {
+			if !seg.Hash.IsZero() && seg.Span.Overlaps(built.Span) {
 				old = append(old, seg)
 			}
 		}
-		segments += sumOfTask(old, c.Segments[i])
+		segments += sumOfTask(old, built)
 	}
 	switch {
 	case c.Sums.Segments[0] != segments:

@@ -1,9 +1,10 @@
 package settle
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"tidewater/internal/base/wire"
@@ -23,177 +24,174 @@ func (s Merger) Segments(ctx context.Context, root history.Root) ([]prolly.Subtr
 	return prolly.Segments(ctx, s.Reader, root.Top, nil)
 }
 
-// A Cover says where some rows lie, in about two bytes for each stretch of segments.
+// A Cover says where some rows lie, in a few bytes for each top node that has any.
 // It goes by the anchors of one top tree, and holds under any other too, only less tightly.
 type Cover struct {
 	Top chunk.Hash `cbor:"1,keyasint,omitzero"`
-	// Cells is runs of cells, each as two varints: the cells since the last run, and its own.
+	// Cells is words of 64 cells, each as two varints: the words skipped since the last, and a bit for each cell.
 	Cells []byte `cbor:"2,keyasint,omitempty"`
 }
 
-// Runs returns how many runs of cells a well-formed cover has.
-func (c Cover) Runs() int {
-	continued := 0
-	for _, b := range c.Cells {
-		continued += int(b >> 7)
-	}
-	return (len(c.Cells) - continued) / 2
-}
-
 // Cells is a set of the cells of one grid, to which covers are added without reading the grid.
-type Cells struct{ runs, spare []cellRun }
+type Cells struct{ words, spare []cellWord }
 
-type cellRun struct{ start, end uint64 }
+// A cellWord has a bit for each of the 64 cells from 64 times its number on. At least one is set.
+type cellWord struct{ number, bits uint64 }
 
-// Add adds a cover's cells, and returns how many runs it has.
-func (c *Cells) Add(cover Cover) (runs int, err error) {
-	old, merged := c.runs, c.spare[:0]
-	put := func(r cellRun) {
-		if n := len(merged); n > 0 && r.start <= merged[n-1].end {
-			merged[n-1].end = max(merged[n-1].end, r.end)
-		} else {
-			merged = append(merged, r)
+// eachWord passes f the words of a cover, in order.
+func (c Cover) eachWord(f func(cellWord)) error {
+	const most = 1 << (64 - 6)
+	for in, next := wire.NewReader(c.Cells), uint64(0); in.Len() > 0; {
+		skipped, set := in.Uvarint(), in.Uvarint()
+		if in.Err() != nil || set == 0 || skipped >= most-next {
+			return wire.ErrMalformed
 		}
+		f(cellWord{next + skipped, set})
+		next += skipped + 1
 	}
-	for in, end := wire.NewReader(cover.Cells), uint64(0); in.Len() > 0; runs++ {
-		start := end + in.Uvarint()
-		if start < end || in.Err() != nil {
-			return 0, wire.ErrMalformed
-		}
-		if end = start + in.Uvarint(); end <= start {
-			return 0, wire.ErrMalformed
-		}
-		for ; len(old) > 0 && old[0].start <= start; old = old[1:] {
-			put(old[0])
-		}
-		put(cellRun{start, end})
-	}
-	for _, r := range old {
-		put(r)
-	}
-	c.runs, c.spare = merged, c.runs
-	return runs, nil
+	return nil
 }
 
-// A Grid cuts all keys into cells at the anchors of a top tree. A cell's number is its path
-// from the top, so a grid reads only the nodes that it is asked about. It is for one goroutine.
+// Add adds a cover's cells.
+func (c *Cells) Add(cover Cover) error {
+	old, merged := c.words, c.spare[:0]
+	err := cover.eachWord(func(w cellWord) {
+		for ; len(old) > 0 && old[0].number <= w.number; old = old[1:] {
+			if old[0].number == w.number {
+				w.bits |= old[0].bits
+			} else {
+				merged = append(merged, old[0])
+			}
+		}
+		merged = append(merged, w)
+	})
+	if err == nil {
+		c.words, c.spare = append(merged, old...), c.words
+	}
+	return err
+}
+
+// Runs returns about how many stretches of neighbouring cells a well-formed cover has.
+func (c Cover) Runs() (n int) {
+	_ = c.eachWord(func(w cellWord) { n += bits.OnesCount64(w.bits &^ (w.bits << 1)) })
+	return n
+}
+
+// Places passes f the place in the set of each cell of a cover that was added to it.
+func (c *Cells) Places(cover Cover, f func(place int)) {
+	words, before := c.words, 0
+	_ = cover.eachWord(func(w cellWord) { // Add has checked it
+		for ; words[0].number < w.number; words = words[1:] {
+			before += bits.OnesCount64(words[0].bits)
+		}
+		for left := w.bits; left != 0; left &= left - 1 {
+			f(before + bits.OnesCount64(words[0].bits&(left&-left-1)))
+		}
+	})
+}
+
+// A Grid cuts all keys into cells at the anchors of a top tree. A cell's number is its path from the top, so a grid
+// reads only the nodes that it is asked about, and keeps only the last path. It is for one goroutine.
 type Grid struct {
-	src   chunk.Source
-	root  gridNode
-	depth int
+	src  chunk.Source
+	top  chunk.Hash
+	path []gridNode // from the top down; nil until that is read
 }
 
 const (
-	// A path has up to gridDepth steps of stepBits each. Below that, a whole subtree is one cell.
-	gridDepth = 4
-	stepBits  = 15
+	// A path has up to gridDepth steps of stepBits each, as no node has more than 256 entries.
+	// Below that, a whole subtree is one cell.
+	gridDepth = 8
+	stepBits  = 8
 )
 
+// A gridNode is a top node, whose span is stretched to leave no gaps.
 type gridNode struct {
-	prolly.Subtree
-	children []gridNode // nil until it is read
+	*prolly.Node
+	span  prolly.Span
+	place int // in its parent
+}
+
+// cell returns the keys under one of the node's entries.
+func (n *gridNode) cell(i int) prolly.Span {
+	span := n.span
+	if i > 0 {
+		span.Lo = n.Key(i)
+	}
+	if i+1 < n.Len() {
+		span.Hi = n.Key(i + 1)
+	}
+	return span
 }
 
 // NewGrid returns the grid of a top tree, whose nodes are in src.
-func NewGrid(src chunk.Source, top chunk.Hash) *Grid {
-	return &Grid{src: src, root: gridNode{Subtree: prolly.Subtree{Hash: top, Kind: prolly.Top}}, depth: -1}
-}
+func NewGrid(src chunk.Source, top chunk.Hash) *Grid { return &Grid{src: src, top: top} }
 
-// open reads a node's children. Their spans are stretched to leave no gaps.
-func (g *Grid) open(ctx context.Context, n *gridNode) error {
-	if n.children != nil {
-		return nil
-	}
-	c, err := chunk.GetOne(ctx, g.src, n.Hash)
+func (g *Grid) open(ctx context.Context, s prolly.Subtree) (*prolly.Node, error) {
+	c, err := chunk.GetOne(ctx, g.src, s.Hash)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	node, err := n.Open(c)
-	if err != nil {
-		return err
-	}
-	children := node.Children(n.Subtree)
-	if len(children) > 1<<stepBits {
-		return wire.ErrMalformed
-	}
-	n.children = make([]gridNode, 0, len(children))
-	for i, child := range children {
-		if child.Span = n.Span; i > 0 {
-			child.Span.Lo = node.Key(i)
-		}
-		if i+1 < len(children) {
-			child.Span.Hi = node.Key(i + 1)
-		}
-		n.children = append(n.children, gridNode{Subtree: child})
-	}
-	return nil
+	return s.Open(c)
 }
 
 // descend returns the cell that pick leads to, and its keys. pick is given the steps that are left after its own.
-func (g *Grid) descend(ctx context.Context, pick func(children []gridNode, left int) int) (cell uint64, _ prolly.Span, err error) {
-	if g.depth < 0 {
-		if err := g.measure(ctx); err != nil {
-			return 0, prolly.Span{}, err
+// An empty tree is one cell, with no steps.
+func (g *Grid) descend(ctx context.Context, pick func(n *prolly.Node, left int) int) (cell uint64, span prolly.Span, err error) {
+	if g.path == nil && !g.top.IsZero() {
+		root, err := g.open(ctx, prolly.Subtree{Hash: g.top, Kind: prolly.Top})
+		if err != nil {
+			return 0, span, err
+		}
+		g.path = make([]gridNode, min(int(root.Level()), gridDepth))
+		g.path[0].Node = root
+	}
+	for depth := range g.path {
+		n, under := &g.path[depth], g.path[depth+1:]
+		i := pick(n.Node, len(under))
+		if i >= n.Len() || n.Len() > 1<<stepBits {
+			return 0, span, wire.ErrMalformed
+		}
+		if cell, span = cell<<stepBits|uint64(i), n.cell(i); len(under) > 0 && (under[0].Node == nil || under[0].place != i) {
+			child, err := g.open(ctx, n.Child(prolly.Subtree{Span: n.span}, i))
+			if err != nil {
+				return 0, span, err
+			}
+			clear(under)
+			under[0] = gridNode{child, span, i}
 		}
 	}
-	n := &g.root
-	for left := g.depth - 1; left >= 0; left-- {
-		if err := g.open(ctx, n); err != nil {
-			return 0, prolly.Span{}, err
-		}
-		i := pick(n.children, left)
-		if i >= len(n.children) {
-			return 0, prolly.Span{}, wire.ErrMalformed
-		}
-		cell, n = cell<<stepBits|uint64(i), &n.children[i]
-	}
-	return cell, n.Span, nil
-}
-
-// measure finds how many steps a path has. An empty tree is one cell, with none.
-func (g *Grid) measure(ctx context.Context) error {
-	depth := 0
-	if !g.root.Hash.IsZero() {
-		if err := g.open(ctx, &g.root); err != nil {
-			return err
-		}
-		if depth = 1; g.root.children[0].Kind == prolly.Top {
-			depth += int(g.root.children[0].Level)
-		}
-	}
-	g.depth = min(depth, gridDepth)
-	return nil
+	return cell, span, nil
 }
 
 // Cover returns the cells that have any of the rows.
 func (g *Grid) Cover(ctx context.Context, rows *extsort.Set) (Cover, error) {
-	cover := Cover{Top: g.root.Hash}
-	var last, start, end uint64 // of the run before, and of this one
+	cover := Cover{Top: g.top}
+	var word cellWord
+	var next uint64 // the number after that of the last word written
 	flush := func() {
-		if end > start {
-			cover.Cells, last = binary.AppendUvarint(binary.AppendUvarint(cover.Cells, start-last), end-start), end
+		if word.bits != 0 {
+			cover.Cells, next = binary.AppendUvarint(binary.AppendUvarint(cover.Cells, word.number-next), word.bits), word.number+1
 		}
 	}
 	it := rows.Read(nil, nil)
 	defer it.Close()
 	for it.Next() {
-		cell, span, err := g.descend(ctx, func(children []gridNode, _ int) int {
-			i, _ := slices.BinarySearchFunc(children, it.Key(), func(n gridNode, key []byte) int {
-				if len(n.Span.Hi) == 0 || bytes.Compare(key, n.Span.Hi) < 0 {
-					return 1
-				}
-				return -1
-			})
-			return i
+		cell, span, err := g.descend(ctx, func(n *prolly.Node, _ int) int {
+			i, starts := n.Search(it.Key())
+			if starts {
+				return i
+			}
+			return max(i-1, 0)
 		})
 		if err != nil {
 			return Cover{}, err
 		}
-		if cell != end {
+		if cell/64 != word.number {
 			flush()
-			start = cell
+			word = cellWord{number: cell / 64}
 		}
-		if end = cell + 1; len(span.Hi) == 0 {
+		if word.bits |= 1 << (cell % 64); len(span.Hi) == 0 {
 			break
 		}
 		it.Seek(span.Hi, nil)
@@ -202,31 +200,34 @@ func (g *Grid) Cover(ctx context.Context, rows *extsort.Set) (Cover, error) {
 	return cover, it.Err()
 }
 
-// Spans returns the keys of a cover of this grid.
+// Spans returns the keys of a cover of this grid, with neighbours joined.
 func (g *Grid) Spans(ctx context.Context, cover Cover) (prolly.Spans, error) {
 	var cells Cells
-	if _, err := cells.Add(cover); err != nil {
+	if err := cells.Add(cover); err != nil {
 		return nil, err
 	}
-	return g.Keys(ctx, cells)
+	spans, err := g.Keys(ctx, cells)
+	return spans.Union(nil), err
 }
 
-// Keys returns the keys of some cells of this grid.
-func (g *Grid) Keys(ctx context.Context, cells Cells) (spans prolly.Spans, err error) {
-	spanOf := func(cell uint64) (span prolly.Span) {
-		if err == nil {
-			var found uint64
-			found, span, err = g.descend(ctx, func(_ []gridNode, left int) int { return int(cell >> (left * stepBits) % (1 << stepBits)) })
-			if err == nil && found != cell {
-				err = wire.ErrMalformed
+// Keys returns the span of each of some cells of this grid.
+func (g *Grid) Keys(ctx context.Context, cells Cells) (prolly.Spans, error) {
+	n := 0
+	for _, w := range cells.words {
+		n += bits.OnesCount64(w.bits)
+	}
+	spans := make(prolly.Spans, 0, min(n, 1<<20)) // the cells are another station's word
+	for _, w := range cells.words {
+		for rest := w.bits; rest != 0; rest &= rest - 1 {
+			cell := 64*w.number + uint64(bits.TrailingZeros64(rest))
+			found, span, err := g.descend(ctx, func(_ *prolly.Node, left int) int { return int(cell >> (left * stepBits) % (1 << stepBits)) })
+			if err != nil || found != cell {
+				return nil, cmp.Or(err, wire.ErrMalformed)
 			}
+			spans = append(spans, span)
 		}
-		return span
 	}
-	for _, r := range cells.runs {
-		spans = spans.Append(prolly.Span{Lo: spanOf(r.start).Lo, Hi: spanOf(r.end - 1).Hi})
-	}
-	return spans, err
+	return spans, nil
 }
 
 // The keys that each stage can change.

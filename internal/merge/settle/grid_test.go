@@ -91,10 +91,10 @@ func TestJoinedCoversHaveTheKeysOfEach(t *testing.T) {
 			}
 			must(0, w.Close())
 			cover := must(grid.Cover(t.Context(), rows))
-			must(joined.Add(cover))
+			must(0, joined.Add(cover))
 			want = want.Union(must(grid.Spans(t.Context(), cover)))
 		}
-		if got := must(grid.Keys(t.Context(), joined)); fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
+		if got := must(grid.Keys(t.Context(), joined)).Union(nil); fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
 			t.Fatalf("together they have %q, not %q", got, want)
 		}
 	})
@@ -109,11 +109,11 @@ func TestACoverThatDoesNotFitItsGridIsHarmless(t *testing.T) {
 		{Top: leaf.Hash, Cells: []byte{0, 1}},
 		{Top: chunk.Sum(nil), Cells: []byte{0, 1}},
 		{Cells: []byte{0, 2}},
-		{Top: grids[2].top, Cells: []byte{0, 6}},
+		{Top: grids[2].top, Cells: []byte{0, 1 << 5}},
 		{Top: grids[2].top, Cells: []byte{1, 0}},
 		{Top: grids[2].top, Cells: []byte{1}},
-		{Top: grids[2].top, Cells: append(binary.AppendUvarint(nil, 1<<stepBits), 1)},
-		{Top: grids[2].top, Cells: append(binary.AppendUvarint([]byte{2, 1}, math.MaxUint64-1), 1)},
+		{Top: grids[2].top, Cells: append(binary.AppendUvarint(nil, 1<<stepBits/64), 1)},
+		{Top: grids[2].top, Cells: append(binary.AppendUvarint([]byte{0, 1}, math.MaxUint64), 1)},
 	} {
 		if spans, err := NewGrid(&nodes, cover.Top).Spans(t.Context(), cover); err == nil {
 			t.Errorf("%+v is taken for %q", cover, spans)
@@ -137,28 +137,49 @@ func TestACoverThatDoesNotFitItsGridIsHarmless(t *testing.T) {
 func TestTheRunsOfCoversAreCountedAndJoined(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var cells Cells
-		var want, got [1024]bool
-		for range 3 {
-			var cover Cover
-			end, runs := 0, rapid.IntRange(0, 4).Draw(t, "runs")
+		var covers [3]Cover
+		var each [3][]int
+		for c := range covers {
+			word, runs := -1, rapid.IntRange(0, 4).Draw(t, "runs")
 			for range runs {
-				gap, length := rapid.IntRange(0, 128).Draw(t, "gap"), rapid.IntRange(1, 128).Draw(t, "length")
-				cover.Cells, end = binary.AppendUvarint(binary.AppendUvarint(cover.Cells, uint64(gap)), uint64(length)), end+gap+length
-				for cell := end - length; cell < end; cell++ {
-					want[cell] = true
+				gap, from := rapid.IntRange(0, 2).Draw(t, "gap"), rapid.IntRange(0, 63).Draw(t, "from")
+				var set uint64
+				word += gap + 1
+				for i := range rapid.IntRange(1, 64-from).Draw(t, "length") {
+					set, each[c] = set|1<<(from+i), append(each[c], 64*word+from+i)
 				}
+				covers[c].Cells = binary.AppendUvarint(binary.AppendUvarint(covers[c].Cells, uint64(gap)), set)
 			}
-			if must(cells.Add(cover)); cover.Runs() != runs {
-				t.Fatalf("a cover of %d runs is said to have %d", runs, cover.Runs())
-			}
-		}
-		for _, r := range cells.runs {
-			for cell := r.start; cell < r.end; cell++ {
-				got[cell] = true
+			if must(0, cells.Add(covers[c])); covers[c].Runs() != runs {
+				t.Fatalf("a cover of %d runs is said to have %d", runs, covers[c].Runs())
 			}
 		}
-		if got != want {
-			t.Fatalf("the runs are %v", cells.runs)
+		all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(each[:]...))))
+		for c, cover := range covers {
+			var got []int
+			if cells.Places(cover, func(place int) { got = append(got, all[place]) }); !slices.Equal(got, each[c]) {
+				t.Fatalf("cells %v are placed at %v", each[c], got)
+			}
 		}
 	})
+}
+
+// Long anchors make small nodes, and so a tree that is as tall as that of millions of segments.
+func TestACoverOfATallTreeHasSingleSegments(t *testing.T) {
+	var nodes chunk.Memory
+	var segments []prolly.Subtree
+	for i := range 200 {
+		anchor := fmt.Appendf(nil, "d%03d%7000d", i, 0)
+		segments = append(segments, prolly.Subtree{Hash: chunk.Sum(anchor), Count: 1, Kind: prolly.Leaf, Anchor: anchor})
+	}
+	grid := NewGrid(&nodes, must(prolly.EditTop(t.Context(), &nodes, &nodes, chunk.Hash{}, segments)))
+	rows := extsort.NewSpace(t.TempDir(), 16<<20).NewSet()
+	defer rows.Close()
+	w := rows.NewWriter()
+	must(0, w.Add(segments[77].Anchor, nil))
+	must(0, w.Close())
+	spans := must(grid.Spans(t.Context(), must(grid.Cover(t.Context(), rows))))
+	if len(grid.path) < 6 || len(spans) != 1 || !bytes.Equal(spans[0].Lo, segments[77].Anchor) || !bytes.Equal(spans[0].Hi, segments[78].Anchor) {
+		t.Errorf("in a tree of %d levels, one row covers %.4q", len(grid.path), spans)
+	}
 }

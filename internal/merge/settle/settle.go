@@ -253,6 +253,19 @@ func (s Merger) Assemble(ctx context.Context, sink chunk.Sink, base history.Root
 	if err != nil {
 		return history.Root{}, err
 	}
+	return s.putRoot(sink, top, log)
+}
+
+// AssembleList is Assemble for one stage's list of tasks.
+func (s Merger) AssembleList(ctx context.Context, sink chunk.Sink, base history.Root, built prolly.Rebuilt, log chunk.Hash) (history.Root, error) {
+	top, err := built.EditTop(ctx, s.tops(), sink, base.Top)
+	if err != nil {
+		return history.Root{}, err
+	}
+	return s.putRoot(sink, top, log)
+}
+
+func (s Merger) putRoot(sink chunk.Sink, top, log chunk.Hash) (history.Root, error) {
 	root := history.NewRoot(s.Bits, top, log)
 	return root, sink.Put(root.Chunk(), chunk.Chunk{})
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -151,11 +152,11 @@ func (s Merger) Check(ctx context.Context, base history.Root, plan history.Plan,
 	if err != nil {
 		return err
 	}
-	return s.CheckAgainst(ctx, base, plan, want, built, total)
+	return s.CheckAgainst(ctx, base, plan, want, slices.Values(built), total)
 }
 
 // CheckAgainst is the rest of Check, given what [Merger.SumTasks] has returned.
-func (s Merger) CheckAgainst(ctx context.Context, base history.Root, plan history.Plan, want Sums, built []prolly.Subtree, total Sums) error {
+func (s Merger) CheckAgainst(ctx context.Context, base history.Root, plan history.Plan, want Sums, built iter.Seq[prolly.Subtree], total Sums) error {
 	edits, err := s.editsIn(ctx, plan)
 	if err != nil {
 		return err
@@ -168,11 +169,11 @@ func (s Merger) check(ctx context.Context, base history.Root, edits uint64, task
 	if err != nil {
 		return err
 	}
-	return compareSums(base, edits, want, built, total)
+	return compareSums(base, edits, want, slices.Values(built), total)
 }
 
-func compareSums(base history.Root, edits uint64, want Sums, built []prolly.Subtree, total Sums) error {
-	for _, seg := range built {
+func compareSums(base history.Root, edits uint64, want Sums, built iter.Seq[prolly.Subtree], total Sums) error {
+	for seg := range built {
 		want.noteBuilt(seg)
 	}
 	switch {
@@ -190,17 +191,58 @@ func compareSums(base history.Root, edits uint64, want Sums, built []prolly.Subt
 
 // SumTasks is the part of Check that needn't wait for the segments. It returns the sums that follow from the tasks' spans alone, and fails
 // unless the tasks replace whole segments of base, each key in one task.
-func (s Merger) SumTasks(ctx context.Context, base history.Root, tasks []prolly.Task) (want Sums, err error) {
+func (s Merger) SumTasks(ctx context.Context, base history.Root, tasks []prolly.Task) (Sums, error) {
 	tasks = slices.Clone(tasks)
 	slices.SortStableFunc(tasks, func(a, b prolly.Task) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) }) // quick for a few sorted lists
-	spans := prolly.Spans{}
-	for i, t := range tasks {
-		if i > 0 && t.Span.Overlaps(tasks[i-1].Span) {
-			return want, fmt.Errorf("%w: two segments hold key %q", ErrSums, t.Span.Lo)
+	return s.sumInOrder(ctx, base, slices.Values(tasks))
+}
+
+// SumLists is SumTasks for the lists of the two stages.
+func (s Merger) SumLists(ctx context.Context, base history.Root, a, b prolly.TaskList) (Sums, error) {
+	return s.sumInOrder(ctx, base, func(yield func(prolly.Task) bool) {
+		var t prolly.Task
+		for i, k, more := 0, 0, true; more && i+k < a.Len()+b.Len(); more = yield(t) {
+			if k == b.Len() || i < a.Len() && bytes.Compare(a.Anchor(i), b.Anchor(k)) < 0 {
+				t, _ = a.At(i, t.Old)
+				i++
+			} else {
+				t, _ = b.At(k, t.Old)
+				k++
+			}
 		}
+	})
+}
+
+// tasksAtOnce is about how many tasks are summed together.
+const tasksAtOnce = 1024
+
+// sumInOrder sums a batch of tasks at a time. A batch must replace whole segments, so it ends only before a task that starts with one.
+func (s Merger) sumInOrder(ctx context.Context, base history.Root, tasks iter.Seq[prolly.Task]) (want Sums, _ error) {
+	var batch []prolly.Task
+	for t := range tasks {
+		if n := len(batch); n > 0 && batch[n-1].Span.Overlaps(prolly.Span{Lo: t.Span.Lo}) {
+			return want, fmt.Errorf("%w: two segments hold key %q", ErrSums, t.Span.Lo)
+		} else if n >= tasksAtOnce && len(t.Old) > 0 && bytes.Equal(t.Old[0].Anchor, t.Span.Lo) {
+			sums, err := s.sumBatch(ctx, base, batch)
+			if err != nil {
+				return want, err
+			}
+			want.Add(sums)
+			batch = batch[:0]
+		}
+		batch = append(batch, prolly.Task{Span: t.Span, Drops: t.Drops})
+	}
+	sums, err := s.sumBatch(ctx, base, batch)
+	want.Add(sums)
+	return want, err
+}
+
+func (s Merger) sumBatch(ctx context.Context, base history.Root, tasks []prolly.Task) (want Sums, err error) {
+	spans := make(prolly.Spans, 0, len(tasks))
+	for _, t := range tasks {
 		spans = spans.Append(t.Span)
 	}
-	segments, err := prolly.Segments(ctx, s.tops(), base.Top, spans)
+	segments, err := prolly.Segments(ctx, s.tops(), base.Top, &prolly.Sweep{Spans: spans})
 	if err != nil {
 		return want, err
 	}

@@ -3,6 +3,7 @@ package exchange
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,9 +16,10 @@ import (
 // the root, and readers ask them first. They are only hints: without one, a search finds the segment.
 
 const (
-	// A hint is kept for between one and two of these, and fewer if there are more than maxHints.
+	// A hint is kept for between one and three of these, and fewer if there are more than maxHints.
 	hintGeneration = 3 * time.Minute
-	maxHints       = 1 << 18
+	maxHints       = 1 << 20
+	hintsAtOnce    = 4096
 	// usualCopyTime is how long after a hint the custodians are presumed to lack the segment.
 	usualCopyTime = time.Minute
 )
@@ -31,7 +33,7 @@ type Built struct {
 
 // NewBuilt returns a hint in the form that is sent.
 func NewBuilt(station member.ID, anchors [][]byte) Built {
-	b := Built{Station: station}
+	b := Built{Station: station, Anchors: slices.Grow([]byte(nil), 4*len(anchors))}
 	for _, anchor := range anchors {
 		b.Anchors = binary.LittleEndian.AppendUint32(b.Anchors, crc32.ChecksumIEEE(anchor))
 	}
@@ -41,13 +43,19 @@ func NewBuilt(station member.ID, anchors [][]byte) Built {
 // Builders is the hints that a station has heard lately. The zero value has none.
 type Builders struct {
 	mu         sync.Mutex
-	young, old map[uint32]hint
-	turned     time.Time
+	young, old hints
+}
+
+// hints is one generation of them. An epoch may bring one for every segment of the atlas, so each takes 12 bytes.
+type hints struct {
+	began    time.Time
+	byAnchor map[uint32]hint
+	stations member.Numbering
 }
 
 type hint struct {
-	stations []member.ID // the last two, latest first
-	at       time.Time
+	last, before uint16 // the numbers of the last two builders; zero for none
+	second       uint16 // of its generation
 }
 
 // Note takes in hints, oldest first.
@@ -55,44 +63,72 @@ func (bs *Builders) Note(built []Built) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	for _, b := range built {
-		alone, now := []member.ID{b.Station}, time.Now()
-		for sum := range slices.Chunk(b.Anchors[:len(b.Anchors)&^3], 4) {
-			key := binary.LittleEndian.Uint32(sum)
-			h := bs.find(key, now)
-			if len(h.stations) == 0 {
-				h.stations = alone
-			} else if h.stations[0] != b.Station {
-				h.stations = []member.ID{b.Station, h.stations[0]}
+		for sums := range slices.Chunk(b.Anchors[:len(b.Anchors)&^3], 4*hintsAtOnce) {
+			bs.age()
+			h := hint{last: uint16(bs.young.stations.Number(b.Station)), second: uint16(time.Since(bs.young.began) / time.Second)}
+			for sum := range slices.Chunk(sums, 4) {
+				bs.note(binary.LittleEndian.Uint32(sum), h)
 			}
-			bs.young[key] = hint{h.stations, now}
 		}
 	}
 }
 
-func (bs *Builders) find(key uint32, now time.Time) hint {
-	if now.Sub(bs.turned) > hintGeneration || len(bs.young) >= maxHints {
-		bs.young, bs.old, bs.turned = map[uint32]hint{}, bs.young, now
+// note replaces an anchor's hint, and keeps the latest other builder that the old one names.
+func (bs *Builders) note(key uint32, h hint) {
+	in, was := bs.find(key)
+	for _, number := range [...]uint16{was.last, was.before} {
+		if number != 0 && in == &bs.old {
+			number = uint16(bs.young.stations.Number(in.stations.ID(int(number))))
+		}
+		if h.before == 0 && number != h.last {
+			h.before = number
+		}
 	}
-	if h, ok := bs.young[key]; ok {
-		return h
-	} else if h := bs.old[key]; now.Sub(h.at) < 2*hintGeneration {
-		return h
-	}
-	return hint{}
+	bs.young.byAnchor[key] = h
 }
 
-func (bs *Builders) hintFor(anchor []byte) hint {
+// age begins another generation if it is time for that, or if there may be no room for hintsAtOnce more.
+func (bs *Builders) age() {
+	age := time.Since(bs.young.began)
+	if age > hintGeneration || len(bs.young.byAnchor) >= maxHints || bs.young.stations.Len() >= math.MaxUint16-2*hintsAtOnce {
+		bs.young, bs.old = hints{began: time.Now(), byAnchor: map[uint32]hint{}}, bs.young
+	}
+	if time.Since(bs.old.began) > 3*hintGeneration {
+		bs.old = hints{}
+	}
+}
+
+func (bs *Builders) find(key uint32) (in *hints, _ hint) {
+	if h, ok := bs.young.byAnchor[key]; ok {
+		return &bs.young, h
+	}
+	return &bs.old, bs.old.byAnchor[key]
+}
+
+// hintFor returns an anchor's builders, and when the last was heard of.
+func (bs *Builders) hintFor(anchor []byte) (stations []member.ID, at time.Time) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	return bs.find(crc32.ChecksumIEEE(anchor), time.Now())
+	bs.age()
+	in, h := bs.find(crc32.ChecksumIEEE(anchor))
+	for _, number := range [...]uint16{h.last, h.before} {
+		if number != 0 {
+			stations, at = append(stations, in.stations.ID(int(number))), in.began.Add(time.Duration(h.second)*time.Second)
+		}
+	}
+	return stations, at
 }
 
 // Of returns the stations that have lately built segments under an anchor, latest first.
-func (bs *Builders) Of(anchor []byte) []member.ID { return slices.Clip(bs.hintFor(anchor).stations) }
+func (bs *Builders) Of(anchor []byte) []member.ID {
+	stations, _ := bs.hintFor(anchor)
+	return stations
+}
 
 // uncopied reports whether the custodians of an anchor may well lack its latest segment.
 func (bs *Builders) uncopied(anchor []byte) bool {
-	return time.Since(bs.hintFor(anchor).at) < usualCopyTime
+	_, at := bs.hintFor(anchor)
+	return time.Since(at) < usualCopyTime
 }
 
 // Before puts an anchor's builders at the head of a list of stations, and lists each once.

@@ -53,7 +53,8 @@ func TestTheInlineRowsOfAnEpochAreBounded(t *testing.T) {
 	}
 	divided := epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, len(divide.Inputs))}
 	for _, id := range w.Roster {
-		divided.Tasks, divided.Weights = append(divided.Tasks, prolly.Task{Span: prolly.Span{Lo: []byte{byte(id)}}}), append(divided.Weights, 1)
+		divided.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: []byte{byte(id)}}})
+		divided.Weights = append(divided.Weights, 1)
 	}
 	w.assembler.Divided(0, divided)
 	derived := 0
@@ -83,7 +84,7 @@ func TestNoOrderGrowsWithTheHistory(t *testing.T) {
 	if runs != len(e.Unsorted) || len(sorts) > 1100 {
 		t.Errorf("%d runs are sorted in %d jobs", runs, len(sorts))
 	}
-	w.assembler.Divided(0, epoch.Divided{Stage: epoch.Documents, Tasks: []prolly.Task{{Span: prolly.Span{Lo: []byte("a")}}}, Weights: []int{1}, Touches: make([]epoch.Bits, len(divide.Inputs))})
+	w.assembler.Divided(0, epoch.Divided{Stage: epoch.Documents, Tasks: prolly.ListTasks(prolly.Task{Span: prolly.Span{Lo: []byte("a")}}), Weights: []int{1}, Touches: make([]epoch.Bits, len(divide.Inputs))})
 	if c := w.out.Take()[0].(epoch.SendDown).Order.Commits; len(c.Plan.Parts) > 0 || len(c.Stored) == 0 {
 		t.Errorf("the order for documents has %+v", c)
 	}

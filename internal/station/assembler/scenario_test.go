@@ -179,10 +179,11 @@ func (w *world) job(label string) (name epoch.Name, tasks []prolly.Task) {
 	if commits, sorts := strings.CutPrefix(label, "run"); sorts {
 		name = epoch.NameOfRuns(scenario.Runs(commits, 1))
 	} else {
+		var all []int
 		for anchor := range strings.SplitSeq(label, ",") {
-			tasks = append(tasks, prolly.Task{Span: prolly.Span{Lo: []byte(anchor)}})
+			all, tasks = append(all, len(tasks)), append(tasks, prolly.Task{Span: prolly.Span{Lo: []byte(anchor)}})
 		}
-		name = epoch.NameOfJob(epoch.Name{}, tasks)
+		name = epoch.NameOfJob(epoch.Name{}, new(prolly.ListTasks(tasks...)), all)
 	}
 	w.labels[name] = label
 	return name, tasks
@@ -239,7 +240,8 @@ func (w *world) divided(words []string) epoch.Divided {
 		if old != "" {
 			tasks[0].Old = []prolly.Subtree{segment(old, "old")}
 		}
-		e.Tasks, e.Weights = append(e.Tasks, tasks...), append(e.Weights, usualRows*int(cmp.Or(scenario.Number(weight), 1)))
+		e.Tasks.Add(tasks[0])
+		e.Weights = append(e.Weights, usualRows*int(cmp.Or(scenario.Number(weight), 1)))
 		for i, in := range w.divide.Inputs {
 			if in.Rows.Held() && strings.HasPrefix(w.labels[in.Rows.Name], needs) {
 				e.Touches[i].Set(t)
@@ -292,7 +294,7 @@ func (w *world) show() {
 			if a.Check != nil {
 				sums = fmt.Sprintf(", once the sums of %d segments agree", a.Check.Sums.Edits)
 			}
-			w.Say("assemble %s into %s%s", scenario.Join(a.Segments, ",", func(s prolly.Subtree) string { return string(s.Anchor) }), scenario.Show(a.From), sums)
+			w.Say("assemble %s into %s%s", scenario.Join(slices.Collect(a.Built.Segments()), ",", func(s prolly.Subtree) string { return string(s.Anchor) }), scenario.Show(a.From), sums)
 		default:
 			w.Say("%T", a)
 		}
@@ -318,6 +320,8 @@ func (w *world) showOrder(to member.ID, o *epoch.Order) {
 	manifest := scenario.Join(o.Inputs, " and ", func(in epoch.Input) string {
 		return scenario.Join(in.Sources, "+", func(s epoch.Source) string { return w.labels[s.Name] + "@" + scenario.Letters(s.Holder) })
 	})
-	found := scenario.Join(o.Locations, " and ", func(at epoch.Location) string { return string(at.Anchors[0]) + " at " + scenario.Letters(at.Station) })
+	found := scenario.Join(o.Locations, " and ", func(at epoch.Location) string {
+		return string(bytes.Join(at.Anchors, []byte(","))) + " at " + scenario.Letters(at.Station)
+	})
 	w.Say("order %s to do %s%s%s", to, label, scenario.If(manifest != "", ", from "+manifest), scenario.If(found != "", "; it finds "+found))
 }

@@ -49,8 +49,8 @@ func (a *Assembler) outOfReach(st *stage) (tasks []int) {
 		}
 		return false
 	}
-	for t, task := range st.tasks {
-		if slices.ContainsFunc(task.Old, isDown) {
+	for t := range st.tasks.Len() {
+		if slices.ContainsFunc(st.old(t), isDown) {
 			tasks = append(tasks, t)
 		}
 	}

@@ -81,12 +81,11 @@ type (
 	// Assemble puts a stage's segments in the top tree of From. It is answered by [Assembled].
 	// After the documents, that gives a partial root, on which the next epoch may start.
 	Assemble struct {
-		Flight   Flight
-		From     history.Root
-		Log      chunk.Hash
-		Tasks    []prolly.Task
-		Segments []prolly.Subtree
-		Check    *Check // that must pass first; nil for a partial root
+		Flight Flight
+		From   history.Root
+		Log    chunk.Hash
+		Built  prolly.Rebuilt
+		Check  *Check // that must pass first; nil for a partial root
 	}
 	// End says that nothing more will be asked for a flight. Its unanswered actions may be dropped.
 	End struct{ Flight Flight }
@@ -128,11 +127,21 @@ type Warn struct {
 
 // A Check is all that an epoch did, for [settle.Merger.Check].
 type Check struct {
-	Base     history.Root
-	Plan     history.Plan
-	Tasks    []prolly.Task
-	Segments []prolly.Subtree
-	Sums     settle.Sums
+	Base               history.Root
+	Plan               history.Plan
+	Documents, Indexes prolly.Rebuilt
+	Sums               settle.Sums
+}
+
+// Segments yields the new segments of both stages.
+func (c *Check) Segments(yield func(prolly.Subtree) bool) {
+	for _, stage := range []*prolly.Rebuilt{&c.Documents, &c.Indexes} {
+		for seg := range stage.Segments() {
+			if !yield(seg) {
+				return
+			}
+		}
+	}
 }
 
 // An Attempt numbers a job within the station that is doing it.

@@ -74,16 +74,21 @@ func NameOfRuns(runs []history.Info) Name {
 	return nameOf(text)
 }
 
-// NameOfJob names the building of some segments in an epoch.
-func NameOfJob(epoch Name, tasks []prolly.Task) Name {
-	text := append(make([]byte, 0, usualBytes*len(tasks)), epoch[:]...)
-	for _, t := range tasks {
-		text = wire.AppendBytes(wire.AppendBytes(text, t.Span.Lo), t.Span.Hi)
+// NameOfJob names the building of some of a list's segments in an epoch.
+func NameOfJob(epoch Name, list *prolly.TaskList, tasks []int) Name {
+	sum := sha256.New()
+	sum.Write(epoch[:])
+	var text []byte
+	var t prolly.Task
+	for _, i := range tasks {
+		t, _ = list.At(i, t.Old)
+		text = wire.AppendBytes(wire.AppendBytes(text[:0], t.Span.Lo), t.Span.Hi)
 		for _, old := range t.Old {
 			text = append(text, old.Hash[:]...)
 		}
+		sum.Write(text)
 	}
-	return nameOf(text)
+	return Name(sum.Sum(nil))
 }
 
 // A Stage is a step of an epoch.

@@ -107,7 +107,7 @@ type (
 	Divided struct {
 		Flight  Flight
 		Stage   Stage
-		Tasks   []prolly.Task
+		Tasks   prolly.TaskList
 		Weights []int  // of each task: about how many rows it has
 		Touches []Bits // of each input that is held: the tasks for which it may have rows
 		Err     string

@@ -1,7 +1,6 @@
 package flight
 
 import (
-	"bytes"
 	"context"
 
 	"tidewater/internal/merge/settle"
@@ -25,7 +24,12 @@ type covers struct {
 type covered struct {
 	grid  *settle.Grid // nil if it or a cover can't be read: then the rows may be anywhere
 	cells settle.Cells
+	spans prolly.Spans // of each cell
+	tasks []taskRange  // likewise; nil until they are needed
 }
+
+// A taskRange is the tasks from one number up to another.
+type taskRange struct{ from, to int32 }
 
 func (c covers) add(rows epoch.Rows) {
 	if !rows.Held() {
@@ -35,57 +39,61 @@ func (c covers) add(rows epoch.Rows) {
 	if c.byTop[top] == nil {
 		c.byTop[top] = &covered{grid: settle.NewGrid(c.src, top)}
 	}
-	if _, err := c.byTop[top].cells.Add(rows.Cover); err != nil {
+	if c.byTop[top].cells.Add(rows.Cover) != nil {
 		c.byTop[top].grid = nil
 	}
 }
 
-// all returns keys that include all the rows that were added.
-func (c covers) all(ctx context.Context) (spans prolly.Spans) {
+// all returns keys that include all the rows that were added, as far as those lie within some spans.
+func (c covers) all(ctx context.Context, within prolly.Spans) (spans prolly.Spans) {
 	for _, one := range c.byTop {
-		spans = spans.Union(one.spans(ctx, one.cells))
-	}
-	return spans
-}
-
-func (c *covered) spans(ctx context.Context, cells settle.Cells) prolly.Spans {
-	if c.grid != nil {
-		if spans, err := c.grid.Keys(ctx, cells); err == nil {
-			return spans
+		var err error
+		if one.grid != nil {
+			one.spans, err = one.grid.Keys(ctx, one.cells)
 		}
-	}
-	c.grid = nil
-	return builder.Everything
-}
-
-// touches returns the tasks that may need some rows that were added: all, if those lie in more than most stretches.
-func (c covers) touches(ctx context.Context, rows epoch.Rows, tasks []prolly.Task, most int) epoch.Bits {
-	if !rows.Held() {
-		return nil
-	}
-	if rows.Cover.Runs() <= most {
-		var cells settle.Cells
-		_, _ = cells.Add(rows.Cover) // add has noted any error
-		return tasksIn(tasks, c.byTop[rows.Cover.Top].spans(ctx, cells))
-	}
-	return epoch.AllBits(len(tasks))
-}
-
-// tasksIn returns the tasks that reach into the spans.
-func tasksIn(tasks []prolly.Task, spans prolly.Spans) epoch.Bits {
-	if len(spans) == 0 {
-		return nil
-	}
-	bits := epoch.NewBits(len(tasks))
-	for t := 0; t < len(tasks) && len(spans) > 0; {
-		if tasks[t].Span.Overlaps(spans[0]) {
-			bits.Set(t)
-			t++
-		} else if bytes.Compare(tasks[t].Span.Lo, spans[0].Lo) < 0 {
-			t++
-		} else {
-			spans = spans[1:]
+		if one.grid == nil || err != nil {
+			one.grid, one.spans = nil, builder.Everything
 		}
+		spans = spans.Union(one.spans)
 	}
-	return bits
+	return spans.Intersect(within)
+}
+
+// against returns what finds the tasks that may need some rows that were added. That is every task, if the rows
+// lie in more than most stretches. It must be called after all.
+func (c covers) against(tasks *prolly.TaskList, most int) (touches func(epoch.Rows) epoch.Bits) {
+	every := epoch.AllBits(tasks.Len())
+	return func(rows epoch.Rows) epoch.Bits {
+		one := c.byTop[rows.Cover.Top]
+		if !rows.Held() {
+			return nil
+		} else if one.grid == nil || rows.Cover.Runs() > most {
+			return every
+		} else if one.tasks == nil {
+			one.tasks = tasksIn(tasks, one.spans)
+		}
+		bits := epoch.NewBits(tasks.Len())
+		one.cells.Places(rows.Cover, func(cell int) {
+			for t := one.tasks[cell].from; t < one.tasks[cell].to; t++ {
+				bits.Set(int(t))
+			}
+		})
+		return bits
+	}
+}
+
+// tasksIn returns the tasks that reach into each of the spans.
+func tasksIn(tasks *prolly.TaskList, spans prolly.Spans) []taskRange {
+	ranges, from := make([]taskRange, len(spans)), 0
+	for i, span := range spans {
+		for from < tasks.Len() && !tasks.Span(from).Overlaps(prolly.Span{Lo: span.Lo}) {
+			from++
+		}
+		to := from
+		for to < tasks.Len() && tasks.Span(to).Overlaps(span) {
+			to++
+		}
+		ranges[i] = taskRange{int32(from), int32(to)}
+	}
+	return ranges
 }

@@ -1,7 +1,6 @@
 package flight
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -28,7 +27,7 @@ type flight struct {
 	*task.Scope
 	inline [3]*extsort.Set // by stage, the rows that travel with its orders
 
-	documents []prolly.Task
+	documents prolly.TaskList
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
 
 	framesMu sync.Mutex
@@ -287,8 +286,12 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	}
 	e, err := f.findTasks(ctx, a)
 	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
-		if work := f.prepare(ctx, a, e.Tasks); len(e.Tasks) >= manyTasks {
-			f.tasks.Spawn(func(context.Context) { work() })
+		if work := f.prepare(ctx, a, e.Tasks); e.Tasks.Len() >= manyTasks {
+			f.tasks.Spawn(func(context.Context) {
+				if op.Sleep(ctx, ordersTime) == nil {
+					work()
+				}
+			})
 		}
 	}
 	return e
@@ -297,19 +300,19 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 // From manyTasks on, a stage leaves the sequencer's station idle for long enough to prepare the next step.
 const manyTasks = 512
 
+// ordersTime lets the orders of a stage leave before that.
+const ordersTime = 300 * time.Millisecond
+
 // prepare returns what can be done while a stage is being built, and would otherwise hold up the fleet after it.
-func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks []prolly.Task) (work func()) {
+func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks prolly.TaskList) (work func()) {
 	if a.Stage == epoch.Documents {
 		f.documents = tasks
 		return func() { f.readAhead(ctx, a.Base.Top) }
 	}
 	f.expected = sync.OnceValues(func() (settle.Sums, error) {
-		return f.cachingMerger().SumTasks(ctx, a.Base, slices.Concat(f.documents, tasks))
+		return f.cachingMerger().SumLists(ctx, a.Base, f.documents, tasks)
 	})
-	return func() {
-		f.readAhead(ctx, a.Base.Top) // which takes until the orders have left, as it gives way to them
-		_, _ = f.expected()
-	}
+	return func() { _, _ = f.expected() }
 }
 
 func (f *flight) check(ctx context.Context, c *epoch.Check) error {
@@ -342,13 +345,14 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if err != nil {
 		return e, err
 	}
-	if e.Tasks, err = prolly.Plan(ctx, tops, a.Base.Top, added, removed, either{keys, covers.all(ctx).Intersect(within)}); err != nil {
+	touched := either{keys, &prolly.Sweep{Spans: covers.all(ctx, within)}}
+	if e.Tasks, err = prolly.PlanList(ctx, tops, a.Base.Top, added, removed, touched); err != nil {
 		return e, err
 	}
-	e.Weights = weigh(e.Tasks, sample)
-	most := scatteredRuns * (len(f.x.Rosters.Roster().Succession()) + 1)
+	e.Weights = weigh(&e.Tasks, sample)
+	touches := covers.against(&e.Tasks, scatteredRuns*(len(f.x.Rosters.Roster().Succession())+1))
 	for _, in := range a.Inputs {
-		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
+		e.Touches = append(e.Touches, touches(in.Rows))
 	}
 	return e, context.Cause(ctx)
 }
@@ -362,14 +366,10 @@ func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e
 const taskRows = 100
 
 // weigh estimates the work of each task from a sample of the rows' keys.
-func weigh(tasks []prolly.Task, sample [][]byte) []int {
-	weights := slices.Repeat([]int{taskRows}, len(tasks))
-	anchors := make([][]byte, len(tasks)) // which take far less of the processor's cache than the tasks do
-	for t := range tasks {
-		anchors[t] = tasks[t].Span.Lo
-	}
+func weigh(tasks *prolly.TaskList, sample [][]byte) []int {
+	weights := slices.Repeat([]int{taskRows}, tasks.Len())
 	for _, key := range sample {
-		t, starts := slices.BinarySearchFunc(anchors, key, bytes.Compare)
+		t, starts := tasks.Search(key)
 		if !starts {
 			t--
 		}
@@ -388,7 +388,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		err = f.check(ctx, a.Check)
 	}
 	if err == nil {
-		e.Root, err = f.cachingMerger().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
+		e.Root, err = f.cachingMerger().AssembleList(ctx, f.sink(), a.From, a.Built, a.Log)
 	}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
@@ -400,8 +400,8 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		f.frames = f.frames[:len(f.frames)-1] // no other station is told of a partial root
 		return e
 	}
-	if len(a.Tasks) >= manyTasks {
-		f.tasks.Spawn(func(ctx context.Context) { f.readAhead(ctx, e.Root.Top) }) // the next epoch may be under way already
+	if a.Built.Len() >= manyTasks {
+		f.tops.turn()
 	}
 	var edits uint64
 	for _, p := range a.Check.Plan.All() {
@@ -409,7 +409,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	}
 	documents, indexes := f.divided.Sub(f.began), time.Since(f.divided)
 	f.metrics.round(edits, documents, indexes)
-	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", len(a.Check.Tasks),
+	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", a.Check.Documents.Len()+a.Check.Indexes.Len(),
 		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond))
 	return e
 }

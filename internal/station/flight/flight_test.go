@@ -172,7 +172,7 @@ func (l *largeFleet) settle() {
 			var e epoch.Divided
 			l.time("divide-"+a.Stage.String(), func() { e = sure(l.flight.findTasks(ctx, a)) })
 			e.Flight, e.Stage = a.Flight, a.Stage
-			l.costs["tasks"] += float64(len(e.Tasks))
+			l.costs["tasks"] += float64(e.Tasks.Len())
 			l.time("assign-"+a.Stage.String(), func() { l.machine.Divided(0, e) })
 			l.time("meanwhile", l.flight.prepare(ctx, a, e.Tasks))
 		case epoch.SendDown:
@@ -189,11 +189,10 @@ func (l *largeFleet) settle() {
 				})
 			}
 			l.time("assemble", func() {
-				e.Root = sure(l.flight.cachingMerger().Assemble(ctx, l.flight.sink(), a.From, a.Tasks, a.Segments, a.Log))
+				e.Root = sure(l.flight.cachingMerger().AssembleList(ctx, l.flight.sink(), a.From, a.Built, a.Log))
 			})
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
-			l.time("meanwhile", func() { l.readAhead(ctx, a.Root.Top) })
 			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}

@@ -10,8 +10,8 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// topCacheBytes is one generation of a topCache. A top tree of 100,000 segments fits in it.
-const topCacheBytes = 8 << 20
+// topCacheBytes bounds one generation of a topCache. A top tree of 730,000 segments about fits in it.
+const topCacheBytes = 48 << 20
 
 // A topCache keeps the nodes of top trees that the sequencer has read lately. Listing an epoch's tasks, checking
 // them and making its root all read the same ones, and decompressing and hashing them would be half of that work.
@@ -39,6 +39,13 @@ func (c *topCache) put(node chunk.Chunk) {
 		c.young, c.old, c.bytes = map[chunk.Hash]chunk.Chunk{}, c.young, 0
 	}
 	c.young[node.Hash], c.bytes = node, c.bytes+len(node.Data)
+}
+
+// turn begins a generation, once an epoch has replaced many nodes. So a small tree leaves the cache small.
+func (c *topCache) turn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.young, c.old, c.bytes = map[chunk.Hash]chunk.Chunk{}, c.young, 0
 }
 
 // cachedSource reads through a topCache.

@@ -17,6 +17,8 @@ const (
 	maxLag = time.Minute
 	// longestCopy is how long a published epoch stays in flight at most. Its rows take up the stations' disks.
 	longestCopy = 3 * time.Minute
+	// maxRemembered bounds the segments of the epochs in flight, which take about 200 bytes each. Beyond it, the oldest published ones end.
+	maxRemembered = 1_200_000
 	// repairedTimeout is how long a job may take to find a segment that has been made again.
 	repairedTimeout = 3 * time.Second
 	// maxPublished bounds the roots that are remembered while some station doesn't catch up.
@@ -171,7 +173,8 @@ func (s *Sequencer) letGo(copied uint64) {
 	done := func(p publication) bool { return p.number <= copied && s.now-p.at >= backupTime }
 	for len(s.uncopied) > 0 {
 		f := s.uncopied[0]
-		if !done(f.published) && s.now-f.published.at <= longestCopy && s.numbered-f.published.number < maxPublished {
+		if !done(f.published) && s.now-f.published.at <= longestCopy && s.numbered-f.published.number < maxPublished &&
+			len(s.bySegment) <= maxRemembered {
 			break
 		}
 		s.uncopied[0], s.uncopied = nil, s.uncopied[1:]

@@ -35,8 +35,8 @@ type fleet struct {
 	unreached  []member.ID
 	inquiry
 
-	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
-	stalled  []member.ID                      // since the last tick
+	builders
+	stalled []member.ID // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
 	anyRemaking, wantedRemaking remaking
 	mends                       bool // a published epoch is making lost segments again, or it or a replay has only just done so
@@ -78,13 +78,6 @@ func (f *fleet) Moved(id member.ID) epoch.Time {
 		return st.moved
 	}
 	return 0
-}
-
-func (f *fleet) Built(segment chunk.Hash, by assembler.Builder) { f.builders[segment] = by }
-
-func (f *fleet) Builder(segment chunk.Hash) (assembler.Builder, bool) {
-	b, ok := f.builders[segment]
-	return b, ok
 }
 
 func (f *fleet) Remade(forReplay bool) epoch.Time {

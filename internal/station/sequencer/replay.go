@@ -87,7 +87,7 @@ func (s *Sequencer) hasTurn(r *replay) bool {
 }
 
 func (s *Sequencer) isRemembered(seg prolly.Subtree) bool {
-	_, ok := s.builders[seg.Hash]
+	_, ok := s.Builder(seg.Hash)
 	return ok
 }
 

@@ -295,9 +295,10 @@ func (w *world) carryOut() {
 					task.Old, touches[i] = []prolly.Subtree{{Anchor: []byte(group)}}, epoch.Bits{1}
 				}
 			}
-			e := epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: touches}
+			e := epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: prolly.ListTasks(task), Weights: []int{1e7}, Touches: touches}
 			if w.twoShares {
-				e.Tasks, e.Weights = append(e.Tasks, prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "ed%d", a.Stage)}}), append(e.Weights, 1e7)
+				e.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "ed%d", a.Stage)}})
+				e.Weights = append(e.Weights, 1e7)
 			}
 			w.sequencer.Divided(w.Now, e)
 		case epoch.Assemble:

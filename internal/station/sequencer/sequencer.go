@@ -125,14 +125,14 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 	if leading {
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
 		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name]int{}
-		s.found, s.builders = map[epoch.Name][]assembler.Found{}, map[chunk.Hash]assembler.Builder{}
+		s.found = map[epoch.Name][]assembler.Found{}
 	} else {
 		for _, f := range s.allFlights() {
 			if f.number > 0 {
 				s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
 			}
 		}
-		s.term, s.builders = nil, nil
+		s.term, s.builders = nil, builders{}
 	}
 	s.attached, s.inquiry = 0, inquiry{}
 	for _, st := range s.listed() {

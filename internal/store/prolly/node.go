@@ -129,6 +129,9 @@ func (n *Node) Chunk() chunk.Chunk { return n.chunk }
 // Kind is never Unknown.
 func (n *Node) Kind() Kind { return n.kind }
 
+// Level is zero for a leaf, and one for a top node that lists segments.
+func (n *Node) Level() uint8 { return n.level }
+
 // Count is the number of entries in the leaves at or under n.
 func (n *Node) Count() uint64 { return n.count }
 
@@ -166,6 +169,9 @@ func (n *Node) Children(self Subtree) []Subtree {
 	}
 	return children
 }
+
+// Child is one of Children.
+func (n *Node) Child(self Subtree, i int) Subtree { return n.child(&self, i) }
 
 func (n *Node) child(self *Subtree, i int) Subtree {
 	p, _ := parsePointer(n.Value(i), n.listsSegments()) // decode has checked it

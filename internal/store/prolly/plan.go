@@ -23,10 +23,16 @@ type Task struct {
 // order. touched selects the keys that it changes; nil touches all 256 ranges.
 // Plan reads only top nodes, and only those near the changes.
 func Plan(ctx context.Context, src chunk.Source, top chunk.Hash, added, removed [][]byte, touched Selector) ([]Task, error) {
+	list, err := PlanList(ctx, src, top, added, removed, touched)
+	return list.All(), err
+}
+
+// PlanList is Plan for a caller that shares the tasks out.
+func PlanList(ctx context.Context, src chunk.Source, top chunk.Hash, added, removed [][]byte, touched Selector) (TaskList, error) {
 	p := &planner{added: explicit(added), removed: explicit(removed), touched: touched}
 	for _, key := range p.added {
 		if p.removed.has(key) {
-			return nil, fmt.Errorf("anchor %q is both added and removed; pass only its last change", key)
+			return TaskList{}, fmt.Errorf("anchor %q is both added and removed; pass only its last change", key)
 		}
 	}
 	if top.IsZero() {
@@ -39,7 +45,6 @@ func Plan(ctx context.Context, src chunk.Source, top chunk.Hash, added, removed 
 		if !n.listsSegments() {
 			return nil
 		}
-		p.tasks = withRoom(p.tasks, n.Len())
 		for i := range n.Len() {
 			s := n.child(&self, i)
 			p.piece(s.Span, &s)
@@ -48,8 +53,10 @@ func Plan(ctx context.Context, src chunk.Source, top chunk.Hash, added, removed 
 		return SkipChildren
 	})
 	if err != nil {
-		return nil, err
+		return TaskList{}, err
 	}
+	p.begin(nil)
+	p.tasks.trim()
 	return p.tasks, nil
 }
 
@@ -65,7 +72,8 @@ func explicit(anchors [][]byte) Keys {
 type planner struct {
 	added, removed Keys
 	touched        Selector
-	tasks          []Task
+	tasks          TaskList
+	latest         Task // is listed once the next begins
 }
 
 // Overlaps selects what must be rebuilt. That includes the piece before a
@@ -90,10 +98,8 @@ func (p *planner) piece(span Span, old *Subtree) {
 	if !p.Overlaps(span.Lo, span.Hi) {
 		return
 	}
-	if n := len(p.tasks); n > 0 && p.removed.has(span.Lo) {
-		p.tasks[n-1].Drops = append(p.tasks[n-1].Drops, span.Lo)
-	} else {
-		p.tasks = append(p.tasks, Task{Span: Span{Lo: span.Lo}})
+	if p.latest.Span.Lo == nil || !p.removed.has(span.Lo) {
+		p.begin(span.Lo)
 	}
 	i, found := slices.BinarySearchFunc(p.added, span.Lo, bytes.Compare)
 	if found {
@@ -101,14 +107,22 @@ func (p *planner) piece(span Span, old *Subtree) {
 	}
 	for ; i < len(p.added) && below(p.added[i], span.Hi); i++ {
 		p.extend(p.added[i], old)
-		p.tasks = append(p.tasks, Task{Span: Span{Lo: p.added[i]}})
+		p.begin(p.added[i])
 	}
 	p.extend(span.Hi, old)
 }
 
+// begin lists the latest task, and starts the next at an anchor.
+func (p *planner) begin(anchor []byte) {
+	if p.latest.Span.Lo != nil {
+		p.tasks.Add(p.latest)
+	}
+	p.latest.Span, p.latest.Old = Span{Lo: anchor}, p.latest.Old[:0]
+}
+
 // extend stretches the latest task to hi, over old.
 func (p *planner) extend(hi []byte, old *Subtree) {
-	t := &p.tasks[len(p.tasks)-1]
+	t := &p.latest
 	t.Span.Hi = hi
 	if old != nil {
 		t.Old = append(t.Old, *old)

@@ -80,6 +80,25 @@ func (s Spans) Overlaps(lo, hi []byte) bool {
 	return i < len(s) && below(s[i].Lo, hi)
 }
 
+// A Sweep selects the same keys as its Spans, and is far quicker if it is mostly asked in key order. It is for one goroutine.
+type Sweep struct {
+	Spans Spans
+	at    int // the first span that ended after the key that was last asked about
+}
+
+// Overlaps implements Selector.
+func (w *Sweep) Overlaps(lo, hi []byte) bool {
+	s := w.Spans
+	ended := func(i int) bool { return i < len(s) && !below(lo, s[i].Hi) }
+	if ended(w.at) {
+		w.at++
+	}
+	if ended(w.at) || w.at > 0 && !ended(w.at-1) {
+		w.at = sort.Search(len(s), func(i int) bool { return !ended(i) })
+	}
+	return w.at < len(s) && below(s[w.at].Lo, hi)
+}
+
 // Append adds a span that lies after the others, and joins it to a neighbour that it touches.
 func (s Spans) Append(span Span) Spans {
 	if n := len(s); n > 0 && bytes.Equal(s[n-1].Hi, span.Lo) {
@@ -108,7 +127,7 @@ func (s Spans) Union(o Spans) Spans {
 
 // Intersect returns the keys that are in both s and o. It is never nil.
 func (s Spans) Intersect(o Spans) Spans {
-	both := Spans{}
+	both := make(Spans, 0, max(len(s), len(o)))
 	for len(s) > 0 && len(o) > 0 {
 		if len(s[0].Hi) == 0 || len(o[0].Hi) > 0 && bytes.Compare(o[0].Hi, s[0].Hi) < 0 {
 			s, o = o, s
