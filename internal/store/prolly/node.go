@@ -179,7 +179,9 @@ func (n *Node) child(self *Subtree, i int) Subtree {
 	switch {
 	case n.listsSegments():
 		s.Kind, s.Anchor = p.kind, s.Span.Lo
-		s.Span.Hi = lower(s.Span.Hi, RangeSpan(s.Anchor[0]).Hi)
+		if len(s.Span.Hi) == 0 || s.Span.Hi[0] != s.Anchor[0] {
+			s.Span.Hi = lower(s.Span.Hi, RangeSpan(s.Anchor[0]).Hi)
+		}
 	case s.Level == 0:
 		s.Kind = Leaf
 	}
