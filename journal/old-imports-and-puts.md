@@ -29,7 +29,9 @@ A failed check never holds up the handover. The sync reports its conflicts as un
 | Read only the writers that the last import lists | Built first, and wrong. After two corrections by different writers it never found the row that the put had seen |
 
 ## What it costs
-It runs once. These are single runs on a busy machine, with folders that `5e6d719c` made. The first sync of 200,000 corrected rows took 7 s and downloaded 770 kB, against 0.4 s and 2 kB without the check.
+It runs once. These are single runs on a busy machine, with folders that `5e6d719c` made. The first sync of a million corrected rows of two fields took 8.6 s and 355 MiB, and downloaded 3.8 MB.
+If the import had settled by another way and the base was collected, no record was cleared, and it took 56 s and 579 MiB.
+At first both took about that long. The load was blamed, but a missing call had kept the first step from clearing any record.
 
 The last step of the search reads all that the fleet has committed since the earlier row, or ever if that row wrote nothing, which may be much. It is needed only for a record that no root has cleared and that shows no put:
 one whose put or row has left no trace, or any corrected one if the import has settled by another way and the boat's base has been collected. It is repeated for each million fields of such records.
