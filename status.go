@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
 )
 
@@ -52,14 +53,10 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		st.SharedTags[name] = root.String()
 	}
 	station := p.core.WorkingStation()
-	st.Serving = p.core.IsServing()
+	st.Serving, st.Refused = p.core.IsServing(), p.core.Node.Refused()
 	roster, versions := p.core.Rosters.Roster(), p.core.KnownVersions()
 	for _, e := range roster.Stations() {
-		up := e.ID == p.core.Self.ID() || p.core.Node.Connected(e.ID)
-		if station != nil {
-			up = e.ID == p.core.Self.ID() || !p.core.Exchange.Health.Down(e.ID)
-		}
-		st.Stations = append(st.Stations, StationStatus{Peer: e.ID.String(), Addr: e.Addr, Site: e.Site, Witness: slices.Contains(roster.Witnesses(), e.ID), Up: up})
+		st.Stations = append(st.Stations, p.stationStatus(e, slices.Contains(roster.Witnesses(), e.ID)))
 		if v, met := versions[e.ID]; met {
 			st.Stations[len(st.Stations)-1].Version = &v
 			if err := st.Version.Check(v, p.core.IsStation()); err != nil && st.Serving && (p.core.IsStation() || !st.Online) {
@@ -91,6 +88,21 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	st.CheckpointLag = shore.Lag.Round(time.Millisecond).Seconds()
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
+}
+
+func (p *Peer) stationStatus(e member.Entry, witness bool) StationStatus {
+	s := StationStatus{Peer: e.ID.String(), Name: p.core.Directory.Name(e.Invite), Addr: e.Addr, Site: e.Site, Witness: witness}
+	self := e.ID == p.core.Self.ID()
+	s.Up = self || p.core.Node.Connected(e.ID)
+	if station := p.core.WorkingStation(); station != nil {
+		load := station.LoadOf(e.ID)
+		s.Up = self || !p.core.Exchange.Health.Down(e.ID)
+		s.Calls, s.DiskBytes, s.DiskFreeBytes, s.DiskFull = load.Calls, load.DiskBytes, load.FreeBytes, load.Full
+	}
+	if s.State = "down"; s.Up {
+		s.State = "up"
+	}
+	return s
 }
 
 // A Version is a build's name, and the versions of its folders and protocols. docs/versions.md says which work together.

@@ -410,6 +410,8 @@ type Status struct {
 	Stations     []StationStatus    `json:"peers"`
 	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started
 	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
+	// Refused says that the last station to answer has shut this member out: it is revoked, or its token was used twice.
+	Refused bool `json:"refused,omitempty"`
 
 	// The rest is known on stations only.
 	Sequencer   string `json:"sequencer,omitempty"`   // that it follows
@@ -429,6 +431,13 @@ type StationStatus struct {
 	Site    string `json:"site,omitempty"`
 	Witness bool   `json:"witness"`
 	Up      bool   `json:"up"`
+	State   string `json:"state"` // "up" or "down", for people to read. It may gain other words
+	Name    string `json:"name,omitempty"`
+	// The next four are known on stations only, and are as that station last told them.
+	Calls         int64 `json:"calls,omitempty"` // port calls under way
+	DiskBytes     int64 `json:"disk_bytes,omitempty"`
+	DiskFreeBytes int64 `json:"disk_free_bytes,omitempty"`
+	DiskFull      bool  `json:"disk_full,omitempty"`
 	// Version is what it ran when this peer last met it, or nil if they have not met.
 	Version *Version `json:"version,omitempty"`
 }

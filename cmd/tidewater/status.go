@@ -61,6 +61,9 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	}
 	row("Disk", "%s", size(s.DiskBytes))
 	row("Network", "%s", either(s.Serving, either(s.Online, "serving, online", "serving, offline"), "not serving"))
+	if s.Refused {
+		row("Shut out", "this member is revoked, or its token was used twice; keep this folder, and see pending --edits")
+	}
 	if s.Syncing != nil {
 		row("Syncing", "%s", s.Syncing.Stage)
 	}

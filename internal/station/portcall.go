@@ -65,6 +65,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	directory.NoteCall(s.store, stream.Peer())
+	defer s.heartbeat.BeginCall()()
 	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))
 	defer cancel()

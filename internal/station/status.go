@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )
@@ -85,6 +86,9 @@ func (s *Station) Status(ctx context.Context) Status {
 	}
 	return st
 }
+
+// LoadOf returns this station's load, or the one that another last told of.
+func (s *Station) LoadOf(id member.ID) heartbeat.Load { return s.heartbeat.LoadOf(id) }
 
 // restIsCopied reports whether this station knows of no commit beyond its head that may be short of copies.
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.

@@ -1,6 +1,7 @@
 // The peer's HTTP API, as /api/openapi.json describes it.
 import { ask } from './dom.js';
 import { parse, stringify } from './exact.js';
+import { inPageTerms } from './wording.js';
 
 let asking; // the one question for a token, however many requests want it
 
@@ -29,7 +30,7 @@ async function send(path, params, init) {
   if (!response.ok) {
     const failure = await response.json().catch(() => ({ description: response.statusText }));
     // Being out of reach is normal, and the peer's account of what it dialled is for its operator.
-    throw Object.assign(new Error(failure.code === 'unreachable' ? 'That needs records which are not aboard, and no station that has them is in reach.' : failure.description), failure);
+    throw Object.assign(new Error(failure.code === 'unreachable' ? 'That needs records which are not aboard, and no station that has them is in reach.' : inPageTerms(failure.description)), failure);
   }
   return response;
 }
@@ -65,7 +66,7 @@ export async function upload(path, params, body, signal) {
 }
 
 /** Fetches an export. It resolves only once every byte has arrived. */
-export async function file(params) {
-  const response = await send('query', params, {});
-  return { name: response.headers.get('Content-Disposition').match(/filename="(.*)"/)[1], blob: await response.blob() };
+export async function file(params, path = 'query') {
+  const response = await send(path, params, {});
+  return { name: response.headers.get('Content-Disposition')?.match(/filename="(.*)"/)[1], blob: await response.blob() };
 }

@@ -3,6 +3,7 @@
 import { formatBox, near, nearest, parseBox, wrap } from './box.js';
 import { coastLayer } from './coast.js';
 import { $, el } from './dom.js';
+import { drawPoints } from './points.js';
 
 const cellPixels = 12;
 const ramp = ['#f6c667', '#f29e4c', '#e56b3c', '#c53d3d', '#8e2150', '#4d1553'];
@@ -24,6 +25,7 @@ export class Chart {
       if (Math.abs(this.map.getCenter().lng - this.drawnAround) > 20) this.#redraw();
       this.onMove();
     });
+    this.map.on('zoomend', () => this.#redraw());
     this.map.on('click', ({ latlng }) => {
       const digits = Math.abs(latlng.lat) <= 90 && this.#digits() + 1;
       if (digits) this.onPick?.(wrap(latlng.lng).toFixed(digits), latlng.lat.toFixed(digits));
@@ -102,12 +104,7 @@ export class Chart {
     this.layer.clearLayers();
     kept.forEach(text => box(text, { color: '#1d8a5a', weight: 1.5, fillOpacity: 0.09 }));
     this.#drawCells(records?.cells ?? [], Number(records?.cell), around);
-    for (const { id, species, lon, lat } of records?.points ?? []) {
-      L.circleMarker([Number(lat), nearest(Number(lon), around)], { radius: 4.5, color: '#fff', weight: 1, fillColor: '#d6492f', fillOpacity: 0.9 })
-        .bindTooltip(() => el('i', {}, species || id))
-        .on('click', () => this.onPick || this.onRecord(id))
-        .addTo(this.layer);
-    }
+    drawPoints(records?.points ?? [], this.map, this.layer, id => this.onPick || this.onRecord(id));
     if (area) box(area, { color: '#0b6e8a', weight: 2, dashArray: '6 4', fill: false });
     if (selected) {
       L.circleMarker([selected[1], nearest(selected[0], around)], { radius: 10, color: '#0f2f3f', weight: 3, fill: false, interactive: false }).addTo(this.layer);

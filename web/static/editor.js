@@ -234,8 +234,11 @@ export class Editor {
     $('#editor-id').textContent = draft.id;
     $('#editor-error').textContent = '';
     closeHistory();
+    const opens = $('#editor').hidden || $('#editor').dataset.id !== draft.id;
+    $('#editor').dataset.id = draft.id;
     [$('#history').hidden, $('#editor').hidden, $('#finder').hidden] = [!draft.root, false, true];
     this.#draw();
+    if (opens && $('#editor').getBoundingClientRect().top < 0) $('#editor').scrollIntoView(); // as on a phone
     $('#editor-body').scrollTop = 0;
   }
 

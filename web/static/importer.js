@@ -3,6 +3,7 @@ import * as api from './api.js';
 import { $, ask, busy, count, el, link, notify, table } from './dom.js';
 import { plain } from './exact.js';
 import { Upload } from './upload.js';
+import { inPageTerms } from './wording.js';
 
 const previewed = [
   'occurrenceID',
@@ -90,7 +91,7 @@ export class Importer {
           el(
             'details',
             { open: ['flaw', 'not_data'].includes(note.kind) },
-            el('summary', {}, `${this.#inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
+            el('summary', {}, `${inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
             ...note.examples.map(example => el('p', { className: 'id' }, example)),
           ),
         ),
@@ -102,20 +103,10 @@ export class Importer {
     }
   }
 
-  /** The peer's advice names the command's flags. This names the form's options in their place, and leaves quoted text alone. */
-  #inPageTerms(advice) {
-    return advice.replace(/"(?:[^"\\]|\\.)*"|(?<=[ (])--([a-z-]+)(?: NAME| "([^"]*)")?/g, (text, flag, value) => {
-      if (!flag) return text;
-      const option = this.#form.elements.namedItem(flag.replaceAll('-', '_'));
-      return option ? `“${labelOf(option)}”${value ? ` ${value}` : ''}` : `the command line's ${text}`;
-    });
-  }
-
   #complain(error) {
-    const message = this.#inPageTerms(error.message);
-    if (message !== error.message) $('#importer details').open = true;
+    if (error.code === 'bad_input' && error.message !== error.description) $('#importer details').open = true;
     $('#preview').replaceChildren(
-      el('p', { className: 'error', role: 'alert' }, message),
+      el('p', { className: 'error', role: 'alert' }, error.message),
       this.#suggest(error.suggested_map),
     );
     $('#preview').scrollIntoView({ block: 'nearest' });

@@ -5,11 +5,14 @@ import { names, opening } from './advice.js';
 import { queryString, unanswered } from './api.js';
 import { Chart, NoChart } from './chart.js';
 import { Conflicts } from './conflicts.js';
+import { Corrections } from './corrections.js';
 import { Editor } from './editor.js';
 import { FilterForm, filterInAddress } from './filter.js';
+import { HandOver } from './handover.js';
 import { Importer } from './importer.js';
 import { Peer } from './peer.js';
 import { Results } from './results.js';
+import { Stations } from './stations.js';
 import { Undo } from './undo.js';
 
 const chart = window.L && window.topojson ? new Chart() : new NoChart();
@@ -21,6 +24,9 @@ const peer = new Peer(chart, form);
 const activity = new Activity();
 const importer = new Importer();
 const undo = new Undo();
+const corrections = new Corrections();
+const handOver = new HandOver();
+const stations = new Stations();
 
 let choosing = new AbortController(); // of a search to open on
 form.onSearch = (filter, options) => {
@@ -57,6 +63,8 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
   if (!results.refresh()) form.onReset();
   peer.poll();
 };
+corrections.onCorrected = handOver.onTaken = refresh;
+results.onCorrect = filter => corrections.open(filter);
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 let atlas, head, online, missed;
@@ -64,6 +72,8 @@ peer.onStatus = status => {
   if (!atlas) editor.start(atlas = status.atlas);
   if (status.atlas !== atlas) return location.reload(); // another is served at this address, and nothing here is of that one
   [activity.status, results.online] = [status, status.online];
+  stations.show(status);
+  handOver.show(status);
   if (!head && !results.filter) followAddress();
   // A link, or a peer that answers again, may make known what was not.
   if (status.root !== head || status.online !== online || unanswered !== missed) {

@@ -2,6 +2,7 @@
 import * as api from './api.js';
 import { $, ask, busy, bytes, count, el, explainStale, notify } from './dom.js';
 import { describeFilter } from './filter.js';
+import { describeFleet } from './stations.js';
 
 export class Peer {
   onStatus = () => {};
@@ -13,7 +14,7 @@ export class Peer {
 
   constructor(chart, form) {
     this.chart = chart;
-    const syncs = (button, work) => button.onclick = busy(button, work, error => notify(error.code === 'unreachable'
+    const syncs = (button, work) => button.onclick = busy(button, work, error => notify(!$('#refused').hidden ? 'The stations refuse this member, so nothing was synced.' : error.code === 'unreachable'
       ? 'The sync did not finish, as no station could be reached in time. Your edits are safe on this computer.' : error.message, true));
     syncs($('#sync'), () => this.#sync());
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
@@ -37,8 +38,8 @@ export class Peer {
 
   #render(status) {
     $('#role').textContent = `${status.role} ${status.name ?? status.peer.slice(0, 8)}`;
-    $('#add').hidden = $('#import').hidden = $('#edit').disabled = status.role === 'reader';
-    state($('#link'), status.online, status.role === 'station' ? (status.online ? 'Online' : 'Offline') : status.online ? 'Station in reach' : 'Offline');
+    $('#add').hidden = $('#import').hidden = $('#correct').hidden = $('#edit').disabled = status.role === 'reader';
+    state($('#link'), ...describeLink(status));
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried);
     $('#hand-over').hidden = !status.pending && !carried;
@@ -112,6 +113,11 @@ export class Peer {
     await api.post('release', filter);
     await this.poll();
   }
+}
+
+function describeLink(status) {
+  if (status.refused) return [false, 'Shut out'];
+  return status.role === 'station' ? describeFleet(status) : [status.online, status.online ? 'Station in reach' : 'Offline'];
 }
 
 function state(element, good, text) {

@@ -1,6 +1,6 @@
-// What else can be asked of the search that is shown: its checklist, its flaws and its credits.
+// What else can be asked of the search that is shown: its checklist, its flaws, its changes and its credits.
 import * as api from './api.js';
-import { count, el, link, panel, save } from './dom.js';
+import { ask, count, el, link, panel, save, table, unseen } from './dom.js';
 import { pagedTable, pagesOf, windows } from './pages.js';
 
 const pageSize = 1000;
@@ -18,6 +18,16 @@ export const reports = {
       'No search by area or date finds a record whose position or date is impossible.'),
     ...await pagedTable(['Record', 'Field', 'Value', 'Problem'], pages, f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])];
   }),
+
+  changes: async ({ root, from, to, ...search }) => {
+    const since = await ask('Since which snapshot? Give its name, or its root.', 'Compare', { input: 'Snapshot' });
+    if (!since) return;
+    await panel(`Changes since ${since}`, async () => {
+      const stat = await api.get('diff', { ...search, from: since, to: root, date_from: from, date_to: to, stat: true, partial: true });
+      return [unseen(stat), el('p', {}, `${count(stat.added, 'record')} added, ${stat.removed} removed and ${stat.changed} changed.`),
+        table(['Field', 'Records changed'], Object.entries(stat.fields))];
+    });
+  },
 
   credits: search => panel('Data sets and licences', async () => {
     const { datasets, incomplete } = await api.get('credits', { ...search, partial: true });

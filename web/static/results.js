@@ -15,6 +15,7 @@ const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLon
 
 export class Results {
   onRecord = () => {};
+  onCorrect = () => {};
   online = true;
   #sort; // a field, with a - before it for the reverse
   #run = new AbortController();
@@ -26,6 +27,7 @@ export class Results {
     chart.onMove = () => this.#refine().catch(error => error.name === 'AbortError' || notify(error.message, true));
     $('#more-rows').onclick = busy($('#more-rows'), () => this.#addPage(this.#shown));
     $('#refresh').onclick = () => this.refresh();
+    $('#correct').onclick = () => this.onCorrect(this.#shown.filter);
     $('#download').onchange = busy($('#download'), () => this.#download());
     $('#reports').onchange = ({ target }) => {
       reports[target.value]({ ...this.#shown.filter, root: this.#shown.root }, id => this.onRecord(id));
@@ -109,14 +111,14 @@ export class Results {
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
       overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
       overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
-    $('#download').disabled = $('#reports').disabled = false;
+    $('#download').disabled = $('#reports').disabled = $('#correct').disabled = false;
     this.chart.onMove();
   }
 
   #say(...content) {
     $('#summary').className = '';
     $('#summary').replaceChildren(...content);
-    $('#refresh').hidden = $('#download').disabled = $('#reports').disabled = true;
+    $('#refresh').hidden = $('#download').disabled = $('#reports').disabled = $('#correct').disabled = true;
     $('#advice').replaceChildren();
   }
 

@@ -2,6 +2,7 @@
 import * as api from './api.js';
 import { count, el, link, panel } from './dom.js';
 import { pagedTable, pagesOf } from './pages.js';
+import { inPageTerms } from './wording.js';
 import { writeBack } from './writeback.js';
 
 const reasons = new Map([
@@ -32,7 +33,7 @@ export class Undo {
   async #refused(root, error) {
     const done = error.code === 'unreachable' && (await writeBack(root));
     // The peer's own words say what else can be done at sea.
-    if (!done) throw new Error((error.description ?? error.message).replace(root, 'that commit'));
+    if (!done) throw new Error(inPageTerms(error.description ?? error.message).replace(root, 'that commit'));
     this.onUndone();
     await panel('Undone at sea', () => [el('p', {}, done)]);
   }

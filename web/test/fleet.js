@@ -40,12 +40,14 @@ export class Peer {
   }
 
   /** Makes a serving boat that has synced with this station. */
-  async boat(dir, name) {
-    const boat = new Peer(dir);
-    boat.run(['join', this.run(['invite', '--role', 'boat', '--name', name]), '--peer', this.listen]);
-    boat.run(['sync']);
-    await boat.serve();
-    return boat;
+  boat(dir, name) { return this.member(dir, name, 'boat'); }
+
+  async member(dir, name, role) {
+    const peer = new Peer(dir);
+    peer.run(['join', this.run(['invite', '--role', role, '--name', name]), '--peer', this.listen]);
+    if (role !== 'station') peer.run(['sync']);
+    await peer.serve();
+    return peer;
   }
 }
 

@@ -57,3 +57,13 @@ test('the map', { skip }, async t => {
     assert.match(readFileSync(await download.path(), 'utf8'), /^"'=1\+1",/m);
   });
 });
+
+test('stacked records are counted, and each can be opened', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(...['Abra', 'Beroe', 'Cancer'].map(name => put(name, { scientificName: name })), put('apart', { decimalLongitude: 4 }));
+  await station.serve();
+  const page = await open(station.url, laptop);
+  await page.getByTitle('3 records here').click();
+  await press(page, 'Beroe');
+  await shows(page, '#editor h2', 'Beroe');
+});

@@ -25,6 +25,7 @@ export async function shore(t) {
   return {
     station,
     open: opener(browser, problems),
+    another: async name => boats[boats.push(await station.member(join(dir, name), name, 'station')) - 1],
     boat: async name => boats[boats.push(await station.boat(join(dir, name), name)) - 1],
   };
 }

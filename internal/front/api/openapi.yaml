@@ -931,6 +931,7 @@ components:
         disk_bytes: *integer
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}
+        refused: {type: boolean, description: The last station that answered has shut this member out.}
         synced: *synced
         stale: *stale
         syncing:
@@ -939,7 +940,8 @@ components:
           properties: {stage: *string, unit: *string, done: *integer, total: *integer}
         peers:
           type: array
-          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean, version: {$ref: "#/components/schemas/Version"}}}
+          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean, state: *string, name: *string,
+            calls: *integer, disk_bytes: *integer, disk_free_bytes: *integer, disk_full: *boolean, version: {$ref: "#/components/schemas/Version"}}}
         boats: {type: object, description: Boats and readers met since this peer started., additionalProperties: {$ref: "#/components/schemas/Version"}}
     Version:
       type: object

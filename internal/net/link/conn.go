@@ -54,6 +54,7 @@ func (n *Node) timeout(r member.Role) time.Duration {
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err == nil {
+		c.noteRefused(false)
 		err = c.backlog.received(p[:n])
 	}
 	if err != nil {
@@ -75,10 +76,17 @@ func (c *conn) Close() error {
 // broke ends the connection after an I/O error.
 func (c *conn) broke(err error) {
 	if isAlert(err, badCertificate) {
-		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; ask for a new token and join again",
-			ErrDenied, c.peer.Role, c.peer.ID)
+		c.noteRefused(true)
+		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; ask for a new token and join again, "+
+			"but keep this folder until pending --edits has saved its work", ErrDenied, c.peer.Role, c.peer.ID)
 	}
 	c.fail(err)
+}
+
+func (c *conn) noteRefused(refused bool) {
+	if c.node.refused.Load() != refused && c.peer.Role == member.Station && c.peer.ID != c.node.self.ID() {
+		c.node.refused.Store(refused)
+	}
 }
 
 // fail ends the connection and all its streams. The first cause is kept. It never blocks.

@@ -64,6 +64,7 @@ type Node struct {
 	allowances allowances
 	backlogs   backlogs
 	farAnswer  atomic.Pointer[time.Time] // when a distant station's machine last took a connection
+	refused    atomic.Bool               // by the last station that answered
 	gate       atomic.Pointer[Gate]
 	proof      atomic.Pointer[string]
 	onRefusal  atomic.Pointer[func(member.Member, []byte)]
@@ -180,6 +181,9 @@ func (n *Node) admit(p peer) error {
 	}
 	return refusal
 }
+
+// Refused reports whether the last station that answered has shut this member out.
+func (n *Node) Refused() bool { return n.refused.Load() }
 
 // debugLog is for libraries, whose complaints are mostly about other peers.
 func (n *Node) debugLog() *log.Logger { return slog.NewLogLogger(n.log.Handler(), slog.LevelDebug) }

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -48,6 +49,7 @@ type Ping struct {
 	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
 	Records   custody.Records           `cbor:"8,keyasint,omitzero"`
 	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
+	Load      Load                      `cbor:"24,keyasint,omitzero"`
 	// From any sequencer:
 	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
@@ -88,6 +90,10 @@ type Monitor struct {
 	life      uint64 // tells this start of the station from any other
 	broadcast *broadcast.Relay
 	tasks     *task.Group
+
+	calls     atomic.Int64
+	disk      atomic.Pointer[Load] // as last measured
+	measuring sync.Mutex
 
 	unreached sync.Map // member.ID → whether its last ping got no answer, not even an error
 
@@ -160,6 +166,7 @@ func (m *Monitor) down() (ids []member.ID) {
 // Loop pings until ctx ends.
 func (m *Monitor) Loop(ctx context.Context) {
 	for turn := rand.N(restfulTurns); ; turn++ {
+		m.tasks.Spawn(m.measureDisk)
 		sequencer, targets := m.host.Sequencer(), peers.Others(m.x)
 		large := m.InLargeFleet()
 		if sequencer != m.self && large {
@@ -196,7 +203,7 @@ func (m *Monitor) Loop(ctx context.Context) {
 func (m *Monitor) OwnPing() Ping {
 	records := m.host.Custody().Records() // before Whole, as a change in them may give it more to fetch
 	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
-	p.Withholds = m.host.Withholds()
+	p.Withholds, p.Load = m.host.Withholds(), m.LoadOf(m.self)
 	for _, head := range p.Heads {
 		p.Summaries = append(p.Summaries, m.ancestry.Summaries.Of(head.Hash))
 	}

@@ -1,0 +1,24 @@
+// The peer's errors and notes name the command line's flags and commands. This names the page's controls in their place.
+import { $ } from './dom.js';
+
+const controls = new Map([
+  ['run sync', 'press “Sync now”'],
+  ['with log', 'under “Changes”'],
+  ['log lists', '“Changes” lists'],
+  ['log shows', '“Changes” shows'],
+  ['pending lists', 'the pending edits in the top bar list'],
+  ['history still shows', '“History” still shows'],
+  ['patch that field', 'edit that field'],
+]);
+const quoted = String.raw`"(?:[^"\\]|\\.)*"`; // a user's own text, which is left alone
+const flag = String.raw`(?<=^|[ (])--([a-z][a-z-]*)(?: NAME| "([^"]*)")?`;
+const term = new RegExp([quoted, flag, ...[...controls.keys()].map(words => `\\b${words}\\b`)].join('|'), 'g');
+
+const labelOf = ({ labels: [label] }) => (label.querySelector('.label') ?? label).textContent;
+
+export const inPageTerms = message =>
+  message.replace(term, (text, flag, value) => {
+    if (!flag) return controls.get(text) ?? text;
+    const option = $('#importer form').elements.namedItem(flag.replaceAll('-', '_'));
+    return option ? `“${labelOf(option)}”${value ? ` ${value}` : ''}` : `the command line's ${text}`;
+  });
