@@ -3,7 +3,7 @@ import globals from 'globals';
 
 // These scripts are older than the project's use of ESLint. Every other script is checked.
 const unchecked = [
-  'static/activity.js', 'static/advice.js', 'static/api.js', 'static/box.js', 'static/chart.js', 'static/points.js', 'static/coast.js',
+  'static/activity.js', 'static/advice.js', 'static/api.js', 'static/box.js', 'static/chart.js', 'static/coast.js',
   'static/conflicts.js', 'static/degrees.js', 'static/dom.js', 'static/editor.js', 'static/exact.js',
   'static/filter.js', 'static/importer.js', 'static/main.js', 'static/measurements.js', 'static/peer.js',
   'static/reports.js', 'static/results.js', 'test/fleet.js', 'test/page.test.js', 'test/parts.test.js',

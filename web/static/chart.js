@@ -67,6 +67,7 @@ export class Chart {
       hint(drawing && 'Drag across the map to draw the area');
     };
     setDrawing(true);
+    surface.scrollIntoView({ block: 'nearest' }); // on a phone, it is below the form
     return new Promise(resolve => {
       let start;
       const finish = area => {

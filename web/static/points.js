@@ -1,4 +1,5 @@
 // Records as points on the map. Those that would hide each other are one mark, which says how many they are.
+/* global L */
 import { nearest } from './box.js';
 import { $, count, el, link, panel } from './dom.js';
 import { pagedTable, pagesOf } from './pages.js';
