@@ -13,6 +13,7 @@ import { Importer } from './importer.js';
 import { Peer } from './peer.js';
 import { Results } from './results.js';
 import { Stations } from './stations.js';
+import { offerTaxaImport } from './taxa.js';
 import { Undo } from './undo.js';
 
 const chart = window.L && window.topojson ? new Chart() : new NoChart();
@@ -65,6 +66,7 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
 };
 corrections.onCorrected = handOver.onTaken = refresh;
 results.onCorrect = filter => corrections.open(filter);
+offerTaxaImport(refresh);
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 let atlas, head, online, missed;
