@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"maps"
 	"unicode/utf8"
 
@@ -96,24 +97,40 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" { // an empty list is no condition either
 		return CorrectionResult{}, op.BadInput("no filter was given, and that would mean every record; say which are meant")
 	}
-	ctx = op.Begin(ctx)
 	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
+	ctx = op.Begin(ctx)
 	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
+	return p.corrected(ctx, options, done, err)
+}
+
+// importUpdate is Import with Update.
+func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions) (ImportResult, error) {
+	if !o.Update {
+		return ImportResult{}, op.BadInput("--root goes only with --update, as any other import is made on the head")
+	} else if o.Replace {
+		return ImportResult{}, op.BadInput("--update keeps a record's other fields and --replace removes them; choose one")
+	}
+	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
+	done, err := bulk.UpdateRows(ctx, p.core.DB, rows, o.Untyped, options)
+	r, err := p.corrected(ctx, options, done, err)
+	result := ImportResult{Root: r.Root, Records: r.Records, ImportCounts: &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed}}
+	if o.DryRun {
+		result.Preview = &r
+	}
+	return result, err
+}
+
+// corrected follows a correction that has ended with err.
+func (p *Peer) corrected(ctx context.Context, o bulk.Options, done bulk.Result, err error) (CorrectionResult, error) {
 	if err != nil {
 		return CorrectionResult{}, p.core.Explain(ctx, err)
 	}
-	result := CorrectionResult{
-		Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Sample: sampleOf(done), Stale: p.stale(s.Parent),
+	result := CorrectionResult{Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Stale: p.stale(o.Parent)}
+	for _, c := range done.Sample {
+		result.Sample = append(result.Sample, RecordChange{c.ID, c.Before, c.After})
 	}
-	if s.DryRun {
+	if o.DryRun {
 		return result, nil
 	}
 	return result, p.settleIfAlone(ctx, result.Root)
-}
-
-func sampleOf(done bulk.Result) (sample []RecordChange) {
-	for _, c := range done.Sample {
-		sample = append(sample, RecordChange{c.ID, c.Before, c.After})
-	}
-	return sample
 }

@@ -17,6 +17,9 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return ImportResult{}, err
 	}
+	if o.Update || o.Parent != "" {
+		return p.importUpdate(ctx, records, o)
+	}
 	w, err := p.core.Importer.Import(askIf(ctx, o.Ask), records, importer.Options{
 		Message: o.Message, Table: o.NamedAfter.table(), Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
 	})

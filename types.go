@@ -171,6 +171,12 @@ type ImportOptions struct {
 	NamedAfter FileName `json:"named_after,omitzero"`
 	// Corrects says that the records are corrections, whichever table or data set had their ids before.
 	Corrects bool `json:"corrects,omitempty"`
+	// Update sets only the fields that each line has, in the record with its id, which must exist. It makes an ordinary
+	// commit of the values that differ, as FullDB.Update does. The next two go only with it.
+	Update bool   `json:"update,omitempty"`
+	Parent string `json:"parent,omitempty"` // as in Selection
+	// Untyped says that the values were a table's cells, so that "5" stands for the number where the record has one.
+	Untyped bool `json:"untyped,omitempty"`
 }
 
 // A FileName is the version, sheet and data set of a table. Without Replace or Corrects, an import is refused if
@@ -219,6 +225,8 @@ type ImportResult struct {
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
 	// NotRemoved counts such records that were out of reach. The next import of the file with a station in reach removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
+	// Preview comes with the dry run of an update.
+	Preview *CorrectionResult `json:"preview,omitempty"`
 	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
 	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
 	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`

@@ -24,6 +24,7 @@ import (
 func (a *app) exportCommand() *cobra.Command {
 	var q tidewater.Query
 	var format string
+	var p dwc.Publication
 	cmd := &cobra.Command{
 		Use:   "export FILE [FILTERS]",
 		Short: "Save the records that match, for a GIS or a paper, and print their root",
@@ -39,27 +40,38 @@ writes all the records.
 		Example: `  tidewater export cod.parquet --species "Gadus morhua" --from 2020
   tidewater export north-sea.zip --bbox=-5,50,15,62 --root cod-paper`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return a.export(args[0], format, q) },
+		RunE: func(_ *cobra.Command, args []string) error { return a.export(args[0], format, q, p) },
 	}
 	addFilterFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
 	cmd.Flags().Var((*fieldList)(&q.Fields), "fields", "save only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &format, "format", "the format, whatever FILE is called", "csv", "geojson", "geoparquet", "dwca", "ndjson")
+	flags := cmd.Flags()
+	flags.StringVar(&p.Title, "title", "", "an archive's `TITLE`")
+	flags.StringVar(&p.Abstract, "abstract", "", "`TEXT` that describes it")
+	flags.StringVar(&p.Creator, "creator", "", "the `ORGANISATION` that publishes it")
+	flags.StringVar(&p.Email, "email", "", "the `ADDRESS` of its contact")
+	flags.StringVar(&p.Licence, "licence", "", "the `LICENCE` of the whole; GBIF and OBIS take CC0, CC-BY and CC-BY-NC")
+	flags.StringVar(&p.Citation, "citation", "", "`TEXT` to cite it by")
+	addChoiceFlag(cmd, &p.Core, "core", "its main table (default: event, if all records have an eventID)", "event", "occurrence")
 	return cmd
 }
 
-func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
+func (a *app) export(path, formatName string, q tidewater.Query, p dwc.Publication) (err error) {
 	format := dwc.Format(formatName)
 	if format == "" {
 		if format, err = dwc.FormatOf(path); err != nil {
 			return err
 		}
 	}
+	if err := p.Check(format); err != nil {
+		return err
+	}
 	if err := a.checkCost(q.Filter); err != nil {
 		return err
 	}
 	q.Credits = true
-	layout := dwc.Layout{RootColumn: true}
+	layout := dwc.Layout{RootColumn: true, Publication: p}
 	if path == "-" {
 		result, err := a.print(q, format, layout)
 		if err != nil {

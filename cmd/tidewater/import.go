@@ -28,7 +28,7 @@ func (a *app) importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Add records from a file, and print the new root",
-		Long: `Import adds the records of a Darwin Core Archive, or of a CSV, TSV, Excel (.xlsx),
+		Long: `Import adds the records of a Darwin Core Archive or Data Package, or of a CSV, TSV, Excel,
 Parquet, GeoJSON, JSON or NDJSON file, gzipped or not; - is NDJSON on stdin. It adds
 all of them or none. A summary on stderr says which records lack a usable place or
 date, and what else was odd.
@@ -39,6 +39,10 @@ conflicts. If another member has a different record with the same id, the import
 refused; at sea, where that can't be seen, the differences become conflicts too.
 A row is also refused if you have imported another data set's record with its id.
 Every import makes a commit, even if no record changes, and prints its root.
+
+With --update, each row corrects the record with its occurrenceID, and leaves its
+other fields alone. An unknown id is refused.
+
 docs/formats.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip
   tidewater import occurrence.csv --events event.csv --dry-run
@@ -68,6 +72,9 @@ docs/formats.md has the details.`,
 	// Off, as a table could replace another's records. Turn it on when a refusal says so, and the file is a correction. It changes no id.
 	// The gain was not measured. See journal/bugs/a-table-replaces-another.md.
 	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version, sheet or data set")
+	// Off, as it adds no record. Turn it on to correct some columns from a sheet. See journal/corrections-in-bulk.md.
+	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist; an empty cell changes nothing")
+	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, such as the root that the sheet was exported from")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and
@@ -117,6 +124,9 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if f.how.DryRun {
 		return a.report(result, func(w io.Writer) {
 			fmt.Fprintf(w, "%s%s\nThis was a dry run, so nothing was written.\n", result.Summary, describeImport(result.ImportResult, f.how))
+			if p := result.Preview; p != nil {
+				describeChanges(w, p.Sample, p.Changed)
+			}
 		})
 	}
 	a.hint("%s", describeImport(result.ImportResult, f.how))
@@ -139,7 +149,7 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 		if r.Contested > 0 {
 			text += fmt.Sprintf("\nOther members have written to %s of the changed, or you have edited them. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
 		}
-		if r.Unchanged > 0 && !how.Replace {
+		if r.Unchanged > 0 && !how.Replace && !how.Update {
 			text += "\nEdits and deletions since an unchanged row was last imported stay; --replace would undo them."
 		}
 	}

@@ -27,3 +27,16 @@ func (row Row) without(other Row) Row {
 	}
 	return rest
 }
+
+// Fill returns the edits of an import that updates: a patch of each row's values that its record shows otherwise.
+// It is refused unless all the records are there.
+func (r Root) Fill(rows map[string]Row) (edits map[string]Edit, refused bool) {
+	edits = map[string]Edit{}
+	for id, row := range rows {
+		shown := r[id].View().Shown
+		if refused = refused || shown == nil; len(row.without(shown)) > 0 {
+			edits[id] = Edit{Op: Patch, Row: row.without(shown)}
+		}
+	}
+	return edits, refused
+}

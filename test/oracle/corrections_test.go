@@ -11,7 +11,14 @@ import (
 
 // correction returns what follows the verb of a correction in bulk.
 func (d *dealer) correction(f *folder, verb string) (text string) {
-	if verb == "update" {
+	if verb == "fill" {
+		for _, id := range ids {
+			if f.View(id).Shown != nil || id == "r" {
+				text += fmt.Sprintf(" %s:%v", id, d.row())
+			}
+		}
+		return text
+	} else if verb == "update" {
 		text = fmt.Sprintf(" set:%v", model.Row{d.field(): oneOf(d, d.value(), d.value(), "")})
 	}
 	if label := d.label(f.Head); label != "" {
@@ -55,8 +62,28 @@ func (w *world) correct(f *folder, s step) {
 			w.Fatalf("it reports %+v, and the model edits %v and changes %d", result, sortedIDs(edits), changed)
 		}
 	}
-	w.met[fmt.Sprintf("%s edits %d records", s.verb, len(edits))]++
-	if w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Past: past, Edits: edits}); f == w.shore {
+	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Past: past, Edits: edits})
+}
+
+// fill is an import that updates.
+func (w *world) fill(f *folder, s step) {
+	var text string
+	for id, row := range s.rows {
+		text += string(storedRow(id, row)) + "\n"
+	}
+	edits, isBad := w.Root(f.Head).Fill(s.rows)
+	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{Update: true})
+	if w.refused(f, s, err, isBad) {
+		return
+	} else if result.Changed != int64(len(edits)) {
+		w.Fatalf("it reports %+v, and the model edits %v", result.ImportCounts, sortedIDs(edits))
+	}
+	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Edits: edits})
+}
+
+func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
+	w.met[fmt.Sprintf("%s edits %d records", s.verb, len(c.Edits))]++
+	if w.newCommit(f, root, c); f == w.shore { // which settles it by itself
 		w.settle("")
 	}
 }

@@ -47,7 +47,7 @@ func newDealer(w *world, seed int) *dealer {
 		}
 	}
 	if seed%20 >= 12 {
-		common["update"], common["erase"] = 16, 3
+		common["update"], common["erase"], common["fill"] = 16, 3, 10
 	}
 	switch seed % 8 {
 	case 3, 4:
@@ -158,7 +158,7 @@ func (d *dealer) command(f *folder, verb string) string {
 			return fmt.Sprintf(" %s:%s=%s", id, field, oneOf(d, conflicts[field]...))
 		}
 		return ""
-	case "update", "erase":
+	case "update", "erase", "fill":
 		return d.correction(f, verb)
 	case "add":
 		return fmt.Sprintf(" %s:%v", id, d.row())

@@ -44,6 +44,7 @@ func init() {
 		"revert":  (*world).revert,  // LABEL
 		"update":  (*world).correct, // set:ROW +where=FIELD=VALUE [+on=LABEL]
 		"erase":   (*world).correct, // the same without a row, which deletes
+		"fill":    (*world).fill,    // ID:ROW..., as an import that updates
 
 		"sync":    (*world).sync,    // [WHO]..., in turn
 		"swap":    (*world).swap,    // WHO

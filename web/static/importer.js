@@ -1,5 +1,6 @@
 // Importing a file. Every change to the form runs a dry run, and only what has been previewed can be imported.
 import * as api from './api.js';
+import { changesTable } from './corrections.js';
 import { $, ask, busy, count, el, link, notify, table } from './dom.js';
 import { plain } from './exact.js';
 import { Upload } from './upload.js';
@@ -20,6 +21,7 @@ export class Importer {
   #form = $('#importer form');
   #go = $('#importer .primary');
   #run = new AbortController();
+  #parent; // the root that the preview of an update has read
   #upload; // the import that is under way
 
   constructor() {
@@ -79,9 +81,10 @@ export class Importer {
       $('#preview').replaceChildren(
         el('h3', {}, describe(result)),
         this.#suggest(suggested),
+        changesTable(result.preview?.sample),
         el(
           'div',
-          { className: 'wide-table' },
+          { className: 'wide-table', hidden: Boolean(result.preview) },
           table(
             ['Id', 'Species', 'Date', 'Latitude', 'Longitude', 'Count'],
             sample.map(r => previewed.map(name => plain(r[name]))),
@@ -97,6 +100,7 @@ export class Importer {
         ),
         credit ? el('p', { className: 'id' }, `Downloads will credit: ${Object.values(credit).join(' · ')}`) : '',
       );
+      this.#parent = result.preview?.root;
       this.#go.hidden = !result.records;
     } catch (error) {
       if (!signal.aborted) this.#complain(error);
@@ -135,7 +139,7 @@ export class Importer {
     const upload = (this.#upload = new Upload(name));
     $('#importing').textContent = `Importing ${name}…`;
     const [result, error] = await api
-      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, ...options }))
+      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, parent: this.#parent, ...options }))
       .then(
         result => [result],
         error => [undefined, error],

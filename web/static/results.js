@@ -6,6 +6,7 @@ import { alternatives } from './advice.js';
 import { formatBox, parseBox, within } from './box.js';
 import { $, ask, busy, bytes, count, describeStale, el, link, notify, onEnter, save } from './dom.js';
 import { plain } from './exact.js';
+import { publish } from './publish.js';
 import { reports } from './reports.js';
 
 const pageSize = 100;
@@ -176,6 +177,10 @@ export class Results {
     const format = $('#download').value;
     $('#download').value = '';
     const params = { ...this.#shown.filter, root: this.#shown.root, format };
+    await (format === 'publish' ? publish(metadata => this.#save({ ...params, ...metadata, format: 'dwca' })) : this.#save(params));
+  }
+
+  async #save(params) {
     const file = await api.file(params).catch(async error => {
       if (error.code !== 'unreachable') throw error;
       const uncredited = await api.file({ ...params, partial: true }); // which fails too if records are out of reach

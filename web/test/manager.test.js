@@ -56,6 +56,26 @@ test('Correct all', { skip }, async t => {
   });
 });
 
+test('a sheet corrects a column, and an archive gets its title', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(put('a', { sex: 'male' }));
+  await station.serve();
+  const page = await open(station.url, laptop);
+  await press(page, 'Import');
+  await page.getByText('Options').click();
+  await page.getByLabel('Only update these columns').check();
+  const buffer = Buffer.from('occurrenceID,sex\na,female\n');
+  await page.locator('#importer [type=file]').setInputFiles({ name: 'sex.csv', mimeType: '', buffer });
+  await shows(page, '#preview tr', 'asexmalefemale');
+  await press(page, 'Import these records');
+  await shows(page, '#notice', '1 changed');
+  assert.deepEqual(JSON.parse(station.run(['get', 'a'])), put('a', { sex: 'female' }).doc);
+
+  await page.getByLabel('Download').selectOption('publish');
+  await page.locator('#panel').getByLabel('Title').fill('Cod of 2020');
+  assert.match(station.run(['import', '--dry-run', await download(page, 'Download the archive')]), /credit: Cod of 2020/);
+});
+
 test('a boat with no station', { skip }, async t => {
   const { station, open, boat } = await shore(t);
   await station.serve();

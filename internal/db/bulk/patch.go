@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
@@ -13,7 +14,7 @@ var latitude, longitude = record.NameOf(record.LatitudeField), record.NameOf(rec
 func (c *correction) patch(id []byte, state record.State, fields []byte) error {
 	e, err := withWholePosition(record.Edit{Op: record.Patch, ID: id, Fields: fields}, state)
 	if err == nil {
-		err = atlas.CheckGrowth(state, e)
+		err = cmp.Or(e.Validate(), atlas.CheckGrowth(state, e))
 	}
 	if err != nil {
 		return err

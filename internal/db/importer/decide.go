@@ -44,7 +44,8 @@ func (p *plan) refusal(r *row) error {
 	case r.surplus:
 	case r.others:
 		return op.BadInput("another member has written a record %q that differs from this one, so nothing was imported; "+
-			"if they are different records, give --id-prefix; to overwrite theirs, give --replace", r.id())
+			"if they are different records, give --id-prefix; to change only these columns, give --update; "+
+			"to overwrite theirs, give --replace", r.id())
 	case r.unchecked && r.past.restsOnOld:
 		return op.Unreachable("record %q was last imported by an older build, and its correction must be checked against it, "+
 			"so nothing was imported; import the file with a station in reach", r.id())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/tidwall/gjson"
@@ -64,6 +65,10 @@ func (s *server) query(out *reply, r *http.Request) error {
 			return err
 		}
 	}
+	layout := dwc.Layout{RootColumn: true, Publication: publicationOf(r.URL.Query())}
+	if err := layout.Publication.Check(format); err != nil {
+		return err
+	}
 	a, err := dwc.Ask(r.Context(), s.db, q, format)
 	if err != nil {
 		return err
@@ -85,7 +90,14 @@ func (s *server) query(out *reply, r *http.Request) error {
 	}
 	out.header.Set("Content-Type", mediaType(format))
 	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
-	return a.Write(out, dwc.Layout{RootColumn: true})
+	return a.Write(out, layout)
+}
+
+func publicationOf(p url.Values) dwc.Publication {
+	return dwc.Publication{
+		Title: p.Get("title"), Abstract: p.Get("abstract"), Creator: p.Get("creator"), Email: p.Get("email"),
+		Licence: p.Get("licence"), Citation: p.Get("citation"), Core: p.Get("core"),
+	}
 }
 
 func mediaType(f dwc.Format) string {

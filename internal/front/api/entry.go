@@ -14,11 +14,11 @@ import (
 const fileType = "application/octet-stream"
 
 var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
-	"decimal", "date_format", "positions"}
+	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns"}
 
 func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	how := tidewater.ImportOptions{Message: p.Get("message")}
+	how := tidewater.ImportOptions{Message: p.Get("message"), Parent: p.Get("parent")}
 	o := dwc.Options{
 		Stdin: r.Body, Name: p.Get("name"), Sheet: p.Get("sheet"), Dataset: p.Get("dataset"), IDPrefix: p.Get("id_prefix"),
 		Credit:   tidewater.Credit{Title: p.Get("title"), Licence: p.Get("licence"), Citation: p.Get("citation")},
@@ -28,10 +28,16 @@ func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 		return op.BadInput("name must be a file's name without its folder, not %q", o.Name)
 	}
 	var err error
-	for name, flag := range map[string]*bool{"dry_run": &how.DryRun, "replace": &how.Replace, "corrects": &how.Corrects, "ask": &how.Ask} {
+	for name, flag := range map[string]*bool{
+		"dry_run": &how.DryRun, "replace": &how.Replace, "corrects": &how.Corrects, "ask": &how.Ask,
+		"update": &how.Update, "event_records": &o.EventRecords,
+	} {
 		if *flag, err = boolOf(p, name); err != nil {
 			return err
 		}
+	}
+	if p.Has("id_columns") {
+		o.IDColumns = strings.Split(p.Get("id_columns"), ",")
 	}
 	if o.Map, err = dwc.ParseMap(p["map"]); err != nil {
 		return err

@@ -59,6 +59,11 @@ paths:
          {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives next only if occurrenceID is among the fields.", schema: {type: string}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
          {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}},
+         {name: title, in: query, description: "With this and the next five, an archive's metadata, as in the command export.", schema: {type: string}},
+         {name: abstract, in: query, schema: {type: string}}, {name: creator, in: query, schema: {type: string}},
+         {name: email, in: query, schema: {type: string}}, {name: licence, in: query, schema: {type: string}},
+         {name: citation, in: query, schema: {type: string}},
+         {name: core, in: query, description: An archive's main table., schema: {type: string, enum: [event, occurrence]}},
          {name: partial, in: query, description: "Give a file even if some of its credits are out of reach, which it then says.", schema: {type: boolean}}]
       responses:
         "200":
@@ -229,6 +234,10 @@ paths:
         - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
+        - {name: update, in: query, description: "Set only the file's columns, in records that exist. A dry run then has a preview, as that of /api/update.", schema: {type: boolean}}
+        - {name: parent, in: query, description: "With update, the root to compare with and commit on.", schema: {type: string}}
+        - {name: event_records, in: query, schema: {type: boolean}}
+        - {name: id_columns, in: query, description: Fields with commas between them., schema: {type: string}}
         - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}
         - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}

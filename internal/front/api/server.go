@@ -92,7 +92,8 @@ func (s *server) routes() []route {
 	routes := []route{
 		{"GET /api/openapi.json", nil, s.openAPI},
 		{"GET /api/status", nil, s.status},
-		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort", "partial"), s.query},
+		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort", "partial",
+			"title", "abstract", "creator", "email", "licence", "citation", "core"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
 		{"GET /api/checklist", with("root", "by_year"), s.checklist},
 		{"GET /api/summary", with("root", "by"), s.summary},

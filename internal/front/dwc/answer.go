@@ -127,6 +127,8 @@ func (a *Answer) Close() error { return a.lines.Close() }
 type Layout struct {
 	Width      int  // of the terminal, for a table; 0 for no limit
 	RootColumn bool // name the root and the credits in the last columns of a CSV file, which has nowhere else for them
+
+	Publication Publication // for an archive
 }
 
 // Write writes the answer in its format.
@@ -148,7 +150,7 @@ func (a *Answer) Write(w io.Writer, l Layout) error {
 	case GeoParquet:
 		err = a.writeGeoParquet(out)
 	case Archive:
-		err = a.writeArchive(out)
+		err = a.writeArchive(out, l.Publication)
 	}
 	return cmp.Or(err, out.Flush())
 }

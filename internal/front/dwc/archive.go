@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"io"
 	"io/fs"
 	"net/url"
@@ -53,7 +54,7 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	case err != nil:
 		return dataset{}, op.BadInput("%s: %w", s.name, err)
 	case len(found) == 0:
-		return s.openBareArchive(files, rename)
+		return s.openPackage(files, rename)
 	case len(found) > 1:
 		return dataset{}, op.BadInput("%s holds %d archives; import each folder by itself (if the first, %q, was imported like this before "+
 			"and got ids made, give their part before the colon as --dataset)", s.name, len(found), clip(path.Dir(found[0]), 80))
@@ -67,7 +68,9 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 		return dataset{}, op.BadInput("%s: meta.xml: %w", s.name, err)
 	}
 	d := m.readMetadata(files, dir)
-	open := func(t metaTable) table { return archiveTable{t, s.name, files, dir, rename, d.exported} }
+	open := func(t metaTable) table {
+		return archiveTable{metaTable: t, archive: s.name, descriptor: metaFile, files: files, dir: dir, rename: rename, exported: d.exported}
+	}
 	tables := append([]metaTable{m.Core}, m.Extensions...)
 	at := occurrenceTable(tables)
 	if at < 0 {
@@ -149,11 +152,16 @@ func extensionField(rowType string) string {
 // are ignored, as publishers misspell them.
 type archiveTable struct {
 	metaTable
-	archive  string
-	files    fs.FS
-	dir      string
-	rename   *renamer
-	exported bool
+	archive    string
+	descriptor string // the name of the file that describes it
+	files      fs.FS
+	dir        string
+	rename     *renamer
+	exported   bool
+
+	// Of a Data Package:
+	missing   []string // the texts that stand for no value
+	continues bool     // the file goes on from another, whose headings it may repeat
 }
 
 var yearDayMonth = lazyRegexp(`(?i)^Y+\W?D+\W?M`)
@@ -174,25 +182,34 @@ func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	return nil
 }
 
-func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error {
-	name := t.archive + ": " + file
+// openText returns one of the table's files as UTF-8.
+func (t archiveTable) openText(file string) (*bufio.Reader, io.Closer, error) {
 	found, _ := locate(t.files, t.dir, file)
 	in, err := t.files.Open(found)
 	if err != nil && strings.Contains(file, "://") {
-		return op.BadInput("%s: meta.xml names a file by its address; download %q, and put it beside meta.xml",
-			t.archive, clip(file, 200))
+		return nil, nil, op.BadInput("%s: %s names a file by its address; download %q, and put it beside %[2]s",
+			t.archive, t.descriptor, clip(file, 200))
 	} else if err != nil {
-		return op.BadInput("%s: meta.xml names a file that can't be read: %w", t.archive, err)
+		return nil, nil, op.BadInput("%s: %s names a file that can't be read: %w", t.archive, t.descriptor, err)
 	}
-	defer in.Close()
 	var text io.Reader
 	if text, _, err = gunzip(in); err == nil {
 		text, err = decodeCharset(t.Encoding, text)
 	}
 	if err != nil {
-		return op.BadInput("%s: %w", name, err)
+		return nil, nil, errors.Join(op.BadInput("%s: %s: %w", t.archive, file, err), in.Close())
 	}
-	split := newSplitter(decodeBOM(bufio.NewReader(text)), name, t.dialect())
+	return decodeBOM(bufio.NewReader(text)), in, nil
+}
+
+func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error {
+	name := t.archive + ": " + file
+	text, closer, err := t.openText(file)
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	split := newSplitter(text, name, t.dialect())
 	width, uncounted, err := t.skipHeadings(split)
 	if err != nil {
 		return err
@@ -213,7 +230,9 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 			r.coreID = toUTF8(t.CoreIDInGuide.of(cells))
 		}
 		for i, col := range h.cols {
-			if err := col.add(&r, t.Fields[i].of(cells), split.delimiter == ";", sum); err != nil {
+			if cell := t.Fields[i].of(cells); slices.Contains(t.missing, cell) {
+				continue
+			} else if err := col.add(&r, cell, split.delimiter == ";", sum); err != nil {
 				return err
 			}
 		}
@@ -224,6 +243,9 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 // skipHeadings returns the cells that a row should have, and how many rows may still be headings, if the publisher
 // has not counted empty lines.
 func (t archiveTable) skipHeadings(split *splitter) (width, uncounted int, err error) {
+	if t.continues {
+		return t.width(), 1, nil
+	}
 	width, uncounted = t.width(), t.HeaderLines
 	for left := int64(t.HeaderLines); left > 0; uncounted-- {
 		before := split.at.n

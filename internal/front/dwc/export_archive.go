@@ -5,131 +5,199 @@ import (
 	"cmp"
 	"encoding/csv"
 	"encoding/xml"
-	"fmt"
-	"html"
 	"io"
-	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
 )
 
-// writeArchive writes a Darwin Core Archive: an occurrence core, and OBIS's
-// extended measurements if any record has some. The same answer always gives
-// the same bytes.
-func (a *Answer) writeArchive(w io.Writer) error {
-	core, facts := schema{idField: hasString}, schema{}
-	err := a.objects(func(o object) error {
-		record, measurements := splitMeasurements(o)
-		core.add(record)
-		for _, m := range measurements {
-			facts.add(m)
-		}
-		return nil
-	})
+const eventCore, occurrenceCore = "event", "occurrence"
+
+var (
+	eventType      = &extensionType{rowType: dwcSpace + "Event", file: eventCore}
+	occurrenceType = &extensionType{rowType: dwcSpace + "Occurrence", file: occurrenceCore}
+)
+
+// A rowFunc takes one row of one of an archive's tables. link is the id of its row of the core, as JSON.
+type rowFunc func(table *extensionType, link string, row object) error
+
+// An itemList is the rows that a record has of one extension.
+type itemList struct {
+	table *extensionType
+	rows  []object
+}
+
+// writeArchive writes a Darwin Core Archive. The same answer always gives the same bytes.
+func (a *Answer) writeArchive(w io.Writer, p Publication) error {
+	memory := newScratch(defaultMemory)
+	defer memory.close()
+	core, split, err := a.chooseCore(p.Core, memory)
 	if err != nil {
 		return err
 	}
-	z := zip.NewWriter(w)
+	tables := map[*extensionType]*outTable{core: newOutTable(), occurrenceType: newOutTable()}
+	err = a.eachArchiveRow(split, func(x *extensionType, _ string, row object) error {
+		if tables[x] == nil {
+			tables[x] = newOutTable()
+		}
+		tables[x].survey(row)
+		return nil
+	})
 	m := meta{XMLName: xml.Name{Space: "http://rs.tdwg.org/dwc/text/", Local: "archive"}, Metadata: "eml.xml"}
-	columns := core.ordered(leadingFields())
-	m.Core = describeTable("occurrence.txt", dwcSpace+"Occurrence", columns)
-	m.Core.ID = &metaField{Index: new(uint16)}
-	err = a.writeArchiveTable(z, m.Core, columns, func(record object, _ []object) []object { return []object{record} })
-	if len(facts) > 0 && err == nil {
-		facts[idField] = hasString
-		columns := facts.ordered([]string{idField, "measurementType", "measurementValue", "measurementUnit"})
-		x := describeTable("extendedmeasurementorfact.txt", obisSpace+"ExtendedMeasurementOrFact", columns)
-		x.CoreID = m.Core.ID
-		m.Extensions = []metaTable{x}
-		err = a.writeArchiveTable(z, x, columns, func(_ object, measurements []object) []object { return measurements })
-	}
-	if err != nil {
-		return err
-	}
-	description, err := xml.MarshalIndent(m, "", "  ")
-	return cmp.Or(err, addFile(z, "meta.xml", string(description)), addFile(z, "eml.xml", a.eml()), z.Close())
-}
-
-// splitMeasurements takes a record's measurements out, each with the record's
-// id. If the field is anything but a list of objects, it stays a column.
-func splitMeasurements(o object) (record object, measurements []object) {
-	list := gjson.Parse(o.get(measurementsField))
-	if !list.IsArray() {
-		return o, nil
-	}
-	for _, item := range list.Array() {
-		m := parseObject(nil, item.Raw)
-		if !item.IsObject() || len(m) == 0 || m.has(idField) {
-			return o, nil
+	var files []*outTable
+	for _, x := range append([]*extensionType{eventType, occurrenceType}, extensionTypes...) {
+		if t := tables[x]; t != nil {
+			defer t.held.Close()
+			files, m.Extensions = append(files, t), append(m.Extensions, t.start(x, core))
 		}
-		measurements = append(measurements, m.set(idField, o.get(idField)))
 	}
-	return o.without(measurementsField), measurements
-}
-
-func describeTable(file, rowType string, columns []string) metaTable {
-	t := metaTable{RowType: rowType, Encoding: "UTF-8", Delimiter: ",", Quote: new(`"`), HeaderLines: 1, Files: []string{file}}
-	for i, name := range columns {
-		uri := ownSpace + url.QueryEscape(name)
-		if term := terms()[strings.ToLower(name)]; name != "" && term.name == name {
-			uri = term.space + name
-		}
-		t.Fields = append(t.Fields, metaField{Index: new(uint16(i)), Term: uri})
-	}
-	return t
-}
-
-func (a *Answer) writeArchiveTable(z *zip.Writer, t metaTable, columns []string, rows func(object, []object) []object) error {
-	f, err := createFile(z, t.Files[0])
-	if err != nil {
-		return err
-	}
-	out, g := csv.NewWriter(f), newGrid(columns)
-	if err := out.Write(columns); err != nil {
-		return err
-	}
-	err = a.objects(func(o object) error {
-		for _, r := range rows(splitMeasurements(o)) {
-			if err := out.Write(g.text(r)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	out.Flush()
-	return cmp.Or(err, out.Error())
-}
-
-func createFile(z *zip.Writer, name string) (io.Writer, error) {
-	return z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)})
-}
-
-func addFile(z *zip.Writer, name, document string) error {
-	f, err := createFile(z, name)
+	m.Core, m.Extensions = m.Extensions[0], m.Extensions[1:]
 	if err == nil {
-		_, err = io.WriteString(f, xml.Header+document+"\n")
+		err = a.eachArchiveRow(split, func(x *extensionType, link string, row object) error { return tables[x].write(link, row) })
+	}
+	if err != nil {
+		return err
+	}
+	return writeZip(w, files, m, a.eml(p))
+}
+
+// A splitFunc cuts a record, less its lists, and those lists into rows.
+type splitFunc func(record object, lists []itemList, emit rowFunc) error
+
+// chooseCore takes events for the core if that is wanted, or suits the records.
+func (a *Answer) chooseCore(wanted string, memory *scratch) (*extensionType, splitFunc, error) {
+	if wanted == occurrenceCore || wanted == "" && a.Records == 0 {
+		return occurrenceType, splitOccurrence, nil
+	}
+	events := &eventSurvey{memory: memory}
+	err := a.objects(func(o object) error { return events.add(splitLists(o)) })
+	switch {
+	case events.obstacle != "" && wanted == eventCore:
+		return nil, nil, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core", events.obstacle)
+	case events.obstacle != "":
+		return occurrenceType, splitOccurrence, memory.err
+	case wanted == "" && !events.suitsRecords():
+		return occurrenceType, splitOccurrence, err
+	}
+	return eventType, events.split, err
+}
+
+func (a *Answer) eachArchiveRow(split splitFunc, emit rowFunc) error {
+	return a.objects(func(o object) error {
+		record, lists := splitLists(o)
+		return split(record, lists, emit)
+	})
+}
+
+func splitOccurrence(record object, lists []itemList, emit rowFunc) error {
+	id := record.get(idField)
+	err := emit(occurrenceType, id, record)
+	for _, l := range lists {
+		for i := 0; i < len(l.rows) && err == nil; i++ {
+			err = emit(l.table, id, l.rows[i].set(idField, id))
+		}
 	}
 	return err
 }
 
-// eml is the archive's metadata. Whoever publishes it adds the people, and a licence for the whole.
-func (a *Answer) eml() string {
-	rights := ""
-	for _, line := range a.Credits.Lines() {
-		rights += "\n      <para>" + html.EscapeString(line) + "</para>"
+// splitLists takes a record's extensions out. A field that is anything but a list of objects stays a column.
+func splitLists(o object) (record object, lists []itemList) {
+	record = slices.DeleteFunc(o, func(f field) bool {
+		if f.value[0] != '[' || typeOfList(f.name, nil) == nil {
+			return false
+		}
+		var rows []object
+		for _, item := range gjson.Parse(f.value).Array() {
+			row := parseObject(nil, item.Raw)
+			if rows = append(rows, row); !item.IsObject() || len(row) == 0 || row.has(idField) {
+				return false
+			}
+		}
+		lists = append(lists, itemList{typeOfList(f.name, rows), rows})
+		return true
+	})
+	return record, lists
+}
+
+// An outTable is one file of an archive. A zip takes its files one at a time, so each is held until all are whole.
+type outTable struct {
+	schema  schema
+	hasText map[string]bool // the columns with a value that is no address
+	file    string
+	grid    *grid
+	held    Spool
+	out     *csv.Writer
+}
+
+func newOutTable() *outTable { return &outTable{schema: schema{}, hasText: map[string]bool{}} }
+
+func (t *outTable) survey(row object) {
+	t.schema.add(row)
+	for _, f := range row {
+		if !t.hasText[f.name] && !strings.HasPrefix(f.value, `"http`) {
+			t.hasText[strings.Clone(f.name)] = true
+		}
 	}
-	if rights != "" {
-		rights = "\n    <intellectualRights>" + rights + "\n    </intellectualRights>"
+}
+
+// linkColumn heads the column that joins the tables, where that is no field of theirs. No field can have this name.
+const linkColumn = "_coreid"
+
+// start writes the headings, and returns the table's part of meta.xml. Its first column has the links.
+func (t *outTable) start(x, core *extensionType) metaTable {
+	link := linkColumn
+	if x == eventType {
+		link = "eventID"
+	} else if core == occurrenceType {
+		link = idField
 	}
-	return fmt.Sprintf(`<eml:eml xmlns:eml="https://eml.ecoinformatics.org/eml-2.2.0" packageId="tidewater:%[1]s" system="tidewater" xml:lang="eng">
-  <dataset>
-    <alternateIdentifier>tidewater:%[1]s</alternateIdentifier>
-    <title>Occurrences at Tidewater root %[1]s</title>
-    <creator><organizationName>Members of the Tidewater atlas</organizationName></creator>
-    <abstract><para>%[2]d records of one exact snapshot. To get them again, query the same root with the same filter: %[3]s</para></abstract>%[4]s
-    <contact><organizationName>Members of the Tidewater atlas</organizationName></contact>
-  </dataset>
-</eml:eml>`, html.EscapeString(a.Root), a.Records, html.EscapeString(a.citation()), rights)
+	t.schema[link] = hasString
+	columns := t.schema.ordered(slices.Concat([]string{link}, leadingFields(), []string{"measurementType", "measurementValue", "measurementUnit"}))
+	t.file, t.grid, t.out = x.file+".txt", newGrid(columns), csv.NewWriter(&t.held)
+	m := metaTable{RowType: x.rowType, Encoding: "UTF-8", Delimiter: ",", Quote: new(`"`), HeaderLines: 1, Files: []string{t.file}}
+	if m.CoreID = (&metaField{Index: new(uint16)}); x == core {
+		m.ID, m.CoreID = m.CoreID, nil
+	}
+	for i, name := range columns {
+		if i > 0 || x == core || x == measurementsType && link == idField {
+			m.Fields = append(m.Fields, metaField{Index: new(uint16(i)), Term: x.termOf(name, t.hasText[name])})
+		}
+	}
+	_ = t.out.Write(columns) // its failure sticks
+	return m
+}
+
+func (t *outTable) write(link string, row object) error {
+	cells := t.grid.text(row)
+	cells[0] = plain(link)
+	return t.out.Write(cells)
+}
+
+func writeZip(w io.Writer, tables []*outTable, m meta, eml string) error {
+	z := zip.NewWriter(w)
+	for _, t := range tables {
+		t.out.Flush()
+		content, err := t.held.Reader()
+		if err = cmp.Or(t.out.Error(), err); err == nil {
+			err = addFile(z, t.file, content)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	description, err := xml.MarshalIndent(m, "", "  ")
+	document := func(text string) io.Reader { return strings.NewReader(xml.Header + text + "\n") }
+	return cmp.Or(err, addFile(z, "meta.xml", document(string(description))), addFile(z, "eml.xml", document(eml)), z.Close())
+}
+
+func addFile(z *zip.Writer, name string, content io.Reader) error {
+	f, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)})
+	if err == nil {
+		_, err = io.Copy(f, content)
+	}
+	return err
 }

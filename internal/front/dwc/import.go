@@ -37,6 +37,7 @@ type Options struct {
 
 	marked bool // lines start with tidewater.RepeatPrefix and its like
 	sample bool
+	update bool // the rows are parts of records that exist
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -86,11 +87,16 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	var records io.Reader
 	finish := func() error { return nil }
 	sum := &Summary{Format: src.format, Credit: src.credit}
-	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
+	message := how.Message
+	how.Message, how.NamedAfter = src.credit.Message(message), src.namedAfter(path, o)
+	if o.update = how.Update; o.update {
+		o.NoMadeDates, sum.parts, sum.Credit = true, true, o.Credit // an export's credits are its records' already
+		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON
+	}
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
 		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
-		o.marked, o.sample = true, how.DryRun
+		o.marked, o.sample = !o.update, how.DryRun
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
@@ -146,7 +152,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	src.sheet = o.Sheet
+	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
 	data, err := src.dataset(rename, o.Measurements != "")
 	if book, ok := data.occurrences.(workbookTable); ok && err == nil {

@@ -161,7 +161,7 @@ func (s *source) openMember(files fs.FS, name string) (*source, error) {
 
 // roleOf looks at the start of a file. Its faults are left to the reading that counts.
 func (s *source) roleOf(files fs.FS, name string, rename *renamer) (found role) {
-	if isMeta(name) {
+	if isMeta(name) || path.Base(name) == packageFile {
 		return ofOccurrences
 	}
 	m, err := s.openMember(files, name)

@@ -31,6 +31,9 @@ type recordWriter struct {
 }
 
 func (rw *recordWriter) occurrence(r row) error {
+	if rw.ids.options.update {
+		return rw.part(r)
+	}
 	if r.literal != nil {
 		rw.addDate(r.literal)
 	}
@@ -44,6 +47,15 @@ func (rw *recordWriter) occurrence(r row) error {
 		return rw.identified(r, "")
 	}
 	return rw.identified(r, r.asLiteral().link)
+}
+
+// part writes a row that is to update a record. It gets no id but its own.
+func (rw *recordWriter) part(r row) error {
+	id := r.fields.text(idField)
+	if id == "" {
+		return op.BadInput("%v: no occurrenceID says which record to update; an export of the records has their ids", r.at)
+	}
+	return rw.write(r, rw.ids.options.IDPrefix+id, false, "")
 }
 
 // addDate gives a row without an eventDate the one that its year, month and day make, if any.

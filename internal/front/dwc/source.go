@@ -42,6 +42,8 @@ type source struct {
 	depth  int      // how many zips it is inside
 	quota  *quota   // shared with those
 
+	datasetName string // that the user has given
+
 	// For another reading than that of in:
 	raw     func() (io.ReadCloser, error) // the bytes from their start
 	gzipped bool
@@ -52,7 +54,7 @@ type source struct {
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
 // format is guessed. A name, if given, is that of the file that stdin holds.
 func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
-	if strings.EqualFold(filepath.Base(path), metaFile) { // stands for its folder
+	if strings.EqualFold(filepath.Base(path), metaFile) || filepath.Base(path) == packageFile { // stands for its folder
 		path = filepath.Dir(path)
 	}
 	s := &source{ctx: ctx, name: path, named: path != "-", quota: new(quota)}

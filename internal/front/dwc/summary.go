@@ -27,6 +27,7 @@ type Summary struct {
 	Credit       tidewater.Credit  `json:"credit,omitzero"`
 	Sample       []json.RawMessage `json:"sample,omitempty"` // the first records of a dry run
 
+	parts bool     // the rows are to update records, so what they lack is no oddity
 	names []string // of the fields of the first records
 }
 
@@ -116,6 +117,9 @@ const (
 
 // count counts one oddity, and returns its note if that wants an example.
 func (s *Summary) count(o oddity) *Note {
+	if s.parts && (o == noPlace || o == noDate || o == eventsElsewhere || o == replacedID) {
+		return nil
+	}
 	i, found := slices.BinarySearchFunc(s.Notes, o, func(n Note, o oddity) int { return cmp.Compare(n.oddity, o) })
 	if !found {
 		kind, meaning := o.describe()
@@ -192,7 +196,7 @@ func (s *Summary) check(o object, at place) {
 func (s Summary) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Records checked: %s", humanize.Comma(s.Checked))
-	if s.Checked > 0 && s.NoPlace == 0 && s.NoDate == 0 {
+	if s.Checked > 0 && s.NoPlace == 0 && s.NoDate == 0 && !s.parts {
 		b.WriteString(", each with a usable place and date")
 	}
 	b.WriteByte('\n')

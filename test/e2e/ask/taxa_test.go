@@ -51,7 +51,9 @@ func idsOf(lines []string) (ids []string) {
 	return ids
 }
 
-func inTaxon(name, root string) Query { return Query{Filter: Filter{Taxon: []string{name}}, Root: root} }
+func inTaxon(name, root string) Query {
+	return Query{Filter: Filter{Taxon: []string{name}}, Root: root}
+}
 
 func TestTaxaAreVersioned(t *testing.T) {
 	t.Parallel()

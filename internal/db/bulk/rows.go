@@ -1,0 +1,107 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// UpdateRows sets the fields of each NDJSON row in the record with its id. It writes only the values that differ, so
+// that a sheet's untouched columns conflict with nobody's edits. untyped says that the rows come from a table's cells.
+func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, untyped bool, o Options) (Result, error) {
+	in := db.NewInput()
+	defer in.Close()
+	if err := in.Read(ctx, rows, parseRow); err != nil {
+		return Result{}, err
+	}
+	return run(ctx, db, o, func(c *correction) error {
+		snapshot, err := db.Snapshot(ctx, c.version, atlas.SnapshotOptions{})
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		it := in.Rows().Read(nil, nil)
+		defer it.Close()
+		groups := settle.NewGroups(it)
+		return atlas.EachKeys(in.Rows(), func(keys prolly.Keys) error {
+			states, err := snapshot.States(ctx, keys)
+			for i := 0; i < len(states) && err == nil; i++ {
+				if _, more := groups.Peek(); !more {
+					return it.Err()
+				}
+				_, same := groups.Take()
+				err = c.updateRow(index.ID(keys[i]), states[i], same, untyped)
+			}
+			op.Report(ctx, op.Progress{Stage: "comparing", Unit: "records", Done: c.result.Records, Total: in.Rows().Rows()})
+			return cmp.Or(err, it.Err(), context.Cause(ctx))
+		})
+	})
+}
+
+// parseRow sorts a row's fields under its document's key. The edit is worked out later.
+func parseRow(p *record.Parser, _ uint64, text []byte, last atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
+	e, err := p.Doc(text)
+	return record.Edit{}, atlas.SortedRow{Key: index.DocKey(last.Key[:0], e.ID), Value: append(last.Value[:0], e.Fields...)}, err
+}
+
+// updateRow patches one record with all the rows that have its id.
+func (c *correction) updateRow(id []byte, state record.State, rows [][]byte, untyped bool) error {
+	if c.result.Records++; !state.Live() {
+		return op.BadInput("there is no record %q to update, so nothing was changed; correct that id, or remove its row", id)
+	}
+	fields := rows[0]
+	for _, row := range rows[1:] {
+		both := record.Patched(fields, row)
+		for name := range record.Differing(both, record.Patched(row, fields)) {
+			return op.BadInput("two rows give record %q different values of %q, so nothing was changed; remove one", id, name.String())
+		}
+		fields = both
+	}
+	var differing []byte
+	for it := record.Iterate(fields); it.Next(); {
+		if value, shown := it.Value, state.Lookup(it.Name); !sameValue(value, shown, untyped) {
+			if untyped {
+				value = typedLike(value, shown)
+			}
+			differing = record.AppendField(differing, it.Name, value)
+		}
+	}
+	if differing == nil {
+		return nil
+	}
+	return c.patch(id, state, differing)
+}
+
+// sameValue ignores how a string is escaped and, for a cell, whether it is one.
+func sameValue(value, shown record.Text, untyped bool) bool {
+	return value.Equal(shown) || !shown.IsNull() && (untyped || value.Quoted == shown.Quoted) && bytes.Equal(plain(value), plain(shown))
+}
+
+func plain(value record.Text) []byte {
+	if value.Quoted {
+		return value.Unescaped(nil)
+	}
+	return value.Bytes
+}
+
+// typedLike reads a cell's text as JSON if that is of the kind that the record has: a number stays a number.
+func typedLike(cell, shown record.Text) record.Text {
+	kind := func(value []byte) int {
+		return slices.IndexFunc([]string{"-0123456789", "tf", "[", "{"}, func(starts string) bool { return bytes.ContainsAny(value[:1], starts) })
+	}
+	var compact bytes.Buffer
+	if !cell.Quoted || shown.Quoted || shown.IsNull() || json.Compact(&compact, plain(cell)) != nil || kind(compact.Bytes()) != kind(shown.Bytes) {
+		return cell
+	}
+	return record.Text{Bytes: compact.Bytes()}
+}
