@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -233,6 +234,10 @@ func (w *world) setOf(f *folder, v history.Version) (all model.Set) {
 // noteCopy adds to the model a commit that no command returned. It gets its original's edits, whatever it really has.
 func (w *world) noteCopy(f *folder, tip history.Tip) {
 	read := Must(f.Core().DB.ReadCommit(Patient, tip, nil))
+	if strings.HasPrefix(read.Message, "Keep as conflicts") && !read.IsCopy() {
+		w.noteContest(f, tip)
+		return
+	}
 	for original := range w.tips {
 		if original.Dot == modelDot(read.Original) {
 			c := *original
@@ -242,6 +247,26 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 		}
 	}
 	w.Fatalf("%s has a commit that nobody made: %+v", f.Member, read)
+}
+
+// noteContest adds to the model the commit by which a sync puts in conflict a field that an old import has brought back.
+// The model doesn't say when one is due, but it must have seen nothing, and only unset fields that a put has left out.
+func (w *world) noteContest(f *folder, tip history.Tip) {
+	edits := map[string]model.Edit{}
+	read := Must(f.Core().DB.ReadCommit(Patient, tip, func(e record.Edit) error {
+		id, unset := string(e.ID), model.Row{}
+		for it := record.Iterate(e.Fields); it.Next(); {
+			field := modelName(it.Name.String())
+			leftOut := func(c *model.Commit) bool { return c.Edits[id].Op == model.Put && c.Edits[id].Row[field] == "" }
+			if unset[field] = ""; !it.Value.IsNull() || !slices.ContainsFunc(slices.Collect(maps.Keys(w.tips)), leftOut) {
+				return fmt.Errorf("a sync has contested %s of %s, which no put left out", field, id)
+			}
+		}
+		edits[id] = model.Edit{Op: model.Patch, Row: unset}
+		return nil
+	}))
+	c := w.note(tip, model.Commit{Kind: model.ByEdit, Member: f.Member, Dot: modelDot(read.Dot), Edits: edits})
+	w.stranded = w.stranded.With(c) // so that it may settle unannounced
 }
 
 // readHoldings has the model follow a peer. The caller judges where that leads.

@@ -161,7 +161,8 @@ type archiveTable struct {
 
 	// Of a Data Package:
 	missing   []string // the texts that stand for no value
-	continues bool     // the file goes on from another, whose headings it may repeat
+	comment   string
+	continues bool // the file goes on from another, whose headings it may repeat
 }
 
 var yearDayMonth = lazyRegexp(`(?i)^Y+\W?D+\W?M`)
@@ -275,7 +276,7 @@ func (t archiveTable) areHeadings(cells []string) bool {
 }
 
 func (t archiveTable) dialect() dialect {
-	d := dialect{delimiter: strings.ReplaceAll(cmp.Or(t.Delimiter, ","), `\t`, "\t"), quote: `"`}
+	d := dialect{delimiter: strings.ReplaceAll(cmp.Or(t.Delimiter, ","), `\t`, "\t"), quote: `"`, comment: t.comment}
 	if strings.Trim(t.LineEnd, "\\rn\r\n ") != "" {
 		d.lineEnd = strings.NewReplacer(`\r`, "\r", `\n`, "\n", `\t`, "\t").Replace(t.LineEnd)
 	}

@@ -66,7 +66,9 @@ func (s *source) openPackage(files fs.FS, rename *renamer) (dataset, error) {
 	err := readJSON(files, found[0], &desc)
 	if len(desc.Resources) < 2 || !slices.ContainsFunc(desc.Resources, func(r resource) bool { return r.Name == "occurrence" }) {
 		d, bareErr := s.openBareArchive(files, rename)
-		if err == nil || bareErr == nil {
+		if bareErr != nil && len(desc.Resources) > 1 {
+			return d, op.BadInput("%s is a Data Package with no resource named occurrence; import the table of its records by itself", s.name)
+		} else if err == nil || bareErr == nil {
 			return d, bareErr
 		}
 	}
@@ -112,13 +114,13 @@ func (d descriptor) licence() string {
 
 // layOut returns t as the table that a meta.xml would make of the resource.
 func (r resource) layOut(t archiveTable) (archiveTable, error) {
-	if len(r.Path) == 0 || r.Dialect.EscapeChar+r.Dialect.CommentChar != "" ||
+	if len(r.Path) == 0 || r.Dialect.EscapeChar != "" ||
 		slices.ContainsFunc(r.Schema.Fields, func(f struct{ Name, GroupChar string }) bool { return f.GroupChar == "." }) {
-		return t, op.BadInput("%s: the resource %q has no path, or has escapes, comments or points between thousands; "+
+		return t, op.BadInput("%s: the resource %q has no path, or has escapes, or points between thousands; "+
 			"save it as plain CSV, and say so in %s", t.archive, r.Name, packageFile)
 	}
 	t.Encoding, t.Files, t.Quote = r.Encoding, r.Path, cmp.Or(r.Dialect.QuoteChar, new(`"`))
-	t.missing = append(slices.Clip(r.Schema.MissingValues), r.Dialect.NullSequence)
+	t.missing, t.comment = append(slices.Clip(r.Schema.MissingValues), r.Dialect.NullSequence), r.Dialect.CommentChar
 	text, closer, err := t.openText(r.Path[0])
 	if err != nil {
 		return t, err
@@ -142,7 +144,13 @@ func (r resource) layOut(t archiveTable) (archiveTable, error) {
 	if len(names) > math.MaxUint16 {
 		return t, op.BadInput("%s: the resource %q has too many columns", t.archive, r.Name)
 	}
+	// Published packages have headings such as event_id for their schema's eventID.
+	fold, declared := strings.NewReplacer("_", "", " ", ""), map[string]string{}
+	for _, f := range r.Schema.Fields {
+		declared[strings.ToLower(fold.Replace(f.Name))] = f.Name
+	}
 	for i, name := range names {
+		name = cmp.Or(declared[strings.ToLower(fold.Replace(name))], name)
 		t.Fields = append(t.Fields, metaField{Index: new(uint16(i)), Term: ownSpace + url.QueryEscape(name)})
 	}
 	return t, nil

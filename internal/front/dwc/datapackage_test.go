@@ -44,13 +44,14 @@ func TestDataPackage(t *testing.T) {
 	t.Run("with_ids_for_keys_and_a_dialect", func(t *testing.T) {
 		got, _ := converted(t, packaged(t, map[string]string{
 			"event":                "eventID,parentEventID,eventDate,decimalLatitude\ncruise,,2020,\nhaul,cruise,-,55.5\n",
-			"occurrence":           "occurrenceID!eventID!scientificName\nsurvey:1!haul!'Abra'\n",
+			"occurrence":           "occurrenceID!event_id!scientificName\n%note\nsurvey:1!haul!'Abra'\n",
 			"occurrence-assertion": "occurrenceID,assertionType,assertionValue,assertionValueNumeric\nsurvey:1,length,,4.5\n",
 			"event-assertion":      "eventID,assertionType,assertionValue\ncruise,gear,grab\n",
 			"occurrence-media":     "mediaID,occurrenceID\nm,survey:1\n",
 			"media":                "mediaID,accessURI\nm,https://example.org/a.jpg\n",
 		}, map[string]string{
-			"occurrence": `,"dialect":{"delimiter":"!","quoteChar":"'"}`, "event": `,"schema":{"missingValues":["","-"]}`,
+			"occurrence": `,"dialect":{"delimiter":"!","quoteChar":"'","commentChar":"%"},"schema":{"fields":[{"name":"eventID"}]}`,
+			"event":      `,"schema":{"missingValues":["","-"]}`,
 		}), Options{})
 		wantRecords(t, got, want)
 	})

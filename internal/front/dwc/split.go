@@ -28,6 +28,8 @@ type dialect struct {
 	lax bool
 	// lineEnd is empty if lines end in line breaks of any kind.
 	lineEnd string
+	// comment, unless it is empty, starts the lines that are to be passed over.
+	comment string
 }
 
 // A splitter cuts text into rows of cells. encoding/csv won't do: it can't turn
@@ -103,7 +105,7 @@ func (s *splitter) line() (string, error) {
 // next returns the next row that isn't an empty line, and where it starts.
 func (s *splitter) next() ([]string, place, error) {
 	var rest string
-	for strings.TrimRight(rest, "\r\n") == "" {
+	for strings.TrimRight(rest, "\r\n") == "" || s.comment != "" && strings.HasPrefix(rest, s.comment) {
 		var err error
 		if rest, err = s.line(); err != nil {
 			return nil, s.at, err
