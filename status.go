@@ -55,6 +55,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	station := p.core.WorkingStation()
 	st.Serving, st.Refused = p.core.IsServing(), p.core.Node.Refused()
 	roster, versions := p.core.Rosters.Roster(), p.core.KnownVersions()
+	st.Copies = min(roster.Copies(), len(roster.Stations()))
 	for _, e := range roster.Stations() {
 		st.Stations = append(st.Stations, p.stationStatus(e, slices.Contains(roster.Witnesses(), e.ID)))
 		if v, met := versions[e.ID]; met {
