@@ -1,8 +1,10 @@
 // Importing a file. Every change to the form runs a dry run, and only what has been previewed can be imported.
 import * as api from './api.js';
+import { changesTable } from './corrections.js';
 import { $, ask, busy, count, el, link, notify, table } from './dom.js';
 import { plain } from './exact.js';
 import { Upload } from './upload.js';
+import { inPageTerms } from './wording.js';
 
 const previewed = [
   'occurrenceID',
@@ -19,6 +21,7 @@ export class Importer {
   #form = $('#importer form');
   #go = $('#importer .primary');
   #run = new AbortController();
+  #parent; // the root that the preview of an update has read
   #upload; // the import that is under way
 
   constructor() {
@@ -78,9 +81,10 @@ export class Importer {
       $('#preview').replaceChildren(
         el('h3', {}, describe(result)),
         this.#suggest(suggested),
+        changesTable(result.preview?.sample),
         el(
           'div',
-          { className: 'wide-table' },
+          { className: 'wide-table', hidden: Boolean(result.preview) },
           table(
             ['Id', 'Species', 'Date', 'Latitude', 'Longitude', 'Count'],
             sample.map(r => previewed.map(name => plain(r[name]))),
@@ -90,32 +94,23 @@ export class Importer {
           el(
             'details',
             { open: ['flaw', 'not_data'].includes(note.kind) },
-            el('summary', {}, `${this.#inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
+            el('summary', {}, `${inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
             ...note.examples.map(example => el('p', { className: 'id' }, example)),
           ),
         ),
         credit ? el('p', { className: 'id' }, `Downloads will credit: ${Object.values(credit).join(' · ')}`) : '',
       );
+      this.#parent = result.preview?.root;
       this.#go.hidden = !result.records;
     } catch (error) {
       if (!signal.aborted) this.#complain(error);
     }
   }
 
-  /** The peer's advice names the command's flags. This names the form's options in their place, and leaves quoted text alone. */
-  #inPageTerms(advice) {
-    return advice.replace(/"(?:[^"\\]|\\.)*"|(?<=[ (])--([a-z-]+)(?: NAME| "([^"]*)")?/g, (text, flag, value) => {
-      if (!flag) return text;
-      const option = this.#form.elements.namedItem(flag.replaceAll('-', '_'));
-      return option ? `“${labelOf(option)}”${value ? ` ${value}` : ''}` : `the command line's ${text}`;
-    });
-  }
-
   #complain(error) {
-    const message = this.#inPageTerms(error.message);
-    if (message !== error.message) $('#importer details').open = true;
+    if (error.code === 'bad_input' && error.message !== error.description) $('#importer details').open = true;
     $('#preview').replaceChildren(
-      el('p', { className: 'error', role: 'alert' }, message),
+      el('p', { className: 'error', role: 'alert' }, error.message),
       this.#suggest(error.suggested_map),
     );
     $('#preview').scrollIntoView({ block: 'nearest' });
@@ -144,7 +139,7 @@ export class Importer {
     const upload = (this.#upload = new Upload(name));
     $('#importing').textContent = `Importing ${name}…`;
     const [result, error] = await api
-      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, ...options }))
+      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, parent: this.#parent, ...options }))
       .then(
         result => [result],
         error => [undefined, error],
