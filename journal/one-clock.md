@@ -37,8 +37,33 @@ is left of the timeout, as they did. The station doesn't run the caller's clock.
 - **Charging every search** [had cost reads](bugs/searches-renew-a-timeout.md#attempts-to-break-it). Here the first to find
   where a root is leaves the whole timeout, and only a repeat is charged. A repeat can thus be cut short before a boat has
   answered. It then fails as unreachable, and doesn't call the root collected.
+- **That was not enough.** On real processes, a query's second search still waited a second for a paused station, and left the
+  fetch 1.5 s of `2s`. One read failed so in two fleets of four. So a repeat ends as soon as it has the same answers.
 - **A tag's claim with what any late wait has,** 0.75 s, would miss a station that takes a second to say that the tag came
   too late. As nothing follows it, it gets the whole 1.25 s by which a command may overrun.
+
+## Measured
+Five stations had collected a root that a boat kept, and one of them was then paused. Each fleet got 12 queries there, with
+timeouts of 2 to 8 s. The machine was busy.
+
+| | `d119d5db`, 4 fleets | One clock, 3 fleets |
+|---|---|---|
+| Queries answered, in each fleet | 10 | 10 |
+| A station's answer, with `3s` or more | 2.0 to 2.3 s | 1.0 to 1.3 s |
+| A station's exit 3, with `2s` | 4.6 s | 3.0 s |
+| A boat's exit 3, with `2s` | 3.2 to 3.8 s | 3.9 to 4.6 s |
+
+The boat's exit was traced in three more fleets, where it took 4.7 to 5.1 s. It came 2.0 to 2.4 s after the last new nodes.
+In one further fleet of the new build, every query exited 1. That also happened with `d119d5db` in an earlier run. The boat
+was probably attending the paused station, but that was not checked.
+
+Recorded runs under faults had one seed each, and were made before repeats ended early. No answer was wrong. These calls
+exited 3 over 2 s after their timeout, counted from their start. They were not traced, so some may have had progress.
+
+| Run | `d119d5db` | One clock |
+|---|---|---|
+| Four disks of six are lost | 21 of 260, of which 17 `sync` | 2 of 204, of which 1 `sync` |
+| Short retention | 1 of 155 | 1 of 181 |
 
 ## Costs
 - A serving peer that is silent for 1.2 s once the timeout is spent passes for stopped.
