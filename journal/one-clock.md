@@ -66,6 +66,9 @@ exited 3 over 2 s after their timeout, counted from their start. They were not t
 | Short retention | 1 of 155 | 1 of 181 |
 
 ## Costs
+- A `tag` that has spent its timeout exits 0 unclaimed if its station takes over 1.25 s, where that took 4 s before. As at sea,
+  `status` says so, and the next `sync` makes the claim and says if it came too late
+  (`TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync`). The command itself prints no warning.
 - A serving peer that is silent for 1.2 s once the timeout is spent passes for stopped.
 - After one failed epoch, the next renews no timeout until it has worked for 0.5 to 1 s, or reaches the tip. A call that has
   spent nearly all its timeout on the failure may exit 3 just before its commits settle.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -400,6 +402,32 @@ func TestATagInPortGetsNoSecondTimeoutToBeClaimed(t *testing.T) {
 	Must(boat.Tag(op.Charge(op.WithTimeout(Patient, timeout), timeout), "paper", ""))
 	if took := time.Since(began); took > timeout*3/4 {
 		t.Errorf("it waited for %v, though its timeout was spent", took)
+	}
+}
+
+func TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	f := NewFleet(t, 1, 5)
+	boat, answers := f.Join("boat"), new(atomic.Bool)
+	link.HandleCall(f.Stations[0].Core().Node, exchange.ClaimMethod,
+		func(ctx context.Context, _ member.Member, c exchange.Claim) (answer exchange.ClaimAnswer, _ error) {
+			if !answers.Load() {
+				return answer, op.Sleep(ctx, time.Hour)
+			}
+			for _, roots := range c.Tags { // it has collected them meanwhile
+				answer.Late = append(answer.Late, roots...)
+			}
+			return answer, nil
+		})
+	Must(boat.Core().Exchange.Nearest(Patient))
+	Must(boat.Tag(op.Charge(op.WithTimeout(Patient, timeout), timeout), "paper", ""))
+	if said := fmt.Sprint(boat.Core().Troubles()); !strings.Contains(said, "have not heard of the latest tags") {
+		t.Errorf("its status says %s", said)
+	}
+	answers.Store(true)
+	if late := boat.MustSync().LateTags; !slices.Equal(late, []string{"paper"}) {
+		t.Errorf("the sync calls these tags late: %v", late)
 	}
 }
 
