@@ -72,3 +72,15 @@ all in fleets whose boat didn't keep every record. Two costs were measured on re
 
 The first is mended. A last chance doesn't listen again within a second of its last search, and still asks the neighbours that that found (`TestALastChanceDoesNotListenForNeighboursAgainAtOnce` in `fetch`).
 On real processes such a query took 2.8 s before, and 1.1 s after, which is as long as a scan takes to say so.
+
+## The boat attended a silent station
+**How it showed.** With one of five stations paused, a read of a collected root that a boat kept said "collected", if that boat attended the paused station.
+
+**Cause.** A search waited a second for the silent station, and then took it for out of reach, along with its boats. An idle boat needs up to 37 s to notice and attend another.
+
+**Fix.** For the first minute of its silence, a station stands for a boat that may have the root (`exchange/outage.go`). The read goes on, and ends with the answer or exits 3.
+One that refuses connections has reset its boats' too, and is not waited for. `TestCollectedRoot_keptByABoatOfASilentStation`.
+
+**Tried.** Taking the witnesses' word for hearsay instead made the read exit 3 at once, where it can wait for the boat.
+
+**Cost.** In that minute, a read of a collected root that nobody has exits 3 at its timeout, and not 1 at once.

@@ -138,7 +138,7 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 		for _, h := range v.Bases {
 			if said := db.askVerdict(op.Within(ctx, AskTimeout), h); said.collected && !said.retained {
 				if said.offered && fetch.BestEffort(ctx) != nil {
-					return fmt.Errorf("the stations have collected root %s, and what a boat still has of it did not come in time: %w", h.Short(), failure)
+					return fmt.Errorf("the stations have collected root %s, and what a boat may still have of it did not come in time: %w", h.Short(), failure)
 				}
 				return collectedError(h)
 			}

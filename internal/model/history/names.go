@@ -111,8 +111,14 @@ func (n Named) MergedHere() bool { return n.MadeOf != nil || n.Hearsay }
 // OnlyCached is the answer of a peer that has chunks of a root, but no name for it. Its version is not well formed, so nobody takes it for one.
 func OnlyCached(h chunk.Hash) Named { return Named{Hash: h, Time: -1} }
 
-// Cached reports whether n came from OnlyCached.
-func (n Named) Cached() bool { return n.Time == -1 && len(n.Version.Bases) == 0 }
+// PerhapsCached stands for that answer from peers that can't be asked at the moment.
+func PerhapsCached(h chunk.Hash) Named { return Named{Hash: h, Time: -2, Hearsay: true} }
+
+// Cached reports whether n came from either.
+func (n Named) Cached() bool { return n.Time < 0 && len(n.Version.Bases) == 0 }
+
+// Presumed reports whether n came from PerhapsCached.
+func (n Named) Presumed() bool { return n.Cached() && n.Time == -2 }
 
 // HasTop reports whether a store has a settled root's chunk and the first node of its trees, as any does that has read some of it.
 func HasTop(ctx context.Context, store *chunk.Store, h chunk.Hash) bool {

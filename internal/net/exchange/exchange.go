@@ -8,6 +8,7 @@ package exchange
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -138,7 +139,7 @@ func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m
 	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex
-	enough := false
+	enough, began := false, time.Now()
 	for _, t := range to {
 		wg.Go(func() {
 			resp, err := link.Call[Req, Resp](ctx, x.Node, t, m, req)
@@ -146,6 +147,10 @@ func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m
 			defer mu.Unlock()
 			if err != nil && ctx.Err() != nil && x.Node.Connected(t.ID) {
 				late = append(late, t)
+			}
+			silent := err != nil && !enough && (ctx.Err() != nil || time.Since(began) > retainerTimeout)
+			if _, answered := errors.AsType[*link.RemoteError](err); err == nil || silent && !answered {
+				x.Health.noteAsked(t.ID, silent)
 			}
 			if err != nil || enough {
 				return

@@ -410,7 +410,7 @@ const seekGrace = 300 * time.Millisecond
 func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member.ID) {
 	ctx, cancel := j.whileLacking(ctx, todo)
 	defer cancel()
-	unheard := j.x.others()
+	unheard, began := j.x.others(), time.Now()
 	j.unsought = askAll(ctx, j.x, targets(unheard), seekMethod, j.seekRequest(todo), max(askAllTimeout, j.stall), func(station link.Target, holds bool) bool {
 		if unheard = slices.DeleteFunc(unheard, func(id member.ID) bool { return id == station.ID }); holds {
 			holders = append(holders, station.ID)
@@ -418,7 +418,7 @@ func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member
 		}
 		return false
 	})
-	j.unheard = j.unheard || slices.ContainsFunc(unheard, j.x.Node.Connected)
+	j.unheard = j.unheard || slices.ContainsFunc(unheard, j.x.Node.Connected) || j.x.mayHideBoats(began)
 	return holders
 }
 

@@ -19,10 +19,11 @@ type Health struct {
 	mu      sync.Mutex
 	failed  map[member.ID]time.Time
 	stalled map[member.ID]time.Time
+	outages map[member.ID]outage
 }
 
 func newHealth() *Health {
-	return &Health{failed: map[member.ID]time.Time{}, stalled: map[member.ID]time.Time{}}
+	return &Health{failed: map[member.ID]time.Time{}, stalled: map[member.ID]time.Time{}, outages: map[member.ID]outage{}}
 }
 
 // noteStall notes that id was slow to send what it was asked for. It may only be busy, so
@@ -44,7 +45,7 @@ func (h *Health) doubtful(id member.ID) bool {
 func (h *Health) Failed(id member.ID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.failed[id] = time.Now()
+	h.failed[id], h.outages[id] = time.Now(), h.outages[id].prolonged()
 }
 
 // Answered notes that id is up.
@@ -52,6 +53,7 @@ func (h *Health) Answered(id member.ID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.failed, id)
+	delete(h.outages, id)
 }
 
 // Down reports whether id has failed lately.

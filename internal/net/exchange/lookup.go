@@ -476,6 +476,9 @@ func (x *Exchange) locate(ctx context.Context, req locateRequest, own []history.
 		markHearsay(named, station)
 		return take(from.ID, named)
 	})
+	if root, err := chunk.ParseHash(prefix); err == nil && r == everyone && collected[root] > len(witnesses)/2 && x.mayHideBoats(began) {
+		found = append(found, history.PerhapsCached(root))
+	}
 	for i, n := range found {
 		if r == everyone && n.Collected && n.Version.IsSettled() && collected[n.Hash] <= len(witnesses)/2 {
 			found[i].Hearsay = true

@@ -43,7 +43,7 @@ func hear(ctx context.Context, from member.ID, answers []history.Named) {
 // The fetch then has the whole timeout, as it may have to wait for the same silent peers. Any other search was in vain.
 func conclude(ctx context.Context, search *op.Watchdog, found []history.Named) (isNew bool) {
 	for _, n := range found {
-		if !n.Collected || !n.Hearsay && n.Version.IsSettled() {
+		if !n.Collected && !n.Presumed() || !n.Hearsay && n.Version.IsSettled() {
 			isNew = op.Reached(ctx, finding{root: n.Hash, hearsay: n.Hearsay, collected: n.Collected}, 1) || isNew
 		}
 	}
@@ -64,7 +64,7 @@ func foundOnlyOnBoats(ctx context.Context, prefix string) bool {
 // peer. If the timeout has cut this one short, that peer may only have been too late for it.
 func missesARetainer(ctx context.Context, found []history.Named) (misses bool) {
 	for _, n := range found {
-		if !n.Collected {
+		if !n.Collected && !n.Presumed() {
 			return false
 		}
 		misses = misses || op.HasReached(ctx, finding{root: n.Hash}) || op.HasReached(ctx, finding{root: n.Hash, hearsay: true})

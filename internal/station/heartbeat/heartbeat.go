@@ -282,7 +282,9 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 	m.host.Custody().Compare(from, p.Records)
 	if from == m.host.Sequencer() {
 		for _, id := range before {
-			m.x.Health.Answered(id)
+			if !slices.Contains(p.Down, id) {
+				m.x.Health.Answered(id)
+			}
 		}
 		for _, id := range p.Down {
 			m.x.Health.Failed(id)
