@@ -138,8 +138,8 @@ func (d *driver) perform(action epoch.Action) {
 	case epoch.Plan, epoch.Divide, epoch.Assemble, epoch.End:
 		d.flights.Perform(a)
 	case epoch.Vote:
-		frames := d.flights.FramesOf(a.Flights)
-		d.answer(func(ctx context.Context) epoch.Event { return d.publish(ctx, a, frames) })
+		frames, late := d.flights.TakeFrames(a.Flights)
+		d.answer(func(ctx context.Context) epoch.Event { return d.publish(ctx, a, frames, late) })
 	case epoch.Compare:
 		d.answer(func(ctx context.Context) epoch.Event { return d.compare(ctx, a) })
 	case epoch.Gather:

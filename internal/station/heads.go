@@ -23,7 +23,7 @@ import (
 const headsKey = "station/heads"
 
 // heads is the roots, settled by stations, that no other known root contains.
-// There is one, except after a split. Their top trees and logs are on disk.
+// There is one, except after a split. Their logs are on disk, and their top trees are or soon will be.
 // The first is the head, and is only ever replaced by a root that contains it.
 type heads struct {
 	changing sync.Mutex
@@ -57,9 +57,10 @@ func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]by
 	return s.store.Put(root.Chunk(), chunk.Chunk{})
 }
 
-// holdTop makes the store hold a root's chunk, log and top tree.
+// holdTop makes the store hold a root's chunk, log and top tree. While top nodes are on their way, it leaves the tree to them.
+// Nor does it look at the nodes that the head has too. Custody sees to all that is left out so.
 func (s *Station) holdTop(ctx context.Context, root history.Root, from member.ID) error {
-	if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil {
+	if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil || !s.x.TopSender().IsZero() {
 		return err
 	}
 	return s.merger.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.sourcesOfRoots(from)...)
@@ -127,7 +128,7 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
-// learn takes in a root that a station has settled, durably, with its top tree and log.
+// learn takes in a root that a station has settled, durably, with what holdTop gets of it.
 func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) error {
 	if slices.Contains(s.heads.list(), root) {
 		return nil

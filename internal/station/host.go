@@ -49,6 +49,10 @@ func (h host) HoldTop(ctx context.Context, root history.Root, from member.ID) er
 	return h.s.holdTop(ctx, root, from)
 }
 
+func (h host) HoldLog(ctx context.Context, root history.Root) error { return h.s.holdLog(ctx, root) }
+
+func (h host) SourcesOfRoots() [][32]byte { return h.s.sourcesOfRoots(h.s.Sequencer()) }
+
 func (h host) HoldBase(ctx context.Context, base chunk.Hash) error {
 	_, err := h.s.holdBase(ctx, base)
 	return err

@@ -34,6 +34,7 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
 	frames, proposal.Bytes = firstFrames(frames)
+	proposal.Bytes += copies.Bytes()
 	tally := quorum.NewTally(proposal)
 	req := voteRequest{root, s.ancestry.Summaries.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
 	type reply struct {
@@ -123,12 +124,16 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 	return ballot, nil
 }
 
-// publish puts a root to the vote.
-func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
+// publish puts a root to the vote. The late frames follow once the outcome is clear.
+func (d *driver) publish(ctx context.Context, a epoch.Vote, frames, late []chunk.Frame) epoch.Event {
 	ancestrySummary := d.ancestry.Publish(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), a.Root)
 	var copies *broadcast.CopyNews
-	if len(a.Locations) > 0 {
+	if len(a.Locations)+len(late) > 0 {
 		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
+	}
+	if len(late) > 0 {
+		copies.Top = &broadcast.LateTop{Root: a.Root.Hash, From: d.self}
+		defer d.spawn(func(ctx context.Context) { d.broadcast.SendTop(ctx, a.Root.Hash, late, d.scheduler.Pause) })
 	}
 	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
 	return epoch.Voted{Number: a.Number, Ancestry: ancestrySummary, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}

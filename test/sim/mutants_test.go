@@ -31,7 +31,7 @@ var mutants = []mutant{
 	{"a replay of an index skips the documents that aren't lost", "assembler/assign.go",
 		"epoch.Documents && a.losesIndexes", "epoch.Documents && bug(false, a.losesIndexes)", "unreadable root"},
 	{"a replay doesn't trouble with one segment", "sequencer/replay.go",
-		"case len(e.Lost) == 0:", "case len(e.Lost) <= bug(1, 0):", "false replay"},
+		"case len(e.Lost) == 0 &&", "case len(e.Lost) <= bug(1, 0) &&", "false replay"},
 	{"the next sequencer isn't asked for a replay", "shore/shore.go",
 		"if m.replay != nil {", "if bug(false, m.replay != nil) {", "missing copy"},
 	{"a replay never starts while its root is remembered", "sequencer/replay.go",

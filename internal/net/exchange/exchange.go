@@ -38,6 +38,7 @@ type Exchange struct {
 	Log     *slog.Logger
 	// Builders says who has the segments that may not have reached their custodians yet.
 	Builders Builders
+	Tops     Tops
 	// CaughtUp is nil unless this peer works as a station.
 	CaughtUp atomic.Pointer[func() bool]
 

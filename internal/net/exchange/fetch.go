@@ -216,7 +216,7 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 			}
 		}
 	}
-	todo = j.stillLacking(ctx, j.inTurn(ctx, todo, j.holders))
+	todo = j.stillLacking(ctx, j.inTurn(ctx, j.lessComingTops(ctx, todo), j.holders))
 	// A search involves every station and boat, so a fleet that is merely busy must not start on thousands.
 	busy := j.stall == custodianStall && errors.Is(j.cause, errStalled)
 	if len(todo) == 0 || ctx.Err() != nil || j.glancing || busy {
@@ -269,6 +269,9 @@ func (x *Exchange) topHolders(hints []member.ID) []member.ID {
 	var neighbours []member.ID
 	if len(roster.Stations()) > member.SmallFleet {
 		neighbours = roster.Custodians(self[:])
+	}
+	if sender := x.TopSender(); !sender.IsZero() { // nobody else has the newest nodes yet
+		hints, first = append([]member.ID{sender}, hints...), first+1
 	}
 	slices.Reverse(witnesses)
 	return slices.Concat(hints[:first], neighbours, hints[first:], witnesses)

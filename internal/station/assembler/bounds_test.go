@@ -67,7 +67,7 @@ func TestTheInlineRowsOfAnEpochAreBounded(t *testing.T) {
 }
 
 func TestNoOrderGrowsWithTheHistory(t *testing.T) {
-	e := assembler.Epoch{Commits: epoch.Commits{Stored: []chunk.Hash{{1}}}}
+	e := assembler.Epoch{Commits: epoch.Commits{PackedPlan: epoch.PackedPlan{Stored: []chunk.Hash{{1}}}}}
 	marks := make([]byte, 4<<10)
 	for n := range 3000 {
 		long := numberedRun(0, n)

@@ -3,7 +3,8 @@
 // Every station keeps the top tree and the log, and an epoch may rewrite all of
 // the first: megabytes, which the sequencer can't send to hundreds. It sends them
 // to the witnesses, with the vote. Every other station follows a witness or
-// another follower, and passes on what comes as it comes.
+// another follower, and passes on what comes as it comes. If the lowest nodes of the
+// top tree are many, they follow the vote by the same ways, and nobody waits for them (top.go).
 //
 // A broadcast only saves time. What a station misses it fetches, from the station that it follows if
 // that has it. So even a root whose frames went astray goes down the tree, and not from the sequencer to everyone.
@@ -34,7 +35,7 @@ const (
 	// bulletinBytes is the unit in which frames are passed on.
 	bulletinBytes = 128 << 10
 	// A follower that is maxBulletins behind is dropped.
-	maxBulletins = 256
+	maxBulletins = 1024
 	// longestSpread bounds the wait for a root whose frames were missed, while those of later roots keep coming.
 	longestSpread = 15 * time.Second
 )
@@ -45,12 +46,25 @@ type bulletin struct {
 	Root     *history.Root           `cbor:"2,keyasint,omitempty"`
 	Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
 	Copies   *CopyNews               `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+	Late     bool                    `cbor:"5,keyasint,omitempty"` // it is of top nodes that follow their root
+	Ended    chunk.Hash              `cbor:"6,keyasint,omitzero"`  // the root of which no more will follow
 }
 
 // CopyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
 type CopyNews struct {
 	Built []exchange.Built
 	Bases []history.Root
+	Top   *LateTop `cbor:",omitempty"`
+}
+
+// Bytes returns about how long the news is, which may be nil.
+func (c *CopyNews) Bytes() (n int) {
+	if c != nil {
+		for _, b := range c.Built {
+			n += len(b.Station) + len(b.Anchors)
+		}
+	}
+	return n
 }
 
 // A Host is the rest of the station.
@@ -86,7 +100,10 @@ func New(x *exchange.Exchange, ancestry history.Ancestry, cu *custody.Custodian,
 }
 
 // Serve lets other stations follow this one, until the node closes.
-func (r *Relay) Serve() { r.x.Node.Handle(method, r.serve) }
+func (r *Relay) Serve() {
+	r.x.Node.Handle(method, r.serve)
+	r.x.Node.Handle(topMethod, r.serveTop)
+}
 
 // pass gives a bulletin to every follower, and waits for none.
 func (r *Relay) pass(b bulletin) {
@@ -106,13 +123,20 @@ func (r *Relay) passFrames(frames []chunk.Frame, copies *CopyNews) {
 	if copies != nil {
 		r.pass(bulletin{Copies: copies})
 	}
+	for _, b := range bulletinsOf(frames) {
+		r.pass(b)
+	}
+}
+
+func bulletinsOf(frames []chunk.Frame) (bulletins []bulletin) {
 	first, size := 0, 0
 	for i, frame := range frames {
 		if size += len(frame.Body); size >= bulletinBytes || i == len(frames)-1 {
-			r.pass(bulletin{Frames: frames[first : i+1]})
+			bulletins = append(bulletins, bulletin{Frames: frames[first : i+1]})
 			first, size = i+1, 0
 		}
 	}
+	return bulletins
 }
 
 func (r *Relay) follow() (bulletins chan bulletin, leave func()) {
@@ -151,6 +175,9 @@ func (r *Relay) putFrames(frames []chunk.Frame, copies *CopyNews) {
 	if copies != nil {
 		r.x.Builders.Note(copies.Built)
 		r.custody.CopyToo(copies.Bases)
+		if top := copies.Top; top != nil && top.From != r.self {
+			r.x.Tops.Expect(top.Root, top.From)
+		}
 	}
 	for _, f := range frames {
 		_ = r.x.Store.PutFrame(f)
@@ -295,6 +322,10 @@ func (r *Relay) read(ctx context.Context, source member.ID, latest chan history.
 			return err
 		}
 		r.setUpstream(source)
+		if b.Late {
+			r.takeLate(b)
+			continue
+		}
 		r.passFrames(b.Frames, b.Copies)
 		r.putFrames(b.Frames, b.Copies)
 		if b.Root != nil {

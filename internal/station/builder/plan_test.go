@@ -19,14 +19,14 @@ func TestALongPlanIsStoredInPiecesAndReadBack(t *testing.T) {
 	for n := range uint64(10_000) {
 		plan.Parts = append(plan.Parts, history.Info{First: n + 1, Last: n + 1, Parent: history.Settled(chunk.Hash{1})}.Whole())
 	}
-	if pieces, err := StorePlan(store, history.Plan{Parts: plan.Parts[:100]}); pieces != nil || err != nil {
-		t.Errorf("a short plan is stored in %d pieces (%v)", len(pieces), err)
-	}
-	pieces, err := StorePlan(store, plan)
-	if err != nil || len(pieces) < 2 {
-		t.Fatalf("a long one is stored in %d pieces (%v)", len(pieces), err)
-	}
-	if read, err := planOf(t.Context(), store, &epoch.Commits{Stored: pieces}); err != nil || !reflect.DeepEqual(read, plan) {
-		t.Errorf("it is read back with %d parts (%v)", len(read.Parts), err)
+	for parts, stored := range map[int]bool{100: false, 10_000: true} {
+		plan := history.Plan{Parts: plan.Parts[:parts]}
+		packed, err := PackPlan(store, plan)
+		if err != nil || stored && len(packed.Stored) < 2 || !stored && packed.Stored != nil || len(packed.Compressed) > 40*parts {
+			t.Fatalf("a plan of %d parts has %d pieces, and %d bytes in an order (%v)", parts, len(packed.Stored), len(packed.Compressed), err)
+		}
+		if read, err := planOf(t.Context(), store, &epoch.Commits{PackedPlan: packed}); err != nil || !reflect.DeepEqual(read, plan) {
+			t.Errorf("one of %d is read back with %d parts (%v)", parts, len(read.Parts), err)
+		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/merge/settle"
 	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/extsort"
@@ -38,7 +37,7 @@ type heldRows struct {
 
 // HoldRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
 func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *extsort.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
-	cover, err := settle.NewGrid(b.merger.Reader, b.host.Head().Top).Cover(ctx, set)
+	cover, err := b.cover(ctx, set)
 	if err != nil {
 		return epoch.Rows{}, nil, err
 	}

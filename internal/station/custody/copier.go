@@ -148,12 +148,17 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 		return !slices.ContainsFunc(cu.x.Builders.Of(seg.Anchor), cu.x.Health.Down)
 	}
 	for _, root := range roots {
+		sh := share{Replay: epoch.Replay{Base: before, Root: root.Root}}
+		cu.withTop(ctx, before, root.Root, func() (err error) {
+			sh.segments, err = cu.newShare(ctx, cu.store, before, root.Root)
+			return err
+		})
 		for _, base := range root.bases {
 			if cu.store.Has(base.Hash) {
-				all = append(all, cu.newShare(ctx, cu.x.Glancing(), root.Root, base)...) // it may be nowhere, and no search must hold up the copies
+				segments, _ := cu.newShare(ctx, cu.x.Glancing(), root.Root, base) // it may be nowhere, and no search must hold up the copies
+				all = append(all, segments...)
 			}
 		}
-		sh := share{epoch.Replay{Base: before, Root: root.Root}, cu.newShare(ctx, cu.reader, before, root.Root)}
 		all, shares, before = append(all, sh.segments...), append(shares, sh), root.Root
 		orphans = append(orphans, share{sh.Replay, slices.DeleteFunc(slices.Clone(sh.segments), builderUp)})
 	}
@@ -212,11 +217,11 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
 // isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
-func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, root history.Root) []prolly.Subtree {
-	segments, _ := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.mustCopy) // the repair pass reports a top tree that can't be read
+func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, root history.Root) ([]prolly.Subtree, error) {
+	segments, err := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.mustCopy)
 	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
 		return cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
-	})
+	}), err
 }
 
 // mustCopy reports whether this station is a key's custodian or, while only one of those is up, their first stand-in that is.

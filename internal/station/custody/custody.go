@@ -75,6 +75,8 @@ type Host interface {
 	NamesLock() sync.Locker
 	// HoldTop makes the store hold a root's chunk, log and top tree.
 	HoldTop(ctx context.Context, root history.Root, from member.ID) error
+	// SourcesOfRoots says whom to ask first for the nodes of a new root.
+	SourcesOfRoots() [][32]byte
 	// HoldBase makes the store hold the chunk and log of a root that a run builds on.
 	HoldBase(ctx context.Context, base chunk.Hash) error
 

@@ -304,6 +304,7 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	}
 	l, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
 	failure = p.searchAfter(ctx, failure, h, func() (err error) {
+		p.replayTop(ctx, h)
 		l, err = p.listLacking(ctx, p.reader, h, true)
 		return err
 	})

@@ -185,14 +185,17 @@ func (p *pass) replayHead(ctx context.Context, h chunk.Hash) bool {
 		}
 	}
 	bases := cu.containedIn(ctx, heads[at], held)
-	if len(bases) == 0 || p.hasLostPartOf(ctx, bases[len(bases)-1]) {
-		return false
-	} else if !p.urgent {
-		return cu.replay(ctx, bases[len(bases)-1], heads[at]) == nil
+	return len(bases) > 0 && !p.hasLostPartOf(ctx, bases[len(bases)-1]) && p.replayFrom(ctx, bases[len(bases)-1], heads[at])
+}
+
+// replayFrom has a root replayed, and reports whether that went well.
+func (p *pass) replayFrom(ctx context.Context, base, root history.Root) bool {
+	if !p.urgent {
+		return p.replay(ctx, base, root) == nil
 	}
 	p.attemptsMu.Lock()
 	defer p.attemptsMu.Unlock()
-	return cu.replayInTime(ctx, bases[len(bases)-1], heads[at], p.attempts) == nil
+	return p.replayInTime(ctx, base, root, p.attempts) == nil
 }
 
 // hasLostPartOf reports whether some of this station's share of a root is on no station in reach. The versions of a segment
@@ -313,15 +316,8 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, a *attempts, wo
 // baseFor returns the newest root that a root contains and of which this station has its
 // share, or will have. That may be the empty root. It also reports whether little history lies between the two.
 func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named datedRoot, made map[chunk.Hash]bool) (_ history.Root, short bool) {
-	var held []history.Named
-	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
-		if !n.Collected && n.Hash != root.Hash && n.Time <= named.Time+1 && (made[n.Hash] || !cu.state.isQueued(n.Hash)) {
-			held = append(held, n)
-		}
-		return nil
-	})
-	slices.SortFunc(held, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
-	bases := cu.containedIn(ctx, root, held[:min(len(held), basesTried)])
+	held := cu.rootsBefore(named.Named, func(n history.Named) bool { return made[n.Hash] || !cu.state.isQueued(n.Hash) })
+	bases := cu.containedIn(ctx, root, held)
 	if len(bases) == 0 {
 		return cu.db.Empty(), false
 	}
@@ -332,4 +328,16 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 		}
 	}
 	return base, isShort(held[slices.IndexFunc(held, func(n history.Named) bool { return n.Hash == base.Hash })], named.Named)
+}
+
+// rootsBefore returns the newest retained roots that are usable, and no newer than another.
+func (cu *Custodian) rootsBefore(root history.Named, usable func(history.Named) bool) (older []history.Named) {
+	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
+		if !n.Collected && n.Hash != root.Hash && n.Time <= root.Time+1 && usable(n) {
+			older = append(older, n)
+		}
+		return nil
+	})
+	slices.SortFunc(older, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	return older[:min(len(older), basesTried)]
 }

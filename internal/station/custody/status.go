@@ -17,18 +17,22 @@ type counted struct {
 	mu     sync.Mutex
 	roster chunk.Hash
 	under  map[chunk.Hash]int64
+	last   int64
 }
 
 // CountShare returns how many of the head's segments are in this station's custody.
-func (cu *Custodian) CountShare(ctx context.Context) (segments int64) {
+func (cu *Custodian) CountShare(ctx context.Context) int64 {
 	c, roster := &cu.counted, cu.roster().Digest()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.roster != roster || len(c.under) > maxSeen {
 		c.roster, c.under = roster, map[chunk.Hash]int64{}
 	}
-	segments, _ = cu.countUnder(ctx, history.Tree(cu.newest().Top), c.under) // custody reports a top tree that is damaged
-	return segments
+	// Custody reports a top tree that is damaged. One that is only late leaves the count as it was.
+	if segments, err := cu.countUnder(ctx, history.Tree(cu.newest().Top), c.under); err == nil || cu.x.TopSender().IsZero() {
+		c.last = segments
+	}
+	return c.last
 }
 
 func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {

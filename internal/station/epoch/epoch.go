@@ -227,14 +227,23 @@ type Location struct {
 // Commits is what the document stage must know of its epoch.
 type Commits struct {
 	Plan history.Plan
-	// Stored names the chunks that hold the plan, if that is long. An order then goes without it, and its owner fetches them.
-	Stored []chunk.Hash `cbor:",omitempty"`
-	Base   history.Root
+	PackedPlan
+	Base history.Root
 	// Partial says that Base has its documents, but its indexes are still being built.
 	Partial bool
 	// Forked says that some writer has forked, so that the log of Base must be read.
 	Forked bool
 }
+
+// A PackedPlan is what an order has in place of a plan that is not short.
+type PackedPlan struct {
+	Compressed []byte `cbor:",omitempty"`
+	// Stored names the chunks that hold a long one, which the owner fetches.
+	Stored []chunk.Hash `cbor:",omitempty"`
+}
+
+// Packed reports whether it stands for a plan.
+func (p PackedPlan) Packed() bool { return len(p.Compressed)+len(p.Stored) > 0 }
 
 // A Report is what has become of a job. It has the Result when that is new, and whenever the job is ordered again.
 type Report struct {

@@ -91,9 +91,9 @@ type (
 	Planned struct {
 		Flight Flight
 		Plan   history.Plan
-		Stored []chunk.Hash // as in Commits
-		Log    chunk.Hash   // of the root to come
-		Forked bool         // some writer in it has forked
+		PackedPlan
+		Log    chunk.Hash // of the root to come
+		Forked bool       // some writer in it has forked
 		// From is set if the plan starts from another root than the base: the empty one, to recompute everything, or a checkpoint.
 		From *history.Root
 		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.
@@ -101,7 +101,9 @@ type (
 		Verdicts []Verdict // one for each offer
 		// Lost, for a replay, lists in key order the segments to make again. If there are none, the plan is empty.
 		Lost []prolly.Subtree
-		Err  string
+		// TopLost says instead that nodes of its top tree are lost, so that the whole root must be made again.
+		TopLost bool
+		Err     string
 	}
 	// Divided answers Divide.
 	Divided struct {

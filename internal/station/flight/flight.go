@@ -31,7 +31,7 @@ type flight struct {
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
 
 	framesMu sync.Mutex
-	frames   []chunk.Frame // written for its log and top tree
+	frames   []written // for its log and top tree
 	began    time.Time
 	divided  time.Time // the indexes
 	replays  []any     // what to log if it is a replay, once the sequencer goes ahead with its plan
@@ -73,23 +73,46 @@ func (r *Runner) endFlight(number epoch.Flight) {
 	})
 }
 
-// FramesOf returns what some flights have written for their logs and top trees.
-func (r *Runner) FramesOf(flights []epoch.Flight) (frames []chunk.Frame) {
+type written struct {
+	chunk.Frame
+	lowest bool // it is of a top node that lists segments
+}
+
+// voteBytes is the most that a vote carries of those nodes. More would take longer than the round trip in which a call fetches its own.
+const voteBytes = 256 << 10
+
+// TakeFrames returns what some flights have written for their logs and top trees: what goes with the vote, and what follows it.
+func (r *Runner) TakeFrames(flights []epoch.Flight) (voted, late []chunk.Frame) {
+	var all []written
 	for _, number := range flights {
 		f := r.flights[number]
 		f.framesMu.Lock()
-		frames = append(frames, f.frames...)
+		all, f.frames = append(all, f.frames...), nil
 		f.framesMu.Unlock()
 	}
-	return frames
+	bytes := 0
+	for _, w := range all {
+		if w.lowest {
+			bytes += len(w.Body)
+		}
+	}
+	for _, w := range all {
+		if w.lowest && bytes > voteBytes {
+			late = append(late, w.Frame)
+		} else {
+			voted = append(voted, w.Frame)
+		}
+	}
+	return voted, late
 }
 
-func (f *flight) sink() chunk.Sink {
+// Put implements chunk.Sink.
+func (f *flight) Put(c, like chunk.Chunk) error {
 	return builder.FrameSink{Store: f.store, Custody: f.custody, To: func(frame chunk.Frame) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
-		f.frames = append(f.frames, frame)
-	}}
+		f.frames = append(f.frames, written{frame, prolly.ListsSegments(c)})
+	}}.Put(c, like)
 }
 
 func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
@@ -99,7 +122,7 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 	}
 	planned, err := choose(ctx, a)
 	if err == nil {
-		planned.Stored, err = builder.StorePlan(f.store, planned.Plan)
+		planned.PackedPlan, err = builder.PackPlan(f.store, planned.Plan)
 	}
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
@@ -159,7 +182,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	if err != nil {
 		return p, err
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f.sink(), base); err != nil {
+	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, base); err != nil {
 		return p, err
 	}
 	next := history.Root{Log: p.Log}
@@ -202,21 +225,22 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	return p, nil
 }
 
-// planReplay finds the lost segments of a root and, if there are any, the commits that lead to it from the base.
+// planReplay finds the lost segments or top nodes of a root and, if there are any, the commits that lead to it from the base.
 func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
 	root := *a.Replay
-	for _, r := range []history.Root{a.Base, root} {
-		if err := f.host.HoldTop(ctx, r, f.self); err != nil {
+	if err := cmp.Or(f.host.HoldTop(ctx, a.Base, f.self), f.host.HoldLog(ctx, root)); err != nil {
+		return p, err
+	}
+	if p.TopLost = f.custody.TopLost(ctx, a.Base, root); !p.TopLost {
+		if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden...); err != nil || len(p.Lost) == 0 {
 			return p, err
 		}
 	}
-	if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden...); err != nil || len(p.Lost) == 0 {
-		return p, err
-	}
 	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints, a.Hidden...); whole != a.Base {
-		a.Base, p.From = whole, &whole
-		if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden...); err != nil {
-			return p, err
+		if a.Base, p.From = whole, &whole; !p.TopLost {
+			if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden...); err != nil {
+				return p, err
+			}
 		}
 	}
 	if _, recomputed, err := history.RecomputedApart(ctx, f.merger.Reader, a.Base, root); err != nil {
@@ -231,7 +255,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if p.Plan, _, err = f.ancestry.Plan(ctx, a.Base, parts); err != nil {
 		return p, err
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f.sink(), a.Base); err != nil {
+	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, a.Base); err != nil {
 		return p, err
 	} else if p.Log != root.Log {
 		return p, fmt.Errorf("the commits in reach don't lead from root %s to root %s", a.Base.Hash.Short(), root.Hash.Short())
@@ -240,7 +264,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	for i := range p.Plan.Parts {
 		p.Plan.Parts[i].Marks = nil
 	}
-	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted)}
+	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "top", p.TopLost, "runs", len(p.Unsorted)}
 	p.Forked, err = root.Forked(ctx, f.merger.Reader)
 	return p, err
 }
@@ -388,7 +412,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		err = f.check(ctx, a.Check)
 	}
 	if err == nil {
-		e.Root, err = f.cachingMerger().AssembleList(ctx, f.sink(), a.From, a.Built, a.Log)
+		e.Root, err = f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
 	}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e

@@ -166,6 +166,7 @@ func (l *largeFleet) settle() {
 			planned := epoch.Planned{Flight: a.Flight, Log: a.Base.Log}
 			if len(a.Offers) > 0 {
 				planned.Plan, planned.Log, planned.Verdicts = plan, l.hash(), []epoch.Verdict{{Used: true}}
+				planned.PackedPlan = sure(builder.PackPlan(l.store, plan))
 			}
 			l.machine.Planned(0, planned)
 		case epoch.Divide:
@@ -189,11 +190,13 @@ func (l *largeFleet) settle() {
 				})
 			}
 			l.time("assemble", func() {
-				e.Root = sure(l.flight.cachingMerger().AssembleList(ctx, l.flight.sink(), a.From, a.Built, a.Log))
+				e.Root = sure(l.flight.cachingMerger().AssembleList(ctx, l.flight, a.From, a.Built, a.Log))
 			})
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
-			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), base)
+			l.flights = map[epoch.Flight]*flight{0: l.flight}
+			frames, late := l.TakeFrames([]epoch.Flight{0})
+			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), carry(l, "top", late), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}
 	}
@@ -223,10 +226,10 @@ type voteRequest struct {
 }
 
 // learn does what every other station does with a new root.
-func (l *largeFleet) learn(vote voteRequest, base history.Root) {
+func (l *largeFleet) learn(vote voteRequest, late []chunk.Frame, base history.Root) {
 	l.time("learn-hints", func() { l.x.Builders.Note(vote.Copies.Built) })
 	l.time("learn-frames", func() {
-		for _, f := range vote.Frames {
+		for _, f := range append(vote.Frames, late...) {
 			sure(0, l.follower.PutFrame(f))
 		}
 	})

@@ -29,6 +29,8 @@ type Host interface {
 	Step(epoch.Event)
 	// HoldTop makes the store hold a root's chunk, log and top tree.
 	HoldTop(ctx context.Context, root history.Root, from member.ID) error
+	// HoldLog makes it hold only the chunk and the log.
+	HoldLog(ctx context.Context, root history.Root) error
 	// HoldBasesOf makes the store hold the logs of the roots that some runs build on.
 	HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error
 	// RunsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.

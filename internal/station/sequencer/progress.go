@@ -97,7 +97,9 @@ func (k *remaking) note(r *replay) {
 
 // remakes yields what a replay that has its plan is to make.
 func (r *replay) remakes(yield func(remake) bool) {
-	if a := r.flight.assembler; a != nil {
+	if a := r.flight.assembler; a != nil && a.RemakeRoot != nil {
+		yield(remake{a.Base.Hash, a.RemakeRoot.Top})
+	} else if a != nil {
 		for _, seg := range a.Remake {
 			if !yield(remake{a.Base.Hash, seg.Hash}) {
 				return

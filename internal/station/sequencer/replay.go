@@ -149,7 +149,7 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 	switch {
 	case e.Err != "":
 		f.failure = &epoch.Failure{Why: e.Err}
-	case len(e.Lost) == 0:
+	case len(e.Lost) == 0 && !e.TopLost:
 		s.noteInVain(r)
 		s.endReplay(r, "")
 	case r.large && s.revive(), s.holdsBack(r): // the loss was noticed meanwhile
@@ -160,8 +160,12 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		s.end(f)
 	default:
 		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), r.large
-		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
-			Commits: epoch.Commits{Plan: e.Plan, Stored: e.Stored, Base: *cmp.Or(e.From, &r.Base), Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
+		next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
+			Commits: epoch.Commits{Plan: e.Plan, PackedPlan: e.PackedPlan, Base: *cmp.Or(e.From, &r.Base), Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}
+		if e.TopLost {
+			next.RemakeRoot = &r.Root
+		}
+		f.assembler = assembler.New(s.now, next, &s.fleet, s.out)
 		s.notePlanned(r)
 	}
 }

@@ -198,6 +198,9 @@ func (n *Node) childSpan(self *Subtree, i int) Span {
 
 func (n *Node) listsSegments() bool { return n.kind == Top && n.level == 1 }
 
+// ListsSegments reports whether a chunk is one of the lowest nodes of a top tree.
+func ListsSegments(c chunk.Chunk) bool { return bytes.HasPrefix(c.Data, []byte{byte(Top), 1}) }
+
 // A pointer is the value of an entry above the leaves.
 type pointer struct {
 	hash  chunk.Hash

@@ -1,0 +1,78 @@
+package repair_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	. "tidewater/test/harness"
+)
+
+func refuseAll(p *TestPeer, methods ...string) {
+	for _, name := range methods {
+		p.Core().Node.Handle(link.Method{Name: name}, func(context.Context, *link.Stream) error { return errors.New("no") })
+	}
+}
+
+// lackedTopNodes counts the nodes of its head's top tree that a station lacks.
+func lackedTopNodes(s *TestPeer) int {
+	return len(Must(fetch.Missing(Patient, s.Core().Store, history.Tree(s.Core().WorkingStation().Head().Top), nil, fetch.Top)))
+}
+
+// fleetWithLargeCommit returns a fleet of small segments, and a boat whose commit changes too many top nodes for a vote.
+func fleetWithLargeCommit(t *testing.T, stations int) (*Fleet, *TestPeer) {
+	t.Parallel()
+	f := NewFleet(t, stations, 2)
+	f.Load(500)
+	f.AwaitCheckpoint()
+	boat := f.Join("boat")
+	boat.MustSync()
+	boat.MustCommit(Puts(400, 9000)...)
+	return f, boat
+}
+
+func TestTopNodes(t *testing.T) {
+	t.Parallel()
+	t.Run("follow_the_vote", func(t *testing.T) {
+		f, boat := fleetWithLargeCommit(t, 8)
+		witness, want := f.Stations[1], boat.All("")
+		root := boat.SyncWith(f.Stations[7].Addr()).Root
+		showsAll(f, []string{root}, [][]string{want})
+		if witness.Served("top") == 0 {
+			t.Error("the vote carried them all")
+		}
+		for i, s := range f.Stations {
+			if n := lackedTopNodes(s); n > 0 {
+				t.Errorf("station %d lacks %d", i, n)
+			}
+		}
+		if n := f.Total("tidewater_replays_total"); n > 0 {
+			t.Errorf("%v roots were replayed", n)
+		}
+	})
+	for name, restart := range map[string]bool{"lost_with_the_sequencer": false, "lost_and_all_restart": true} {
+		t.Run(name, func(t *testing.T) {
+			f, boat := fleetWithLargeCommit(t, 5)
+			want := boat.All("")
+			refuseAll(f.Stations[0], "walk", "walk.bulk", "seek")
+			for _, s := range f.Stations[1:] {
+				refuseAll(s, "top")
+			}
+			root := boat.SyncWith(f.Stations[2].Addr()).Root
+			f.Drop(f.Stations[0])
+			if lackedTopNodes(f.Stations[1]) == 0 {
+				t.Fatal("the boat's station has the whole top tree")
+			}
+			if restart {
+				Stop(f.Stations...)
+				Start(f.Stations...)
+			}
+			f.Stations[2].MustCommit(Puts(30_000, 30_200)...) // a call that needs them waits
+			f.Stations[2].MustSync()
+			showsAll(f, []string{root}, [][]string{want})
+		})
+	}
+}
