@@ -211,7 +211,9 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	defer upload.Close()
 	release := lot.Rows.Close
 	defer func() { release() }()
-	if err := upload.Take(ctx, c.hello.Runs, settled); err != nil {
+	stop := s.driver.announce(ctx, uint64(max(c.hello.Edits, 0)), c.Edits.Load)
+	err = upload.Take(ctx, c.hello.Runs, settled)
+	if stop(); err != nil {
 		return result, err
 	}
 	held := slices.Clip(c.hello.Bases)

@@ -25,7 +25,19 @@ type Up struct {
 	Conveying bool         `cbor:"8,keyasint,omitempty"`  // a long message between the two, either way, is getting on
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
+	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
 }
+
+// An Upload is a large call that its station is still taking. It is also the event that has the sequencer told.
+// That is done every UploadInterval for as long as it gets on, and never after its offer.
+type Upload struct {
+	Number uint64 // among those of its station
+	Edits  uint64
+	Left   time.Duration // until it ends, at its pace so far
+}
+
+// UploadInterval is how often the sequencer hears of an upload.
+const UploadInterval = 500 * time.Millisecond
 
 // Hello says that a station follows this sequencer from now on.
 type Hello struct {

@@ -41,6 +41,7 @@ type Upload struct {
 type Progress struct {
 	Moved    atomic.Bool  // since the boat was last told so
 	Received atomic.Int64 // bytes
+	Edits    atomic.Int64 // checked and sorted
 	Steps    atomic.Int64 // pieces taken, a long one in parts, blocks checked, and news of the relay once only that is left
 }
 
@@ -191,7 +192,10 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 	}
 	replay, checked := history.NewReplay(run), 0
 	for b := range blocks {
-		n, err := u.readBlocks(ctx, b, blocks, func(edits []record.Edit) error { return settle.ReadEdits(replay, edits, add) })
+		n, err := u.readBlocks(ctx, b, blocks, func(edits []record.Edit) error {
+			defer u.Edits.Add(int64(len(edits)))
+			return settle.ReadEdits(replay, edits, add)
+		})
 		if bad, ok := errors.AsType[badEdits](err); ok {
 			return cmp.Or(writeErr, op.BadInput("run %s: %w", h.Short(), bad.error))
 		} else if err != nil {

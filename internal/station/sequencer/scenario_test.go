@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -27,6 +28,7 @@ import (
 //	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3".
 //	                   It may be a request to "recompute", or touch a segment that "needs=bce" as its custodians
 //	ask b 9            makes a call without commits
+//	uploading c 2s     says that c is taking a large call of so many "edits=9", which should end in that time
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
 //	slow-plan          makes the next plan last for ever; "stalls" says that it waits for data, and "computes" that it doesn't
@@ -111,6 +113,9 @@ func (w *world) Do(c scenario.Command) bool {
 		} else {
 			w.finish(w.orders[c[1]+c[0]])
 		}
+	case "uploading":
+		left, _ := time.ParseDuration(c[2])
+		s.Got(w.Now, c.Station(1), epoch.Up{Upload: &epoch.Upload{Edits: scenario.Number(c.Value("edits")), Left: left}})
 	case "ending":
 		w.ending = c[1]
 		w.finish(w.orders[c[1]+"indexes"])

@@ -14,6 +14,7 @@
 // documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
 // The large lane takes each station's calls in turn.
 // A large epoch also waits until half the jobs of the last one's indexes are built, and cores fall idle.
+// It may wait a little for uploads that are about to end, too (arrivals.go).
 //
 // The small lane moves the tip, the root that is put to the vote. The large lane
 // starts from the tip as it was. When a large epoch is done, the small lane gets a
@@ -102,6 +103,7 @@ type term struct {
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
+	arrivals
 	progress
 	stuck
 	voting
@@ -214,6 +216,8 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		}
 	case m.Conveying:
 		s.noteConveying(from)
+	case m.Upload != nil:
+		s.noteUpload(from, *m.Upload)
 	case m.Replay != nil:
 		s.askReplay(from, *m.Replay)
 	}
@@ -232,6 +236,9 @@ func (s *Sequencer) Divided(now epoch.Time, e epoch.Divided) {
 func (s *Sequencer) Assembled(now epoch.Time, e epoch.Assembled) {
 	if f := s.flight(e.Flight); f != nil {
 		f.assembler.Assembled(now, e)
+		if s.now = now; f.large && f.root() != nil {
+			s.notePace(f)
+		}
 		s.advance(now)
 	}
 }

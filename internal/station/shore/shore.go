@@ -123,6 +123,8 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.tell(epoch.Up{Holds: e.Roots})
 	case epoch.Copying:
 		m.tell(epoch.Up{Copying: true})
+	case epoch.Upload:
+		m.tell(epoch.Up{Upload: &e})
 	case epoch.Missed:
 		m.replay = &e.Replay
 		m.askReplay()

@@ -7,7 +7,7 @@ import (
 )
 
 func fleetOf26(segments int) config {
-	return config{seed: 1, stations: 26, segments: segments, bursts: 2, randomIDs: 0.11, costs: fittedCosts, design: productDesign}
+	return config{seed: 1, stations: 26, segments: segments, bursts: 2, randomIDs: 0.11, costs: productCosts(), design: productDesign}
 }
 
 func playCleanly(t *testing.T, c config, s scenario, calls, seeds int) map[string][]float64 {
@@ -23,7 +23,7 @@ func playCleanly(t *testing.T, c config, s scenario, calls, seeds int) map[strin
 func TestTheModelIsNearWhatRealStationsDid(t *testing.T) {
 	t.Parallel()
 	c := fleetOf26(4900)
-	c.bursts = 1
+	c.bursts, c.costs, c.design = 1, fittedCosts, fittedDesign
 	runs := playCleanly(t, c, bursts, 10, 3)
 	for figure, real := range map[string]float64{"survey p50": 30.3, "p99": 44, "small p99": 4.8, "MB a burst": 195} {
 		if got := mean(runs[figure]); math.Abs(got/real-1) > 0.25 {

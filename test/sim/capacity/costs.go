@@ -32,11 +32,19 @@ type costs struct {
 	WindowBytes float64
 }
 
+// fittedCosts are those of the build that ran on 250 real stations.
 var fittedCosts = costs{
 	SortEdit: 10.4, MoveRow: 2.3, DocumentEdit: 17, IndexRow: 8.5, Leaf: 230, MoveEntry: 2.6, Task: 1300, Pull: 4500,
-	ListTask: 26, ListCover: 0.13, TopNode: 130, Message: 100, Megabyte: 55_000,
+	ListTask: 26, ListCover: 0.39, TopNode: 130, Message: 100, Megabyte: 55_000,
 	SpeedSpread: 0.13, MovedShare: 0.7, BusyWait: 150_000,
 	RunBytes: 45, RowBytes: 73, EntryBytes: 100, DeltaBytes: 1050, WindowBytes: 384 << 10,
+}
+
+// productCosts scales those by what has been gained since, as measured on one machine.
+func productCosts() costs {
+	c := fittedCosts
+	c.ListTask, c.ListCover = 0.7*c.ListTask, 0.1*c.ListCover
+	return c
 }
 
 // The links and the boats are those of tools/bench/scale.
@@ -62,17 +70,19 @@ const (
 	followersEach  = 8
 	witnesses      = 5
 	askerBytes     = 3 << 20
+	voteBytes      = 256 << 10
 )
 
 // About how large the parts of messages are, in bytes.
 const (
 	headerBytes  = 200
-	taskBytes    = 200
-	segmentBytes = 130
-	inputBytes   = 80
+	taskBytes    = 110
+	segmentBytes = 80
+	inputBytes   = 50
 	keyBytes     = 45
 	hintBytes    = 4
-	topBytes     = 60 // of a delta of a top node, for each child that changes, and as much again for the node
+	pathBytes    = 30_000 // the lowest top nodes that one query reads
+	topBytes     = 60     // of a delta of a top node, for each child that changes, and as much again for the node
 )
 
 func micros(us float64) time.Duration { return time.Duration(us * float64(time.Microsecond)) }
