@@ -41,7 +41,7 @@ func (cu *Custodian) TopLost(ctx context.Context, older, root history.Root) bool
 func (p *pass) replayTop(ctx context.Context, h chunk.Hash) {
 	root, err := history.LoadRoot(ctx, p.store, h)
 	named, ok, _ := history.Names{Store: p.store}.Get(h)
-	if err != nil || !ok {
+	if err != nil || !ok || p.x.Alone() { // a lone station has nobody to share a replay with, and rebuilds at once
 		return
 	}
 	for _, base := range slices.Backward(p.containedIn(ctx, root, p.rootsBefore(named, func(n history.Named) bool { return isShort(n, named) }))) {
