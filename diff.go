@@ -40,7 +40,7 @@ func (s *DiffStat) add(d atlas.Difference) {
 		s.Removed++
 	default:
 		s.Changed++
-		for name := range record.Differing(d.Before.AppendShown(nil), d.After.AppendShown(nil)) {
+		for name := range d.Before.Differing(d.After) {
 			s.Fields[name.String()]++
 		}
 	}

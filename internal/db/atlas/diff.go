@@ -1,11 +1,12 @@
 package atlas
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -97,11 +98,12 @@ func (db *DB) suspects(ctx context.Context, views []*view, limit int64, out *ext
 
 func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(Difference) error) error {
 	var states [2][]record.State
+	var sides errgroup.Group
 	for side, v := range views {
-		var err error
-		if states[side], err = v.states(ctx, keys); err != nil {
-			return err
-		}
+		sides.Go(func() (err error) { states[side], err = v.states(ctx, keys); return err })
+	}
+	if err := sides.Wait(); err != nil {
+		return err
 	}
 	for i, key := range keys {
 		if before, after := states[0][i], states[1][i]; !showSame(before, after) {
@@ -117,5 +119,8 @@ func showSame(a, b record.State) bool {
 	if !a.Live() || !b.Live() {
 		return a.Live() == b.Live()
 	}
-	return bytes.Equal(a.AppendShown(nil), b.AppendShown(nil))
+	for range a.Differing(b) {
+		return false
+	}
+	return true
 }

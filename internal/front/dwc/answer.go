@@ -157,26 +157,25 @@ func (a *Answer) Write(w io.Writer, l Layout) error {
 
 // Each calls f with every record, as JSON.
 func (a *Answer) Each(f func(record string) error) error {
-	r, err := a.lines.Reader()
-	if err != nil {
-		return err
-	}
-	lines := bufio.NewScanner(r)
-	lines.Buffer(make([]byte, 64<<10), int(r.Size())+1) // merged edits can take a record past its usual limit
-	for lines.Scan() {
-		if err := f(lines.Text()); err != nil {
-			return err
+	return a.eachBlock(func(lines string) error {
+		for line := range strings.Lines(lines) {
+			if err := f(strings.Clone(strings.TrimSuffix(line, "\n"))); err != nil { // so that to keep it doesn't keep its block
+				return err
+			}
 		}
-	}
-	return lines.Err()
+		return nil
+	})
 }
 
 // objects calls f with every record, which is valid until f returns.
 func (a *Answer) objects(f func(object) error) error {
-	var o object
-	return a.Each(func(record string) error {
-		o = parseObject(o, record)
-		return f(o)
+	return a.eachBlock(func(lines string) error {
+		for _, o := range recordsOf(lines) {
+			if err := f(o); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -221,6 +220,14 @@ func (s schema) add(o object) {
 	}
 }
 
+func schemaOf(lines string, _ bool) schema {
+	s := schema{}
+	for _, o := range recordsOf(lines) {
+		s.add(o)
+	}
+	return s
+}
+
 // leadingFields are those that people look for first.
 func leadingFields() []string {
 	return []string{idField, "scientificName", "eventDate", "decimalLatitude", "decimalLongitude"}
@@ -253,7 +260,12 @@ func (s schema) ordered(lead []string) []string {
 // columns reads the answer through to find its columns.
 func (a *Answer) columns() ([]string, schema, error) {
 	s := schema{}
-	err := a.objects(func(o object) error { s.add(o); return nil })
+	err := mapBlocks(a, schemaOf, func(part schema) error {
+		for name, shape := range part {
+			s[name] |= shape
+		}
+		return nil
+	})
 	return s.columns(a.query.Fields), s, err
 }
 

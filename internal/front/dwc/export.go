@@ -2,7 +2,7 @@ package dwc
 
 import (
 	"bufio"
-	"cmp"
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -55,22 +55,28 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	if withRoot {
 		columns = append(columns, rootColumn)
 	}
-	out, g, root := csv.NewWriter(w), newGrid(columns), quoted(a.Root)
-	if err := out.Write(columns); err != nil {
+	if err := csv.NewWriter(w).WriteAll([][]string{columns}); err != nil {
 		return err
 	}
-	err = a.objects(func(o object) error {
-		row := g.text(append(o, field{rootColumn, root}, field{creditsColumn, quoted(credits)}))
-		credits = "" // once is enough
-		if len(row) > 1 || row[0] != "" {
-			return out.Write(row)
+	return mapBlocks(a, func(lines string, first bool) []byte {
+		text := bytes.NewBuffer(make([]byte, 0, len(lines)))
+		out, g := csv.NewWriter(text), newGrid(columns)
+		for _, o := range recordsOf(lines) {
+			row := g.text(o)
+			if withRoot {
+				if row[len(row)-1] = a.Root; credits != "" && first { // once is enough
+					row[len(row)-2], first = credits, false
+				}
+			}
+			if len(row) == 1 && row[0] == "" { // readers skip a blank line
+				out.Flush()
+				text.WriteString(`""`)
+			}
+			_ = out.Write(row) // a Buffer can't fail
 		}
 		out.Flush()
-		_, err := io.WriteString(w, `""`+"\n") // readers skip a blank line
-		return err
-	})
-	out.Flush()
-	return cmp.Or(err, out.Error())
+		return text.Bytes()
+	}, writingTo(w))
 }
 
 func (a *Answer) writeGeoJSON(w *bufio.Writer) error {
@@ -84,20 +90,25 @@ func (a *Answer) writeGeoJSON(w *bufio.Writer) error {
 
 // WriteFeatures writes the records as a JSON array of GeoJSON features.
 func (a *Answer) WriteFeatures(w io.Writer) error {
-	buf := []byte("[")
-	separator := "\n"
-	var o object
-	err := a.Each(func(record string) error {
-		o = parseObject(o, record)
-		buf = appendFeature(append(buf, separator...), o, record)
-		_, err := w.Write(buf)
-		buf, separator = buf[:0], ",\n"
-		return err
-	})
+	_, err := io.WriteString(w, "[")
 	if err == nil {
-		_, err = w.Write(append(buf, "\n]"...))
+		err = mapBlocks(a, features, writingTo(w))
+	}
+	if err == nil {
+		_, err = io.WriteString(w, "\n]")
 	}
 	return err
+}
+
+func features(lines string, first bool) []byte {
+	text := make([]byte, 0, len(lines)*3/2)
+	for record, o := range recordsOf(lines) {
+		text = appendFeature(append(text, ",\n"...), o, record)
+	}
+	if first {
+		return text[len(","):]
+	}
+	return text
 }
 
 // Feature returns a record as a GeoJSON feature. Its geometry is null if the

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
@@ -179,6 +180,7 @@ func (t *outTable) write(link string, row object) error {
 
 func writeZip(w io.Writer, tables []*outTable, m meta, eml string) error {
 	z := zip.NewWriter(w)
+	z.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.DefaultCompression) })
 	for _, t := range tables {
 		t.out.Flush()
 		content, err := t.held.Reader()

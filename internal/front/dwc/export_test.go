@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -168,5 +169,19 @@ func TestSpoolSpills(t *testing.T) {
 	must(t, err)
 	if got, err := io.ReadAll(r); err != nil || s.file == nil || !bytes.Equal(got, want) {
 		t.Errorf("read %d of %d bytes back, %v", len(got), len(want), err)
+	}
+}
+
+func TestExportOfManyBlocks(t *testing.T) {
+	var records []string
+	for n := range 5 * blockBytes / 500 {
+		odd := []string{`"x"`, `"a\"},\\"`, `"[,}"`}[n%3]
+		records = append(records, fmt.Sprintf(`{"occurrenceID":"%05d","note":%s,"pad":"%0500d","individualCount":%d}`, n, odd, n, n))
+	}
+	p := newPeer(t, records...)
+	for _, f := range []Format{CSV, GeoJSON} {
+		content, _ := exported(t, p, tidewater.Query{}, f, Layout{RootColumn: true})
+		got, _ := converted(t, writeFile(t, "a"+f.Extension(), content), Options{})
+		wantRecords(t, got, records...)
 	}
 }

@@ -270,7 +270,7 @@ func clip(b []byte) string {
 // Patched returns a record's fields after a patch with the given ones.
 func Patched(fields, patch []byte) []byte { return appendSet(nil, overlay(fields, patch)) }
 
-// Differing yields the names that only one of two lists has, or that have other values in them.
+// Differing yields the names that have other values in two lists. A null is the same as no value.
 func Differing(a, b []byte) iter.Seq[Name] {
 	return func(yield func(Name) bool) {
 		for len(a)+len(b) > 0 {
@@ -280,17 +280,18 @@ func Differing(a, b []byte) iter.Seq[Name] {
 			case name == nil && nameB == nil:
 				return
 			case nameB == nil || name != nil && name.Compare(nameB) < 0:
-				a = restA
+				a, valueB = restA, Text{}
 			case name == nil || name.Compare(nameB) > 0:
-				name, b = nameB, restB
+				name, b, value = nameB, restB, Text{}
 			default:
-				if a, b = restA, restB; value.Equal(valueB) {
-					continue
-				}
+				a, b = restA, restB
 			}
-			if !yield(name) {
+			if !value.Equal(valueB) && !yield(name) {
 				return
 			}
 		}
 	}
 }
+
+// Differing yields the names of the fields that two records show otherwise.
+func (s State) Differing(o State) iter.Seq[Name] { return Differing(s.visible(), o.visible()) }
