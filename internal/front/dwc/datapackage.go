@@ -130,28 +130,47 @@ func (r resource) layOut(t archiveTable) (archiveTable, error) {
 	if t.Delimiter = cmp.Or(r.Dialect.Delimiter, sniffDialect(head, "").delimiter); t.Delimiter == "\t" {
 		t.Quote = r.Dialect.QuoteChar // published packages have tabs, bare quotes and no dialect
 	}
-	var names []string
-	if r.Dialect.Header == nil || *r.Dialect.Header {
+	names, err := r.columnNames(newSplitter(text, t.archive+": "+r.Path[0], t.dialect()))
+	if r.hasHeadings() {
 		t.HeaderLines = 1
-		if names, _, err = newSplitter(text, t.archive+": "+r.Path[0], t.dialect()).next(); err != nil && err != io.EOF {
-			return t, err
-		}
-	} else {
-		for _, f := range r.Schema.Fields {
-			names = append(names, f.Name)
-		}
-	}
-	if len(names) > math.MaxUint16 {
-		return t, op.BadInput("%s: the resource %q has too many columns", t.archive, r.Name)
-	}
-	// Published packages have headings such as event_id for their schema's eventID.
-	fold, declared := strings.NewReplacer("_", "", " ", ""), map[string]string{}
-	for _, f := range r.Schema.Fields {
-		declared[strings.ToLower(fold.Replace(f.Name))] = f.Name
 	}
 	for i, name := range names {
-		name = cmp.Or(declared[strings.ToLower(fold.Replace(name))], name)
 		t.Fields = append(t.Fields, metaField{Index: new(uint16(i)), Term: ownSpace + url.QueryEscape(name)})
 	}
-	return t, nil
+	return t, cmp.Or(err, r.checkColumns(t, names))
+}
+
+func (r resource) hasHeadings() bool { return r.Dialect.Header == nil || *r.Dialect.Header }
+
+// columnNames spells headings as the schema does: published packages have such as event_id for its eventID.
+func (r resource) columnNames(split *splitter) (names []string, err error) {
+	fold := func(name string) string { return strings.ToLower(strings.NewReplacer("_", "", " ", "").Replace(name)) }
+	declared := map[string]string{}
+	for _, f := range r.Schema.Fields {
+		names, declared[fold(f.Name)] = append(names, f.Name), f.Name
+	}
+	if !r.hasHeadings() {
+		return names, nil
+	} else if names, _, err = split.next(); err == io.EOF {
+		return nil, nil
+	}
+	for i, name := range names {
+		names[i] = cmp.Or(declared[fold(name)], strings.TrimSpace(name))
+	}
+	return names, err
+}
+
+// checkColumns refuses a table of events, of occurrences or about either, whose rows could not be joined.
+func (r resource) checkColumns(t archiveTable, names []string) error {
+	stem, _, _ := strings.Cut(r.Name, "-")
+	isKey := func(name string) bool {
+		name = standardName(cmp.Or(t.rename.mapping[name], name))
+		return slices.Contains([]string{stem + "ID", stem + "_pk", stem + "_fk", "scientificName"}, name)
+	}
+	if len(names) > math.MaxUint16 {
+		return op.BadInput("%s: %s has too many columns", t.archive, r.Path[0])
+	} else if (stem == "event" || stem == "occurrence") && !slices.ContainsFunc(names, isKey) {
+		return op.BadInput("%s: %s has no column %sID, and no key in its place; its first line must name the columns", t.archive, r.Path[0], stem)
+	}
+	return nil
 }

@@ -55,10 +55,14 @@ func TestDataPackage(t *testing.T) {
 		}), Options{})
 		wantRecords(t, got, want)
 	})
-	for refusal, row := range map[string][2]string{"no row of event": {"occurrence", "2,7,Abra\n"}, "an earlier row": {"event", "2,other,,,\n"}} {
+	for refusal, row := range map[string][2]string{
+		"no row of event":   {"occurrence", byKeys["occurrence"] + "2,7,Abra\n"},
+		"an earlier row":    {"event", byKeys["event"] + "2,other,,,\n"},
+		"no column eventID": {"event", "Hauls of 2020,,,,\n" + byKeys["event"]},
+	} {
 		t.Run(refusal, func(t *testing.T) {
 			tables := maps.Clone(byKeys)
-			tables[row[0]] += row[1]
+			tables[row[0]] = row[1]
 			_, err := Convert(t.Context(), packaged(t, tables, nil), Options{}, io.Discard)
 			if !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), refusal) {
 				t.Error(err)
