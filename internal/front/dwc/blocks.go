@@ -11,10 +11,10 @@ import (
 	"tidewater/internal/base/op"
 )
 
-// An answer is read in blocks of whole lines, which several cores can work on. See journal/export-speed.md.
+// An answer is read in blocks of whole lines, which several cores can work on. See journal/speed-of-files.md.
 const (
 	blockBytes = 256 << 10
-	maxBlocks  = 8 // at work at once. More gain nothing, as one goroutine reads and writes them all
+	maxBlocks  = 8 // at work at once, which bounds their memory
 )
 
 // eachBlock calls f with the answer's lines, many at a time.

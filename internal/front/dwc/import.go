@@ -188,8 +188,9 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum,
 			seen: map[[16]byte]uint32{}, found: map[string]bool{},
 		},
-		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
+		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum),
 	}
+	defer out.checker.finish(sum)
 	var orphan func(row) error
 	if o.EventRecords {
 		orphan = out.event

@@ -28,6 +28,8 @@ type recordWriter struct {
 	verbatim bool // the rows are records already: only a date is added unasked
 	keyed    bool // a row's link is its publisher's key for it
 	line     []byte
+	checker  *checker
+	written  int64
 }
 
 func (rw *recordWriter) occurrence(r row) error {
@@ -131,12 +133,13 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 	if rw.ids.options.sample && len(rw.sum.Sample) < sampleSize {
 		rw.sum.Sample = append(rw.sum.Sample, slices.Clone(rw.line[start:]))
 	}
-	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 {
+	rw.checker.add(fields, r.at, len(rw.line))
+	if rw.written++; rw.written%1024 == 0 {
 		if rw.ctx.Err() != nil {
 			return context.Cause(rw.ctx)
 		}
 		if rw.sum.Format == formatArchive || rw.sum.Format == formatParquet { // others report their bytes
-			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.sum.Checked})
+			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.written})
 		}
 	}
 	if start > 0 { // the marks have opened the object

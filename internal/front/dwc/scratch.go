@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -23,6 +24,11 @@ type scratch struct {
 	dir    string
 	disk   *pebble.DB
 	err    error
+
+	// recent has the values that were last read from the disk or set there. Rows that follow each other mostly ask
+	// for the same keys.
+	recent      map[string]string
+	recentBytes int
 }
 
 func newScratch(budget int) *scratch {
@@ -33,6 +39,23 @@ func (s *scratch) get(key string) string {
 	if s.disk == nil {
 		return string(s.memory[key])
 	}
+	value, known := s.recent[key]
+	if !known {
+		value = s.read(key)
+		s.remember(key, value)
+	}
+	return value
+}
+
+func (s *scratch) remember(key, value string) {
+	const maxRecent = 256 << 10
+	if s.recentBytes += len(key) + len(value) + entryOverhead; s.recent == nil || s.recentBytes > maxRecent {
+		s.recent, s.recentBytes = map[string]string{}, 0
+	}
+	s.recent[key] = value
+}
+
+func (s *scratch) read(key string) string {
 	value, closer, err := s.disk.Get([]byte(key))
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
@@ -46,6 +69,7 @@ func (s *scratch) get(key string) string {
 
 func (s *scratch) append(key, value string) {
 	if s.disk != nil {
+		delete(s.recent, key)
 		s.fail(s.disk.Merge([]byte(key), []byte(value), pebble.NoSync)) // Pebble's default merge concatenates
 		return
 	}
@@ -55,6 +79,7 @@ func (s *scratch) append(key, value string) {
 
 func (s *scratch) set(key, value string) {
 	if s.disk != nil {
+		s.remember(key, strings.Clone(value)) // which may be a part of a large text
 		s.fail(s.disk.Set([]byte(key), []byte(value), pebble.NoSync))
 		return
 	}
@@ -64,8 +89,9 @@ func (s *scratch) set(key, value string) {
 	}
 }
 
+const entryOverhead = 96 // of Go's map, with its slack
+
 func (s *scratch) spend(size int) {
-	const entryOverhead = 96 // of Go's map, with its slack
 	if s.budget -= size + entryOverhead; s.budget < 0 && s.err == nil {
 		s.fail(s.spill())
 	}
