@@ -82,6 +82,21 @@ func TestSyncByFile(t *testing.T) {
 		_, far, _ := start(t, 1)
 		refuses(t, NewFleet(t, 1, 5).Stations[0], handOverFile(far, 2))
 	})
+	t.Run("with_commits_of_a_revoked_boat", func(t *testing.T) {
+		f, far, other := start(t, 1)
+		station := f.Stations[0]
+		other.MustCommit(Put(5000))
+		Must(other.SyncFromFile(Patient, bytes.NewReader(handOverFile(far, 2))))
+		Check(t, station.Revoke(Patient, Must(far.Status(Patient)).Peer))
+		Must(station.SyncFromFile(Patient, bytes.NewReader(handOverFile(other, 3))))
+		if station.MustSync(); !station.Has(IDOf(5000)) || len(station.All("")) != 101 || Must(station.Status(Patient)).Pending != 0 {
+			t.Fatalf("the station has %d records, and is %+v", len(station.All("")), Must(station.Status(Patient)))
+		}
+	})
+	t.Run("to_a_reader", func(t *testing.T) {
+		f, far, _ := start(t, 1)
+		refuses(t, f.Join("reader"), handOverFile(far, 2))
+	})
 	t.Run("of_a_revoked_boat", func(t *testing.T) {
 		f, far, _ := start(t, 1)
 		Check(t, f.Stations[0].Revoke(Patient, Must(far.Status(Patient)).Peer))
