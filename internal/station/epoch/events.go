@@ -130,7 +130,7 @@ type (
 	Voted struct {
 		Number   Flight
 		Ancestry history.AncestrySummary
-		Safe     bool // the root's top tree and log are on two stations
+		Safe     bool // the root and its log are on two stations
 		Fresh    bool
 		Hopeful  bool // most witnesses answered, so another vote may find a root fresh
 	}
