@@ -98,9 +98,12 @@ func (p *Peer) stationStatus(e member.Entry, witness bool) StationStatus {
 	if station := p.core.WorkingStation(); station != nil {
 		load := station.LoadOf(e.ID)
 		s.Up = self || !p.core.Exchange.Health.Down(e.ID)
+		s.Slow = p.core.Exchange.Health.Benched(e.ID)
 		s.Calls, s.DiskBytes, s.DiskFreeBytes, s.DiskFull = load.Calls, load.DiskBytes, load.FreeBytes, load.Full
 	}
-	if s.State = "down"; s.Up {
+	if s.State = "down"; s.Up && s.Slow {
+		s.State = "slow"
+	} else if s.Up {
 		s.State = "up"
 	}
 	return s

@@ -447,8 +447,10 @@ type StationStatus struct {
 	Site    string `json:"site,omitempty"`
 	Witness bool   `json:"witness"`
 	Up      bool   `json:"up"`
-	State   string `json:"state"` // "up" or "down", for people to read. It may gain other words
+	State   string `json:"state"` // "up", "slow" or "down", for people to read. It may gain other words
 	Name    string `json:"name,omitempty"`
+	// Slow says that others do its work, as it is silent or far slower than they are. Only stations know that.
+	Slow bool `json:"slow,omitempty"`
 	// The next four are known on stations only, and are as that station last told them.
 	Calls         int64 `json:"calls,omitempty"` // port calls under way
 	DiskBytes     int64 `json:"disk_bytes,omitempty"`

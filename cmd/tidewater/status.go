@@ -96,7 +96,7 @@ func describeStation(station tidewater.StationStatus, s tidewater.Status) string
 		words = append(words, "site "+printable(station.Site))
 	}
 	if s.Serving { // otherwise nobody has looked
-		words = append(words, either(station.Up, "up", "not in touch"))
+		words = append(words, either(station.Up, either(station.Slow, "slow", "up"), "not in touch"))
 	}
 	if station.Witness {
 		words = append(words, "witness")

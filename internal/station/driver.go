@@ -28,6 +28,7 @@ type driver struct {
 	copying    atomic.Bool               // custody has fetched something since watchFitness last looked
 	stalled    atomic.Bool
 	passedOver atomic.Pointer[[]epoch.PassedOver] // by this station, as sequencer
+	bench      atomic.Pointer[epoch.Bench]
 	disk       diskWatch
 
 	mu       sync.Mutex
@@ -57,6 +58,7 @@ func (d *driver) start() {
 	d.holds(d.custody.Checkpoint())
 	d.step(epoch.Tick{})
 	d.spawn(d.watchFitness)
+	d.spawn(d.sendPulses)
 	d.spawn(func(ctx context.Context) {
 		ticker := time.NewTicker(epoch.TickInterval)
 		defer ticker.Stop()
@@ -151,6 +153,8 @@ func (d *driver) perform(action epoch.Action) {
 		})
 	case epoch.Keep:
 		d.spawn(func(ctx context.Context) { d.keep(ctx, a) })
+	case epoch.Bench:
+		d.setBench(a)
 	case epoch.Lag:
 		d.custody.SetShoreLag(time.Duration(a))
 	case epoch.Replayed:

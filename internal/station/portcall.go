@@ -79,6 +79,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Send(first); err != nil {
 		return err
 	}
+	c.background.Go(func() { c.adviseIfBenched(ctx) })
 	c.background.Go(func() {
 		// The boat's downlink is idle while it uploads.
 		_ = c.sendLog(ctx, head)

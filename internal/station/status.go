@@ -79,6 +79,9 @@ func (s *Station) Status(ctx context.Context) Status {
 	for _, p := range s.passedOverBy(st.Sequencer) {
 		wait("station %s is given no work, as %s", p.Station, p.Why)
 	}
+	for _, b := range s.driver.benched() {
+		wait("station %s is slow, and others do its work: %s", b.Station, b.Why)
+	}
 	for w, why := range s.inbox.Waiting() {
 		if why != "" {
 			wait("commits of writer %s: %s", w, why)

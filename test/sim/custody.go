@@ -91,12 +91,8 @@ func (p *process) hear(locations []epoch.Location) {
 // among finds an item only at the builders that the process has heard of, or at the first n stations in its order.
 func (p *process) among(n int) finder {
 	return func(it *item) *station {
-		for _, id := range slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil)) {
-			if st := p.w.station(id); p.canGet(it, st) {
-				return st
-			}
-		}
-		return nil
+		ids := slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil))
+		return p.firstHolder(it, len(ids), func(k int) *station { return p.w.station(ids[k]) })
 	}
 }
 

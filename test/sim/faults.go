@@ -24,6 +24,8 @@ var lastingFaults = []fault{
 
 var faults = append(slices.Clone(lastingFaults), []fault{
 	{"station slowed", (*world).slowDown},
+	{"link thinned", (*world).thinLink},
+	{"disk slowed", (*world).wearDisk},
 	{"disk hung", (*world).hangDisk},
 	{"disk old", func(w *world, st *station) func() { return w.forget(st, w.between(0, w.now)) }},
 	{"disk empty", func(w *world, st *station) func() { return w.forget(st, 0) }},

@@ -244,7 +244,7 @@ func (j *job) build(order *epoch.Order) {
 		failure = &epoch.Failure{Why: "the disk is full"}
 	}
 	p.compute(&work{left: cost, large: order.Large && !order.Urgent, dropped: &j.dropped, moved: j.moved, done: func() {
-		p.onDisk(func() {
+		p.flush(int(weightOf(rows))*costs.runBytes, func() {
 			if failure != nil {
 				p.step(epoch.Built{Attempt: j.attempt, Failure: failure})
 			} else if !j.dropped {

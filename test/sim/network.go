@@ -3,6 +3,8 @@ package main
 import (
 	"slices"
 	"time"
+
+	"tidewater/internal/net/member"
 )
 
 const (
@@ -43,9 +45,10 @@ type end struct {
 	heard time.Duration
 	broke func()
 
-	queue   []message // that it has sent
-	free    time.Duration
-	stalled bool // a message was lost, so no later one arrives
+	queue         []message     // that it has sent
+	sending, free time.Duration // since and until when
+	rate          int           // in bytes a second
+	stalled       bool          // a message was lost, so no later one arrives
 }
 
 type message struct {
@@ -86,8 +89,12 @@ func (e *end) send(bytes int, deliver func()) {
 
 func (e *end) post(bytes int, late time.Duration, deliver func()) {
 	w := e.at.w
-	if e.free = max(e.free, w.now); e.at != e.far.at {
-		e.free += time.Duration(float64(bytes+w.costs.messageBytes) / float64(w.costs.bytesPerSecond) * float64(time.Second))
+	if e.free <= w.now {
+		e.sending, e.free = w.now, w.now
+	}
+	if e.at != e.far.at {
+		e.rate = e.speed()
+		e.free += timeFor(bytes+w.costs.messageBytes, e.rate)
 	}
 	way := w.roundTrip(e.at, e.far.at) / 2
 	if e.queue = append(e.queue, message{e.free + w.between(way, way+way/8) + late, deliver}); len(e.queue) == 1 {
@@ -158,7 +165,7 @@ func (p *process) watchStreams() {
 	for _, e := range slices.Clone(p.ends) {
 		if far := e.far; far.open && !far.stalled && far.p.running() && p.w.reaches(far.at, e.at) {
 			e.heard = p.w.now
-		} else if e.open && p.w.now-e.heard > silenceTimeout {
+		} else if e.open && p.w.now-e.heard > silenceTimeout+member.Slack(len(p.roster.ids)) {
 			e.close()
 			e.broke()
 		}

@@ -47,6 +47,11 @@ func numberOf(id member.ID) int { return int(binary.BigEndian.Uint16(id[len(id)-
 
 func (r *roster) Succession() []member.ID { return slices.Clone(r.ids) }
 
+// sites is how many the stations are at, in turn.
+const sites = 3
+
+func (r *roster) SiteOf(id member.ID) string { return string(rune('a' + numberOf(id)%sites)) }
+
 func (r *roster) Copies() int { return member.CopiesFor(member.CopiesBySize, len(r.ids)) }
 
 func (r *roster) Order(key []byte) iter.Seq[member.ID] {

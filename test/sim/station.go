@@ -23,6 +23,8 @@ type station struct {
 	gone    bool // for good, with its disk
 	slow    int  // how many times longer its work takes
 	hung    bool // its disk
+	worn    bool // its disk is slow
+	thin    bool // its link is
 	flaw    flaw
 
 	items  map[*item]time.Duration // since when the disk has had each
@@ -54,6 +56,10 @@ type process struct {
 	deferred []func() // until it is resumed
 	stuck    []func() // until its disk works again
 	core     core
+
+	flushed             bool          // since the last pulse
+	flushing, flushedBy time.Duration // since and until when a worn disk is at work
+	bench               epoch.Bench
 
 	machine  *shore.Machine
 	ends     []*end
@@ -100,6 +106,7 @@ func (st *station) start() {
 	p.after(st.w.between(0, epoch.TickInterval), p.tick)
 	p.after(st.w.between(0, heartbeatInterval), p.heartbeat)
 	p.after(st.w.between(0, time.Second), p.repair)
+	p.after(st.w.between(0, epoch.PulseInterval), p.pulse)
 }
 
 // stop kills the process. If the power fails, nobody is told, and the witness's restart marker is lost.
@@ -205,7 +212,9 @@ func (p *process) doForStreams(action epoch.Action) bool {
 	case epoch.HangUp:
 		p.up[a.To].close()
 	case epoch.CheckDisk:
-		p.onDisk(func() { p.step(epoch.DiskChecked{}) })
+		p.flush(0, func() { p.step(epoch.DiskChecked{}) })
+	case epoch.Bench:
+		p.setBench(a)
 	case epoch.SendUp:
 		e := p.up[a.To]
 		e.send(0, func() { e.far.p.receive(e.far, epoch.GotUp{From: p.id, Up: a.Up}) })

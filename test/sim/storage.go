@@ -80,12 +80,7 @@ func (m *model) itemsOf(runs []history.Info) (items []*item) {
 
 // holderOf returns a station from which an item can be had now, or nil.
 func (p *process) holderOf(it *item) *station {
-	for k := range p.w.fleet {
-		if st := p.w.fleet[(p.number+k)%len(p.w.fleet)]; p.canGet(it, st) {
-			return st
-		}
-	}
-	return nil
+	return p.firstHolder(it, len(p.w.fleet), func(k int) *station { return p.w.fleet[(p.number+k)%len(p.w.fleet)] })
 }
 
 func (p *process) canGet(it *item, from *station) bool {
@@ -123,6 +118,7 @@ func (p *process) fetchFrom(find finder, items []*item, moved func(), done func(
 			}
 		}
 		for _, b := range from {
+			ended := p.hedge(b, find, ended)
 			p.request(b.station, 0, stallTimeout, func(q *process, reply reply) {
 				q.onDisk(func() {
 					items := slices.DeleteFunc(slices.Clone(b.items), func(it *item) bool { return !q.has(it) })

@@ -20,6 +20,7 @@ type config struct {
 	shape     shape
 	noSums    bool      // the assembler's check of the sums always passes
 	anyRoster bool      // the checkpoint is checked after a change of roster too, which the sequencer fails
+	noPulses  bool      // so no station is benched, and all count as equally fast
 	digest    bool      // keep one of every event and action, which takes much of the time
 	trace     io.Writer // gets every event and action, unless it is nil
 }

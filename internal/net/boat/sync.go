@@ -59,6 +59,7 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
 	last       member.ID   // the station of the last attempt
+	slow       []member.ID // the stations that it has left because they said so
 	handedOver bool
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
@@ -218,34 +219,11 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 
 // relayedTo returns the stations to which most of the upload is passed on as it arrives.
 func (c *call) relayedTo() []member.ID {
+	if len(c.parts) == 0 {
+		return nil
+	}
 	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
 	return slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
-}
-
-// suspectAfter is how long a station may leave a ping unanswered, beyond two round
-// trips, before the boat looks whether others can be reached.
-const suspectAfter = time.Second
-
-var errDeserted = errors.New("the station has gone silent, while others answer")
-
-// awaitDesertion returns errDeserted once the station is silent and another
-// answers, or nil when ctx ends. Silence alone is more often the boat's own link,
-// so the connection is otherwise given many seconds.
-func (c *call) awaitDesertion(ctx context.Context, station member.ID) error {
-	node := c.X.Node
-	silent := func() bool { return node.Silence(station) > suspectAfter+2*node.RTT(station) }
-	for len(c.parts) > 0 && op.Sleep(ctx, suspectAfter/4) == nil {
-		if !silent() {
-			continue
-		}
-		asked, holders := time.Now(), c.relayedTo()
-		other, err := node.Nearest(ctx, func(id member.ID) bool { return id == station || !slices.Contains(holders, id) })
-		// If the link has just come back, the station needs a moment to show that it is there.
-		if err == nil && op.Sleep(ctx, 2*node.RTT(other)) == nil && node.HeardSince(other, asked) && silent() {
-			return errDeserted
-		}
-	}
-	return nil
 }
 
 const (
@@ -393,7 +371,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			cancel(err)
 		}
 	})
-	var heard atomic.Bool
+	var heard, slow atomic.Bool
 	var long time.Time // since when a long notice has been arriving; news of the call waits behind it
 	stream.Watch(0, func() {
 		if heard.Store(true); long.IsZero() {
@@ -404,7 +382,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 	})
 	if c.X.Self.Role() != member.Station {
 		uploading.Go(func() {
-			if err := c.awaitDesertion(ctx, station); err != nil {
+			if err := c.awaitDesertion(ctx, station, &slow); err != nil {
 				cancel(err)
 			}
 		})
@@ -432,6 +410,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.Result != nil {
 			return *n.Result, nil
+		}
+		if n.Slow {
+			slow.Store(true)
 		}
 		if n.Held != nil {
 			up.hear(n.Held)

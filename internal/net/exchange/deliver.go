@@ -57,6 +57,14 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	if !disjoint(req.From) {
 		return op.BadInput("the subtrees of a walk overlap")
 	}
+	if !req.Stay {
+		var stop func()
+		ctx, stop = x.Health.UntilBenched(ctx, x.Self.ID())
+		defer stop()
+		if x.Health.Benched(x.Self.ID()) {
+			return sendFrame(s, []byte{endCrowded})
+		}
+	}
 	top := fetch.Want{From: req.From, Select: req.Select, Depth: fetch.Top}
 	if err := x.reader().Ensure(op.WithTimeout(ctx, min(req.Timeout, gatherTimeout)), top); err != nil {
 		return err
@@ -68,8 +76,7 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments}
 	defer d.close()
 	if !d.small {
-		req.NoRefer = req.NoRefer || len(segments) > mostReferred ||
-			slices.ContainsFunc(segments, func(seg prolly.Subtree) bool { return x.Builders.uncopied(seg.Anchor) }) // a boat knows only the custodians
+		req.NoRefer = req.NoRefer || len(segments) > mostReferred || slices.ContainsFunc(segments, x.misleadsBoats)
 		instead, done := x.traffic.admit(d.keys(), req)
 		defer done()
 		if instead == endCrowded {
@@ -78,7 +85,9 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 		d.refer = instead == endReferred
 	}
 	_, err = traverse(req.From, sel, fetch.Leaves, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
-		if sub.Anchor != nil {
+		if ctx.Err() != nil {
+			return chunk.Chunk{}, false, context.Cause(ctx)
+		} else if sub.Anchor != nil {
 			return chunk.Chunk{}, false, d.sendSegment(ctx)
 		}
 		frame, c, err := x.Store.Frame(sub.Hash)
@@ -90,6 +99,12 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 		return c, true, sendFrame(s, piece.Bytes())
 	})
 	return err
+}
+
+// misleadsBoats reports whether a boat, which knows only a segment's custodians, might ask one that lacks it or is benched.
+func (x *Exchange) misleadsBoats(segment prolly.Subtree) bool {
+	return x.Builders.uncopied(segment.Anchor) ||
+		x.Health.anyBenched() && slices.ContainsFunc(x.Rosters.Roster().Custodians(segment.Anchor), x.Health.Benched)
 }
 
 // A delivery sends one query's segments in order.

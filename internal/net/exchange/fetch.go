@@ -25,6 +25,8 @@ const (
 	custodianStall = 1500 * time.Millisecond
 	gatherStall    = 6 * time.Second
 	maxStall       = time.Minute
+	// A benched source gets benchedHaste times less, and no more for what it sends.
+	benchedHaste = 4
 )
 
 // likelyHolders is how many stations of a key's order are asked one by one: its
@@ -218,7 +220,8 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 	}
 	todo = j.stillLacking(ctx, j.inTurn(ctx, j.lessComingTops(ctx, todo), j.holders))
 	// A search involves every station and boat, so a fleet that is merely busy must not start on thousands.
-	busy := j.stall == custodianStall && errors.Is(j.cause, errStalled)
+	early := j.stall == custodianStall || j.stall <= benchedHaste*custodianStall && j.x.Health.anyBenched()
+	busy := early && errors.Is(j.cause, errStalled)
 	if len(todo) == 0 || ctx.Err() != nil || j.glancing || busy {
 		return todo
 	}

@@ -20,6 +20,7 @@ type Health struct {
 	failed  map[member.ID]time.Time
 	stalled map[member.ID]time.Time
 	outages map[member.ID]outage
+	bench
 }
 
 func newHealth() *Health {
@@ -34,11 +35,12 @@ func (h *Health) noteStall(id member.ID) {
 	h.stalled[id] = time.Now()
 }
 
-// doubtful reports whether id has failed or stalled lately.
+// doubtful reports whether id has failed or stalled lately, or is benched.
 func (h *Health) doubtful(id member.ID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
+	_, benched := h.benched[id]
+	return benched || time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
 }
 
 // Failed notes that id could not be reached, or answered wrongly.

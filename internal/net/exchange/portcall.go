@@ -60,6 +60,7 @@ type Notice struct {
 	Roster     []byte        `cbor:"10,keyasint,omitempty"` // under which the station begins the call
 	Steps      int64         `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
 	Lost       bool          `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
+	Slow       bool          `cbor:"19,keyasint,omitempty"` // the station is benched, so any other would serve the call sooner
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
 }

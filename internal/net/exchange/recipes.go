@@ -155,6 +155,8 @@ func (x *Exchange) pagesFrom(ctx context.Context, station member.ID, order recip
 	if station == x.Self.ID() {
 		return x.writeRecipes(ctx, order, got)
 	}
+	ctx, stop := x.Health.UntilBenched(ctx, station)
+	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s, err := x.Node.Open(ctx, link.Target{ID: station}, pagesMethod)

@@ -111,7 +111,7 @@ func (x *Exchange) packersOf(l label) []member.ID {
 		first := int(key[0]) % n
 		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders(roster))])
 	}
-	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Down(id) })
+	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Ailing(id) })
 }
 
 // fetchParcel fills p from other stations. Once it has a piece from one, no other can go on from there.
@@ -150,7 +150,10 @@ func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel
 		if r := ask(id, req, 0); r.To != nil {
 			referred, insistent := req, req
 			referred.Referred, insistent.Insist = true, true
-			if ask(*r.To, referred, r.Steps); !over() {
+			if !x.Health.Benched(*r.To) {
+				ask(*r.To, referred, r.Steps)
+			}
+			if !over() {
 				p.heartbeat()
 				ask(id, insistent, 0)
 			}

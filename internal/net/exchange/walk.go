@@ -196,6 +196,16 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	}
 	stalled := time.AfterFunc(stall, sync.OnceFunc(func() { close(signal) }))
 	defer stalled.Stop()
+	hedge := func() { stalled.Reset(stall / benchedHaste) }
+	defer j.x.Health.AfterBenching(to.ID, hedge)()
+	if j.x.Health.Benched(to.ID) {
+		hedge()
+	}
+	renew := func() {
+		if !j.x.Health.Benched(to.ID) {
+			stalled.Reset(stall)
+		}
+	}
 	s, err := j.x.Node.Open(ctx, to, methodFor(from))
 	if err != nil {
 		return from, err
@@ -204,10 +214,10 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	if err := errors.Join(s.Queue(req), s.CloseSend()); err != nil {
 		return from, err
 	}
-	stalled.Reset(stall)
+	renew()
 	var next arrival
 	in := &watchedReader{Stream: s, moved: func() {
-		if stalled.Reset(stall); gather { // any member could keep a fetch going with noise, so only a boat's station does
+		if renew(); gather { // any member could keep a fetch going with noise, so only a boat's station does
 			next.moved(ctx)
 		}
 	}}
@@ -229,7 +239,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 			return c, false, errOvertaken
 		}
 		j.advanced()
-		stalled.Reset(stall)
+		renew()
 		return c, true, k.keep(frame, c)
 	})
 	if keepErr := k.wait(); keepErr != nil {

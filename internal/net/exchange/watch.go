@@ -33,6 +33,8 @@ func (w *watch) heardHeartbeat() {
 
 // watched sends a request, and has receive read the answer. The dial counts towards the first stall.
 func (x *Exchange) watched(ctx context.Context, to link.Target, m link.Method, req any, stall time.Duration, receive func(*watch) error) (err error) {
+	ctx, stop := x.Health.UntilBenched(ctx, to.ID)
+	defer stop()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	w := &watch{stall: stall, stalled: time.AfterFunc(stall, func() { cancel(errStalled) }), last: time.Now()}

@@ -209,6 +209,13 @@ func (n *Node) Silence(id member.ID) time.Duration {
 	return 0
 }
 
+// Probe asks for a sign of life on the connection to id, if there is one.
+func (n *Node) Probe(id member.ID) {
+	if c := n.pooled(Target{ID: id}, false); c != nil {
+		c.watch.probe()
+	}
+}
+
 // ReceivedFrom is how many bytes have come on the connection to id.
 func (n *Node) ReceivedFrom(id member.ID) int64 {
 	if c := n.pooled(Target{ID: id}, false); c != nil {

@@ -26,6 +26,7 @@ type meteredConn struct {
 	total *traffic     // nil unless Conn is a socket
 	traffic
 	unsent int // the limit that pace last set
+	looked deliveryMark
 	born   time.Time
 	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
 

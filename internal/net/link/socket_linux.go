@@ -34,15 +34,24 @@ func setUnsentLimit(c *net.TCPConn, bytes int) {
 }
 
 // bytesArrived counts what the kernel has received, read or not. It is 0 if unknown.
-func bytesArrived(c *net.TCPConn) (arrived uint64) {
+func bytesArrived(c *net.TCPConn) uint64 { return tcpInfo(c).Bytes_received }
+
+// bytesAcked counts what the other end's kernel has received.
+func bytesAcked(c *net.TCPConn) (acked int64, known bool) {
+	acked = int64(tcpInfo(c).Bytes_acked)
+	return acked, acked > 0
+}
+
+// tcpInfo is all zeros if the system doesn't say.
+func tcpInfo(c *net.TCPConn) (info unix.TCPInfo) {
 	withFD(c, func(fd int) error {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			arrived = info.Bytes_received
+			info = *got
 		}
 		return err
 	})
-	return arrived
+	return info
 }
 
 // betterSendBuffer returns a size to ask for if the system allows more on

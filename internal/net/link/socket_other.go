@@ -22,3 +22,5 @@ func cruising(*net.TCPConn) (now cruise, ok bool) { return cruise{}, false }
 func restartBBR(*net.TCPConn) {}
 
 func restartIfDrained(*net.TCPConn) bool { return true }
+
+func bytesAcked(*net.TCPConn) (acked int64, known bool) { return 0, false }

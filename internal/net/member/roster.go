@@ -150,6 +150,9 @@ func (r *Roster) Station(id ID) (Entry, bool) {
 	return e, ok
 }
 
+// SiteOf returns a station's site, or "".
+func (r *Roster) SiteOf(id ID) string { return r.byID[id].Site }
+
 // Revoked reports whether m is revoked, or came from the same token as a
 // member that is.
 func (r *Roster) Revoked(m Member) bool {

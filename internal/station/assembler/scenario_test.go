@@ -68,6 +68,8 @@ type world struct {
 
 func (w *world) Up(id member.ID) bool                { return !slices.Contains(w.down, id) }
 func (w *world) Spared(id member.ID) bool            { return slices.Contains(w.spared, id) }
+func (w *world) Benched(member.ID) epoch.Slowness    { return 0 }
+func (w *world) Speed(member.ID) float64             { return 1 }
 func (w *world) Suspected(id member.ID) bool         { return slices.Contains(w.suspected, id) }
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
 func (w *world) Down() []member.ID                   { return w.down }

@@ -237,7 +237,7 @@ func (r *Relay) source() (_ member.ID, ok bool) {
 	at := slices.Index(line, r.self)
 	for at >= witnesses && witnesses > 1 {
 		// The first in line has enough to do as the sequencer.
-		if at = 1 + (at-witnesses)/followersEach; !r.x.Health.Down(line[at]) {
+		if at = 1 + (at-witnesses)/followersEach; !r.x.Health.Ailing(line[at]) {
 			return line[at], true
 		}
 	}
@@ -277,7 +277,7 @@ func (r *Relay) Loop(ctx context.Context) {
 func (r *Relay) followOne(loop context.Context, source member.ID) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithCancel(loop)
+	ctx, cancel := r.x.Health.UntilBenched(loop, source)
 	defer cancel()
 	running.Go(func() {
 		defer cancel()

@@ -161,7 +161,7 @@ func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree
 			ids := sources(w.Segment.Anchor)
 			if turn >= len(ids) || cu.HoldsWhole(w.Segment.Hash) {
 				return true
-			} else if id := ids[turn]; !failed[id] && !cu.x.Health.Down(id) {
+			} else if id := ids[turn]; !failed[id] && !cu.x.Health.OutOfReach(id) {
 				shares[id] = append(shares[id], w)
 			}
 			return false
@@ -213,6 +213,8 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestCopy)
 	defer cancel()
+	ctx, stop := cu.x.Health.UntilBenched(ctx, source)
+	defer stop()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: deadline}
 	var whole, marked []prolly.Subtree
 	defer func() { cu.arrived(r.frames, marked) }() // frames stay even if the copy breaks off, or has none of what was asked for

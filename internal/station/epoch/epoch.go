@@ -41,6 +41,8 @@ type Roster interface {
 	Order(key []byte) iter.Seq[member.ID]
 	// Copies is how many custodians a key has, if there are so many stations.
 	Copies() int
+	// SiteOf returns where a station is. Those of one site may be cut off together.
+	SiteOf(member.ID) string
 }
 
 // A Name stands for an epoch, a job or the rows that a job makes.

@@ -19,10 +19,11 @@ type Up struct {
 	Ready     *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
 	Offer     *Offer       `cbor:"3,keyasint,omitempty"`
 	Report    *Report      `cbor:"4,keyasint,omitempty"`
-	Disk      *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
-	Copying   bool         `cbor:"6,keyasint,omitempty"`  // the station has got on with fetching its share
-	Misses    *[]member.ID `cbor:"7,keyasint,omitempty"`  // a change in Hello.Misses
-	Conveying bool         `cbor:"8,keyasint,omitempty"`  // a long message between the two, either way, is getting on
+	Disk      *string      `cbor:"5,keyasint,omitempty"` // a change in Hello.Disk
+	Copying   bool         `cbor:"6,keyasint,omitempty"` // the station has got on with fetching its share
+	Misses    *[]member.ID `cbor:"7,keyasint,omitempty"` // a change in Hello.Misses
+	Conveying bool         `cbor:"8,keyasint,omitempty"` // a long message between the two, either way, is getting on
+	Pulse     *Pulse       `cbor:"9,keyasint,omitempty"`
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
 	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
@@ -51,6 +52,8 @@ type Hello struct {
 	Holds []chunk.Hash `cbor:",omitempty"`
 	// Misses is the stations that don't answer this one, or the first MaxMisses of them.
 	Misses []member.ID `cbor:",omitempty"`
+	// Bench is the last that the station was told of.
+	Bench Bench `cbor:",omitempty"`
 }
 
 // Replay asks for those segments of Root to be made again that no station in reach has, and that are not in Base.
@@ -109,6 +112,7 @@ type Down struct {
 	Replayed  *Replayed  `cbor:"10,keyasint,omitempty"`
 	Lag       *Lag       `cbor:"11,keyasint,omitempty"`
 	Uncopied  *Uncopied  `cbor:"12,keyasint,omitempty"`
+	Bench     *Bench     `cbor:"19,keyasint,omitempty"` // in place of the last
 	// For is the station to pass the message on to, if it is about an offer that was relayed.
 	For member.ID `cbor:"20,keyasint,omitzero"`
 }
@@ -119,7 +123,7 @@ type Heartbeat struct {
 	Sequencer member.ID `cbor:",omitzero"`
 	// Firm says that most stations follow that sequencer, and that it is not handing back the lead.
 	Firm bool `cbor:",omitempty"`
-	// Unfit says that the sender can't write to its disk, and so leads only if no other station can.
+	// Unfit says that the sender can't write to its disk or is benched, and so leads only if no other station can.
 	Unfit bool `cbor:",omitempty"`
 	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
 	Term uint64

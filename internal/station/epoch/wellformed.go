@@ -15,6 +15,7 @@ const MaxMisses = 1 << 10
 // WellFormed reports whether a message from another station is safe to give to a machine.
 func (m Up) WellFormed() bool {
 	return m.Hello.wellFormed() && (m.Disk == nil || len(*m.Disk) <= MaxDiskText) && (m.Offer == nil || m.Offer.wellFormed()) &&
+		(m.Pulse == nil || len(m.Pulse.Backlogs) <= MaxBacklogs) &&
 		(m.Misses == nil || len(*m.Misses) <= MaxMisses) && (m.Replay == nil || m.Replay.Base.Valid() && m.Replay.Root.Valid())
 }
 

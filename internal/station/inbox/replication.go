@@ -281,7 +281,7 @@ func (ib *Inbox) copyHolders(key []byte, down []member.ID, atLeast int) (ids []m
 		}
 		if id == ib.self {
 			up++
-		} else if !ib.x.Health.Down(id) && !slices.Contains(down, id) {
+		} else if !ib.x.Health.OutOfReach(id) && !slices.Contains(down, id) {
 			ids, up = append(ids, id), up+1
 		}
 	}

@@ -13,6 +13,7 @@ import (
 type pairOfStations [2]member.ID
 
 func (p pairOfStations) Succession() []member.ID          { return p[:] }
+func (pairOfStations) SiteOf(member.ID) string            { return "" }
 func (pairOfStations) Copies() int                        { return member.MinCopies }
 func (p pairOfStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(p[:]) }
 
@@ -56,6 +57,7 @@ func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 type manyStations []member.ID
 
 func (s manyStations) Succession() []member.ID          { return s }
+func (manyStations) SiteOf(member.ID) string            { return "" }
 func (manyStations) Copies() int                        { return member.MinCopies }
 func (s manyStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(s) }
 

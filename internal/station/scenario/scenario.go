@@ -226,6 +226,9 @@ func (r Roster) Succession() []member.ID { return IDs(string(r)) }
 // Copies implements epoch.Roster.
 func (Roster) Copies() int { return member.MinCopies }
 
+// SiteOf implements epoch.Roster.
+func (Roster) SiteOf(member.ID) string { return "" }
+
 // Order yields the stations that the key spells, and then the others. So b, c and d are the custodians of segment "bcd".
 func (r Roster) Order(key []byte) iter.Seq[member.ID] {
 	var order []member.ID

@@ -23,7 +23,7 @@ const (
 )
 
 // A fleet is the stations that have opened streams to this one. A stream is the only sign of life
-// that the sequencer goes by, though it is not enough to be given work (passedover.go). It implements assembler.Fleet.
+// that the sequencer goes by, though it is not enough to be given work (passedover.go, bench.go). It implements assembler.Fleet.
 type fleet struct {
 	self       member.ID
 	roster     epoch.Roster
@@ -34,6 +34,7 @@ type fleet struct {
 	down       []member.ID // remembered until anything changes; nil if it must be listed again
 	unreached  []member.ID
 	inquiry
+	bench
 
 	builders
 	stalled []member.ID // since the last tick
@@ -59,6 +60,8 @@ type station struct {
 	suspect   epoch.Time   // until when; 0 if it is not
 	holds     []chunk.Hash // the latest roots of which it has its share
 	copied    uint64       // the number of the latest of them that this term has published
+	pace
+	seat
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
@@ -155,6 +158,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied, st.disk = 0, hello.Disk
 	st.setMisses(hello.Misses)
+	s.attachToBench(st, hello)
 	s.noteHolds(st, hello.Holds)
 	if s.inherit(st.id, hello); !s.started {
 		return

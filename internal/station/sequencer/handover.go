@@ -33,7 +33,8 @@ func (s *Sequencer) Firm() bool {
 	}
 	rank := slices.Index(s.succession, s.self)
 	isReady := func(id member.ID) bool {
-		return s.Attached(id) && s.stations[id].ready && !s.PassedOver(id) && s.now-s.stations[id].joined >= handBackTime
+		return s.Attached(id) && s.stations[id].ready && !s.PassedOver(id) && s.Benched(id) == 0 &&
+			s.now-s.stations[id].joined >= handBackTime
 	}
 	if rank >= 0 && !slices.ContainsFunc(s.succession[:rank], isReady) {
 		return true

@@ -39,7 +39,7 @@
 // A large epoch waits for lost segments before it fails, and so does each of its halves. The calls in that
 // lane keep their places, but are told that it is stuck. Their callers' timeouts run whenever it does not move (progress.go).
 //
-// A station that is up but can't do its part is passed over: see passedover.go.
+// A station that is up but can't do its part is passed over: see passedover.go. One that is slow is benched: see bench.go.
 //
 // # After the vote
 //
@@ -136,9 +136,9 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		}
 		s.term, s.builders = nil, builders{}
 	}
-	s.attached, s.inquiry = 0, inquiry{}
+	s.attached, s.inquiry, s.bench = 0, inquiry{}, bench{}
 	for _, st := range s.listed() {
-		st.attached, st.up, st.calls, st.copied = false, false, 0, 0
+		st.attached, st.up, st.calls, st.copied, st.benched = false, false, 0, 0, 0
 	}
 }
 
@@ -178,7 +178,10 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	if s.now = now; s.term == nil || st == nil || !st.open {
 		return
 	}
-	switch {
+	switch st.noteHeard(); {
+	case m.Pulse != nil:
+		st.notePulse(now, *m.Pulse)
+		return
 	case m.Hello != nil:
 		s.attach(st, *m.Hello)
 	case m.Ready != nil:
@@ -255,6 +258,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.repairedBy = now + repairedTimeout
 	}
 	s.mends = now < s.repairedBy
+	s.reviewBench()
 	s.noteUnreached()
 	s.relent()
 	s.noteProgress()

@@ -19,9 +19,12 @@ type heartbeat struct {
 
 // say sends the heartbeat, unless the disk is late with its answer. It is then sent when that comes.
 func (m *Machine) say(now epoch.Time, to ...member.ID) {
-	if m.checking && now-m.checked > epoch.HeartbeatInterval {
-		return
+	if !m.checking || now-m.checked <= epoch.HeartbeatInterval {
+		m.sayAtOnce(to)
 	}
+}
+
+func (m *Machine) sayAtOnce(to []member.ID) {
 	for _, id := range to {
 		m.out.Do(epoch.SendDown{To: id, Down: epoch.Down{Heartbeat: new(m.current)}})
 	}
@@ -40,15 +43,17 @@ func (m *Machine) closed(id member.ID) {
 
 // announce tells of a change of sequencer. A new term has the callers make their offers again.
 func (m *Machine) announce(now epoch.Time, newTerm bool) {
-	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.disk != ""}
+	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.unfit()}
 	if h.Sequencer, h.Firm = m.intake.Following(); m.Leading() {
 		h.Sequencer, h.Firm = m.self, m.sequencer.Firm()
 	}
 	if newTerm {
 		h.Term++
 	}
-	if h != m.current {
-		m.current = h
+	was := m.current
+	if m.current = h; h.Unfit && !was.Unfit {
+		m.sayAtOnce(m.callers) // its successor must not wait for the very disk that is at fault
+	} else if h != was {
 		m.say(now, m.callers...)
 	}
 }

@@ -45,6 +45,7 @@ type Machine struct {
 	ready    bool
 	disk     string      // why the station can't write
 	misses   []member.ID // the stations that don't answer it
+	bench    epoch.Bench
 	holds    []chunk.Hash
 	backup   *epoch.Backup    // for the next sequencer
 	uncopied []epoch.Uncopied // likewise
@@ -112,7 +113,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.tell(epoch.Up{Ready: &e.Ready})
 	case epoch.DiskChanged:
 		m.disk = e.Why
-		m.intake.SetUnfit(e.Why != "")
+		m.intake.SetUnfit(m.unfit())
 		m.tell(epoch.Up{Disk: &e.Why})
 	case epoch.ReachChanged:
 		m.sequencer.SetUnreached(e.Unreached)
@@ -121,6 +122,8 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.HoldsChanged:
 		m.holds = e.Roots
 		m.tell(epoch.Up{Holds: e.Roots})
+	case epoch.Pulse:
+		m.tell(epoch.Up{Pulse: &e})
 	case epoch.Copying:
 		m.tell(epoch.Up{Copying: true})
 	case epoch.Upload:
@@ -146,6 +149,9 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	m.intake.Advance(now)
 	return m.out.Take()
 }
+
+// unfit reports whether the station should lead only if no other can.
+func (m *Machine) unfit() bool { return m.disk != "" || m.bench.Of(m.self) != 0 }
 
 // tell sends the sequencer something that the next one will be told too.
 func (m *Machine) tell(up epoch.Up) {
@@ -249,6 +255,10 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.forget(e.Uncopied.Name)
 		m.uncopied = append(m.uncopied, *e.Uncopied)
 		m.uncopied = slices.Delete(m.uncopied, 0, max(len(m.uncopied)-epoch.MaxUncopied, 0))
+	case e.Bench != nil:
+		m.bench = *e.Bench
+		m.intake.SetUnfit(m.unfit())
+		m.out.Do(m.bench)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
@@ -278,7 +288,8 @@ func (m *Machine) follow(now epoch.Time) {
 	m.intake.Restart(now)
 	sequencer, _ := m.intake.Following()
 	m.owner.Follow(sequencer)
-	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds, Misses: m.misses}})
+	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied),
+		Holds: m.holds, Misses: m.misses, Bench: m.bench}})
 	if m.replay != nil {
 		m.askReplay()
 	}

@@ -32,6 +32,7 @@ type appender struct {
 	// unindexed says that an index may have been removed since the folder was last synced. A power cut
 	// would bring it back, and it may have dropped chunks that later writes rely on.
 	unindexed atomic.Bool
+	flushes   flushTimer
 
 	syncing sync.Mutex // held across an fsync; taken before mu
 	mu      busyMutex
@@ -213,7 +214,9 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 		}
 	}
 	added, size, ordinal := a.added, a.pack.size.Load(), a.ordinal
+	flushed := a.flushes.begin(size - a.synced)
 	err := syncFile(a.file)
+	flushed()
 	if err == nil && (a.synced == 0 || a.unindexed.Load()) {
 		err = syncNames(a.packs.disk, a.packs.dir, a.pack.id == 1 && a.synced == 0)
 	}

@@ -1,0 +1,76 @@
+package exchange
+
+import (
+	"context"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
+)
+
+// A bench is the stations that the sequencer has found to be up, but too slow to wait for. Only stations are told of it.
+type bench struct {
+	benched  map[member.ID]bool // and whether each is out of reach
+	watchers map[*func()]member.ID
+}
+
+var errBenched = op.Unreachable("the station is far slower than the others; ask another")
+
+// SetBench takes the benched stations, and for each whether it is [Health.OutOfReach].
+func (h *Health) SetBench(benched map[member.ID]bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for f, id := range h.watchers {
+		far, is := benched[id]
+		if wasFar, was := h.benched[id]; is && (!was || far && !wasFar) {
+			go (*f)()
+		}
+	}
+	h.benched = benched
+}
+
+// Benched reports whether a station, which may be this one, is too slow to wait for.
+func (h *Health) Benched(id member.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	_, is := h.benched[id]
+	return is
+}
+
+func (h *Health) anyBenched() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.benched) > 0
+}
+
+// Ailing reports whether a station is down or benched.
+func (h *Health) Ailing(id member.ID) bool { return h.Down(id) || h.Benched(id) }
+
+// OutOfReach reports whether a station is down, or so slow that others make again what only it has.
+func (h *Health) OutOfReach(id member.ID) bool {
+	h.mu.Lock()
+	far := h.benched[id]
+	h.mu.Unlock()
+	return far || h.Down(id)
+}
+
+// AfterBenching runs f in a goroutine of its own whenever a station is put on the bench, until stop is called.
+func (h *Health) AfterBenching(id member.ID, f func()) (stop func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.watchers == nil {
+		h.watchers = map[*func()]member.ID{}
+	}
+	h.watchers[&f] = id
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.watchers, &f)
+	}
+}
+
+// UntilBenched returns a context that ends when a station is put on the bench. One that is there already was asked as a last resort.
+func (h *Health) UntilBenched(ctx context.Context, id member.ID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := h.AfterBenching(id, func() { cancel(errBenched) })
+	return ctx, func() { stop(); cancel(nil) }
+}

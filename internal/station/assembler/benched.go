@@ -1,0 +1,28 @@
+package assembler
+
+import (
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// Benched says that a station is not to be waited for. Its unfinished shares go to others. What it has finished is made
+// again as far as it would be slow to hand that over: all if it is out of reach, and its rows if its processor is slow.
+func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
+	for _, st := range a.stages {
+		for _, sh := range st.all {
+			switch stored := sh.stored; {
+			case sh.owner != id:
+			case sh.open() || why.OutOfReach():
+				sh.away = sh.away || stored
+				sh.lose(why.String())
+			case !sendsRows(why):
+				sh.lose(why.String())
+				sh.stored = stored
+			}
+		}
+	}
+	a.advance(now)
+}
+
+// sendsRows reports whether others can pull rows from such a station at the usual speed. Rows are never flushed.
+func sendsRows(why epoch.Slowness) bool { return why == 0 || why == epoch.SlowDisk }

@@ -1,0 +1,75 @@
+package gauge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+)
+
+// A processor is slow if its instructions are, or if the process is often kept from it. The first shows in the time of a
+// small fixed task. The second shows when a timer is late although the process has not been computing, so a station that
+// is only busy with its own work keeps its speed.
+
+const (
+	// The timer runs for busyStep while the process computes or is kept waiting, and otherwise for idleStep.
+	busyStep = 20 * time.Millisecond
+	idleStep = 250 * time.Millisecond
+	// timerGrace is how late a timer may be on an idle machine.
+	timerGrace = 3 * time.Millisecond
+	// A process that is kept waiting is taken to have had at least leastUse of the time, as an idle one doesn't show what it could get.
+	leastUse = 0.1
+)
+
+type processor struct {
+	busy    bool
+	numbers [256]uint32
+}
+
+// A usage is how a process has fared over some time.
+type usage struct{ elapsed, used, denied time.Duration }
+
+// add takes one run of a timer, and the processor time that was used meanwhile.
+func (u *usage) add(step, elapsed, used time.Duration) {
+	used = min(used, elapsed)
+	u.elapsed, u.used = u.elapsed+elapsed, u.used+used
+	if late := elapsed - step - timerGrace; late > 0 {
+		u.denied += time.Duration(float64(late) * float64(elapsed-used) / float64(elapsed))
+	}
+}
+
+// share is how much the process got of the time that it wanted.
+func (u usage) share() float64 {
+	got := max(float64(u.used), leastUse*float64(u.elapsed), 1)
+	return got / (got + float64(u.denied))
+}
+
+// watch returns how many of the fixed tasks a thread could have done each second, from now until some time.
+func (p *processor) watch(ctx context.Context, until time.Time) uint32 {
+	var u usage
+	var tasks []time.Duration
+	for len(tasks) == 0 || time.Until(until) > busyStep/2 && ctx.Err() == nil {
+		step := max(min(idleStep, time.Until(until)), busyStep)
+		if p.busy {
+			step = busyStep
+		}
+		began, used := time.Now(), processorTime()
+		_ = op.Sleep(ctx, step) // the caller looks at ctx
+		u.add(step, time.Since(began), processorTime()-used)
+		p.busy, tasks = float64(u.used+u.denied) > leastUse*float64(u.elapsed), append(tasks, min(p.timeTask(), p.timeTask()))
+	}
+	slices.Sort(tasks)
+	return clamp(1 + u.share()/max(tasks[len(tasks)/2], time.Microsecond).Seconds())
+}
+
+// timeTask mixes some numbers, for about ten microseconds. It takes as long after a sleep, as it has no branch to learn.
+func (p *processor) timeTask() time.Duration {
+	began := time.Now()
+	for round := range uint32(32) {
+		for i, x := range &p.numbers {
+			p.numbers[i] = (x^x>>15)*0x2c1b3c6d + round + uint32(i)
+		}
+	}
+	return time.Since(began)
+}

@@ -1,0 +1,211 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+)
+
+// A station that keeps showing a symptom (symptoms.go) is benched: other custodians are given its work, it gets no more,
+// and every station asks it last. It stays up, and its results still count. So benching starts no search, replay or
+// repair, and can be far quicker than taking a station for down. A sequencer that benches itself gives up the lead.
+//
+// Work that is done again slows other stations, which must not be benched in turn. So there are only a few seats, each
+// is given out once in seatTime, and none is while many stations ail. See journal/benching.md.
+
+const (
+	// benchAfter is how long a symptom must last, unless it is silence. That is three pulses.
+	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
+	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
+	abdicateAfter = benchAfter + 2*epoch.PulseInterval
+	// seatTime is about as long as a large epoch takes.
+	seatTime = 30 * time.Second
+	// A station returns after firstRest without a symptom. An idle one may show none, so the rest doubles each time,
+	// up to longestRest. It starts afresh once the station has worked for that long.
+	firstRest   = 5 * time.Second
+	longestRest = 5 * time.Minute
+)
+
+// seatsFor returns how many of so many stations may be benched at once: 2%, but two if that leaves a third of the fleet.
+func seatsFor(stations int) int { return max(stations/50, min(stations/3, 2)) }
+
+// A bench is what the sequencer remembers of benching, apart from each station's seat.
+type bench struct {
+	usual norms
+	shown epoch.Bench // as the stations were told
+}
+
+// A seat is one station's place on the bench.
+type seat struct {
+	benched   epoch.Slowness
+	benchedAt epoch.Time
+	seatedTo  epoch.Time // until when it takes up a seat, even if it has returned
+	withSite  bool       // it takes up none, as its whole site is silent
+	remade    bool       // its segments of published epochs have been given to others
+	rest      time.Duration
+	ailedAt   epoch.Time // when it last showed a symptom on the bench
+}
+
+func (f *fleet) Benched(id member.ID) epoch.Slowness {
+	if st := f.stations[id]; st != nil {
+		return st.benched
+	}
+	return 0
+}
+
+// reviewBench is called at each tick.
+func (s *Sequencer) reviewBench() {
+	var judged []*station
+	for _, st := range s.listed() {
+		if st.symptom = 0; st.attached && st.pulsing {
+			judged = append(judged, st)
+		} else if !st.up {
+			st.benched, st.seatedTo = 0, 0 // that was no false suspicion
+		}
+	}
+	// Among three, each holds all segments, and two must agree for anything to be saved.
+	if s.usual = (norms{}); len(judged) > member.MinCopies {
+		s.noteSymptoms(judged)
+		s.benchSilentSites(judged)
+		s.benchWorst(judged)
+	}
+	for _, st := range s.listed() {
+		if st.benched != 0 {
+			s.reviewSeat(st)
+		}
+	}
+	s.showBench()
+}
+
+// benchSilentSites needs no seats. Overload doesn't silence all of one site, and only that.
+func (s *Sequencer) benchSilentSites(stations []*station) {
+	if !slices.ContainsFunc(stations, func(st *station) bool { return st.symptom == epoch.Silent && st.benched == 0 }) {
+		return
+	}
+	heard, size := map[string]bool{}, map[string]int{}
+	for _, st := range stations {
+		site := s.roster.SiteOf(st.id)
+		heard[site], size[site] = heard[site] || st.symptom != epoch.Silent, size[site]+1
+	}
+	silent := slices.DeleteFunc(slices.Clone(stations), func(st *station) bool {
+		site := s.roster.SiteOf(st.id)
+		return heard[site] || size[site] == 1
+	})
+	for _, st := range silent {
+		if 2*len(silent) < len(stations) && st.benched == 0 {
+			s.seatStation(st, epoch.Silent)
+			st.withSite = true
+		}
+	}
+}
+
+// benchWorst gives the free seats to those that have ailed longest.
+func (s *Sequencer) benchWorst(stations []*station) {
+	var due []*station
+	free, ailing := seatsFor(len(stations)), 0
+	for _, st := range stations {
+		if st.benched != 0 && !st.withSite || s.now < st.seatedTo {
+			free--
+		}
+		if st.benched != 0 {
+			continue
+		}
+		// Stations that fall silent together reach the limit up to a pulse apart.
+		if st.symptom != 0 || st.quiet > s.usual.silence-epoch.PulseInterval {
+			ailing++
+		}
+		if s.isDue(st) {
+			due = append(due, st)
+		}
+	}
+	if ailing > max(seatsFor(len(stations)), len(stations)/8) {
+		return
+	}
+	slices.SortStableFunc(due, func(a, b *station) int { return cmp.Compare(b.ailing+b.quiet, a.ailing+a.quiet) })
+	for _, st := range due {
+		if s.now >= st.seatedTo {
+			if free--; free < 0 {
+				continue
+			}
+		}
+		s.seatStation(st, st.symptom)
+		st.seatedTo = s.now + seatTime
+	}
+}
+
+func (s *Sequencer) isDue(st *station) bool {
+	if st.id != s.self {
+		return st.symptom == epoch.Silent || st.symptom != 0 && st.ailing >= benchAfter
+	}
+	couldLead := func(other *station) bool {
+		return other != st && other.attached && other.ready && other.benched == 0 && !s.PassedOver(other.id)
+	}
+	return st.symptom != 0 && st.ailing >= abdicateAfter && slices.ContainsFunc(s.listed(), couldLead)
+}
+
+func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
+	if s.now-st.ailedAt > st.rest+longestRest {
+		st.rest = 0
+	}
+	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, firstRest), longestRest)}
+}
+
+// reviewSeat takes a benched station's work away, or lets it return.
+func (s *Sequencer) reviewSeat(st *station) {
+	if st.symptom != 0 {
+		st.ailedAt = s.now
+	}
+	if st.symptom.OutOfReach() && !st.benched.OutOfReach() && s.isDue(st) {
+		st.benched, st.benchedAt = st.symptom, s.now
+	} else if st.benched == epoch.Silent && st.symptom == epoch.ThinLink {
+		st.benched = st.symptom // which is why it seemed silent
+	}
+	if st.benchedAt == s.now {
+		for a := range assemblersOf(s.atWork()) {
+			a.Benched(s.now, st.id, st.benched)
+		}
+	}
+	// Published epochs may be minutes of work, so a large fleet first waits for the symptom to last.
+	if st.benched.OutOfReach() && st.symptom.OutOfReach() && !st.remade && s.now-st.benchedAt >= member.Slack(s.Size())/10 {
+		st.remade = true
+		s.tellAll(func(a *assembler.Assembler) { a.Benched(s.now, st.id, st.benched) })
+	}
+	if s.now-st.ailedAt >= st.rest {
+		st.benched = 0
+	}
+}
+
+// showBench tells every station of a change.
+func (s *Sequencer) showBench() {
+	list := epoch.Bench{}
+	for _, st := range s.listed() {
+		if st.benched != 0 {
+			list = append(list, epoch.Benched{Station: st.id, Why: st.benched})
+		}
+	}
+	if slices.Equal(list, s.shown) {
+		return
+	}
+	s.shown = list
+	for _, st := range s.listed() {
+		if st.attached {
+			s.send(st.id, epoch.Down{Bench: &list})
+		}
+	}
+}
+
+// attachToBench takes a station's hello. One that an earlier sequencer has benched stays so.
+func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
+	st.pulsing, st.quiet, st.ailing = false, 0, 0
+	if why := hello.Bench.Of(st.id); why != 0 && st.benched == 0 {
+		s.seatStation(st, why)
+		st.seatedTo = s.now + seatTime
+	}
+	if !slices.Equal(hello.Bench, s.shown) {
+		s.send(st.id, epoch.Down{Bench: new(append(epoch.Bench{}, s.shown...))})
+	}
+}

@@ -1,0 +1,156 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
+)
+
+// How long a job takes says little about its owner, as it mostly waits for others' rows. So each station measures its
+// own processor, disk and link, and the sequencer compares those pulses. Every limit rises with what the others
+// report, so a fleet that is slow all over shows no symptom.
+
+const (
+	// slowFactor is how many times worse than the others a station must be. Sound machines differ by up to three.
+	slowFactor = 4
+	// leastSilence is three missed pulses.
+	leastSilence = 3 * epoch.PulseInterval
+	// A gap between a station's messages is remembered for gapMemory times its length.
+	gapMemory = 30
+	// A flush that is late by less than leastFlush holds up no call for long. Others' flushes count for flushMemory.
+	leastFlush  = time.Second
+	flushMemory = 5 * time.Second
+	// A link is thin if it carries under thinRate bytes a second while leastBacklog wait. Lost packets leave fewer waiting.
+	thinRate     = 400_000
+	leastBacklog = 32 << 10
+	// Speeds are averaged over about speedPulses. Those within evenSpeeds of the median count as equal to it.
+	speedPulses = 20
+	evenSpeeds  = 1.2
+)
+
+// A pace is what the sequencer knows of how fast a station is.
+type pace struct {
+	pulsing bool // it has sent a pulse on this stream
+	pulse   epoch.Pulse
+	flushed epoch.Time    // when it last told of a flush
+	speed   float64       // the mean of its latest pulses
+	quiet   time.Duration // since its last message; in ticks, so it leaves out any time in which the sequencer was late
+	gap     time.Duration // the longest such time that has ended lately
+
+	symptom epoch.Slowness // at the last tick
+	ailing  time.Duration  // for about how long it has had one
+}
+
+func (p *pace) noteHeard() { p.gap, p.quiet = max(p.gap, p.quiet), 0 }
+
+func (p *pace) notePulse(now epoch.Time, pulse epoch.Pulse) {
+	if p.pulsing, p.pulse = true, pulse; pulse.Flush > 0 {
+		p.flushed = now
+	}
+	p.speed = cmp.Or(p.speed, float64(pulse.Speed))
+	p.speed += (float64(pulse.Speed) - p.speed) / speedPulses
+}
+
+// norms are what is usual in the fleet at one tick.
+type norms struct {
+	silence   time.Duration // the longest that is no symptom
+	flush     time.Duration // likewise
+	flushers  int           // how many have flushed lately
+	speed     uint32        // the median of the latest pulses
+	meanSpeed float64       // and that of their means
+}
+
+// nthLargest counts from 0. There must be more than n stations.
+func nthLargest[T cmp.Ordered](stations []*station, n int, of func(*station) T) T {
+	values := make([]T, len(stations))
+	for i, st := range stations {
+		values[i] = of(st)
+	}
+	slices.Sort(values)
+	return values[len(values)-1-n]
+}
+
+func (s *Sequencer) normsOf(stations []*station) norms {
+	few, half := seatsFor(len(stations)), len(stations)/2
+	n := norms{
+		silence:   max(leastSilence, 2*nthLargest(stations, few, func(st *station) time.Duration { return st.gap })),
+		flush:     max(leastFlush, slowFactor*nthLargest(stations, few, func(st *station) time.Duration { return st.pulse.Flush })),
+		speed:     nthLargest(stations, half, func(st *station) uint32 { return st.pulse.Speed }),
+		meanSpeed: nthLargest(stations, half, func(st *station) float64 { return st.speed }),
+	}
+	for _, st := range stations {
+		if st.flushed > 0 && s.now-st.flushed < flushMemory {
+			n.flushers++
+		}
+	}
+	return n
+}
+
+// noteSymptoms is called at each tick, with the stations that send pulses.
+func (s *Sequencer) noteSymptoms(stations []*station) {
+	s.usual = s.normsOf(stations)
+	thin := s.thinLinks(stations)
+	for _, st := range stations {
+		st.quiet, st.gap = st.quiet+epoch.TickInterval, max(st.gap-epoch.TickInterval/gapMemory, 0)
+		switch {
+		case st.quiet > s.usual.silence && st.id != s.self:
+			st.symptom = epoch.Silent
+		case st.pulse.Speed < s.usual.speed/slowFactor:
+			st.symptom = epoch.SlowProcessor
+		case st.pulse.Flush > s.usual.flush && s.usual.flushers > seatsFor(len(stations)):
+			st.symptom = epoch.SlowDisk
+		case thin[st]:
+			st.symptom = epoch.ThinLink
+		default:
+			st.symptom, st.ailing = 0, max(st.ailing-epoch.TickInterval, 0)
+			continue
+		}
+		st.ailing = min(st.ailing+epoch.TickInterval, abdicateAfter)
+	}
+}
+
+// thinLinks returns the stations whose links carry little while much waits. A backlog could be the fault of either end.
+// It counts against the one that has more of them, or else against the receiver. One with a silent end says nothing.
+func (s *Sequencer) thinLinks(stations []*station) map[*station]bool {
+	type backlog struct {
+		from, to *station
+		bytes    int
+	}
+	var backlogs []backlog
+	count := map[*station]int{}
+	for _, from := range stations {
+		for _, b := range from.pulse.Backlogs {
+			if to := s.stations[b.To]; to != nil && to.attached && max(from.quiet, to.quiet) <= s.usual.silence {
+				backlogs = append(backlogs, backlog{from, to, int(b.Bytes)})
+				count[from]++
+				count[to]++
+			}
+		}
+	}
+	thin, out, in := map[*station]bool{}, map[*station]int{}, map[*station]int{}
+	for _, b := range backlogs {
+		if b.to.benched == 0 && (b.from.benched != 0 || count[b.from] > count[b.to]) {
+			out[b.from] += b.bytes
+			thin[b.from] = thin[b.from] || out[b.from] >= leastBacklog && b.from.pulse.Sent < thinRate
+		} else {
+			in[b.to] += b.bytes
+			thin[b.to] = thin[b.to] || in[b.to] >= leastBacklog && b.to.pulse.Received < thinRate
+		}
+	}
+	return thin
+}
+
+// Speed is 1 for the median station, and for one that has not said.
+func (f *fleet) Speed(id member.ID) float64 {
+	speed := f.stations[id].speed
+	if speed == 0 || f.usual.meanSpeed == 0 {
+		return 1
+	}
+	if speed /= f.usual.meanSpeed; speed < evenSpeeds && speed > 1/evenSpeeds {
+		return 1
+	}
+	return min(max(speed, 1.0/slowFactor), slowFactor/2) // no station's word gets it all the work
+}
