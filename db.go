@@ -102,6 +102,11 @@ type FullDB interface {
 	PendingEdits(ctx context.Context, f Filter, w io.Writer) error
 	// Summary writes a line of NDJSON for each group of matching records, in order: each key's value, and "records".
 	Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryResult, error)
+	// Overview returns what a map needs of the matching records. Like a count, a summary and FieldTypes, it fetches only
+	// its answer, on the signed word of two stations.
+	Overview(ctx context.Context, q OverviewQuery) (Overview, error)
+	// FieldTypes returns the fields that a root's matching records have.
+	FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error)
 	// ImportTaxa commits a classification in place of the head's. It takes NDJSON with taxonID, parentNameUsageID,
 	// acceptedNameUsageID, scientificName and taxonRank. Filter.Taxon then also finds all that lies under a name.
 	ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (TaxaResult, error)

@@ -42,6 +42,13 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Packed && len(q.Fields) > 0 {
 		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
 	}
+	if q.Count && q.Limit == 0 && q.After == "" && !q.Credits {
+		_, result, err := p.tally(ctx, q, tally.Spec{})
+		if err == nil && q.Total {
+			result.Total = new(result.Records)
+		}
+		return result, err
+	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {

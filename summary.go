@@ -49,32 +49,43 @@ func (p *Peer) Summary(ctx context.Context, q SummaryQuery, w io.Writer) (QueryR
 }
 
 // tally counts the matches of a query's filter at its root.
-func (p *Peer) tally(ctx context.Context, q Query, spec tally.Spec) (*tally.Tally, QueryResult, error) {
+func (p *Peer) tally(ctx context.Context, q Query, spec tally.Spec) (t *tally.Tally, result QueryResult, err error) {
+	if _, err = tally.New(spec); err == nil {
+		result, err = p.counting(ctx, q, func(count counter) (err error) { t, err = count(spec); return err })
+	}
+	return t, result, err
+}
+
+// A counter counts the same matches each time that it is called.
+type counter func(tally.Spec) (*tally.Tally, error)
+
+// counting gives work the counter of a query's filter at its root.
+func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) (QueryResult, error) {
 	ctx = fetch.ForTrees(op.Begin(ctx))
 	query, err := q.compile()
-	if err == nil {
-		_, err = tally.New(spec)
-	}
 	if err != nil {
-		return nil, QueryResult{}, err
+		return QueryResult{}, err
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {
-		return nil, QueryResult{}, err
+		return QueryResult{}, err
 	}
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
-	spec.Datums = q.hasArea()
-	t, reading, err := p.core.DB.Tally(ctx, root.Version, query, spec)
-	if result.Plan = planOf(reading); err == nil {
-		result.Records, result.OtherDatums = t.Records, t.OtherDatums()
-	}
-	return t, result, p.core.Explain(ctx, err, root.Version)
+	err = work(func(spec tally.Spec) (*tally.Tally, error) {
+		spec.Datums = q.hasArea()
+		t, reading, err := p.core.DB.Tally(ctx, root.Version, query, spec)
+		if result.Plan = planOf(reading); err == nil {
+			result.Records, result.OtherDatums = t.Records, t.OtherDatums()
+		}
+		return t, err
+	})
+	return result, p.core.Explain(ctx, err, root.Version)
 }
 
 // compile checks the query's filter, and says where to read.
 func (q Query) compile() (atlas.Query, error) {
-	query := atlas.Query{Filter: index.Filter(q.Filter)}
+	query := atlas.Query{Filter: index.Filter(q.Filter), Limit: q.Limit}
 	if q.Scan {
 		query.Range = index.Documents
 	}

@@ -29,9 +29,6 @@ it names the root, and says how many records have no name.
 		Example: "  tidewater checklist --bbox=2,54,6,57 --taxon Mollusca",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			if err := a.checkCost(filter); err != nil {
-				return err
-			}
 			c, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (dwc.Checklist, error) {
 				return dwc.AskChecklist(ctx, db, filter, root, byYear)
 			})

@@ -30,7 +30,7 @@ func describeCost(s tidewater.Size) string {
 
 // checkCost asks on a terminal before a search downloads much. Measuring costs round trips, which a script shouldn't pay for unasked.
 func (a *app) checkCost(f tidewater.Filter) error {
-	if a.warnOfScan(f); !isTerminal(a.stderr) {
+	if !isTerminal(a.stderr) {
 		return nil
 	}
 	limit := measureTimeout

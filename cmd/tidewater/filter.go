@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"reflect"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -92,16 +91,6 @@ func (b *idBound) Type() string   { return "string" }
 func (b *idBound) Set(s string) error { return (*once)(b).Set(cmp.Or(s, "\x00")) }
 
 func noFilter(f tidewater.Filter) bool { return reflect.ValueOf(f).IsZero() }
-
-// warnOfScan tells a terminal, before anything is fetched, that a search which looks narrow reads everything.
-func (a *app) warnOfScan(f tidewater.Filter) {
-	indexed := f
-	indexed.Taxon, indexed.Where, indexed.MinDepth, indexed.MaxDepth = nil, nil, "", ""
-	byID := slices.ContainsFunc(f.Where, func(c string) bool { return strings.HasPrefix(c, "occurrenceID=") })
-	if isTerminal(a.stderr) && !noFilter(f) && noFilter(indexed) && !byID {
-		a.hint("No index serves this search, so it reads the whole atlas. Add --species, --bbox or --from to read less.")
-	}
-}
 
 // explainNothing says what may be a slip in a filter that has matched no record.
 func (a *app) explainNothing(f tidewater.Filter, records int64) {

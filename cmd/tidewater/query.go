@@ -73,9 +73,7 @@ func (a *app) query(f queryFlags) error {
 			return err
 		}
 		return a.reportLine(s, "%s", describeCost(s))
-	case f.Limit > 0: // which may end the search early
-		a.warnOfScan(f.Filter)
-	default:
+	case f.Limit == 0 && !f.Count: // those fetch little
 		if err := a.checkCost(f.Filter); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/net/boat"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer/migrate"
@@ -95,6 +96,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	}
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
 	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
+	cfg.Shore = inquiry.New(p.Exchange, func() bool { return p.WorkingStation().Busy() })
 	cfg.BeforeHeadMoves = p.indexImports
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
 		return nil, err

@@ -87,6 +87,9 @@ func (s *Station) working() bool {
 	return s.tasks.Busy() || peers.Serving(s.x, "rows", "walk", "deliver", "parcel", "recipes")
 }
 
+// Busy reports whether port calls want this station's processors.
+func (s *Station) Busy() bool { return s != nil && s.working() }
+
 // Custody returns the part that repairs, collects and rebalances what this station stores.
 func (s *Station) Custody() *custody.Custodian { return s.custody }
 

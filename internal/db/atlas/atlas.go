@@ -53,6 +53,7 @@ type Config struct {
 	Bits    int            // one key in 2^Bits is an anchor
 	Signer  history.Signer // nil if this peer may not write
 	Network Network        // nil if there are no other peers
+	Shore   Shore          // nil if queries are to read all that their keys select
 	// Ashore is set for a peer that is always in touch, and so need not hold what its pending edits depend on.
 	Ashore bool
 	// Authorize refuses a run whose author was never allowed to write.
@@ -102,6 +103,9 @@ type DB struct {
 
 	holds     holds
 	refreshes atomic.Int64 // of kept areas; a locator made before one may be incomplete
+
+	findingsMu sync.Mutex   // held to change findings
+	keeping    atomic.Int32 // calls of Keep, whose findings are needed before their queries are listed as kept
 
 	tagMu sync.Mutex // held to change tags
 

@@ -113,7 +113,7 @@ func (v *view) holdKept(ctx context.Context) error {
 	kept, err := v.db.Kept()
 	for _, k := range kept {
 		if err == nil {
-			err = v.db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
+			err = v.db.hold(ctx, v.base, k, false)
 		}
 	}
 	if err == nil {

@@ -48,7 +48,7 @@ func (db *DB) keptShares(ctx context.Context, root history.Root, kept []index.Se
 	} else if !db.mayBeCrowded(ctx, root) {
 		return []index.Selection{allShares} // which keeps the nodes that say so
 	}
-	for _, k := range kept {
+	for _, k := range db.keptPieces(root, kept) {
 		if spans, err := db.sharesIn(Offline(ctx), root, k); err != nil {
 			return []index.Selection{allShares}
 		} else if len(spans) > 0 {
@@ -76,7 +76,7 @@ func (db *DB) sharesIn(ctx context.Context, root history.Root, area index.Select
 
 // fetchShares makes the store hold the shares of the crowded records in some kept areas, which it holds already.
 func (db *DB) fetchShares(ctx context.Context, root history.Root, kept ...index.Selection) error {
-	for _, k := range kept {
+	for _, k := range db.keptPieces(root, kept) {
 		spans, err := db.sharesIn(ctx, root, k)
 		if err == nil && len(spans) > 0 {
 			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: index.Selection{Spans: spans}})

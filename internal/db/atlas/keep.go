@@ -49,6 +49,15 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64,
 	if err != nil {
 		return 0, false, err
 	}
+	if s := (index.Selection{Filter: filter}); db.narrows(s) {
+		if s.Range, err = db.plan(ctx, base, widened(s).Filter, m); err != nil {
+			return 0, false, err
+		}
+		if !db.holdsAll(ctx, base, partsOf(s)) || s.Range == index.Species {
+			pieces, entries, err := db.narrowed(ctx, base, s)
+			return entries, err == nil && db.holdsAll(ctx, base, pieces), err
+		}
+	}
 	candidates, err := db.candidates(filter, m)
 	if err != nil {
 		return 0, false, err
@@ -68,6 +77,8 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 		return history.Version{}, 0, err
 	}
 	defer db.keepMu.Unlock()
+	db.keeping.Add(1)
+	defer db.keeping.Add(-1)
 	head := db.Head()
 	var records int64
 	crowded := false
@@ -83,6 +94,9 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	}
 	selection := index.Selection{Range: reading.Range, Filter: filter}
 	base, err := db.Base(ctx, head)
+	if err == nil { // the query may have done with the leaves of another finding
+		err = db.hold(ctx, base, selection, false)
+	}
 	if err == nil && crowded {
 		err = db.fetchShares(ctx, base, selection)
 	}
@@ -299,7 +313,7 @@ func (db *DB) KeptAt(ctx context.Context, root history.Root) ([]index.Selection,
 	if err != nil {
 		return nil, err
 	}
-	needed := slices.Concat(kept, db.keptShares(ctx, root, kept))
+	needed := slices.Concat(db.keptPieces(root, kept), db.keptShares(ctx, root, kept))
 	if entries, err := db.keptTaxa(Offline(ctx), root, kept...); err != nil {
 		needed = append(needed, index.Selection{Spans: prolly.Spans{index.TaxaSpan}})
 	} else if len(entries.Keys) > 0 {

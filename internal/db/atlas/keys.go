@@ -28,6 +28,10 @@ const (
 
 	// keepPrefix lists the kept queries.
 	keepPrefix = "keep/"
+	// findingPrefix lists the findings, and foundLeavesPrefix their leaves. Both go on with a root's top, and then
+	// the hash of a selection.
+	findingPrefix     = "finding/"
+	foundLeavesPrefix = "found-leaves/"
 	// pinsKey holds the hashes of chunks that list pinned index keys: where the
 	// records under pending edits lie, once their area is no longer kept.
 	pinsKey = "pins"

@@ -21,6 +21,7 @@ type Prefetch struct {
 	matcher   *index.Matcher
 	selection index.Selection // its range is chosen at the first root
 	tops      []chunk.Hash    // of the roots at which the store may hold some of it, newest first
+	warm      bool            // it has fetched the matches of a selective filter before
 }
 
 // NewPrefetch checks a filter, and fetches nothing yet.
@@ -48,6 +49,11 @@ func (p *Prefetch) Fetch(ctx context.Context, root history.Root) error {
 			return err
 		}
 	}
+	if db.narrows(p.selection) {
+		warm := p.warm
+		p.warm = true
+		return db.hold(ctx, root, p.selection, warm)
+	}
 	earlier := p.tops
 	p.tops = append([]chunk.Hash{root.Top}, earlier...)
 	w := fetch.Want{From: history.Tree(root.Top), Select: p.selection}
@@ -74,12 +80,12 @@ func (p *Prefetch) plan(ctx context.Context, root history.Root) error {
 		return err
 	}
 	if slices.ContainsFunc(kept, func(k index.Selection) bool {
-		return slices.Contains(p.matcher.Ranges(), k.Range) && p.holds(ctx, history.Tree(base.Top), p.matcher.Selector(k.Range))
+		return !db.narrows(k) && slices.Contains(p.matcher.Ranges(), k.Range) && p.holds(ctx, history.Tree(base.Top), p.matcher.Selector(k.Range))
 	}) {
 		return nil
 	}
 	p.tops = append([]chunk.Hash{base.Top}, s.Earlier...)
-	p.selection.Range, err = db.plan(ctx, root, p.selection.Filter, p.matcher)
+	p.selection.Range, err = db.plan(ctx, root, widened(p.selection).Filter, p.matcher)
 	return err
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
@@ -29,6 +28,7 @@ type Query struct {
 	Filter index.Filter
 	Range  index.Range // to read; 0 lets the planner choose
 	After  []byte      // a key from an earlier answer at the same root, to go on after
+	Limit  int64       // unless it is 0, about how many matches the caller will take before it stops
 }
 
 // Reading says how a query was answered.
@@ -39,68 +39,25 @@ type Reading struct {
 	Fetched                fetch.Stats
 }
 
+func (r *Reading) add(o Reading) {
+	r.Nodes, r.Leaves, r.Entries, r.PendingEdits = r.Nodes+o.Nodes, r.Leaves+o.Leaves, r.Entries+o.Entries, o.PendingEdits
+	r.Fetched.Nodes, r.Fetched.Bytes = r.Fetched.Nodes+o.Fetched.Nodes, r.Fetched.Bytes+o.Fetched.Bytes
+}
+
 // Query calls f for each match, in the order of the range that it reads. Both
 // arguments are valid during the call. The calls are the whole answer only if
 // the error is nil.
 func (db *DB) Query(ctx context.Context, version history.Version, q Query, f func(key []byte, state record.State) error) (Reading, error) {
-	m, err := index.Compile(q.Filter)
+	ctx, s, err := db.search(ctx, version, q)
 	if err != nil {
 		return Reading{}, err
 	}
-	var others []index.Range // that may be read in place of the one that is chosen
-	if q.Range == 0 && len(m.Ranges()) > 1 {
-		others = m.Ranges()
-	}
-	if len(q.After) > 0 {
-		if q.Range = index.Range(q.After[0]); !slices.Contains(m.Ranges(), q.Range) {
-			return Reading{}, op.BadInput("the place to go on from belongs to another query")
-		}
-	}
-	v, err := db.view(ctx, version)
+	defer s.close()
+	parts, err := s.divide(ctx)
 	if err != nil {
 		return Reading{}, err
 	}
-	defer v.close()
-	v.within = allButTaxa
-	if q.Range == 0 {
-		began := time.Now()
-		if q.Range, err = db.plan(ctx, v.base, q.Filter, m); err != nil {
-			return Reading{}, err
-		}
-		ctx = op.Charge(ctx, op.Share(ctx, time.Since(began))) // no more of that was spent on silent custodians
-	}
-	selection := index.Selection{Range: q.Range, Filter: q.Filter}
-	if v.conflicts = q.Range == index.Conflicts; v.conflicts {
-		selection = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(q.Range))}}
-	}
-	scan := func(see func([]byte, record.State) bool) error {
-		_, err := v.readAny(ctx, q.Range, others, selection, func([]byte, record.State) bool { return true }, func(key []byte, state record.State) error {
-			if see(index.ID(key), state) {
-				return Stop
-			}
-			return nil
-		})
-		if errors.Is(err, Stop) {
-			return nil
-		}
-		return err
-	}
-	if err = m.SettleTaxa(scan); err == nil {
-		m, err = v.classify(ctx, m, scan)
-	}
-	if err != nil {
-		return Reading{}, err
-	}
-	if len(q.After) > 0 {
-		selection.Spans = prolly.Spans{{Lo: q.After}}
-	}
-	reading, err := v.readAny(ctx, q.Range, others, selection, func(key []byte, state record.State) bool {
-		return bytes.Compare(key, q.After) > 0 && m.Match(index.ID(key), state)
-	}, f)
-	if errors.Is(err, Stop) {
-		err = nil
-	}
-	return reading, err
+	return s.run(ctx, parts, f)
 }
 
 // CountHeld counts the matches of a query that names its range. It returns nil
@@ -160,24 +117,36 @@ func (v *view) read(ctx context.Context, r index.Range, selection index.Selectio
 		return f(key, state)
 	}
 
+	walk := func(piece index.Selection) error { return v.walk(ctx, piece, &reading, entry) }
+	if v.pieces == nil {
+		err = walk(selection)
+	} else {
+		err = v.pieces(ctx, selection, walk)
+	}
+	if err != nil {
+		return reading, err
+	}
+	return reading, pendingBefore(nil)
+}
+
+// walk passes f the entries of the base's selected leaves, and adds to reading.
+func (v *view) walk(ctx context.Context, selection index.Selection, reading *Reading, f func(key, state []byte) error) error {
 	w := fetch.Want{From: history.Tree(v.base.Top), Select: selection}
 	s, _ := v.db.snapshot()
 	if err := v.db.skipCached(ctx, s.Earlier, v.base, w); err != nil && !fetch.MayCarryOn(ctx, err) {
-		return reading, err
+		return err
 	}
-	reading.Fetched, err = v.db.reader.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error {
+	fetched, err := v.db.reader.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error {
 		if reading.Nodes++; n.Kind() == prolly.Leaf {
 			reading.Leaves, reading.Entries = reading.Leaves+1, reading.Entries+int64(n.Len())
 		}
 		if reading.Nodes%256 == 0 {
 			op.Report(ctx, op.Progress{Stage: "reading", Unit: "records", Done: reading.Entries})
 		}
-		return fetch.Entries(n, entry)
+		return fetch.Entries(n, f)
 	})
-	if err != nil {
-		return reading, err
-	}
-	return reading, pendingBefore(nil)
+	reading.add(Reading{Fetched: fetched, PendingEdits: reading.PendingEdits})
+	return err
 }
 
 // pendingEntries adds to out the matching entries that documents with pending
@@ -208,18 +177,25 @@ func (v *view) pendingEntries(ctx context.Context, r index.Range, match func([]b
 
 // plan picks the range to read: the smallest of those that the store holds
 // whole, which is how a kept query answers any narrower one offline; or else
-// the smallest of all.
+// one in which the matches are known; or else the smallest of all.
 func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, m *index.Matcher) (index.Range, error) {
 	worthwhile := worthwhileRanges(filter, m)
 	candidates, err := db.candidates(filter, m)
 	if err != nil {
 		return 0, err
 	}
-	if len(candidates) == 1 {
+	if db.narrows(index.Selection{Filter: filter}) && isOnlyOfTaxa(filter, m) {
+		if asks, err := db.asksShore(ctx, base, index.Selection{Range: index.Documents, Filter: filter}); !asks {
+			return index.Documents, err
+		}
+		return cmp.Or(db.recalledRange(ctx, base, filter), index.Species), nil
+	}
+	recalled := db.recalledRange(ctx, base, filter)
+	if len(candidates) == 1 && recalled == 0 {
 		return candidates[0], nil
 	}
 	best, _, err := db.smallestHeld(ctx, base, m, candidates)
-	switch {
+	switch best = cmp.Or(best, recalled); {
 	case err != nil:
 		return 0, err
 	case best != 0:
@@ -235,6 +211,11 @@ func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, 
 		return worthwhile[0], nil
 	}
 	return best, err
+}
+
+// isOnlyOfTaxa reports whether a filter has taxa, and nothing else that keeps its matches together in any range.
+func isOnlyOfTaxa(f index.Filter, m *index.Matcher) bool {
+	return len(f.Taxon) > 0 && len(m.Ranges()) == 1 && len(f.Dataset) == 0 && f.IDFrom+f.IDTo+f.Event == ""
 }
 
 // candidates returns the ranges that are worth reading for a filter, or in which something is kept.

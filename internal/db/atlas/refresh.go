@@ -37,6 +37,9 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	g.Go(func() error { return db.refreshTaxaPaths(ctx, root) })
 	for _, k := range kept {
 		g.Go(func() error {
+			if db.narrows(k) {
+				return db.hold(ctx, root, k, true)
+			}
 			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
 			ensure := func(depth fetch.Depth) error {
 				return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: k, Depth: depth})

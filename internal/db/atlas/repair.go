@@ -88,7 +88,7 @@ func (db *DB) RepairKept(ctx context.Context) error {
 	kept, keptErr := db.Kept()
 	for _, k := range kept {
 		if err == nil {
-			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(base.Top), Select: k})
+			err = db.hold(ctx, base, k, false)
 		}
 	}
 	if err == nil && db.mayBeCrowded(ctx, base) {

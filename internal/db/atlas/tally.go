@@ -2,19 +2,75 @@ package atlas
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/tally"
 )
 
-// Tally counts the matches of a query.
+// Tally counts the matches of a query. The shore counts those of the base, unless they are aboard.
 func (db *DB) Tally(ctx context.Context, version history.Version, q Query, spec tally.Spec) (*tally.Tally, Reading, error) {
 	t, err := tally.New(spec)
 	if err != nil {
 		return nil, Reading{}, err
 	}
-	reading, err := db.Query(ctx, version, q, func(key []byte, s record.State) error { return t.Add(index.ID(key), s) })
+	ctx, s, err := db.search(ctx, version, q)
+	if err != nil {
+		return nil, Reading{}, err
+	}
+	defer s.close()
+	parts, err := s.divide(ctx)
+	if err != nil {
+		return nil, Reading{}, err
+	}
+	if s.exact && slices.ContainsFunc(parts, s.countsAshore) {
+		if reading, err := s.tallyAshore(ctx, parts, spec, t); !errors.Is(err, errManyPending) {
+			return t, reading, err
+		}
+		t, _ = tally.New(spec)
+	}
+	reading, err := s.run(ctx, parts, func(key []byte, s record.State) error { return t.Add(index.ID(key), s) })
 	return t, reading, err
+}
+
+func (s *search) countsAshore(p part) bool {
+	if !p.sifted || p.known == nil {
+		return p.sifted
+	}
+	return s.db.cfg.Ashore && p.known.Entries > fewEntries || !p.known.aboard
+}
+
+var errManyPending = errors.New("the pending records are too many to name")
+
+// tallyAshore counts the records that have pending edits here, and has the shore count all others.
+func (s *search) tallyAshore(ctx context.Context, parts []part, spec tally.Spec, t *tally.Tally) (Reading, error) {
+	reading := Reading{Range: s.Range}
+	m, err := s.classify(ctx, s.matcher, s.scanPending(ctx))
+	if err != nil {
+		return reading, err
+	}
+	var pending sift.IDs
+	err = s.overlay(ctx, nil, func(key []byte, state record.State) error {
+		id := index.ID(key)
+		if reading.PendingEdits++; !pending.Add(id) {
+			return errManyPending
+		} else if !m.Match(id, state) {
+			return nil
+		}
+		return t.Add(id, state)
+	})
+	for i := 0; i < len(parts) && err == nil; i++ {
+		var o sift.Outcome
+		o, err = s.db.ask(ctx, s.base, sift.Question{Select: parts[i].Selection, Tally: &spec, Except: pending.Pack()})
+		for _, a := range o.Answers {
+			if err == nil && a.Sums != nil {
+				err = t.Merge(*a.Sums)
+			}
+		}
+	}
+	return reading, err
 }

@@ -90,7 +90,7 @@ func (db *DB) keptTaxa(ctx context.Context, root history.Root, kept ...index.Sel
 		return index.Selection{Keys: sought}, err
 	}
 	names := taxa.Names{}
-	for _, k := range kept {
+	for _, k := range db.keptPieces(root, kept) {
 		if err := db.scanHeld(ctx, root, k, func(_, state []byte) error { names.Add(state); return nil }); err != nil {
 			return index.Selection{Keys: sought}, err
 		}

@@ -33,6 +33,8 @@ type view struct {
 	conflicts bool
 	// within, unless it is nil, has the only documents whose pending edits are wanted, where none are named.
 	within prolly.Spans
+	// pieces, unless it is nil, has a read walk only those pieces of its selection that have matches.
+	pieces func(ctx context.Context, whole index.Selection, walk func(index.Selection) error) error
 	// heldOnly has an offline eachPrior leave out the records that the store lacks.
 	heldOnly bool
 	// piecemeal has states fail with a tooLarge, for a caller that reads through InPieces.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -265,6 +264,9 @@ func (s *server) items(out *reply, r *http.Request) error {
 		return err
 	}
 	defer a.Close()
+	if a.Total == nil && q.Total && v.root == a.Root && v.filter == digestOf(q.Filter) {
+		a.Total = &v.records // or a GIS would read the whole layer to count it
+	}
 	links := []link{{address(r, r.URL.Path, append(paramsWithout(r, "root"), "root="+a.Root)...), "self", geoJSONType}}
 	if a.Next != "" {
 		next := address(r, r.URL.Path, append(paramsWithout(r, "after"), "after="+a.Root+"."+a.Next)...)
@@ -355,44 +357,24 @@ func (s *server) item(out *reply, r *http.Request) error {
 	return out.jsonAs(geoJSONType, feature)
 }
 
-// schemaOf remembers one schema, as a GIS asks for it every time it opens the layer.
-type schemaOf struct {
-	key  string
-	text []byte
-}
-
 // schema describes the features' properties. Without it GDAL guesses them from
 // the first ten records, and silently drops or rounds whatever differs later.
 // So it is drawn from all of them: one data set follows another, and each has fields of its own.
 func (s *server) schema(out *reply, r *http.Request) (err error) {
-	var q tidewater.Query
-	var head tidewater.QueryResult
+	var fields tidewater.FieldTypes
 	name := r.URL.Query().Get("view")
 	s.views.set(name, view{err: op.Unreachable("they are still being read")})
-	defer func() { s.views.set(name, view{q.Root, head.Stale, err}) }()
-	q, err = layerQuery(r)
+	q, err := layerQuery(r)
+	defer func() { s.views.set(name, view{fields.Root, fields.Stale, digestOf(q.Filter), fields.Records, err}) }()
 	if err != nil {
 		return err
 	}
-	q.Limit, q.Count = 1, true
-	head, err = s.db.Query(r.Context(), q, new(bytes.Buffer))
-	if err != nil {
+	if fields, err = s.db.FieldTypes(r.Context(), q.Filter, q.Root); err != nil {
 		return err
 	}
-	q.Root, q.Limit, q.Count = head.Root, 0, false
-	out.readAt(head.Root, head.Stale)
-	key := fmt.Sprintf("%#v", q)
-	known := s.lastSchema.Load()
-	if known == nil || known.key != key {
-		names, types, err := dwc.AskTypes(r.Context(), s.db, q)
-		if err != nil {
-			return err
-		}
-		known = &schemaOf{key, featureSchema(names, types)}
-		s.lastSchema.Store(known)
-	}
+	out.readAt(fields.Root, fields.Stale)
 	out.header.Set("Content-Type", schemaType)
-	_, err = out.Write(known.text)
+	_, err = out.Write(featureSchema(dwc.Columns(fields)))
 	return err
 }
 

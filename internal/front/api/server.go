@@ -18,7 +18,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"tidewater"
@@ -71,9 +70,8 @@ func Handler(db tidewater.FullDB, o Options) http.Handler {
 type server struct {
 	db tidewater.FullDB
 	Options
-	lastSchema atomic.Pointer[schemaOf]
-	views      views
-	tickets    tickets
+	views   views
+	tickets tickets
 }
 
 // A route is one operation of openapi.yaml.

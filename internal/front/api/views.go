@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -18,10 +19,14 @@ import (
 // the schema: GDAL drops the fields that the schema lacks, and if it gets no schema it guesses one, both without a word.
 // A client that asks for no schema, such as QGIS, is not affected.
 type view struct {
-	root  string           // of its schema
-	stale *tidewater.Stale // if that was an old head
-	err   error            // why that was not given
+	root    string            // of its schema
+	stale   *tidewater.Stale  // if that was an old head
+	filter  [sha256.Size]byte // the digest of its filter
+	records int64             // that match that
+	err     error             // why its schema was not given
 }
+
+func digestOf(f tidewater.Filter) [sha256.Size]byte { return sha256.Sum256(fmt.Appendf(nil, "%q", f)) }
 
 const (
 	maxViews    = 4096 // the latest are remembered

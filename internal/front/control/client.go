@@ -86,6 +86,14 @@ func (c *Client) Summary(ctx context.Context, q tidewater.SummaryQuery, w io.Wri
 	return exchange[tidewater.QueryResult](ctx, c, "summary", q, nil, w)
 }
 
+func (c *Client) Overview(ctx context.Context, q tidewater.OverviewQuery) (tidewater.Overview, error) {
+	return call[tidewater.Overview](ctx, c, "overview", q)
+}
+
+func (c *Client) FieldTypes(ctx context.Context, f tidewater.Filter, root string) (tidewater.FieldTypes, error) {
+	return call[tidewater.FieldTypes](ctx, c, "field-types", tidewater.Query{Filter: f, Root: root})
+}
+
 func (c *Client) ImportTaxa(ctx context.Context, taxa io.Reader, o tidewater.TaxaOptions) (tidewater.TaxaResult, error) {
 	return exchange[tidewater.TaxaResult](ctx, c, "import-taxa", o, taxa, io.Discard)
 }

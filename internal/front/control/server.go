@@ -86,6 +86,10 @@ func routes(db tidewater.FullDB) http.Handler {
 
 	handleDownload(mux, "query", db.Query)
 	handleDownload(mux, "summary", db.Summary)
+	handle(mux, "overview", db.Overview)
+	handle(mux, "field-types", func(ctx context.Context, q tidewater.Query) (tidewater.FieldTypes, error) {
+		return db.FieldTypes(ctx, q.Filter, q.Root)
+	})
 	handleUpload(mux, "import-taxa", db.ImportTaxa)
 	handle(mux, "get", func(ctx context.Context, p pair) (tidewater.Record, error) { return db.Get(ctx, p.First, p.Second) })
 	handleDownload(mux, "conflicts", func(ctx context.Context, root string, w io.Writer) (none, error) {

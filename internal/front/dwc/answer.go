@@ -2,7 +2,6 @@ package dwc
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/csv"
@@ -268,38 +267,21 @@ func (s schema) columns(wanted []string) []string {
 	return s.ordered(append(slices.Clone(wanted), leadingFields()...))
 }
 
-// AskTypes returns the JSON Schema type that holds all of each field's values in a query's answer:
-// "number", "boolean", or "string" for anything else. None is "integer", which
-// GDAL takes for 32 bits, and which the next record's depth may not be. It doesn't hold the answer.
-func AskTypes(ctx context.Context, db tidewater.DB, q tidewater.Query) (names []string, types []string, err error) {
-	w := &schemaWriter{schema: schema{}}
-	if _, err := db.Query(ctx, q, w); err != nil {
-		return nil, nil, err
+// Columns lists the fields of an answer in their usual order, each with its JSON Schema type. None is "integer", which
+// GDAL takes for 32 bits, and which the next record's depth may not be.
+func Columns(fields tidewater.FieldTypes) (names, types []string) {
+	s := schema{}
+	for name := range fields.Types {
+		s[name] = 0
 	}
-	names = w.schema.columns(q.Fields)
-	words := map[shape]string{hasInteger: "number", hasDecimal: "number", hasBool: "boolean"}
+	if fields.Records > 0 {
+		s[idField] = 0
+	}
+	names = s.columns(nil)
 	for _, name := range names {
-		types = append(types, cmp.Or(words[columnType(w.schema[name])], "string"))
+		types = append(types, cmp.Or(fields.Types[name], "string"))
 	}
-	return names, types, nil
-}
-
-// A schemaWriter adds each line of NDJSON to a schema.
-type schemaWriter struct {
-	schema schema
-	line   []byte // so far
-	fields object
-}
-
-func (w *schemaWriter) Write(b []byte) (int, error) {
-	for part := range bytes.Lines(b) {
-		if w.line = append(w.line, part...); part[len(part)-1] == '\n' {
-			w.fields = parseObject(w.fields, string(w.line[:len(w.line)-1]))
-			w.schema.add(w.fields)
-			w.line = w.line[:0]
-		}
-	}
-	return len(b), nil
+	return names, types
 }
 
 // A grid lays objects out under fixed columns.

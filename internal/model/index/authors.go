@@ -36,6 +36,19 @@ func (t taxon) sureWords() int {
 	return len(t)
 }
 
+// Readings returns some taxa, and then each shorter one that SettleTaxa could make of them.
+func Readings(names []string) []string {
+	readings := slices.Clip(names)
+	for _, name := range names {
+		t, _ := parseTaxon(name) // Compile refuses an empty one
+		sure := t.sureWords()
+		for n := sure; n < len(t) && n <= max(sure, maxKeyWords); n++ { // longer ones have the same key
+			readings = append(readings, strings.Join(t[:n], " "))
+		}
+	}
+	return readings
+}
+
 // SettleTaxa decides whether the doubtful words of m's taxa are names or authors, and must come before any use of Match.
 // If there are any, it calls scan, which passes see the records that m's selectors select until see returns true.
 // It fails with op.ErrBadInput if the records don't tell, and the two readings would give different answers.

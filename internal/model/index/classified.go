@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -69,6 +70,7 @@ func (m *Matcher) AwaitsClassification(id []byte, s record.State) bool {
 func (m *Matcher) Including(names []string) *Matcher {
 	with := *m
 	with.classified = make(map[string]bool, len(names))
+	maps.Copy(with.classified, m.classified)
 	for _, name := range names {
 		with.classified[name] = true
 	}

@@ -14,6 +14,7 @@ const (
 	OnlyAbsences  = "_absent=true"  // something was looked for, and not found
 	OnlyPlaced    = "_placed=true"  // the record has a position that an area could match
 	OnlyUnplaced  = "_placed=false"
+	OnlyUnnamed   = "_named=false" // it has no scientificName that the species index could list
 
 	duringPrefix = "_during="
 )
@@ -22,18 +23,36 @@ const (
 // empty: its eventDate overlaps that time, or it has no date that can be understood.
 func During(from, to string) string { return duringPrefix + from + "/" + to }
 
-// parseDerived returns the test for one of those conditions, and nil for any other.
-func parseDerived(text string) (func(record.State) bool, error) {
+// A derived is one of those conditions.
+type derived struct {
+	holds func(record.State) bool
+	facet Facet
+}
+
+// parseDerived returns nil for any other condition.
+func parseDerived(text string) (*derived, error) {
+	test := func(of func(record.State) bool, want bool) (*derived, error) {
+		holds := func(s record.State) bool { return s.Live() && of(s) == want }
+		return &derived{holds, testFacet(text, holds)}, nil
+	}
 	switch text {
 	case OnlyPresences, OnlyAbsences:
-		return func(s record.State) bool { return IsAbsence(s) == (text == OnlyAbsences) }, nil
+		return test(IsAbsence, text == OnlyAbsences)
 	case OnlyPlaced, OnlyUnplaced:
-		return func(s record.State) bool { return isPlaced(s) == (text == OnlyPlaced) }, nil
+		return test(isPlaced, text == OnlyPlaced)
+	case OnlyUnnamed:
+		return test(IsNamed, false)
 	}
 	if bounds, ok := strings.CutPrefix(text, duringPrefix); ok {
 		return parseDuring(bounds)
 	}
 	return nil, nil
+}
+
+// IsNamed reports whether a live record is in the species index.
+func IsNamed(s record.State) bool {
+	name, _, _, _ := s.Indexed()
+	return name.Quoted
 }
 
 func isPlaced(s record.State) bool {
@@ -42,7 +61,7 @@ func isPlaced(s record.State) bool {
 	return ok
 }
 
-func parseDuring(bounds string) (func(record.State) bool, error) {
+func parseDuring(bounds string) (*derived, error) {
 	first, end, ok := strings.Cut(bounds, "/")
 	if !ok {
 		return nil, op.BadInput("where %q: give a start and an end, such as 2020-02/2020-03, and leave out one that is open", duringPrefix+bounds)
@@ -55,10 +74,10 @@ func parseDuring(bounds string) (func(record.State) bool, error) {
 	if from != nil && to != nil && from.compare(*to) >= 0 {
 		return nil, op.BadInput("the time from %s to %s is empty; give the earlier one first", first, end)
 	}
-	return func(s record.State) bool {
+	return &derived{func(s record.State) bool {
 		var scratch textBuffer
 		_, _, _, date := s.Indexed()
 		p, dated := readPeriod(date, &scratch)
 		return !dated || p.overlaps(from, to)
-	}, nil
+	}, periodFacet(from, to)}, nil
 }

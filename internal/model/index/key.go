@@ -162,6 +162,19 @@ func appendName(dst, name []byte) []byte {
 // DocKey appends the key of a record in the documents range.
 func DocKey(dst, id []byte) []byte { return append(append(dst, byte(Documents)), id...) }
 
+// UnnamedKey returns a key for a record that the species index lacks, which sorts after all that it has.
+func UnnamedKey(id []byte) []byte {
+	return speciesLayout.appendKey(nil, &facts{name: []byte{0xff, 0}}, id) // no name has that byte
+}
+
+// UnnamedAfter returns the document key that an UnnamedKey stands for, and nil for any other key.
+func UnnamedAfter(key []byte) []byte {
+	if id, ok := bytes.CutPrefix(key, UnnamedKey(nil)); ok {
+		return DocKey(nil, id)
+	}
+	return nil
+}
+
 // SharesOf returns where a crowded record's shares lie. Each one's key is Lo and then the share's own.
 func SharesOf(id []byte) prolly.Span {
 	lo := wire.AppendBytes([]byte{byte(Shares)}, id)

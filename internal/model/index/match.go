@@ -16,7 +16,7 @@ type Matcher struct {
 	from, to           *instant
 	minDepth, maxDepth *decimal
 	conditions         []condition
-	derived            []func(record.State) bool
+	derived            []*derived
 	memberships        []membership
 	taxa               []taxon
 	classified         map[string]bool // the names that a classification puts in those taxa
@@ -101,8 +101,8 @@ func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 			return false
 		}
 	}
-	for _, holds := range m.derived {
-		if !holds(s) {
+	for _, d := range m.derived {
+		if !d.holds(s) {
 			return false
 		}
 	}

@@ -103,12 +103,13 @@ func (m *Matcher) matchTaxa(s record.State) bool {
 	}
 	var scratch textBuffer
 	for _, field := range taxonFields {
-		if value := s.Lookup(field); value.Quoted {
-			name := bytes.TrimSpace(value.Unescaped(scratch[:]))
-			if m.classified[string(name)] || slices.ContainsFunc(m.taxa, func(t taxon) bool { return t.begins(name) }) {
-				return true
-			}
+		if value := s.Lookup(field); value.Quoted && m.isInTaxa(bytes.TrimSpace(value.Unescaped(scratch[:]))) {
+			return true
 		}
 	}
 	return false
+}
+
+func (m *Matcher) isInTaxa(name []byte) bool {
+	return m.classified[string(name)] || slices.ContainsFunc(m.taxa, func(t taxon) bool { return t.begins(name) })
 }

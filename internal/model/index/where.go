@@ -105,6 +105,10 @@ func (c *condition) holds(id []byte, s record.State) bool {
 			text = value.Unescaped(scratch[:])
 		}
 	}
+	return c.holdsOf(text, isString)
+}
+
+func (c *condition) holdsOf(text []byte, isString bool) bool {
 	if !c.orders() {
 		return c.equals(text, isString) == (c.operator == "=")
 	}

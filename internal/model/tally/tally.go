@@ -1,4 +1,5 @@
-// Package tally reduces the records of an answer to counts. A tally depends only on the set of its records.
+// Package tally reduces the records of an answer to counts. Tallies of different records can be merged, in any
+// order, so that custodians can count their own segments.
 package tally
 
 import (
@@ -10,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
@@ -17,6 +19,9 @@ import (
 type Spec struct {
 	By     []string `cbor:"1,keyasint,omitempty"` // the keys of the groups
 	Datums bool     `cbor:"2,keyasint,omitempty"` // the records on other datums than WGS 84
+	Cell   float64  `cbor:"3,keyasint,omitempty"` // a chart, whose cells are at least so many degrees wide
+	Points bool     `cbor:"4,keyasint,omitempty"`
+	Fields bool     `cbor:"5,keyasint,omitempty"` // their types, in place of groups
 }
 
 // A tally is held in memory, so its groups are bounded.
@@ -24,6 +29,10 @@ const (
 	maxGroups     = 1_000_000
 	maxGroupBytes = 64 << 20
 )
+
+// ErrTooManyGroups is the bad input of passing those bounds.
+var ErrTooManyGroups = op.BadInput("the answer has more than %d groups, or %d MiB of their values; "+
+	"narrow the search, or use fewer or coarser keys", maxGroups, maxGroupBytes>>20)
 
 // A Tally counts records, from one goroutine.
 type Tally struct {
@@ -35,13 +44,20 @@ type Tally struct {
 	groups     map[string]*int64 // by their values as JSON, each followed by a newline
 	groupBytes int
 	scratch    []byte
+	plotter    plotter
+	points     []Point
 }
 
 // New returns a tally of no records. Its errors are op.ErrBadInput.
 func New(spec Spec) (*Tally, error) {
 	keys, err := parseKeys(spec.By)
-	return &Tally{spec: spec, keys: keys, groups: map[string]*int64{}}, err
+	t := &Tally{spec: spec, keys: keys, groups: map[string]*int64{}}
+	t.plotter = plotter{cells: map[[2]int64]int64{}, species: map[string]*int64{}}
+	return t, err
 }
+
+// Len returns the number of groups.
+func (t *Tally) Len() int { return len(t.groups) }
 
 // OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
 func (t *Tally) OtherDatums() int64 { return t.datums.Others }
@@ -51,7 +67,17 @@ func (t *Tally) Add(id []byte, s record.State) error {
 	if t.Records++; t.spec.Datums {
 		t.datums.Add(s)
 	}
-	if len(t.keys) == 0 {
+	if t.spec.Cell > 0 {
+		t.plotter.add(s, t.spec.Cell)
+	}
+	if t.spec.Points {
+		if lon, lat, ok := index.Degrees(s); ok {
+			t.addPoints(Point{ID: string(id), Species: string(speciesOf(s)), Lon: lon, Lat: lat})
+		}
+	}
+	if t.spec.Fields {
+		return t.addFields(s)
+	} else if len(t.keys) == 0 {
 		return nil
 	}
 	t.scratch = t.scratch[:0]
@@ -67,8 +93,7 @@ func (t *Tally) addToGroup(values []byte, n int64) error {
 		return nil
 	}
 	if t.groupBytes += len(values); len(t.groups) == maxGroups || t.groupBytes > maxGroupBytes {
-		return op.BadInput("the answer has more than %d groups, or %d MiB of their values; narrow the search, or use fewer or coarser keys",
-			maxGroups, maxGroupBytes>>20)
+		return ErrTooManyGroups
 	}
 	t.groups[string(values)] = new(n)
 	return nil

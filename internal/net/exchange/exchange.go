@@ -294,6 +294,11 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	return false, err
 }
 
+// ViaStation is viaStation for the requests of other packages.
+func (x *Exchange) ViaStation(ctx context.Context, ask func(to link.Target, station bool) (bool, error)) (bool, error) {
+	return x.viaStation(ctx, ask)
+}
+
 // Nearest picks a station to talk to. If it can, it passes over those that have just failed, and
 // the likely sequencer of a large fleet: every job of an epoch would wait for rows that are held there.
 func (x *Exchange) Nearest(ctx context.Context) (member.ID, error) {

@@ -1,0 +1,203 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/sift"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
+)
+
+// A finding notes that this peer knows which leaves of a root have a filter's matches. That is how a boat at sea can
+// tell that the leaves which it lacks have none. Its sift.Answer, which may be long, is stored under a key of its own.
+type finding struct {
+	Top    chunk.Hash
+	Select index.Selection
+	Number uint64 // is higher for later ones
+}
+
+func (f finding) name() string { return f.Top.String() + chunk.Sum(history.Marshal(f.Select)).String() }
+
+func (db *DB) leavesOf(f finding) (sift.Answer, bool) {
+	a, found, err := history.ReadMeta[sift.Answer](db.store, foundLeavesPrefix+f.name())
+	return a, found && err == nil
+}
+
+// spareFindings is how many are held besides those of kept queries.
+const spareFindings = 32
+
+// findingsAround returns the findings at base whose matches include all of a filter's.
+func (db *DB) findingsAround(ctx context.Context, base history.Root, filter index.Filter) (around []finding) {
+	_ = history.ScanMeta(db.store, findingPrefix+base.Top.String(), func(_ string, f finding) error { // or the shore is asked again
+		around = append(around, f)
+		return nil
+	})
+	if len(around) == 0 {
+		return nil
+	}
+	classified, err := base.MayHaveTaxa(Offline(ctx), db.reader)
+	return slices.DeleteFunc(around, func(f finding) bool { return !filter.Within(f.Select.Filter, classified || err != nil) })
+}
+
+// A recollection has leaves among which are all of a selection's matches.
+type recollection struct {
+	sift.Answer
+	taxa   []string // of which it has the names
+	aboard bool
+}
+
+// recall returns the leaves of a finding around a selection if they are aboard, or else those of its own, or nil.
+func (db *DB) recall(ctx context.Context, base history.Root, s index.Selection) (best *recollection) {
+	for _, f := range db.findingsAround(ctx, base, s.Filter) {
+		if f.Select.Range != s.Range {
+			continue
+		}
+		a, found := db.leavesOf(f)
+		r := &recollection{a, f.Select.Filter.Taxon, found && db.holdsAll(ctx, base, piecesOf(s, a.Spans, len(a.Spans)+1))}
+		if r.aboard && slices.Equal(r.taxa, s.Filter.Taxon) {
+			return r
+		} else if r.aboard || found && best == nil && f.Select.Filter.Within(s.Filter, true) {
+			best = r
+		}
+	}
+	return best
+}
+
+// recalledRange returns a range in which findings show where all of a filter's matches are, or 0. It prefers one in
+// which they are aboard.
+func (db *DB) recalledRange(ctx context.Context, base history.Root, filter index.Filter) (known index.Range) {
+	for _, f := range db.findingsAround(ctx, base, filter) {
+		recalled, aboard := true, true
+		for _, part := range partsOf(index.Selection{Range: f.Select.Range, Filter: filter}) {
+			r := db.recall(ctx, base, part)
+			recalled, aboard = recalled && r != nil, aboard && r != nil && r.aboard
+		}
+		if aboard {
+			return f.Select.Range
+		} else if recalled {
+			known = f.Select.Range
+		}
+	}
+	return known
+}
+
+// remember saves a finding, and drops old ones. It is durable with the next change of the head or of what is kept.
+func (db *DB) remember(ctx context.Context, base history.Root, s index.Selection, a sift.Answer) error {
+	db.findingsMu.Lock()
+	defer db.findingsMu.Unlock()
+	var all []finding
+	_ = history.ScanMeta(db.store, findingPrefix, func(_ string, f finding) error { all = append(all, f); return nil })
+	slices.SortFunc(all, func(a, b finding) int { return cmp.Compare(b.Number, a.Number) })
+	f := finding{Top: base.Top, Select: s}
+	if len(all) > 0 {
+		f.Number = all[0].Number + 1
+	}
+	var b chunk.Batch
+	for _, old := range db.unneeded(ctx, all[min(len(all), spareFindings):]) {
+		b.Delete(findingPrefix + old.name())
+		b.Delete(foundLeavesPrefix + old.name())
+	}
+	b.Set(findingPrefix+f.name(), history.Marshal(f))
+	b.Set(foundLeavesPrefix+f.name(), history.Marshal(a))
+	return db.store.Apply(&b)
+}
+
+// unneeded leaves out the findings of kept queries at the roots in use, or all if it can't tell which those are.
+func (db *DB) unneeded(ctx context.Context, findings []finding) []finding {
+	if len(findings) == 0 || db.keeping.Load() > 0 {
+		return nil
+	}
+	kept, errKept := db.everyKept()
+	inUse, err := db.InUse(Offline(ctx))
+	if cmp.Or(errKept, err) != nil {
+		return nil
+	}
+	needed := map[string]bool{}
+	for _, h := range inUse {
+		root, _ := history.LoadRoot(ctx, db.store, h) // one that is not aboard has no findings
+		for _, k := range kept {
+			for _, part := range partsOf(widened(k)) {
+				needed[finding{Top: root.Top, Select: part}.name()] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(findings, func(f finding) bool { return needed[f.name()] })
+}
+
+// widened returns a selection with every reading of its doubtful taxa.
+func widened(s index.Selection) index.Selection {
+	s.Filter.Taxon = index.Readings(s.Filter.Taxon)
+	return s
+}
+
+// narrowed returns the pieces of a root that a query of a selection reads, and how many entries they have. If the
+// filter is selective, it makes sure that there are findings of them. Otherwise it returns the selection itself.
+func (db *DB) narrowed(ctx context.Context, root history.Root, s index.Selection) (pieces []index.Selection, entries uint64, err error) {
+	if !db.narrows(s) {
+		return []index.Selection{s}, 0, nil
+	}
+	for _, part := range partsOf(widened(s)) {
+		a, found := db.leavesOf(finding{Top: root.Top, Select: part})
+		if !found {
+			if a, err = db.locate(ctx, root, part); err == nil {
+				err = db.remember(ctx, root, part, a)
+			}
+			if err != nil && !fetch.MayCarryOn(ctx, err) {
+				return nil, 0, err
+			}
+		}
+		pieces, entries = append(pieces, piecesOf(part, a.Spans, pieceSpans)...), entries+a.Entries
+	}
+	return pieces, entries, nil
+}
+
+func (db *DB) narrows(s index.Selection) bool { return db.cfg.Shore != nil && s.Filter.Selective() }
+
+// locate finds the leaves of a selection's matches. It asks nobody if they are known to be aboard.
+func (db *DB) locate(ctx context.Context, root history.Root, s index.Selection) (sift.Answer, error) {
+	q := sift.Question{Select: s}
+	asks, err := db.asksShore(ctx, root, s)
+	if wider := db.recall(ctx, root, s); err != nil || wider != nil && len(wider.Spans) == 0 {
+		return sift.Answer{}, err
+	} else if wider != nil {
+		q.Select.Spans, asks = wider.Spans, false
+	}
+	if !asks {
+		if o, err := db.ask(Offline(ctx), root, q); err == nil {
+			return sift.Join(o.Answers), nil
+		}
+	}
+	o, err := db.ask(ctx, root, sift.Question{Select: s})
+	return sift.Join(o.Answers), err
+}
+
+// hold makes the store hold all that a query of a selection reads of a root.
+func (db *DB) hold(ctx context.Context, root history.Root, s index.Selection, warm bool) error {
+	pieces, _, err := db.narrowed(ctx, root, s)
+	if err != nil || db.holdsAll(ctx, root, pieces) {
+		return err
+	}
+	return db.fetchPieces(ctx, root, pieces, warm)
+}
+
+// keptPieces selects what some kept queries have of a root, as far as the store alone can tell. Otherwise it selects more.
+func (db *DB) keptPieces(root history.Root, kept []index.Selection) (all []index.Selection) {
+	for _, k := range kept {
+		if !db.narrows(k) {
+			all = append(all, k)
+			continue
+		}
+		for _, part := range partsOf(widened(k)) {
+			if a, found := db.leavesOf(finding{Top: root.Top, Select: part}); found {
+				all = append(all, piecesOf(part, a.Spans, len(a.Spans)+1)...)
+			} else {
+				all = append(all, part)
+			}
+		}
+	}
+	return all
+}

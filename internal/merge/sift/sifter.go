@@ -1,0 +1,166 @@
+package sift
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/tally"
+	"tidewater/internal/model/taxa"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A Sifter shares the processors between questions, and remembers what it has read. It is safe for concurrent use.
+type Sifter struct {
+	busy    func() bool
+	workers *semaphore.Weighted
+	large   *semaphore.Weighted // is held by the one question that may have more than manyGroups
+	// Both are by a segment's hash, so they never go stale.
+	summaries, answers cache
+}
+
+// manyGroups take some 5 MiB.
+const manyGroups = 50_000
+
+// New returns a sifter that gives way while busy, which may be nil, reports more urgent work.
+func New(busy func() bool) *Sifter {
+	return &Sifter{busy: busy, workers: semaphore.NewWeighted(int64(op.Workers())), large: semaphore.NewWeighted(1)}
+}
+
+// A run is the work on one question.
+type run struct {
+	*Sifter
+	Question
+	reader   fetch.Reader
+	matcher  *index.Matcher
+	excepted func(id []byte) bool
+	digest   chunk.Hash // of all that a segment's answer depends on, but for the classification
+
+	entriesMu sync.RWMutex
+	entries   map[string]record.State // of the classification, as far as they have been read
+
+	mu      sync.Mutex
+	total   *tally.Tally // nil unless the question has one
+	isLarge bool
+	found   []Answer
+	names   taxa.Names
+}
+
+// Answer answers a question about some of its segments. It calls done, perhaps concurrently, after each.
+func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, segments []prolly.Subtree, done func()) (Answer, error) {
+	r, err := s.newRun(reader, q)
+	if err != nil {
+		return Answer{}, err
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(op.Workers())
+	for _, segment := range segments {
+		g.Go(func() error {
+			a, err := r.inTurn(ctx, segment)
+			if err != nil {
+				return err
+			}
+			defer done()
+			return r.add(ctx, a)
+		})
+	}
+	if err = g.Wait(); r.isLarge {
+		defer s.large.Release(1)
+	}
+	if errors.Is(err, tally.ErrTooManyGroups) {
+		return Answer{Sums: &tally.Sums{TooManyGroups: true}}, nil
+	}
+	return r.answer(len(segments)), err
+}
+
+func (s *Sifter) newRun(reader fetch.Reader, q Question) (r *run, err error) {
+	r = &run{Sifter: s, Question: q, reader: reader, entries: map[string]record.State{}, names: taxa.Names{}}
+	r.digest = chunk.Sum(history.Marshal(Question{Select: q.Select, Tally: q.Tally, Except: q.Except}))
+	if r.matcher, err = index.Compile(q.Select.Filter); err == nil {
+		r.excepted, err = unpackIDs(q.Except)
+	}
+	if err == nil && q.Tally != nil {
+		r.total, err = tally.New(*q.Tally)
+	}
+	return r, err
+}
+
+func (r *run) inTurn(ctx context.Context, segment prolly.Subtree) (Answer, error) {
+	if r.workers.Acquire(ctx, 1) != nil {
+		return Answer{}, context.Cause(ctx)
+	}
+	defer r.workers.Release(1)
+	return r.sift(ctx, segment)
+}
+
+func (r *run) add(ctx context.Context, a Answer) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a.Sums == nil {
+		for _, name := range a.Names {
+			r.names[name] = struct{}{}
+		}
+		r.found = append(r.found, Answer{Spans: a.Spans, Entries: a.Entries})
+		return nil
+	}
+	if !r.isLarge && r.total.Len() > manyGroups {
+		if r.large.Acquire(ctx, 1) != nil {
+			return context.Cause(ctx)
+		}
+		r.isLarge = true
+	}
+	return r.total.Merge(*a.Sums)
+}
+
+// answer gives a chart fewer species than it may have, as a large fleet has many answers to send.
+func (r *run) answer(segments int) Answer {
+	const leastSpecies, speciesPerSegment = 200, 4
+	all := Join(r.found)
+	if all.Names = r.names.Sorted(); r.total != nil {
+		all.Sums = new(r.total.Sums(min(leastSpecies+speciesPerSegment*segments, tally.MaxSpecies)))
+	}
+	return all
+}
+
+// maxEntries bounds what a run remembers of the classification to some 20 MiB.
+const maxEntries = 150_000
+
+// lookUp is a taxa.Lookup. The names of all segments lead to the same few higher taxa, so it reads each only once.
+func (r *run) lookUp(ctx context.Context, keys prolly.Keys, f func(int, record.State)) error {
+	var unread prolly.Keys
+	var places []int
+	r.entriesMu.RLock()
+	states := make([]record.State, len(keys))
+	for i, key := range keys {
+		var known bool
+		if states[i], known = r.entries[string(key)]; !known {
+			unread, places = append(unread, key), append(places, i)
+		}
+	}
+	r.entriesMu.RUnlock()
+	err := r.reader.Lookup(ctx, history.Tree(r.Top), unread, func(i int, state []byte) { states[places[i]] = bytes.Clone(state) })
+	if err != nil {
+		return err
+	}
+	for i, state := range states {
+		if state != nil {
+			f(i, state)
+		}
+	}
+	r.entriesMu.Lock()
+	defer r.entriesMu.Unlock()
+	for _, i := range places[:min(len(places), maxEntries-len(r.entries))] {
+		r.entries[string(keys[i])] = states[i]
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package index
+
+import (
+	"math"
+
+	"tidewater/internal/model/record"
+)
+
+// A Facet is a side of a record on which one of a filter's conditions depends. Whoever has noted what some records
+// have of it can rule them all out without reading them again. It has either values or bounds.
+type Facet struct {
+	// Name is the same for all facets that read a record alike, whatever their conditions.
+	Name string
+
+	Values  func(s record.State, f func(value []byte))
+	MayHold func(value []byte) bool // is true of some value of each matching record
+
+	Bounds func(s record.State) (lo, hi float64, ok bool)
+	Lo, Hi float64 // overlap the bounds of each matching record, ends included
+}
+
+// NamesFacet names the facet whose values are those of EachName.
+const NamesFacet = "names"
+
+// Facets lists those of the conditions that no index serves.
+func (m *Matcher) Facets() (facets []Facet) {
+	for _, c := range m.memberships {
+		facets = append(facets, Facet{Name: c.kind, Values: c.each, MayHold: func(v []byte) bool { return c.wanted[string(v)] }})
+	}
+	for i := range m.conditions {
+		if !m.conditions[i].ofID {
+			facets = append(facets, m.conditions[i].facet())
+		}
+	}
+	for _, d := range m.derived {
+		facets = append(facets, d.facet)
+	}
+	if m.minDepth != nil || m.maxDepth != nil {
+		facets = append(facets, m.depthFacet())
+	}
+	if len(m.taxa) > 0 {
+		facets = append(facets, Facet{Name: NamesFacet, Values: EachName, MayHold: m.isInTaxa})
+	}
+	return facets
+}
+
+func (c *condition) facet() Facet {
+	fields := []record.Name{c.field}
+	return Facet{
+		Name:    "field " + c.field.String(),
+		Values:  func(s record.State, f func([]byte)) { eachText(s, fields, f) },
+		MayHold: func(text []byte) bool { return c.holdsOf(text, true) || c.holdsOf(text, false) },
+	}
+}
+
+// depthFacet rounds to floats, which keeps the order of numbers but for making some equal.
+func (m *Matcher) depthFacet() Facet {
+	f := Facet{Name: "depth", Lo: math.Inf(-1), Hi: math.Inf(1)}
+	f.Bounds = func(s record.State) (float64, float64, bool) {
+		top, bottom, ok := m.readDepths(s)
+		return top.float(), bottom.float(), ok
+	}
+	if m.minDepth != nil {
+		f.Lo = m.minDepth.float()
+	}
+	if m.maxDepth != nil {
+		f.Hi = m.maxDepth.float()
+	}
+	return f
+}
+
+// testFacet has a value for the records that pass a test.
+func testFacet(name string, holds func(record.State) bool) Facet {
+	return Facet{Name: name, MayHold: func([]byte) bool { return true }, Values: func(s record.State, f func([]byte)) {
+		if holds(s) {
+			f(nil)
+		}
+	}}
+}
+
+func periodFacet(from, to *instant) Facet {
+	f := Facet{Name: "period", Lo: math.Inf(-1), Hi: math.Inf(1)}
+	f.Bounds = func(s record.State) (float64, float64, bool) {
+		var scratch textBuffer
+		_, _, _, date := s.Indexed()
+		if p, dated := readPeriod(date, &scratch); dated {
+			return float64(p.start.second), float64(p.end.second), true
+		}
+		return math.Inf(-1), math.Inf(1), true
+	}
+	if from != nil {
+		f.Lo = float64(from.second)
+	}
+	if to != nil {
+		f.Hi = float64(to.second)
+	}
+	return f
+}

@@ -1,0 +1,72 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/record"
+)
+
+// Selective reports whether a filter may leave out most of the records that its keys select.
+func (f Filter) Selective() bool {
+	if slices.ContainsFunc(f.Where, func(c string) bool { return strings.HasPrefix(c, record.IDField+"=") }) {
+		return false
+	}
+	return len(f.Taxon)+len(f.Dataset) > 0 || f.Event+f.MinDepth+f.MaxDepth != "" ||
+		slices.ContainsFunc(f.Where, func(c string) bool { return c != OnlyPresences && c != OnlyPlaced })
+}
+
+// Within reports whether it can be shown that every match of f is one of wider, at a root that may have a
+// classification or not. Doubtful words of their taxa count as names.
+func (f Filter) Within(wider Filter, classified bool) bool {
+	m, err := Compile(f)
+	w, errWider := Compile(wider)
+	return err == nil && errWider == nil &&
+		isAmong(f.Species, wider.Species) && isAmong(f.Dataset, wider.Dataset) &&
+		(wider.Event == "" || f.Event == wider.Event) && (wider.WKT == "" || f.WKT == wider.WKT) &&
+		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) }) &&
+		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, classified)
+}
+
+func all[T any](list []T, holds func(T) bool) bool {
+	return !slices.ContainsFunc(list, func(v T) bool { return !holds(v) })
+}
+
+// isAmong compares two lists of choices. An empty one allows anything.
+func isAmong(some, more []string) bool {
+	return len(more) == 0 || len(some) > 0 && all(some, func(s string) bool { return slices.Contains(more, s) })
+}
+
+func (b *box) within(w *box) bool {
+	if b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
+		return false
+	}
+	west, east := b.west.compare(&w.west) >= 0, b.east.compare(&w.east) <= 0
+	if b.wraps == w.wraps {
+		return west && east
+	}
+	return w.wraps && (west || east)
+}
+
+func (m *Matcher) boundsWithin(w *Matcher) bool {
+	return (w.from == nil || m.from != nil && m.from.compare(*w.from) >= 0) &&
+		(w.to == nil || m.to != nil && m.to.compare(*w.to) <= 0) &&
+		(w.minDepth == nil || m.minDepth != nil && m.minDepth.compare(w.minDepth) >= 0) &&
+		(w.maxDepth == nil || m.maxDepth != nil && m.maxDepth.compare(w.maxDepth) <= 0) &&
+		bytes.Compare(m.scope.idFrom, w.scope.idFrom) >= 0 &&
+		(w.scope.idTo == nil || m.scope.idTo != nil && bytes.Compare(m.scope.idTo, w.scope.idTo) <= 0)
+}
+
+// taxaWithin takes a species to lie in its genus only without a classification, in which it may be a synonym.
+func (m *Matcher) taxaWithin(w *Matcher, classified bool) bool {
+	bySpecies := len(m.species) > 0
+	for name := range m.species {
+		bySpecies = bySpecies && w.isInTaxa([]byte(strings.TrimSpace(name)))
+	}
+	return len(w.taxa) == 0 || bySpecies || len(m.taxa) > 0 && all(m.taxa, func(t taxon) bool {
+		return slices.ContainsFunc(w.taxa, func(above taxon) bool {
+			return (len(t) == len(above) || len(t) > len(above) && !classified) && slices.EqualFunc(t[:len(above)], above, sameWord)
+		})
+	})
+}

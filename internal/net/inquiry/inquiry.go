@@ -1,0 +1,189 @@
+// Package inquiry has the stations answer a question about their own segments, so that a peer need not download
+// records in order to leave them out or to count them. It has both ends. docs/protocol.md has the messages.
+//
+// Hashes can't prove that nothing else matches. That rests on the signatures of two stations, which a boat checks
+// itself. It takes the word of one only when it has itself found the other custodians down.
+package inquiry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/sift"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/prolly"
+)
+
+// A custodian that is silent for so long counts as down. A short timeout shortens that, but not below four heartbeats.
+const (
+	usualSilence = 3 * time.Second
+	leastSilence = 4 * heartbeatInterval
+)
+
+// A Shore is one peer's end. It implements atlas.Shore.
+type Shore struct {
+	x      *exchange.Exchange
+	sifter *sift.Sifter // nil unless this peer is a station
+}
+
+// New returns a peer's end. A station also starts to answer, and gives way while busy reports work for port calls.
+func New(x *exchange.Exchange, busy func() bool) *Shore {
+	sh := &Shore{x: x}
+	if x.Self.Role() == member.Station {
+		sh.sifter = sift.New(busy)
+		x.Node.Handle(RelayMethod, sh.handler(sh.relay))
+		x.Node.Handle(SiftMethod, sh.handler(sh.answer))
+	}
+	return sh
+}
+
+// Ask implements atlas.Shore.
+func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) (sift.Outcome, error) {
+	var v verdict
+	g := &gathering{Shore: sh, question: q, digest: digestOf(q), forItself: true, silence: max(op.Share(ctx, usualSilence), leastSilence)}
+	if sh.sifter == nil {
+		if err := g.throughRelay(ctx, &v); err != nil || v.isWhole() {
+			return sift.Outcome{Answers: v.answers, Segments: int(v.total)}, err
+		}
+	}
+	var err error
+	if g.segments, err = q.Segments(ctx, reader); err != nil {
+		return sift.Outcome{}, err
+	} else if int(v.total) != len(g.segments) {
+		v = verdict{}
+	}
+	if err := g.directly(ctx, &v); err != nil {
+		return sift.Outcome{}, err
+	}
+	outcome := sift.Outcome{Answers: v.answers, Segments: len(g.segments)}
+	for i, segment := range g.segments {
+		if !v.answered[uint32(i)] {
+			outcome.Unanswered = append(outcome.Unanswered, segment)
+		}
+	}
+	return outcome, nil
+}
+
+// throughRelay has the nearest station gather, which saves a boat a connection to each custodian. It adds nothing if
+// only other boats are in reach, or if the station says that it can't.
+func (g *gathering) throughRelay(ctx context.Context, v *verdict) error {
+	req, silence, furthest := Request{Question: g.question, Silence: g.silence}, g.silence, int64(0)
+	return exchange.Retry(ctx, "ask the stations", func(ctx context.Context, advanced func()) (bool, error) {
+		triedStation := false
+		return g.x.ViaStation(ctx, func(to link.Target, station bool) (bool, error) {
+			if !station {
+				return !triedStation, nil
+			}
+			triedStation = true
+			rtt := g.x.Node.RTT(to.ID)
+			g.silence = req.Silence + 6*rtt // which leaves this peer time to dial a custodian
+			err := g.call(ctx, to, RelayMethod, req, silence+2*rtt, func(r Reply) error {
+				before := len(v.answered)
+				if r.Statement != nil {
+					if g.take(*r.Statement, v); len(v.answered) == before {
+						return errUnconvincing
+					}
+				}
+				if r.Done > furthest || len(v.answered) > before {
+					furthest = max(furthest, r.Done)
+					advanced()
+				}
+				return nil
+			})
+			_, said := errors.AsType[*link.RemoteError](err)
+			if silence *= 2; err == nil || err == errUnconvincing || v.isWhole() || said && !exchange.IsRefusal(err) {
+				return true, nil
+			}
+			return false, err
+		})
+	})
+}
+
+var errUnconvincing = errors.New("the relay has passed on a statement that this peer can't take")
+
+// take adds a statement that a relay has passed on, if it has enough signatures.
+func (g *gathering) take(s Statement, v *verdict) {
+	if o, err := s.open(g.x.Rosters.Roster(), g.digest); err == nil && g.convinces(o) {
+		v.add(o.Content)
+	}
+}
+
+// convinces reports whether a statement counts for a peer that has not seen who was down.
+func (sh *Shore) convinces(o opened) bool {
+	return len(o.Signatures) >= min(2, len(sh.x.Rosters.Roster().Stations()))
+}
+
+// directly asks the custodians of the segments that have no answer yet.
+func (g *gathering) directly(ctx context.Context, v *verdict) error {
+	if len(v.answered) == len(g.segments) {
+		return nil
+	}
+	waiting, watchdog := op.Wait(ctx)
+	defer watchdog.End()
+	g.advanced, g.silence = watchdog.Advanced, g.silence+g.x.Slack()
+	before := len(v.answered)
+	if g.gather(waiting, v.answered, func(o opened) { v.add(o.Content) }); len(v.answered) == before {
+		watchdog.GiveUp()
+	}
+	if waiting.Err() != nil && !v.isWhole() {
+		return cmp.Or(context.Cause(ctx), op.Unreachable("could not ask the custodians in time"))
+	}
+	return nil
+}
+
+// handler serves a method by the work that it does on a request's segments.
+func (sh *Shore) handler(work func(context.Context, *gathering, Request, func(Statement)) error) func(context.Context, *link.Stream) error {
+	return func(ctx context.Context, s *link.Stream) error {
+		var req Request
+		if err := s.Recv(&req); err != nil {
+			return err
+		}
+		return withHeartbeats(ctx, s, func(done func()) (err error) {
+			g := &gathering{Shore: sh, question: req.Question, digest: digestOf(req.Question), advanced: done}
+			if g.segments, err = req.Question.Segments(ctx, sh.x.Glancing()); err != nil {
+				return err
+			}
+			return work(ctx, g, req, func(statement Statement) { _ = s.Send(Reply{Statement: &statement}) }) // the caller has gone
+		})
+	}
+}
+
+func (sh *Shore) relay(ctx context.Context, g *gathering, req Request, send func(Statement)) error {
+	g.silence = min(max(req.Silence, leastSilence), usualSilence) + sh.x.Slack()
+	g.gather(ctx, nil, func(o opened) {
+		if sh.convinces(o) {
+			send(o.Statement)
+		}
+	})
+	return context.Cause(ctx)
+}
+
+func (sh *Shore) answer(ctx context.Context, g *gathering, req Request, send func(Statement)) error {
+	statement, err := g.state(ctx, req.Places)
+	if err == nil {
+		send(statement)
+	}
+	return err
+}
+
+// state makes this station's own statement. It fetches what it has yet to be given a copy of.
+func (g *gathering) state(ctx context.Context, places []uint32) (Statement, error) {
+	own := make([]prolly.Subtree, len(places))
+	for i, p := range places {
+		if int(p) >= len(g.segments) || i > 0 && p <= places[i-1] {
+			return Statement{}, op.BadInput("the question has no such segments")
+		}
+		own[i] = g.segments[p]
+	}
+	a, err := g.sifter.Answer(ctx, g.x.Glancing(), g.question, own, g.advanced)
+	if err != nil {
+		return Statement{}, err
+	}
+	return Sign(g.x.Self, g.question, Content{Total: uint32(len(g.segments)), Places: places, Answer: a}), nil
+}

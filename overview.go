@@ -1,0 +1,103 @@
+package tidewater
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/tally"
+)
+
+// An OverviewQuery asks for the map of one root's matching records.
+type OverviewQuery struct {
+	Filter
+	Root string  `json:"root,omitempty"`
+	Cell float64 `json:"cell,omitempty"` // the least width of a cell in degrees; 0 for 1
+}
+
+// An Overview is what a map needs of an answer: its points if they are at most 2,000, and otherwise how many fall in
+// each cell of a grid.
+type Overview struct {
+	Root    string       `json:"root"`
+	Stale   *Stale       `json:"stale,omitempty"`
+	Count   int64        `json:"count"`
+	Placed  int64        `json:"placed"`
+	Extent  *[4]float64  `json:"extent,omitempty"`
+	Points  []Point      `json:"points"`
+	Cell    float64      `json:"cell"`    // doubled until there are at most 8,000
+	Cells   [][3]float64 `json:"cells"`   // west, south, count
+	Species []string     `json:"species"` // some of the commonest
+
+	OtherDatums int64 `json:"other_datums,omitempty"`
+}
+
+// A Point is one record on a map.
+type Point struct {
+	ID      string  `json:"id"`
+	Species string  `json:"species"`
+	Lon     float64 `json:"lon"`
+	Lat     float64 `json:"lat"`
+}
+
+// Overview implements FullDB.
+func (p *Peer) Overview(ctx context.Context, q OverviewQuery) (o Overview, err error) {
+	if q.Cell = cmp.Or(q.Cell, 1); !(q.Cell >= 1e-6 && q.Cell <= 360) {
+		return o, op.BadInput("cell must be a width in degrees, from 0.000001 to 360, not %v", q.Cell)
+	}
+	var chart tally.Chart
+	var points []tally.Point
+	res, err := p.counting(ctx, Query{Filter: q.Filter, Root: q.Root}, func(count counter) error {
+		t, err := count(tally.Spec{Cell: q.Cell})
+		if err != nil {
+			return err
+		}
+		// Each custodian would send its points unless it knew that all together have too many.
+		if chart = t.Chart(tally.MaxSpecies); chart.Placed > 0 && chart.Placed <= tally.MaxPoints {
+			if t, err = count(tally.Spec{Points: true}); err == nil {
+				points, chart.Cells = t.Points(), nil
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return o, err
+	}
+	o = Overview{
+		Root: res.Root, Stale: res.Stale, Count: res.Records, OtherDatums: res.OtherDatums, Placed: chart.Placed,
+		Cell: math.Ldexp(q.Cell, int(chart.Doublings)), Points: []Point{}, Cells: [][3]float64{}, Species: []string{},
+	}
+	o.draw(chart, points)
+	return o, nil
+}
+
+func (o *Overview) draw(chart tally.Chart, points []tally.Point) {
+	if chart.Placed > 0 {
+		o.Extent = &chart.Extent
+	}
+	for _, p := range points {
+		o.Points = append(o.Points, Point{p.ID, p.Species, p.Lon, p.Lat})
+	}
+	for _, c := range chart.Cells {
+		o.Cells = append(o.Cells, [3]float64{float64(c[0]) * o.Cell, float64(c[1]) * o.Cell, float64(c[2])})
+	}
+	for _, s := range chart.Species {
+		o.Species = append(o.Species, s.Name)
+	}
+}
+
+// FieldTypes has the fields of an answer's records, but for their id.
+type FieldTypes struct {
+	QueryResult
+	// Types has, by field, the JSON Schema type that holds all its values: "number", "boolean", or else "string".
+	Types map[string]string `json:"types"`
+}
+
+// FieldTypes implements FullDB.
+func (p *Peer) FieldTypes(ctx context.Context, f Filter, root string) (FieldTypes, error) {
+	t, res, err := p.tally(ctx, Query{Filter: f, Root: root}, tally.Spec{Fields: true})
+	if err != nil {
+		return FieldTypes{}, err
+	}
+	return FieldTypes{res, t.Fields()}, nil
+}
