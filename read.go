@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/tally"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
 	"tidewater/internal/station/peers"

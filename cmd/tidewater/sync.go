@@ -58,7 +58,6 @@ keep their author, and arriving twice changes nothing. The file is not encrypted
 			}
 			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait}
 			if !noFilter(filter) {
-				a.warnOfScan(filter)
 				o.Filter = &filter
 			}
 			result, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.SyncResult, error) {

@@ -61,19 +61,15 @@ func TestALargeSearchAsksFirstAtATerminal(t *testing.T) {
 	shore.must(records("a", askAbove+1, 0), "import", "-")
 	boat.must("", "join", shore.must("", "invite", "--role", "boat"), "--peer", shore.serve().ready[1])
 	boat.must("", "sync")
-	for _, asks := range []bool{true, false} { // the second time, it is all aboard
-		if stdout, screen := boat.atTerminal("y\n", "query", "--count"); stdout != "100001\n" || strings.Contains(screen, "may download 13 MB") != asks {
-			t.Errorf("stdout has %q, and the terminal %q", stdout, screen)
+	for flag, want := range map[string]string{"--count": "100001\n", "--min-depth=5": ""} { // which download nothing
+		if stdout, screen := boat.atTerminal("", "query", flag); stdout != want || strings.Contains(screen, "may download") {
+			t.Errorf("with %s, stdout has %q, and the terminal %q", flag, stdout, screen)
 		}
 	}
-}
-
-func TestASearchWithNoIndexSaysSoAtATerminal(t *testing.T) {
-	t.Parallel()
-	f := newFolder(t, t.TempDir())
-	for flag, want := range map[string]bool{"--min-depth=5": true, "--from=2020": false, "--where=occurrenceID=a": false} {
-		if _, screen := f.atTerminal("", "query", "--taxon=Gadus", flag); strings.Contains(screen, "whole atlas") != want {
-			t.Errorf("with %s, the terminal has %q", flag, screen)
+	for _, asks := range []bool{true, false} { // the second time, it is all aboard
+		stdout, screen := boat.atTerminal("y\n", "query")
+		if lines := strings.Count(stdout, "\n"); lines != 100001 || strings.Contains(screen, "may download 13 MB") != asks {
+			t.Errorf("stdout has %d lines, and the terminal %q", lines, screen)
 		}
 	}
 }

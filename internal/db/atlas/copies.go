@@ -9,7 +9,6 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"

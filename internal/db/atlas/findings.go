@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -128,76 +127,8 @@ func (db *DB) unneeded(ctx context.Context, findings []finding) []finding {
 	return slices.DeleteFunc(findings, func(f finding) bool { return needed[f.name()] })
 }
 
-// widened returns a selection with every reading of its doubtful taxa.
+// widened returns a selection without spans, and with every reading of its doubtful taxa.
 func widened(s index.Selection) index.Selection {
-	s.Filter.Taxon = index.Readings(s.Filter.Taxon)
+	s.Spans, s.Filter.Taxon = nil, index.Readings(s.Filter.Taxon)
 	return s
-}
-
-// narrowed returns the pieces of a root that a query of a selection reads, and how many entries they have. If the
-// filter is selective, it makes sure that there are findings of them. Otherwise it returns the selection itself.
-func (db *DB) narrowed(ctx context.Context, root history.Root, s index.Selection) (pieces []index.Selection, entries uint64, err error) {
-	if !db.narrows(s) {
-		return []index.Selection{s}, 0, nil
-	}
-	for _, part := range partsOf(widened(s)) {
-		a, found := db.leavesOf(finding{Top: root.Top, Select: part})
-		if !found {
-			if a, err = db.locate(ctx, root, part); err == nil {
-				err = db.remember(ctx, root, part, a)
-			}
-			if err != nil && !fetch.MayCarryOn(ctx, err) {
-				return nil, 0, err
-			}
-		}
-		pieces, entries = append(pieces, piecesOf(part, a.Spans, pieceSpans)...), entries+a.Entries
-	}
-	return pieces, entries, nil
-}
-
-func (db *DB) narrows(s index.Selection) bool { return db.cfg.Shore != nil && s.Filter.Selective() }
-
-// locate finds the leaves of a selection's matches. It asks nobody if they are known to be aboard.
-func (db *DB) locate(ctx context.Context, root history.Root, s index.Selection) (sift.Answer, error) {
-	q := sift.Question{Select: s}
-	asks, err := db.asksShore(ctx, root, s)
-	if wider := db.recall(ctx, root, s); err != nil || wider != nil && len(wider.Spans) == 0 {
-		return sift.Answer{}, err
-	} else if wider != nil {
-		q.Select.Spans, asks = wider.Spans, false
-	}
-	if !asks {
-		if o, err := db.ask(Offline(ctx), root, q); err == nil {
-			return sift.Join(o.Answers), nil
-		}
-	}
-	o, err := db.ask(ctx, root, sift.Question{Select: s})
-	return sift.Join(o.Answers), err
-}
-
-// hold makes the store hold all that a query of a selection reads of a root.
-func (db *DB) hold(ctx context.Context, root history.Root, s index.Selection, warm bool) error {
-	pieces, _, err := db.narrowed(ctx, root, s)
-	if err != nil || db.holdsAll(ctx, root, pieces) {
-		return err
-	}
-	return db.fetchPieces(ctx, root, pieces, warm)
-}
-
-// keptPieces selects what some kept queries have of a root, as far as the store alone can tell. Otherwise it selects more.
-func (db *DB) keptPieces(root history.Root, kept []index.Selection) (all []index.Selection) {
-	for _, k := range kept {
-		if !db.narrows(k) {
-			all = append(all, k)
-			continue
-		}
-		for _, part := range partsOf(widened(k)) {
-			if a, found := db.leavesOf(finding{Top: root.Top, Select: part}); found {
-				all = append(all, piecesOf(part, a.Spans, len(a.Spans)+1)...)
-			} else {
-				all = append(all, part)
-			}
-		}
-	}
-	return all
 }

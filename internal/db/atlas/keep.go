@@ -49,12 +49,12 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64,
 	if err != nil {
 		return 0, false, err
 	}
-	if s := (index.Selection{Filter: filter}); db.narrows(s) {
-		if s.Range, err = db.plan(ctx, base, widened(s).Filter, m); err != nil {
+	if filter.Selective() {
+		s, err := db.planToHold(ctx, base, filter, m)
+		if err != nil {
 			return 0, false, err
-		}
-		if !db.holdsAll(ctx, base, partsOf(s)) || s.Range == index.Species {
-			pieces, entries, err := db.narrowed(ctx, base, s)
+		} else if isNarrowed(s) && (len(partsOf(s)) > 1 || !db.holdsAll(ctx, base, partsOf(s))) {
+			pieces, entries, err := db.piecesAt(ctx, base, s)
 			return entries, err == nil && db.holdsAll(ctx, base, pieces), err
 		}
 	}
@@ -94,7 +94,10 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	}
 	selection := index.Selection{Range: reading.Range, Filter: filter}
 	base, err := db.Base(ctx, head)
-	if err == nil { // the query may have done with the leaves of another finding
+	if err == nil {
+		selection, err = db.narrowIfLarge(ctx, base, selection)
+	}
+	if err == nil { // the query may have read less
 		err = db.hold(ctx, base, selection, false)
 	}
 	if err == nil && crowded {

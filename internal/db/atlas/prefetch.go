@@ -49,7 +49,7 @@ func (p *Prefetch) Fetch(ctx context.Context, root history.Root) error {
 			return err
 		}
 	}
-	if db.narrows(p.selection) {
+	if isNarrowed(p.selection) {
 		warm := p.warm
 		p.warm = true
 		return db.hold(ctx, root, p.selection, warm)
@@ -80,12 +80,15 @@ func (p *Prefetch) plan(ctx context.Context, root history.Root) error {
 		return err
 	}
 	if slices.ContainsFunc(kept, func(k index.Selection) bool {
-		return !db.narrows(k) && slices.Contains(p.matcher.Ranges(), k.Range) && p.holds(ctx, history.Tree(base.Top), p.matcher.Selector(k.Range))
+		return !isNarrowed(k) && slices.Contains(p.matcher.Ranges(), k.Range) && p.holds(ctx, history.Tree(base.Top), p.matcher.Selector(k.Range))
 	}) {
 		return nil
 	}
 	p.tops = append([]chunk.Hash{base.Top}, s.Earlier...)
-	p.selection.Range, err = db.plan(ctx, root, widened(p.selection).Filter, p.matcher)
+	planned, err := db.planToHold(ctx, root, p.selection.Filter, p.matcher)
+	if err == nil {
+		p.selection = planned
+	}
 	return err
 }
 

@@ -184,7 +184,7 @@ func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, 
 	if err != nil {
 		return 0, err
 	}
-	if db.narrows(index.Selection{Filter: filter}) && isOnlyOfTaxa(filter, m) {
+	if db.cfg.Shore != nil && isOnlyOfTaxa(filter, m) {
 		if asks, err := db.asksShore(ctx, base, index.Selection{Range: index.Documents, Filter: filter}); !asks {
 			return index.Documents, err
 		}

@@ -37,7 +37,7 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	g.Go(func() error { return db.refreshTaxaPaths(ctx, root) })
 	for _, k := range kept {
 		g.Go(func() error {
-			if db.narrows(k) {
+			if isNarrowed(k) {
 				return db.hold(ctx, root, k, true)
 			}
 			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
@@ -61,7 +61,7 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 		err = db.fetchShares(whole, root, kept...)
 	}
 	if err == nil {
-		_, err = db.keptTaxa(whole, root, kept...)
+		err = db.refreshKeptTaxa(whole, old, root, kept)
 	}
 	if err != nil {
 		return fmt.Errorf("refresh a kept area: %w", err)

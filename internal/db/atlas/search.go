@@ -164,7 +164,7 @@ func (s *search) readPart(ctx context.Context, p part, after []byte,
 	if p.isNarrowed() {
 		v.pieces = func(ctx context.Context, whole index.Selection, walk func(index.Selection) error) error {
 			if whole.Range != p.Range {
-				return walk(whole)
+				return s.eachPiece(ctx, part{Selection: whole, exact: p.exact}, whole, walk)
 			}
 			return s.eachPiece(ctx, p, whole, walk)
 		}
@@ -181,7 +181,7 @@ const firstWindow, windowGrowth = 16, 8
 // eachPiece walks, in order, the pieces of a part's selection that have its matches.
 func (s *search) eachPiece(ctx context.Context, p part, whole index.Selection, walk func(index.Selection) error) error {
 	if p.known != nil {
-		return s.walkLeaves(ctx, p, whole, *p.known, walk)
+		return s.walkLeaves(ctx, p, whole, p.known.Answer, walk)
 	} else if a, found := s.db.leavesOf(finding{Top: s.base.Top, Select: p.Selection}); found { // by an earlier pass
 		return s.walkLeaves(ctx, p, whole, a, walk)
 	}

@@ -28,7 +28,13 @@ func (db *DB) Tally(ctx context.Context, version history.Version, q Query, spec 
 		return nil, Reading{}, err
 	}
 	if s.exact && slices.ContainsFunc(parts, s.countsAshore) {
-		if reading, err := s.tallyAshore(ctx, parts, spec, t); !errors.Is(err, errManyPending) {
+		var reading Reading
+		err := db.doubting(ctx, func(ctx context.Context) (err error) {
+			t, _ = tally.New(spec)
+			reading, err = s.tallyAshore(ctx, parts, spec, t)
+			return err
+		})
+		if !errors.Is(err, errManyPending) && !errors.Is(err, ErrCollected) { // a boat may have that root in another range
 			return t, reading, err
 		}
 		t, _ = tally.New(spec)

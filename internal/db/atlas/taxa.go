@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/taxa"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
@@ -83,23 +84,69 @@ func (v *view) taxa(ctx context.Context) (taxa.Lookup, error) {
 // keptTaxa makes the store hold the entries that place the names in some kept areas, which it holds already, and
 // selects them.
 func (db *DB) keptTaxa(ctx context.Context, root history.Root, kept ...index.Selection) (index.Selection, error) {
-	sought := prolly.Keys{}
+	return db.addedTaxa(ctx, root, chunk.Hash{}, kept)
+}
+
+// refreshKeptTaxa is keptTaxa for a store that has those of an old head. Unless the classification has changed, it
+// reads only the segments that have.
+func (db *DB) refreshKeptTaxa(ctx context.Context, old history.Version, root history.Root, kept []index.Selection) error {
+	if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
+		return err
+	}
+	was, err := db.Base(Offline(ctx), old)
+	if err == nil {
+		err = prolly.Diff(ctx, db.store, history.Tree(was.Top), history.Tree(root.Top), prolly.Spans{index.TaxaSpan}, func(key, _, _ []byte) error {
+			if index.TaxaSpan.Contains(key) {
+				return Stop
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		was = db.Empty()
+	}
+	_, err = db.addedTaxa(ctx, root, was.Top, kept)
+	return err
+}
+
+// addedTaxa is keptTaxa for the segments that are not under oldTop.
+func (db *DB) addedTaxa(ctx context.Context, root history.Root, oldTop chunk.Hash, kept []index.Selection) (sought index.Selection, err error) {
 	if len(kept) == 0 {
-		return index.Selection{Keys: sought}, nil
+		return sought, nil
 	} else if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
-		return index.Selection{Keys: sought}, err
+		return sought, err
 	}
 	names := taxa.Names{}
 	for _, k := range db.keptPieces(root, kept) {
-		if err := db.scanHeld(ctx, root, k, func(_, state []byte) error { names.Add(state); return nil }); err != nil {
-			return index.Selection{Keys: sought}, err
+		if err := db.addNames(ctx, root, oldTop, k, names); err != nil {
+			return sought, err
 		}
 	}
-	_, err := taxa.Within(names.Sorted(), nil, func(keys prolly.Keys, f func(int, record.State)) error {
-		sought = append(sought, keys...)
+	_, err = taxa.Within(names.Sorted(), nil, func(keys prolly.Keys, f func(int, record.State)) error {
+		sought.Keys = append(sought.Keys, keys...)
 		return db.reader.Lookup(ctx, history.Tree(root.Top), keys, func(i int, state []byte) { f(i, state) })
 	})
-	return index.Selection{Keys: settle.SortKeys(sought)}, err
+	sought.Keys = settle.SortKeys(sought.Keys)
+	return sought, err
+}
+
+// addNames adds those in the selected leaves that the store holds, but for the segments that are under oldTop too.
+func (db *DB) addNames(ctx context.Context, root history.Root, oldTop chunk.Hash, s index.Selection, names taxa.Names) error {
+	sel, err := s.Selector()
+	if err != nil {
+		return err
+	}
+	isOld := map[chunk.Hash]bool{}
+	old, _ := prolly.Segments(ctx, db.store, oldTop, sel) // or all are read
+	for _, segment := range old {
+		isOld[segment.Hash] = true
+	}
+	return db.walkHeld(ctx, root, s, func(at prolly.Subtree, n *prolly.Node) error {
+		if isOld[at.Hash] {
+			return prolly.SkipChildren
+		}
+		return fetch.Entries(n, func(_, state []byte) error { names.Add(state); return nil })
+	})
 }
 
 // refreshTaxaPaths fetches the nodes above the classification that change with the records beside it. After that,

@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/model/tally"
 )
 
 func TestDocumentListsTheRoutesAndTheirParameters(t *testing.T) {
@@ -175,7 +176,7 @@ func TestOneClientsListOfConflictsShowsNothingToAnother(t *testing.T) {
 
 func TestQueries(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, newStation(t, maxPoints+1), Options{})
+	s := newSite(t, newStation(t, tally.MaxPoints+1), Options{})
 	for _, format := range []string{"ndjson", "csv", "geojson", "geoparquet", "dwca", "table"} {
 		body, r := s.do(200, "GET", "/api/query?id_to=r0005&format="+format, "")
 		if r.Header.Get("Tidewater-Records") != "5" || r.ContentLength != int64(len(body.Raw)) || len(body.Raw) < 200 {
@@ -209,18 +210,21 @@ func TestQueries(t *testing.T) {
 }
 
 func TestDensityStaysSmallAndCountsEveryRecord(t *testing.T) {
-	o := &overview{Cell: 0.01, grid: map[[2]int]int64{}, species: map[string]int64{}}
 	const side = 100
+	var records strings.Builder
 	for i := range side * side {
-		fmt.Fprintf(o, `{"decimalLongitude":%d,`, i%side-50) // a line in two writes
-		fmt.Fprintf(o, `"decimalLatitude":%d}`+"\n", i/side-50)
+		fmt.Fprintf(&records, `{"occurrenceID":"%d","decimalLongitude":%d,"decimalLatitude":%d}`+"\n", i, i%side-50, i/side-50)
 	}
-	o.finish(tidewater.QueryResult{})
+	station := newStation(t, 1)
+	_, err := station.Import(t.Context(), strings.NewReader(records.String()), tidewater.ImportOptions{})
+	must(t, err)
+	o, err := newBoat(t, station).Overview(t.Context(), tidewater.OverviewQuery{Filter: tidewater.Filter{IDTo: "a"}, Cell: 0.01})
+	must(t, err)
 	total := 0.0
 	for _, c := range o.Cells {
 		total += c[2]
 	}
-	if len(o.Cells) > maxCells || total != side*side || o.Cells[0][0] > -50 || o.Cells[0][0]+o.Cell <= -50 {
+	if len(o.Cells) > tally.MaxCells || total != side*side || o.Cells[0][0] > -50 || o.Cells[0][0]+o.Cell <= -50 {
 		t.Errorf("%d cells of %v°, from %v, hold %v records", len(o.Cells), o.Cell, o.Cells[0], total)
 	}
 }
@@ -235,6 +239,11 @@ func (db lateFailure) Query(ctx context.Context, q tidewater.Query, w io.Writer)
 
 func (db lateFailure) Summary(ctx context.Context, q tidewater.SummaryQuery, w io.Writer) (tidewater.QueryResult, error) {
 	res, err := db.FullDB.Summary(ctx, q, w)
+	return res, errors.Join(err, tidewater.ErrUnreachable)
+}
+
+func (db lateFailure) Overview(ctx context.Context, q tidewater.OverviewQuery) (tidewater.Overview, error) {
+	res, err := db.FullDB.Overview(ctx, q)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 

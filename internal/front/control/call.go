@@ -120,7 +120,7 @@ func silenceError(dir, method string, withheld bool) error {
 		return op.Unreachable("%s; nothing was changed", silence)
 	}
 	switch method {
-	case "commit", "import", "resolve", "revert", "update", "delete":
+	case "commit", "import", "import-taxa", "resolve", "revert", "update", "delete":
 		return fmt.Errorf("%s; it may yet make this commit, so check `tidewater log` once it goes on", silence)
 	}
 	return op.Unreachable("%s; it may yet carry out this command", silence)

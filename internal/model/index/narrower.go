@@ -17,6 +17,11 @@ func (f Filter) Selective() bool {
 		slices.ContainsFunc(f.Where, func(c string) bool { return c != OnlyPresences && c != OnlyPlaced })
 }
 
+// HasScope reports whether a filter has a part that selects keys.
+func (f Filter) HasScope() bool {
+	return len(f.Species) > 0 || f.BBox+f.From+f.To+f.IDFrom+f.IDTo != "" || f.WKT != ""
+}
+
 // Within reports whether it can be shown that every match of f is one of wider, at a root that may have a
 // classification or not. Doubtful words of their taxa count as names.
 func (f Filter) Within(wider Filter, classified bool) bool {
@@ -25,7 +30,7 @@ func (f Filter) Within(wider Filter, classified bool) bool {
 	return err == nil && errWider == nil &&
 		isAmong(f.Species, wider.Species) && isAmong(f.Dataset, wider.Dataset) &&
 		(wider.Event == "" || f.Event == wider.Event) && (wider.WKT == "" || f.WKT == wider.WKT) &&
-		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) }) &&
+		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.hasTighterBound(c) }) &&
 		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, classified)
 }
 
@@ -36,6 +41,14 @@ func all[T any](list []T, holds func(T) bool) bool {
 // isAmong compares two lists of choices. An empty one allows anything.
 func isAmong(some, more []string) bool {
 	return len(more) == 0 || len(some) > 0 && all(some, func(s string) bool { return slices.Contains(more, s) })
+}
+
+// hasTighterBound reports whether a condition bounds a number, and one of m's bounds it further on the same side.
+func (m *Matcher) hasTighterBound(text string) bool {
+	w, err := parseCondition(text)
+	return err == nil && w.orders() && w.number != nil && slices.ContainsFunc(m.conditions, func(c condition) bool {
+		return bytes.Equal(c.field, w.field) && c.operator[0] == w.operator[0] && c.number != nil && c.date == nil && w.holdsOf(c.text, false)
+	})
 }
 
 func (b *box) within(w *box) bool {

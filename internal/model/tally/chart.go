@@ -15,7 +15,7 @@ import (
 const (
 	MaxPoints  = 2000
 	MaxSpecies = 2000
-	maxCells   = 8000
+	MaxCells   = 8000
 	maxNames   = 100_000 // that are counted, to find the commonest
 )
 
@@ -86,7 +86,7 @@ func (p *plotter) addToCell(column, row int64, doublings uint8, n int64) {
 		p.coarsen()
 	}
 	p.cells[[2]int64{column >> (p.doublings - doublings), row >> (p.doublings - doublings)}] += n
-	for len(p.cells) > maxCells {
+	for len(p.cells) > MaxCells {
 		p.coarsen()
 	}
 }

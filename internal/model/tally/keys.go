@@ -1,8 +1,6 @@
 package tally
 
 import (
-	"bytes"
-	"encoding/json"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,7 +55,7 @@ func parseKey(text string) (key, error) {
 	case Absent:
 		return func(dst, _ []byte, s record.State) []byte { return strconv.AppendBool(dst, index.IsAbsence(s)) }, nil
 	case record.IDField:
-		return func(dst, id []byte, _ record.State) []byte { return appendString(dst, id) }, nil
+		return func(dst, id []byte, _ record.State) []byte { return record.AppendString(dst, id) }, nil
 	}
 	if text == "" || text[0] == '_' {
 		return nil, op.BadInput("by %q: a key is year, month, cell:DEGREES or a field's name", text)
@@ -66,22 +64,10 @@ func parseKey(text string) (key, error) {
 	return func(dst, _ []byte, s record.State) []byte {
 		value := s.Lookup(field)
 		if value.Quoted {
-			return appendString(dst, value.Unescaped(nil))
+			return record.AppendString(dst, value.Unescaped(nil)) // in one spelling, whatever its escapes
 		}
 		return append(dst, value.Bytes...)
 	}, nil
-}
-
-// appendString spells a string in one way, whatever escapes it came with.
-func appendString(dst, text []byte) []byte {
-	if !slices.ContainsFunc(text, func(c byte) bool { return c < ' ' || c == '"' || c == '\\' }) {
-		return append(append(append(dst, '"'), text...), '"')
-	}
-	out := bytes.NewBuffer(dst)
-	e := json.NewEncoder(out)
-	e.SetEscapeHTML(false)
-	_ = e.Encode(string(text)) // a string can't fail
-	return bytes.TrimSuffix(out.Bytes(), []byte("\n"))
 }
 
 func appendYear(dst, _ []byte, s record.State) []byte {

@@ -64,7 +64,7 @@ type opened struct {
 }
 
 func (s Statement) open(roster *member.Roster, question chunk.Hash) (o opened, err error) {
-	if len(s.Signatures) > member.Copies {
+	if len(s.Signatures) > member.MaxCopies {
 		return o, errors.New("the statement has too many signatures")
 	}
 	plain, err := decoders.Append(nil, s.Body)

@@ -1,0 +1,28 @@
+package index
+
+import "testing"
+
+func TestFilterWithin(t *testing.T) {
+	where := func(conditions ...string) Filter { return Filter{Where: conditions} }
+	for name, c := range map[string]struct{ narrow, wide Filter }{
+		"anything":     {Filter{Event: "a"}, Filter{}},
+		"datasets":     {Filter{Dataset: []string{"a"}}, Filter{Dataset: []string{"a", "b"}}},
+		"box":          {Filter{BBox: "1,1,2,2"}, Filter{BBox: "1,0,3,2"}},
+		"wrapped_box":  {Filter{BBox: "175,0,-175,1"}, Filter{BBox: "170,0,-170,1"}},
+		"one_side":     {Filter{BBox: "-179,0,-175,1"}, Filter{BBox: "170,0,-170,1"}},
+		"dates":        {Filter{From: "2020-02", To: "2021"}, Filter{From: "2020", To: "2021"}},
+		"depths":       {Filter{MinDepth: "10", MaxDepth: "20"}, Filter{MinDepth: "9.5", MaxDepth: "20"}},
+		"ids":          {Filter{IDFrom: "b", IDTo: "c"}, Filter{IDTo: "d"}},
+		"conditions":   {where("sex=f", "individualCount>=20"), where("individualCount>10")},
+		"open_bound":   {where("individualCount<10"), where("individualCount<=10")},
+		"genus":        {Filter{Taxon: []string{"Gadus morhua"}}, Filter{Taxon: []string{"gadus"}}},
+		"exact_in_one": {Filter{Species: []string{"Gadus morhua"}}, Filter{Taxon: []string{"Gadus"}}},
+	} {
+		if !c.narrow.Within(c.wide, false) || c.wide.Within(c.narrow, false) {
+			t.Errorf("%s: only the first is within the second", name)
+		}
+	}
+	if (Filter{Taxon: []string{"Gadus molva"}}).Within(Filter{Taxon: []string{"Gadus"}}, true) {
+		t.Error("a species, which may be a synonym of one in another genus, is taken to be within its own")
+	}
+}

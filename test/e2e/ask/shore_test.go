@@ -1,0 +1,171 @@
+package ask_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/net/inquiry"
+	"tidewater/internal/net/link"
+	. "tidewater/test/harness"
+)
+
+func TestQuestionsFetchLittle(t *testing.T) {
+	t.Parallel()
+	const records = 20_000
+	f := NewFleet(t, 4, 9)
+	newSurvey(2).load(f, records)
+	f.AwaitAllCopies()
+	set := Filter{Dataset: []string{"set7"}}
+	query := func(q Query) func(*TestPeer) { return func(p *TestPeer) { Must(p.Query(Patient, q, io.Discard)) } }
+	for name, ask := range map[string]func(*TestPeer){
+		"dataset": query(Query{Filter: set}),
+		"event":   query(Query{Filter: Filter{Event: "cruise9"}}),
+		"genus":   query(Query{Filter: Filter{Taxon: []string{"Perna"}}}),
+		"depth":   query(Query{Filter: Filter{MinDepth: "100", MaxDepth: "101"}}),
+		"count":   query(Query{Count: true}),
+		"summary": func(p *TestPeer) { Must(p.Summary(Patient, SummaryQuery{By: []string{"scientificName"}}, io.Discard)) },
+		"map":     func(p *TestPeer) { Must(p.Overview(Patient, OverviewQuery{Cell: 5})) },
+		"fields":  func(p *TestPeer) { Must(p.FieldTypes(Patient, Filter{}, "")) },
+		"measure": func(p *TestPeer) { Must(p.Measure(Patient, set)) },
+		"keep":    func(p *TestPeer) { Must(p.Keep(Patient, set)) },
+		"sync":    func(p *TestPeer) { Must(p.Sync(Patient, SyncOptions{Filter: &set})) },
+	} {
+		boat := f.Join("boat")
+		boat.MustSync()
+		if n := boat.Received(func() { ask(boat) }); n > records*NoiseBytes/16 {
+			t.Errorf("%s fetched %d bytes, of an atlas of at least %d", name, n, records*NoiseBytes)
+		}
+	}
+}
+
+func TestOverviewAgreesAshore(t *testing.T) {
+	t.Parallel()
+	f, s := NewFleet(t, 4, 8), newSurvey(3)
+	s.load(f, 5000)
+	boat := f.Join("boat")
+	boat.MustSync()
+	s.edit(boat, 5000)
+	judge := judgeOf(f, boat)
+	for _, filter := range []Filter{{}, {Dataset: []string{"set1"}}} {
+		got, want := Must(boat.Overview(Patient, OverviewQuery{Filter: filter})), Must(judge.Overview(Patient, OverviewQuery{Filter: filter}))
+		if got.Count != want.Count || got.Placed != want.Placed || *got.Extent != *want.Extent ||
+			!slices.Equal(got.Cells, want.Cells) || !slices.Equal(got.Points, want.Points) || len(got.Cells)+len(got.Points) == 0 {
+			t.Errorf("the map of %+v is not the one that the records give", filter)
+		}
+	}
+}
+
+func TestKeptMatchesAtSea(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 6)
+	newSurvey(4).load(f, 3000)
+	boat := f.Join("boat")
+	kept := Filter{Dataset: []string{"set3"}, MinDepth: "25"}
+	n := Must(boat.Keep(Patient, kept)).Records
+	for i := range 40 { // more than are remembered
+		Must(boat.Ask(Patient, Query{Filter: Filter{Event: fmt.Sprint("haul", i)}}))
+	}
+	dropCache(boat)
+	f.CutOff(true)
+	boat.MustCommit(fmt.Sprintf(`{"op":"patch","id":%q,"unset":["datasetName"]}`, idsOf(Must(boat.Ask(Patient, Query{Filter: kept})))[0]))
+	if left := len(Must(boat.Ask(Patient, Query{Filter: kept}))); int64(left) != n-1 {
+		t.Errorf("%d of %d records are left", left, n)
+	}
+	for _, wider := range []Filter{{Dataset: kept.Dataset}, {MinDepth: "25"}, {Dataset: []string{"set3", "set9"}, MinDepth: "25"}} {
+		if _, err := boat.Query(Hasty, Query{Filter: wider, Count: true}, io.Discard); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("%+v is not kept, and gives %v", wider, err)
+		}
+	}
+}
+
+// lie has a station say, in its own name and as a relay, that nothing matches. forge may change what it sends.
+func lie(p *TestPeer, lies *atomic.Int64, forge func(*inquiry.Statement)) {
+	for _, method := range []link.Method{inquiry.RelayMethod, inquiry.SiftMethod} {
+		p.Core().Node.Handle(method, func(ctx context.Context, s *link.Stream) error {
+			var req inquiry.Request
+			if err := s.Recv(&req); err != nil {
+				return err
+			}
+			segments, err := req.Question.Segments(ctx, p.Core().DB.Reader())
+			if method == inquiry.RelayMethod {
+				for i := range segments {
+					req.Places = append(req.Places, uint32(i))
+				}
+			}
+			statement := inquiry.Sign(p.Core().Self, req.Question, inquiry.Content{Total: uint32(len(segments)), Places: req.Places})
+			forge(&statement)
+			lies.Add(1)
+			return errors.Join(err, s.Send(inquiry.Reply{Statement: &statement}))
+		})
+	}
+}
+
+// callsOnly returns a boat whose nearest station is the given one.
+func callsOnly(f *Fleet, station *TestPeer) *TestPeer {
+	boat := f.Join("boat")
+	boat.MustSync()
+	boat.Restart()
+	Must(boat.Core().Node.Connect(Patient, link.Target{ID: station.Core().Self.ID()}))
+	return boat
+}
+
+func TestALyingStation(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 6)
+	newSurvey(5).load(f, 1500)
+	f.AwaitAllCopies()
+	liar, honest, accomplice := f.Stations[1], f.Stations[0], f.Join("boat")
+	q := Query{Filter: Filter{Where: []string{"individualCount>=195"}}}
+	signer := func(p *TestPeer) func(*inquiry.Statement) {
+		return func(s *inquiry.Statement) {
+			s.Signatures = append(s.Signatures, inquiry.Signature{Station: p.Core().Self.ID(), Bytes: s.Signatures[0].Bytes})
+		}
+	}
+	for name, forge := range map[string]func(*inquiry.Statement){
+		"alone": func(*inquiry.Statement) {}, "signs_twice": signer(liar), "signs_for_another": signer(honest), "signs_for_a_boat": signer(accomplice),
+		"garbles": func(s *inquiry.Statement) { s.Body = s.Body[1:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, relay := range []*TestPeer{liar, honest} {
+				var lies atomic.Int64
+				lie(liar, &lies, forge)
+				if agreesWithScan(t, callsOnly(f, relay), honest, q); lies.Load() == 0 {
+					t.Error("the liar was not asked")
+				}
+			}
+		})
+	}
+	t.Run("no_third_is_up", func(t *testing.T) {
+		lie(liar, new(atomic.Int64), func(*inquiry.Statement) {})
+		boats := []*TestPeer{callsOnly(f, liar), callsOnly(f, honest)}
+		Stop(f.Stations[2])
+		for _, boat := range boats {
+			agreesWithScan(t, boat, honest, q)
+		}
+	})
+}
+
+func TestAPausedStation(t *testing.T) {
+	t.Parallel()
+	const records = 5000
+	f := NewFleet(t, 3, 8)
+	newSurvey(6).load(f, records)
+	f.AwaitAllCopies()
+	paused := f.Stations[2]
+	boats := []*TestPeer{callsOnly(f, paused), callsOnly(f, f.Stations[0])}
+	paused.Gate.Paused.Lock()
+	defer paused.Gate.Paused.Unlock()
+	for _, boat := range boats {
+		var count int64
+		n := boat.Received(func() { count = Must(boat.Query(Patient, Query{Count: true}, io.Discard)).Records })
+		if count != records || n > records*NoiseBytes/8 {
+			t.Errorf("it counts %d records, for %d bytes", count, n)
+		}
+	}
+}
