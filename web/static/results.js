@@ -30,17 +30,14 @@ export class Results {
     $('#refresh').onclick = () => this.refresh();
     $('#correct').onclick = () => this.onCorrect(this.#shown.filter);
     $('#download').onchange = busy($('#download'), () => this.#download());
-    $('#reports').onchange = ({ target }) => {
-      reports[target.value]({ ...this.#shown.filter, root: this.#shown.root }, id => this.onRecord(id));
-      target.value = '';
-    };
+    $('#reports').onchange = () => this.#report().catch(error => error.name === 'AbortError' || notify(error.message, true));
     for (const heading of document.querySelectorAll('[data-sort]')) {
       const button = heading.appendChild(el('button', {}, ...heading.childNodes));
       button.onclick = busy(button, () => this.#sortBy(heading));
     }
   }
 
-  /** Searches, after asking if that would download much. `note` says why, if the page chose the search. */
+  /** Searches, which fetches only a map and a page of rows. `note` says why, if the page chose the search. */
   async search(filter, { again = false, note } = {}) {
     this.#run.abort();
     this.#zoom.abort();
@@ -49,10 +46,10 @@ export class Results {
     this.#shown = undefined;
     this.#say('Searching…');
     try {
-      if (!again && !await this.#affordable(filter, signal)) return this.clear('Draw an area, name a species or give dates, to download less.');
       if (!again && filter.bbox) this.chart.fit(parseBox(filter.bbox));
-      const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout }, signal);
+      const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout: this.online ? timeout : '2s' }, signal);
       const shown = { filter, root: overview.root, overview, signal, note };
+      if (this.#sort && !again && !await this.#affordable(shown)) this.#unsort();
       await this.#addPage(shown);
       this.#present(shown, !again && !filter.bbox);
       if (!overview.count) await this.#explain(shown);
@@ -73,13 +70,14 @@ export class Results {
     $('#refresh').hidden = !this.#shown || this.#shown.root === root;
   }
 
-  async #affordable(filter, signal) {
+  /** Asks before the whole of the search that is shown is read, if that would download much. */
+  async #affordable({ filter, signal } = this.#shown) {
     // Only a search that isn't aboard needs a station to be measured. If the link is merely slow, the search itself may do better.
     const size = await api.get('measure', { ...filter, timeout: '2s' }, signal).catch(error => {
-      if (error.code !== 'unreachable' || !this.online) throw error;
+      if (error.code !== 'unreachable') throw error;
     });
     return !(size?.records > askAbove) || size.aboard ||
-      ask(`This search reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Search anyway');
+      ask(`This reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Go on');
   }
 
   async #explain({ filter, signal }) {
@@ -92,10 +90,17 @@ export class Results {
     if (filter.taxon) intro.append(' Until a classification is imported, a family or a higher group finds only the records that name it.');
   }
 
-  async #sortBy(heading) {
-    const field = heading.dataset.sort;
-    this.#sort = this.#sort === field ? `-${field}` : field;
+  #unsort() {
+    this.#sort = undefined;
     document.querySelector('[aria-sort]')?.removeAttribute('aria-sort');
+  }
+
+  async #sortBy(heading) {
+    if (this.#shown && !await this.#affordable()) return;
+    const field = heading.dataset.sort;
+    const sort = this.#sort === field ? `-${field}` : field;
+    this.#unsort();
+    this.#sort = sort;
     heading.ariaSort = this.#sort === field ? 'ascending' : 'descending';
     if (this.#shown) await this.#addPage(Object.assign(this.#shown, { next: undefined }));
   }
@@ -171,6 +176,12 @@ export class Results {
       el('td', { title: r.occurrenceID }, r.occurrenceID));
     onEnter(row, open);
     return row;
+  }
+
+  async #report() {
+    const [kind, { filter, root }] = [$('#reports').value, this.#shown];
+    $('#reports').value = '';
+    if (!['flaws', 'credits'].includes(kind) || await this.#affordable()) reports[kind]({ ...filter, root }, id => this.onRecord(id));
   }
 
   async #download() {

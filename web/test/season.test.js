@@ -215,6 +215,8 @@ test('a large atlas opens on its newest records, and Reset goes back to them', {
   await shows(page, '#summary', /^1?\d,\d00 records.*newest/);
   await page.getByLabel('From').fill('');
   await press(page, 'Search');
+  await shows(page, '#summary', /^105,000 records/);
+  await page.selectOption('#download', 'csv');
   await shows(page, '#question', 'may download 14 MB');
   await press(page, 'Cancel');
   await press(page, 'Reset');

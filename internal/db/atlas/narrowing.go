@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"context"
+	"slices"
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
@@ -23,8 +24,12 @@ func (db *DB) narrowIfLarge(ctx context.Context, root history.Root, s index.Sele
 	if db.cfg.Shore == nil || !s.Filter.Selective() {
 		return s, nil
 	}
-	known := db.recall(ctx, root, widened(s)) // at sea, nothing more could be had
-	if s.Filter.HasScope() && len(partsOf(s)) == 1 && (known == nil || !known.aboard || db.holdsAll(ctx, root, partsOf(s))) {
+	kept, err := db.Kept()
+	if err != nil {
+		return s, err
+	}
+	isAround := func(k index.Selection) bool { return isNarrowed(k) && s.Filter.Within(k.Filter, true) } // so that it works at sea
+	if s.Filter.HasScope() && len(partsOf(s)) == 1 && !slices.ContainsFunc(kept, isAround) {
 		_, entries, err := db.smallest(ctx, root, s.Filter, []index.Range{s.Range})
 		if err != nil || entries <= smallScope {
 			return s, err

@@ -43,12 +43,24 @@ func (p *Prefetch) FetchHead(ctx context.Context) error {
 
 // Fetch makes the store hold the query's data as it is in root.
 func (p *Prefetch) Fetch(ctx context.Context, root history.Root) error {
-	db := p.db
 	if p.selection.Range == 0 {
 		if err := p.plan(ctx, root); err != nil || p.selection.Range == 0 {
 			return err
 		}
 	}
+	if err := p.fetchRecords(ctx, root); err != nil {
+		return err
+	}
+	// A finding has the names that lie in its taxa. Without one, or if the taxa are doubtful, the query looks them up.
+	if taxa := p.selection.Filter.Taxon; len(taxa) == 0 || isNarrowed(p.selection) && len(index.Readings(taxa)) == len(taxa) {
+		return nil
+	}
+	_, err := p.db.keptTaxa(ctx, root, p.selection)
+	return err
+}
+
+func (p *Prefetch) fetchRecords(ctx context.Context, root history.Root) error {
+	db := p.db
 	if isNarrowed(p.selection) {
 		warm := p.warm
 		p.warm = true

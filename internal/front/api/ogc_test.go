@@ -2,10 +2,8 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"encoding/csv"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -261,24 +259,15 @@ func TestExamples(t *testing.T) {
 	}
 }
 
-// longLayer answers every query with many records, of which only the last has a status.
-type longLayer struct{ tidewater.FullDB }
-
-func (l longLayer) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
-	if q.Count {
-		return l.FullDB.Query(ctx, q, w)
-	}
-	const plain = 100_000
-	lines := strings.Repeat(`{"occurrenceID":"a"}`+"\n", plain)
-	if q.Limit == 0 || q.Limit > plain {
-		lines += `{"occurrenceID":"b","occurrenceStatus":"absent"}` + "\n"
-	}
-	_, err := io.Copy(w, struct{ io.Reader }{strings.NewReader(lines)}) // in pieces that end within lines
-	return tidewater.QueryResult{}, err
-}
-
 func TestTheSchemaHasFieldsThatComeLate(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, longLayer{newStation(t, 1)}, Options{})
-	want(t, s.get(collectionPath+"/schema"), "properties.properties.properties.occurrenceStatus.type", `"string"`)
+	station := newStation(t, 100_000)
+	last := `{"occurrenceID":"z","decimalLatitude":0,"decimalLongitude":0,"occurrenceStatus":"absent"}`
+	_, err := station.Import(t.Context(), strings.NewReader(last), tidewater.ImportOptions{})
+	must(t, err)
+	s := newSite(t, newBoat(t, station), Options{})
+	schema, items := linksOf(s)
+	want(t, s.get(schema), "properties.properties.properties.occurrenceStatus.type", `"string"`)
+	want(t, s.get(items+"&limit=1"), "numberMatched", "18002") // which are placed; a GIS would else read them to count them
+	want(t, s.get("/api/measure"), "aboard", "")
 }

@@ -42,6 +42,13 @@ func (o *outage) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tid
 	return o.FullDB.Query(ctx, q, w)
 }
 
+func (o *outage) FieldTypes(ctx context.Context, f tidewater.Filter, root string) (tidewater.FieldTypes, error) {
+	if _, err := o.Query(ctx, tidewater.Query{Count: true}, io.Discard); err != nil {
+		return tidewater.FieldTypes{}, err
+	}
+	return o.FullDB.FieldTypes(ctx, f, root)
+}
+
 func TestNoPageFollowsAFailedSchema(t *testing.T) {
 	t.Parallel()
 	db := &outage{FullDB: newStation(t, 3)}
@@ -173,6 +180,14 @@ type oldHead struct{ tidewater.FullDB }
 func (o oldHead) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
 	res, err := o.FullDB.Query(ctx, q, w)
 	if q.Root == "" {
+		res.Stale = &tidewater.Stale{}
+	}
+	return res, err
+}
+
+func (o oldHead) FieldTypes(ctx context.Context, f tidewater.Filter, root string) (tidewater.FieldTypes, error) {
+	res, err := o.FullDB.FieldTypes(ctx, f, root)
+	if root == "" {
 		res.Stale = &tidewater.Stale{}
 	}
 	return res, err

@@ -21,7 +21,7 @@ type summary struct {
 	Lo, Hi  float64
 }
 
-// maxValueBytes is room for about a thousand names or events.
+// maxValueBytes is room for about a thousand names, or 4,600 events.
 const maxValueBytes = 32 << 10
 
 func (s *Sifter) summary(segment prolly.Subtree, facet string) (sum summary, known bool) {

@@ -46,11 +46,11 @@ func NameKeys(name string) (keys []string) {
 
 // EachName passes f each name, of any rank, that a record has. It is valid during the call.
 func EachName(s record.State, f func(name []byte)) {
-	for _, field := range taxonFields {
-		if value := s.Lookup(field); value.Quoted {
+	eachValue(s, taxonFields, func(_ record.Name, value record.Text) {
+		if value.Quoted {
 			f(bytes.TrimSpace(value.Unescaped(nil)))
 		}
-	}
+	})
 }
 
 // TaxonKeys returns the keys of the filter's taxa.

@@ -1,7 +1,10 @@
 package index
 
 import (
+	"encoding/binary"
 	"math"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/model/record"
 )
@@ -22,10 +25,10 @@ type Facet struct {
 // NamesFacet names the facet whose values are those of EachName.
 const NamesFacet = "names"
 
-// Facets lists those of the conditions that no index serves.
+// Facets lists those of the conditions that no index serves. Each list is for one goroutine.
 func (m *Matcher) Facets() (facets []Facet) {
 	for _, c := range m.memberships {
-		facets = append(facets, Facet{Name: c.kind, Values: c.each, MayHold: func(v []byte) bool { return c.wanted[string(v)] }})
+		facets = append(facets, c.facet())
 	}
 	for i := range m.conditions {
 		if !m.conditions[i].ofID {
@@ -44,11 +47,29 @@ func (m *Matcher) Facets() (facets []Facet) {
 	return facets
 }
 
-func (c *condition) facet() Facet {
-	fields := []record.Name{c.field}
+// facet has short hashes for values, as a segment may have thousands of events with long ids.
+func (c membership) facet() Facet {
+	wanted, scratch := make(map[uint32]bool, len(c.wanted)), make([]byte, 0, 4)
+	for name := range c.wanted {
+		wanted[uint32(xxh3.HashString(name))] = true
+	}
 	return Facet{
-		Name:    "field " + c.field.String(),
-		Values:  func(s record.State, f func([]byte)) { eachText(s, fields, f) },
+		Name: c.kind,
+		Values: func(s record.State, f func([]byte)) {
+			c.each(s, func(name []byte) { f(binary.BigEndian.AppendUint32(scratch, uint32(xxh3.Hash(name)))) })
+		},
+		MayHold: func(hash []byte) bool { return wanted[binary.BigEndian.Uint32(hash)] },
+	}
+}
+
+func (c *condition) facet() Facet {
+	return Facet{
+		Name: "field " + c.field.String(),
+		Values: func(s record.State, f func([]byte)) {
+			if value := s.Lookup(c.field); !value.IsNull() {
+				f(textOf(value))
+			}
+		},
 		MayHold: func(text []byte) bool { return c.holdsOf(text, true) || c.holdsOf(text, false) },
 	}
 }

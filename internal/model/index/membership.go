@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -13,34 +14,34 @@ import (
 const HigherEventsField = "higherEventIDs"
 
 var (
-	datasetFields = []record.Name{record.NameOf("datasetID"), record.NameOf("datasetKey"), record.NameOf("datasetName")}
-	eventFields   = []record.Name{record.NameOf("eventID"), record.NameOf("parentEventID")}
+	datasetFields = ascendingNames("datasetID", "datasetKey", "datasetName")
+	eventFields   = ascendingNames("eventID", "parentEventID", HigherEventsField)
 	higherEvents  = record.NameOf(HigherEventsField)
 )
 
 // A membership is the condition that a record is in one of some data sets, or in an event.
 type membership struct {
 	kind   string
-	each   func(s record.State, f func(name []byte)) // passes f the names of those that a record is in
+	fields []record.Name
 	wanted map[string]bool
 }
 
 func (m *Matcher) compileMemberships(f Filter) error {
-	add := func(kind string, each func(record.State, func([]byte)), names ...string) {
+	add := func(kind string, fields []record.Name, names ...string) {
 		wanted := make(map[string]bool, len(names))
 		for _, name := range names {
 			wanted[name] = true
 		}
-		m.memberships = append(m.memberships, membership{kind, each, wanted})
+		m.memberships = append(m.memberships, membership{kind, fields, wanted})
 	}
 	if slices.Contains(f.Dataset, "") {
 		return op.BadInput("the data set is empty; give its datasetID, datasetKey or datasetName")
 	}
 	if len(f.Dataset) > 0 {
-		add("dataset", eachDataset, f.Dataset...)
+		add("dataset", datasetFields, f.Dataset...)
 	}
 	if f.Event != "" {
-		add("event", eachEvent, f.Event)
+		add("event", eventFields, f.Event)
 	}
 	return nil
 }
@@ -50,25 +51,50 @@ func (c membership) holds(s record.State) (found bool) {
 	return found
 }
 
-// eachText passes f the values that a record has in some fields. A number counts as it is written.
-func eachText(s record.State, fields []record.Name, f func([]byte)) {
-	for _, field := range fields {
-		if value := s.Lookup(field); value.Quoted {
-			f(value.Unescaped(nil))
-		} else if !value.IsNull() {
-			f(value.Bytes)
+// each passes f the names of the data sets or the events that a record is in.
+func (c membership) each(s record.State, f func(name []byte)) {
+	eachValue(s, c.fields, func(field record.Name, value record.Text) {
+		if !bytes.Equal(field, higherEvents) {
+			f(textOf(value))
+			return
+		}
+		for _, id := range gjson.ParseBytes(textOf(value)).Array() { // a table's cell brings the list back as a string
+			f([]byte(id.String()))
+		}
+	})
+}
+
+// eachValue passes f the values that a record has in some fields, which must ascend. It reads the record once.
+func eachValue(s record.State, fields []record.Name, f func(field record.Name, value record.Text)) {
+	if !s.Live() {
+		return
+	}
+	for _, list := s.Cut(); len(fields) > 0; {
+		name, value, rest := record.CutField(list)
+		if list = rest; name == nil {
+			return
+		}
+		for len(fields) > 0 && fields[0][0] <= name[0] && fields[0].Compare(name) <= 0 {
+			if bytes.Equal(fields[0], name) && !value.IsNull() {
+				f(name, value)
+			}
+			fields = fields[1:]
 		}
 	}
 }
 
-func eachDataset(s record.State, f func([]byte)) { eachText(s, datasetFields, f) }
+func ascendingNames(names ...string) (fields []record.Name) {
+	for _, name := range names {
+		fields = append(fields, record.NameOf(name))
+	}
+	slices.SortFunc(fields, record.Name.Compare)
+	return fields
+}
 
-func eachEvent(s record.State, f func([]byte)) {
-	eachText(s, eventFields, f)
-	// A table's cell brings the list back as a string.
-	eachText(s, []record.Name{higherEvents}, func(list []byte) {
-		for _, id := range gjson.ParseBytes(list).Array() {
-			f([]byte(id.String()))
-		}
-	})
+// textOf returns a string's content, and any other value as it is written.
+func textOf(value record.Text) []byte {
+	if value.Quoted {
+		return value.Unescaped(nil)
+	}
+	return value.Bytes
 }

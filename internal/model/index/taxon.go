@@ -16,12 +16,7 @@ import (
 // begins with those words, in any case: itself with any authorship, and the taxa below it.
 type taxon []string
 
-var taxonFields = func() (names []record.Name) {
-	for name := range strings.FieldsSeq("scientificName genus family order class phylum kingdom") {
-		names = append(names, record.NameOf(name))
-	}
-	return names
-}()
+var taxonFields = ascendingNames("scientificName", "genus", "family", "order", "class", "phylum", "kingdom")
 
 // nameWords splits a name, and leaves out a subgenus and marks of rank, which only some people write.
 func nameWords(name string) []string {
@@ -97,17 +92,12 @@ func sameWord(a, b string) bool {
 	return strings.EqualFold(strings.TrimSuffix(a, ","), strings.TrimSuffix(b, ","))
 }
 
-func (m *Matcher) matchTaxa(s record.State) bool {
+func (m *Matcher) matchTaxa(s record.State) (found bool) {
 	if len(m.taxa) == 0 {
 		return true
 	}
-	var scratch textBuffer
-	for _, field := range taxonFields {
-		if value := s.Lookup(field); value.Quoted && m.isInTaxa(bytes.TrimSpace(value.Unescaped(scratch[:]))) {
-			return true
-		}
-	}
-	return false
+	EachName(s, func(name []byte) { found = found || m.isInTaxa(name) })
+	return found
 }
 
 func (m *Matcher) isInTaxa(name []byte) bool {

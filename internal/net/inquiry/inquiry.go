@@ -128,11 +128,11 @@ func (g *gathering) directly(ctx context.Context, v *verdict) error {
 	defer watchdog.End()
 	g.advanced, g.silence = watchdog.Advanced, g.silence+g.x.Slack()
 	before := len(v.answered)
-	if g.gather(waiting, v.answered, func(o opened) { v.add(o.Content) }); len(v.answered) == before {
-		watchdog.GiveUp()
-	}
+	g.gather(waiting, v.answered, func(o opened) { v.add(o.Content) })
 	if waiting.Err() != nil && !v.isWhole() {
 		return cmp.Or(context.Cause(ctx), op.Unreachable("could not ask the custodians in time"))
+	} else if len(v.answered) == before {
+		watchdog.GiveUp()
 	}
 	return nil
 }

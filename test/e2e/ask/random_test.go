@@ -20,6 +20,8 @@ type survey struct{ *rand.Rand }
 
 func newSurvey(seed uint64) survey { return survey{rand.New(rand.NewPCG(seed, 0))} }
 
+func idOf(n int) string { return fmt.Sprintf("r%05d", n) }
+
 func pick[T any](s survey, choices ...T) T { return choices[s.IntN(len(choices))] }
 
 func (s survey) name() string {
@@ -41,7 +43,7 @@ func (s survey) put(n int) string {
 	if s.IntN(20) == 0 {
 		doc[pick(s, "datasetName", "eventDate", "decimalLatitude", "minimumDepthInMeters")] = nil
 	}
-	doc["occurrenceID"] = IDOf(n)
+	doc["occurrenceID"] = idOf(n)
 	return string(Must(json.Marshal(map[string]any{"op": "put", "doc": doc})))
 }
 
@@ -59,12 +61,12 @@ func (s survey) edit(p *TestPeer, n int) {
 	var edits []string
 	for _, i := range s.Perm(n + n/20)[:60] {
 		switch change := s.IntN(3); {
-		case change == 0 || !p.Has(IDOf(i)):
+		case change == 0 || !p.Has(idOf(i)):
 			edits = append(edits, s.put(i))
 		case change == 1:
-			edits = append(edits, Remove(i))
+			edits = append(edits, fmt.Sprintf(`{"op":"delete","id":%q}`, idOf(i)))
 		default:
-			edits = append(edits, fmt.Sprintf(`{"op":"patch","id":%q,"set":{"scientificName":%q,"datasetName":"set1"}}`, IDOf(i), s.name()))
+			edits = append(edits, fmt.Sprintf(`{"op":"patch","id":%q,"set":{"scientificName":%q,"datasetName":"set1"}}`, idOf(i), s.name()))
 		}
 	}
 	p.MustCommit(edits...)
@@ -97,7 +99,7 @@ func (s survey) narrow(f *Filter) {
 	case part == 8 && f.From == "":
 		f.From = fmt.Sprint(2000 + s.IntN(7))
 	case part == 9 && f.IDFrom == "" && s.IntN(2) == 0:
-		f.IDFrom = IDOf(s.IntN(1000))
+		f.IDFrom = idOf(s.IntN(1000))
 	case part == 9 && f.Species == nil:
 		f.Species = []string{s.name()}
 	}
@@ -214,9 +216,7 @@ func TestRandomKeptFilters(t *testing.T) {
 		if size := Must(keepers[i].Measure(Patient, filter)); !size.Aboard {
 			t.Errorf("%+v is kept, but not said to be aboard", filter)
 		}
-		if !slices.Contains(filter.Taxon, "gadus morhua") { // which takes the classification too
-			agreesWithScan(t, prefetchers[i], judge, Query{Filter: filter})
-		}
+		agreesWithScan(t, prefetchers[i], judge, Query{Filter: filter})
 		for range 3 {
 			s.narrow(&filter)
 			agreesWithScan(t, keepers[i], judge, Query{Filter: filter})
