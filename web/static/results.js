@@ -188,6 +188,7 @@ export class Results {
     const format = $('#download').value;
     $('#download').value = '';
     const params = { ...this.#shown.filter, root: this.#shown.root, format };
+    if (!await this.#affordable()) return;
     await (format === 'publish' ? publish(metadata => this.#save({ ...params, ...metadata, format: 'dwca' })) : this.#save(params));
   }
 

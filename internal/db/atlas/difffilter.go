@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -67,7 +68,8 @@ func (db *DB) matcherAt(ctx context.Context, version history.Version, filter ind
 	if err != nil {
 		return nil, err
 	}
-	filter.Taxon = nil
+	isDoubtful := func(name string) bool { return len(index.Readings([]string{name})) > 1 }
+	filter.Taxon = slices.DeleteFunc(slices.Clone(index.Readings(filter.Taxon)), isDoubtful)
 	return m, m.SettleTaxa(func(see func([]byte, record.State) bool) error {
 		_, err := db.Query(ctx, version, Query{Filter: filter}, func(key []byte, state record.State) error {
 			if see(index.ID(key), state) {

@@ -71,8 +71,10 @@ func (db *DB) CountHeld(ctx context.Context, version history.Version, q Query, l
 	if err != nil {
 		return nil, err
 	}
-	if _, whole, err := fetch.Whole(ctx, db.store, history.Tree(base.Top), m.Selector(q.Range), limit); !whole {
-		return nil, err
+	for _, part := range partsOf(index.Selection{Range: q.Range, Filter: q.Filter}) {
+		if _, whole, err := fetch.Whole(ctx, db.store, history.Tree(base.Top), m.Selector(part.Range), limit); !whole {
+			return nil, err
+		}
 	}
 	var matches int64
 	_, err = db.Query(ctx, version, q, func([]byte, record.State) error { matches++; return nil })

@@ -88,7 +88,8 @@ type IDs []byte
 // maxIDBytes has room for the ids of a port call's 200,000 edits, twice over.
 const maxIDBytes = 16 << 20
 
-var idDecoders = zstdpool.NewDecoders(maxIDBytes)
+// A station unpacks only one long list at a time.
+var shortLists, longLists = zstdpool.NewDecoders(256 << 10), zstdpool.NewDecoders(maxIDBytes)
 
 // Add adds an id, unless the list is full.
 func (l *IDs) Add(id []byte) (added bool) {
@@ -107,8 +108,8 @@ func (l IDs) Pack() []byte {
 }
 
 // unpackIDs returns the test of whether an id is in a packed list.
-func unpackIDs(packed []byte) (func(id []byte) bool, error) {
-	list, err := idDecoders.Append(nil, packed)
+func unpackIDs(packed []byte, decoders *zstdpool.Decoders) (func(id []byte) bool, error) {
+	list, err := decoders.Append(nil, packed)
 	var places [][2]uint32
 	for at := 0; at < len(list) && err == nil; {
 		n, width := binary.Uvarint(list[at:])

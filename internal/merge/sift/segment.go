@@ -73,7 +73,7 @@ func (r *run) classify(ctx context.Context, segment prolly.Subtree) ([]string, e
 }
 
 func (r *run) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
-	t, _ := tally.New(*r.Tally) // newRun has checked it
+	t, _ := tally.New(*r.Tally) // prepare has checked it
 	err := r.scan(ctx, segment, func(_ *prolly.Subtree, id []byte, s record.State) error {
 		if !m.Match(id, s) || r.excepted(id) {
 			return nil

@@ -24,7 +24,7 @@ import (
 type Sifter struct {
 	busy    func() bool
 	workers *semaphore.Weighted
-	large   *semaphore.Weighted // is held by the one question that may have more than manyGroups
+	large   *semaphore.Weighted // is held by the one question that may have more than manyGroups, or a long list of ids
 	// Both are by a segment's hash, so they never go stale.
 	summaries, answers cache
 }
@@ -58,8 +58,9 @@ type run struct {
 
 // Answer answers a question about some of its segments. It calls done, perhaps concurrently, after each.
 func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, segments []prolly.Subtree, done func()) (Answer, error) {
-	r, err := s.newRun(reader, q)
-	if err != nil {
+	r := &run{Sifter: s, Question: q, reader: reader, entries: map[string]record.State{}, names: taxa.Names{}}
+	defer r.close()
+	if err := r.prepare(ctx); err != nil {
 		return Answer{}, err
 	}
 	g, ctx := errgroup.WithContext(ctx)
@@ -74,25 +75,40 @@ func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, se
 			return r.add(ctx, a)
 		})
 	}
-	if err = g.Wait(); r.isLarge {
-		defer s.large.Release(1)
-	}
+	err := g.Wait()
 	if errors.Is(err, tally.ErrTooManyGroups) {
 		return Answer{Sums: &tally.Sums{TooManyGroups: true}}, nil
 	}
 	return r.answer(len(segments)), err
 }
 
-func (s *Sifter) newRun(reader fetch.Reader, q Question) (r *run, err error) {
-	r = &run{Sifter: s, Question: q, reader: reader, entries: map[string]record.State{}, names: taxa.Names{}}
-	r.digest = chunk.Sum(history.Marshal(Question{Select: q.Select, Tally: q.Tally, Except: q.Except}))
-	if r.matcher, err = index.Compile(q.Select.Filter); err == nil {
-		r.excepted, err = unpackIDs(q.Except)
+func (r *run) prepare(ctx context.Context) (err error) {
+	r.digest = chunk.Sum(history.Marshal(Question{Select: r.Select, Tally: r.Tally, Except: r.Except}))
+	if r.matcher, err = index.Compile(r.Select.Filter); err != nil {
+		return err
 	}
-	if err == nil && q.Tally != nil {
-		r.total, err = tally.New(*q.Tally)
+	if r.excepted, err = unpackIDs(r.Except, shortLists); err != nil {
+		if err = r.becomeLarge(ctx); err == nil {
+			r.excepted, err = unpackIDs(r.Except, longLists)
+		}
 	}
-	return r, err
+	if err == nil && r.Tally != nil {
+		r.total, err = tally.New(*r.Tally)
+	}
+	return err
+}
+
+func (r *run) becomeLarge(ctx context.Context) error {
+	if r.isLarge = r.isLarge || r.large.Acquire(ctx, 1) == nil; !r.isLarge {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (r *run) close() {
+	if r.isLarge {
+		r.large.Release(1)
+	}
 }
 
 func (r *run) inTurn(ctx context.Context, segment prolly.Subtree) (Answer, error) {
@@ -113,11 +129,10 @@ func (r *run) add(ctx context.Context, a Answer) error {
 		r.found = append(r.found, Answer{Spans: a.Spans, Entries: a.Entries})
 		return nil
 	}
-	if !r.isLarge && r.total.Len() > manyGroups {
-		if r.large.Acquire(ctx, 1) != nil {
-			return context.Cause(ctx)
+	if r.total.Len() > manyGroups {
+		if err := r.becomeLarge(ctx); err != nil {
+			return err
 		}
-		r.isLarge = true
 	}
 	return r.total.Merge(*a.Sums)
 }

@@ -74,14 +74,14 @@ func (g *gathering) gather(ctx context.Context, answered map[uint32]bool, f func
 	wg.Wait()
 }
 
-// agree returns the statement of two custodians who agree, or of one if no other answers. It asks two, and another
+// agree returns the statement of two custodians who agree, or of one if no other is up. It asks two, and another
 // whenever one fails, differs, or takes twice as long as the first.
 func (g *gathering) agree(ctx context.Context, s *share) (_ opened, ok bool) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, unasked, awaited, began := make(chan *opened, len(s.custodians)), s.custodians, 0, time.Now()
+	replies, unasked, awaited, began := make(chan reply, len(s.custodians)), s.custodians, 0, time.Now()
 	askNext := func() {
 		if len(unasked) > 0 {
 			id := unasked[0]
@@ -95,13 +95,17 @@ func (g *gathering) agree(ctx context.Context, s *share) (_ opened, ok bool) {
 	}
 	var heard []opened
 	var late <-chan time.Time
+	up := 0
 	for awaited > 0 {
-		var o *opened
+		var r reply
 		select {
 		case <-late:
-		case o = <-replies:
-			awaited--
+		case r = <-replies:
+			if awaited--; r.up {
+				up++
+			}
 		}
+		o := r.statement
 		if o == nil {
 			askNext()
 			continue
@@ -118,7 +122,7 @@ func (g *gathering) agree(ctx context.Context, s *share) (_ opened, ok bool) {
 		}
 		late = time.After(max(time.Since(began), g.silence/2))
 	}
-	if len(heard) != 1 || ctx.Err() != nil {
+	if len(heard) != 1 || up != 1 || ctx.Err() != nil {
 		return opened{}, false
 	}
 	return heard[0], true
@@ -131,8 +135,13 @@ func (g *gathering) noteOutvoted(statements []opened) {
 	}
 }
 
-// statementOf returns one custodian's statement, or nil if it gives none.
-func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint32) *opened {
+// A reply is what has come of asking one custodian.
+type reply struct {
+	statement *opened // nil if it has given none that holds
+	up        bool
+}
+
+func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint32) reply {
 	var statement Statement
 	var err error
 	if id == g.x.Self.ID() {
@@ -148,13 +157,15 @@ func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint
 			return nil
 		})
 	}
+	_, said := errors.AsType[*link.RemoteError](err)
+	up := err == nil || said || err == errStandstill
 	var o opened
 	if err == nil {
 		o, err = statement.open(g.x.Rosters.Roster(), g.digest)
 	}
 	if err == nil && len(o.Signatures) == 1 && o.signedBy(id) && int(o.Total) == len(g.segments) && slices.Equal(o.Places, places) {
-		return &o
+		return reply{&o, true}
 	}
 	g.x.Log.Debug("a custodian gave no statement", "station", id, "error", err)
-	return nil
+	return reply{up: up}
 }

@@ -55,7 +55,10 @@ func withHeartbeats(ctx context.Context, s *link.Stream, work func(done func()) 
 	return work(func() { done.Add(1) })
 }
 
-var errSilent = op.Unreachable("a station has stopped answering")
+var (
+	errSilent     = op.Unreachable("a station has stopped answering")
+	errStandstill = op.Unreachable("a station gets no further with a question")
+)
 
 // call passes f each reply that says something new. It gives up on a station that is silent for so long.
 func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Request, silence time.Duration, f func(Reply) error) error {
@@ -90,5 +93,5 @@ func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Re
 			done, moved = max(done, r.Done), time.Now()
 		}
 	}
-	return errSilent
+	return errStandstill
 }

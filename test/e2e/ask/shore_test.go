@@ -10,6 +10,9 @@ import (
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/sift"
+	"tidewater/internal/model/index"
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
@@ -41,6 +44,45 @@ func TestQuestionsFetchLittle(t *testing.T) {
 		if n := boat.Received(func() { ask(boat) }); n > records*NoiseBytes/16 {
 			t.Errorf("%s fetched %d bytes, of an atlas of at least %d", name, n, records*NoiseBytes)
 		}
+	}
+}
+
+func TestSummariesRuleSegmentsOut(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 12)
+	newSurvey(7).load(f, 10_000)
+	db, nothing := f.Stations[0].Core().DB, fetch.Reader{Store: f.Join("reader").Core().Store}
+	base := Must(db.Base(Patient, db.Head()))
+	for _, filters := range [][2]index.Filter{
+		{{Dataset: []string{"set1"}}, {Dataset: []string{"other"}}},
+		{{Event: "haul1"}, {Event: "other"}},
+		{{Taxon: []string{"Gadus"}}, {Taxon: []string{"Abra"}}},
+		{{MaxDepth: "5"}, {MinDepth: "9000"}},
+		{{Where: []string{"individualCount=1"}}, {Where: []string{"individualCount>200"}}},
+	} {
+		var rests atomic.Int64
+		sifter := sift.New(func() bool { return rests.Add(1) > 0 })
+		for i, reader := range []fetch.Reader{db.Reader(), nothing} { // the second question can read no segment
+			q := sift.Question{Top: base.Top, Select: index.Selection{Range: index.Documents, Filter: filters[i]}}
+			a, err := sifter.Answer(Patient, reader, q, Must(q.Segments(Patient, db.Reader())), func() {})
+			if err != nil || (len(a.Spans) == 0) != (i == 1) || rests.Load() == 0 {
+				t.Errorf("%+v has %d spans after %d rests, and the error %v", filters[i], len(a.Spans), rests.Load(), err)
+			}
+		}
+	}
+}
+
+func TestCountWithManyPendingRecords(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 8)
+	f.Load(5000)
+	boat := f.Join("boat")
+	boat.MustSync()
+	boat.MustCommit(Puts(4000, 50_000)...)
+	var count int64
+	n := boat.Received(func() { count = Must(boat.Query(Patient, Query{Count: true}, io.Discard)).Records })
+	if count != 50_000 || n > 1000*NoiseBytes {
+		t.Errorf("it counts %d records, for %d bytes", count, n)
 	}
 }
 
