@@ -14,11 +14,9 @@ import (
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
-	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
-	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
@@ -193,36 +191,6 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	}
 	j.pulled.Close()
 	return epoch.Built{Attempt: j.attempt, Result: m.result}
-}
-
-// buildSegment is a settle.Job's Build.
-func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
-	sink := FrameSink{j.store, j.custody, func(chunk.Frame) {
-		if j.moved(); j.first.Large && !j.first.Urgent {
-			j.scheduler.Pause(ctx)
-		}
-	}}
-	return prolly.BuildSegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
-}
-
-// A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
-type FrameSink struct {
-	Store   *chunk.Store
-	Custody *custody.Custodian
-	To      func(chunk.Frame)
-}
-
-func (k FrameSink) Put(c, like chunk.Chunk) error {
-	f := chunk.Pack(c, like)
-	err := k.Store.PutFrame(f)
-	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
-		f = chunk.Pack(c, chunk.Chunk{})
-		err = k.Store.PutFrame(f)
-	}
-	if k.Custody.Entrust(f); err == nil {
-		k.To(f)
-	}
-	return err
 }
 
 func failureOf(err error) *epoch.Failure {

@@ -89,6 +89,7 @@ func (f *flight) sink() chunk.Sink {
 	return builder.FrameSink{Store: f.store, Custody: f.custody, To: func(frame chunk.Frame) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
+		frame.Body = slices.Clone(frame.Body)
 		f.frames = append(f.frames, frame)
 	}}
 }

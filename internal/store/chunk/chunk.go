@@ -47,7 +47,10 @@ type Chunk struct {
 	wholeSize int    // the size of that whole chunk's stored body
 	deltas    int    // how many lead from there to here
 	deltaSize int    // the size of their bodies together
-	room      *Room  // that holds Data, if it is on loan
+
+	// These are set only for a Rewriter.
+	seen      sighting
+	unchecked bool
 }
 
 // New hashes data, and takes ownership of it.

@@ -33,6 +33,10 @@ type Frame struct {
 	Hash Hash
 	Base Hash   // zero unless Body is a delta
 	Body []byte // starts with its codec byte
+
+	// A Rewriter sets these for its own store.
+	fingerprint fingerprint
+	baseSeen    sighting
 }
 
 // Raw frames c without compression, for data that is compressed already.

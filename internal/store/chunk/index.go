@@ -33,6 +33,8 @@ type entry struct {
 	damaged bool
 	putAt   int64 // when it was last put, in Unix microseconds
 	base    key   // zero unless it is a delta
+
+	fingerprint fingerprint
 }
 
 func (e entry) isDelta() bool { return e.base != key{} }

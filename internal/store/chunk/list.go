@@ -30,6 +30,15 @@ type listHead struct {
 	id   uint32 // random; names the file and seeds its checksums
 	rows int
 	bits int // of a key that choose its bucket
+	// narrow says that its rows have no fingerprints, as in folders of version 6 and before.
+	narrow bool
+}
+
+func (h listHead) rowSize() int {
+	if h.narrow {
+		return rowSize - 8
+	}
+	return rowSize
 }
 
 type openList struct {
@@ -41,7 +50,7 @@ type openList struct {
 
 const (
 	listName = "%08x.list"
-	rowSize  = 56
+	rowSize  = 64
 	pageRows = 64
 )
 
@@ -64,18 +73,22 @@ func (h listHead) appendRow(dst []byte, i int, r *row) []byte {
 	}
 	dst = append(append(dst, r.key[:]...), r.base[:]...)
 	dst = le.AppendUint64(le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, r.pack), r.offset), size), uint64(r.putAt))
+	dst = le.AppendUint64(dst, uint64(r.fingerprint))
 	return le.AppendUint32(dst, checksum(h.id^uint32(i), dst[start:]))
 }
 
 func (h listHead) decodeRow(b []byte, i int, r *row) error {
 	le := binary.LittleEndian
-	size := le.Uint32(b[40:])
-	if le.Uint32(b[rowSize-4:]) != checksum(h.id^uint32(i), b[:rowSize-4]) || size>>1 > headerSize+maxPayload {
+	size, end := le.Uint32(b[40:]), h.rowSize()-4
+	if le.Uint32(b[end:]) != checksum(h.id^uint32(i), b[:end]) || size>>1 > headerSize+maxPayload {
 		return fmt.Errorf("%w: row %d of "+listName+" does not match its checksum", errIndex, i, h.id)
 	}
 	r.key, r.base = key(b), key(b[16:])
 	r.location = location{le.Uint32(b[32:]), le.Uint32(b[36:]), size >> 1}
 	r.damaged, r.putAt = size&1 == 1, int64(le.Uint64(b[44:]))
+	if r.fingerprint = 0; !h.narrow {
+		r.fingerprint = fingerprint(le.Uint64(b[52:]))
+	}
 	return nil
 }
 
@@ -108,7 +121,7 @@ func (l *list) open() (*openList, error) {
 }
 
 func (l *list) readAt(f vfs.File, b []byte, row int) error {
-	if err := readFull(f, b, int64(row)*rowSize); err != nil {
+	if err := readFull(f, b, int64(row)*int64(l.rowSize())); err != nil {
 		return fmt.Errorf("%w: reading %s: %w", errIndex, l.path, err)
 	}
 	return nil
@@ -174,21 +187,21 @@ func (l *list) row(o *openList, i int, r *row) error {
 	if p == nil && l.spare.Load() <= 0 {
 		buf := borrow()
 		defer buf.release()
-		if err := l.readAt(o.file, buf.sized(rowSize), i); err != nil {
+		if err := l.readAt(o.file, buf.sized(l.rowSize()), i); err != nil {
 			return err
 		}
-		return l.decodeRow(buf.b[:rowSize], i, r)
+		return l.decodeRow(buf.b[:l.rowSize()], i, r)
 	}
 	if p == nil {
 		p = new(page)
-		if err := l.readAt(o.file, p[:min(pageRows, l.rows-first)*rowSize], first); err != nil {
+		if err := l.readAt(o.file, p[:min(pageRows, l.rows-first)*l.rowSize()], first); err != nil {
 			return err
 		}
 		if slot.CompareAndSwap(nil, p) {
 			l.spare.Add(-1)
 		}
 	}
-	return l.decodeRow(p[(i-first)*rowSize:], i, r)
+	return l.decodeRow(p[(i-first)*l.rowSize():], i, r)
 }
 
 // from returns a cursor over the rows from the start of k's bucket, which reads so many at a time.
@@ -204,10 +217,10 @@ func (l *list) from(k key, batch int) cursor {
 		}
 		n := min(len(rows), l.rows-next)
 		if n > 0 {
-			err = l.readAt(o.file, buf[:n*rowSize], next)
+			err = l.readAt(o.file, buf[:n*l.rowSize()], next)
 		}
 		for i := 0; i < n && err == nil; i++ {
-			err = l.decodeRow(buf[i*rowSize:], next+i, &rows[i])
+			err = l.decodeRow(buf[i*l.rowSize():], next+i, &rows[i])
 		}
 		next += n
 		return rows[:n], err

@@ -31,10 +31,16 @@ func (ls *lists) describe(h listHead) *list {
 	return &list{listHead: h, disk: disk, path: disk.PathJoin(ls.table.dir, fmt.Sprintf(listName, h.id)), spare: &ls.spare}
 }
 
+// wideRows is added to the bits of a list that is not narrow.
+const wideRows = 0x80
+
 func encodeLists(all []*list) []byte {
 	b := binary.AppendUvarint(nil, uint64(len(all)))
 	for _, l := range all {
 		b = append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(l.id)), uint64(l.rows)), byte(l.bits))
+		if !l.narrow {
+			b[len(b)-1] |= wideRows
+		}
 	}
 	return b
 }
@@ -44,10 +50,11 @@ func (ls *lists) load(r *wire.Reader) error {
 	var all []*list
 	for n := r.Uvarint(); n > 0 && r.Err() == nil; n-- {
 		id, rows, bits := r.Uvarint(), r.Uvarint(), r.Byte()
-		if rows > math.MaxInt32 || bits > 30 {
+		head := listHead{uint32(id), int(rows), int(bits &^ wideRows), bits&wideRows == 0}
+		if rows > math.MaxInt32 || head.bits > 30 {
 			r.Fail()
 		}
-		all = append(all, ls.describe(listHead{uint32(id), int(rows), int(bits)}))
+		all = append(all, ls.describe(head))
 	}
 	if err := r.Close(); err != nil {
 		return err

@@ -52,7 +52,7 @@ func TestListsMatchAModel(t *testing.T) {
 	for range 40 {
 		changes := map[key]entry{}
 		for range r.IntN(300) {
-			k, e := keys[r.IntN(len(keys))], entry{location{r.Uint32N(4), r.Uint32(), r.Uint32N(MaxSize)}, r.IntN(9) == 0, r.Int64(), keys[r.IntN(len(keys))]}
+			k, e := keys[r.IntN(len(keys))], entry{location{r.Uint32N(4), r.Uint32(), r.Uint32N(MaxSize)}, r.IntN(9) == 0, r.Int64(), keys[r.IntN(len(keys))], fingerprint(r.Uint64())}
 			if model[k] = e; e.pack == 0 {
 				e = entry{}
 				delete(model, k)
@@ -88,7 +88,7 @@ func FuzzList(f *testing.F) {
 	for i := range uint32(14) {
 		model[key(noise(r, len(key{})))] = entry{location: location{1, i, 1}}
 	}
-	for _, at := range []uint{0, 20, 35, 50, 55, 14 * rowSize, 14*rowSize + 33, 14*rowSize + 43} {
+	for _, at := range []uint{0, 20, 35, 50, 55, 63, 14 * rowSize, 14*rowSize + 33, 14*rowSize + 43} {
 		f.Add(at, byte(1))
 	}
 	f.Fuzz(func(t *testing.T, at uint, flip byte) {

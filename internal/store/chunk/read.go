@@ -53,7 +53,7 @@ func (s *Store) revive(k key) bool {
 		if _, known := s.wrong.Load(placesOf(rows[i:])); known {
 			return false
 		}
-		if _, c, err := s.decodeChain(buf, rows[i:], nil); err != nil || c.sum() != c.Hash {
+		if _, c, err := s.decodeChain(buf, rows[i:], nil); err != nil || Sum(c.Data) != c.Hash {
 			if (err == nil || err == errDamaged) && s.readErrors.Load() == errorsBefore {
 				s.wrong.Store(placesOf(rows[i:]), true)
 			}
@@ -215,6 +215,7 @@ func (s *Store) stored(h Hash, most int) (frames []Frame, err error) {
 // read returns a verified chunk and its stored frame, whose body is in buf. room may be nil.
 func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	var scratch [maxDeltas + 1]row
+	seen := s.sighting()
 	rows, err := s.chain(scratch[:0], keyOf(h))
 	if err != nil {
 		return Frame{}, Chunk{}, err
@@ -223,7 +224,9 @@ func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	if err == nil && c.Hash != h {
 		return Frame{}, Chunk{}, errAbsent // another chunk with the same key
 	}
-	s.chunksRead.Add(1)
+	if s.chunksRead.Add(1); room != nil && room.check != byHash {
+		c.seen = seen
+	}
 	return f, c, err
 }
 
@@ -231,7 +234,7 @@ func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 // it marks the frame that is to blame.
 func (s *Store) readChain(buf *buffer, rows []row, room *Room) (Frame, Chunk, error) {
 	f, c, err := s.decodeChain(buf, rows, room)
-	if err == nil && c.sum() == c.Hash {
+	if err == nil && s.passes(&c, rows[0].entry, room) {
 		return f, c, nil
 	}
 	if err != nil && err != errDamaged {
@@ -255,7 +258,7 @@ func (s *Store) decodeChain(buf *buffer, rows []row, room *Room) (f Frame, c Chu
 		between = borrow()
 		defer between.release()
 	}
-	if c.room = room; room == nil {
+	if room == nil {
 		room = new(Room)
 	}
 	for i, r := range slices.Backward(rows) {

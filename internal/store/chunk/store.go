@@ -27,7 +27,7 @@ type limits struct {
 	backlog   int   // index changes in memory that call for a checkpoint
 	replay    int64 // bytes that Close may leave for Open to replay
 	cacheSize int64 // of the table's blocks
-	pages     int64 // of lists that may stay in memory, at 3.5 KiB each
+	pages     int64 // of lists that may stay in memory, at 4 KiB each
 }
 
 func (o Options) limits() limits {
@@ -54,11 +54,12 @@ type Store struct {
 	maintenance sync.Mutex // held by Collect and Scrub, so packs don't vanish under either
 	// gate is shared by reads and writes. It is exclusive while chunks and
 	// packs are dropped, while the index is rebuilt, and for Close.
-	gate     sync.RWMutex
-	closed   bool
-	rebuilds int
-	pinned   map[key]bool      // during Collect, the bases that new puts rely on; written under out.mu
-	before   map[string][]byte // the values that each Save under way has replaced; guarded by out.mu
+	gate       sync.RWMutex
+	closed     bool
+	rebuilds   int
+	exclusions int64             // counts the times that it has been exclusive
+	pinned     map[key]bool      // during Collect, the bases that new puts rely on; written under out.mu
+	before     map[string][]byte // the values that each Save under way has replaced; guarded by out.mu
 
 	packs *packSet
 	out   *appender // its mu also orders changes to the index as their records are ordered
@@ -219,7 +220,12 @@ func (s *Store) micros(t time.Time) int64 {
 func (s *Store) shared(f func() error) error { return s.run(s.gate.RLocker(), f) }
 
 // exclusive is like shared, but runs f alone.
-func (s *Store) exclusive(f func() error) error { return s.run(&s.gate, f) }
+func (s *Store) exclusive(f func() error) error {
+	return s.run(&s.gate, func() error {
+		s.exclusions++
+		return f()
+	})
+}
 
 func (s *Store) run(gate sync.Locker, f func() error) error {
 	for retried := false; ; retried = true {

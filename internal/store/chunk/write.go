@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -42,6 +43,23 @@ func (s *Store) PutFrame(f Frame) error {
 		return &MissingError{Hashes: []Hash{f.Base}, Damaged: err == errDamaged}
 	}
 	return err
+}
+
+// PutFrames is PutFrame for many, in order. It returns those whose base is not held.
+func (s *Store) PutFrames(frames []Frame) (orphans []Frame, err error) {
+	for _, f := range frames {
+		if err := s.PutFrame(f); lacksBase(err) {
+			orphans = append(orphans, f)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return orphans, nil
+}
+
+func lacksBase(err error) bool {
+	_, missing := errors.AsType[*MissingError](err)
+	return missing
 }
 
 // PutInReserve is Put for the few small chunks without which a peer could neither
@@ -124,7 +142,7 @@ func (s *Store) renew(k key) (held bool, err error) {
 
 // store appends a frame whose chunk was not held a moment ago.
 func (s *Store) store(f Frame) error {
-	if f.Base.IsZero() {
+	if f.Base.IsZero() || f.baseSeen == s.sighting() && s.pinned == nil {
 		return s.append(f, nil)
 	}
 	var scratch [maxDeltas + 1]row
@@ -172,7 +190,7 @@ func (s *Store) appendUsing(f Frame, bases []row, reserve bool) error {
 	} else {
 		buf.b = appendRecord(buf.b[:0], kindDelta, f.Hash[:], f.Base[:], f.Body)
 	}
-	e := entry{putAt: s.now(), base: keyOf(f.Base)}
+	e := entry{putAt: s.now(), base: keyOf(f.Base), fingerprint: f.fingerprint}
 	s.syncEarly()
 	if err := s.out.lockFor(len(buf.b), reserve); err != nil {
 		return err

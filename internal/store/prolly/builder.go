@@ -1,10 +1,10 @@
 package prolly
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"tidewater/internal/store/chunk"
 )
@@ -15,7 +15,7 @@ import (
 // Tiers count from the builder's own bottom: tier 0 is the leaves of a segment
 // or plain tree, or the level of top nodes that lists segments.
 type builder struct {
-	sink   chunk.Sink
+	chunks *chunk.Rewriter
 	top    bool
 	drafts []*draft // by tier
 }
@@ -27,10 +27,11 @@ type draft struct {
 	header               int
 	first, last          []byte // keys
 	count                uint64
-	child                chunk.Hash  // in its entry, if it has only one and is above tier 0
-	like                 chunk.Chunk // the old node that this one replaces, if any
-	latest               chunk.Hash  // the old node that last gave it entries
-	fromLike, fromLatest int         // how many each has given
+	valueAt              int          // of the entry that was last encoded
+	holes                []chunk.Hole // in data, for children whose hashes were not known yet. No boundary depends on a hash.
+	like                 chunk.Chunk  // the old node that this one replaces, if any
+	latest               chunk.Hash   // the old node that last gave it entries
+	fromLike, fromLatest int          // how many each has given
 }
 
 // take notes that the next entries come from an old node. Where a boundary has moved
@@ -65,10 +66,25 @@ func (b *builder) tierOf(n *Node) int {
 func (b *builder) draft(tier int) *draft {
 	for len(b.drafts) <= tier {
 		kind, level := b.shape(len(b.drafts))
-		header := appendHeader(nil, kind, level)
-		b.drafts = append(b.drafts, &draft{gauge: newGauge(kind, level), data: header, header: len(header)})
+		d := drafts.Get().(*draft)
+		header := appendHeader(d.data[:0], kind, level)
+		*d = draft{gauge: newGauge(kind, level), data: header, header: len(header), last: d.last, holes: d.holes[:0]}
+		b.drafts = append(b.drafts, d)
 	}
 	return b.drafts[tier]
+}
+
+// Most segments of a sparse build have only a few nodes to rewrite, so new memory for each would cost as much as those.
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+// close ends the use of b. It fails if an old node has proved wrong since the last call.
+func (b *builder) close() error {
+	for _, d := range b.drafts {
+		if d.like = (chunk.Chunk{}); cap(d.data) <= 1<<20 {
+			drafts.Put(d)
+		}
+	}
+	return b.chunks.Close()
 }
 
 // idle reports whether no entry waits in the lowest tiers.
@@ -103,23 +119,35 @@ func (b *builder) countOf(tier int, value []byte) uint64 {
 func (b *builder) add(key, value []byte) error { return b.addAt(0, key, value, b.countOf(0, value)) }
 
 // addNode lists a finished node of the given tier in the tier above.
-func (b *builder) addNode(tier int, r Ref) error {
+func (b *builder) addNode(tier int, key []byte, hash *chunk.Hash, count uint64) error {
 	var buf [48]byte
-	b.draft(tier + 1).child = r.Hash
-	return b.addAt(tier+1, r.Key, pointer{hash: r.Hash, count: r.Count}.append(buf[:0]), r.Count)
+	d, value := b.draft(tier+1), pointer{hash: *hash, count: count}.append(buf[:0])
+	if d.encode(key, value); hash.IsZero() {
+		d.holes = append(d.holes, chunk.Hole{At: d.valueAt, Hash: hash})
+	}
+	return b.count(tier+1, key, len(value), count)
 }
 
 func (b *builder) addAt(tier int, key, value []byte, count uint64) error {
-	d := b.draft(tier)
+	b.draft(tier).encode(key, value)
+	return b.count(tier, key, len(value), count)
+}
+
+func (d *draft) encode(key, value []byte) {
 	if d.entries == 0 {
 		d.first, d.last = append(d.first[:0], key...), d.last[:0]
 	}
 	d.data = appendRow(d.data, d.last, key, value)
-	d.last = append(d.last[:0], key...)
+	d.last, d.valueAt = append(d.last[:0], key...), len(d.data)-len(value)
+}
+
+// count takes note of the entry that was just encoded, and ends its node if that is due.
+func (b *builder) count(tier int, key []byte, valueLen int, count uint64) error {
+	d := b.drafts[tier]
 	if d.count += count; d.count < count {
 		return errOverflow
 	}
-	if d.add(key, len(value)) {
+	if d.add(key, valueLen) {
 		return b.cut(tier)
 	}
 	return nil
@@ -131,9 +159,7 @@ func (b *builder) splice(n *Node, i, j int) error {
 	tier := b.tierOf(n)
 	d := b.draft(tier)
 	for i < j {
-		if d.take(n, 1); tier > 0 {
-			d.child = chunk.Hash(n.Value(i))
-		}
+		d.take(n, 1)
 		if err := b.addAt(tier, n.Key(i), n.Value(i), b.countOf(tier, n.Value(i))); err != nil {
 			return err
 		}
@@ -169,18 +195,15 @@ func (b *builder) cut(tier int) error {
 		return errors.New("the tree would be too deep: an old node claims an impossible level")
 	}
 	d := b.drafts[tier]
-	c := d.like
-	if !bytes.Equal(d.data, c.Data) {
-		c = chunk.NewLike(d.data, d.like)
-		if err := b.sink.Put(c, d.like); err != nil {
-			return err
-		}
+	hash, err := b.chunks.Put(d.data, d.holes, d.like)
+	if err != nil {
+		return err
 	}
-	ref := Ref{Key: d.first, Hash: c.Hash, Count: d.count}
+	count := d.count
 	d.reset()
-	d.data, d.count = d.data[:d.header], 0
+	d.data, d.holes, d.count = d.data[:d.header], d.holes[:0], 0
 	d.like, d.fromLike, d.fromLatest = chunk.Chunk{}, 0, 0
-	return b.addNode(tier, ref)
+	return b.addNode(tier, d.first, hash, count)
 }
 
 // finish ends every tier up to the first that has a single node: the root.
@@ -189,7 +212,8 @@ func (b *builder) finish() (Ref, Kind, error) {
 		d := b.drafts[tier]
 		if tier > 0 && d.entries == 1 && b.idleAbove(tier) {
 			kind, _ := b.shape(tier - 1)
-			return Ref{Key: d.first, Hash: d.child, Count: d.count}, kind, nil
+			err := b.chunks.Flush()
+			return Ref{Key: d.first, Hash: d.onlyChild(), Count: d.count}, kind, err
 		}
 		if d.entries > 0 {
 			if err := b.cut(tier); err != nil {
@@ -197,7 +221,14 @@ func (b *builder) finish() (Ref, Kind, error) {
 			}
 		}
 	}
-	return Ref{}, Unknown, nil
+	return Ref{}, Unknown, b.chunks.Flush()
+}
+
+func (d *draft) onlyChild() chunk.Hash {
+	if len(d.holes) > 0 {
+		return *d.holes[0].Hash
+	}
+	return chunk.Hash(d.data[d.valueAt:])
 }
 
 func (b *builder) idleAbove(tier int) bool {

@@ -53,7 +53,7 @@ type Checker struct {
 // NewChecker returns a Checker of a segment, or of a plain tree if bits is negative.
 func NewChecker(root Subtree, bits int) *Checker {
 	// An implicit anchor is not among the keys.
-	return &Checker{root: root, bits: bits, atAnchor: len(root.Anchor) > 1, builder: builder{sink: discard{}}}
+	return &Checker{root: root, bits: bits, atAnchor: len(root.Anchor) > 1, builder: builder{chunks: chunk.NewRewriter(discard{})}}
 }
 
 // Visit takes the next node of a walk of the whole tree.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
 
 	"tidewater/internal/store/chunk"
 )
@@ -40,7 +41,7 @@ func (c *changeList) Apply([]byte) ([]byte, error) {
 
 // Edit applies e to the plain tree at root, which is zero for an empty one.
 func Edit(ctx context.Context, src chunk.Source, sink chunk.Sink, root chunk.Hash, e Edits) (Ref, error) {
-	ed := editor{ctx: ctx, src: src, out: builder{sink: sink}, edits: e}
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink)}, edits: e}
 	ref, _, err := ed.run([]Subtree{{Hash: root}})
 	return ref, err
 }
@@ -54,12 +55,24 @@ func Edit(ctx context.Context, src chunk.Source, sink chunk.Sink, root chunk.Has
 // that differ from those they replace reach sink, so the result is whole only
 // beside the old chunks. Its Anchor is span.Lo, and its Hash is zero if it is empty.
 func BuildSegment(ctx context.Context, src chunk.Source, sink chunk.Sink, span Span, old []Subtree, e Edits) (Subtree, error) {
-	ed := editor{ctx: ctx, src: src, out: builder{sink: sink}, span: span, edits: e}
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink)}, span: span, edits: e}
+	return ed.segment(old)
+}
+
+// TrySegment is a cheaper BuildSegment, for a caller that can start again. It may use an old leaf before it has
+// checked that leaf's hash. If one proves wrong it fails, where BuildSegment would have had src find another copy,
+// and all that e has made of the old values must be discarded. Nothing made of a wrong leaf reaches sink.
+func TrySegment(ctx context.Context, src chunk.Source, sink chunk.Sink, span Span, old []Subtree, e Edits) (Subtree, error) {
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink)}, span: span, edits: e, checkLate: true}
+	return ed.segment(old)
+}
+
+func (ed *editor) segment(old []Subtree) (Subtree, error) {
 	ref, kind, err := ed.run(old)
 	if err != nil {
 		return Subtree{}, err
 	}
-	return Subtree{Hash: ref.Hash, Count: ref.Count, Span: span, Anchor: span.Lo, Kind: kind}, nil
+	return Subtree{Hash: ref.Hash, Count: ref.Count, Span: ed.span, Anchor: ed.span.Lo, Kind: kind}, nil
 }
 
 // An editor feeds a builder with old trees and edits, merged in key order.
@@ -69,6 +82,8 @@ type editor struct {
 	out   builder
 	span  Span
 	edits Edits
+
+	checkLate bool // see TrySegment
 
 	next    []byte // a copy of the next edit's key, if more
 	more    bool
@@ -84,6 +99,21 @@ type step struct {
 	before      chunk.Hash // of the node in spare
 }
 
+var steps = sync.Pool{New: func() any { return new(step) }}
+
+func newStep() *step {
+	st := steps.Get().(*step)
+	st.room, st.spare = chunk.NewRoom(), chunk.NewRoom()
+	return st
+}
+
+func (st *step) release() {
+	st.room.Release()
+	st.spare.Release()
+	*st = step{Node: Node{keys: st.keys[:0], rows: st.rows[:0]}}
+	steps.Put(st)
+}
+
 // A place says where an old node stands.
 type place struct {
 	depth int
@@ -94,15 +124,16 @@ type place struct {
 // cancelEvery is how many edits may pass between looks at the context.
 const cancelEvery = 1024
 
-func (ed *editor) run(old []Subtree) (Ref, Kind, error) {
+func (ed *editor) run(old []Subtree) (_ Ref, _ Kind, err error) {
 	defer func() {
 		for _, st := range ed.path {
-			st.room.Release()
-			st.spare.Release()
+			st.release()
+		}
+		if wrong := ed.out.close(); wrong != nil {
+			_, err = recover(), wrong // whatever has ended the build, a wrong leaf's values may have caused it
 		}
 	}()
-	old, err := inOrder(old)
-	if err != nil {
+	if old, err = inOrder(old); err != nil {
 		return Ref{}, Unknown, err
 	}
 	if ed.edits != nil {
@@ -265,13 +296,13 @@ func (ed *editor) load(s *Subtree, depth int) (*Node, error) {
 		return nil, context.Cause(ed.ctx)
 	}
 	if depth == len(ed.path) {
-		ed.path = append(ed.path, &step{room: chunk.NewRoom(), spare: chunk.NewRoom()})
+		ed.path = append(ed.path, newStep())
 	}
 	st := ed.path[depth]
 	n := &st.Node
 	ed.out.forget(st.before)
 	st.room, st.spare, st.before = st.spare, st.room, n.chunk.Hash
-	c, err := ed.borrow(s.Hash, st.room)
+	c, err := ed.out.chunks.Read(ed.ctx, ed.src, s.Hash, st.room, ed.checkLate && s.Kind == Leaf)
 	if err != nil {
 		return nil, err
 	}
@@ -285,11 +316,4 @@ func (ed *editor) load(s *Subtree, depth int) (*Node, error) {
 		return nil, malformed(s.Hash, "doesn't start with the key that its parent gives")
 	}
 	return n, s.describes(n)
-}
-
-func (ed *editor) borrow(h chunk.Hash, room *chunk.Room) (chunk.Chunk, error) {
-	if lender, ok := ed.src.(chunk.Lender); ok {
-		return lender.Lend(ed.ctx, h, room)
-	}
-	return chunk.GetOne(ed.ctx, ed.src, h)
 }

@@ -56,7 +56,7 @@ func EditTop(ctx context.Context, src chunk.Source, sink chunk.Sink, top chunk.H
 		values = pointer{hash: s.Hash, count: s.Count, kind: s.Kind}.append(values)
 		changes[i].Value = values[start:]
 	}
-	ed := editor{ctx: ctx, src: src, out: builder{sink: sink, top: true}, edits: Changes(changes)}
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink), top: true}, edits: Changes(changes)}
 	ref, _, err := ed.run([]Subtree{{Hash: top}})
 	return ref.Hash, err
 }

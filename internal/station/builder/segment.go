@@ -1,0 +1,53 @@
+package builder
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/station/custody"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// framesPerPause is about a fifth of a millisecond's work.
+const framesPerPause = 8
+
+// buildSegment is a settle.Job's Build. If an old leaf proves to be a wrong copy, the job fails, and is given to another station.
+func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
+	frames := 0
+	sink := FrameSink{j.store, j.custody, func(chunk.Frame) {
+		if frames++; frames%framesPerPause != 1 {
+			return
+		}
+		if j.moved(); j.first.Large && !j.first.Urgent {
+			j.scheduler.Pause(ctx)
+		}
+	}}
+	return prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
+}
+
+// A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
+type FrameSink struct {
+	Store   *chunk.Store
+	Custody *custody.Custodian
+	To      func(chunk.Frame) // the body is valid only during the call
+}
+
+// Put implements chunk.Sink.
+func (k FrameSink) Put(c, like chunk.Chunk) error {
+	err := k.PutFrame(chunk.Pack(c, like))
+	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
+		return k.PutFrame(chunk.Pack(c, chunk.Chunk{}))
+	}
+	return err
+}
+
+// PutFrame implements chunk.FrameSink.
+func (k FrameSink) PutFrame(f chunk.Frame) error {
+	if err := k.Store.PutFrame(f); err != nil {
+		return err
+	}
+	k.Custody.Entrust(f)
+	k.To(f)
+	return nil
+}
