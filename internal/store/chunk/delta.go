@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"sync"
 
 	"tidewater/internal/base/wire"
 )
@@ -14,32 +15,33 @@ import (
 // run's offset.
 
 const (
-	window    = 16   // bytes hashed to find a run, and the stride at which the base is indexed
-	minResume = 8    // bytes that must agree to resume the last run after a substitution
-	nearby    = 2048 // bytes of the base, on either side of the changes, that new rows may borrow from
+	window    = 16   // bytes hashed to find a splice, and the stride at which the base is indexed
+	minResume = 8    // bytes that must agree to resume the last splice after a substitution
+	maxResume = 48   // the longest substitution after which that is tried
+	nearby    = 2048 // bytes of the base, on either side of a change, that new rows may borrow from
 	tableBits = 11
 	tagBits   = 10 // what a window's number in a chunk of MaxSize leaves of 32
 	maxPasses = 64 // times that the search may compare as many bytes as the target has
 )
 
-// A run is a stretch of the target that is also in the base.
-type run struct{ at, from, n int }
+// A Splice is a stretch of N bytes that a new chunk has At one offset, and an old one From another.
+type Splice struct{ At, From, N int }
 
-func (r run) end() int { return r.at + r.n }
+func (s Splice) end() int { return s.At + s.N }
 
-// appendDelta appends a delta that turns base into target, and reports whether
-// it kept within limit bytes. It gives up early if it can't.
-func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
-	var scratch [128]run
-	runs, ok := findRuns(scratch[:0], base, target, limit)
-	if !ok {
+// appendDelta appends a delta that turns base into target, and reports whether it kept
+// within limit bytes. It gives up early if it can't. Only what no known splice covers is searched for.
+func appendDelta(dst, base, target []byte, limit int, known ...Splice) ([]byte, bool) {
+	s := searches.Get().(*search)
+	defer s.release()
+	if !s.run(base, target, limit, known) {
 		return dst, false
 	}
 	start, done := len(dst), 0
 	dst = binary.AppendUvarint(append(dst, codecDelta), uint64(len(target)))
-	for _, r := range runs {
-		dst = wire.AppendBytes(dst, target[done:r.at])
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.n)), uint64(r.from))
+	for _, r := range s.found {
+		dst = wire.AppendBytes(dst, target[done:r.At])
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.N)), uint64(r.From))
 		done = r.end()
 	}
 	if done < len(target) {
@@ -49,63 +51,123 @@ func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
 }
 
 // gives reports whether a delta turns base into target. Every delta is tried like this when it is made. That
-// takes one copy while both are in the processor's cache, where a later check must read, decode and hash them.
+// takes one pass while both are in the processor's cache, where a later check must read, decode and hash them.
 func gives(delta, base, target []byte) bool {
-	buf := borrow()
-	defer buf.release()
-	var err error
-	buf.b, err = applyDelta(buf.b, base, delta)
-	return err == nil && bytes.Equal(buf.b, target)
+	steps, size := deltaSteps(delta)
+	if size != len(target) {
+		return false
+	}
+	for len(steps) > 0 {
+		literal, copied, rest, ok := nextStep(steps, base)
+		if !ok || !bytes.HasPrefix(target, literal) || !bytes.HasPrefix(target[len(literal):], copied) {
+			return false
+		}
+		steps, target = rest, target[len(literal)+len(copied):]
+	}
+	return len(target) == 0
 }
 
-// findRuns covers target with runs, in order, unless more than limit bytes stay uncovered.
-// It gives up if it compares the same bytes over and over, as in a long stretch that repeats itself.
-func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
-	// Most rewrites touch one place, so only what lies between the common ends is searched.
-	head := commonPrefix(base, target)
-	tail := commonSuffix(base[head:], target[head:])
-	var table windowTable
-	table.fill(base[:min(len(base), len(base)-tail+nearby)], max(0, head-nearby))
-	if head > 0 {
-		runs = append(runs, run{0, 0, head})
+// A search covers a target with splices from a base.
+type search struct {
+	base    []byte
+	table   windowTable
+	known   []Splice // the last ends where the target does, and may be empty
+	found   []Splice // in order
+	covered int      // by those
+	budget  int      // bytes that may still be compared
+}
+
+var searches = sync.Pool{New: func() any { return new(search) }}
+
+func (s *search) release() {
+	s.base = nil
+	searches.Put(s)
+}
+
+// run fails if more than limit bytes stay uncovered. It also gives up if it compares the same
+// bytes over and over, as in a long stretch that repeats itself.
+func (s *search) run(base, target []byte, limit int, known []Splice) bool {
+	s.base, s.found, s.covered, s.budget = base, s.found[:0], 0, maxPasses*len(target)
+	if len(known) > 0 {
+		s.known = append(append(s.known[:0], known...), Splice{len(target), len(base), 0})
+	} else { // most rewrites touch one place
+		head := commonPrefix(base, target)
+		tail := commonSuffix(base[head:], target[head:])
+		s.known = append(s.known[:0], Splice{0, 0, head}, Splice{len(target) - tail, len(base) - tail, tail})
 	}
-	last := run{len(target) - tail, len(base) - tail, tail}
-	budget := maxPasses * len(target)
-	target = target[:last.at]
-	covered, done, shift := head, head, 0 // shift is from-at of the last run
-	for at := head; at+window <= len(target); at++ {
+	s.indexNearGaps()
+	for _, next := range s.known {
+		if !s.cover(target[:next.At], limit) {
+			return false
+		}
+		back := commonSuffix(base[:next.From], target[s.last().end():next.At])
+		s.add(Splice{next.At - back, next.From - back, next.N + back})
+	}
+	return len(target)-s.covered <= limit
+}
+
+func (s *search) indexNearGaps() {
+	clear(s.table[:])
+	var last Splice
+	indexed := 0
+	for _, next := range s.known {
+		if last.end() < next.At {
+			end := min(len(s.base), next.From+nearby)
+			s.table.fill(s.base[:end], max(indexed, last.From+last.N-nearby))
+			indexed = end
+		}
+		last = next
+	}
+}
+
+func (s *search) last() Splice {
+	if len(s.found) == 0 {
+		return Splice{}
+	}
+	return s.found[len(s.found)-1]
+}
+
+// add appends a splice that ends after all those so far. It replaces any that it covers.
+func (s *search) add(r Splice) {
+	for len(s.found) > 0 && s.last().At >= r.At {
+		s.covered -= s.last().N
+		s.found = s.found[:len(s.found)-1]
+	}
+	last := s.last()
+	overlap := max(0, last.end()-r.At)
+	r = Splice{r.At + overlap, r.From + overlap, r.N - overlap}
+	if s.covered += r.N; last.N > 0 && r.At == last.end() && r.From == last.From+last.N {
+		s.found[len(s.found)-1].N += r.N
+	} else if r.N > 0 {
+		s.found = append(s.found, r)
+	}
+}
+
+// cover searches for the part of target that follows the last splice. It reports false if the budget runs out.
+func (s *search) cover(target []byte, limit int) bool {
+	base, last := s.base, s.last()
+	s.add(Splice{last.end(), last.From + last.N, commonPrefix(base[last.From+last.N:], target[last.end():])})
+	for at := s.last().end(); at+window <= len(target); at++ {
+		last = s.last()
 		var from int
-		if at, from = table.next(base, target[:min(len(target), covered+limit+3*window)], at, done, shift); from < 0 {
+		if at, from = s.table.next(base, target[:min(len(target), s.covered+limit+3*window)], at, last); from < 0 {
 			break
 		}
-		r := run{at, from, commonPrefix(base[from:], target[at:])}
-		if r.end() <= done {
+		r := Splice{at, from, commonPrefix(base[from:], target[at:])}
+		if r.end() <= last.end() {
 			continue
 		}
-		// Rows resemble each other, so earlier runs may have come from the wrong
+		// Rows resemble each other, so earlier splices may have come from the wrong
 		// row. Growing backwards replaces them.
 		back := commonSuffix(base[:from], target[:at])
-		r = run{at - back, from - back, r.n + back}
-		if budget -= r.n; budget < 0 {
-			return nil, false
+		if s.budget -= r.N + back; s.budget < 0 {
+			return false
 		}
-		for len(runs) > 0 && runs[len(runs)-1].at >= r.at {
-			covered -= runs[len(runs)-1].n
-			runs = runs[:len(runs)-1]
-		}
-		if len(runs) > 0 {
-			overlap := max(0, runs[len(runs)-1].end()-r.at)
-			r = run{r.at + overlap, r.from + overlap, r.n - overlap}
-		}
-		runs = append(runs, r)
-		covered, done, shift = covered+r.n, r.end(), r.from-r.at
+		s.add(Splice{at - back, from - back, r.N + back})
 		// The windows that hold the first differing byte are likeliest to be unique.
-		at = max(at, done-window)
+		at = max(at, r.end()-window)
 	}
-	if last.n > 0 {
-		runs = append(runs, last)
-	}
-	return runs, len(target)-covered <= limit
+	return true
 }
 
 // A windowTable finds the base's aligned windows by their hash. A slot holds a
@@ -113,48 +175,57 @@ func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
 type windowTable [1 << tableBits]uint32
 
 func (t *windowTable) fill(base []byte, from int) {
-	for i := from / window * window; i+window <= len(base); i += window {
-		slot, tag := hashWindow((*[window]byte)(base[i:]))
-		t[slot] = uint32(i/window)<<tagBits | tag
+	number := uint32(from/window) << tagBits
+	for rest := base[min(len(base), from/window*window):]; len(rest) >= window; rest = rest[window:] {
+		slot, tag := hashWindow((*[window]byte)(rest))
+		t[slot] = number | tag
+		number += 1 << tagBits
 	}
 }
 
-// next returns the first place in target, from at on, where a run starts, and its
-// place in base, or -1 for that. From done on, a run may resume at the last one's shift.
-func (t *windowTable) next(base, target []byte, at, done, shift int) (_, from int) {
-	for ; at+window <= len(target); at++ {
-		w := (*[window]byte)(target[at:])
-		if from = at + shift; at >= done && from+minResume <= len(base) && word(base, from) == word(w[:], 0) {
-			return at, from
+// next returns the first place in target, from at on, where a splice starts, and its
+// place in base, or -1 for that. Just past the last splice, it may be that one that resumes.
+func (t *windowTable) next(base, target []byte, at int, last Splice) (_, from int) {
+	end, shift := len(target)-window+1, last.From-last.At
+	from = -1
+	for i, stop := max(at, last.end()), min(end, last.end()+maxResume, len(base)-shift-minResume+1); i < stop; i++ {
+		if word(base, i+shift) == word(target, i) {
+			end, from = i, i+shift
+			break
 		}
+	}
+	for ; at < end; at++ {
+		w := (*[window]byte)(target[at : at+window])
 		if slot, tag := hashWindow(w); t[slot]%(1<<tagBits) == tag {
-			if from = int(t[slot]>>tagBits) * window; from+window <= len(base) && *(*[window]byte)(base[from:]) == *w {
-				return at, from
+			if i := int(t[slot]>>tagBits) * window; i+window <= len(base) && *(*[window]byte)(base[i:]) == *w {
+				return at, i
 			}
 		}
 	}
-	return at, -1
+	return at, from
 }
 
 func hashWindow(w *[window]byte) (slot uint64, tag uint32) {
-	const odd1, odd2 = 0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f
-	h := (binary.LittleEndian.Uint64(w[:])*odd1 + binary.LittleEndian.Uint64(w[8:])*odd2) >> (64 - tableBits - tagBits)
+	const odd = 0x9e3779b97f4a7c15
+	h := (word(w[:], 0) ^ bits.RotateLeft64(word(w[:], 8), 29)) * odd >> (64 - tableBits - tagBits)
 	return h >> tagBits, uint32(h) % (1 << tagBits)
 }
 
-func word(b []byte, i int) uint64 { return binary.LittleEndian.Uint64(b[i:]) }
+func word(b []byte, i int) uint64 { return binary.LittleEndian.Uint64(b[i : i+8]) }
 
-// block is how many bytes are compared at once, with vector instructions.
+// block is how many bytes are compared at once, with vector instructions, once as many have proved equal.
 const block = 128
 
 func commonPrefix(a, b []byte) int {
 	n, i := min(len(a), len(b)), 0
-	for i+block <= n && string(a[i:i+block]) == string(b[i:i+block]) {
-		i += block
-	}
-	for ; i+8 <= n; i += 8 {
+	for i+8 <= n {
 		if x := word(a, i) ^ word(b, i); x != 0 {
 			return i + bits.TrailingZeros64(x)/8
+		}
+		if i += 8; i == block {
+			for i+block <= n && string(a[i:i+block]) == string(b[i:i+block]) {
+				i += block
+			}
 		}
 	}
 	for i < n && a[i] == b[i] {
@@ -164,40 +235,77 @@ func commonPrefix(a, b []byte) int {
 }
 
 func commonSuffix(a, b []byte) int {
-	n, i := min(len(a), len(b)), 0
-	for i+block <= n && string(a[len(a)-i-block:len(a)-i]) == string(b[len(b)-i-block:len(b)-i]) {
-		i += block
-	}
-	for ; i+8 <= n; i += 8 {
-		if x := word(a, len(a)-i-8) ^ word(b, len(b)-i-8); x != 0 {
-			return i + bits.LeadingZeros64(x)/8
+	n := min(len(a), len(b))
+	a, b = a[len(a)-n:], b[len(b)-n:]
+	i := n // all from here on agree
+	for i >= 8 {
+		if x := word(a, i-8) ^ word(b, i-8); x != 0 {
+			return n - i + bits.LeadingZeros64(x)/8
+		}
+		if i -= 8; n-i == block {
+			for i >= block && string(a[i-block:i]) == string(b[i-block:i]) {
+				i -= block
+			}
 		}
 	}
-	for i < n && a[len(a)-i-1] == b[len(b)-i-1] {
-		i++
+	for i > 0 && a[i-1] == b[i-1] {
+		i--
 	}
-	return i
+	return n - i
+}
+
+// deltaSteps takes a delta's body apart. The size of its result is negative if it is malformed.
+func deltaSteps(body []byte) (steps []byte, size int) {
+	if len(body) == 0 || body[0] != codecDelta {
+		return nil, -1
+	}
+	size, steps = cutLength(body[1:])
+	return steps, size
+}
+
+// nextStep returns the two parts that the first step adds, and the other steps.
+func nextStep(steps, base []byte) (literal, copied, rest []byte, ok bool) {
+	n, rest := cutLength(steps)
+	if n < 0 || n > len(rest) {
+		return nil, nil, nil, false
+	}
+	literal, from := rest[:n], 0
+	if n, rest = cutLength(rest[n:]); n > 0 {
+		from, rest = cutLength(rest)
+	}
+	if n < 0 || from < 0 || from+n > len(base) {
+		return nil, nil, nil, false
+	}
+	return literal, base[from : from+n], rest, true
+}
+
+// cutLength reads a uvarint, or gives -1 unless there is one up to MaxSize. It is small enough to be inlined.
+func cutLength(b []byte) (n int, rest []byte) {
+	for i, c := range b {
+		if n |= int(c&0x7f) << (7 * i & 31); i > 3 || n > MaxSize {
+			break
+		} else if c < 0x80 {
+			return n, b[i+1:]
+		}
+	}
+	return -1, nil
 }
 
 // applyDelta returns what a delta's body makes of base, in dst's memory if that is enough.
 func applyDelta(dst, base, body []byte) ([]byte, error) {
-	r := wire.NewReader(body)
-	codec, size := r.Byte(), r.Uvarint()
-	if codec != codecDelta || size > MaxSize {
+	steps, size := deltaSteps(body)
+	if size < 0 {
 		return nil, wire.ErrMalformed
 	}
-	out := fit(dst, int(size))
-	for r.Len() > 0 {
-		literal, n, from := r.Bytes(), r.Uvarint(), uint64(0)
-		if n > 0 {
-			from = r.Uvarint()
-		}
-		if n > uint64(len(base)) || from > uint64(len(base))-n || uint64(len(out)+len(literal))+n > size {
+	out := fit(dst, size)
+	for len(steps) > 0 {
+		literal, copied, rest, ok := nextStep(steps, base)
+		if !ok || len(out)+len(literal)+len(copied) > size {
 			return nil, wire.ErrMalformed
 		}
-		out = append(append(out, literal...), base[from:from+n]...)
+		steps, out = rest, append(append(out, literal...), copied...)
 	}
-	if r.Close() != nil || uint64(len(out)) != size {
+	if len(out) != size {
 		return nil, wire.ErrMalformed
 	}
 	return out, nil

@@ -9,7 +9,7 @@ import (
 func TestDeltaGivesUpOnRunsThatGainLittle(t *testing.T) {
 	padding := strings.Repeat(" ", 64<<10)
 	base, target := []byte(strings.Repeat("a", len(padding))+padding+"b"), []byte("c"+padding+"d")
-	if _, ok := findRuns(nil, base, target, len(target)); ok {
+	if new(search).run(base, target, len(target), nil) {
 		t.Error("the search went on to the end, which compares all earlier bytes again for each window")
 	}
 	frame := Pack(New(target), New(base))

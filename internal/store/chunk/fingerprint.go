@@ -10,26 +10,19 @@ type fingerprint uint64
 
 func fingerprintOf(data []byte) fingerprint { return fingerprint(xxh3.Hash(data)) }
 
-// A checking says how a read into a Room makes sure of a chunk. Only a Rewriter asks for less than its hash.
-type checking uint8
-
-const (
-	byHash              checking = iota
-	byFingerprint                // if it has one that matches, and else by its hash
-	byFingerprintOrLate          // or, if it has none, the reader will hash it
-)
+// A reading is how a Rewriter reads. With the zero value, every chunk is hashed.
+type reading struct {
+	ahead *lookahead // if not nil, a fingerprint that matches is check enough
+	late  bool       // the reader will hash a chunk that has none
+}
 
 // passes checks a chunk that was decoded from the frames of e, or marks it as unchecked.
-func (s *Store) passes(c *Chunk, e entry, room *Room) bool {
-	switch {
-	case room == nil || room.check == byHash:
-	case e.fingerprint != 0 && e.fingerprint == fingerprintOf(c.Data):
-		return true
-	case e.fingerprint == 0 && room.check == byFingerprintOrLate && s.damaged.Load() == 0:
-		c.unchecked = true
+func (s *Store) passes(c *Chunk, e entry, how reading) bool {
+	if how.ahead != nil && e.fingerprint != 0 && e.fingerprint == fingerprintOf(c.Data) {
 		return true
 	}
-	return Sum(c.Data) == c.Hash
+	c.unchecked = how.late && e.fingerprint == 0 && s.damaged.Load() == 0
+	return c.unchecked || Sum(c.Data) == c.Hash
 }
 
 // A sighting says that a store held a chunk and all its bases. While the store's sighting stays the same, it still does.

@@ -27,6 +27,8 @@ func (k key) compare(o key) int {
 // A location says where a record is. Packs are numbered from 1.
 type location struct{ pack, offset, size uint32 }
 
+func (l location) end() uint32 { return l.offset + l.size }
+
 // An entry is what the index knows of a chunk. The zero entry stands for no chunk.
 type entry struct {
 	location
@@ -47,12 +49,12 @@ const (
 
 // A layer holds changes that are not on disk yet.
 type layer struct {
-	chunks    map[key]entry
+	chunks    rowMap
 	meta      map[string][]byte // nil for a deleted key
 	metaBytes int
 }
 
-func newLayer() layer { return layer{chunks: map[key]entry{}, meta: map[string][]byte{}} }
+func newLayer() layer { return layer{meta: map[string][]byte{}} }
 
 // The index finds chunks and holds the current metadata. Changes gather in
 // memory, and reach the disk only once the records behind them are durable.
@@ -78,9 +80,9 @@ func (x *index) unsaved(k key) (entry, bool) {
 
 // inLayers is unsaved for a caller that holds mu.
 func (x *index) inLayers(k key) (entry, bool) {
-	e, ok := x.recent.chunks[k]
+	e, ok := x.recent.chunks.get(k)
 	if !ok {
-		e, ok = x.frozen.chunks[k]
+		e, ok = x.frozen.chunks.get(k)
 	}
 	return e, ok
 }
@@ -89,7 +91,7 @@ func (x *index) inLayers(k key) (entry, bool) {
 func (x *index) isRecent(k key) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	_, ok := x.recent.chunks[k]
+	_, ok := x.recent.chunks.get(k)
 	return ok
 }
 
@@ -117,11 +119,33 @@ func (x *index) get(k key) (entry, error) {
 	return x.lists.get(k)
 }
 
+// getAll fills in the entries of up to maxExpected rows, which have none.
+func (x *index) getAll(rows []row) error {
+	var maybe [maxExpected][2]bool
+	saved := make([]*row, 0, maxExpected)
+	x.mu.Lock()
+	for i := range rows {
+		hash := rows[i].key.hash()
+		maybe[i] = [2]bool{x.recent.chunks.mayHave(hash), x.frozen.chunks.mayHave(hash)}
+	}
+	for i := range rows {
+		ok := maybe[i] != [2]bool{}
+		if ok {
+			rows[i].entry, ok = x.inLayers(rows[i].key)
+		}
+		if !ok {
+			saved = append(saved, &rows[i])
+		}
+	}
+	x.mu.Unlock()
+	return x.lists.getAll(saved)
+}
+
 func (x *index) set(k key, e entry) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.recent.chunks[k] = e
-	x.chunksBehind.Store(int64(len(x.recent.chunks) + len(x.frozen.chunks)))
+	x.recent.chunks.set(k, e)
+	x.chunksBehind.Store(int64(len(x.recent.chunks.rows) + len(x.frozen.chunks.rows)))
 }
 
 // A row is a chunk's key with its entry.
@@ -201,17 +225,19 @@ func (x *index) changeLayers(f func()) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	f()
-	x.chunksBehind.Store(int64(len(x.recent.chunks) + len(x.frozen.chunks)))
+	x.chunksBehind.Store(int64(len(x.recent.chunks.rows) + len(x.frozen.chunks.rows)))
 	x.weighMeta()
 }
 
 // freeze sets the changes so far aside for save, with those of a save that failed.
 func (x *index) freeze() {
 	x.changeLayers(func() {
-		if x.frozen.chunks == nil {
+		if x.frozen.meta == nil {
 			x.frozen = x.recent
 		} else {
-			maps.Copy(x.frozen.chunks, x.recent.chunks)
+			for _, r := range x.recent.chunks.rows {
+				x.frozen.chunks.set(r.key, r.entry)
+			}
 			maps.Copy(x.frozen.meta, x.recent.meta)
 			x.frozen.metaBytes += x.recent.metaBytes
 		}
@@ -221,12 +247,7 @@ func (x *index) freeze() {
 
 // save moves the frozen changes to the disk, in one step with the checkpoint that they reach.
 func (x *index) save(checkpoint []byte) error {
-	rows := make([]row, 0, len(x.frozen.chunks))
-	for k, e := range x.frozen.chunks {
-		rows = append(rows, row{k, e})
-	}
-	slices.SortFunc(rows, func(a, b row) int { return a.key.compare(b.key) })
-	err := x.lists.add(rows, func(lists []byte) error {
+	err := x.lists.add(x.frozen.chunks.sorted(), func(lists []byte) error {
 		return x.table.ingest(func(put func(k, value []byte)) {
 			var k []byte
 			for _, name := range slices.Sorted(maps.Keys(x.frozen.meta)) {

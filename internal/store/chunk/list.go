@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -144,39 +145,92 @@ func (l *list) close() {
 func (o *openList) start(bucket int) int { return int(binary.LittleEndian.Uint32(o.starts[4*bucket:])) }
 
 // A probe is where in one list a key would be.
+//
+// Each step of a lookup reads memory that is seldom in the processor's cache. So the steps are short and don't
+// branch on what they read, and a caller takes each for all its probes, which then wait for memory together.
 type probe struct {
-	list       *list
 	open       *openList
-	at, end    int
+	at, end    int    // the rows left to look at. Before locate, at is their bucket.
 	tag, atTag uint16 // the key's, and that of row at
+	touched    byte
 }
 
-// probe reads memory that is seldom in the processor's cache, but doesn't branch
-// on what it reads. So the probes of several lists wait for memory together.
-func (l *list) probe(k key) (probe, error) {
-	o, err := l.open()
-	if err != nil {
-		return probe{}, err
-	}
+func (l *list) probe(o *openList, k key) probe {
 	bucket, tag := l.place(k)
-	at := o.start(bucket)
-	return probe{l, o, at, o.start(bucket + 1), tag, o.tag(at)}, nil
+	return probe{open: o, at: bucket, tag: tag}
+}
+
+// locate finds the rows of each probe's bucket.
+func locate(probes []probe) {
+	for i := range probes {
+		p := &probes[i]
+		starts := word(p.open.starts, 4*p.at)
+		p.at, p.end = int(uint32(starts)), int(starts>>32)
+	}
+	for i := range probes {
+		p := &probes[i]
+		p.atTag = p.open.tag(p.at)
+	}
 }
 
 // tag may be asked for one row past the last.
-func (o *openList) tag(i int) uint16 { return binary.LittleEndian.Uint16(o.tags[2*i:]) }
+func (o *openList) tag(i int) uint16 { return binary.LittleEndian.Uint16(o.tags[2*i : 2*i+2]) }
+
+// seek passes over the rows whose tags differ, and reports whether any is left.
+func (p *probe) seek() bool {
+	for p.at < p.end && p.atTag < p.tag {
+		p.at++
+		p.atTag = p.open.tag(p.at)
+	}
+	return p.at < p.end && p.atTag == p.tag
+}
+
+// touch brings the row that seek has found into the processor's cache, if its page is in memory.
+func (p *probe) touch(rowSize int) {
+	if page := p.open.pages[p.at/pageRows].Load(); page != nil {
+		p.touched = page[p.at%pageRows*rowSize]
+	}
+}
 
 // find fills r with k's row, if the list has one.
-func (p *probe) find(k key, r *row) (found bool, err error) {
-	for i, tag := p.at, p.atTag; i < p.end; i, tag = i+1, p.open.tag(i+1) {
-		if tag != p.tag {
-			continue
-		}
-		if err := p.list.row(p.open, i, r); err != nil || r.key == k {
+func (l *list) find(p *probe, k key, r *row) (found bool, err error) {
+	for ; p.seek(); p.atTag = p.open.tag(p.at) {
+		if err := l.row(p.open, p.at, r); err != nil || r.key == k {
 			return err == nil, err
 		}
+		p.at++
 	}
 	return false, nil
+}
+
+// getAll fills in the entries that l has, and returns the other rows, in the same memory.
+func (l *list) getAll(rows []*row) ([]*row, error) {
+	o, err := l.open()
+	if err != nil {
+		return nil, err
+	}
+	probes, likely := make([]probe, len(rows), maxExpected), make([]int, 0, maxExpected)
+	for i, r := range rows {
+		probes[i] = l.probe(o, r.key)
+	}
+	locate(probes)
+	for i := range probes {
+		if probes[i].seek() {
+			likely = append(likely, i)
+		}
+	}
+	for _, i := range likely {
+		probes[i].touch(l.rowSize())
+	}
+	var r row
+	for _, i := range likely {
+		if found, err := l.find(&probes[i], rows[i].key, &r); err != nil {
+			return nil, err
+		} else if found {
+			*rows[i], rows[i] = r, nil
+		}
+	}
+	return slices.DeleteFunc(rows, func(r *row) bool { return r == nil }), nil
 }
 
 // row reads row i, and keeps its page if there is room. No page is ever put

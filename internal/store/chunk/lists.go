@@ -79,20 +79,33 @@ func (ls *lists) get(k key) (entry, error) {
 	ls.mu.RLock()
 	defer ls.mu.RUnlock()
 	probes := make([]probe, 0, 12)
-	for _, l := range slices.Backward(ls.all) {
-		p, err := l.probe(k)
+	for _, l := range ls.all {
+		o, err := l.open()
 		if err != nil {
 			return entry{}, err
 		}
-		probes = append(probes, p)
+		probes = append(probes, l.probe(o, k))
 	}
+	locate(probes)
 	var r row
-	for i := range probes {
-		if found, err := probes[i].find(k, &r); found || err != nil {
+	for i, l := range slices.Backward(ls.all) {
+		if found, err := l.find(&probes[i], k, &r); found || err != nil {
 			return r.entry, err
 		}
 	}
 	return entry{}, ls.lost
+}
+
+// getAll is get for up to maxExpected rows. It overwrites the slice.
+func (ls *lists) getAll(rows []*row) (err error) {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	for i := len(ls.all) - 1; i >= 0 && len(rows) > 0; i-- {
+		if rows, err = ls.all[i].getAll(rows); err != nil {
+			return err
+		}
+	}
+	return ls.lost
 }
 
 // page returns the next rows after those in last, or the first if last is empty.

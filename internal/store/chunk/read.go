@@ -215,16 +215,19 @@ func (s *Store) stored(h Hash, most int) (frames []Frame, err error) {
 // read returns a verified chunk and its stored frame, whose body is in buf. room may be nil.
 func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	var scratch [maxDeltas + 1]row
-	seen := s.sighting()
-	rows, err := s.chain(scratch[:0], keyOf(h))
-	if err != nil {
-		return Frame{}, Chunk{}, err
+	seen, ahead := s.sighting(), room.reading().ahead
+	rows := ahead.chain(keyOf(h), seen)
+	if rows == nil {
+		var err error
+		if rows, err = s.chain(scratch[:0], keyOf(h)); err != nil {
+			return Frame{}, Chunk{}, err
+		}
 	}
 	f, c, err := s.readChain(buf, rows, room)
 	if err == nil && c.Hash != h {
 		return Frame{}, Chunk{}, errAbsent // another chunk with the same key
 	}
-	if s.chunksRead.Add(1); room != nil && room.check != byHash {
+	if s.chunksRead.Add(1); ahead != nil {
 		c.seen = seen
 	}
 	return f, c, err
@@ -234,7 +237,7 @@ func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 // it marks the frame that is to blame.
 func (s *Store) readChain(buf *buffer, rows []row, room *Room) (Frame, Chunk, error) {
 	f, c, err := s.decodeChain(buf, rows, room)
-	if err == nil && s.passes(&c, rows[0].entry, room) {
+	if err == nil && s.passes(&c, rows[0].entry, room.reading()) {
 		return f, c, nil
 	}
 	if err != nil && err != errDamaged {
@@ -262,8 +265,11 @@ func (s *Store) decodeChain(buf *buffer, rows []row, room *Room) (f Frame, c Chu
 		room = new(Room)
 	}
 	for i, r := range slices.Backward(rows) {
-		if f, err = s.readFrame(buf, r); err != nil {
-			return Frame{}, Chunk{}, err
+		var ok bool
+		if f, ok = room.how.ahead.frame(s, r); !ok {
+			if f, err = s.readFrame(buf, r); err != nil {
+				return Frame{}, Chunk{}, err
+			}
 		}
 		into := &room.edited
 		if !r.isDelta() {

@@ -25,10 +25,19 @@ type FrameSink interface {
 type Rewriter struct {
 	sink   Sink
 	frames FrameSink // nil if sink isn't one
+	ahead  lookahead
 	hasher multisha.Hasher
 	queue  []*queued
 	bytes  int // of the queue's data
 	free   []*queued
+}
+
+// A Draft is a new chunk, with what its maker knows of it.
+type Draft struct {
+	Data    []byte
+	Holes   []Hole
+	Like    Chunk    // as for a Sink
+	Splices []Splice // parts of Data that were copied from Like, in order
 }
 
 // A Hole is the place in a new chunk's data for the hash of an earlier one.
@@ -46,9 +55,10 @@ type queued struct {
 	body  buffer // of that frame
 
 	// A chunk with holes can't be packed yet, so it keeps a copy of its like. For an old chunk, like is itself.
-	holes []Hole
-	like  Chunk
-	room  Room
+	holes   []Hole
+	splices []Splice
+	like    Chunk
+	room    Room
 }
 
 const (
@@ -78,6 +88,7 @@ func (w *Rewriter) Close() (err error) {
 		}
 		w.recycle(q)
 	}
+	w.ahead.seen = sighting{}
 	w.sink, w.frames, w.queue = nil, nil, slices.Delete(w.queue, 0, len(w.queue))
 	rewriters.Put(w)
 	return err
@@ -93,11 +104,9 @@ func (w *Rewriter) Read(ctx context.Context, src Source, h Hash, room *Room, lat
 	if !ok {
 		return GetOne(ctx, src, h)
 	}
-	if room.check = byFingerprint; late && w.frames != nil && multisha.Parallel() {
-		room.check = byFingerprintOrLate
-	}
+	room.how = reading{ahead: &w.ahead, late: late && w.frames != nil && multisha.Parallel()}
 	c, err := lender.Lend(ctx, h, room)
-	if room.check = byHash; err != nil || !c.unchecked {
+	if room.how = (reading{}); err != nil || !c.unchecked {
 		return c, err
 	}
 	q := w.enqueue(c.Data, nil)
@@ -106,22 +115,22 @@ func (w *Rewriter) Read(ctx context.Context, src Source, h Hash, room *Room, lat
 	return c, w.emit()
 }
 
-// Put stores the chunk that data is once its holes are filled, unless that equals like. The caller may reuse the
-// memory of all three. The result is zero until the hash is known, which is after Flush at the latest.
-func (w *Rewriter) Put(data []byte, holes []Hole, like Chunk) (*Hash, error) {
+// Put stores d with its holes filled, unless it equals its like. The caller may reuse all of d's memory.
+// The result is zero until the hash is known, which is after Flush at the latest.
+func (w *Rewriter) Put(d Draft) (*Hash, error) {
 	switch {
-	case len(holes) == 0 && bytes.Equal(data, like.Data):
-		return new(like.Hash), nil
-	case w.frames == nil:
-		fill(data, holes)
-		c := New(data)
-		return new(c.Hash), w.sink.Put(c, like)
+	case len(d.Holes) == 0 && bytes.Equal(d.Data, d.Like.Data):
+		return new(d.Like.Hash), nil
+	case w.frames == nil: // every hash is known at once, so there are no holes
+		c := New(d.Data)
+		return new(c.Hash), w.sink.Put(c, d.Like)
 	}
 	hash := new(Hash)
-	if q := w.enqueue(data, hash); len(holes) > 0 {
-		q.holes, q.like, q.Done = append(q.holes, holes...), q.room.keep(like), true
+	if q := w.enqueue(d.Data, hash); len(d.Holes) > 0 {
+		q.holes, q.splices = append(q.holes, d.Holes...), append(q.splices[:0], d.Splices...)
+		q.like, q.Done = q.room.keep(d.Like), true
 	} else {
-		q.frame = q.body.packMade(Chunk{Data: data}, like)
+		q.frame = q.body.packMade(Chunk{Data: d.Data}, d.Like, d.Splices...)
 		w.hasher.Add(&q.Message)
 	}
 	return hash, w.emit()
@@ -179,8 +188,10 @@ func (q *queued) check() error {
 
 func (w *Rewriter) store(q *queued) error {
 	if len(q.holes) > 0 {
-		fill(q.Data, q.holes)
-		q.Sum, q.frame = Sum(q.Data), q.body.packMade(Chunk{Data: q.Data}, q.like)
+		for _, hole := range q.holes {
+			copy(q.Data[hole.At:], hole.Hash[:])
+		}
+		q.Sum, q.frame = Sum(q.Data), q.body.packMade(Chunk{Data: q.Data}, q.like, q.splices...)
 	}
 	*q.hash, q.frame.Hash = q.Sum, q.Sum
 	if q.frame.Base != q.frame.Hash { // they are equal if an edit has undone all of a chain's deltas
@@ -192,14 +203,8 @@ func (w *Rewriter) store(q *queued) error {
 }
 
 // packMade is pack for a chunk that this process hashes itself.
-func (buf *buffer) packMade(c, like Chunk) Frame {
-	f := buf.pack(c, like)
+func (buf *buffer) packMade(c, like Chunk, splices ...Splice) Frame {
+	f := buf.pack(c, like, splices...)
 	f.fingerprint, f.baseSeen = fingerprintOf(c.Data), like.seen
 	return f
-}
-
-func fill(data []byte, holes []Hole) {
-	for _, hole := range holes {
-		copy(data[hole.At:], hole.Hash[:])
-	}
 }

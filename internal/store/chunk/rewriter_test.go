@@ -20,7 +20,7 @@ func rewrite(t *testing.T, s *Store, old Hash, late bool, change func(Chunk) Chu
 		return Chunk{}, err
 	}
 	c := change(like)
-	hash, err := w.Put(c.Data, nil, like)
+	hash, err := w.Put(Draft{Data: c.Data, Like: like})
 	if err = errors.Join(err, w.Flush()); err == nil && *hash != c.Hash {
 		t.Fatalf("a chunk of %d bytes got a wrong hash", len(c.Data))
 	}

@@ -16,7 +16,15 @@ type Lender interface {
 type Room struct {
 	whole, edited []byte // the chunk as its whole frame has it, and after its deltas
 	base          Chunk
-	check         checking
+	how           reading
+}
+
+// reading may be asked of a nil room.
+func (r *Room) reading() reading {
+	if r == nil {
+		return reading{}
+	}
+	return r.how
 }
 
 var rooms = sync.Pool{New: func() any { return new(Room) }}

@@ -47,11 +47,19 @@ func (s *Store) PutFrame(f Frame) error {
 
 // PutFrames is PutFrame for many, in order. It returns those whose base is not held.
 func (s *Store) PutFrames(frames []Frame) (orphans []Frame, err error) {
-	for _, f := range frames {
-		if err := s.PutFrame(f); lacksBase(err) {
-			orphans = append(orphans, f)
-		} else if err != nil {
-			return nil, err
+	ahead := lookaheads.Get().(*lookahead)
+	defer lookaheads.Put(ahead)
+	for batch := range slices.Chunk(frames, maxExpected/2) {
+		ahead.findFor(s, batch)
+		for _, f := range batch {
+			if bases := ahead.chain(keyOf(f.Base), ahead.seen); bases != nil && len(bases) < maxChain {
+				f.baseSeen = ahead.seen
+			}
+			if err := s.PutFrame(f); lacksBase(err) {
+				orphans = append(orphans, f)
+			} else if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return orphans, nil

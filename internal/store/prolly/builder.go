@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tidewater/internal/store/chunk"
@@ -27,22 +28,39 @@ type draft struct {
 	header               int
 	first, last          []byte // keys
 	count                uint64
-	valueAt              int          // of the entry that was last encoded
-	holes                []chunk.Hole // in data, for children whose hashes were not known yet. No boundary depends on a hash.
-	like                 chunk.Chunk  // the old node that this one replaces, if any
-	latest               chunk.Hash   // the old node that last gave it entries
-	fromLike, fromLatest int          // how many each has given
+	valueAt              int            // of the entry that was last encoded
+	holes                []chunk.Hole   // in data, for children whose hashes were not known yet. No boundary depends on a hash.
+	like                 chunk.Chunk    // the old node that this one replaces, if any
+	latest               chunk.Hash     // the old node that last gave it entries
+	fromLike, fromLatest int            // how many each has given
+	splices              []chunk.Splice // from like, and then from latest if that is another
+	latestSplices        int            // where those from latest begin
 }
 
 // take notes that the next entries come from an old node. Where a boundary has moved
 // there are two such nodes, and a delta is smaller on the one that gives more.
 func (d *draft) take(old *Node, entries int) {
 	if d.latest != old.chunk.Hash {
-		d.latest, d.fromLatest = old.chunk.Hash, 0
+		d.splices = d.splicesFromLike()
+		d.latest, d.fromLatest, d.latestSplices = old.chunk.Hash, 0, len(d.splices)
 	}
 	if d.fromLatest += entries; d.fromLatest >= d.fromLike {
 		d.like, d.fromLike = old.chunk, d.fromLatest
+		d.splices, d.latestSplices = slices.Delete(d.splices, 0, d.latestSplices), 0
 	}
+}
+
+// noteSplice says that the last bytes of the draft are those of the latest old node, from one offset to another.
+func (d *draft) noteSplice(from, to uint32) {
+	n := int(to - from)
+	d.splices = append(d.splices, chunk.Splice{At: len(d.data) - n, From: int(from), N: n})
+}
+
+func (d *draft) splicesFromLike() []chunk.Splice {
+	if d.like.Hash == d.latest {
+		return d.splices
+	}
+	return d.splices[:d.latestSplices]
 }
 
 // shape returns the kind and level of the nodes in a tier.
@@ -68,7 +86,7 @@ func (b *builder) draft(tier int) *draft {
 		kind, level := b.shape(len(b.drafts))
 		d := drafts.Get().(*draft)
 		header := appendHeader(d.data[:0], kind, level)
-		*d = draft{gauge: newGauge(kind, level), data: header, header: len(header), last: d.last, holes: d.holes[:0]}
+		*d = draft{gauge: newGauge(kind, level), data: header, header: len(header), last: d.last, holes: d.holes[:0], splices: d.splices[:0]}
 		b.drafts = append(b.drafts, d)
 	}
 	return b.drafts[tier]
@@ -116,7 +134,10 @@ func (b *builder) countOf(tier int, value []byte) uint64 {
 }
 
 // add appends an entry to tier 0.
-func (b *builder) add(key, value []byte) error { return b.addAt(0, key, value, b.countOf(0, value)) }
+func (b *builder) add(key, value []byte) error {
+	b.draft(0).encode(key, value)
+	return b.count(0, key, len(value), b.countOf(0, value))
+}
 
 // addNode lists a finished node of the given tier in the tier above.
 func (b *builder) addNode(tier int, key []byte, hash *chunk.Hash, count uint64) error {
@@ -126,11 +147,6 @@ func (b *builder) addNode(tier int, key []byte, hash *chunk.Hash, count uint64) 
 		d.holes = append(d.holes, chunk.Hole{At: d.valueAt, Hash: hash})
 	}
 	return b.count(tier+1, key, len(value), count)
-}
-
-func (b *builder) addAt(tier int, key, value []byte, count uint64) error {
-	b.draft(tier).encode(key, value)
-	return b.count(tier, key, len(value), count)
 }
 
 func (d *draft) encode(key, value []byte) {
@@ -160,7 +176,9 @@ func (b *builder) splice(n *Node, i, j int) error {
 	d := b.draft(tier)
 	for i < j {
 		d.take(n, 1)
-		if err := b.addAt(tier, n.Key(i), n.Value(i), b.countOf(tier, n.Value(i))); err != nil {
+		d.encode(n.Key(i), n.Value(i))
+		d.noteSplice(n.rows[i].valueStart, n.rows[i].end)
+		if err := b.count(tier, n.Key(i), len(n.Value(i)), b.countOf(tier, n.Value(i))); err != nil {
 			return err
 		}
 		if i++; d.entries == 0 {
@@ -177,6 +195,7 @@ func (b *builder) splice(n *Node, i, j int) error {
 		d.data = append(d.data, n.chunk.Data[n.rows[from-1].end:n.rows[i-1].end]...)
 		d.last = append(d.last[:0], n.Key(i-1)...)
 		d.take(n, i-from)
+		d.noteSplice(n.rows[from-1].end, n.rows[i-1].end)
 		if ended {
 			if err := b.cut(tier); err != nil {
 				return err
@@ -195,7 +214,7 @@ func (b *builder) cut(tier int) error {
 		return errors.New("the tree would be too deep: an old node claims an impossible level")
 	}
 	d := b.drafts[tier]
-	hash, err := b.chunks.Put(d.data, d.holes, d.like)
+	hash, err := b.chunks.Put(chunk.Draft{Data: d.data, Holes: d.holes, Like: d.like, Splices: d.splicesFromLike()})
 	if err != nil {
 		return err
 	}
@@ -203,6 +222,7 @@ func (b *builder) cut(tier int) error {
 	d.reset()
 	d.data, d.holes, d.count = d.data[:d.header], d.holes[:0], 0
 	d.like, d.fromLike, d.fromLatest = chunk.Chunk{}, 0, 0
+	d.splices, d.latestSplices = d.splices[:0], 0
 	return b.addNode(tier, d.first, hash, count)
 }
 
