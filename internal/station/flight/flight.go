@@ -1,7 +1,6 @@
 package flight
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -28,11 +27,11 @@ type flight struct {
 	*task.Scope
 	inline [3]*extsort.Set // by stage, the rows that travel with its orders
 
-	documents []prolly.Task
+	documents prolly.TaskList
 	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
 
 	framesMu sync.Mutex
-	frames   []chunk.Frame // written for its log and top tree
+	frames   []written // for its log and top tree
 	began    time.Time
 	divided  time.Time // the indexes
 	replays  []any     // what to log if it is a replay, once the sequencer goes ahead with its plan
@@ -74,24 +73,46 @@ func (r *Runner) endFlight(number epoch.Flight) {
 	})
 }
 
-// FramesOf returns what some flights have written for their logs and top trees.
-func (r *Runner) FramesOf(flights []epoch.Flight) (frames []chunk.Frame) {
+type written struct {
+	chunk.Frame
+	lowest bool // it is of a top node that lists segments
+}
+
+// voteBytes is the most that a vote carries of those nodes. More would take longer than the round trip in which a call fetches its own.
+const voteBytes = 256 << 10
+
+// TakeFrames returns what some flights have written for their logs and top trees: what goes with the vote, and what follows it.
+func (r *Runner) TakeFrames(flights []epoch.Flight) (voted, late []chunk.Frame) {
+	var all []written
 	for _, number := range flights {
 		f := r.flights[number]
 		f.framesMu.Lock()
-		frames = append(frames, f.frames...)
+		all, f.frames = append(all, f.frames...), nil
 		f.framesMu.Unlock()
 	}
-	return frames
+	bytes := 0
+	for _, w := range all {
+		if w.lowest {
+			bytes += len(w.Body)
+		}
+	}
+	for _, w := range all {
+		if w.lowest && bytes > voteBytes {
+			late = append(late, w.Frame)
+		} else {
+			voted = append(voted, w.Frame)
+		}
+	}
+	return voted, late
 }
 
-func (f *flight) sink() chunk.Sink {
+// Put implements chunk.Sink.
+func (f *flight) Put(c, like chunk.Chunk) error {
 	return builder.FrameSink{Store: f.store, Custody: f.custody, To: func(frame chunk.Frame) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
-		frame.Body = slices.Clone(frame.Body)
-		f.frames = append(f.frames, frame)
-	}}
+		f.frames = append(f.frames, written{frame, prolly.ListsSegments(c)})
+	}}.Put(c, like)
 }
 
 func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
@@ -101,7 +122,7 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 	}
 	planned, err := choose(ctx, a)
 	if err == nil {
-		planned.Stored, err = builder.StorePlan(f.store, planned.Plan)
+		planned.PackedPlan, err = builder.PackPlan(f.store, planned.Plan)
 	}
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
@@ -161,7 +182,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	if err != nil {
 		return p, err
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f.sink(), base); err != nil {
+	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, base); err != nil {
 		return p, err
 	}
 	next := history.Root{Log: p.Log}
@@ -204,21 +225,22 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	return p, nil
 }
 
-// planReplay finds the lost segments of a root and, if there are any, the commits that lead to it from the base.
+// planReplay finds the lost segments or top nodes of a root and, if there are any, the commits that lead to it from the base.
 func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
 	root := *a.Replay
-	for _, r := range []history.Root{a.Base, root} {
-		if err := f.host.HoldTop(ctx, r, f.self); err != nil {
+	if err := cmp.Or(f.host.HoldTop(ctx, a.Base, f.self), f.host.HoldLog(ctx, root)); err != nil {
+		return p, err
+	}
+	if p.TopLost = f.custody.TopLost(ctx, a.Base, root); !p.TopLost {
+		if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden...); err != nil || len(p.Lost) == 0 {
 			return p, err
 		}
 	}
-	if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden...); err != nil || len(p.Lost) == 0 {
-		return p, err
-	}
 	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints, a.Hidden...); whole != a.Base {
-		a.Base, p.From = whole, &whole
-		if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden...); err != nil {
-			return p, err
+		if a.Base, p.From = whole, &whole; !p.TopLost {
+			if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden...); err != nil {
+				return p, err
+			}
 		}
 	}
 	if _, recomputed, err := history.RecomputedApart(ctx, f.merger.Reader, a.Base, root); err != nil {
@@ -233,7 +255,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if p.Plan, _, err = f.ancestry.Plan(ctx, a.Base, parts); err != nil {
 		return p, err
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f.sink(), a.Base); err != nil {
+	if p.Log, err = p.Plan.Log(ctx, f.merger.Reader, f, a.Base); err != nil {
 		return p, err
 	} else if p.Log != root.Log {
 		return p, fmt.Errorf("the commits in reach don't lead from root %s to root %s", a.Base.Hash.Short(), root.Hash.Short())
@@ -242,7 +264,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	for i := range p.Plan.Parts {
 		p.Plan.Parts[i].Marks = nil
 	}
-	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted)}
+	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "top", p.TopLost, "runs", len(p.Unsorted)}
 	p.Forked, err = root.Forked(ctx, f.merger.Reader)
 	return p, err
 }
@@ -288,8 +310,12 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	}
 	e, err := f.findTasks(ctx, a)
 	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
-		if work := f.prepare(ctx, a, e.Tasks); len(e.Tasks) >= manyTasks {
-			f.tasks.Spawn(func(context.Context) { work() })
+		if work := f.prepare(ctx, a, e.Tasks); e.Tasks.Len() >= manyTasks {
+			f.tasks.Spawn(func(context.Context) {
+				if op.Sleep(ctx, ordersTime) == nil {
+					work()
+				}
+			})
 		}
 	}
 	return e
@@ -298,19 +324,19 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 // From manyTasks on, a stage leaves the sequencer's station idle for long enough to prepare the next step.
 const manyTasks = 512
 
+// ordersTime lets the orders of a stage leave before that.
+const ordersTime = 300 * time.Millisecond
+
 // prepare returns what can be done while a stage is being built, and would otherwise hold up the fleet after it.
-func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks []prolly.Task) (work func()) {
+func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks prolly.TaskList) (work func()) {
 	if a.Stage == epoch.Documents {
 		f.documents = tasks
 		return func() { f.readAhead(ctx, a.Base.Top) }
 	}
 	f.expected = sync.OnceValues(func() (settle.Sums, error) {
-		return f.cachingMerger().SumTasks(ctx, a.Base, slices.Concat(f.documents, tasks))
+		return f.cachingMerger().SumLists(ctx, a.Base, f.documents, tasks)
 	})
-	return func() {
-		f.readAhead(ctx, a.Base.Top) // which takes until the orders have left, as it gives way to them
-		_, _ = f.expected()
-	}
+	return func() { _, _ = f.expected() }
 }
 
 func (f *flight) check(ctx context.Context, c *epoch.Check) error {
@@ -343,13 +369,14 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if err != nil {
 		return e, err
 	}
-	if e.Tasks, err = prolly.Plan(ctx, tops, a.Base.Top, added, removed, either{keys, covers.all(ctx).Intersect(within)}); err != nil {
+	touched := either{keys, &prolly.Sweep{Spans: covers.all(ctx, within)}}
+	if e.Tasks, err = prolly.PlanList(ctx, tops, a.Base.Top, added, removed, touched); err != nil {
 		return e, err
 	}
-	e.Weights = weigh(e.Tasks, sample)
-	most := scatteredRuns * (len(f.x.Rosters.Roster().Succession()) + 1)
+	e.Weights = weigh(&e.Tasks, sample)
+	touches := covers.against(&e.Tasks, scatteredRuns*(len(f.x.Rosters.Roster().Succession())+1))
 	for _, in := range a.Inputs {
-		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
+		e.Touches = append(e.Touches, touches(in.Rows))
 	}
 	return e, context.Cause(ctx)
 }
@@ -363,14 +390,10 @@ func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e
 const taskRows = 100
 
 // weigh estimates the work of each task from a sample of the rows' keys.
-func weigh(tasks []prolly.Task, sample [][]byte) []int {
-	weights := slices.Repeat([]int{taskRows}, len(tasks))
-	anchors := make([][]byte, len(tasks)) // which take far less of the processor's cache than the tasks do
-	for t := range tasks {
-		anchors[t] = tasks[t].Span.Lo
-	}
+func weigh(tasks *prolly.TaskList, sample [][]byte) []int {
+	weights := slices.Repeat([]int{taskRows}, tasks.Len())
 	for _, key := range sample {
-		t, starts := slices.BinarySearchFunc(anchors, key, bytes.Compare)
+		t, starts := tasks.Search(key)
 		if !starts {
 			t--
 		}
@@ -389,7 +412,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		err = f.check(ctx, a.Check)
 	}
 	if err == nil {
-		e.Root, err = f.cachingMerger().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
+		e.Root, err = f.cachingMerger().AssembleList(ctx, f, a.From, a.Built, a.Log)
 	}
 	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
@@ -401,8 +424,8 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		f.frames = f.frames[:len(f.frames)-1] // no other station is told of a partial root
 		return e
 	}
-	if len(a.Tasks) >= manyTasks {
-		f.tasks.Spawn(func(ctx context.Context) { f.readAhead(ctx, e.Root.Top) }) // the next epoch may be under way already
+	if a.Built.Len() >= manyTasks {
+		f.tops.turn()
 	}
 	var edits uint64
 	for _, p := range a.Check.Plan.All() {
@@ -410,7 +433,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	}
 	documents, indexes := f.divided.Sub(f.began), time.Since(f.divided)
 	f.metrics.round(edits, documents, indexes)
-	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", len(a.Check.Tasks),
+	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", a.Check.Documents.Len()+a.Check.Indexes.Len(),
 		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond))
 	return e
 }

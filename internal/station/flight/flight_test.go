@@ -166,13 +166,14 @@ func (l *largeFleet) settle() {
 			planned := epoch.Planned{Flight: a.Flight, Log: a.Base.Log}
 			if len(a.Offers) > 0 {
 				planned.Plan, planned.Log, planned.Verdicts = plan, l.hash(), []epoch.Verdict{{Used: true}}
+				planned.PackedPlan = sure(builder.PackPlan(l.store, plan))
 			}
 			l.machine.Planned(0, planned)
 		case epoch.Divide:
 			var e epoch.Divided
 			l.time("divide-"+a.Stage.String(), func() { e = sure(l.flight.findTasks(ctx, a)) })
 			e.Flight, e.Stage = a.Flight, a.Stage
-			l.costs["tasks"] += float64(len(e.Tasks))
+			l.costs["tasks"] += float64(e.Tasks.Len())
 			l.time("assign-"+a.Stage.String(), func() { l.machine.Divided(0, e) })
 			l.time("meanwhile", l.flight.prepare(ctx, a, e.Tasks))
 		case epoch.SendDown:
@@ -189,12 +190,13 @@ func (l *largeFleet) settle() {
 				})
 			}
 			l.time("assemble", func() {
-				e.Root = sure(l.flight.cachingMerger().Assemble(ctx, l.flight.sink(), a.From, a.Tasks, a.Segments, a.Log))
+				e.Root = sure(l.flight.cachingMerger().AssembleList(ctx, l.flight, a.From, a.Built, a.Log))
 			})
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
-			l.time("meanwhile", func() { l.readAhead(ctx, a.Root.Top) })
-			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), base)
+			l.flights = map[epoch.Flight]*flight{0: l.flight}
+			frames, late := l.TakeFrames([]epoch.Flight{0})
+			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), carry(l, "top", late), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}
 	}
@@ -224,10 +226,10 @@ type voteRequest struct {
 }
 
 // learn does what every other station does with a new root.
-func (l *largeFleet) learn(vote voteRequest, base history.Root) {
+func (l *largeFleet) learn(vote voteRequest, late []chunk.Frame, base history.Root) {
 	l.time("learn-hints", func() { l.x.Builders.Note(vote.Copies.Built) })
 	l.time("learn-frames", func() {
-		for _, f := range vote.Frames {
+		for _, f := range append(vote.Frames, late...) {
 			sure(0, l.follower.PutFrame(f))
 		}
 	})
