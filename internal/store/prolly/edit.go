@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/bits"
+	"sync"
 
 	"tidewater/internal/store/chunk"
 )
@@ -40,7 +42,7 @@ func (c *changeList) Apply([]byte) ([]byte, error) {
 
 // Edit applies e to the plain tree at root, which is zero for an empty one.
 func Edit(ctx context.Context, src chunk.Source, sink chunk.Sink, root chunk.Hash, e Edits) (Ref, error) {
-	ed := editor{ctx: ctx, src: src, out: builder{sink: sink}, edits: e}
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink)}, edits: e}
 	ref, _, err := ed.run([]Subtree{{Hash: root}})
 	return ref, err
 }
@@ -54,12 +56,24 @@ func Edit(ctx context.Context, src chunk.Source, sink chunk.Sink, root chunk.Has
 // that differ from those they replace reach sink, so the result is whole only
 // beside the old chunks. Its Anchor is span.Lo, and its Hash is zero if it is empty.
 func BuildSegment(ctx context.Context, src chunk.Source, sink chunk.Sink, span Span, old []Subtree, e Edits) (Subtree, error) {
-	ed := editor{ctx: ctx, src: src, out: builder{sink: sink}, span: span, edits: e}
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink)}, span: span, edits: e}
+	return ed.segment(old)
+}
+
+// TrySegment is a cheaper BuildSegment, for a caller that can start again. It may use an old leaf before it has
+// checked that leaf's hash. If one proves wrong it fails, where BuildSegment would have had src find another copy,
+// and all that e has made of the old values must be discarded. Nothing made of a wrong leaf reaches sink.
+func TrySegment(ctx context.Context, src chunk.Source, sink chunk.Sink, span Span, old []Subtree, e Edits) (Subtree, error) {
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink)}, span: span, edits: e, checkLate: true}
+	return ed.segment(old)
+}
+
+func (ed *editor) segment(old []Subtree) (Subtree, error) {
 	ref, kind, err := ed.run(old)
 	if err != nil {
 		return Subtree{}, err
 	}
-	return Subtree{Hash: ref.Hash, Count: ref.Count, Span: span, Anchor: span.Lo, Kind: kind}, nil
+	return Subtree{Hash: ref.Hash, Count: ref.Count, Span: ed.span, Anchor: ed.span.Lo, Kind: kind}, nil
 }
 
 // An editor feeds a builder with old trees and edits, merged in key order.
@@ -70,9 +84,12 @@ type editor struct {
 	span  Span
 	edits Edits
 
+	checkLate bool // see TrySegment
+
 	next    []byte // a copy of the next edit's key, if more
 	more    bool
 	applied int
+	touched uint8   // a bit for each of the last leaves, set if it was read
 	path    []*step // root first
 }
 
@@ -82,6 +99,21 @@ type step struct {
 	Node
 	room, spare *chunk.Room
 	before      chunk.Hash // of the node in spare
+}
+
+var steps = sync.Pool{New: func() any { return new(step) }}
+
+func newStep() *step {
+	st := steps.Get().(*step)
+	st.room, st.spare = chunk.NewRoom(), chunk.NewRoom()
+	return st
+}
+
+func (st *step) release() {
+	st.room.Release()
+	st.spare.Release()
+	*st = step{Node: Node{keys: st.keys[:0], rows: st.rows[:0]}}
+	steps.Put(st)
 }
 
 // A place says where an old node stands.
@@ -94,15 +126,16 @@ type place struct {
 // cancelEvery is how many edits may pass between looks at the context.
 const cancelEvery = 1024
 
-func (ed *editor) run(old []Subtree) (Ref, Kind, error) {
+func (ed *editor) run(old []Subtree) (_ Ref, _ Kind, err error) {
 	defer func() {
 		for _, st := range ed.path {
-			st.room.Release()
-			st.spare.Release()
+			st.release()
+		}
+		if wrong := ed.out.close(); wrong != nil {
+			_, err = recover(), wrong // whatever has ended the build, a wrong leaf's values may have caused it
 		}
 	}()
-	old, err := inOrder(old)
-	if err != nil {
+	if old, err = inOrder(old); err != nil {
 		return Ref{}, Unknown, err
 	}
 	if ed.edits != nil {
@@ -174,6 +207,7 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 	if tier == 0 {
 		return ed.rewriteRows(n)
 	}
+	expected := 0 // children up to there have been announced
 	for i, d := 0, ed.out.draft(tier); i < n.Len(); i++ {
 		span := n.childSpan(s, i)
 		if !ed.span.Overlaps(span) {
@@ -186,8 +220,12 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 		under := place{depth: at.depth + 1, open: at.open && last, final: at.final && last}
 		if ed.reusable(span, tier-1, under) {
 			end := max(i+1, ed.untouched(n))
+			ed.touched <<= end - i
 			err, i = ed.out.splice(n, i, end), end-1
 		} else {
+			if tier == 1 {
+				expected = ed.expect(n, i, expected)
+			}
 			d.take(n, 1)
 			child := n.child(s, i)
 			err = ed.rewrite(&child, under)
@@ -197,6 +235,19 @@ func (ed *editor) rewrite(s *Subtree, at place) error {
 		}
 	}
 	return nil
+}
+
+// expect notes that leaf i of n is about to be read. If most leaves are, it announces those that follow,
+// so that the store can look for them together. It is given, and returns, how far that has been done.
+func (ed *editor) expect(n *Node, i, done int) int {
+	if ed.touched = ed.touched<<1 | 1; i < done || bits.OnesCount8(ed.touched) < 4 {
+		return done
+	}
+	hashes := make([]chunk.Hash, 0, 64)
+	for j := i; j < n.Len() && len(hashes) < cap(hashes); j++ {
+		hashes = append(hashes, chunk.Hash(n.Value(j)))
+	}
+	return i + ed.out.chunks.Expect(n.chunk, hashes)
 }
 
 // untouched returns how many of n's children end by the next edit, and by the end of the span.
@@ -265,13 +316,13 @@ func (ed *editor) load(s *Subtree, depth int) (*Node, error) {
 		return nil, context.Cause(ed.ctx)
 	}
 	if depth == len(ed.path) {
-		ed.path = append(ed.path, &step{room: chunk.NewRoom(), spare: chunk.NewRoom()})
+		ed.path = append(ed.path, newStep())
 	}
 	st := ed.path[depth]
 	n := &st.Node
 	ed.out.forget(st.before)
 	st.room, st.spare, st.before = st.spare, st.room, n.chunk.Hash
-	c, err := ed.borrow(s.Hash, st.room)
+	c, err := ed.out.chunks.Read(ed.ctx, ed.src, s.Hash, st.room, ed.checkLate && s.Kind == Leaf)
 	if err != nil {
 		return nil, err
 	}
@@ -285,11 +336,4 @@ func (ed *editor) load(s *Subtree, depth int) (*Node, error) {
 		return nil, malformed(s.Hash, "doesn't start with the key that its parent gives")
 	}
 	return n, s.describes(n)
-}
-
-func (ed *editor) borrow(h chunk.Hash, room *chunk.Room) (chunk.Chunk, error) {
-	if lender, ok := ed.src.(chunk.Lender); ok {
-		return lender.Lend(ed.ctx, h, room)
-	}
-	return chunk.GetOne(ed.ctx, ed.src, h)
 }

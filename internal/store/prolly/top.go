@@ -57,7 +57,7 @@ func EditTop(ctx context.Context, src chunk.Source, sink chunk.Sink, top chunk.H
 }
 
 func editTop(ctx context.Context, src chunk.Source, sink chunk.Sink, top chunk.Hash, e Edits) (chunk.Hash, error) {
-	ed := editor{ctx: ctx, src: src, out: builder{sink: sink, top: true}, edits: e}
+	ed := editor{ctx: ctx, src: src, out: builder{chunks: chunk.NewRewriter(sink), top: true}, edits: e}
 	ref, _, err := ed.run([]Subtree{{Hash: top}})
 	return ref.Hash, err
 }
