@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -180,6 +181,9 @@ func (g *gathering) state(ctx context.Context, places []uint32) (Statement, erro
 			return Statement{}, op.BadInput("the question has no such segments")
 		}
 		own[i] = g.segments[p]
+		if !g.x.Store.Has(own[i].Hash) && !slices.Contains(g.x.Rosters.Roster().Custodians(own[i].Anchor), g.x.Self.ID()) {
+			return Statement{}, op.Unreachable("this station is no custodian of segment %s", own[i].Hash.Short())
+		}
 	}
 	a, err := g.sifter.Answer(ctx, g.x.Glancing(), g.question, own, g.advanced)
 	if err != nil {
