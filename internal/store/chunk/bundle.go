@@ -21,7 +21,7 @@ func (b *Bundle) Add(f Frame) {
 		s.Steps = binary.AppendUvarint(append(s.Steps, codecDelta), uint64(len(f.Body)))
 		s.Text = append(append(s.Text, f.Base[:]...), f.Body...)
 	} else if rows, ok := packedRows(f.Body); ok {
-		s.Steps = wire.AppendBytes(append(s.Steps, codecRows), rows.Steps)
+		s.Steps = wire.AppendBytes(append(s.Steps, f.Body[0]), rows.Steps)
 		s.Steps = binary.AppendUvarint(binary.AppendUvarint(s.Steps, uint64(len(rows.Text))), uint64(len(rows.Noise)))
 		s.Text, s.Noise = append(s.Text, rows.Text...), append(s.Noise, rows.Noise...)
 	} else {
@@ -30,7 +30,7 @@ func (b *Bundle) Add(f Frame) {
 }
 
 func packedRows(body []byte) (rowpack.Streams, bool) {
-	if len(body) == 0 || body[0] != codecRows {
+	if len(body) == 0 || body[0] != codecRows && body[0] != codecColumns {
 		return rowpack.Streams{}, false
 	}
 	rows, err := rowpack.Parse(body[1:])
@@ -66,13 +66,14 @@ func (u *Unbundler) Each(sealed []byte, f func(Frame) error) error {
 	steps, text, noise := wire.NewReader(u.streams.Steps), wire.NewReader(u.streams.Text), wire.NewReader(u.streams.Noise)
 	for steps.Len() > 0 {
 		var frame Frame
-		switch text.Fill(frame.Hash[:]); steps.Byte() {
+		text.Fill(frame.Hash[:])
+		switch codec := steps.Byte(); codec {
 		case codecDelta:
 			text.Fill(frame.Base[:])
 			frame.Body = text.Take(int(steps.Uvarint()))
-		case codecRows:
+		case codecRows, codecColumns:
 			rows := rowpack.Streams{Steps: steps.Bytes(), Text: text.Take(int(steps.Uvarint())), Noise: noise.Take(int(steps.Uvarint()))}
-			u.body = rows.Append(append(u.body[:0], codecRows))
+			u.body = rows.Append(append(u.body[:0], codec))
 			frame.Body = u.body
 		default:
 			frame.Body = noise.Take(int(steps.Uvarint()))

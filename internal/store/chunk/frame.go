@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,10 +20,11 @@ const MaxSize = 64 << 20
 
 // The first byte of a frame's body.
 const (
-	codecRaw   = 0 // the data
-	codecZstd  = 1 // the data's length, then a Zstandard frame
-	codecDelta = 2 // see delta.go
-	codecRows  = 3 // rowpack's streams
+	codecRaw     = 0 // the data
+	codecZstd    = 1 // the data's length, then a Zstandard frame
+	codecDelta   = 2 // see delta.go
+	codecRows    = 3 // rowpack's streams, of packed rows
+	codecColumns = 4 // and of packed columns
 )
 
 // Below this size, compression can't pay for its own header.
@@ -76,7 +78,7 @@ func (f Frame) check() error {
 	switch {
 	case len(f.Body) > MaxSize+1:
 		return fmt.Errorf("chunk %s is larger than the limit of %d bytes", f.Hash.Short(), MaxSize)
-	case len(f.Body) == 0, f.Body[0] > codecRows, (f.Body[0] == codecDelta) == f.Base.IsZero():
+	case len(f.Body) == 0, f.Body[0] > codecColumns, (f.Body[0] == codecDelta) == f.Base.IsZero():
 		return fmt.Errorf("the frame of chunk %s: %w", f.Hash.Short(), wire.ErrMalformed)
 	}
 	return nil
@@ -179,10 +181,25 @@ func appendWhole(dst, data []byte) []byte {
 func appendRows(dst, data []byte) (body []byte, ok bool) {
 	s := streams.Get().(*rowpack.Streams)
 	defer streams.Put(s)
-	if s.Reset(); !s.Pack(data) || len(s.Text) > s.Len()*3/5 || s.Len() > len(data)*7/8 {
+	s.Reset()
+	codec := byte(codecColumns)
+	if ok = s.PackColumns(data); !ok {
+		codec, ok = codecRows, s.Pack(data)
+	}
+	if !ok || len(s.Text) > s.Len()*3/5 || s.Len() > len(data)*7/8 {
 		return nil, false
 	}
-	return s.Append(append(dst, codecRows)), true
+	body = s.Append(append(dst, codec))
+	return body, decodesTo(body, data)
+}
+
+// decodesTo tries a body while its data is in the processor's cache. A fault in packing would spoil every copy alike.
+func decodesTo(body, data []byte) bool {
+	buf := borrow()
+	defer buf.release()
+	var err error
+	buf.b, err = decodeWhole(buf.b, body)
+	return err == nil && bytes.Equal(buf.b, data)
 }
 
 // decodeWhole returns the data of a self-contained body, in dst's memory if that is enough.
@@ -194,6 +211,10 @@ func decodeWhole(dst, body []byte) ([]byte, error) {
 	case codec == codecRows:
 		if s, err := rowpack.Parse(r.Rest()); err == nil {
 			return rowpack.Unpack(dst, s)
+		}
+	case codec == codecColumns:
+		if s, err := rowpack.Parse(r.Rest()); err == nil {
+			return rowpack.UnpackColumns(dst, s)
 		}
 	case codec == codecZstd:
 		if size := r.Uvarint(); r.Err() == nil && size <= MaxSize {

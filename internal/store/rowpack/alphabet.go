@@ -26,6 +26,7 @@ const (
 type alphabet struct {
 	letters string
 	numbers [256]byte
+	table   [64]byte    // of the letters
 	pairs   [256]uint16 // of an alphabet of 16: the two letters in each byte
 }
 
@@ -44,7 +45,7 @@ func newAlphabet(letters string) *alphabet {
 		a.numbers[i], a.pairs[i] = foreign, uint16(letters[i&15])|uint16(letters[i>>4])<<8
 	}
 	for i := range letters {
-		a.numbers[letters[i]] = byte(i)
+		a.numbers[letters[i]], a.table[i] = byte(i), letters[i]
 	}
 	return a
 }
@@ -97,12 +98,17 @@ func (s *Streams) pack4(a *alphabet, v []byte) bool {
 		if x &= ^uint64(0) >> (max(0, 64-8*(len(v)-at)) & 63); x&(foreign*every) != 0 {
 			return false
 		}
-		x = (x | x>>4) & 0x00ff00ff00ff00ff
-		x = (x | x>>8) & 0x0000ffff0000ffff
-		out = binary.LittleEndian.AppendUint32(out, uint32(x|x>>16))
+		out = binary.LittleEndian.AppendUint32(out, halve(x))
 	}
 	s.Noise = out[:size]
 	return true
+}
+
+// halve packs eight numbers below 16 into four bytes.
+func halve(x uint64) uint32 {
+	x = (x | x>>4) & 0x00ff00ff00ff00ff
+	x = (x | x>>8) & 0x0000ffff0000ffff
+	return uint32(x | x>>16)
 }
 
 // word returns the eight letters in four bytes.
@@ -146,10 +152,10 @@ var sixBits = func() (t struct {
 	return t
 }()
 
-// pack6 adds v at four letters to three bytes, if it looks like random base64. Words have few capitals and digits.
+// pack6 adds v at four letters to three bytes, if it looks like random base64.
 func (s *Streams) pack6(v []byte) bool {
 	out, numbers := s.Noise, &base64.numbers
-	if small := smallLetters(word(v, 0)) + smallLetters(word(v, 8)); small == 0 || small > minNoise*3/4 {
+	if !looksRandom(v) {
 		return false
 	}
 	at := len(out)
@@ -166,6 +172,12 @@ func (s *Streams) pack6(v []byte) bool {
 	}
 	s.Noise = append(out[:at], v...)
 	return true
+}
+
+// looksRandom tells base64 of at least minNoise letters from words, which have few capitals and digits.
+func looksRandom(v []byte) bool {
+	small := smallLetters(word(v, 0)) + smallLetters(word(v, 8))
+	return small > 0 && small <= minNoise*3/4
 }
 
 // smallLetters counts those from a to z among eight bytes.
@@ -203,10 +215,20 @@ func (s *Streams) packUUID(v []byte) bool {
 			return false
 		}
 	}
-	var digits [32]byte
+	digits := withoutDashes(&whole)
+	return s.pack4(hex, digits[uuidLength-len(v):])
+}
+
+func withoutDashes(whole *[uuidLength]byte) (digits [32]byte) {
 	*(*[8]byte)(digits[0:]), *(*[4]byte)(digits[8:]), *(*[4]byte)(digits[12:]) = [8]byte(whole[0:]), [4]byte(whole[9:]), [4]byte(whole[14:])
 	*(*[4]byte)(digits[16:]), *(*[12]byte)(digits[20:]) = [4]byte(whole[19:]), [12]byte(whole[24:])
-	return s.pack4(hex, digits[uuidLength-len(v):])
+	return digits
+}
+
+func putDashed(whole *[uuidLength]byte, digits [32]byte) {
+	*(*[8]byte)(whole[0:]), *(*[4]byte)(whole[9:]), *(*[4]byte)(whole[14:]) = [8]byte(digits[0:]), [4]byte(digits[8:]), [4]byte(digits[12:])
+	*(*[4]byte)(whole[19:]), *(*[12]byte)(whole[24:]) = [4]byte(digits[16:]), [12]byte(digits[20:])
+	whole[8], whole[13], whole[18], whole[23] = '-', '-', '-', '-'
 }
 
 func unpackUUID(v, noise []byte) (_ []byte, ok bool) {
@@ -215,9 +237,8 @@ func unpackUUID(v, noise []byte) (_ []byte, ok bool) {
 	}
 	var digits [40]byte
 	noise, ok = unpack4(hex, digits[uuidLength-len(v):32], noise)
-	whole := [uuidLength]byte{8: '-', 13: '-', 18: '-', 23: '-'}
-	*(*[8]byte)(whole[0:]), *(*[4]byte)(whole[9:]), *(*[4]byte)(whole[14:]) = [8]byte(digits[0:]), [4]byte(digits[8:]), [4]byte(digits[12:])
-	*(*[4]byte)(whole[19:]), *(*[12]byte)(whole[24:]) = [4]byte(digits[16:]), [12]byte(digits[20:])
+	var whole [uuidLength]byte
+	putDashed(&whole, [32]byte(digits[:]))
 	copy(v, whole[uuidLength-len(v):])
 	return noise, ok
 }

@@ -63,22 +63,19 @@ func (s *Streams) Pack(data []byte) bool {
 // row packs the row at data[at:], and returns its end. That lies past the data's if it can't.
 func (p *packer) row(at int) int {
 	data, failed := p.data, len(p.data)+1
-	shared, at := uvarint(data, at)
-	suffixLen, suffixAt := uvarint(data, at)
-	lengthAt := suffixAt + int(suffixLen)
-	length, at := uvarint(data, lengthAt)
-	end := at + int(length)
-	if end > len(data) || shared > uint64(len(p.key)) {
+	r := parseRow(data, at)
+	at, end := r.valueAt, r.end
+	if end > len(data) || r.shared > len(p.key) {
 		return failed
 	}
 	first := len(p.Steps)
-	p.packKey(int(shared), data[suffixAt:lengthAt])
-	p.Steps[first] |= byte(at-lengthAt) << widthShift
+	p.packKey(r.shared, data[r.suffixAt:r.lengthAt])
+	p.Steps[first] |= byte(at-r.lengthAt) << widthShift
 	head, valueAt := uvarint(data[:end], at)
 	fieldsAt := valueAt + int(head>>2)
 	if fieldsAt >= end {
 		p.Steps[first] |= rowBare
-		p.Steps, p.Text = binary.AppendUvarint(p.Steps, length), append(p.Text, data[at:end]...)
+		p.Steps, p.Text = binary.AppendUvarint(p.Steps, uint64(end-at)), append(p.Text, data[at:end]...)
 		return end
 	}
 	if c := &p.columns[0]; !p.repeats(c, at, end) {
@@ -114,13 +111,18 @@ func (p *packer) packKeyEnd(suffix []byte) (form byte, n int) {
 	if n = min(len(suffix), uuidLength); p.packUUID(suffix[len(suffix)-n:]) {
 		return keyUUID, n
 	}
-	for n = 0; n < len(suffix) && hex.numbers[suffix[len(suffix)-1-n]] != foreign; {
-		n++
-	}
-	if n >= minNoise && p.pack4(hex, suffix[len(suffix)-n:]) {
+	if n = hexSuffix(suffix); n >= minNoise && p.pack4(hex, suffix[len(suffix)-n:]) {
 		return keyHex, n
 	}
 	return keyPlain, 0
+}
+
+// hexSuffix counts the hex digits that v ends in.
+func hexSuffix(v []byte) (n int) {
+	for n < len(v) && hex.numbers[v[len(v)-1-n]] != foreign {
+		n++
+	}
+	return n
 }
 
 // longestAligned returns the longest stretch of minCopy or more in which a and b agree.
@@ -174,11 +176,7 @@ func (p *packer) fields(at, end int) bool {
 			at = next
 			continue
 		}
-		lengthAt := at + 1
-		if data[at] == spelledName {
-			n, next := uvarint(data, lengthAt)
-			lengthAt = next + int(n)
-		}
+		lengthAt := nameEnd(data, at)
 		length, valueAt := uvarint(data, lengthAt)
 		next := valueAt + int(length>>1)
 		if next > end {
@@ -285,13 +283,20 @@ func (p *packer) fromKey(c *column, value []byte, length uint64) bool {
 	return true
 }
 
-func (p *packer) spellCell(c *column, value, last []byte, length uint64) {
-	prefix := wire.CommonPrefix(value, last)
-	if prefix >= c.prefix && prefix < c.prefix+minPrefix {
-		prefix = c.prefix
-	} else if prefix < minPrefix {
+// steadyPrefix returns how much to take of what two values share. It prefers as much as was taken last.
+func steadyPrefix(shared, last int) int {
+	prefix := shared // these become conditional moves
+	if shared < minPrefix {
 		prefix = 0
 	}
+	if uint(shared-last) < minPrefix {
+		prefix = last
+	}
+	return prefix
+}
+
+func (p *packer) spellCell(c *column, value, last []byte, length uint64) {
+	prefix := steadyPrefix(wire.CommonPrefix(value, last), c.prefix)
 	letters := p.spell(value[prefix:])
 	step := byte(stepSpell + 4*letters)
 	if prefix != c.prefix {

@@ -97,6 +97,25 @@ type column struct {
 // spelledName starts a name that has a length and text. Any other byte is a name by itself.
 const spelledName = 0xFF
 
+// A parsedRow says where the parts of a row are. If it is malformed, its end lies past the data's.
+type parsedRow struct{ shared, suffixAt, lengthAt, valueAt, end int }
+
+func parseRow(data []byte, at int) parsedRow {
+	shared, at := uvarint(data, at)
+	suffixLen, suffixAt := uvarint(data, at)
+	length, valueAt := uvarint(data, suffixAt+int(suffixLen))
+	return parsedRow{int(shared), suffixAt, suffixAt + int(suffixLen), valueAt, valueAt + int(length)}
+}
+
+// nameEnd returns the end of the name at b[at].
+func nameEnd(b []byte, at int) int {
+	if at >= len(b) || b[at] != spelledName {
+		return at + 1
+	}
+	n, next := uvarint(b, at+1)
+	return next + int(n)
+}
+
 // uvarint reads an integer in its shortest form at b[at:]. If there is none, or it is more than any length can be, next lies past the end.
 func uvarint(b []byte, at int) (v uint64, next int) {
 	if at < len(b) && b[at] < 0x80 {

@@ -305,11 +305,7 @@ func (u *unpacker) cells() bool {
 }
 
 func (u *unpacker) insert(i int) bool {
-	end := 1
-	if len(u.Text) > 0 && u.Text[0] == spelledName {
-		n, next := uvarint(u.Text, 1)
-		end = next + int(n)
-	}
+	end := nameEnd(u.Text, 0)
 	if end > len(u.Text) || len(u.columns) == maxColumns {
 		return false
 	}
