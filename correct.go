@@ -113,7 +113,8 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
 	done, err := bulk.UpdateRows(ctx, p.core.DB, rows, o.Untyped, options)
 	r, err := p.corrected(ctx, options, done, err)
-	result := ImportResult{Root: r.Root, Records: r.Records, ImportCounts: &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed}}
+	result := ImportResult{Root: r.Root, Records: r.Records}
+	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed}
 	if o.DryRun {
 		result.Preview = &r
 	}

@@ -39,7 +39,8 @@ func (a *app) deleteCommand() *cobra.Command {
 
 func (a *app) deleteByID(ids []string, s tidewater.Selection) error {
 	if !noFilter(s.Filter) || s.DryRun {
-		return op.BadInput("%q is taken for an id, and ids go with neither filters nor --dry-run; put a value with spaces in quotes", ids[0])
+		return op.BadInput("%q is taken for an id, and ids go with neither filters nor --dry-run; "+
+			"put a value with spaces in quotes", ids[0])
 	}
 	if err := checkUTF8(ids...); err != nil {
 		return err

@@ -75,7 +75,8 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 		return a.reportLine(r, "%s", r.Root)
 	}
 	return a.report(r, func(w io.Writer) {
-		fmt.Fprintf(w, "This would %s %s at root %s%s. Nothing was written.\n", verb, count(r.Records, "record"), short(r.Root), alreadySo(r))
+		fmt.Fprintf(w, "This would %s %s at root %s%s. Nothing was written.\n",
+			verb, count(r.Records, "record"), short(r.Root), alreadySo(r))
 		describeChanges(w, r.Sample, r.Changed)
 	})
 }
@@ -96,7 +97,8 @@ func describeChanges(w io.Writer, sample []tidewater.RecordChange, all int64) {
 		slices.Sort(fields)
 		for _, field := range slices.Compact(fields) {
 			if was, is := before[field].Raw, after[field].Raw; was != is && len(after) > 0 {
-				fmt.Fprintf(w, "    %s: %.200s -> %.200s\n", printable(field), printable(cmp.Or(was, "unset")), printable(cmp.Or(is, "unset")))
+				fmt.Fprintf(w, "    %s: %.200s -> %.200s\n",
+					printable(field), printable(cmp.Or(was, "unset")), printable(cmp.Or(is, "unset")))
 			}
 		}
 	}

@@ -96,12 +96,18 @@ func plain(value record.Text) []byte {
 
 // typedLike reads a cell's text as JSON if that is of the kind that the record has: a number stays a number.
 func typedLike(cell, shown record.Text) record.Text {
-	kind := func(value []byte) int {
-		return slices.IndexFunc([]string{"-0123456789", "tf", "[", "{"}, func(starts string) bool { return bytes.ContainsAny(value[:1], starts) })
+	if !cell.Quoted || shown.Quoted || shown.IsNull() {
+		return cell
 	}
 	var compact bytes.Buffer
-	if !cell.Quoted || shown.Quoted || shown.IsNull() || json.Compact(&compact, plain(cell)) != nil || kind(compact.Bytes()) != kind(shown.Bytes) {
+	if json.Compact(&compact, plain(cell)) != nil || kindOf(compact.Bytes()) != kindOf(shown.Bytes) {
 		return cell
 	}
 	return record.Text{Bytes: compact.Bytes()}
+}
+
+// kindOf tells JSON's numbers, booleans, lists and objects apart.
+func kindOf(value []byte) int {
+	starts := []string{"-0123456789", "tf", "[", "{"}
+	return slices.IndexFunc(starts, func(first string) bool { return bytes.ContainsAny(value[:1], first) })
 }

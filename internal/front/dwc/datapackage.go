@@ -67,13 +67,15 @@ func (s *source) openPackage(files fs.FS, rename *renamer) (dataset, error) {
 	if len(desc.Resources) < 2 || !slices.ContainsFunc(desc.Resources, func(r resource) bool { return r.Name == "occurrence" }) {
 		d, bareErr := s.openBareArchive(files, rename)
 		if bareErr != nil && len(desc.Resources) > 1 {
-			return d, op.BadInput("%s is a Data Package with no resource named occurrence; import the table of its records by itself", s.name)
+			return d, op.BadInput("%s is a Data Package with no resource named occurrence; import the table of its records by itself",
+				s.name)
 		} else if err == nil || bareErr == nil {
 			return d, bareErr
 		}
 	}
 	if err != nil {
-		return dataset{}, op.BadInput("%s: %s can't be read, or doesn't hold its schemas and dialects in place: %w", s.name, packageFile, err)
+		return dataset{}, op.BadInput("%s: %s can't be read, or doesn't hold its schemas and dialects in place: %w",
+			s.name, packageFile, err)
 	}
 	if err := s.checkBeside(files, found[0], rename); err != nil {
 		return dataset{}, err
@@ -81,11 +83,13 @@ func (s *source) openPackage(files fs.FS, rename *renamer) (dataset, error) {
 	dir := path.Dir(found[0])
 	d := readMetadata(files, path.Join(dir, "eml.xml"))
 	d.described, d.credit.Title, d.credit.Licence = true, cmp.Or(d.credit.Title, desc.Title), cmp.Or(d.credit.Licence, desc.licence())
-	p := &dataPackage{scope: cmp.Or(s.datasetName, d.name, desc.ID, desc.Name), keys: newScratch(defaultMemory), tables: map[string]*packageTable{}}
+	scope := cmp.Or(s.datasetName, d.name, desc.ID, desc.Name)
+	p := &dataPackage{scope: scope, keys: newScratch(defaultMemory), tables: map[string]*packageTable{}}
 	s.close = append(s.close, func() error { p.keys.close(); return nil })
 	for _, r := range desc.Resources {
 		if p.tables[r.Name] != nil {
-			return d, op.BadInput("%s: %s has two resources named %q; give one resource both paths", s.name, packageFile, clip(r.Name, 80))
+			return d, op.BadInput("%s: %s has two resources named %q; give one resource both paths",
+				s.name, packageFile, clip(r.Name, 80))
 		}
 		text := archiveTable{archive: s.name, descriptor: packageFile, files: files, dir: dir, rename: rename}
 		p.tables[r.Name] = &packageTable{resource: r, pkg: p, text: text}
@@ -170,7 +174,8 @@ func (r resource) checkColumns(t archiveTable, names []string) error {
 	if len(names) > math.MaxUint16 {
 		return op.BadInput("%s: %s has too many columns", t.archive, r.Path[0])
 	} else if (stem == "event" || stem == "occurrence") && !slices.ContainsFunc(names, isKey) {
-		return op.BadInput("%s: %s has no column %sID, and no key in its place; its first line must name the columns", t.archive, r.Path[0], stem)
+		return op.BadInput("%s: %s has no column %sID, and no key in its place; its first line must name the columns",
+			t.archive, r.Path[0], stem)
 	}
 	return nil
 }

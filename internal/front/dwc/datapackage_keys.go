@@ -170,7 +170,8 @@ func (t relatedTable) follow(r *row, rel relation) error {
 	}
 	other, err := target.find(to, key)
 	if err != nil || other == nil && to != rel.stem+"ID" { // an id may name something outside the package
-		return cmp.Or(err, op.BadInput("%v: %s is %q, but no row of %s has that %s; correct it, or leave it empty", r.at, from, clip(key, 80), rel.target, to))
+		return cmp.Or(err, op.BadInput("%v: %s is %q, but no row of %s has that %s; correct it, or leave it empty",
+			r.at, from, clip(key, 80), rel.target, to))
 	}
 	if !rel.merges {
 		id, err := target.idOf(other, r.at)

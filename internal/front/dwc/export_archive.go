@@ -78,7 +78,8 @@ func (a *Answer) chooseCore(wanted string, memory *scratch) (*extensionType, spl
 	err := a.objects(func(o object) error { return events.add(splitLists(o)) })
 	switch {
 	case events.obstacle != "" && wanted == eventCore:
-		return nil, nil, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core", events.obstacle)
+		return nil, nil, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",
+			events.obstacle)
 	case events.obstacle != "":
 		return occurrenceType, splitOccurrence, memory.err
 	case wanted == "" && !events.suitsRecords():
@@ -157,7 +158,8 @@ func (t *outTable) start(x, core *extensionType) metaTable {
 		link = idField
 	}
 	t.schema[link] = hasString
-	columns := t.schema.ordered(slices.Concat([]string{link}, leadingFields(), []string{"measurementType", "measurementValue", "measurementUnit"}))
+	columns := t.schema.ordered(slices.Concat([]string{link}, leadingFields(),
+		[]string{"measurementType", "measurementValue", "measurementUnit"}))
 	t.file, t.grid, t.out = x.file+".txt", newGrid(columns), csv.NewWriter(&t.held)
 	m := metaTable{RowType: x.rowType, Encoding: "UTF-8", Delimiter: ",", Quote: new(`"`), HeaderLines: 1, Files: []string{t.file}}
 	if m.CoreID = (&metaField{Index: new(uint16)}); x == core {

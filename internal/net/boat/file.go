@@ -116,7 +116,8 @@ func spoolFile(ctx context.Context, r io.Reader, out *extsort.Writer) (signed, s
 	digest, buffered := sha256.New(), bufio.NewReader(r)
 	in := io.TeeReader(buffered, digest)
 	if magic, err := io.ReadAll(io.LimitReader(in, int64(len(fileMagic)))); err != nil || string(magic) != fileMagic {
-		return nil, nil, cmp.Or(err, op.BadInput("this is not a file of commits that a sync of this version wrote, so nothing was taken in"))
+		return nil, nil, cmp.Or(err,
+			op.BadInput("this is not a file of commits that a sync of this version wrote, so nothing was taken in"))
 	}
 	for n := uint64(0); ; n++ {
 		message, err := readFileMessage(in)
