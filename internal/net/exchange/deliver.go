@@ -115,7 +115,9 @@ func (d *delivery) keys() (keys []chunk.Hash) {
 
 func (d *delivery) sendSegment(ctx context.Context) error {
 	if d.refer {
-		return sendFrame(d.stream, []byte{endReferred})
+		anchor := d.waiting[0].Anchor
+		d.waiting = d.waiting[1:]
+		return sendFrame(d.stream, d.x.Rosters.Homes().AppendEntry([]byte{endReferred}, anchor))
 	}
 	for ; len(d.waiting) > 0 && len(d.coming) < d.window(); d.waiting = d.waiting[1:] {
 		d.coming = append(d.coming, d.order(ctx, d.waiting[0]))

@@ -41,11 +41,11 @@ const (
 	pieceStored                // nodes, each a frame of its stored form
 	pieceHeartbeat             // no part of the parcel: its packer is alive
 
-	// The last piece is one of these alone.
+	// The last piece is one of these.
 	endWhole
 	endBroken   // no more of it could be had
 	endTooLarge // the rest is for a plain walk
-	endReferred // in place of all of it: ask the custodians
+	endReferred // in place of all of it: ask the custodians. The anchor's entry in the map of homes follows, if it has one
 	endCrowded  // in place of all of a query's: ask another station
 )
 
@@ -80,6 +80,7 @@ type unpacker struct {
 	decoder nodebatch.Decoder
 	coded   [][]byte
 	stored  bytes.Reader
+	home    []byte // what followed the last ending
 }
 
 // An ending is the last piece of a parcel, met in place of a node.
@@ -95,7 +96,7 @@ func (u *unpacker) fill() error {
 		case err != nil:
 			return err
 		case isEnd(piece):
-			u.decoder = nodebatch.Decoder{}
+			u.decoder, u.home = nodebatch.Decoder{}, piece[1:]
 			return ending(piece[0])
 		case piece[0] == pieceHeartbeat:
 			u.heardHeartbeat()

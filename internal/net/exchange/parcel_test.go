@@ -217,6 +217,20 @@ func TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes(t *testing.T) {
 	}
 }
 
+func TestAReferralTellsABoatOfASegmentsHome(t *testing.T) {
+	sh := newShore(t, 5, 2*manySegments, 50, 400)
+	station, boat := sh.stations[0], sh.boatAt(sh.stations[0])
+	station.traffic.novel = mostRelayed
+	boat.Rosters = must(member.OpenRosterStore(t.TempDir(), sh.founder.Atlas()))
+	must(boat.Rosters.Merge(sh.rosters.Roster()))
+	split := member.Split{Anchor: sh.segments[2].Anchor, Parent: sh.segments[1].Anchor}
+	sh.rosters.Roster().PlaceSplits([]member.Split{split, {Anchor: []byte("not asked for"), Parent: split.Parent}}, 1000)
+	sh.query(boat)
+	if got := boat.Rosters.Homes(); got.Sum().Count != 1 || got.AppendEntry(nil, split.Anchor) == nil {
+		t.Errorf("the boat knows %d homes, and not just that of the segment", got.Sum().Count)
+	}
+}
+
 func TestACrowdedStationSendsBoatsOnUnlessAllAre(t *testing.T) {
 	sh := newShore(t, 2, manySegments, 50, 400)
 	crowded, other := sh.stations[0], sh.stations[1]

@@ -143,6 +143,7 @@ func (r *reception) deliver(ctx context.Context, to link.Target, req deliverRequ
 				end, err := u.parcel(s, r.sel, keep)
 				if end == endReferred {
 					referred = append(referred, s)
+					_, err = r.x.Rosters.Homes().Merge(u.home)
 				} else {
 					r.note(s, end)
 				}

@@ -22,10 +22,11 @@ func GroupCount(stations, copies int) int {
 	return max(minGroups, stations*2/5)
 }
 
-// pickGroup returns a key's group out of n. Each group beyond minGroups takes an
+// pickGroup returns a home's group out of n. Each group beyond minGroups takes an
 // equal part of the keys of all before it, and no other key moves (Lamping and
 // Veach's jump hash). former is the group that it took this key from, or -1.
-func pickGroup(keyHash uint64, n int) (group, former int) {
+func pickGroup(home KeyHash, n int) (group, former int) {
+	keyHash := uint64(home)
 	group, former = int(keyHash%minGroups), -1
 	for reach := uint64(minGroups); ; reach++ {
 		keyHash = scramble(keyHash + reach)

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"tidewater/internal/store/chunk"
 )
 
 // MaxWitnesses is the most stations that vote on a root. A majority of six outlasts two that are down, as one of
@@ -52,8 +52,8 @@ func newPlacement(stations []Entry, copies int, changed bool) placement {
 // appendGroup appends those of a group's seats that aren't listed yet. Each key
 // has them in an order of its own, so that they share the building and serving,
 // and so do the other two when one is down.
-func appendGroup(listed, group []int, keyHash uint64) []int {
-	turn := scramble(keyHash)
+func appendGroup(listed, group []int, keyHash KeyHash) []int {
+	turn := scramble(uint64(keyHash))
 	for k := range group {
 		if turn>>32&1 == 1 {
 			k = len(group) - 1 - k
@@ -67,14 +67,33 @@ func appendGroup(listed, group []int, keyHash uint64) []int {
 
 // Custodians returns the first of Order, one for each copy.
 func (r *Roster) Custodians(key []byte) []ID {
-	groups, keyHash := r.placement.groups(), xxh3.Hash(key)
-	group, _ := pickGroup(keyHash, len(groups))
-	ids := make([]ID, 0, MaxCopies)
-	for _, i := range appendGroup(make([]int, 0, MaxCopies), groups[group], keyHash) {
+	keyHash := HashKey(key)
+	ids := make([]ID, 0, r.Copies())
+	for _, i := range appendGroup(make([]int, 0, MaxCopies), r.groupOf(keyHash), keyHash) {
 		ids = append(ids, r.placement.seats[i].id)
 	}
 	return ids
 }
+
+// Keeps reports whether a station is one of a key's custodians.
+func (r *Roster) Keeps(id ID, key KeyHash) bool {
+	return slices.ContainsFunc(r.groupOf(key), func(i int) bool { return r.placement.seats[i].id == id })
+}
+
+func (r *Roster) groupOf(key KeyHash) []int {
+	groups := r.placement.groups()
+	group, _ := pickGroup(r.homes.of(key), len(groups))
+	return groups[group]
+}
+
+// A Placement stands for where one peer takes keys to be kept. It means nothing to another.
+type Placement struct {
+	roster chunk.Hash
+	moves  uint64
+}
+
+// Placement changes whenever the custodians of a run or of a pinned anchor may have. See [Homes.Pin].
+func (r *Roster) Placement() Placement { return Placement{r.digest, r.homes.countMoves()} }
 
 // Order yields all active stations in a key's order. First are its custodians,
 // in different sites where there are any. Then come their stand-ins: the group
@@ -82,12 +101,13 @@ func (r *Roster) Custodians(key []byte) []ID {
 // so may still hold it, and the rest from a place that the key picks.
 func (r *Roster) Order(key []byte) iter.Seq[ID] {
 	return func(yield func(ID) bool) {
-		seats, groups, keyHash := r.placement.seats, r.placement.groups(), xxh3.Hash(key)
-		group, former := pickGroup(keyHash, len(groups))
+		seats, groups, keyHash := r.placement.seats, r.placement.groups(), HashKey(key)
+		home := r.homes.of(keyHash)
+		group, former := pickGroup(home, len(groups))
 		first := appendGroup(make([]int, 0, 3*MaxCopies), groups[group], keyHash)
 		if r.placement.earlier != nil { // one of them is enough, and readers ask only two stand-ins
 			earlier := r.placement.earlier()
-			was, _ := pickGroup(keyHash, len(earlier))
+			was, _ := pickGroup(home, len(earlier))
 			more := appendGroup(first, earlier[was], keyHash)
 			first = more[:min(len(more), len(first)+1)]
 		}
@@ -99,7 +119,7 @@ func (r *Roster) Order(key []byte) iter.Seq[ID] {
 				return
 			}
 		}
-		start, _ := bits.Mul64(keyHash, uint64(len(seats)))
+		start, _ := bits.Mul64(uint64(keyHash), uint64(len(seats)))
 		for k := range seats {
 			if i := (int(start) + k) % len(seats); !slices.Contains(first, i) && !yield(seats[i].id) {
 				return

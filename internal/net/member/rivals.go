@@ -42,7 +42,7 @@ func (r *Roster) without(drop func(*statement) bool) *Roster {
 	if len(statements) == len(r.statements) {
 		return r
 	}
-	return newRoster(r.atlas, statements)
+	return r.restated(statements)
 }
 
 // Disputes reports whether an encoded roster, or part of one, lists a rival of one of r's stations.

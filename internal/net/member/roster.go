@@ -42,6 +42,7 @@ type Entry struct {
 type Roster struct {
 	atlas      ID
 	statements map[slot]*statement
+	homes      *Homes // of the store that it came from, or nil
 
 	// The rest is derived from the statements.
 	digest         chunk.Hash
@@ -240,7 +241,14 @@ func (r *Roster) with(news []*statement) *Roster {
 	for _, s := range news {
 		statements[s.slot] = s
 	}
-	return newRoster(r.atlas, statements)
+	return r.restated(statements)
+}
+
+// restated returns the roster of the same atlas and peer that has other statements.
+func (r *Roster) restated(statements map[slot]*statement) *Roster {
+	next := newRoster(r.atlas, statements)
+	next.homes = r.homes
+	return next
 }
 
 // Merge returns all that either roster knows: r itself if o adds nothing, as a

@@ -35,6 +35,7 @@ type page struct {
 func OpenRosterStore(dir string, atlas ID) (*RosterStore, error) {
 	b := &RosterStore{path: filepath.Join(dir, rosterFile)}
 	roster := NewRoster(atlas)
+	roster.homes = newHomes()
 	data, err := readFile(b.path)
 	if err == nil {
 		encoded, ours := bytes.CutPrefix(data, atlas[:])
@@ -52,6 +53,9 @@ func OpenRosterStore(dir string, atlas ID) (*RosterStore, error) {
 
 // Roster returns the current roster.
 func (b *RosterStore) Roster() *Roster { return b.page.Load().roster }
+
+// Homes returns the map by which the store's rosters place segments. It starts empty, as it is saved elsewhere.
+func (b *RosterStore) Homes() *Homes { return b.Roster().homes }
 
 // ExpectOthers says that the atlas has had other stations than self, whatever the roster lists. Call it before the book is shared.
 func (b *RosterStore) ExpectOthers(self ID) { b.notOnly = self }

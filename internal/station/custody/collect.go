@@ -34,9 +34,9 @@ type collector struct {
 
 	began atomic.Pointer[int64] // takenBack when the running collection began, if one is running
 
-	running op.Lock         // guards what follows
-	times   *chunk.Expiries // see dater
-	roster  chunk.Hash      // under which they were given
+	running   op.Lock          // guards what follows
+	times     *chunk.Expiries  // see dater
+	placement member.Placement // under which they were given
 
 	mu      sync.Mutex
 	leaving []unmarked
@@ -129,8 +129,8 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		pause = func() {} // a full disk would cost calls more
 	}
 	c := &cu.collector
-	if roster := cu.roster().Digest(); c.times == nil || c.roster != roster {
-		c.times, c.roster = new(chunk.Expiries), roster
+	if placement := cu.roster().Placement(); c.times == nil || c.placement != placement {
+		c.times, c.placement = new(chunk.Expiries), placement
 	}
 	r, err := cu.release(ctx, inv, grace, inv.busySince.Add(-retention).Unix(), pause)
 	if err != nil {
@@ -283,7 +283,7 @@ func (cu *Custodian) markCutoff(inv inventory, grace time.Duration) (int64, erro
 // meanwhile, and a root that is not among the listed ones may share segments with one that has expired.
 func (cu *Custodian) recheckAfter(listed []chunk.Hash) {
 	defer cu.wake()
-	if cu.roster().Digest() != cu.collector.roster {
+	if cu.roster().Placement() != cu.collector.placement {
 		cu.state.needs(full)
 	}
 	cu.state.mu.Lock()

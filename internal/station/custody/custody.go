@@ -32,7 +32,7 @@
 //  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
 //     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
-//     under the same roster as this station's.
+//     under the same roster as this station's, and that they take themselves for its custodians.
 //  3. No root expires unless most witnesses have caught up and reported, or all stations have reported, and none does
 //     that any report needs. Nothing is dropped that is younger than the oldest work reported, as that work may
 //     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
@@ -57,6 +57,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/homes"
 	"tidewater/internal/store/chunk"
 )
 
@@ -109,6 +110,7 @@ type Custodian struct {
 	log    *slog.Logger
 	self   member.ID
 	opened time.Time
+	homes  *homes.Keeper
 
 	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
 	copier    copier
@@ -131,7 +133,7 @@ type Custodian struct {
 // A running station also calls Serve, and runs CopyLoop, RepairLoop, RecordsLoop and CheckLoop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 	held, _, _ := history.ReadMeta[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
-	return &Custodian{
+	cu := &Custodian{
 		copier: copier{woken: make(chan struct{}, 1), held: held},
 		host:   host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
 		woken:    make(chan struct{}, 1),
@@ -139,11 +141,14 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 		auditors: make(chan struct{}, op.Workers()),
 		metrics:  newMetrics(),
 	}
+	cu.homes = homes.Open(x, cu.wake)
+	return cu
 }
 
 // Serve answers other peers' requests, until the node closes.
 func (cu *Custodian) Serve() {
 	cu.serving.Store(new(time.Now()))
+	cu.homes.Serve()
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
@@ -156,6 +161,9 @@ func (cu *Custodian) Serve() {
 }
 
 func (cu *Custodian) roster() *member.Roster { return cu.x.Rosters.Roster() }
+
+// Homes returns the keeper of the station's map of homes.
+func (cu *Custodian) Homes() *homes.Keeper { return cu.homes }
 
 // newest returns the station's head.
 func (cu *Custodian) newest() history.Root { return cu.host.Heads()[0] }

@@ -33,9 +33,11 @@ type holdsRequest struct {
 	// stations might each take the other for the custodian, and both drop a copy.
 	Roster   chunk.Hash
 	Segments []chunk.Hash
-	Runs     []commits
-	Root     chunk.Hash // if set, asks after its top tree and log
-	InInbox  bool       `cbor:",omitempty"` // only runs count that it is trying to have settled
+	// If the segments' anchors are given, only those count that are in the station's custody. Its map of homes may differ too.
+	Anchors []member.KeyHash `cbor:",omitempty"`
+	Runs    []commits
+	Root    chunk.Hash // if set, asks after its top tree and log
+	InInbox bool       `cbor:",omitempty"` // only runs count that it is trying to have settled
 }
 
 // commits are a writer's, from First to Tip, in whatever runs.
@@ -56,7 +58,8 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		return a, nil
 	}
 	for i, h := range req.Segments {
-		if cu.HoldsWhole(h) && cu.canRead(ctx, h) {
+		isOwn := i >= len(req.Anchors) || cu.roster().Keeps(cu.self, req.Anchors[i])
+		if isOwn && cu.HoldsWhole(h) && cu.canRead(ctx, h) {
 			a.Segments = append(a.Segments, i)
 		}
 	}
@@ -166,7 +169,7 @@ func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chu
 			if _, marked := l.marked[sub.Hash]; sub.Anchor != nil && !marked && !cu.store.Has(sub.Hash) {
 				return false
 			}
-			if l.listed[sub.Hash] = true; sub.Anchor != nil && !cu.InCustody(sub.Anchor) {
+			if l.listed[sub.Hash] = true; sub.Anchor != nil && !cu.keepsSegment(sub.Anchor) {
 				l.foreign = append(l.foreign, sub)
 			}
 			return sub.Anchor == nil
@@ -236,7 +239,9 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 
 func (cu *Custodian) countSegmentHolders(ctx context.Context, roster *member.Roster, segments []prolly.Subtree) []int {
 	return cu.countHolders(ctx, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
-		func(req *holdsRequest, i int) { req.Segments = append(req.Segments, segments[i].Hash) })
+		func(req *holdsRequest, i int) {
+			req.Segments, req.Anchors = append(req.Segments, segments[i].Hash), append(req.Anchors, member.HashKey(segments[i].Anchor))
+		})
 }
 
 // countHolders returns how many other custodians hold each of n segments, or n runs.

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -45,6 +46,7 @@ type pass struct {
 	urgent    bool // somebody is waiting for it
 	head      history.Root
 	rosterWas chunk.Hash
+	placement member.Placement
 	vain      atomic.Int32 // searches that have failed
 	sawTo     func()       // unless it is nil, hears of each root that leaves the queue
 
@@ -75,8 +77,9 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 	if losses != c.losses {
 		c.losses, c.due, c.unsure = losses, thorough, true
 	}
-	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: cu.roster().Digest()}
-	if c.due = quick; c.roster != p.rosterWas || time.Since(c.lastFull) > fullInterval {
+	roster := cu.roster()
+	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: roster.Digest(), placement: roster.Placement()}
+	if c.due = quick; c.placement != p.placement || time.Since(c.lastFull) > fullInterval {
 		p.depth = max(p.depth, full)
 	}
 	if p.depth > quick {
@@ -93,7 +96,7 @@ func (cu *Custodian) endPass(p *pass, err error) {
 	c := &cu.state
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.head, c.roster, c.problem, c.unsure = p.head, p.rosterWas, err, c.due > quick || c.listed != nil; err == nil && len(c.queued) == 0 {
+	if c.head, c.placement, c.problem, c.unsure = p.head, p.placement, err, c.due > quick || c.listed != nil; err == nil && len(c.queued) == 0 {
 		c.missed = nil
 	}
 }
@@ -265,7 +268,7 @@ func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash,
 		if sub.Anchor == nil {
 			return !p.state.seen.has(sub.Hash) && (sub.Kind != prolly.Leaf || !p.store.Has(sub.Hash))
 		}
-		if p.InCustody(sub.Anchor) && !p.HoldsWhole(sub.Hash) {
+		if p.keepsSegment(sub.Anchor) && !p.HoldsWhole(sub.Hash) {
 			l.segments = append(l.segments, sub)
 		}
 		return false

@@ -46,7 +46,7 @@ type repairState struct {
 
 	mu           sync.Mutex
 	head         history.Root
-	roster       chunk.Hash
+	placement    member.Placement
 	runsHeld     history.Root // runsOf, for others to read
 	runsRoster   chunk.Hash   // under which that was found; zero while it is being checked again
 	problem      error
@@ -99,7 +99,14 @@ func (c *repairState) unfinished() bool {
 
 // InCustody reports whether this station is a custodian of a key.
 func (cu *Custodian) InCustody(key []byte) bool {
-	return slices.Contains(cu.roster().Custodians(key), cu.self)
+	return cu.roster().Keeps(cu.self, member.HashKey(key))
+}
+
+// keepsSegment is InCustody for a caller that remembers the answer, which holds until the roster's Placement changes.
+func (cu *Custodian) keepsSegment(anchor []byte) bool {
+	key := member.HashKey(anchor)
+	cu.homes.Pin(key)
+	return cu.roster().Keeps(cu.self, key)
 }
 
 // Whole reports whether this station holds its share of all that is retained.
@@ -111,7 +118,7 @@ func (cu *Custodian) Whole() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.problem == nil && !c.unsure && c.losses == losses && len(c.queued) == 0 && c.inventoryDue == sometime &&
-		c.head == cu.newest() && c.roster == cu.roster().Digest()
+		c.head == cu.newest() && c.placement == cu.roster().Placement()
 }
 
 // Problem returns why the last pass left this station without part of its share, if it did.
@@ -170,6 +177,7 @@ func (cu *Custodian) RepairLoop(ctx context.Context) {
 		case <-cu.woken: // this pass sees to it
 		default:
 		}
+		cu.homes.Await(ctx)
 		heads, roster := cu.host.HeadsChanged(), cu.x.Rosters.Changed()
 		pause := inventoryInterval + rand.N(inventoryInterval/2) // so that stations fall out of step
 		if err := cu.repairUntil(ctx, roster); errors.Is(err, errRosterChanged) {

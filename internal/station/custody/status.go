@@ -7,25 +7,26 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
 // counted is how many segments in this station's custody each node of a top tree lists, under one
-// roster. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
+// placement. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
 type counted struct {
-	mu     sync.Mutex
-	roster chunk.Hash
-	under  map[chunk.Hash]int64
+	mu        sync.Mutex
+	placement member.Placement
+	under     map[chunk.Hash]int64
 }
 
 // CountShare returns how many of the head's segments are in this station's custody.
 func (cu *Custodian) CountShare(ctx context.Context) (segments int64) {
-	c, roster := &cu.counted, cu.roster().Digest()
+	c, placement := &cu.counted, cu.roster().Placement()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.roster != roster || len(c.under) > maxSeen {
-		c.roster, c.under = roster, map[chunk.Hash]int64{}
+	if c.placement != placement || len(c.under) > maxSeen {
+		c.placement, c.under = placement, map[chunk.Hash]int64{}
 	}
 	segments, _ = cu.countUnder(ctx, history.Tree(cu.newest().Top), c.under) // custody reports a top tree that is damaged
 	return segments
@@ -34,7 +35,7 @@ func (cu *Custodian) CountShare(ctx context.Context) (segments int64) {
 func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {
 	unknown := func(sub prolly.Subtree) bool {
 		n, ok := known[sub.Hash]
-		if segments += n; sub.Anchor != nil && cu.InCustody(sub.Anchor) {
+		if segments += n; sub.Anchor != nil && cu.keepsSegment(sub.Anchor) {
 			segments++
 		}
 		return !ok && sub.Anchor == nil

@@ -346,6 +346,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 		return e, err
 	}
 	e.Weights = weigh(e.Tasks, sample)
+	f.placeSplits(ctx, a.Base, e.Tasks, func(t int) int { return e.Weights[t] - taskRows })
 	most := scatteredRuns * (len(f.x.Rosters.Roster().Succession()) + 1)
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))

@@ -48,6 +48,7 @@ type Ping struct {
 	Life      uint64                    `cbor:"7,keyasint,omitempty"` // changes when it restarts
 	Records   custody.Records           `cbor:"8,keyasint,omitzero"`
 	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
+	Homes     member.HomesSum           `cbor:"30,keyasint,omitzero"`
 	// From any sequencer:
 	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
@@ -194,9 +195,9 @@ func (m *Monitor) Loop(ctx context.Context) {
 
 // OwnPing returns what this station says of itself.
 func (m *Monitor) OwnPing() Ping {
-	records := m.host.Custody().Records() // before Whole, as a change in them may give it more to fetch
+	records, homes := m.host.Custody().Records(), m.x.Rosters.Homes().Sum() // before Whole, as a change in them may give it more to fetch
 	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
-	p.Withholds = m.host.Withholds()
+	p.Withholds, p.Homes = m.host.Withholds(), homes
 	for _, head := range p.Heads {
 		p.Summaries = append(p.Summaries, m.ancestry.Summaries.Of(head.Hash))
 	}
@@ -273,6 +274,7 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 	m.last[from] = p
 	m.mu.Unlock()
 	m.host.Custody().Compare(from, p.Records)
+	m.host.Custody().Homes().Heard(from, p.Homes)
 	if from == m.host.Sequencer() {
 		for _, id := range before {
 			m.x.Health.Answered(id)
@@ -304,6 +306,8 @@ func (m *Monitor) WhyIncomplete(id member.ID) string {
 		return "is down"
 	case !last.Whole || last.Roster != m.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != m.host.Heads()[0]:
 		return "is still fetching its share, or has commits that are not settled yet"
+	case last.Homes != m.x.Rosters.Homes().Sum():
+		return "has other homes for some segments, which are being exchanged"
 	case !last.CaughtUp:
 		return "has not caught up, so it can't vote; its status says why"
 	case !m.host.Custody().Agrees(id, last.Records):
