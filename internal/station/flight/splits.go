@@ -9,7 +9,7 @@ import (
 )
 
 // placeSplits gives a stage's new anchors their homes, before its tasks are given out. Those of a replay have theirs.
-func (f *flight) placeSplits(ctx context.Context, base history.Root, tasks []prolly.Task, rows func(task int) int) {
+func (f *flight) placeSplits(ctx context.Context, base history.Root, tasks *prolly.TaskList, rows func(task int) int) {
 	splits := homes.SplitsOf(tasks, rows)
 	if len(splits) == 0 || f.replays != nil {
 		return

@@ -14,20 +14,23 @@ import (
 const newPerOld = 4
 
 // SplitsOf lists the new anchors of a stage, those that take over the most old rows first. rows estimates a task's new ones.
-func SplitsOf(tasks []prolly.Task, rows func(task int) int) []member.Split {
+func SplitsOf(tasks *prolly.TaskList, rows func(task int) int) []member.Split {
 	type split struct {
 		member.Split
 		taken uint64
 	}
 	var splits []split
 	var pieces pieces
-	for t, task := range tasks {
+	var olds []prolly.Subtree
+	for t := range tasks.Len() {
+		anchor := tasks.Anchor(t)
+		olds = tasks.AppendOld(olds[:0], t)
 		// An anchor of one byte starts a range, and is never new.
-		if len(task.Span.Lo) < 2 || len(task.Old) > 0 && bytes.Equal(task.Old[0].Anchor, task.Span.Lo) {
+		if len(anchor) < 2 || len(olds) > 0 && bytes.Equal(olds[0].Anchor, anchor) {
 			continue
 		}
-		s := split{Split: member.Split{Anchor: task.Span.Lo}}
-		for _, old := range task.Old { // there are several if anchors have gone too
+		s := split{Split: member.Split{Anchor: anchor}}
+		for _, old := range olds { // there are several if anchors have gone too
 			if taken := pieces.taken(tasks, t, old); taken > s.taken {
 				s.Parent, s.taken = old.Anchor, taken
 			}
@@ -53,13 +56,13 @@ type pieces struct {
 
 // taken estimates how many rows of an old segment go to task t. New keys may lie evenly among the old ones, or all in
 // one place, which leaves about half of those to the last piece.
-func (p *pieces) taken(tasks []prolly.Task, t int, old prolly.Subtree) uint64 {
+func (p *pieces) taken(tasks *prolly.TaskList, t int, old prolly.Subtree) uint64 {
 	if !bytes.Equal(p.anchor, old.Anchor) {
 		*p = pieces{old.Anchor, t, t}
-		if bytes.Compare(old.Anchor, tasks[t].Span.Lo) < 0 {
+		if bytes.Compare(old.Anchor, tasks.Anchor(t)) < 0 {
 			p.first--
 		}
-		for p.last+1 < len(tasks) && len(tasks[p.last+1].Old) > 0 && bytes.Equal(tasks[p.last+1].Old[0].Anchor, old.Anchor) {
+		for p.last+1 < tasks.Len() && old.Span.Overlaps(tasks.Span(p.last+1)) {
 			p.last++
 		}
 	}

@@ -26,14 +26,15 @@ func TestSplitsOf(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			var tasks []prolly.Task
 			for word := range strings.FieldsSeq(c.tasks) {
-				task := prolly.Task{Span: prolly.Span{Lo: []byte{'_', word[0]}}}
+				task := prolly.Task{Span: prolly.Span{Lo: []byte{'_', word[0]}, Hi: []byte{'_', word[0] + 1}}}
 				for _, old := range word[1:] {
-					task.Old = append(task.Old, prolly.Subtree{Anchor: []byte{'_', byte(old)}, Count: sizes[old]})
+					span := prolly.Span{Lo: []byte{'_', byte(old)}, Hi: []byte{'_', byte(old) + 'm' - 'a'}}
+					task.Old = append(task.Old, prolly.Subtree{Anchor: span.Lo, Span: span, Count: sizes[old]})
 				}
 				tasks = append(tasks, task)
 			}
 			var got []string
-			for _, s := range SplitsOf(tasks, func(int) int { return c.rows }) {
+			for _, s := range SplitsOf(new(prolly.ListTasks(tasks...)), func(int) int { return c.rows }) {
 				got = append(got, strings.ReplaceAll(fmt.Sprintf("%s%s", s.Anchor, s.Parent), "_", ""))
 			}
 			if strings.Join(got, " ") != c.want {
