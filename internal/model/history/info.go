@@ -176,13 +176,24 @@ func Cover(runs []Info, held uint64, tip Tip) ([]Part, bool) {
 
 // Tail is like Cover, but returns the parts after the last gap.
 func Tail(runs []Info, held uint64, tip Tip) (parts []Part) {
+	var earlier, spanning []int // the positions of the runs that end before tip, latest first, and of those that have its number
+	for i := range runs {
+		if r := &runs[i]; r.Writer == tip.Writer && r.Last > held && r.First <= tip.Seq {
+			earlier = append(earlier, i)
+		}
+	}
+	slices.SortFunc(earlier, func(i, j int) int { return cmp.Compare(runs[j].Last, runs[i].Last) })
 	for tip.Seq > held {
-		i := slices.IndexFunc(runs, func(r Info) bool {
-			return r.Writer == tip.Writer && r.First <= tip.Seq && tip.Seq <= r.Last && r.Agrees(tip)
-		})
-		if i < 0 {
+		for ; len(earlier) > 0 && runs[earlier[0]].Last >= tip.Seq; earlier = earlier[1:] {
+			spanning = append(spanning, earlier[0])
+		}
+		spanning = slices.DeleteFunc(spanning, func(i int) bool { return runs[i].First > tip.Seq })
+		slices.Sort(spanning)
+		at := slices.IndexFunc(spanning, func(i int) bool { return runs[i].Agrees(tip) })
+		if at < 0 {
 			break
 		}
+		i := spanning[at]
 		part := Part{Info: runs[i], From: max(runs[i].First, held+1), To: tip.Seq}
 		if part.To < part.Last {
 			part.End = tip.Hash

@@ -77,13 +77,29 @@ func (r *Roster) Custodians(key []byte) []ID {
 
 // Keeps reports whether a station is one of a key's custodians.
 func (r *Roster) Keeps(id ID, key KeyHash) bool {
-	return slices.ContainsFunc(r.groupOf(key), func(i int) bool { return r.placement.seats[i].id == id })
+	return r.placement.lists(r.groupOf(key), id)
 }
 
 func (r *Roster) groupOf(key KeyHash) []int {
 	groups := r.placement.groups()
 	group, _ := pickGroup(r.homes.of(key), len(groups))
 	return groups[group]
+}
+
+// ShareOf is equal in two rosters only if they give a station the same keys.
+func (r *Roster) ShareOf(id ID) chunk.Hash {
+	groups := r.placement.groups()
+	isIn := make([]byte, len(groups))
+	for g, seats := range groups {
+		if r.placement.lists(seats, id) {
+			isIn[g] = 1
+		}
+	}
+	return chunk.Sum(isIn)
+}
+
+func (p placement) lists(seats []int, id ID) bool {
+	return slices.ContainsFunc(seats, func(i int) bool { return p.seats[i].id == id })
 }
 
 // A Placement stands for where one peer takes keys to be kept. It means nothing to another.

@@ -227,6 +227,9 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	if err != nil || len(going)+len(safe.runs) == 0 {
 		return r, err
 	}
+	if len(safe.runs) > 0 && cu.markedRuns(cu.roster()) == cu.db.Empty() {
+		cu.unmarkRuns() // it is of another share, which may come back
+	}
 	defer cu.recheckAfter(roots)
 	if err := cu.unmark(going); err != nil {
 		return r, err
@@ -284,7 +287,7 @@ func (cu *Custodian) markCutoff(inv inventory, grace time.Duration) (int64, erro
 func (cu *Custodian) recheckAfter(listed []chunk.Hash) {
 	defer cu.wake()
 	if cu.roster().Placement() != cu.collector.placement {
-		cu.state.needs(full)
+		cu.doubtRuns()
 	}
 	cu.state.mu.Lock()
 	defer cu.state.mu.Unlock()

@@ -266,8 +266,11 @@ func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
 	cu.host.Holds(hashes)
 }
 
-// ForgetCheckpoint deletes, as part of b, the note of a station's checkpoint.
-func ForgetCheckpoint(b *chunk.Batch) { b.Delete(checkpointKey) }
+// ForgetCheckpoint deletes, as part of b, the notes of the roots of which a station holds its share.
+func ForgetCheckpoint(b *chunk.Batch) {
+	b.Delete(checkpointKey)
+	b.Delete(runsMarkKey)
+}
 
 // Checkpoint returns the last heads of which this station was found to hold its share.
 func (cu *Custodian) Checkpoint() []chunk.Hash {

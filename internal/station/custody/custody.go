@@ -153,6 +153,7 @@ func (cu *Custodian) Serve() {
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
+	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)
 	link.HandleCall(node, keepsMethod, cu.serveKeeps)
 	node.Handle(exchange.VerifyMethod, cu.serveVerify)
 	node.Handle(copyMethod, cu.serveCopy)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -74,23 +76,56 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 			inInbox[run.LastTip()] = true
 		}
 	}
+	// The same commits may be in runs with different custodians, who must not each rely on the other's surplus.
+	held, err := cu.runsOf(req.Runs, func(r history.Info) bool { return req.Roster.IsZero() || cu.InCustody(r.Key()) })
+	if err != nil {
+		return a, err
+	}
+	lacks := func(p history.Part) bool { return !cu.HoldsRun(ctx, p.Info) }
 	for i, c := range req.Runs {
 		if req.InInbox && !inInbox[c.Tip] {
 			continue
 		}
-		runs, err := history.RunIndex{Store: cu.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
-		if err != nil {
-			return a, err
-		}
-		if !req.Roster.IsZero() {
-			// The same commits may be in runs with different custodians, who must not each rely on the other's surplus.
-			runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) })
-		}
-		if parts, ok := history.Cover(runs, c.First-1, c.Tip); ok && !slices.ContainsFunc(parts, func(p history.Part) bool { return !cu.HoldsRun(ctx, p.Info) }) {
+		if parts, ok := history.Cover(held[c.Tip.Writer].near(c), c.First-1, c.Tip); ok && !slices.ContainsFunc(parts, lacks) {
 			a.Runs = append(a.Runs, i)
 		}
 	}
 	return a, cu.store.Sync() // a mark is visible before it is durable
+}
+
+// writerRuns is some runs of one writer, in the order of their last commits.
+type writerRuns struct {
+	runs    []history.Info
+	longest uint64 // the most commits that one has beyond its first
+}
+
+// runsOf reads the runs that may hold some commits, and that count. It reads each writer's once.
+func (cu *Custodian) runsOf(asked []commits, counts func(history.Info) bool) (map[record.Writer]writerRuns, error) {
+	stretches := make([]history.Stretch, len(asked))
+	for i, c := range asked {
+		stretches[i] = history.StretchTo(c.First-1, c.Tip)
+	}
+	held := map[record.Writer]writerRuns{}
+	for _, own := range history.JoinByWriter(stretches) {
+		runs, err := history.RunIndex{Store: cu.store}.Runs(history.Stretch{Writer: own[0].Writer, From: own[0].From, To: own[len(own)-1].To})
+		if err != nil {
+			return nil, err
+		}
+		var w writerRuns
+		for _, r := range runs {
+			if counts(r) {
+				w = writerRuns{append(w.runs, r), max(w.longest, r.Last-r.First)}
+			}
+		}
+		held[own[0].Writer] = w
+	}
+	return held, nil
+}
+
+// near returns the runs that end close enough to some commits to have any.
+func (w writerRuns) near(c commits) []history.Info {
+	runs := w.runs[sort.Search(len(w.runs), func(i int) bool { return w.runs[i].Last >= c.First }):]
+	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].Last > c.Tip.Seq+w.longest })]
 }
 
 // canRead tries a segment's first node if the disk has been failing reads. Nobody has a segment made again while a station vouches for it.

@@ -27,7 +27,6 @@ import (
 
 const (
 	repairBatch = 32
-	runsAtOnce  = 256
 	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
 	rootsAtOnce = 16
 	// maxVainSearches is how many searches may fail in one pass before it makes do with the likely holders.
@@ -45,7 +44,7 @@ type pass struct {
 	depth     depth
 	urgent    bool // somebody is waiting for it
 	head      history.Root
-	rosterWas chunk.Hash
+	rosterWas *member.Roster
 	placement member.Placement
 	vain      atomic.Int32 // searches that have failed
 	sawTo     func()       // unless it is nil, hears of each root that leaves the queue
@@ -78,12 +77,18 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 		c.losses, c.due, c.unsure = losses, thorough, true
 	}
 	roster := cu.roster()
-	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: roster.Digest(), placement: roster.Placement()}
-	if c.due = quick; c.placement != p.placement || time.Since(c.lastFull) > fullInterval {
+	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: roster, placement: roster.Placement()}
+	routine := time.Since(c.lastFull) > fullInterval
+	if c.due = quick; c.placement != p.placement || routine {
 		p.depth = max(p.depth, full)
 	}
+	// To check all its runs again, a station must hear a custodian of every writer.
+	recheck := (urgent || routine && !c.lastFull.IsZero()) && cu.allAreConnected()
 	if p.depth > quick {
-		c.runsOf, c.inventoryDue, c.lastFull = cu.db.Empty(), atOnce, time.Now()
+		if c.runsOf = cu.db.Empty(); !recheck && !c.runsDoubted {
+			c.runsOf = cu.markedRuns(roster)
+		}
+		c.runsDoubted, c.inventoryDue, c.lastFull = false, atOnce, time.Now()
 		c.runsRoster = chunk.Hash{}
 	}
 	if p.depth > quick || c.seen.len() > maxSeen {
@@ -119,8 +124,11 @@ func (p *pass) run(ctx context.Context) error {
 	runsErr := p.fetchRuns(fetching, c.runsOf, p.head)
 	if runsErr == nil {
 		c.mu.Lock()
-		c.runsOf, c.runsHeld, c.runsRoster = p.head, p.head, p.rosterWas
-		c.mu.Unlock()
+		mark := !c.runsDoubted && (c.runsOf != p.head || p.depth > quick)
+		c.runsOf, c.runsHeld, c.runsRoster = p.head, p.head, p.rosterWas.Digest()
+		if c.mu.Unlock(); mark {
+			p.markRuns(p.head, p.rosterWas)
+		}
 	}
 	_, _ = p.host.Unsettled(ctx) // custody now answers for the runs that have settled, so they leave the inbox
 	failure = cmp.Or(failure, runsErr, p.takeInventoryIfDue(ctx))
@@ -444,57 +452,6 @@ func (cu *Custodian) fetchBatch(ctx context.Context, from fetch.Reader, segments
 	}
 	cu.metrics.taken.Add(float64(len(segments)))
 	return lacking, cmp.Or(cu.MarkWhole(segments), failure)
-}
-
-// fetchRuns fetches this station's share of the runs that head has and since hasn't.
-func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) error {
-	var want []history.Stretch
-	err := history.DiffChains(ctx, cu.reader, since, head, func(old, now history.Chain) error {
-		for _, end := range now.Ends() {
-			stretch := history.StretchTo(min(old.Trunk.Seq, now.Trunk.Seq), end)
-			var known []history.Info
-			if since == cu.db.Empty() {
-				var err error
-				if known, err = cu.accountedFor(now, end); err != nil {
-					return err
-				}
-			}
-			if stretch, ok := cu.mayBeShare(stretch, known); ok {
-				want = append(want, stretch)
-			}
-		}
-		return nil
-	})
-	if err != nil || len(want) == 0 {
-		return err
-	}
-	defer cu.db.RepairWork()()
-	// What is lost must not keep the rest from being copied.
-	runs, failure := cu.db.FindRuns(ctx, want)
-	failure = cmp.Or(failure, cu.noteElsewhere(want, runs))
-	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) || history.RunIndex{Store: cu.store}.Has(r) })
-	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
-	for batch := range slices.Chunk(runs, runsAtOnce) {
-		if cu.keepRuns(ctx, batch) == nil {
-			continue
-		}
-		for one := range slices.Chunk(batch, 1) {
-			if err := cu.keepRuns(ctx, one); err != nil {
-				return cmp.Or(failure, err) // the next pass begins with others
-			}
-		}
-	}
-	return failure
-}
-
-// keepRuns fetches and shelves runs, with the logs that they build on.
-func (cu *Custodian) keepRuns(ctx context.Context, runs []history.Info) error {
-	for _, h := range history.BasesOf(runs) {
-		if err := cu.host.HoldBase(ctx, h); err != nil {
-			return err
-		}
-	}
-	return cu.db.Shelve(ctx, runs)
 }
 
 func byAnchor(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) }

@@ -1,17 +1,155 @@
 package custody
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 )
 
-// A log gives only the numbers of a writer's commits. Whether a commit is in this station's share also depends
-// on the size of its run (see history.Info.Key), so a pass must look up each commit that could be. It notes
-// the runs that turn out to be others', so that a station that restarts can check its share without asking anyone.
-const elsewherePrefix = "station/elsewhere/"
+// A log gives only the numbers of a writer's commits. Whether a commit is in this station's share also depends on the
+// size of its run (see history.Info.Key). So a writer's custodians look up all its commits, and note the large runs,
+// which are others'. Any other station looks up only those that would be its own if they were large, and when there are
+// many it first asks those custodians which are small (smallruns.go).
+//
+// A mark says how far that has come. It spares the work after a restart, and after a change of the roster that leaves
+// the station's share as it was.
+const (
+	elsewherePrefix = "station/elsewhere/"
+	runsMarkKey     = "station/runs-held"
+)
+
+const (
+	// stretchesAtOnce bounds the writers whose runs are looked up together, and so the memory of their descriptions.
+	stretchesAtOnce = 512
+	runsAtOnce      = 256
+)
+
+// A runsMark says that the station holds a share of a root's runs.
+type runsMark struct {
+	Root  history.Root
+	Share chunk.Hash
+}
+
+// markedRuns returns a root of whose runs this station is known to hold its share under a roster.
+func (cu *Custodian) markedRuns(roster *member.Roster) history.Root {
+	mark, _, err := history.ReadMeta[runsMark](cu.store, runsMarkKey)
+	if err != nil || mark.Share != roster.ShareOf(cu.self) || !cu.store.Has(mark.Root.Log) {
+		return cu.db.Empty()
+	}
+	return mark.Root
+}
+
+func (cu *Custodian) markRuns(root history.Root, roster *member.Roster) {
+	var b chunk.Batch
+	b.Set(runsMarkKey, history.Marshal(runsMark{root, roster.ShareOf(cu.self)}))
+	_ = cu.store.Apply(&b) // an older mark only leaves more to check
+}
+
+func (cu *Custodian) unmarkRuns() {
+	var b chunk.Batch
+	b.Delete(runsMarkKey)
+	_ = cu.store.Apply(&b) // the daily pass doesn't go by it
+}
+
+// doubtRuns has the next pass check all of this station's share, its runs too.
+func (cu *Custodian) doubtRuns() {
+	c := &cu.state
+	c.mu.Lock()
+	c.runsDoubted = true
+	c.mu.Unlock()
+	cu.unmarkRuns()
+	c.needs(full)
+}
+
+func (cu *Custodian) allAreConnected() bool {
+	return !slices.ContainsFunc(peers.Others(cu.x), func(id member.ID) bool { return cu.x.Health.Down(id) || !cu.x.Node.Connected(id) })
+}
+
+// A soughtRuns is commits that may be in this station's share, apart from those of the known runs.
+type soughtRuns struct {
+	history.Stretch
+	known []history.Info
+	trunk uint64 // the last commit before any fork
+}
+
+// fetchRuns fetches this station's share of the runs that head has and since hasn't.
+func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) (failure error) {
+	var page []soughtRuns
+	fetchPage := func() {
+		if since == cu.db.Empty() || len(page) >= manyStretches {
+			page = cu.lessSmallRuns(ctx, page)
+		}
+		failure = cmp.Or(failure, cu.fetchSought(ctx, page)) // what is lost must not keep the rest from being copied
+		page = nil
+	}
+	err := history.DiffChains(ctx, cu.reader, since, head, func(old, now history.Chain) (err error) {
+		for _, end := range now.Ends() {
+			s := soughtRuns{Stretch: history.StretchTo(min(old.Trunk.Seq, now.Trunk.Seq), end), trunk: now.Trunk.Seq}
+			if since == cu.db.Empty() {
+				if s.known, err = cu.accountedFor(now, end); err != nil {
+					return err
+				}
+			}
+			if cu.mayBeShare(&s) {
+				page = append(page, s)
+			}
+		}
+		if len(page) >= stretchesAtOnce {
+			fetchPage()
+		}
+		return context.Cause(ctx)
+	})
+	if err == nil {
+		fetchPage()
+	} else if ctx.Err() == nil && since != cu.db.Empty() {
+		cu.doubtRuns() // it may be the older log that is lost
+	}
+	return cmp.Or(err, failure)
+}
+
+func (cu *Custodian) fetchSought(ctx context.Context, sought []soughtRuns) error {
+	if len(sought) == 0 {
+		return nil
+	}
+	defer cu.db.RepairWork()()
+	want := make([]history.Stretch, len(sought))
+	for i, s := range sought {
+		want[i] = s.Stretch
+	}
+	runs, failure := cu.db.FindRuns(ctx, want)
+	failure = cmp.Or(failure, cu.noteElsewhere(want, runs))
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) || history.RunIndex{Store: cu.store}.Has(r) })
+	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+	for batch := range slices.Chunk(runs, runsAtOnce) {
+		if cu.keepRuns(ctx, batch) == nil {
+			continue
+		}
+		for one := range slices.Chunk(batch, 1) {
+			if err := cu.keepRuns(ctx, one); err != nil {
+				return cmp.Or(failure, err) // the next pass begins with others
+			}
+		}
+	}
+	return failure
+}
+
+// keepRuns fetches and shelves runs, with the logs that they build on.
+func (cu *Custodian) keepRuns(ctx context.Context, runs []history.Info) error {
+	for _, h := range history.BasesOf(runs) {
+		if err := cu.host.HoldBase(ctx, h); err != nil {
+			return err
+		}
+	}
+	return cu.db.Shelve(ctx, runs)
+}
 
 // A runSize is what decides the key of a writer's run. It doesn't depend on the roster.
 type runSize struct {
@@ -19,16 +157,16 @@ type runSize struct {
 	First, Last, Edits uint64
 }
 
-// mayBeShare returns a stretch from its first commit that could be in this station's share, and is in none of the known runs.
-func (cu *Custodian) mayBeShare(s history.Stretch, known []history.Info) (history.Stretch, bool) {
+// mayBeShare moves the start of s to its first commit that could be in this station's share, and reports whether it has one.
+func (cu *Custodian) mayBeShare(s *soughtRuns) bool {
 	keepsSmall := cu.InCustody(s.Writer[:])
-	for seq := range s.Missing(known) {
+	for seq := range s.Missing(s.known) {
 		if keepsSmall || cu.InCustody(history.LargeRunKey(s.Writer, seq)) {
 			s.From = seq
-			return s, true
+			return true
 		}
 	}
-	return s, false
+	return false
 }
 
 // accountedFor returns, in order, the runs before any fork of a chain that this station holds or knows to be others'.
@@ -38,20 +176,29 @@ func (cu *Custodian) accountedFor(chain history.Chain, end history.Tip) ([]histo
 		return nil, err
 	}
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !r.Agrees(chain.Trunk) })
-	err = history.ScanMeta(cu.store, fmt.Sprintf("%s%s/", elsewherePrefix, end.Writer), func(_ string, size runSize) error {
-		if run := (history.Info{Writer: end.Writer, First: size.First, Last: size.Last, Edits: size.Edits}); !cu.InCustody(run.Key()) {
-			runs = append(runs, run)
-		}
-		return nil
-	})
+	runs, err = cu.appendElsewhere(runs, end.Writer)
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return chain.Forked() && r.Last > chain.Trunk.Seq })
 	return history.ByWriter(runs)[end.Writer], err
 }
 
-// noteElsewhere notes those of the runs that make up the stretches, and are not in this station's share.
+// appendElsewhere appends what has been noted of a writer's runs that are not in this station's share.
+func (cu *Custodian) appendElsewhere(runs []history.Info, w record.Writer) ([]history.Info, error) {
+	err := history.ScanMeta(cu.store, fmt.Sprintf("%s%s/", elsewherePrefix, w), func(_ string, size runSize) error {
+		if run := (history.Info{Writer: w, First: size.First, Last: size.Last, Edits: size.Edits}); !cu.InCustody(run.Key()) {
+			runs = append(runs, run)
+		}
+		return nil
+	})
+	return runs, err
+}
+
+// noteElsewhere notes those of the runs that make up the stretches of this station's writers, and are not in its share.
 func (cu *Custodian) noteElsewhere(stretches []history.Stretch, runs []history.Info) error {
 	byWriter := history.ByWriter(runs)
 	for _, s := range stretches {
+		if !cu.InCustody(s.Writer[:]) {
+			continue
+		}
 		var b chunk.Batch
 		for _, p := range history.Tail(byWriter[s.Writer], s.From-1, history.Tip{Writer: s.Writer, Seq: s.To, Hash: s.End}) {
 			if !p.Hearsay && !cu.InCustody(p.Key()) {

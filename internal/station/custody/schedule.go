@@ -49,6 +49,7 @@ type repairState struct {
 	placement    member.Placement
 	runsHeld     history.Root // runsOf, for others to read
 	runsRoster   chunk.Hash   // under which that was found; zero while it is being checked again
+	runsDoubted  bool         // the next pass must not go by the saved mark
 	problem      error
 	due          depth
 	unsure       bool // something is known to have been lost since the last pass began
@@ -143,6 +144,7 @@ func (cu *Custodian) Learned(root history.Root) {
 func (cu *Custodian) Forgot() {
 	cu.inventory.forget()
 	cu.records.changes.Add(1)
+	cu.doubtRuns()
 	cu.Damaged()
 }
 
