@@ -103,7 +103,7 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 		err = p.SpreadRoster(ctx)
 	}
 	if err == nil {
-		err = s.Custody().HandOn(ctx)
+		err = s.Custody().HandOn(ctx, p.Limits().Retention)
 	}
 	return cmp.Or(p.refuseLast(p.Self.ID()), err)
 }

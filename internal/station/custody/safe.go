@@ -55,10 +55,12 @@ func (cu *Custodian) Safe() bool {
 	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && cu.inventory.outdated.allLookedInto() && cu.Whole()
 }
 
+var errCallerNotRetired = op.Unreachable("this station has not heard that the caller has retired")
+
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)
 	if e, _ := cu.roster().Station(from.ID); len(req.Aliases) > 0 && !e.Retired {
-		return keepsAnswer{}, op.Unreachable("this station has not heard that the caller has retired")
+		return keepsAnswer{}, errCallerNotRetired
 	}
 	a, err := cu.answerKeeps(ctx, req)
 	if err != nil {
@@ -205,7 +207,11 @@ func (l leftovers) String() string {
 
 // A handing is what the passes of one HandOn have in common.
 type handing struct {
-	advanced func()
+	advanced  func()
+	retention time.Duration
+	// lacking is the segments that some custodian lacked in the last pass, and adopted those that each has ever fetched when they were offered.
+	lacking []prolly.Subtree
+	adopted map[adoption]bool
 	// early is the roots that this station retained once it had no more work. Others keep coming while the fleet is busy.
 	early map[chunk.Hash]bool
 	// held is the runs that their custodians have been found to hold. A station may have so many that asking after all outlasts a timeout.
@@ -218,12 +224,24 @@ type handing struct {
 	keepers []member.ID
 }
 
+type adoption struct {
+	by      member.ID
+	segment chunk.Hash
+}
+
+func (h *handing) noteAdopted(by member.ID, segment chunk.Hash) {
+	if !h.adopted[adoption{by, segment}] {
+		h.adopted[adoption{by, segment}] = true
+		h.advanced()
+	}
+}
+
 // HandOn waits until the other stations hold all that this one does, which must have retired.
-func (cu *Custodian) HandOn(ctx context.Context) error {
+func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error {
 	waitCtx, timeout := op.Wait(ctx)
 	defer timeout.End()
 	most, least, why := 0, -1, "the other stations don't answer"
-	h := &handing{advanced: timeout.Advanced, held: map[chunk.Hash]bool{}}
+	h := &handing{advanced: timeout.Advanced, retention: retention, adopted: map[adoption]bool{}, held: map[chunk.Hash]bool{}}
 	for {
 		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)), h)
 		if err != nil {
@@ -243,6 +261,7 @@ func (cu *Custodian) HandOn(ctx context.Context) error {
 				why = err.Error()
 			}
 		}
+		cu.offer(waitCtx, h.lacking, h.noteAdopted)
 		if op.Sleep(waitCtx, repairDelay/2) == nil {
 			continue
 		}
@@ -292,7 +311,12 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 		return left, err
 	}
 	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) })
-	left.segments = len(sur.segments) - len(cu.confirm(ctx, surplus{segments: sur.segments}).segments)
+	safe := map[chunk.Hash]bool{}
+	for _, seg := range cu.confirm(ctx, surplus{segments: sur.segments}).segments {
+		safe[seg.Hash] = true
+	}
+	h.lacking = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return safe[seg.Hash] })
+	left.segments = len(h.lacking)
 	left.runs += h.runsLeft(sur.runs, left.count() == 0, func(runs []history.Info) []history.Info {
 		return cu.confirm(ctx, surplus{runs: runs}).runs
 	})
@@ -383,6 +407,7 @@ func (cu *Custodian) handOnInbox(ctx context.Context) (left int, err error) {
 
 // handOnRoots counts the retained roots and the records that the remaining record keepers lack, and tells them of those roots.
 // One that has collected a root takes it back, unless most have collected it and it has no tag. This station then gives it up too.
+// Nor need it take back one that has expired here as well: on a busy fleet, some station has always just collected one.
 // A root that has come since this station was quiet is another's to spread, so it need only be as safe without this station as a fresh one is.
 func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (lacking, differing int, err error) {
 	roots, err := cu.shoreRoots()
@@ -395,7 +420,11 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 			h.early[named.Hash] = true
 		}
 	}
-	keepers := cu.remainingKeepers()
+	wanted, err := cu.wanted(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	keepers, expiredBefore := cu.remainingKeepers(), time.Now().Add(-h.retention).Unix()+outdatedBy
 	differs := map[member.ID]bool{} // and whether it has answered
 	for start := 0; start == 0 || start < len(roots); start += holdsBatch {
 		batch := roots[start:min(start+holdsBatch, len(roots))]
@@ -407,21 +436,16 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 		}
 		var missed, collected []history.Named
 		for i, named := range batch {
-			var holders []member.ID
-			isCollected := false
-			for _, id := range keepers {
-				if _, held := slices.BinarySearch(answers[id].Roots, i); held {
-					holders = append(holders, id)
-				}
-				_, there := slices.BinarySearch(answers[id].Collected, i)
-				isCollected = isCollected || there
+			holders, collectors := whoHas(answers, i)
+			if len(collectors) > 0 {
+				collected = append(collected, named)
 			}
-			isLate := h.early != nil && !h.early[named.Hash] && !isCollected
+			if len(holders) > 0 && named.Time < expiredBefore && !slices.Contains(wanted, named.Hash) {
+				holders, collectors = append(holders, collectors...), nil
+			}
+			isLate := h.early != nil && !h.early[named.Hash] && len(collectors) == 0
 			if len(holders) < len(keepers) && !(isLate && areEnough(holders, cu.roster().Witnesses())) {
 				lacking, missed = lacking+len(keepers)-len(holders), append(missed, named)
-			}
-			if isCollected {
-				collected = append(collected, named)
 			}
 		}
 		if collected, err = cu.needless(ctx, collected); err == nil {
@@ -449,6 +473,18 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 		a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{})[id]
 		return answered && cu.Compare(id, a.Records)
 	}), nil
+}
+
+// whoHas returns the stations that retain the root at a position of their request, and those that have collected it.
+func whoHas(answers map[member.ID]keepsAnswer, root int) (holders, collectors []member.ID) {
+	for id, a := range answers {
+		if _, held := slices.BinarySearch(a.Roots, root); held {
+			holders = append(holders, id)
+		} else if _, collected := slices.BinarySearch(a.Collected, root); collected {
+			collectors = append(collectors, id)
+		}
+	}
+	return holders, collectors
 }
 
 // remainingKeepers returns the other record keepers that have not retired.

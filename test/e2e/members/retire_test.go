@@ -43,6 +43,24 @@ func TestAStationRetiresWhileRootsKeepComing(t *testing.T) {
 	Check(t, <-ended)
 }
 
+// In a busy fleet, some station has always just collected a root that the others have yet to.
+func TestRetireMakesNoStationTakeBackARootThatHasExpired(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 4, 5)
+	f.Load(20)
+	f.Stations[0].Rewrite(20, 1)
+	f.AwaitAllCopies()
+	var old string
+	for _, s := range f.Stations {
+		old = s.RetainAlone(f.Loaded, time.Now().AddDate(-1, 0, 0))
+	}
+	f.Stations[1].NoteAsGivenUp(old)
+	Check(t, f.Stations[3].Retire(Patient, ""))
+	if !f.Stations[1].HasGivenUp(old) {
+		t.Error("the root was taken back")
+	}
+}
+
 // recordAlone gives the founder a name and a used token that no other station has. It returns a check for both.
 func recordAlone(f *Fleet, n byte) (has func(*TestPeer) bool) {
 	founder := f.Stations[0]
