@@ -341,7 +341,7 @@ func TestAFleetRebuildsWhatAReplayCannotMake(t *testing.T) {
 	}
 }
 
-// A segment that has split off is built where the old one was. If the builders' names are forgotten
+// A segment that splits off to another group is built where the old one was. If the builders' names are forgotten
 // before it is copied, a search for its nodes would involve every station and boat, for each few segments.
 func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testing.T) {
 	t.Parallel()
@@ -353,7 +353,11 @@ func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testin
 	}
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, Filter{}))
-	boat.MustCommit(Puts(3000, 6000)...)
+	for _, seg := range segmentsOf(boat, Must(boat.Merge(Patient, []string{boat.MustCommit(Puts(3000, 6000)...)}))) {
+		for _, s := range f.Stations {
+			s.Core().Rosters.Homes().Pin(member.HashKey(seg.Anchor)) // so that no split stays
+		}
+	}
 	want, root := boat.All(""), boat.MustSync().Root
 	Stop(boat)
 	if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool {

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
 )
@@ -122,6 +123,54 @@ func restartsWithoutARunsCustodians(t *testing.T) bool {
 	}
 	Stop(f.Stations...)
 	return false
+}
+
+func TestOtherWritersRunsCostAStationLittleAndOnlyOnce(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 7, 10)
+	boat := f.Join("boat")
+	var run history.Info
+	for i := range 200 {
+		boat.MustCommit(Put(i))
+		run = boat.LastRun()
+	}
+	boat.MustSync()
+	Stop(boat)
+	f.AwaitAllCopies()
+	ofWriter := f.CustodiansOf(run.Writer[:])
+	asked := func(method string) (n int64) {
+		for _, s := range ofWriter {
+			n += s.Served(method)
+		}
+		return n
+	}
+	others := slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return slices.Contains(ofWriter, s) })
+	s, lookups, questions := others[len(others)-1], asked("runs"), asked("runs.small")
+	s.Reopen(Options{}, s.Wipe)
+	if f.AwaitAllCopies(); asked("runs") > lookups || asked("runs.small") == questions {
+		t.Fatal("an empty station had the runs described, and didn't just ask whether they are small")
+	}
+	questions = asked("runs.small")
+	s.Reopen(Options{})
+	if f.AwaitAllCopies(); asked("runs") > lookups || asked("runs.small") > questions {
+		t.Fatal("it asked after them again when it had restarted")
+	}
+}
+
+func TestAStationThatHasLostNotesChecksAllItsRunsAgain(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 10)
+	boat := f.Join("boat")
+	runs := commitLargeAndSmall(boat, 1)
+	boat.MustSync()
+	Stop(boat)
+	awaitPlaced(f, runs)
+	s := f.CustodiansOf(runs[0].Key())[0]
+	var b chunk.Batch
+	history.RunIndex{}.Remove(&b, runs[0])
+	Check(t, s.Core().Store.Apply(&b))
+	s.Core().WorkingStation().Forgot()
+	awaitPlaced(f, runs)
 }
 
 func TestAChainOfRunsSettlesFromTheInboxesOfDifferentStations(t *testing.T) {
