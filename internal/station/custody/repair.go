@@ -83,7 +83,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 		p.depth = max(p.depth, full)
 	}
 	// To check all its runs again, a station must hear a custodian of every writer.
-	recheck := (urgent || routine && !c.lastFull.IsZero()) && cu.allAreConnected()
+	recheck := (urgent || routine && !c.lastFull.IsZero()) && cu.reachesEveryGroup()
 	if p.depth > quick {
 		if c.runsOf = cu.db.Empty(); !recheck && !c.runsDoubted {
 			c.runsOf = cu.markedRuns(roster)
@@ -109,6 +109,9 @@ func (cu *Custodian) endPass(p *pass, err error) {
 // run sees to the heads first, as they are what calls need, then to the commits, then to older roots.
 func (p *pass) run(ctx context.Context) error {
 	c := &p.state
+	if p.depth > quick && c.runsOf == p.db.Empty() {
+		p.unmarkRuns()
+	}
 	if p.depth == thorough {
 		if err := p.whileRepairingHeads(ctx, p.audit); err != nil {
 			c.needs(thorough)
@@ -315,6 +318,7 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	}
 	l, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
 	failure = p.searchAfter(ctx, failure, h, func() (err error) {
+		p.replayTop(ctx, h)
 		l, err = p.listLacking(ctx, p.reader, h, true)
 		return err
 	})

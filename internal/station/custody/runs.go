@@ -63,14 +63,13 @@ func (cu *Custodian) unmarkRuns() {
 func (cu *Custodian) doubtRuns() {
 	c := &cu.state
 	c.mu.Lock()
-	c.runsDoubted = true
-	c.mu.Unlock()
-	cu.unmarkRuns()
-	c.needs(full)
+	defer c.mu.Unlock()
+	c.runsDoubted, c.due, c.unsure = true, max(c.due, full), true
 }
 
-func (cu *Custodian) allAreConnected() bool {
-	return !slices.ContainsFunc(peers.Others(cu.x), func(id member.ID) bool { return cu.x.Health.Down(id) || !cu.x.Node.Connected(id) })
+func (cu *Custodian) reachesEveryGroup() bool {
+	inReach := func(id member.ID) bool { return !cu.x.Health.Down(id) && cu.x.Node.Connected(id) }
+	return len(slices.DeleteFunc(peers.Others(cu.x), inReach)) < cu.roster().Copies()
 }
 
 // A soughtRuns is commits that may be in this station's share, apart from those of the known runs.

@@ -144,7 +144,6 @@ func (cu *Custodian) Learned(root history.Root) {
 func (cu *Custodian) Forgot() {
 	cu.inventory.forget()
 	cu.records.changes.Add(1)
-	cu.doubtRuns()
 	cu.Damaged()
 }
 
@@ -166,6 +165,7 @@ func (cu *Custodian) checkAll() {
 
 // Damaged tells the station that its store has lost chunks.
 func (cu *Custodian) Damaged() {
+	cu.doubtRuns()
 	cu.state.needs(thorough)
 	cu.wake()
 }
@@ -173,7 +173,7 @@ func (cu *Custodian) Damaged() {
 // RepairLoop fetches whatever this station should hold and doesn't: after it
 // joined, was away or lost its disk, or when another station has left.
 func (cu *Custodian) RepairLoop(ctx context.Context) {
-	cu.Damaged() // it may have stopped between finding damage and repairing it
+	cu.state.needs(thorough) // it may have stopped between finding damage and repairing it
 	for failures := 0; ; {
 		select {
 		case <-cu.woken: // this pass sees to it
@@ -236,7 +236,8 @@ func (cu *Custodian) repairUntil(ctx context.Context, rosterChanged <-chan struc
 func (cu *Custodian) Repair(ctx context.Context) error {
 	cu.state.repairs.Add(1)
 	defer cu.state.repairs.Add(-1)
-	cu.Damaged()
+	cu.state.needs(thorough)
+	cu.wake()
 	cutOff := func(since time.Time) bool {
 		return !peers.IsMajority(cu.x, func(id member.ID) bool { return id == cu.self || cu.x.Node.HeardSince(id, since) })
 	}

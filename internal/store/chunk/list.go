@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +31,15 @@ type listHead struct {
 	id   uint32 // random; names the file and seeds its checksums
 	rows int
 	bits int // of a key that choose its bucket
+	// narrow says that its rows have no fingerprints, as in folders of version 6 and before.
+	narrow bool
+}
+
+func (h listHead) rowSize() int {
+	if h.narrow {
+		return rowSize - 8
+	}
+	return rowSize
 }
 
 type openList struct {
@@ -41,7 +51,7 @@ type openList struct {
 
 const (
 	listName = "%08x.list"
-	rowSize  = 56
+	rowSize  = 64
 	pageRows = 64
 )
 
@@ -64,18 +74,22 @@ func (h listHead) appendRow(dst []byte, i int, r *row) []byte {
 	}
 	dst = append(append(dst, r.key[:]...), r.base[:]...)
 	dst = le.AppendUint64(le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, r.pack), r.offset), size), uint64(r.putAt))
+	dst = le.AppendUint64(dst, uint64(r.fingerprint))
 	return le.AppendUint32(dst, checksum(h.id^uint32(i), dst[start:]))
 }
 
 func (h listHead) decodeRow(b []byte, i int, r *row) error {
 	le := binary.LittleEndian
-	size := le.Uint32(b[40:])
-	if le.Uint32(b[rowSize-4:]) != checksum(h.id^uint32(i), b[:rowSize-4]) || size>>1 > headerSize+maxPayload {
+	size, end := le.Uint32(b[40:]), h.rowSize()-4
+	if le.Uint32(b[end:]) != checksum(h.id^uint32(i), b[:end]) || size>>1 > headerSize+maxPayload {
 		return fmt.Errorf("%w: row %d of "+listName+" does not match its checksum", errIndex, i, h.id)
 	}
 	r.key, r.base = key(b), key(b[16:])
 	r.location = location{le.Uint32(b[32:]), le.Uint32(b[36:]), size >> 1}
 	r.damaged, r.putAt = size&1 == 1, int64(le.Uint64(b[44:]))
+	if r.fingerprint = 0; !h.narrow {
+		r.fingerprint = fingerprint(le.Uint64(b[52:]))
+	}
 	return nil
 }
 
@@ -108,7 +122,7 @@ func (l *list) open() (*openList, error) {
 }
 
 func (l *list) readAt(f vfs.File, b []byte, row int) error {
-	if err := readFull(f, b, int64(row)*rowSize); err != nil {
+	if err := readFull(f, b, int64(row)*int64(l.rowSize())); err != nil {
 		return fmt.Errorf("%w: reading %s: %w", errIndex, l.path, err)
 	}
 	return nil
@@ -131,39 +145,92 @@ func (l *list) close() {
 func (o *openList) start(bucket int) int { return int(binary.LittleEndian.Uint32(o.starts[4*bucket:])) }
 
 // A probe is where in one list a key would be.
+//
+// Each step of a lookup reads memory that is seldom in the processor's cache. So the steps are short and don't
+// branch on what they read, and a caller takes each for all its probes, which then wait for memory together.
 type probe struct {
-	list       *list
 	open       *openList
-	at, end    int
+	at, end    int    // the rows left to look at. Before locate, at is their bucket.
 	tag, atTag uint16 // the key's, and that of row at
+	touched    byte
 }
 
-// probe reads memory that is seldom in the processor's cache, but doesn't branch
-// on what it reads. So the probes of several lists wait for memory together.
-func (l *list) probe(k key) (probe, error) {
-	o, err := l.open()
-	if err != nil {
-		return probe{}, err
-	}
+func (l *list) probe(o *openList, k key) probe {
 	bucket, tag := l.place(k)
-	at := o.start(bucket)
-	return probe{l, o, at, o.start(bucket + 1), tag, o.tag(at)}, nil
+	return probe{open: o, at: bucket, tag: tag}
+}
+
+// locate finds the rows of each probe's bucket.
+func locate(probes []probe) {
+	for i := range probes {
+		p := &probes[i]
+		starts := word(p.open.starts, 4*p.at)
+		p.at, p.end = int(uint32(starts)), int(starts>>32)
+	}
+	for i := range probes {
+		p := &probes[i]
+		p.atTag = p.open.tag(p.at)
+	}
 }
 
 // tag may be asked for one row past the last.
-func (o *openList) tag(i int) uint16 { return binary.LittleEndian.Uint16(o.tags[2*i:]) }
+func (o *openList) tag(i int) uint16 { return binary.LittleEndian.Uint16(o.tags[2*i : 2*i+2]) }
+
+// seek passes over the rows whose tags differ, and reports whether any is left.
+func (p *probe) seek() bool {
+	for p.at < p.end && p.atTag < p.tag {
+		p.at++
+		p.atTag = p.open.tag(p.at)
+	}
+	return p.at < p.end && p.atTag == p.tag
+}
+
+// touch brings the row that seek has found into the processor's cache, if its page is in memory.
+func (p *probe) touch(rowSize int) {
+	if page := p.open.pages[p.at/pageRows].Load(); page != nil {
+		p.touched = page[p.at%pageRows*rowSize]
+	}
+}
 
 // find fills r with k's row, if the list has one.
-func (p *probe) find(k key, r *row) (found bool, err error) {
-	for i, tag := p.at, p.atTag; i < p.end; i, tag = i+1, p.open.tag(i+1) {
-		if tag != p.tag {
-			continue
-		}
-		if err := p.list.row(p.open, i, r); err != nil || r.key == k {
+func (l *list) find(p *probe, k key, r *row) (found bool, err error) {
+	for ; p.seek(); p.atTag = p.open.tag(p.at) {
+		if err := l.row(p.open, p.at, r); err != nil || r.key == k {
 			return err == nil, err
 		}
+		p.at++
 	}
 	return false, nil
+}
+
+// getAll fills in the entries that l has, and returns the other rows, in the same memory.
+func (l *list) getAll(rows []*row) ([]*row, error) {
+	o, err := l.open()
+	if err != nil {
+		return nil, err
+	}
+	probes, likely := make([]probe, len(rows), maxExpected), make([]int, 0, maxExpected)
+	for i, r := range rows {
+		probes[i] = l.probe(o, r.key)
+	}
+	locate(probes)
+	for i := range probes {
+		if probes[i].seek() {
+			likely = append(likely, i)
+		}
+	}
+	for _, i := range likely {
+		probes[i].touch(l.rowSize())
+	}
+	var r row
+	for _, i := range likely {
+		if found, err := l.find(&probes[i], rows[i].key, &r); err != nil {
+			return nil, err
+		} else if found {
+			*rows[i], rows[i] = r, nil
+		}
+	}
+	return slices.DeleteFunc(rows, func(r *row) bool { return r == nil }), nil
 }
 
 // row reads row i, and keeps its page if there is room. No page is ever put
@@ -174,21 +241,21 @@ func (l *list) row(o *openList, i int, r *row) error {
 	if p == nil && l.spare.Load() <= 0 {
 		buf := borrow()
 		defer buf.release()
-		if err := l.readAt(o.file, buf.sized(rowSize), i); err != nil {
+		if err := l.readAt(o.file, buf.sized(l.rowSize()), i); err != nil {
 			return err
 		}
-		return l.decodeRow(buf.b[:rowSize], i, r)
+		return l.decodeRow(buf.b[:l.rowSize()], i, r)
 	}
 	if p == nil {
 		p = new(page)
-		if err := l.readAt(o.file, p[:min(pageRows, l.rows-first)*rowSize], first); err != nil {
+		if err := l.readAt(o.file, p[:min(pageRows, l.rows-first)*l.rowSize()], first); err != nil {
 			return err
 		}
 		if slot.CompareAndSwap(nil, p) {
 			l.spare.Add(-1)
 		}
 	}
-	return l.decodeRow(p[(i-first)*rowSize:], i, r)
+	return l.decodeRow(p[(i-first)*l.rowSize():], i, r)
 }
 
 // from returns a cursor over the rows from the start of k's bucket, which reads so many at a time.
@@ -204,10 +271,10 @@ func (l *list) from(k key, batch int) cursor {
 		}
 		n := min(len(rows), l.rows-next)
 		if n > 0 {
-			err = l.readAt(o.file, buf[:n*rowSize], next)
+			err = l.readAt(o.file, buf[:n*l.rowSize()], next)
 		}
 		for i := 0; i < n && err == nil; i++ {
-			err = l.decodeRow(buf[i*rowSize:], next+i, &rows[i])
+			err = l.decodeRow(buf[i*l.rowSize():], next+i, &rows[i])
 		}
 		next += n
 		return rows[:n], err
