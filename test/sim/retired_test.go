@@ -1,9 +1,11 @@
 package main
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/station/epoch"
 )
 
@@ -33,5 +35,31 @@ func TestARetiredStationIsGivenNoMoreSegmentsToBuild(t *testing.T) {
 		if before == 0 || after > 0 {
 			t.Errorf("station %d built %d segments at first, and %d long after it had retired", victim, before, after)
 		}
+	}
+}
+
+func TestANewCustodianIsGivenNoSmallJobThatAnotherHasTheSegmentFor(t *testing.T) {
+	w := loaded(1, 7, 400)
+	before, built, fetched := w.roster(), 0, 0
+	w.observer = func(p *process, action epoch.Action) {
+		if a, ok := action.(epoch.Build); ok && w.roster() != before {
+			for _, seg := range settle.OldSegments(a.Order.Tasks) {
+				if built++; !slices.Contains(before.custodians(seg.Anchor), p.id) {
+					fetched++
+				}
+			}
+		}
+	}
+	play(t, w, func() {
+		w.run(time.Minute)
+		for _, st := range []*station{w.fleet[3], w.fleet[6]} {
+			st.retired = true
+			w.changeRoster(w.fleet[0])
+		}
+		w.newCall(w.fleet[1], w.someDocuments(40), 40)
+		w.awaitCalls()
+	})
+	if built < 20 || fetched > built/10 { // a few segments are joined to others
+		t.Errorf("%d of %d segments were built where they had to be fetched", fetched, built)
 	}
 }

@@ -33,6 +33,7 @@ type fleet struct {
 	attached   int
 	down       []member.ID // remembered until anything changes; nil if it must be listed again
 	unreached  []member.ID
+	rebalance  rebalance
 	inquiry
 
 	builders

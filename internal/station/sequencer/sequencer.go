@@ -161,6 +161,7 @@ func (s *Sequencer) Roots() (roots []history.Root) {
 
 // SetRoster takes the roster.
 func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
+	s.beginRebalance()
 	s.setRoster(roster)
 	s.advance(now)
 }
