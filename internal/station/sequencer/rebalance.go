@@ -35,9 +35,13 @@ func (f *fleet) Holders(key []byte) []member.ID {
 		return nil
 	}
 	earlier := custodiansIn(f.rebalance.from, key)
-	return slices.DeleteFunc(custodiansIn(f.roster, key), func(id member.ID) bool {
+	holders := slices.DeleteFunc(custodiansIn(f.roster, key), func(id member.ID) bool {
 		return !f.Up(id) || f.stations[id].copied <= f.rebalance.after && !slices.Contains(earlier, id)
 	})
+	if len(holders) == 0 { // the key has moved to another group
+		return earlier
+	}
+	return holders
 }
 
 func custodiansIn(roster epoch.Roster, key []byte) []member.ID {

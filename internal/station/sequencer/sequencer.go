@@ -125,6 +125,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		return
 	}
 	if leading {
+		s.rebalance = rebalance{}
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
 		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name]int{}
 		s.found = map[epoch.Name][]assembler.Found{}
