@@ -1,0 +1,1 @@
+# What a new station and a retirement cost

@@ -1,0 +1,1 @@
+# A segment that splits off stays with its group
