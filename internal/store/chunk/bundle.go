@@ -2,30 +2,52 @@ package chunk
 
 import (
 	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/store/rowpack"
 )
 
-// A Bundle gathers frames for a link. It compresses across them, which takes a third
-// off packed rows and off deltas, and gives back each frame as it was, without
-// decoding any. docs/protocol.md has the format. The zero value is empty.
-type Bundle struct{ streams rowpack.Streams }
+// A Bundle gathers frames for a link. It compresses across them, which takes two fifths off packed rows and off deltas,
+// and gives back each frame without decoding any. docs/protocol.md has the format. The zero value is empty.
+//
+// A delta's base comes back as Hash.Stub makes it.
+type Bundle struct {
+	rows   rowpack.Streams // the steps also say of what kind each frame is
+	deltas []byte          // each frame's hash and, after its length, any base and delta
+}
+
+// maxBundledDeltas is how many bytes of a bundle's deltas are compressed. Callers seal long before, unless one delta is huge.
+const maxBundledDeltas = 4 << 20
+
+// Stub returns as much of h as a store goes by when it looks for a base, and zeros for the rest.
+func (h Hash) Stub() (stub Hash) {
+	*(*key)(stub[:]) = keyOf(h)
+	return stub
+}
 
 // Add copies f.
 func (b *Bundle) Add(f Frame) {
-	s := &b.streams
-	// Hashes lie with the deltas, among which those of parents repeat them.
-	s.Text = append(s.Text, f.Hash[:]...)
-	if !f.Base.IsZero() {
-		s.Steps = binary.AppendUvarint(append(s.Steps, codecDelta), uint64(len(f.Body)))
-		s.Text = append(append(s.Text, f.Base[:]...), f.Body...)
-	} else if rows, ok := packedRows(f.Body); ok {
+	s, base := &b.rows, f.Base[:len(key{})]
+	if f.Base.IsZero() {
+		base = nil
+	}
+	b.deltas = append(b.deltas, f.Hash[:]...)
+	if base != nil && len(f.Body) > 0 && f.Body[0] == codecDelta && len(b.deltas)+len(f.Body) <= maxBundledDeltas {
+		s.Steps = append(s.Steps, codecDelta)
+		b.deltas = append(append(binary.AppendUvarint(b.deltas, uint64(len(base)+len(f.Body)-1)), base...), f.Body[1:]...)
+		return
+	}
+	b.deltas = append(b.deltas, 0)
+	if rows, ok := packedRows(f.Body); ok && base == nil {
 		s.Steps = wire.AppendBytes(append(s.Steps, codecRows), rows.Steps)
 		s.Steps = binary.AppendUvarint(binary.AppendUvarint(s.Steps, uint64(len(rows.Text))), uint64(len(rows.Noise)))
 		s.Text, s.Noise = append(s.Text, rows.Text...), append(s.Noise, rows.Noise...)
 	} else {
-		s.Steps, s.Noise = binary.AppendUvarint(append(s.Steps, codecRaw), uint64(len(f.Body))), append(s.Noise, f.Body...)
+		s.Steps = binary.AppendUvarint(wire.AppendBytes(append(s.Steps, codecRaw), base), uint64(len(f.Body)))
+		s.Noise = append(s.Noise, f.Body...)
 	}
 }
 
@@ -38,51 +60,107 @@ func packedRows(body []byte) (rowpack.Streams, bool) {
 }
 
 // Len is about the size of the frames that were added.
-func (b *Bundle) Len() int { return b.streams.Len() }
+func (b *Bundle) Len() int { return b.rows.Len() + len(b.deltas) }
+
+// A BundleSum tells apart bundles of different frames. It is quick, and no defence against forgery.
+type BundleSum [4]xxh3.Uint128
+
+// Sum takes about a fiftieth of the time of Seal.
+func (b *Bundle) Sum() BundleSum {
+	return BundleSum{xxh3.Hash128(b.rows.Steps), xxh3.Hash128(b.rows.Text), xxh3.Hash128(b.rows.Noise), xxh3.Hash128(b.deltas)}
+}
+
+// Reset empties b, and keeps its memory.
+func (b *Bundle) Reset() {
+	b.rows.Reset()
+	b.deltas = b.deltas[:0]
+}
 
 // Seal returns the frames in their form for the link, or nil if there are none, and empties b.
 func (b *Bundle) Seal() []byte {
 	if b.Len() == 0 {
 		return nil
 	}
-	defer b.streams.Reset()
-	return b.streams.Compress(nil)
+	defer b.Reset()
+	buf, columns := borrow(), spareColumns.Get().(*deltaColumns)
+	defer buf.release()
+	defer spareColumns.Put(columns)
+	columns.reset()
+	for r := wire.NewReader(b.deltas); r.Len() > 0; {
+		columns.text = append(columns.text, r.Take(len(Hash{}))...)
+		if delta := r.Bytes(); len(delta) > 0 {
+			columns.add(key(delta), delta[len(key{}):])
+		}
+	}
+	buf.b = b.rows.Compress(columns.compress(buf.b[:0]))
+	return slices.Clone(buf.b)
 }
 
 // An Unbundler opens sealed bundles, in memory that it reuses. The zero value is ready.
 type Unbundler struct {
-	streams rowpack.Streams
-	body    []byte
+	rows    rowpack.Streams
+	columns deltaColumns
+	frames  []Frame
+	bodies  []byte
 }
+
+// These end a batch of frames. It should still be in the processor's cache when it is used.
+const batchFrames, batchBytes = 128, 64 << 10
 
 // Each calls f with the frames in the order in which they were added. A body is valid only during its call.
 func (u *Unbundler) Each(sealed []byte, f func(Frame) error) error {
+	return u.Batches(sealed, func(frames []Frame) error {
+		for _, frame := range frames {
+			if err := f(frame); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Batches is Each for several frames at a time.
+func (u *Unbundler) Batches(sealed []byte, f func([]Frame) error) error {
 	if len(sealed) == 0 {
 		return nil
 	}
-	if err := u.streams.Decompress(sealed); err != nil {
-		return err
+	rest, err := u.columns.decompress(sealed)
+	if err == nil {
+		err = u.rows.Decompress(rest)
 	}
-	steps, text, noise := wire.NewReader(u.streams.Steps), wire.NewReader(u.streams.Text), wire.NewReader(u.streams.Noise)
-	for steps.Len() > 0 {
-		var frame Frame
-		switch text.Fill(frame.Hash[:]); steps.Byte() {
-		case codecDelta:
-			text.Fill(frame.Base[:])
-			frame.Body = text.Take(int(steps.Uvarint()))
-		case codecRows:
-			rows := rowpack.Streams{Steps: steps.Bytes(), Text: text.Take(int(steps.Uvarint())), Noise: noise.Take(int(steps.Uvarint()))}
-			u.body = rows.Append(append(u.body[:0], codecRows))
-			frame.Body = u.body
-		default:
-			frame.Body = noise.Take(int(steps.Uvarint()))
+	in := bundleReader{wire.NewReader(u.rows.Steps), wire.NewReader(u.rows.Text), wire.NewReader(u.rows.Noise), u.columns.reader()}
+	for err == nil && in.steps.Len() > 0 {
+		u.frames, u.bodies = u.frames[:0], u.bodies[:0]
+		for in.steps.Len() > 0 && len(u.frames) < batchFrames && len(u.bodies) < batchBytes {
+			u.frames = append(u.frames, u.next(&in))
 		}
-		if steps.Err() != nil || text.Err() != nil || noise.Err() != nil {
+		if in.steps.Err() != nil || in.text.Err() != nil || in.noise.Err() != nil || in.deltas.failed() {
 			return wire.ErrMalformed
 		}
-		if err := f(frame); err != nil {
-			return err
-		}
+		err = f(u.frames)
 	}
-	return nil
+	return err
+}
+
+type bundleReader struct {
+	steps, text, noise wire.Reader
+	deltas             columnReader
+}
+
+func (u *Unbundler) next(in *bundleReader) (f Frame) {
+	start := len(u.bodies)
+	switch in.deltas.text.Fill(f.Hash[:]); in.steps.Byte() {
+	case codecDelta:
+		in.deltas.bases.Fill(f.Base[:len(key{})])
+		u.bodies = in.deltas.appendNext(u.bodies)
+	case codecRows:
+		rows := rowpack.Streams{Steps: in.steps.Bytes(), Text: in.text.Take(int(in.steps.Uvarint())), Noise: in.noise.Take(int(in.steps.Uvarint()))}
+		u.bodies = rows.Append(append(u.bodies, codecRows))
+	default:
+		copy(f.Base[:], in.steps.Bytes())
+		f.Body = in.noise.Take(int(in.steps.Uvarint()))
+		return f
+	}
+	f.Body = slices.Clip(u.bodies[start:])
+	return f
 }

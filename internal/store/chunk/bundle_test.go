@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/store/rowpack"
 )
 
 // recordLeaf has the bytes of a real leaf. Each record has one of a hundred names, and a random field.
@@ -46,7 +47,7 @@ func TestABundleGivesBackItsFrames(t *testing.T) {
 			t.Errorf("frames of %d bytes took %d", size, len(sealed))
 		}
 		err := u.Each(sealed, func(f Frame) error {
-			if f.Hash != want[0].Hash || f.Base != want[0].Base || !bytes.Equal(f.Body, want[0].Body) {
+			if f.Hash != want[0].Hash || f.Base != want[0].Base.Stub() || !bytes.Equal(f.Body, want[0].Body) {
 				t.Fatalf("got %v, want %v", f, want[0])
 			}
 			want = want[1:]
@@ -66,16 +67,41 @@ func FuzzUnbundle(f *testing.F) {
 	for _, frame := range bundled(seeded(1))[:3] {
 		b.Add(frame)
 	}
-	f.Add(slices.Clone(b.streams.Steps), slices.Clone(b.streams.Text), slices.Clone(b.streams.Noise))
-	f.Fuzz(func(t *testing.T, steps, text, noise []byte) {
-		var b Bundle
-		b.streams.Steps, b.streams.Text, b.streams.Noise = steps, text, noise
-		for _, sealed := range [][]byte{b.Seal(), text} {
+	var u Unbundler
+	_ = u.Each(b.Seal(), func(Frame) error { return nil })
+	c := u.columns
+	f.Add(u.rows.Steps, u.rows.Text, u.rows.Noise, c.text, c.literals, c.places, c.lengths, c.offsets, c.bases)
+	f.Fuzz(func(t *testing.T, steps, text, noise, c0, c1, c2, c3, c4, c5 []byte) {
+		columns := deltaColumns{text: c0, literals: c1, places: c2, lengths: c3, offsets: c4, bases: c5}
+		for _, sealed := range [][]byte{rowpack.Streams{Steps: steps, Text: text, Noise: noise}.Compress(columns.compress(nil)), text} {
 			_ = new(Unbundler).Each(sealed, func(f Frame) error {
 				_, _ = Unpack(f)
 				return nil
 			})
 		}
+	})
+}
+
+// Whatever a delta's bytes are, it must make the same of its base after the link as before.
+func FuzzBundledDelta(f *testing.F) {
+	r := seeded(1)
+	base := testLeaf(r, 30)
+	for next, i := base, 0; i < 20; i++ {
+		next = edited(r, next)
+		body := Pack(next, base).Body
+		f.Add(body)
+		f.Add(body[:r.IntN(len(body))])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var b Bundle
+		b.Add(Frame{Base: base.Hash, Body: body})
+		want, wantErr := applyDelta(nil, base.Data, body)
+		check(t, new(Unbundler).Each(b.Seal(), func(f Frame) error {
+			if got, err := applyDelta(nil, base.Data, f.Body); wantErr == nil && (err != nil || !bytes.Equal(got, want)) {
+				t.Errorf("%x came back as %x", body, f.Body)
+			}
+			return nil
+		}))
 	})
 }
 
@@ -90,7 +116,7 @@ func TestNoFlippedBitInABundleChangesADelta(t *testing.T) {
 		damaged := slices.Clone(sealed)
 		damaged[bit/8] ^= 1 << (bit % 8)
 		_ = new(Unbundler).Each(damaged, func(f Frame) error {
-			if f.Hash != delta.Hash || f.Base != base.Hash || !bytes.Equal(f.Body, delta.Body) {
+			if f.Hash != delta.Hash || f.Base != base.Hash.Stub() || !bytes.Equal(f.Body, delta.Body) {
 				t.Fatalf("with bit %d flipped, another frame came out", bit)
 			}
 			return nil

@@ -240,11 +240,11 @@ func TestBasesThatAreOnlyCachedStayForDeltasThatAreUnexpiredOrStillComing(t *tes
 		bases, deltas = append(bases, base), append(deltas, delta)
 	}
 	copyDelta := func(i int) error {
-		frames, err := source.StoredAlone(deltas[i].Hash)
-		if check(t, err); frames[0].Base.IsZero() {
+		frames, err := source.Stored(deltas[i].Hash)
+		if check(t, err); len(frames) != 2 {
 			t.Fatal("it is no delta")
 		}
-		return s.PutFrame(frames[0])
+		return s.PutFrame(frames[1])
 	}
 	check(t, copyDelta(0))
 	var times Expiries

@@ -117,15 +117,6 @@ func (s *Store) Has(h Hash) bool {
 	return err == nil
 }
 
-// IsDelta reports whether the store holds the chunk as a delta, going by the index alone.
-func (s *Store) IsDelta(h Hash) bool {
-	var e entry
-	return s.shared(func() (err error) {
-		e, err = s.index.get(keyOf(h))
-		return err
-	}) == nil && e.isDelta()
-}
-
 // Get implements Source.
 func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 	buf := borrow()
@@ -184,19 +175,14 @@ func (s *Store) Frame(h Hash) (f Frame, c Chunk, err error) {
 // Stored returns the frames from which a chunk is read, each delta after its
 // base. Only their checksums are checked, which makes it the cheap way to copy
 // a chunk to a store that will check it when it reads it.
-func (s *Store) Stored(h Hash) ([]Frame, error) { return s.stored(h, maxDeltas+1) }
-
-// StoredAlone is Stored without the bases, for a store that is likely to have them.
-func (s *Store) StoredAlone(h Hash) ([]Frame, error) { return s.stored(h, 1) }
-
-func (s *Store) stored(h Hash, most int) (frames []Frame, err error) {
+func (s *Store) Stored(h Hash) (frames []Frame, err error) {
 	buf := borrow()
 	defer buf.release()
 	err = s.shared(func() error {
 		var scratch [maxDeltas + 1]row
 		rows, err := s.chain(scratch[:0], keyOf(h))
 		frames = frames[:0]
-		for i := min(len(rows), most) - 1; i >= 0 && err == nil; i-- {
+		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
 			var f Frame
 			if f, err = s.readFrame(buf, rows[i]); err == errDamaged {
 				err = cmp.Or(s.markDamaged(rows[i]), err)

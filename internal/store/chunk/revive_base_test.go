@@ -24,7 +24,7 @@ func TestASoundDeltaDoesNotReviveAWrongBase(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := GetOne(context.Background(), s, base.Hash); err == nil || !s.IsDelta(next.Hash) {
+	if _, err := GetOne(context.Background(), s, base.Hash); err == nil || delta.Base.IsZero() {
 		t.Fatal("the base was read, or its successor is no delta")
 	}
 	s.Has(next.Hash)

@@ -1,0 +1,81 @@
+package chunk
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxGap is how much that isn't wanted may lie between two records that are read together. A call costs as much as copying it.
+const maxGap = 4 << 10
+
+// Gather adds the stored frames of some chunks to a bundle, in order, until that has full bytes. It returns the chunks that are left.
+// With bases, each delta follows those that it is read from. Only checksums are checked, as by Stored, and stubs will do for hashes.
+func (s *Store) Gather(b *Bundle, hashes []Hash, bases bool, full int) (left []Hash, err error) {
+	buf := borrow()
+	defer buf.release()
+	var rows []row
+	for len(hashes) > 0 && b.Len() < full && err == nil {
+		var n int
+		err = s.shared(func() (err error) {
+			if rows, n, err = s.locate(rows[:0], hashes, bases, full-b.Len()); err != nil {
+				return err
+			}
+			return s.readTogether(buf, rows, b.Add)
+		})
+		if isMissing(err) {
+			return nil, &MissingError{Hashes: hashes[:n], Damaged: err == errDamaged}
+		}
+		hashes = hashes[n:]
+	}
+	return hashes, err
+}
+
+// locate appends the rows of the first n chunks, which take about so many bytes at most.
+func (s *Store) locate(rows []row, hashes []Hash, bases bool, bytes int) (_ []row, n int, err error) {
+	var scratch [maxDeltas + 1]row
+	for ; err == nil && n < len(hashes) && bytes > 0; n++ {
+		r := row{key: keyOf(hashes[n])}
+		r.entry, err = s.index.get(r.key)
+		chain := append(scratch[:0], r)
+		if err == nil && (r.damaged || s.packs.get(r.pack) == nil || bases && r.isDelta()) {
+			chain, err = s.chain(scratch[:0], r.key)
+		}
+		for _, r := range slices.Backward(chain) {
+			rows, bytes = append(rows, r), bytes-int(r.size)
+		}
+	}
+	return rows, n, err
+}
+
+// readTogether calls f with the frames of some rows. It reads neighbours in one call: a segment's new nodes are mostly those.
+func (s *Store) readTogether(buf *buffer, rows []row, f func(Frame)) error {
+	single := borrow()
+	defer single.release()
+	for len(rows) > 0 {
+		n := 1
+		for n < len(rows) && rows[n].pack == rows[0].pack && rows[n].offset-(rows[n-1].offset+rows[n-1].size) <= maxGap {
+			n++
+		}
+		p, start := s.packs.get(rows[0].pack), rows[0].offset
+		all := buf.sized(int((rows[n-1].offset+rows[n-1].size) - start))
+		read := s.out.read(p, all, int64(start)) == nil
+		s.bytesRead.Add(int64(len(all)))
+		for _, r := range rows[:n] {
+			if rec := all[r.offset-start:][:r.size]; read && intact(rec, p.salt, int64(r.offset)) {
+				if frame, ok := frameOf(rec); ok && keyOf(frame.Hash) == r.key {
+					f(frame)
+					continue
+				}
+			}
+			frame, err := s.readFrame(single, r) // which repairs what it can, and tells damage from other failures
+			if err == errDamaged {
+				return cmp.Or(s.markDamaged(r), err)
+			} else if err != nil {
+				return err
+			}
+			f(frame)
+		}
+		rows = rows[n:]
+	}
+	return nil
+}
