@@ -14,16 +14,20 @@ const framesPerPause = 8
 
 // buildSegment is a settle.Job's Build. If an old leaf proves to be a wrong copy, the job fails, and is given to another station.
 func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
-	frames := 0
-	sink := FrameSink{j.store, j.custody, func(chunk.Frame) {
-		if frames++; frames%framesPerPause != 1 {
+	var written []chunk.Hash
+	sink := FrameSink{j.store, j.custody, func(f chunk.Frame) {
+		if written = append(written, f.Hash); len(written)%framesPerPause != 1 {
 			return
 		}
 		if j.moved(); j.first.Large && !j.first.Urgent {
 			j.scheduler.Pause(ctx)
 		}
 	}}
-	return prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
+	segment, err := prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
+	if err == nil {
+		j.custody.Built(segment, t.Old, written)
+	}
+	return segment, err
 }
 
 // A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.

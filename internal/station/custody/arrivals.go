@@ -7,129 +7,162 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
+// Copies are stored on their source's word. To check a frame costs nearly as much as to build it, and whoever made it has hashed
+// it already. So only a sample is checked as it arrives, which finds a faulty source. The rest is checked by whichever comes first:
+//
+//   - any read, and so any job that builds on it;
+//   - any damage that the station finds, after which it reads its latest copies;
+//   - a station that would give up its own copy (vouch.go);
+//   - the daily scrub, and the daily audit of the marks.
+
 const (
-	// maxUnchecked bounds the frames, and the segments, that wait to be checked. The scrub sees to any more.
-	maxUnchecked = 1 << 19
-	// idleAfter is how long a station must have served no call before it counts as idle.
-	idleAfter = 3 * time.Second
-	// checkBatch is how many frames are read between two checks for calls: about a millisecond's worth.
-	checkBatch = 64
-	// Of a backlog's deltas, one in sampleOneIn is read. Its last alwaysRead frames all are, and so are those of a small epoch.
-	sampleOneIn, alwaysRead = 32, 512
+	// One frame in sampleOneIn is read, and as few segments are checked for having all their nodes.
+	sampleOneIn = 64
+	// Beyond those, a station checks so many frames a second, and saves up for so many. That is all of a small epoch.
+	checksPerSecond, maxSavedChecks = 256, 512
+	// segmentChecks is how many frames can be checked in the time for one segment.
+	segmentChecks = 32
+	// waryFor is how long everything is checked once a copy was wrong.
+	waryFor = 10 * time.Minute
+	// maxUnread bounds the frames that are remembered as left out of the sample.
+	maxUnread = 1 << 17
 )
 
-// arrivals is what this station has copied from others, and stored on
-// their word. It checks that when it is idle, and custody repairs what is wrong.
-//
-// Every whole frame is read, which checks its hash. Reading a delta costs as much as building it did, and
-// whoever made it has tried it on its base already. So deltas are sampled, and all are read once any frame proves wrong.
+// arrivals decides which of the copies that arrive are checked at once.
 type arrivals struct {
-	added chan struct{} // of capacity one
+	woken chan struct{} // of capacity one: CheckLoop has work
 
-	mu       sync.Mutex
-	frames   []chunk.Hash
-	segments []chunk.Hash
-	skipped  []chunk.Hash // deltas of this backlog that the sample left out
-	suspect  bool         // a frame of this backlog was wrong
+	mu        sync.Mutex
+	saved     float64 // checks
+	savedAt   time.Time
+	waryUntil time.Time
+	unread    []chunk.Hash // oldest first
+	suspect   bool         // they must be read after all
 }
 
-// arrived queues frames and segments that were copied here, to be checked.
-func (cu *Custodian) arrived(frames []chunk.Hash, segments []prolly.Subtree) {
-	a := &cu.arrivals
+// due reports whether to make a check of some cost. The caller holds mu.
+func (a *arrivals) due(cost float64, now time.Time) bool {
+	a.saved, a.savedAt = min(a.saved+checksPerSecond*now.Sub(a.savedAt).Seconds(), maxSavedChecks), now
+	if a.saved >= cost {
+		a.saved -= cost
+		return true
+	}
+	return now.Before(a.waryUntil) || rand.N(sampleOneIn) == 0
+}
+
+// pickFrames returns the frames to read, and remembers the others.
+func (a *arrivals) pickFrames(frames []chunk.Hash) (sample []chunk.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.frames = append(a.frames, frames[:min(len(frames), max(0, maxUnchecked-len(a.frames)-len(a.skipped)))]...)
-	for _, seg := range segments[:min(len(segments), maxUnchecked-len(a.segments))] {
-		a.segments = append(a.segments, seg.Hash)
-	}
-	signal(a.added)
-}
-
-// next takes some frames or, when there are none, a segment. all says that every one of the frames must be read.
-func (a *arrivals) next() (frames, segments []chunk.Hash, all bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if n := min(len(a.frames), checkBatch); n > 0 {
-		frames, a.frames = a.frames[:n], a.frames[n:]
-	} else if len(a.segments) > 0 {
-		segments, a.segments = a.segments[:1], a.segments[1:]
-	} else {
-		a.frames, a.segments, a.skipped, a.suspect = nil, nil, nil, false
-	}
-	return frames, segments, a.suspect || len(a.frames) < alwaysRead
-}
-
-// done notes the deltas that were not read. If anything was wrong, all such must be read after all.
-func (a *arrivals) done(skipped []chunk.Hash, wrong bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.skipped = append(a.skipped, skipped...); wrong {
-		a.frames, a.skipped, a.suspect = append(a.frames, a.skipped...), nil, true
-	}
-}
-
-// CheckLoop checks what has arrived whenever the station is idle, until ctx ends.
-func (cu *Custodian) CheckLoop(ctx context.Context) {
-	for {
-		if !cu.awaitIdle(ctx) {
-			return
+	now := time.Now()
+	for _, h := range frames {
+		if a.due(1, now) {
+			sample = append(sample, h)
+		} else {
+			a.unread = append(a.unread, h)
 		}
-		for !cu.host.ServingCalls() && ctx.Err() == nil {
-			if cu.checkArrivals(ctx) {
-				continue
+	}
+	a.unread = a.unread[max(0, len(a.unread)-maxUnread):]
+	return sample
+}
+
+func (a *arrivals) pickSegment() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.due(segmentChecks, time.Now())
+}
+
+// doubt has the frames read that the sample has left out.
+func (a *arrivals) doubt() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.suspect = len(a.unread) > 0; a.suspect {
+		signal(a.woken)
+	}
+}
+
+func (a *arrivals) takeSuspects() (frames []chunk.Hash) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.suspect {
+		frames, a.unread, a.suspect = a.unread, nil, false
+	}
+	return frames
+}
+
+var errWrongCopy = errors.New("it is wrong or incomplete")
+
+// sampleFrames checks some of the frames that the caller has just stored, as atlas.DB.Work.
+func (cu *Custodian) sampleFrames(ctx context.Context, frames []chunk.Hash) error {
+	if !cu.readFrames(ctx, cu.arrivals.pickFrames(frames), func() {}) {
+		return cu.wrongCopy()
+	}
+	return nil
+}
+
+// sampleSegments checks that the store has the first node of each segment, and all nodes of some.
+func (cu *Custodian) sampleSegments(ctx context.Context, segments []prolly.Subtree) (err error) {
+	verdicts := map[chunk.Hash]bool{}
+	for _, seg := range segments {
+		sound := cu.store.Has(seg.Hash)
+		if sound && cu.arrivals.pickSegment() {
+			if sound, err = cu.isSound(ctx, prolly.Subtree{Hash: seg.Hash}, verdicts); err != nil && !errors.Is(err, prolly.ErrMalformed) {
+				return err
 			}
-			select {
-			case <-cu.arrivals.added:
-			case <-ctx.Done():
-			}
-			break
+		}
+		if !sound {
+			return cu.wrongCopy()
 		}
 	}
+	return nil
 }
 
-// awaitIdle reports false if ctx ends first.
-func (cu *Custodian) awaitIdle(ctx context.Context) bool {
-	for quiet := time.Now(); time.Since(quiet) < idleAfter; {
-		if op.Sleep(ctx, idleAfter/16) != nil {
-			return false
-		}
-		if cu.host.ServingCalls() {
-			quiet = time.Now()
-		}
-	}
-	return true
+func (cu *Custodian) wrongCopy() error {
+	cu.log.Warn("a copy is wrong or incomplete, and will be fetched again")
+	cu.arrivals.mu.Lock()
+	cu.arrivals.waryUntil = time.Now().Add(waryFor)
+	cu.arrivals.mu.Unlock()
+	cu.Damaged()
+	return errWrongCopy
 }
 
-// checkArrivals checks the hashes of a few frames, or that a segment has all its nodes. It reports whether there were any.
-func (cu *Custodian) checkArrivals(ctx context.Context) bool {
-	frames, segments, all := cu.arrivals.next()
-	// Only the store's count tells damage. A collection drops a delta and its base at different
-	// moments, and a read between the two fails as it does for a delta whose base is lost.
-	before := cu.store.Losses()
+// readFrames checks the hashes of some frames, and reports whether none was wrong.
+func (cu *Custodian) readFrames(ctx context.Context, frames []chunk.Hash, pause func()) (right bool) {
 	room := chunk.NewRoom()
 	defer room.Release()
-	var skipped []chunk.Hash
+	before, failed := cu.store.Losses(), false
 	for _, h := range frames {
-		if all || rand.N(sampleOneIn) == 0 || !cu.store.IsDelta(h) {
-			_, _ = cu.store.Lend(ctx, h, room)
-		} else {
-			skipped = append(skipped, h)
+		if pause(); ctx.Err() != nil {
+			break
 		}
+		_, err := cu.store.Lend(ctx, h, room)
+		failed = failed || err != nil
+		cu.metrics.checked.Inc()
 	}
-	wrong := cu.store.Losses() > before
-	for _, h := range segments {
-		sound, err := cu.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
-		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && cu.HoldsWhole(h)
+	// Only the store's count tells damage. A collection drops a delta and its base at different
+	// moments, and a read between the two fails as it does for a delta whose base is lost.
+	return !failed || cu.store.Losses() == before
+}
+
+// CheckLoop makes the checks of copies that nobody waits for, until ctx ends.
+func (cu *Custodian) CheckLoop(ctx context.Context) {
+	for {
+		select {
+		case <-cu.arrivals.woken:
+		case <-ctx.Done():
+			return
+		}
+		cu.checkSuspects(ctx)
+		cu.vouchForRest(ctx)
 	}
-	cu.arrivals.done(skipped, wrong)
-	if cu.metrics.checked.Add(float64(len(frames) - len(skipped))); wrong {
-		cu.log.Warn("a copy is wrong or incomplete, and will be fetched again")
-		cu.Damaged()
+}
+
+func (cu *Custodian) checkSuspects(ctx context.Context) {
+	if !cu.readFrames(ctx, cu.arrivals.takeSuspects(), cu.pacer(ctx)) {
+		_ = cu.wrongCopy()
 	}
-	return len(frames)+len(segments) > 0
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
@@ -36,8 +38,8 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 		deltas = append(deltas, next.Hash)
 	}
 	checkAll := func() {
-		for cu.arrived(deltas[:32], nil); cu.checkArrivals(t.Context()); {
-		}
+		cu.arrivals.unread, cu.arrivals.suspect = deltas[:32], true
+		cu.checkSuspects(t.Context())
 	}
 	keepNothing := func(_, _ func(chunk.Hash) bool) error { return nil }
 	stats, err := store.Sweep(t.Context(), chunk.Sweep{Since: time.Now().Add(time.Hour), Mark: keepNothing, Pause: checkAll})
@@ -49,45 +51,109 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 	}
 }
 
-func TestShippedDeltasAreSampledUntilAFrameIsWrong(t *testing.T) {
-	const n = 8 * alwaysRead
+func custodianWithStore(t *testing.T) *Custodian {
+	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { store.Close() })
+	return &Custodian{store: store, host: idleHost{}, log: slog.New(slog.DiscardHandler), metrics: newMetrics()}
+}
+
+type idleHost struct{ Host }
+
+func (idleHost) ServingCalls() bool { return false }
+
+func TestSampleFrames(t *testing.T) {
+	const n = 32 * maxSavedChecks
 	for name, c := range map[string]struct {
-		wrongWhole, wrongDelta func(i int) bool
-		wantDamaged            int64
+		frames  int
+		wrong   func(i int) bool
+		queried int // the frame that a query reads afterwards
 	}{
-		"none is wrong":                         {},
-		"one whole frame, and one delta before": {func(i int) bool { return i == n/2 }, func(i int) bool { return i == 0 }, 2},
-		"half of the early deltas":              {nil, func(i int) bool { return i < n/2 && i%2 == 0 }, n / 4},
-		"the last delta":                        {nil, func(i int) bool { return i == n-1 }, 1},
+		"none_wrong":                 {n, func(int) bool { return false }, 1},
+		"last_of_a_small_epoch":      {maxSavedChecks, func(i int) bool { return i == maxSavedChecks-1 }, 1},
+		"faulty_source":              {n, func(i int) bool { return i > n/4 && i < n/2 && i%2 == 0 }, 1},
+		"one_long_after_a_wrong_one": {n, func(i int) bool { return i == 0 || i > n-5 }, 1},
+		"a_query_meets_one":          {n, func(i int) bool { return i == n/2 || i > n-4 }, n / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
-			if err != nil {
+			cu, base := custodianWithStore(t), chunk.New(make([]byte, 1<<10))
+			frames, wrong := []chunk.Frame{chunk.Raw(base)}, int64(0)
+			var hashes []chunk.Hash
+			for i := range c.frames {
+				f := chunk.Pack(chunk.New(fmt.Append(bytes.Clone(base.Data), i)), base)
+				if i%16 == 0 {
+					f = chunk.Raw(chunk.New(fmt.Append(nil, i)))
+				}
+				if c.wrong(i) {
+					f.Hash[0]++
+					wrong++
+				}
+				frames, hashes = append(frames, f), append(hashes, f.Hash)
+			}
+			if _, err := cu.store.PutFrames(frames); err != nil {
 				t.Fatal(err)
 			}
-			defer store.Close()
-			s := &Custodian{store: store, log: slog.New(slog.DiscardHandler), metrics: newMetrics()}
-			ship := func(f chunk.Frame, wrong func(int) bool, i int) {
-				if wrong != nil && wrong(i) {
-					f.Hash[0]++
-				}
-				if err := store.PutFrame(f); err != nil {
-					t.Fatal(err)
-				}
-				s.arrived([]chunk.Hash{f.Hash}, nil)
+			if err := cu.sampleFrames(t.Context(), hashes); err != nil && wrong == 0 {
+				t.Fatal(err)
 			}
-			base := chunk.New(make([]byte, 1<<10))
-			ship(chunk.Raw(base), nil, 0)
-			for i := range n {
-				if ship(chunk.Pack(chunk.New(fmt.Append(bytes.Clone(base.Data), i)), base), c.wrongDelta, i); i%16 == 0 {
-					ship(chunk.Raw(chunk.New(fmt.Append(nil, i))), c.wrongWhole, i)
-				}
+			if _, err := chunk.GetOne(t.Context(), cu.store, hashes[c.queried]); err != nil {
+				cu.Damaged() // as the peer does
 			}
-			for s.checkArrivals(t.Context()) {
-			}
-			if stats := store.Stats(); stats.Damaged != c.wantDamaged || c.wantDamaged == 0 && stats.ChunksRead > n/3 {
-				t.Errorf("%d frames were read, and %d of %d wrong ones were found", stats.ChunksRead, stats.Damaged, c.wantDamaged)
+			cu.checkSuspects(t.Context())
+			if stats := cu.store.Stats(); stats.Damaged != wrong || wrong == 0 && stats.ChunksRead > n/16 {
+				t.Errorf("%d frames were read, and %d of %d wrong ones were found", stats.ChunksRead, stats.Damaged, wrong)
 			}
 		})
+	}
+}
+
+// twoLeaves stores a segment of two leaves, or so many of its three nodes, from the top.
+func twoLeaves(t *testing.T, store *chunk.Store, value byte, nodes int) prolly.Subtree {
+	first, second := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{value}}), prolly.EncodeLeaf([][]byte{[]byte("x2")}, [][]byte{{value}})
+	inner := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("x1"), Hash: first.Hash, Count: 1}, {Key: []byte("x2"), Hash: second.Hash, Count: 1}})
+	for _, c := range []chunk.Chunk{inner, first, second}[:nodes] {
+		if err := store.Put(c, chunk.Chunk{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return prolly.Subtree{Anchor: []byte("x"), Hash: inner.Hash, Count: 2, Kind: prolly.Inner}
+}
+
+func TestSampleSegments(t *testing.T) {
+	for name, c := range map[string]struct{ before, nodes int }{"whole": {1, 3}, "leaf_left_out": {1, 2}, "all_left_out_after_many": {200, 0}} {
+		t.Run(name, func(t *testing.T) {
+			cu := custodianWithStore(t)
+			segments := append(slices.Repeat([]prolly.Subtree{twoLeaves(t, cu.store, 0, 3)}, c.before), twoLeaves(t, cu.store, 1, c.nodes))
+			if err := cu.sampleSegments(t.Context(), segments); (err == nil) != (c.nodes == 3) {
+				t.Errorf("with %d of a segment's 3 nodes: %v", c.nodes, err)
+			}
+		})
+	}
+}
+
+func TestAuditDaily(t *testing.T) {
+	c, start := repairState{due: thorough}, time.Now()
+	for hours, want := range []depth{0: thorough, 25: thorough, 49: quick, 50: thorough} {
+		if c.auditDaily(start.Add(time.Duration(hours) * time.Hour)); c.due != want {
+			t.Errorf("after %d hours, a pass has depth %d", hours, c.due)
+		}
+		c.due = quick
+	}
+}
+
+func TestVoucher(t *testing.T) {
+	cu := custodianWithStore(t)
+	whole, part := twoLeaves(t, cu.store, 0, 3), twoLeaves(t, cu.store, 1, 2)
+	if err := cu.MarkWhole([]prolly.Subtree{whole, part}); err != nil {
+		t.Fatal(err)
+	}
+	late := cu.voucher(t.Context(), time.Time{})
+	if late(whole.Hash) || late(part.Hash) {
+		t.Error("a request that had no time left vouched for an unread segment")
+	}
+	if cu.vouchForRest(t.Context()); !late(whole.Hash) || late(part.Hash) || cu.state.due != thorough {
+		t.Error("the segments were not read for the next request, or the incomplete one passed")
 	}
 }

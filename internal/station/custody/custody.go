@@ -4,7 +4,7 @@
 // keys the roster gives to it. Nobody hands out shares. Each station works out its own from the roster,
 // and five activities bring its disk into line.
 //
-// The copier (copier.go, transfer.go) fetches the new segments of each root from the stations that built
+// The copier (copier.go, transfer.go, source.go) fetches the new segments of each root from the stations that built
 // them. No boat waits for that, so it gives way to calls, for a limited time.
 //
 // A repair pass (schedule.go, repair.go) fetches what the station should hold and doesn't. It comes after
@@ -32,7 +32,7 @@
 //  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
 //     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
-//     under the same roster as this station's.
+//     under the same roster as this station's, and have read it (vouch.go).
 //  3. No root expires unless most witnesses have caught up and reported, or all stations have reported, and none does
 //     that any report needs. Nothing is dropped that is younger than the oldest work reported, as that work may
 //     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
@@ -117,7 +117,10 @@ type Custodian struct {
 	woken     chan struct{} // of capacity one: a repair pass is wanted
 	inventory inventoryState
 	collector collector
+	written   writtenLists
+	sealed    sealedBundles
 	arrivals  arrivals
+	vouched   vouched
 	auditors  chan struct{} // bounds the segments being verified
 	records   recordsLock
 	holders   atomic.Pointer[listedHolders]
@@ -135,7 +138,7 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 		copier: copier{woken: make(chan struct{}, 1), held: held},
 		host:   host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
 		woken:    make(chan struct{}, 1),
-		arrivals: arrivals{added: make(chan struct{}, 1)},
+		arrivals: arrivals{woken: make(chan struct{}, 1)},
 		auditors: make(chan struct{}, op.Workers()),
 		metrics:  newMetrics(),
 	}

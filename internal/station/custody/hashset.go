@@ -21,6 +21,12 @@ func (s *hashSet) add(h chunk.Hash) {
 	s.hashes[h] = true
 }
 
+func (s *hashSet) remove(h chunk.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.hashes, h)
+}
+
 func (s *hashSet) has(h chunk.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -33,6 +33,7 @@ type holdsRequest struct {
 	// stations might each take the other for the custodian, and both drop a copy.
 	Roster   chunk.Hash
 	Segments []chunk.Hash
+	Read     []bool `cbor:",omitempty"` // which of them count only if the station has read all of its copy
 	Runs     []commits
 	Root     chunk.Hash // if set, asks after its top tree and log
 	InInbox  bool       `cbor:",omitempty"` // only runs count that it is trying to have settled
@@ -55,8 +56,9 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
 		return a, nil
 	}
+	vouches := cu.voucher(ctx, time.Now().Add(vouchTime))
 	for i, h := range req.Segments {
-		if cu.HoldsWhole(h) && cu.canRead(ctx, h) {
+		if cu.HoldsWhole(h) && cu.canRead(ctx, h) && (i >= len(req.Read) || !req.Read[i] || vouches(h)) {
 			a.Segments = append(a.Segments, i)
 		}
 	}
@@ -236,7 +238,10 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 
 func (cu *Custodian) countSegmentHolders(ctx context.Context, roster *member.Roster, segments []prolly.Subtree) []int {
 	return cu.countHolders(ctx, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
-		func(req *holdsRequest, i int) { req.Segments = append(req.Segments, segments[i].Hash) })
+		func(req *holdsRequest, i int) {
+			req.Segments = append(req.Segments, segments[i].Hash)
+			req.Read = append(req.Read, cu.HoldsWhole(segments[i].Hash))
+		})
 }
 
 // countHolders returns how many other custodians hold each of n segments, or n runs.

@@ -75,6 +75,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 	if losses != c.losses {
 		c.losses, c.due, c.unsure = losses, thorough, true
 	}
+	c.auditDaily(time.Now())
 	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: cu.roster().Digest()}
 	if c.due = quick; c.roster != p.rosterWas || time.Since(c.lastFull) > fullInterval {
 		p.depth = max(p.depth, full)

@@ -38,11 +38,12 @@ const (
 type repairState struct {
 	repairs atomic.Int32 // under way, or waiting for their turn
 
-	running  op.Lock      // guards what follows
-	seen     *hashSet     // nodes of top trees and logs under which all of its share is held
-	runsOf   history.Root // its share of this root's runs is held
-	lastFull time.Time
-	missed   map[chunk.Hash]time.Time // since when each root has been incomplete
+	running   op.Lock      // guards what follows
+	seen      *hashSet     // nodes of top trees and logs under which all of its share is held
+	runsOf    history.Root // its share of this root's runs is held
+	lastFull  time.Time
+	lastAudit time.Time
+	missed    map[chunk.Hash]time.Time // since when each root has been incomplete
 
 	mu           sync.Mutex
 	head         history.Root
@@ -80,6 +81,13 @@ func (c *repairState) needs(d depth) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.due, c.unsure = max(c.due, d), true
+}
+
+// auditDaily makes the next pass thorough if none was for a day. The scrub can't find a node that a copy has left out.
+func (c *repairState) auditDaily(now time.Time) {
+	if c.due == thorough || now.Sub(c.lastAudit) > fullInterval {
+		c.due, c.lastAudit = thorough, now
+	}
 }
 
 // Ready reports whether a pass has found the station's share complete since it started, and the last one did too.
@@ -158,6 +166,7 @@ func (cu *Custodian) checkAll() {
 // Damaged tells the station that its store has lost chunks.
 func (cu *Custodian) Damaged() {
 	cu.state.needs(thorough)
+	cu.arrivals.doubt()
 	cu.wake()
 }
 

@@ -50,7 +50,7 @@ func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, kno
 	return segments, err
 }
 
-type metrics struct{ copied, taken, checked, rebuilds prometheus.Counter }
+type metrics struct{ copied, compared, sealed, served, taken, checked, rebuilds prometheus.Counter }
 
 func newMetrics() metrics {
 	counter := func(name, help string) prometheus.Counter {
@@ -58,6 +58,9 @@ func newMetrics() metrics {
 	}
 	return metrics{
 		copied:   counter("custody_copied_segments", "New segments that this station copied from their builders."),
+		compared: counter("custody_compared_segments", "Segments of which this station served a copy without a list of their new nodes."),
+		sealed:   counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
+		served:   counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
 		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been checked."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
@@ -66,7 +69,8 @@ func newMetrics() metrics {
 
 // Metrics sends custody's counters.
 func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
-	for _, c := range []prometheus.Counter{cu.metrics.copied, cu.metrics.taken, cu.metrics.checked, cu.metrics.rebuilds} {
+	m := cu.metrics
+	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.checked, m.rebuilds} {
 		c.Collect(to)
 	}
 }

@@ -21,9 +21,8 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// A custodian copies a new segment by naming the old ones that it holds. The source sends the nodes that
-// those lack, as they lie on its disk, and they are stored unread: most are small deltas, and checking one
-// costs nearly as much as building it. They are checked once the station is idle; see arrivals.go.
+// A custodian copies a new segment by naming the old ones that it holds. The source (source.go) sends the nodes that
+// those lack, as they lie on its disk, and they are stored without being decoded. arrivals.go says when they are checked.
 
 var copyMethod = link.Method{Name: "copy", Bulk: true, Idle: 2 * longestGiveWay}
 
@@ -31,10 +30,6 @@ const (
 	// copyBatch is how many segments one request asks for, and sourcesAtOnce how many stations are asked at a time.
 	copyBatch     = 256
 	sourcesAtOnce = 16
-	// maxOld is how many old segments a source compares a new one with.
-	maxOld = 64
-	// bundleBytes is how much goes in one message. The more frames are compressed together, the smaller each.
-	bundleBytes = 256 << 10
 	// copyStall is how long a source may send nothing, beyond the time for which it may give way.
 	copyStall = 5 * time.Second
 	// longestCopy bounds a request, or a source that trickles would hold up all later copies. A repair pass takes over.
@@ -45,10 +40,11 @@ const (
 
 type copyRequest struct {
 	Segments []wantedSegment `cbor:"1,keyasint,omitempty"`
-	Bases    []chunk.Hash    `cbor:"2,keyasint,omitempty"` // of deltas that were sent before
+	Bases    []chunk.Hash    `cbor:"2,keyasint,omitempty"` // stubs, of deltas that were sent before
 	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first
 }
 
+// A wantedSegment leaves out the spans that the source can do without. For a few edits, they would be a fifth of the bytes.
 type wantedSegment struct {
 	_       struct{} `cbor:",toarray"`
 	Segment prolly.Subtree
@@ -60,88 +56,6 @@ type copied struct {
 	_      struct{} `cbor:",toarray"`
 	Frames []byte   // a sealed chunk.Bundle
 	Whole  []int
-}
-
-func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
-	var req copyRequest
-	if err := stream.Recv(&req); err != nil {
-		return err
-	}
-	if len(req.Segments) > copyBatch {
-		return op.BadInput("a copy of more than %d segments was asked for", copyBatch)
-	}
-	defer cu.db.Work()()
-	out, until := &copySender{store: cu.store, stream: stream}, time.Now().Add(min(req.GiveWay, longestGiveWay))
-	for _, h := range req.Bases {
-		if err := out.send(h, true); err != nil {
-			return err
-		}
-	}
-	for i, w := range req.Segments {
-		if !cu.HoldsWhole(w.Segment.Hash) {
-			continue
-		}
-		if i == 0 || !slices.Equal(w.Segment.Anchor, req.Segments[i-1].Segment.Anchor) {
-			out.sent = nil // only the versions of one segment have nodes in common
-		}
-		if err := errors.Join(cu.afterCalls(ctx, until), out.sendSegment(ctx, w)); err != nil {
-			return err
-		}
-		out.whole = append(out.whole, i)
-	}
-	return out.flush()
-}
-
-type copySender struct {
-	store  *chunk.Store
-	stream *link.Stream
-	sent   map[chunk.Hash]bool
-	frames chunk.Bundle
-	whole  []int
-}
-
-func (s *copySender) sendSegment(ctx context.Context, w wantedSegment) error {
-	// Leaving out an old segment only has more sent. A top tree among them would have the whole atlas read.
-	w.Old = slices.DeleteFunc(w.Old[:min(len(w.Old), maxOld)], func(old prolly.Subtree) bool { return old.Kind != prolly.Leaf && old.Kind != prolly.Inner })
-	nodes, err := prolly.Added(ctx, s.store, []prolly.Subtree{w.Segment}, w.Old, func(prolly.Subtree) bool { return true })
-	for _, n := range nodes {
-		// Where the asker has an older version of a node, it nearly always has the base of its delta.
-		familiar := slices.ContainsFunc(w.Old, func(old prolly.Subtree) bool { return old.Span.Overlaps(n.Span) })
-		if err == nil {
-			err = s.send(n.Hash, !familiar)
-		}
-	}
-	return err
-}
-
-// send sends a chunk's frame. Sending its bases too takes less time than making it whole.
-func (s *copySender) send(h chunk.Hash, withBases bool) error {
-	if s.sent[h] {
-		return nil
-	} else if s.sent == nil {
-		s.sent = map[chunk.Hash]bool{}
-	}
-	stored := s.store.StoredAlone
-	if withBases {
-		stored = s.store.Stored
-	}
-	frames, err := stored(h)
-	for _, f := range frames {
-		if !s.sent[f.Hash] {
-			s.sent[f.Hash] = true
-			s.frames.Add(f)
-		}
-	}
-	if err != nil || s.frames.Len() < bundleBytes {
-		return err
-	}
-	return s.flush()
-}
-
-func (s *copySender) flush() error {
-	m := copied{Frames: s.frames.Seal(), Whole: s.whole}
-	s.whole = nil
-	return s.stream.Send(m)
 }
 
 // CopyNow fetches new segments from their builders, as far as that works. It is the cheap way for a job to catch up.
@@ -187,36 +101,59 @@ func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree
 	}
 }
 
-// withOld finds for each segment what this station holds of the same keys, in the last root that it has copied.
+// withOld finds for each segment what this station holds of the same keys: in the last root that it has copied, and of its own making.
 func (cu *Custodian) withOld(ctx context.Context, segments []prolly.Subtree) (wanted []wantedSegment) {
-	last := cu.copier.last()
-	for _, seg := range slices.SortedStableFunc(slices.Values(segments), byAnchor) {
-		if cu.HoldsWhole(seg.Hash) {
-			continue
+	segments = slices.SortedStableFunc(slices.Values(segments), byAnchor)
+	var before []prolly.Subtree
+	if last := cu.copier.last(); !last.Top.IsZero() && len(segments) > 0 {
+		before, _ = prolly.Segments(ctx, cu.store, last.Top, &prolly.Sweep{Spans: spansOf(segments)}) // without them, all is sent
+	}
+	for _, seg := range segments {
+		for len(before) > 0 && byAnchor(before[0], seg) < 0 && !before[0].Span.Overlaps(seg.Span) {
+			before = before[1:]
 		}
-		w := wantedSegment{Segment: seg}
-		if n := len(wanted); n > 0 && wanted[n-1].Segment.Span.Covers(seg.Span) && slices.Equal(wanted[n-1].Segment.Anchor, seg.Anchor) {
-			w.Old = wanted[n-1].Old
-		} else if !last.Top.IsZero() {
-			old, _ := prolly.Segments(ctx, cu.store, last.Top, prolly.Spans{seg.Span}) // without them, it is sent whole
-			w.Old = slices.DeleteFunc(old, func(old prolly.Subtree) bool { return !cu.HoldsWhole(old.Hash) })
+		var old []prolly.Subtree
+		for i := 0; i < len(before) && before[i].Span.Overlaps(seg.Span); i++ {
+			old = append(old, before[i])
 		}
-		wanted = append(wanted, w)
+		if own, ok := cu.written.latest(seg.Anchor); ok && (len(old) == 0 || own.Hash != old[0].Hash) {
+			old = append(old, own)
+		}
+		wanted = append(wanted, wantedWith(seg, slices.DeleteFunc(old, func(o prolly.Subtree) bool { return !cu.HoldsWhole(o.Hash) })))
 	}
 	return wanted
 }
 
-// copyFrom asks one station for segments, and marks those that it has.
+// spansOf returns the keys of some segments, which are in order but may overlap.
+func spansOf(segments []prolly.Subtree) (spans prolly.Spans) {
+	for _, seg := range segments {
+		last := max(len(spans)-1, 0)
+		spans = append(spans[:last], spans[last:].Union(prolly.Spans{seg.Span})...)
+	}
+	return spans
+}
+
+func wantedWith(seg prolly.Subtree, old []prolly.Subtree) wantedSegment {
+	for i := range old {
+		if old[i].Anchor = nil; old[i].Span.Covers(seg.Span) {
+			old[i].Span = prolly.Span{}
+		}
+	}
+	seg.Span = prolly.Span{}
+	return wantedSegment{Segment: seg, Old: old}
+}
+
+// copyFrom asks one station for segments, and marks those that it has. So it does with those that came before the copy broke off.
 func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wantedSegment, deadline time.Time) error {
 	if err := cu.afterCalls(ctx, deadline); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestCopy)
+	asking, cancel := context.WithTimeout(ctx, longestCopy)
 	defer cancel()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: deadline}
-	var whole, marked []prolly.Subtree
-	defer func() { cu.arrived(r.frames, marked) }() // frames stay even if the copy breaks off, or has none of what was asked for
-	err := r.ask(ctx, copyRequest{Segments: wanted}, func(m copied) error {
+	var whole []prolly.Subtree
+	stored := 0 // so many of those have no orphans
+	err := r.ask(asking, copyRequest{Segments: wanted}, func(m copied) (err error) {
 		for _, i := range m.Whole {
 			if i < 0 || i >= len(wanted) || len(whole) == len(wanted) {
 				return wire.ErrMalformed
@@ -224,26 +161,34 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 			whole = append(whole, wanted[i].Segment)
 		}
 		if r.orphanBytes > maxOrphanBytes {
-			return r.adoptOrphans(ctx)
+			err = r.adoptOrphans(asking)
 		}
-		return nil
+		if err == nil && len(r.orphans) == 0 {
+			stored = len(whole)
+		}
+		return err
 	})
 	if err == nil {
-		err = r.adoptOrphans(ctx)
+		err = r.adoptOrphans(asking)
 	}
-	if err != nil || len(whole) == 0 {
+	if err != nil {
+		whole = whole[:stored]
+	}
+	if len(whole) == 0 || errors.Is(err, errWrongCopy) || errors.Is(err, wire.ErrMalformed) {
 		return err
 	}
-	marked = whole
+	if err := cu.sampleSegments(context.WithoutCancel(ctx), whole); err != nil {
+		return err
+	}
 	cu.metrics.copied.Add(float64(len(whole)))
-	return cu.MarkWhole(whole)
+	return errors.Join(err, cu.MarkWhole(whole))
 }
 
 type copyReceiver struct {
 	*Custodian
 	source   member.ID
 	deadline time.Time
-	frames   []chunk.Hash
+	frames   int64
 
 	orphans     []chunk.Frame // deltas whose bases this station lacks
 	orphanBytes int
@@ -260,13 +205,13 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		return err
 	}
 	defer stream.Close()
-	moved := func() { op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: int64(len(r.frames))}) }
+	moved := func() { op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: r.frames}) }
 	stream.Watch(epoch.MovedInterval, moved)
 	req.GiveWay = max(time.Until(r.deadline), 0)
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
 	}
-	for in := new(chunk.Unbundler); ; {
+	for {
 		var m copied
 		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall + r.x.Slack())
 		if err := stream.Recv(&m); err == io.EOF {
@@ -277,7 +222,7 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if err := r.afterCalls(ctx, r.deadline); err != nil {
 			return err
 		}
-		if err := in.Each(m.Frames, r.put); err != nil {
+		if err := r.unbundle(ctx, m.Frames); err != nil {
 			return err
 		}
 		if err := got(m); err != nil {
@@ -289,24 +234,48 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	}
 }
 
-func (r *copyReceiver) put(f chunk.Frame) error {
-	if r.Entrust(f); len(r.frames) < maxUnchecked {
-		r.frames = append(r.frames, f.Hash)
-	}
-	err := r.store.PutFrame(f)
-	if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase && r.orphanBytes <= 2*maxOrphanBytes+chunk.MaxSize {
-		f.Body = slices.Clone(f.Body)
-		r.orphans, r.orphanBytes, err = append(r.orphans, f), r.orphanBytes+len(f.Body)+2*len(f.Hash), nil
-	}
-	return err
+var unbundlers = sync.Pool{New: func() any { return new(chunk.Unbundler) }}
+
+func (r *copyReceiver) unbundle(ctx context.Context, sealed []byte) error {
+	in := unbundlers.Get().(*chunk.Unbundler)
+	defer unbundlers.Put(in)
+	return in.Batches(sealed, func(frames []chunk.Frame) error {
+		for _, f := range frames {
+			r.Entrust(f)
+		}
+		r.frames += int64(len(frames))
+		return r.put(ctx, frames)
+	})
 }
+
+// put stores frames and checks a sample of them. It keeps those whose bases the station lacks.
+func (r *copyReceiver) put(ctx context.Context, frames []chunk.Frame) error {
+	orphans, err := r.store.PutFrames(frames)
+	if err != nil {
+		return err
+	}
+	stored := make([]chunk.Hash, 0, len(frames))
+	for _, f := range frames {
+		if len(orphans) == 0 || orphans[0].Hash != f.Hash {
+			stored = append(stored, f.Hash)
+			continue
+		} else if r.orphanBytes > 2*maxOrphanBytes+chunk.MaxSize {
+			return errNoBases
+		}
+		orphans, f.Body = orphans[1:], slices.Clone(f.Body)
+		r.orphans, r.orphanBytes = append(r.orphans, f), r.orphanBytes+len(f.Body)+2*len(f.Hash)
+	}
+	return r.sampleFrames(ctx, stored)
+}
+
+var errNoBases = errors.New("it sent deltas without their bases")
 
 // adoptOrphans fetches the bases that the station lacks. It does if it has skipped a version, or got the old one in another form.
 func (r *copyReceiver) adoptOrphans(ctx context.Context) error {
 	orphans, bases := r.orphans, map[chunk.Hash]bool{}
 	for _, f := range slices.Backward(orphans) {
 		bases[f.Base] = true
-		delete(bases, f.Hash) // it is the base of a later one
+		delete(bases, f.Hash.Stub()) // it is the base of a later one
 	}
 	if r.orphans, r.orphanBytes = nil, 0; len(bases) == 0 {
 		return nil
@@ -314,11 +283,9 @@ func (r *copyReceiver) adoptOrphans(ctx context.Context) error {
 	if err := r.ask(ctx, copyRequest{Bases: slices.Collect(maps.Keys(bases))}, func(copied) error { return nil }); err != nil {
 		return err
 	}
-	for _, f := range slices.Concat(orphans, r.orphans) {
-		if err := r.store.PutFrame(f); err != nil {
-			return err
-		}
+	orphans, r.orphans, r.orphanBytes = append(orphans, r.orphans...), nil, 0
+	if err := r.put(ctx, orphans); err != nil || len(r.orphans) == 0 {
+		return err
 	}
-	r.orphans, r.orphanBytes = nil, 0
-	return nil
+	return errNoBases
 }

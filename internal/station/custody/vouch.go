@@ -1,0 +1,82 @@
+package custody
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A mark may rest on a source's word (arrivals.go). So before another station gives up a whole copy,
+// or retires, each custodian reads all of its own.
+
+const (
+	// vouchTime is how long one request has segments read. The rest are read afterwards, for the next request.
+	vouchTime = holdsTimeout / 4
+	// maxReadNodes bounds the inner nodes that are remembered as read. The versions of a segment share most of them.
+	maxReadNodes = 1 << 16
+)
+
+// vouched is the marked segments of which this station has hashed every node since it started.
+type vouched struct {
+	segments hashSet
+
+	mu   sync.Mutex
+	rest map[chunk.Hash]bool // that requests had no time for
+}
+
+// voucher returns a function that reports whether all of a marked segment has been read, and was right. Until the deadline it reads it if need be.
+func (cu *Custodian) voucher(ctx context.Context, deadline time.Time) func(segment chunk.Hash) bool {
+	v, pause, read := &cu.vouched, cu.pacer(ctx), map[chunk.Hash]bool{}
+	return func(segment chunk.Hash) bool {
+		if v.segments.has(segment) {
+			return true
+		} else if time.Now().After(deadline) {
+			v.putOff(segment)
+			signal(cu.arrivals.woken)
+			return false
+		}
+		unread := func(sub prolly.Subtree) bool { return !read[sub.Hash] }
+		err := prolly.Walk(ctx, cu.store, []prolly.Subtree{{Hash: segment}}, nil, unread, func(sub prolly.Subtree, _ *prolly.Node) error {
+			if pause(); sub.Kind != prolly.Leaf {
+				read[sub.Hash] = true
+			}
+			return nil
+		})
+		if err != nil || len(read) > maxReadNodes {
+			clear(read)
+		}
+		if _, missing := errors.AsType[*chunk.MissingError](err); missing && cu.HoldsWhole(segment) {
+			cu.Damaged()
+		} else if err == nil {
+			v.segments.add(segment)
+		}
+		return err == nil
+	}
+}
+
+func (v *vouched) putOff(segment chunk.Hash) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.rest == nil {
+		v.rest = map[chunk.Hash]bool{}
+	}
+	v.rest[segment] = true
+}
+
+func (cu *Custodian) vouchForRest(ctx context.Context) {
+	v := &cu.vouched
+	v.mu.Lock()
+	rest := v.rest
+	v.rest = nil
+	v.mu.Unlock()
+	vouch := cu.voucher(ctx, time.Now().Add(fullInterval))
+	for segment := range rest {
+		if cu.checkSuspects(ctx); ctx.Err() == nil && cu.HoldsWhole(segment) {
+			vouch(segment)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package custody
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// To find what a segment has beyond older ones takes a walk of them all, which for a few edits costs more than the
+// build. So a station lists the nodes that its jobs have written. The lists only save time: without one, it walks.
+
+const (
+	// maxListed bounds the lists, in nodes of 32 bytes, and listOverhead is what the rest of a list counts as.
+	maxListed    = 1 << 19
+	listOverhead = 16
+	// listLife outlasts any lag at which large calls are still taken.
+	listLife = 3 * time.Minute
+	// maxVersions bounds the lists that one copy is made of. The versions between were not asked for, and may not be needed.
+	maxVersions = 4
+)
+
+// A writtenList says that each node of a segment is among the nodes, or in one of the old segments.
+type writtenList struct {
+	segment prolly.Subtree
+	old     []chunk.Hash
+	nodes   []chunk.Hash // children first
+	at      time.Time
+}
+
+// writtenLists is those of the segments that this station has built lately. The zero value has none.
+type writtenLists struct {
+	mu       sync.Mutex
+	all      []*writtenList // oldest first
+	byHash   map[chunk.Hash]*writtenList
+	byAnchor map[string]*writtenList // the latest
+	size     int
+}
+
+// Built tells the custodian which nodes a job has stored to make a segment of some old ones. It keeps them.
+func (cu *Custodian) Built(segment prolly.Subtree, old []prolly.Subtree, nodes []chunk.Hash) {
+	l := &writtenList{segment: segment, nodes: nodes, at: time.Now()}
+	for _, o := range old {
+		l.old = append(l.old, o.Hash)
+	}
+	if !segment.Hash.IsZero() && !slices.Contains(l.old, segment.Hash) {
+		cu.written.add(l)
+	}
+}
+
+func (w *writtenLists) add(l *writtenList) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.byHash == nil {
+		w.byHash, w.byAnchor = map[chunk.Hash]*writtenList{}, map[string]*writtenList{}
+	}
+	w.all, w.size = append(w.all, l), w.size+len(l.nodes)+listOverhead
+	w.byHash[l.segment.Hash], w.byAnchor[string(l.segment.Anchor)] = l, l
+	for len(w.all) > 0 && (w.size > maxListed || l.at.Sub(w.all[0].at) > listLife) {
+		oldest := w.all[0]
+		w.all[0], w.all, w.size = nil, w.all[1:], w.size-len(oldest.nodes)-listOverhead
+		if w.byHash[oldest.segment.Hash] == oldest {
+			delete(w.byHash, oldest.segment.Hash)
+		}
+		if w.byAnchor[string(oldest.segment.Anchor)] == oldest {
+			delete(w.byAnchor, string(oldest.segment.Anchor))
+		}
+	}
+}
+
+// latest returns the last segment that this station has built under an anchor.
+func (w *writtenLists) latest(anchor []byte) (_ prolly.Subtree, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if l := w.byAnchor[string(anchor)]; l != nil {
+		return l.segment, true
+	}
+	return prolly.Subtree{}, false
+}
+
+// beyond returns the nodes that make a segment whole beside some others, if the lists lead back to those
+// through versions that this station has kept.
+func (w *writtenLists) beyond(segment chunk.Hash, held, kept func(chunk.Hash) bool) (nodes []chunk.Hash, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	versions := []*writtenList{w.byHash[segment]}
+	for i := 0; i < len(versions); i++ {
+		// Most nodes of a version that has split since are another segment's.
+		if l := versions[i]; l == nil || i == maxVersions || !versions[0].segment.Span.Covers(l.segment.Span) {
+			return nil, false
+		}
+		for _, old := range versions[i].old {
+			if held(old) {
+				continue
+			} else if !kept(old) {
+				return nil, false
+			}
+			versions = append(versions, w.byHash[old])
+		}
+	}
+	for _, l := range slices.Backward(versions) {
+		nodes = append(nodes, l.nodes...)
+	}
+	return nodes, true
+}
