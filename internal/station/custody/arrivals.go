@@ -21,11 +21,11 @@ import (
 
 const (
 	// One frame in sampleOneIn is read, and as few segments are checked for having all their nodes.
-	sampleOneIn = 64
-	// Beyond those, a station checks so many frames a second, and saves up for so many. That is all of a small epoch.
-	checksPerSecond, maxSavedChecks = 256, 512
-	// segmentChecks is how many frames can be checked in the time for one segment.
-	segmentChecks = 32
+	sampleOneIn = 128
+	// Beyond those, a station reads so many frames a second, and saves up for so many. That is all of a few edits.
+	checksPerSecond, maxSavedChecks = 64, 128
+	// It gives as much time to segments. So many of their entries are looked up in the time for one frame.
+	entriesPerCheck = 512
 	// waryFor is how long everything is checked once a copy was wrong.
 	waryFor = 10 * time.Minute
 	// maxUnread bounds the frames that are remembered as left out of the sample.
@@ -37,18 +37,23 @@ type arrivals struct {
 	woken chan struct{} // of capacity one: CheckLoop has work
 
 	mu        sync.Mutex
-	saved     float64 // checks
-	savedAt   time.Time
+	frames, segments allowance
 	waryUntil time.Time
 	unread    []chunk.Hash // oldest first
 	suspect   bool         // they must be read after all
 }
 
+// An allowance is the checks that a station has saved up.
+type allowance struct {
+	checks float64
+	at     time.Time
+}
+
 // due reports whether to make a check of some cost. The caller holds mu.
-func (a *arrivals) due(cost float64, now time.Time) bool {
-	a.saved, a.savedAt = min(a.saved+checksPerSecond*now.Sub(a.savedAt).Seconds(), maxSavedChecks), now
-	if a.saved >= cost {
-		a.saved -= cost
+func (a *arrivals) due(saved *allowance, cost float64, now time.Time) bool {
+	*saved = allowance{min(saved.checks+checksPerSecond*now.Sub(saved.at).Seconds(), maxSavedChecks), now}
+	if saved.checks >= cost {
+		saved.checks -= cost
 		return true
 	}
 	return now.Before(a.waryUntil) || rand.N(sampleOneIn) == 0
@@ -60,7 +65,7 @@ func (a *arrivals) pickFrames(frames []chunk.Hash) (sample []chunk.Hash) {
 	defer a.mu.Unlock()
 	now := time.Now()
 	for _, h := range frames {
-		if a.due(1, now) {
+		if a.due(&a.frames, 1, now) {
 			sample = append(sample, h)
 		} else {
 			a.unread = append(a.unread, h)
@@ -70,10 +75,10 @@ func (a *arrivals) pickFrames(frames []chunk.Hash) (sample []chunk.Hash) {
 	return sample
 }
 
-func (a *arrivals) pickSegment() bool {
+func (a *arrivals) pickSegment(entries uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.due(segmentChecks, time.Now())
+	return a.due(&a.segments, float64(entries)/entriesPerCheck, time.Now())
 }
 
 // doubt has the frames read that the sample has left out.
@@ -109,7 +114,7 @@ func (cu *Custodian) sampleSegments(ctx context.Context, segments []prolly.Subtr
 	verdicts := map[chunk.Hash]bool{}
 	for _, seg := range segments {
 		sound := cu.store.Has(seg.Hash)
-		if sound && cu.arrivals.pickSegment() {
+		if sound && cu.arrivals.pickSegment(seg.Count) {
 			if sound, err = cu.isSound(ctx, prolly.Subtree{Hash: seg.Hash}, verdicts); err != nil && !errors.Is(err, prolly.ErrMalformed) {
 				return err
 			}

@@ -126,6 +126,9 @@ func TestSampleSegments(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cu := custodianWithStore(t)
 			segments := append(slices.Repeat([]prolly.Subtree{twoLeaves(t, cu.store, 0, 3)}, c.before), twoLeaves(t, cu.store, 1, c.nodes))
+			for i := range segments {
+				segments[i].Count = entriesPerCheck
+			}
 			if err := cu.sampleSegments(t.Context(), segments); (err == nil) != (c.nodes == 3) {
 				t.Errorf("with %d of a segment's 3 nodes: %v", c.nodes, err)
 			}

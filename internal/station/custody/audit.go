@@ -48,6 +48,7 @@ func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error 
 			answer.Finding, err = read(ctx, i)
 			return err
 		})
+		cu.auditIfMissing(req.Order.Segments[i].Hash, err)
 		if missing, ok := errors.AsType[*chunk.MissingError](err); ok && missing.Damaged {
 			answer.Damage = missing.Error()
 		} else if answer.Lacking = ok; !ok && err != nil {

@@ -75,6 +75,13 @@ func (cu *Custodian) unmark(segments []chunk.Hash) error {
 	return nil
 }
 
+// auditIfMissing takes the result of reading a segment from the store. A node that a copy has left out is no damage that the store would count.
+func (cu *Custodian) auditIfMissing(segment chunk.Hash, err error) {
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing && cu.HoldsWhole(segment) {
+		cu.Damaged()
+	}
+}
+
 // audit takes the marks from the segments of which the store has lost a node.
 func (cu *Custodian) audit(ctx context.Context) error {
 	var broken []chunk.Hash

@@ -51,6 +51,7 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 			w.Old = append(w.Old, last)
 		}
 		if err := errors.Join(cu.afterCalls(ctx, until), out.sendSegment(ctx, w, i)); err != nil {
+			cu.auditIfMissing(w.Segment.Hash, err)
 			return err
 		}
 		last = w.Segment

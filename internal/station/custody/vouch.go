@@ -2,7 +2,6 @@ package custody
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -49,9 +48,7 @@ func (cu *Custodian) voucher(ctx context.Context, deadline time.Time) func(segme
 		if err != nil || len(read) > maxReadNodes {
 			clear(read)
 		}
-		if _, missing := errors.AsType[*chunk.MissingError](err); missing && cu.HoldsWhole(segment) {
-			cu.Damaged()
-		} else if err == nil {
+		if cu.auditIfMissing(segment, err); err == nil {
 			v.segments.add(segment)
 		}
 		return err == nil
