@@ -36,11 +36,11 @@ const (
 type arrivals struct {
 	woken chan struct{} // of capacity one: CheckLoop has work
 
-	mu        sync.Mutex
+	mu               sync.Mutex
 	frames, segments allowance
-	waryUntil time.Time
-	unread    []chunk.Hash // oldest first
-	suspect   bool         // they must be read after all
+	waryUntil        time.Time
+	unread           []chunk.Hash // oldest first
+	suspect          bool         // they must be read after all
 }
 
 // An allowance is the checks that a station has saved up.
