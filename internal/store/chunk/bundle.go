@@ -42,7 +42,7 @@ func (b *Bundle) Add(f Frame) {
 	}
 	b.deltas = append(b.deltas, 0)
 	if rows, ok := packedRows(f.Body); ok && base == nil {
-		s.Steps = wire.AppendBytes(append(s.Steps, codecRows), rows.Steps)
+		s.Steps = wire.AppendBytes(append(s.Steps, f.Body[0]), rows.Steps)
 		s.Steps = binary.AppendUvarint(binary.AppendUvarint(s.Steps, uint64(len(rows.Text))), uint64(len(rows.Noise)))
 		s.Text, s.Noise = append(s.Text, rows.Text...), append(s.Noise, rows.Noise...)
 	} else {
@@ -52,7 +52,7 @@ func (b *Bundle) Add(f Frame) {
 }
 
 func packedRows(body []byte) (rowpack.Streams, bool) {
-	if len(body) == 0 || body[0] != codecRows {
+	if len(body) == 0 || body[0] != codecRows && body[0] != codecColumns {
 		return rowpack.Streams{}, false
 	}
 	rows, err := rowpack.Parse(body[1:])
@@ -149,13 +149,14 @@ type bundleReader struct {
 
 func (u *Unbundler) next(in *bundleReader) (f Frame) {
 	start := len(u.bodies)
-	switch in.deltas.text.Fill(f.Hash[:]); in.steps.Byte() {
+	in.deltas.text.Fill(f.Hash[:])
+	switch codec := in.steps.Byte(); codec {
 	case codecDelta:
 		in.deltas.bases.Fill(f.Base[:len(key{})])
 		u.bodies = in.deltas.appendNext(u.bodies)
-	case codecRows:
+	case codecRows, codecColumns:
 		rows := rowpack.Streams{Steps: in.steps.Bytes(), Text: in.text.Take(int(in.steps.Uvarint())), Noise: in.noise.Take(int(in.steps.Uvarint()))}
-		u.bodies = rows.Append(append(u.bodies, codecRows))
+		u.bodies = rows.Append(append(u.bodies, codec))
 	default:
 		copy(f.Base[:], in.steps.Bytes())
 		f.Body = in.noise.Take(int(in.steps.Uvarint()))
