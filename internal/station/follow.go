@@ -267,7 +267,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 	if a.Redoes != "" {
 		d.log.Info("a share is done again", "epoch", a.Order.Epoch, "stage", a.Order.Stage, "why", a.Redoes)
 	}
-	if a.Order == nil || a.Order.Stage == epoch.Sort {
+	if a.Order == nil || d.flights.Inline(a.Flight, a.Order.Stage).Rows() == 0 {
 		d.callers[a.To].post(func() (any, error) { return a.Down, nil })
 		return
 	}

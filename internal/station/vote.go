@@ -133,7 +133,7 @@ func (d *driver) publish(ctx context.Context, a epoch.Vote, frames, late []chunk
 	}
 	if len(late) > 0 {
 		copies.Top = &broadcast.LateTop{Root: a.Root.Hash, From: d.self}
-		defer d.spawn(func(ctx context.Context) { d.broadcast.SendTop(ctx, a.Root.Hash, late, d.scheduler.Pause) })
+		defer d.spawn(func(ctx context.Context) { d.broadcast.SendTop(ctx, a.Root.Hash, late) })
 	}
 	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
 	return epoch.Voted{Number: a.Number, Ancestry: ancestrySummary, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}

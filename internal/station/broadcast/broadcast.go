@@ -4,7 +4,7 @@
 // the first: megabytes, which the sequencer can't send to hundreds. It sends them
 // to the witnesses, with the vote. Every other station follows a witness or
 // another follower, and passes on what comes as it comes. If the lowest nodes of the
-// top tree are many, they follow the vote by the same ways, and nobody waits for them (top.go).
+// top tree are many, they follow the vote, and nobody waits for them (top.go).
 //
 // A broadcast only saves time. What a station misses it fetches, from the station that it follows if
 // that has it. So even a root whose frames went astray goes down the tree, and not from the sequencer to everyone.
@@ -12,6 +12,7 @@ package broadcast
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ const (
 	// bulletinBytes is the unit in which frames are passed on.
 	bulletinBytes = 128 << 10
 	// A follower that is maxBulletins behind is dropped.
-	maxBulletins = 1024
+	maxBulletins = 256
 	// longestSpread bounds the wait for a root whose frames were missed, while those of later roots keep coming.
 	longestSpread = 15 * time.Second
 )
@@ -46,8 +47,6 @@ type bulletin struct {
 	Root     *history.Root           `cbor:"2,keyasint,omitempty"`
 	Ancestry history.AncestrySummary `cbor:"3,keyasint,omitzero"`
 	Copies   *CopyNews               `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
-	Late     bool                    `cbor:"5,keyasint,omitempty"` // it is of top nodes that follow their root
-	Ended    chunk.Hash              `cbor:"6,keyasint,omitzero"`  // the root of which no more will follow
 }
 
 // CopyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
@@ -92,6 +91,7 @@ type Relay struct {
 	mu        sync.Mutex
 	followers map[chan bulletin]bool
 	upstream  member.ID // zero while this station follows nobody
+	early     []chunk.Frame
 }
 
 // New returns a relay that follows nobody. A running station also calls Serve, and runs Loop.
@@ -123,20 +123,20 @@ func (r *Relay) passFrames(frames []chunk.Frame, copies *CopyNews) {
 	if copies != nil {
 		r.pass(bulletin{Copies: copies})
 	}
-	for _, b := range bulletinsOf(frames) {
-		r.pass(b)
+	for _, piece := range piecesOf(frames) {
+		r.pass(bulletin{Frames: piece})
 	}
 }
 
-func bulletinsOf(frames []chunk.Frame) (bulletins []bulletin) {
+func piecesOf(frames []chunk.Frame) (pieces [][]chunk.Frame) {
 	first, size := 0, 0
 	for i, frame := range frames {
 		if size += len(frame.Body); size >= bulletinBytes || i == len(frames)-1 {
-			bulletins = append(bulletins, bulletin{Frames: frames[first : i+1]})
+			pieces = append(pieces, frames[first:i+1])
 			first, size = i+1, 0
 		}
 	}
-	return bulletins
+	return pieces
 }
 
 func (r *Relay) follow() (bulletins chan bulletin, leave func()) {
@@ -180,7 +180,9 @@ func (r *Relay) putFrames(frames []chunk.Frame, copies *CopyNews) {
 		}
 	}
 	for _, f := range frames {
-		_ = r.x.Store.PutFrame(f)
+		if _, lacksBase := errors.AsType[*chunk.MissingError](r.x.Store.PutFrame(f)); lacksBase {
+			r.keepEarly(f)
+		}
 	}
 	r.arrived.Ring()
 }
@@ -322,10 +324,6 @@ func (r *Relay) read(ctx context.Context, source member.ID, latest chan history.
 			return err
 		}
 		r.setUpstream(source)
-		if b.Late {
-			r.takeLate(b)
-			continue
-		}
 		r.passFrames(b.Frames, b.Copies)
 		r.putFrames(b.Frames, b.Copies)
 		if b.Root != nil {

@@ -44,8 +44,8 @@ func (c covers) add(rows epoch.Rows) {
 	}
 }
 
-// all returns keys that include all the rows that were added, as far as those lie within some spans.
-func (c covers) all(ctx context.Context, within prolly.Spans) (spans prolly.Spans) {
+// all returns keys that include all the rows that were added.
+func (c covers) all(ctx context.Context) (spans prolly.Spans) {
 	for _, one := range c.byTop {
 		var err error
 		if one.grid != nil {
@@ -54,9 +54,13 @@ func (c covers) all(ctx context.Context, within prolly.Spans) (spans prolly.Span
 		if one.grid == nil || err != nil {
 			one.grid, one.spans = nil, builder.Everything
 		}
-		spans = spans.Union(one.spans)
+		if spans == nil {
+			spans = one.spans
+		} else {
+			spans = spans.Union(one.spans)
+		}
 	}
-	return spans.Intersect(within)
+	return spans
 }
 
 // against returns what finds the tasks that may need some rows that were added. That is every task, if the rows

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewater/internal/merge/settle"
-	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -40,7 +39,7 @@ func TestHeldRowsAreGivenToEveryTaskThatMayNeedThem(t *testing.T) {
 		those := func(bits epoch.Bits) []int {
 			return slices.DeleteFunc(slices.Clone(all), func(i int) bool { return !bits.Has(i) })
 		}
-		spans := covers.all(t.Context(), builder.Everything)
+		spans := covers.all(t.Context())
 		untouched := func(i int) bool { return !spans.Overlaps(anchor(i), anchor(i+1)) }
 		if got := slices.DeleteFunc(slices.Clone(all), untouched); !slices.Equal(got, c.rows) {
 			t.Errorf("%s: segments %v are planned, not %v", name, got, c.rows)

@@ -369,7 +369,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if err != nil {
 		return e, err
 	}
-	touched := either{keys, &prolly.Sweep{Spans: covers.all(ctx, within)}}
+	touched := &touchedKeys{inline: keys, held: prolly.Sweep{Spans: covers.all(ctx)}, within: within}
 	if e.Tasks, err = prolly.PlanList(ctx, tops, a.Base.Top, added, removed, touched); err != nil {
 		return e, err
 	}
@@ -381,10 +381,16 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	return e, context.Cause(ctx)
 }
 
-// either selects what one of two selectors does.
-type either [2]prolly.Selector
+// touchedKeys selects where a stage's rows may lie. The cells of held rows may reach beyond the keys that the stage can change.
+type touchedKeys struct {
+	inline prolly.Keys
+	held   prolly.Sweep
+	within prolly.Spans
+}
 
-func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
+func (k *touchedKeys) Overlaps(lo, hi []byte) bool {
+	return k.held.Overlaps(lo, hi) && k.within.Overlaps(lo, hi) || k.inline.Overlaps(lo, hi)
+}
 
 // taskRows is what a task costs apart from its rows, in rows.
 const taskRows = 100

@@ -32,7 +32,11 @@ type row struct {
 // Decode parses a node, and rejects any encoding but the canonical one. It
 // doesn't check where the node ends; Check does.
 func Decode(c chunk.Chunk) (*Node, error) {
-	n := &Node{keys: make([]byte, 0, min(len(c.Data)/6, 4096)), rows: make([]row, 0, 48)}
+	keyBytes := len(c.Data) / 6
+	if len(c.Data) > 0 && Kind(c.Data[0]) != Leaf {
+		keyBytes = len(c.Data) * 3 / 4
+	}
+	n := &Node{keys: make([]byte, 0, min(keyBytes, 4096)), rows: make([]row, 0, 48)}
 	if err := n.decode(c); err != nil {
 		return nil, err
 	}

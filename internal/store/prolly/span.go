@@ -127,7 +127,7 @@ func (s Spans) Union(o Spans) Spans {
 
 // Intersect returns the keys that are in both s and o. It is never nil.
 func (s Spans) Intersect(o Spans) Spans {
-	both := make(Spans, 0, max(len(s), len(o)))
+	both := Spans{}
 	for len(s) > 0 && len(o) > 0 {
 		if len(s[0].Hi) == 0 || len(o[0].Hi) > 0 && bytes.Compare(o[0].Hi, s[0].Hi) < 0 {
 			s, o = o, s

@@ -38,13 +38,14 @@ func TestTopNodes(t *testing.T) {
 	t.Parallel()
 	t.Run("follow_the_vote", func(t *testing.T) {
 		f, boat := fleetWithLargeCommit(t, 8)
-		witness, want := f.Stations[1], boat.All("")
+		want, refuser := boat.All(""), f.Stations[2]
+		refuseAll(refuser, "top")
 		root := boat.SyncWith(f.Stations[7].Addr()).Root
 		showsAll(f, []string{root}, [][]string{want})
-		if witness.Served("top") == 0 {
-			t.Error("the vote carried them all")
-		}
 		for i, s := range f.Stations {
+			if i > 0 && s != refuser && s.Served("top") == 0 {
+				t.Errorf("station %d was not sent them after the vote", i)
+			}
 			if n := lackedTopNodes(s); n > 0 {
 				t.Errorf("station %d lacks %d", i, n)
 			}

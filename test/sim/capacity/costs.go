@@ -68,6 +68,7 @@ const (
 	inlineEdits    = 10_000
 	blockRows      = 2500
 	followersEach  = 8
+	branches       = 3
 	witnesses      = 5
 	askerBytes     = 3 << 20
 	voteBytes      = 256 << 10
