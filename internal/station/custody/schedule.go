@@ -46,9 +46,10 @@ type repairState struct {
 
 	mu           sync.Mutex
 	head         history.Root
-	roster       chunk.Hash
+	placement    member.Placement
 	runsHeld     history.Root // runsOf, for others to read
 	runsRoster   chunk.Hash   // under which that was found; zero while it is being checked again
+	runsDoubted  bool         // the next pass must not go by the saved mark
 	problem      error
 	due          depth
 	unsure       bool // something is known to have been lost since the last pass began
@@ -99,7 +100,14 @@ func (c *repairState) unfinished() bool {
 
 // InCustody reports whether this station is a custodian of a key.
 func (cu *Custodian) InCustody(key []byte) bool {
-	return slices.Contains(cu.roster().Custodians(key), cu.self)
+	return cu.roster().Keeps(cu.self, member.HashKey(key))
+}
+
+// keepsSegment is InCustody for a caller that remembers the answer, which holds until the roster's Placement changes.
+func (cu *Custodian) keepsSegment(anchor []byte) bool {
+	key := member.HashKey(anchor)
+	cu.homes.Pin(key)
+	return cu.roster().Keeps(cu.self, key)
 }
 
 // Whole reports whether this station holds its share of all that is retained.
@@ -111,7 +119,7 @@ func (cu *Custodian) Whole() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.problem == nil && !c.unsure && c.losses == losses && len(c.queued) == 0 && c.inventoryDue == sometime &&
-		c.head == cu.newest() && c.roster == cu.roster().Digest()
+		c.head == cu.newest() && c.placement == cu.roster().Placement()
 }
 
 // Problem returns why the last pass left this station without part of its share, if it did.
@@ -157,6 +165,7 @@ func (cu *Custodian) checkAll() {
 
 // Damaged tells the station that its store has lost chunks.
 func (cu *Custodian) Damaged() {
+	cu.doubtRuns()
 	cu.state.needs(thorough)
 	cu.wake()
 }
@@ -164,12 +173,13 @@ func (cu *Custodian) Damaged() {
 // RepairLoop fetches whatever this station should hold and doesn't: after it
 // joined, was away or lost its disk, or when another station has left.
 func (cu *Custodian) RepairLoop(ctx context.Context) {
-	cu.Damaged() // it may have stopped between finding damage and repairing it
+	cu.state.needs(thorough) // it may have stopped between finding damage and repairing it
 	for failures := 0; ; {
 		select {
 		case <-cu.woken: // this pass sees to it
 		default:
 		}
+		cu.homes.Await(ctx)
 		heads, roster := cu.host.HeadsChanged(), cu.x.Rosters.Changed()
 		pause := inventoryInterval + rand.N(inventoryInterval/2) // so that stations fall out of step
 		if err := cu.repairUntil(ctx, roster); errors.Is(err, errRosterChanged) {
@@ -226,7 +236,8 @@ func (cu *Custodian) repairUntil(ctx context.Context, rosterChanged <-chan struc
 func (cu *Custodian) Repair(ctx context.Context) error {
 	cu.state.repairs.Add(1)
 	defer cu.state.repairs.Add(-1)
-	cu.Damaged()
+	cu.state.needs(thorough)
+	cu.wake()
 	cutOff := func(since time.Time) bool {
 		return !peers.IsMajority(cu.x, func(id member.ID) bool { return id == cu.self || cu.x.Node.HeardSince(id, since) })
 	}

@@ -374,6 +374,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 		return e, err
 	}
 	e.Weights = weigh(&e.Tasks, sample)
+	f.placeSplits(ctx, a.Base, &e.Tasks, func(t int) int { return e.Weights[t] - taskRows })
 	touches := covers.against(&e.Tasks, scatteredRuns*(len(f.x.Rosters.Roster().Succession())+1))
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, touches(in.Rows))
