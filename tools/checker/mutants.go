@@ -61,11 +61,11 @@ func mutants() []mutant {
 		}}, "partition,split", []judge.Promise{judge.Fresh}},
 		// A boat that waits is none the worse for it, unless the call then fails.
 		{"early-hand-over", []edit{{"tidewater/internal/station/portcall.go",
-			"	if err := upload.Take(ctx, c.hello.Runs, settled); err != nil {", "	c.stream.Send(exchange.Notice{HandedOver: true}); if err := upload.Take(ctx, c.hello.Runs, settled); err != nil {",
+			"	err = upload.Take(", "	c.stream.Send(exchange.Notice{HandedOver: true}); err = upload.Take(",
 		}}, "sail", []judge.Promise{judge.HandedOver}},
 		// Segments are named by their hashes, so a bug in copies or replay gives no wrong answer. It leaves a returned root unreadable.
 		{"replay-nothing", []edit{{"tidewater/internal/station/sequencer/replay.go",
-			"case len(e.Lost) == 0:", "case true:",
+			"case len(e.Lost) == 0 && !e.TopLost:", "case true:",
 		}}, "window-lost,window-paused", []judge.Promise{judge.Available}},
 		// Stations say that all has its copies, but each segment stays with its builder.
 		{"skip-copies", []edit{{"tidewater/internal/station/custody/copier.go",
