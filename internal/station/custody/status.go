@@ -7,26 +7,27 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
 // counted is how many segments in this station's custody each node of a top tree lists, under one
-// roster. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
+// placement. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
 type counted struct {
-	mu     sync.Mutex
-	roster chunk.Hash
-	under  map[chunk.Hash]int64
-	last   int64
+	mu        sync.Mutex
+	placement member.Placement
+	under     map[chunk.Hash]int64
+	last      int64
 }
 
 // CountShare returns how many of the head's segments are in this station's custody.
 func (cu *Custodian) CountShare(ctx context.Context) int64 {
-	c, roster := &cu.counted, cu.roster().Digest()
+	c, placement := &cu.counted, cu.roster().Placement()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.roster != roster || len(c.under) > maxSeen {
-		c.roster, c.under = roster, map[chunk.Hash]int64{}
+	if c.placement != placement || len(c.under) > maxSeen {
+		c.placement, c.under = placement, map[chunk.Hash]int64{}
 	}
 	// Custody reports a top tree that is damaged. One that is only late leaves the count as it was.
 	if segments, err := cu.countUnder(ctx, history.Tree(cu.newest().Top), c.under); err == nil || cu.x.TopSender().IsZero() {
@@ -38,7 +39,7 @@ func (cu *Custodian) CountShare(ctx context.Context) int64 {
 func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {
 	unknown := func(sub prolly.Subtree) bool {
 		n, ok := known[sub.Hash]
-		if segments += n; sub.Anchor != nil && cu.InCustody(sub.Anchor) {
+		if segments += n; sub.Anchor != nil && cu.keepsSegment(sub.Anchor) {
 			segments++
 		}
 		return !ok && sub.Anchor == nil
@@ -54,7 +55,7 @@ func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, kno
 	return segments, err
 }
 
-type metrics struct{ copied, taken, checked, rebuilds prometheus.Counter }
+type metrics struct{ copied, compared, sealed, served, taken, checked, rebuilds prometheus.Counter }
 
 func newMetrics() metrics {
 	counter := func(name, help string) prometheus.Counter {
@@ -62,6 +63,9 @@ func newMetrics() metrics {
 	}
 	return metrics{
 		copied:   counter("custody_copied_segments", "New segments that this station copied from their builders."),
+		compared: counter("custody_compared_segments", "Segments of which this station served a copy without a list of their new nodes."),
+		sealed:   counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
+		served:   counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
 		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been checked."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
@@ -70,7 +74,8 @@ func newMetrics() metrics {
 
 // Metrics sends custody's counters.
 func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
-	for _, c := range []prometheus.Counter{cu.metrics.copied, cu.metrics.taken, cu.metrics.checked, cu.metrics.rebuilds} {
+	m := cu.metrics
+	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.checked, m.rebuilds} {
 		c.Collect(to)
 	}
 }

@@ -53,7 +53,7 @@ func (s *Store) revive(k key) bool {
 		if _, known := s.wrong.Load(placesOf(rows[i:])); known {
 			return false
 		}
-		if _, c, err := s.decodeChain(buf, rows[i:], nil); err != nil || c.sum() != c.Hash {
+		if _, c, err := s.decodeChain(buf, rows[i:], nil); err != nil || Sum(c.Data) != c.Hash {
 			if (err == nil || err == errDamaged) && s.readErrors.Load() == errorsBefore {
 				s.wrong.Store(placesOf(rows[i:]), true)
 			}
@@ -117,15 +117,6 @@ func (s *Store) Has(h Hash) bool {
 	return err == nil
 }
 
-// IsDelta reports whether the store holds the chunk as a delta, going by the index alone.
-func (s *Store) IsDelta(h Hash) bool {
-	var e entry
-	return s.shared(func() (err error) {
-		e, err = s.index.get(keyOf(h))
-		return err
-	}) == nil && e.isDelta()
-}
-
 // Get implements Source.
 func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 	buf := borrow()
@@ -184,19 +175,14 @@ func (s *Store) Frame(h Hash) (f Frame, c Chunk, err error) {
 // Stored returns the frames from which a chunk is read, each delta after its
 // base. Only their checksums are checked, which makes it the cheap way to copy
 // a chunk to a store that will check it when it reads it.
-func (s *Store) Stored(h Hash) ([]Frame, error) { return s.stored(h, maxDeltas+1) }
-
-// StoredAlone is Stored without the bases, for a store that is likely to have them.
-func (s *Store) StoredAlone(h Hash) ([]Frame, error) { return s.stored(h, 1) }
-
-func (s *Store) stored(h Hash, most int) (frames []Frame, err error) {
+func (s *Store) Stored(h Hash) (frames []Frame, err error) {
 	buf := borrow()
 	defer buf.release()
 	err = s.shared(func() error {
 		var scratch [maxDeltas + 1]row
 		rows, err := s.chain(scratch[:0], keyOf(h))
 		frames = frames[:0]
-		for i := min(len(rows), most) - 1; i >= 0 && err == nil; i-- {
+		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
 			var f Frame
 			if f, err = s.readFrame(buf, rows[i]); err == errDamaged {
 				err = cmp.Or(s.markDamaged(rows[i]), err)
@@ -215,15 +201,21 @@ func (s *Store) stored(h Hash, most int) (frames []Frame, err error) {
 // read returns a verified chunk and its stored frame, whose body is in buf. room may be nil.
 func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	var scratch [maxDeltas + 1]row
-	rows, err := s.chain(scratch[:0], keyOf(h))
-	if err != nil {
-		return Frame{}, Chunk{}, err
+	seen, ahead := s.sighting(), room.reading().ahead
+	rows := ahead.chain(keyOf(h), seen)
+	if rows == nil {
+		var err error
+		if rows, err = s.chain(scratch[:0], keyOf(h)); err != nil {
+			return Frame{}, Chunk{}, err
+		}
 	}
 	f, c, err := s.readChain(buf, rows, room)
 	if err == nil && c.Hash != h {
 		return Frame{}, Chunk{}, errAbsent // another chunk with the same key
 	}
-	s.chunksRead.Add(1)
+	if s.chunksRead.Add(1); ahead != nil {
+		c.seen = seen
+	}
 	return f, c, err
 }
 
@@ -231,7 +223,7 @@ func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 // it marks the frame that is to blame.
 func (s *Store) readChain(buf *buffer, rows []row, room *Room) (Frame, Chunk, error) {
 	f, c, err := s.decodeChain(buf, rows, room)
-	if err == nil && c.sum() == c.Hash {
+	if err == nil && s.passes(&c, rows[0].entry, room.reading()) {
 		return f, c, nil
 	}
 	if err != nil && err != errDamaged {
@@ -255,12 +247,15 @@ func (s *Store) decodeChain(buf *buffer, rows []row, room *Room) (f Frame, c Chu
 		between = borrow()
 		defer between.release()
 	}
-	if c.room = room; room == nil {
+	if room == nil {
 		room = new(Room)
 	}
 	for i, r := range slices.Backward(rows) {
-		if f, err = s.readFrame(buf, r); err != nil {
-			return Frame{}, Chunk{}, err
+		var ok bool
+		if f, ok = room.how.ahead.frame(s, r); !ok {
+			if f, err = s.readFrame(buf, r); err != nil {
+				return Frame{}, Chunk{}, err
+			}
 		}
 		into := &room.edited
 		if !r.isDelta() {
