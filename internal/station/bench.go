@@ -18,7 +18,13 @@ func (d *driver) sendPulses(ctx context.Context) {
 func (d *driver) setBench(bench epoch.Bench) {
 	outOfReach := map[member.ID]bool{}
 	for _, b := range bench {
-		if outOfReach[b.Station] = b.Why.OutOfReach(); !d.x.Health.Benched(b.Station) && (b.Station == d.self || d.machine.Leading()) {
+		if outOfReach[b.Station] = b.Why.OutOfReach(); d.benched().Of(b.Station) == b.Why {
+			continue
+		}
+		if b.Why == epoch.ThinLink {
+			d.x.Node.Shed(b.Station)
+		}
+		if b.Station == d.self || d.machine.Leading() {
 			d.log.Warn("a station is slow, and others take over its work", "peer", b.Station, "why", b.Why)
 		}
 	}

@@ -109,8 +109,22 @@ func (p *process) setBench(bench epoch.Bench) {
 		if p.bench.Of(b.Station) == 0 && p.machine.Leading() {
 			p.w.counts[benched]++
 		}
+		if b.Why == epoch.ThinLink && p.bench.Of(b.Station) != b.Why {
+			p.shed(p.w.station(b.Station))
+		}
 	}
 	p.bench = bench
+}
+
+// shed resets the streams over a station's link on which this process has much to send.
+func (p *process) shed(thin *station) {
+	for _, e := range p.ends {
+		if (e.at == thin || e.far.at == thin) && e.free-p.w.now > epoch.PulseInterval {
+			e.stalled, e.free = true, p.w.now
+			p.w.after(0, e.reset)
+			p.w.after(p.w.roundTrip(e.at, e.far.at), e.far.reset)
+		}
+	}
 }
 
 const benched = "station benched"

@@ -96,7 +96,7 @@ func (c *conn) fail(cause error) {
 	}
 	c.node.finish(c, cause)
 	c.out.close(net.ErrClosed)
-	if c.line.tcp != nil && (cause == errSilent || cause == errReplaced) {
+	if c.line.tcp != nil && (cause == errSilent || cause == errReplaced || cause == errShed) {
 		c.line.tcp.SetLinger(0) // abandoned requests must not arrive minutes later
 	}
 	c.line.Close()

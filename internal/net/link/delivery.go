@@ -1,6 +1,10 @@
 package link
 
-import "tidewater/internal/net/member"
+import (
+	"errors"
+
+	"tidewater/internal/net/member"
+)
 
 // A Delivery is how a node's sockets have got on between two looks.
 type Delivery struct {
@@ -33,4 +37,23 @@ func (n *Node) LookAtDelivery() Delivery {
 		l.looked, d.Sent, d.Received = now, d.Sent+now.arrived-was.arrived, d.Received+now.received-was.received
 	}
 	return d
+}
+
+// cloggedBytes is more than pings and short messages leave on their way.
+const cloggedBytes = 16 << 10
+
+var errShed = errors.New("the connection was given up to clear a thin link")
+
+// Shed clears the link of a member, which may be this one, for short messages. It resets this node's connections over
+// that link which are for bulk, or have much on its way. What they have not delivered is thrown away.
+func (n *Node) Shed(id member.ID) {
+	for _, c := range n.allConns() {
+		if c.line.tcp == nil || id != c.peer.ID && id != n.self.ID() {
+			continue
+		}
+		acked, known := bytesAcked(c.line.tcp)
+		if known && c.line.sent.Load()-acked > cloggedBytes || c == n.pooled(Target{ID: c.peer.ID}, true) {
+			c.fail(errShed)
+		}
+	}
 }

@@ -30,6 +30,11 @@ func (a *Assembler) Cleared() map[epoch.Name]bool {
 	return cleared
 }
 
+// Blocked counts the tasks so far that start from a segment whose custodians are all down.
+func (a *Assembler) Blocked() int {
+	return len(a.outOfReach(&a.stages[epoch.Documents])) + len(a.outOfReach(&a.stages[epoch.Indexes]))
+}
+
 // mayTouch reports whether some of the tasks may need the rows. Where inline rows lie is not known here.
 func (in *input) mayTouch(tasks []int) bool {
 	return len(tasks) > 0 && !in.result.Rows.Held() || slices.ContainsFunc(tasks, in.touches.Has)

@@ -41,6 +41,7 @@ type election struct {
 	session   int       // counts the streams on which a leader has been followed
 	leading   bool
 	ledAt     epoch.Time // when it last had a leader, or began to look for one
+	desertion
 }
 
 type peer struct {
@@ -49,6 +50,7 @@ type peer struct {
 	open    bool // there is a stream
 	since   epoch.Time
 	heard   epoch.Time // its last heartbeat or work, or else the dial
+	alive   epoch.Time // its last message of any kind
 	greeted bool       // it has sent one on this stream
 	first   epoch.Time // when
 	says    epoch.Heartbeat
@@ -58,7 +60,7 @@ type peer struct {
 // standsAside reports whether stations of lower rank needn't wait for this one to lead.
 func (p *peer) standsAside() bool { return p.failed || p.says.Unfit }
 
-// SetUnfit says whether this station's disk refuses writes.
+// SetUnfit says whether this station's disk refuses writes, or it is benched.
 func (e *election) SetUnfit(unfit bool) { e.unfit = unfit }
 
 // Leader returns the station that gets the offers, or zero, and a number that changes whenever they must be made again.
@@ -143,8 +145,9 @@ func (e *election) leave(id member.ID) {
 
 // Elect picks the sequencer and the way to it, and keeps streams to the stations that matter.
 func (e *election) Elect(now epoch.Time, own Candidate) {
+	e.doubt(now)
 	for _, p := range e.asked {
-		if p.open && now-p.heard > heartbeatTimeout+member.Slack(e.stations) {
+		if p.open && now-p.heard > heartbeatTimeout+member.Slack(e.stations) || e.deserts(now, p) {
 			e.out.Do(epoch.HangUp{To: p.id})
 			e.Broke(now, p.id)
 		}
@@ -238,7 +241,7 @@ func (e *election) whomToAsk(now epoch.Time, best claim, own Candidate) (ask []*
 			room--
 		}
 	}
-	for _, p := range []*peer{best.sequencer, best.by} {
+	for _, p := range append(e.successors(), best.sequencer, best.by) {
 		if p != nil && !slices.Contains(ask, p) {
 			ask = append(ask, p)
 		}

@@ -6,6 +6,7 @@
 // that names its sequencer. One that falls silent has failed, whether it has stopped, is
 // cut off, or its disk hangs. A station puts itself forward once all of higher rank have failed.
 // One whose disk is full or gives errors says so in its heartbeat, and then ranks after all that can write.
+// So does one that is benched. A large fleet gives up a silent sequencer once most stations doubt it (desertion.go).
 //
 // One rule then picks the sequencer from all that a station hears of, itself included: a firm
 // one, or else the one of highest rank. A sequencer is firm while most stations follow it. So one that

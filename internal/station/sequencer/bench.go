@@ -24,9 +24,10 @@ const (
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
 	// seatTime is about as long as a large epoch takes.
 	seatTime = 30 * time.Second
-	// A station returns after firstRest without a symptom. An idle one may show none, so the rest doubles each time,
-	// up to longestRest. It starts afresh once the station has worked for that long.
-	firstRest   = 5 * time.Second
+	// A station that was silent returns after briefRest without a symptom. A slow one may show none while it is idle,
+	// and so needs firstRest. The rest doubles each time, up to longestRest, until the station has worked for that long.
+	briefRest   = 5 * time.Second
+	firstRest   = seatTime
 	longestRest = 5 * time.Minute
 )
 
@@ -64,7 +65,7 @@ func (s *Sequencer) reviewBench() {
 		if st.symptom = 0; st.attached && st.pulsing {
 			judged = append(judged, st)
 		} else if !st.up {
-			st.benched, st.seatedTo = 0, 0 // that was no false suspicion
+			st.seatedTo = 0 // that was no false suspicion
 		}
 	}
 	// Among three, each holds all segments, and two must agree for anything to be saved.
@@ -151,7 +152,11 @@ func (s *Sequencer) seatStation(st *station, why epoch.Slowness) {
 	if s.now-st.ailedAt > st.rest+longestRest {
 		st.rest = 0
 	}
-	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, firstRest), longestRest)}
+	least := firstRest
+	if why == epoch.Silent {
+		least = briefRest
+	}
+	st.seat = seat{benched: why, benchedAt: s.now, ailedAt: s.now, rest: min(max(2*st.rest, least), longestRest)}
 }
 
 // reviewSeat takes a benched station's work away, or lets it return.
@@ -161,8 +166,8 @@ func (s *Sequencer) reviewSeat(st *station) {
 	}
 	if st.symptom.OutOfReach() && !st.benched.OutOfReach() && s.isDue(st) {
 		st.benched, st.benchedAt = st.symptom, s.now
-	} else if st.benched == epoch.Silent && st.symptom == epoch.ThinLink {
-		st.benched = st.symptom // which is why it seemed silent
+	} else if st.benched == epoch.Silent && st.symptom != epoch.Silent && s.isDue(st) {
+		st.benched, st.rest = st.symptom, max(st.rest, firstRest) // which is why it seemed silent
 	}
 	if st.benchedAt == s.now {
 		for a := range assemblersOf(s.atWork()) {
@@ -174,7 +179,7 @@ func (s *Sequencer) reviewSeat(st *station) {
 		st.remade = true
 		s.tellAll(func(a *assembler.Assembler) { a.Benched(s.now, st.id, st.benched) })
 	}
-	if s.now-st.ailedAt >= st.rest {
+	if s.now-st.ailedAt >= st.rest || st.benched == epoch.Silent && !st.up {
 		st.benched = 0
 	}
 }
@@ -198,14 +203,15 @@ func (s *Sequencer) showBench() {
 	}
 }
 
-// attachToBench takes a station's hello. One that an earlier sequencer has benched stays so.
+// attachToBench takes a station's hello. Those that an earlier sequencer has benched stay so, on their own word or this station's.
 func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	st.pulsing, st.quiet, st.ailing = false, 0, 0
-	if why := hello.Bench.Of(st.id); why != 0 && st.benched == 0 {
-		s.seatStation(st, why)
-		st.seatedTo = s.now + seatTime
+	for _, b := range hello.Bench {
+		if (b.Station == st.id || st.id == s.self) && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
+			s.seatStation(s.station(b.Station), b.Why)
+		}
 	}
-	if !slices.Equal(hello.Bench, s.shown) {
+	if s.showBench(); !slices.Equal(hello.Bench, s.shown) {
 		s.send(st.id, epoch.Down{Bench: new(append(epoch.Bench{}, s.shown...))})
 	}
 }

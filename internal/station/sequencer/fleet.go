@@ -130,12 +130,18 @@ func (f *fleet) Down() []member.ID {
 // Opened takes a station's new stream.
 func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration) {
 	s.Closed(now, id, false)
-	st := s.stations[id]
+	st := s.station(id)
+	st.open, st.distance = true, distance
+}
+
+// station lists one that is new.
+func (f *fleet) station(id member.ID) *station {
+	st := f.stations[id]
 	if st == nil {
 		st = &station{id: id}
-		s.stations[id], s.inOrder = st, append(s.inOrder, st)
+		f.stations[id], f.inOrder = st, append(f.inOrder, st)
 	}
-	st.open, st.distance = true, distance
+	return st
 }
 
 // Closed notes that a station's stream has ended. One that had fallen silent has been waited for already.
@@ -155,6 +161,9 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	if !st.attached {
 		s.attached, st.joined = s.attached+1, s.now
 		s.pardon(st.id)
+	}
+	if !st.up {
+		s.holding = holding{}
 	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied, st.disk = 0, hello.Disk

@@ -33,6 +33,7 @@
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
 // as when a whole group of custodians is down, the offers that can't have needed that group go on together.
+// Large ones that probably do are held (held.go).
 // The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
@@ -106,6 +107,7 @@ type term struct {
 	arrivals
 	progress
 	stuck
+	holding
 	voting
 	strays
 	handover
@@ -163,7 +165,9 @@ func (s *Sequencer) Roots() (roots []history.Root) {
 // SetRoster takes the roster.
 func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
 	s.beginRebalance()
-	s.setRoster(roster)
+	if s.setRoster(roster); s.term != nil {
+		s.holding = holding{}
+	}
 	s.advance(now)
 }
 

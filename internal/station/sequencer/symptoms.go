@@ -98,6 +98,7 @@ func (s *Sequencer) noteSymptoms(stations []*station) {
 		switch {
 		case st.quiet > s.usual.silence && st.id != s.self:
 			st.symptom = epoch.Silent
+			continue // the first pulse after a pause looks slow, and must not seem to have lasted
 		case st.pulse.Speed < s.usual.speed/slowFactor:
 			st.symptom = epoch.SlowProcessor
 		case st.pulse.Flush > s.usual.flush && s.usual.flushers > seatsFor(len(stations)):

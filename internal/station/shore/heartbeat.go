@@ -46,6 +46,8 @@ func (m *Machine) announce(now epoch.Time, newTerm bool) {
 	h := epoch.Heartbeat{Term: m.current.Term, Unfit: m.unfit()}
 	if h.Sequencer, h.Firm = m.intake.Following(); m.Leading() {
 		h.Sequencer, h.Firm = m.self, m.sequencer.Firm()
+	} else if m.intake.Doubts() {
+		h.Sequencer, h.Firm = member.ID{}, false
 	}
 	if newTerm {
 		h.Term++

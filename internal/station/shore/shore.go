@@ -41,16 +41,17 @@ type Machine struct {
 	sequencer *sequencer.Sequencer
 	owner     *owner.Owner
 
-	session  int
-	ready    bool
-	disk     string      // why the station can't write
-	misses   []member.ID // the stations that don't answer it
-	bench    epoch.Bench
-	holds    []chunk.Hash
-	backup   *epoch.Backup    // for the next sequencer
-	uncopied []epoch.Uncopied // likewise
-	replay   *epoch.Replay    // that the station waits for
-	directAt epoch.Time       // when it last used no relay
+	session    int
+	ready      bool
+	disk       string      // why the station can't write
+	misses     []member.ID // the stations that don't answer it
+	bench      epoch.Bench
+	holds      []chunk.Hash
+	backup     *epoch.Backup    // for the next sequencer
+	uncopied   []epoch.Uncopied // likewise
+	replay     *epoch.Replay    // that the station waits for
+	directAt   epoch.Time       // when it last used no relay
+	followedAt epoch.Time       // when it last had a stream to a sequencer
 	heartbeat
 }
 
@@ -102,6 +103,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.owner.Tick(now)
 		m.checkDisk(now)
 		m.giveUpReplay(now)
+		m.expireBench(now)
 	case epoch.DiskChecked:
 		m.checking = false
 		m.say(now, m.callers...)
@@ -149,9 +151,6 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	m.intake.Advance(now)
 	return m.out.Take()
 }
-
-// unfit reports whether the station should lead only if no other can.
-func (m *Machine) unfit() bool { return m.disk != "" || m.bench.Of(m.self) != 0 }
 
 // tell sends the sequencer something that the next one will be told too.
 func (m *Machine) tell(up epoch.Up) {
@@ -231,7 +230,7 @@ func (m *Machine) stepOwner(now epoch.Time, event epoch.Event) bool {
 }
 
 func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
-	if e.Heartbeat != nil {
+	if m.intake.Alive(now, e.From); e.Heartbeat != nil {
 		m.intake.Heard(now, e.From, *e.Heartbeat)
 		return
 	} else if leader, _ := m.intake.Leader(); e.From != leader {
@@ -256,9 +255,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.uncopied = append(m.uncopied, *e.Uncopied)
 		m.uncopied = slices.Delete(m.uncopied, 0, max(len(m.uncopied)-epoch.MaxUncopied, 0))
 	case e.Bench != nil:
-		m.bench = *e.Bench
-		m.intake.SetUnfit(m.unfit())
-		m.out.Do(m.bench)
+		m.setBench(*e.Bench)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
@@ -278,6 +275,7 @@ func (m *Machine) forget(name epoch.Name) {
 // follow holds the election, and says hello if there is a new stream to a sequencer.
 func (m *Machine) follow(now epoch.Time) {
 	led := m.Leading()
+	m.intake.SetCallers(len(m.callers))
 	m.intake.Elect(now, m.sequencer)
 	m.sequencer.Lead(now, m.Leading())
 	_, session := m.intake.Leader()
@@ -287,7 +285,9 @@ func (m *Machine) follow(now epoch.Time) {
 	m.session = session
 	m.intake.Restart(now)
 	sequencer, _ := m.intake.Following()
-	m.owner.Follow(sequencer)
+	if m.owner.Follow(sequencer); m.bench.Of(m.self) == epoch.ThinLink {
+		m.backup = nil // its pulses would wait behind that, and the standby has it too
+	}
 	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied),
 		Holds: m.holds, Misses: m.misses, Bench: m.bench}})
 	if m.replay != nil {
