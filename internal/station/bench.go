@@ -16,9 +16,9 @@ func (d *driver) sendPulses(ctx context.Context) {
 
 // setBench has all parts of the station turn to the benched ones last.
 func (d *driver) setBench(bench epoch.Bench) {
-	outOfReach := map[member.ID]bool{}
+	handicaps := map[member.ID]exchange.Handicap{}
 	for _, b := range bench {
-		if outOfReach[b.Station] = b.Why.OutOfReach(); d.benched().Of(b.Station) == b.Why {
+		if handicaps[b.Station] = handicapOf(b.Why); d.benched().Of(b.Station) == b.Why {
 			continue
 		}
 		if b.Why == epoch.ThinLink {
@@ -29,7 +29,17 @@ func (d *driver) setBench(bench epoch.Bench) {
 		}
 	}
 	d.bench.Store(&bench)
-	d.x.Health.SetBench(outOfReach)
+	d.x.Health.SetBench(handicaps)
+}
+
+func handicapOf(why epoch.Slowness) exchange.Handicap {
+	switch why {
+	case epoch.ThinLink:
+		return exchange.Choked
+	case epoch.Silent:
+		return exchange.OutOfReach
+	}
+	return exchange.Slow
 }
 
 // benched returns the bench, as the sequencer last told of it.

@@ -91,7 +91,7 @@ func (p *process) hear(locations []epoch.Location) {
 // among finds an item only at the builders that the process has heard of, or at the first n stations in its order.
 func (p *process) among(n int) finder {
 	return func(it *item) *station {
-		ids := slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil))
+		ids := slices.DeleteFunc(slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil)), p.isOutOfReach)
 		return p.firstHolder(it, len(ids), func(k int) *station { return p.w.station(ids[k]) })
 	}
 }
@@ -185,8 +185,8 @@ func (p *process) working() bool {
 // It begins again if it is hurried meanwhile, or a station goes down.
 func (p *process) copyQueued() {
 	roots, heads, hurried := slices.Clone(p.queue), p.heads, p.hurried
-	up := slices.DeleteFunc(slices.Clone(p.roster.ids), p.seemsDown)
-	urgent := func(it *item) bool { return hurried || slices.ContainsFunc(p.builders[string(it.key)], p.seemsDown) }
+	up := slices.DeleteFunc(slices.Clone(p.roster.ids), p.seemsLost)
+	urgent := func(it *item) bool { return hurried || slices.ContainsFunc(p.builders[string(it.key)], p.seemsLost) }
 	done := func(bool) {
 		p.sayHolds(heads)
 		if p.queue, p.previous = p.queue[len(roots):], roots[len(roots)-1]; len(p.queue) > 0 {
@@ -206,7 +206,7 @@ func (p *process) copyQueued() {
 					done(false)
 				}
 			})
-		case p.hurried || slices.ContainsFunc(up, p.seemsDown):
+		case p.hurried || slices.ContainsFunc(up, p.seemsLost):
 			p.after(copyDelay, p.copyQueued)
 		default:
 			p.after(epoch.TickInterval, func() { giveWay(replays) })

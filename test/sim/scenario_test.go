@@ -13,7 +13,12 @@ import (
 
 // loaded returns a fleet at rest that holds some documents, in a quarter as many segments.
 func loaded(seed uint64, stations, documents int) *world {
-	w := newWorld(config{seed: seed, stations: stations, costs: usualCosts, shape: shape{documents: documents, anchorEvery: 8}})
+	return loadedAs(config{seed: seed, stations: stations}, documents)
+}
+
+func loadedAs(c config, documents int) *world {
+	c.costs, c.shape = usualCosts, shape{documents: documents, anchorEvery: 8}
+	w := newWorld(c)
 	w.run(3 * time.Second)
 	b, all := w.addBoat(), make([]int, w.shape.documents)
 	for i := range all {

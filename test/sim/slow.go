@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -21,16 +22,28 @@ const (
 	hedgeInterval = 400 * time.Millisecond
 )
 
-func (w *world) thinLink(st *station) (end func()) { return switchOn(&st.thin) }
-
-func (w *world) wearDisk(st *station) (end func()) { return switchOn(&st.worn) }
-
-func switchOn(fault *bool) (end func()) {
-	if *fault {
+// thinLink ends by resetting the streams that are behind, as a message's time is fixed when it is sent.
+func (w *world) thinLink(st *station) (end func()) {
+	if st.thin {
 		return nil
 	}
-	*fault = true
-	return func() { *fault = false }
+	st.thin = true
+	return func() {
+		st.thin = false
+		for _, other := range w.fleet {
+			if other.process != nil {
+				other.process.shed(st)
+			}
+		}
+	}
+}
+
+func (w *world) wearDisk(st *station) (end func()) {
+	if st.worn {
+		return nil
+	}
+	st.worn = true
+	return func() { st.worn = false }
 }
 
 func timeFor(bytes, rate int) time.Duration {
@@ -128,6 +141,12 @@ func (p *process) shed(thin *station) {
 }
 
 const benched = "station benched"
+
+func (p *process) isOutOfReach(id member.ID) bool { return p.bench.Of(id).OutOfReach() }
+
+func (p *process) seemsLost(id member.ID) bool {
+	return p.seemsDown(id) || p.bench.Of(id) == epoch.ThinLink
+}
 
 // firstHolder returns the first of n stations from which an item can be had now, or nil. Benched ones come last.
 func (p *process) firstHolder(it *item, n int, nth func(int) *station) (last *station) {

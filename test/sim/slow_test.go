@@ -25,9 +25,10 @@ var slowFaults = map[string]func(*world, *station) (end func()){
 }
 
 // rush has a large call made for every two stations, and at least six, within three seconds. Small calls trickle in for twenty.
-func rush(t *testing.T, seed uint64, stations int, setUp func(*world), counts func(*station) bool) (w *world, small, large time.Duration) {
+func rush(t *testing.T, c config, setUp func(*world), counts func(*station) bool) (w *world, small, large time.Duration) {
 	t.Helper()
-	w = loaded(seed, stations, max(1200, 24*stations))
+	stations := c.stations
+	w = loadedAs(c, max(1200, 24*stations))
 	play(t, w, func() {
 		callAt := func(at time.Duration, n, documents int, edits uint64) {
 			w.after(at, func() {
@@ -71,13 +72,13 @@ func TestSlowStation_costs(t *testing.T) {
 			t.Run(fmt.Sprint(stations, "/", name), func(t *testing.T) {
 				t.Parallel()
 				elsewhere := func(st *station) bool { return st.number%sites != victim%sites }
-				_, usualSmall, usualLarge := rush(t, 1, stations, func(*world) {}, elsewhere)
+				_, usualSmall, usualLarge := rush(t, config{seed: 1, stations: stations}, func(*world) {}, elsewhere)
 				var smalls, larges []time.Duration
 				for _, share := range []float64{0.05, 0.25, 0.45, 0.65, 0.85} {
 					strike := func(w *world) {
 						w.after(time.Duration(share*float64(usualLarge)), func() { fault(w, w.fleet[victim]) })
 					}
-					_, small, large := rush(t, 1, stations, strike, elsewhere)
+					_, small, large := rush(t, config{seed: 1, stations: stations}, strike, elsewhere)
 					smalls, larges = append(smalls, small-usualSmall), append(larges, large-usualLarge)
 				}
 				t.Logf("small calls took %v and %v more; large ones %v and %v more", usualSmall, smalls, usualLarge, larges)
@@ -95,4 +96,126 @@ func TestSlowStation_costs(t *testing.T) {
 	}
 }
 
-var _ = epoch.Silent
+// overload has every station stall for up to some time, again and again, and change its speed in between.
+func overload(w *world, longest time.Duration) {
+	for _, st := range w.fleet {
+		var stall func(n uint64)
+		stall = func(n uint64) {
+			draw := func(of string, below time.Duration) time.Duration {
+				return time.Duration(hashOf(of, w.seed, uint64(st.number), n) % uint64(below))
+			}
+			st.slow = 1 + int(draw("slow", 3))
+			w.after(draw("gap", 8*longest), func() {
+				resume := w.pause(st)
+				w.after(draw("stall", longest), func() { resume(); stall(n + 1) })
+			})
+		}
+		stall(0)
+	}
+}
+
+// No stall is long enough for its station to be taken for down, so every suspicion is false.
+func TestSlowStation_falseSuspicionsDoNotSpread(t *testing.T) {
+	for stations, stall := range map[int]time.Duration{6: 4 * time.Second, 26: 4 * time.Second, 250: 8 * time.Second} {
+		t.Run(fmt.Sprint(stations), func(t *testing.T) {
+			t.Parallel()
+			var with, without time.Duration
+			var replays, usualReplays int
+			for seed := range uint64(max(1, 100/stations)) {
+				calm, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
+				w, _, large := rush(t, config{seed: seed, stations: stations}, func(w *world) { overload(w, stall) }, everywhere)
+				with, without = with+large, without+usual
+				most := max(2, stations/50) * int(1+w.now/(30*time.Second))
+				if n := w.counts[benched]; n > most {
+					t.Errorf("seed %d: %d stations were benched in %v", seed, n, w.now)
+				}
+				replays, usualReplays = replays+w.counts["replay planned"], usualReplays+calm.counts["replay planned"]
+			}
+			t.Logf("the slowest calls took %v in all, with %d replays; with no benching, %v and %d", with, replays, without, usualReplays)
+			if with > without*5/4 || replays > usualReplays*5/4 {
+				t.Error("that is too long, or too many")
+			}
+		})
+	}
+}
+
+// steadily makes a large call every ten seconds, and returns each change in whether a station is benched.
+func steadily(w *world, victim *station, length time.Duration) (changes []bool) {
+	was := w.fleet[1].process.bench.Of(victim.id) != 0
+	for i := range int(length / epoch.TickInterval) {
+		if i%100 == 0 {
+			w.newCall(w.fleet[1], w.someDocuments(100), 400_000)
+		}
+		w.run(epoch.TickInterval)
+		if is := w.fleet[1].process.bench.Of(victim.id) != 0; is != was {
+			changes, was = append(changes, is), is
+		}
+	}
+	return changes
+}
+
+func TestSlowStation_returnsWithoutFlapping(t *testing.T) {
+	for _, name := range []string{"processor", "disk", "link"} {
+		for _, victim := range []int{0, 5} {
+			t.Run(fmt.Sprint(name, "/", victim), func(t *testing.T) {
+				t.Parallel()
+				w := loaded(1, 6, 400)
+				play(t, w, func() {
+					end := slowFaults[name](w, w.fleet[victim])
+					if changes := steadily(w, w.fleet[victim], 3*time.Minute); len(changes) == 0 || len(changes) > 5 {
+						t.Errorf("while it was slow, it was benched and returned as %v", changes)
+					}
+					end()
+					if changes := steadily(w, w.fleet[victim], 4*time.Minute); !slices.Equal(changes, []bool{false}) {
+						t.Errorf("once it was sound, it was benched and returned as %v", changes)
+					}
+					w.checkEnd()
+				})
+			})
+		}
+	}
+}
+
+func TestSlowStation_amongThree(t *testing.T) {
+	for name, fault := range slowFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			try := func(noPulses bool) (*world, time.Duration, time.Duration) {
+				return rush(t, config{seed: 1, stations: 3, noPulses: noPulses},
+					func(w *world) { fault(w, w.fleet[2]) }, func(st *station) bool { return st.number != 2 })
+			}
+			_, usualSmall, usualLarge := try(true)
+			w, small, large := try(false)
+			t.Logf("the slowest calls took %v and %v, against %v and %v", small, large, usualSmall, usualLarge)
+			if w.counts[benched] > 0 || large > usualLarge*11/10 {
+				t.Errorf("that is too long, or some of %d benchings", w.counts[benched])
+			}
+		})
+	}
+}
+
+func TestShares_followSpeed(t *testing.T) {
+	t.Parallel()
+	took := func(noPulses bool) (sum time.Duration) {
+		for seed := range uint64(3) {
+			w := loadedAs(config{seed: seed, stations: 12, noPulses: noPulses}, 3000)
+			for _, st := range w.fleet {
+				st.slow = 1 + st.number%2
+			}
+			play(t, w, func() {
+				w.run(30 * time.Second)
+				for i := range 24 {
+					w.newCall(w.fleet[i%12], documentsOf(w, i, 150), 100_000)
+				}
+				w.awaitCalls()
+			})
+			_, large := slowest(w, everywhere)
+			sum += large
+		}
+		return sum
+	}
+	equal, measured := took(true), took(false)
+	if t.Logf("three bursts took %v with equal shares, and %v by speed", equal, measured); measured > equal*9/10 {
+		t.Error("that gains too little")
+	}
+}

@@ -9,19 +9,27 @@ import (
 
 // A bench is the stations that the sequencer has found to be up, but too slow to wait for. Only stations are told of it.
 type bench struct {
-	benched  map[member.ID]bool // and whether each is out of reach
+	benched  map[member.ID]Handicap
 	watchers map[*func()]member.ID
 }
 
+// A Handicap is what it means for others that a station is benched. Each includes those before it.
+type Handicap uint8
+
+const (
+	Slow       Handicap = iota + 1 // it is asked last
+	OutOfReach                     // nothing is copied to it or from it, as others make again what only it has
+	Choked                         // that will last, so such segments count as lost
+)
+
 var errBenched = op.Unreachable("the station is far slower than the others; ask another")
 
-// SetBench takes the benched stations, and for each whether it is [Health.OutOfReach].
-func (h *Health) SetBench(benched map[member.ID]bool) {
+// SetBench takes the benched stations.
+func (h *Health) SetBench(benched map[member.ID]Handicap) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for f, id := range h.watchers {
-		far, is := benched[id]
-		if wasFar, was := h.benched[id]; is && (!was || far && !wasFar) {
+		if benched[id] > h.benched[id] {
 			go (*f)()
 		}
 	}
@@ -29,11 +37,12 @@ func (h *Health) SetBench(benched map[member.ID]bool) {
 }
 
 // Benched reports whether a station, which may be this one, is too slow to wait for.
-func (h *Health) Benched(id member.ID) bool {
+func (h *Health) Benched(id member.ID) bool { return h.handicap(id) >= Slow }
+
+func (h *Health) handicap(id member.ID) Handicap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	_, is := h.benched[id]
-	return is
+	return h.benched[id]
 }
 
 func (h *Health) anyBenched() bool {
@@ -45,13 +54,11 @@ func (h *Health) anyBenched() bool {
 // Ailing reports whether a station is down or benched.
 func (h *Health) Ailing(id member.ID) bool { return h.Down(id) || h.Benched(id) }
 
-// OutOfReach reports whether a station is down, or so slow that others make again what only it has.
-func (h *Health) OutOfReach(id member.ID) bool {
-	h.mu.Lock()
-	far := h.benched[id]
-	h.mu.Unlock()
-	return far || h.Down(id)
-}
+// Choked reports whether a station has that handicap.
+func (h *Health) Choked(id member.ID) bool { return h.handicap(id) >= Choked }
+
+// OutOfReach reports whether a station has that handicap, or is down.
+func (h *Health) OutOfReach(id member.ID) bool { return h.Down(id) || h.handicap(id) >= OutOfReach }
 
 // AfterBenching runs f in a goroutine of its own whenever a station is put on the bench, until stop is called.
 func (h *Health) AfterBenching(id member.ID, f func()) (stop func()) {

@@ -25,7 +25,7 @@ const (
 	custodianStall = 1500 * time.Millisecond
 	gatherStall    = 6 * time.Second
 	maxStall       = time.Minute
-	// A benched source gets benchedHaste times less, and no more for what it sends.
+	// A source that is benched as out of reach gets benchedHaste times less, and no more for what it sends.
 	benchedHaste = 4
 )
 

@@ -39,8 +39,7 @@ func (h *Health) noteStall(id member.ID) {
 func (h *Health) doubtful(id member.ID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	_, benched := h.benched[id]
-	return benched || time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
+	return h.benched[id] >= Slow || time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
 }
 
 // Failed notes that id could not be reached, or answered wrongly.

@@ -198,11 +198,11 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	defer stalled.Stop()
 	hedge := func() { stalled.Reset(stall / benchedHaste) }
 	defer j.x.Health.AfterBenching(to.ID, hedge)()
-	if j.x.Health.Benched(to.ID) {
+	if j.x.Health.handicap(to.ID) >= OutOfReach {
 		hedge()
 	}
 	renew := func() {
-		if !j.x.Health.Benched(to.ID) {
+		if j.x.Health.handicap(to.ID) < OutOfReach {
 			stalled.Reset(stall)
 		}
 	}

@@ -143,9 +143,10 @@ type share struct {
 func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) (done bool) {
 	var all []prolly.Subtree
 	var shares, orphans []share
-	up := peers.Up(cu.x, peers.Others(cu.x))
+	lost := func(id member.ID) bool { return cu.x.Health.Down(id) || cu.x.Health.Choked(id) }
+	up := slices.DeleteFunc(peers.Others(cu.x), lost)
 	builderUp := func(seg prolly.Subtree) bool {
-		return !slices.ContainsFunc(cu.x.Builders.Of(seg.Anchor), cu.x.Health.Down)
+		return !slices.ContainsFunc(cu.x.Builders.Of(seg.Anchor), lost)
 	}
 	for _, root := range roots {
 		sh := share{Replay: epoch.Replay{Base: before, Root: root.Root}}
@@ -172,7 +173,7 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	defer interrupt()
 	go func() {
 		for op.Sleep(copying, 10*giveWayStep) == nil && time.Now().Before(deadline) {
-			if cu.copier.hurried.Load() || slices.ContainsFunc(up, cu.x.Health.Down) {
+			if cu.copier.hurried.Load() || slices.ContainsFunc(up, lost) {
 				interrupt()
 			}
 		}

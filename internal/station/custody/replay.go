@@ -68,7 +68,8 @@ func (cu *Custodian) surveyUp(ctx context.Context, segments []prolly.Subtree, hi
 // those that may be down no longer. An unlikely one that has a segment is noted as its builder, so that readers and copiers go there. That is how
 // a station finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
 func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
-	lost, unheard := cu.surveyUp(ctx, segments, nil)
+	choked := slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return !cu.x.Health.Choked(id) })
+	lost, unheard := cu.surveyUp(ctx, segments, choked)
 	askForAll := func(ctx context.Context, ids []member.ID) {
 		lost, ids = cu.survey(ctx, lost, ids, func([]byte) []member.ID { return ids })
 		unheard = without(unheard, ids)

@@ -11,8 +11,9 @@ import (
 )
 
 // A station that keeps showing a symptom (symptoms.go) is benched: other custodians are given its work, it gets no more,
-// and every station asks it last. It stays up, and its results still count. So benching starts no search, replay or
-// repair, and can be far quicker than taking a station for down. A sequencer that benches itself gives up the lead.
+// and every station asks it last. It stays up, and its results still count. So benching needs no search or repair,
+// and no replay of any epoch that is remembered. It can thus be far quicker than taking a station for down.
+// A sequencer that benches itself gives up the lead.
 //
 // Work that is done again slows other stations, which must not be benched in turn. So there are only a few seats, each
 // is given out once in seatTime, and none is while many stations ail. See journal/benching.md.
@@ -108,15 +109,17 @@ func (s *Sequencer) benchSilentSites(stations []*station) {
 func (s *Sequencer) benchWorst(stations []*station) {
 	var due []*station
 	free, ailing := seatsFor(len(stations)), 0
+	deaf := s.station(s.self).ailing > 0 // so others' silence may be its own doing
 	for _, st := range stations {
 		if st.benched != 0 && !st.withSite || s.now < st.seatedTo {
 			free--
 		}
-		if st.benched != 0 {
+		// Stations that fall silent together reach the limit up to a pulse apart.
+		quiet := st.quiet > s.usual.silence-epoch.PulseInterval && st.id != s.self
+		if st.benched != 0 || quiet && deaf {
 			continue
 		}
-		// Stations that fall silent together reach the limit up to a pulse apart.
-		if st.symptom != 0 || st.quiet > s.usual.silence-epoch.PulseInterval {
+		if st.symptom != 0 || quiet {
 			ailing++
 		}
 		if s.isDue(st) {
@@ -175,8 +178,11 @@ func (s *Sequencer) reviewSeat(st *station) {
 		}
 	}
 	// Published epochs may be minutes of work, so a large fleet first waits for the symptom to last.
-	if st.benched.OutOfReach() && st.symptom.OutOfReach() && !st.remade && s.now-st.benchedAt >= member.Slack(s.Size())/10 {
-		st.remade = true
+	lasts := st.benched == epoch.ThinLink || st.benched == epoch.Silent && st.symptom == epoch.Silent
+	if lasts && s.started && !st.remade && s.now-st.benchedAt >= member.Slack(s.Size())/10 {
+		if st.remade = true; st.benched == epoch.ThinLink {
+			s.revive() // it may have been the last sequencer
+		}
 		s.tellAll(func(a *assembler.Assembler) { a.Benched(s.now, st.id, st.benched) })
 	}
 	if s.now-st.ailedAt >= st.rest || st.benched == epoch.Silent && !st.up {
@@ -203,11 +209,11 @@ func (s *Sequencer) showBench() {
 	}
 }
 
-// attachToBench takes a station's hello. Those that an earlier sequencer has benched stay so, on their own word or this station's.
+// attachToBench takes a station's hello. Those that an earlier sequencer has found slow stay benched, on their own word or this station's.
 func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	st.pulsing, st.quiet, st.ailing = false, 0, 0
 	for _, b := range hello.Bench {
-		if (b.Station == st.id || st.id == s.self) && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
+		if (b.Station == st.id || st.id == s.self) && b.Why != epoch.Silent && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
 			s.seatStation(s.station(b.Station), b.Why)
 		}
 	}

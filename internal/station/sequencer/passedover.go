@@ -117,10 +117,10 @@ func (s *Sequencer) countMisses() map[member.ID]int {
 	return counts
 }
 
-// hidden lists the stations that are passed over because they can't be reached.
+// hidden lists the stations that are passed over because they can't be reached, or are benched for their links.
 func (s *Sequencer) hidden() (ids []member.ID) {
 	for _, st := range s.listed() {
-		if st.unreached > reachTimeout {
+		if st.unreached > reachTimeout || st.benched == epoch.ThinLink {
 			ids = append(ids, st.id)
 		}
 	}
