@@ -5,12 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-08  folder 6    Commits have headers. A ledger of imports stands beside the frozen import log of earlier folders.
-//	2027-01-08  protocol 7  Commits have headers, and records have stamps and origins.
-//	                        A result lists the records that may be in conflict.
-//	2027-01-08  shore 7     Descriptions of runs say whether their commits are old, and what they are copies of.
-//	                        A large fleet has six witnesses. Witnesses endorse shared tags.
-//	2027-01-08  socket 8    Logs give each commit's kind. Every import and revert makes a commit.
+//	2027-01-08  folder 7    Leaves may be packed in columns, and the index has fingerprints. The roster has the number of copies.
+//	2027-01-08  protocol 8  The tree may hold a classification. Frames may be packed in columns.
+//	2027-01-08  shore 8     A split keeps its custodians. Top nodes may follow their vote.
+//	2027-01-08  socket 9    A command's clock goes with it. There are calls for corrections, summaries and taxa.
 package version
 
 import (
@@ -20,16 +18,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 6
+	Folder = 7
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 7
+	Protocol = 8
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 7 can't read commits with headers.
-	OldestProtocol = 7
+	// ones would give wrong answers: those before protocol 8 would take taxa for records.
+	OldestProtocol = 8
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 7
+	Shore = 8
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 8
+	Socket = 9
 )
 
 // build is set by the linker; see the Makefile.
