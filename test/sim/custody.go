@@ -91,7 +91,7 @@ func (p *process) hear(locations []epoch.Location) {
 // among finds an item only at the builders that the process has heard of, or at the first n stations in its order.
 func (p *process) among(n int) finder {
 	return func(it *item) *station {
-		ids := slices.DeleteFunc(slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil)), p.isOutOfReach)
+		ids := slices.DeleteFunc(slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil)), p.isChoked)
 		return p.firstHolder(it, len(ids), func(k int) *station { return p.w.station(ids[k]) })
 	}
 }

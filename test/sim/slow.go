@@ -142,10 +142,10 @@ func (p *process) shed(thin *station) {
 
 const benched = "station benched"
 
-func (p *process) isOutOfReach(id member.ID) bool { return p.bench.Of(id).OutOfReach() }
+func (p *process) isChoked(id member.ID) bool { return p.bench.Of(id) == epoch.ThinLink }
 
 func (p *process) seemsLost(id member.ID) bool {
-	return p.seemsDown(id) || p.bench.Of(id) == epoch.ThinLink
+	return p.seemsDown(id) || p.isChoked(id)
 }
 
 // firstHolder returns the first of n stations from which an item can be had now, or nil. Benched ones come last.
