@@ -20,7 +20,6 @@ const (
 	maxResume = 48   // the longest substitution after which that is tried
 	nearby    = 2048 // bytes of the base, on either side of a change, that new rows may borrow from
 	tableBits = 11
-	tagBits   = 10 // what a window's number in a chunk of MaxSize leaves of 32
 	maxPasses = 64 // times that the search may compare as many bytes as the target has
 )
 
@@ -107,7 +106,7 @@ func (s *search) run(base, target []byte, limit int, known []Splice) bool {
 }
 
 func (s *search) indexNearGaps() {
-	clear(s.table[:])
+	s.table = windowTable{}
 	var last Splice
 	indexed := 0
 	for _, next := range s.known {
@@ -170,45 +169,78 @@ func (s *search) cover(target []byte, limit int) bool {
 	return true
 }
 
-// A windowTable finds the base's aligned windows by their hash. A slot holds a
-// window's number above more bits of its hash, which spare most misses a look at the base.
-type windowTable [1 << tableBits]uint32
+// A windowTable finds the base's aligned windows by their hash. The tags are more
+// bits of the hash, which spare most misses a look at the base.
+type windowTable struct {
+	tags [1 << tableBits]uint16
+	at   [1 << tableBits]uint32
+}
 
 func (t *windowTable) fill(base []byte, from int) {
-	number := uint32(from/window) << tagBits
-	for rest := base[min(len(base), from/window*window):]; len(rest) >= window; rest = rest[window:] {
-		slot, tag := hashWindow((*[window]byte)(rest))
-		t[slot] = number | tag
-		number += 1 << tagBits
+	for at := from / window * window; at <= len(base)-window; at += window {
+		slot, tag := hashWindow((*[window]byte)(base[at : at+window]))
+		t.tags[slot], t.at[slot] = tag, uint32(at)
 	}
+}
+
+// skip passes over the windows of b whose tags the table lacks, and returns how many those are.
+// It is the inner loop of the search, so it tries four at a time, and leaves the last few to the caller.
+func (t *windowTable) skip(b []byte) (n int) {
+	for ; n < len(b)-window-3; n += 4 {
+		w := (*[window + 3]byte)(b[n : n+window+3])
+		switch {
+		case t.mayHave((*[window]byte)(w[:])):
+			return n
+		case t.mayHave((*[window]byte)(w[1:])):
+			return n + 1
+		case t.mayHave((*[window]byte)(w[2:])):
+			return n + 2
+		case t.mayHave((*[window]byte)(w[3:])):
+			return n + 3
+		}
+	}
+	return n
+}
+
+func (t *windowTable) mayHave(w *[window]byte) bool {
+	slot, tag := hashWindow(w)
+	return t.tags[slot] == tag
 }
 
 // next returns the first place in target, from at on, where a splice starts, and its
 // place in base, or -1 for that. Just past the last splice, it may be that one that resumes.
 func (t *windowTable) next(base, target []byte, at int, last Splice) (_, from int) {
 	end, shift := len(target)-window+1, last.From-last.At
-	from = -1
-	for i, stop := max(at, last.end()), min(end, last.end()+maxResume, len(base)-shift-minResume+1); i < stop; i++ {
+	found, from := t.find(base, target, at, min(end, last.end()+maxResume))
+	for i, stop := max(at, last.end()), min(found+1, end, len(base)-shift-minResume+1); i < stop; i++ {
 		if word(base, i+shift) == word(target, i) {
-			end, from = i, i+shift
-			break
+			return i, i + shift
 		}
 	}
+	if from >= 0 {
+		return found, from
+	}
+	return t.find(base, target, found, end)
+}
+
+// find is next by the table alone, for places before end.
+func (t *windowTable) find(base, target []byte, at, end int) (_, from int) {
 	for ; at < end; at++ {
+		at += t.skip(target[at : end+window-1])
 		w := (*[window]byte)(target[at : at+window])
-		if slot, tag := hashWindow(w); t[slot]%(1<<tagBits) == tag {
-			if i := int(t[slot]>>tagBits) * window; i+window <= len(base) && *(*[window]byte)(base[i:]) == *w {
+		if slot, tag := hashWindow(w); t.tags[slot] == tag {
+			if i := int(t.at[slot]); i+window <= len(base) && *(*[window]byte)(base[i:]) == *w {
 				return at, i
 			}
 		}
 	}
-	return at, from
+	return at, -1
 }
 
-func hashWindow(w *[window]byte) (slot uint64, tag uint32) {
+func hashWindow(w *[window]byte) (slot uint64, tag uint16) {
 	const odd = 0x9e3779b97f4a7c15
-	h := (word(w[:], 0) ^ bits.RotateLeft64(word(w[:], 8), 29)) * odd >> (64 - tableBits - tagBits)
-	return h >> tagBits, uint32(h) % (1 << tagBits)
+	h := (binary.LittleEndian.Uint64(w[:]) + 9*binary.LittleEndian.Uint64(w[8:])) * odd >> (48 - tableBits)
+	return h >> 16, uint16(h)
 }
 
 func word(b []byte, i int) uint64 { return binary.LittleEndian.Uint64(b[i : i+8]) }

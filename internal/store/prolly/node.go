@@ -71,8 +71,11 @@ func (n *Node) decodeRows(at int) error {
 			return malformed(n.chunk.Hash, "has too many entries")
 		}
 		prev := keys[start:]
-		shared, next := lengthAt(data, at)
-		suffixLen, suffixAt := lengthAt(data, next)
+		shared, suffixLen, suffixAt := int(data[at]), int(data[min(at+1, len(data)-1)]), at+2
+		if shared|suffixLen >= 0x80 {
+			shared, suffixAt = lengthAt(data, at)
+			suffixLen, suffixAt = lengthAt(data, suffixAt)
+		}
 		valueLen, valueAt := lengthAt(data, suffixAt+suffixLen)
 		if at = valueAt + valueLen; at > len(data) || !follows(prev, shared, data[suffixAt:suffixAt+suffixLen]) {
 			return malformed(n.chunk.Hash, "has a bad row %d", len(rows))
@@ -86,11 +89,14 @@ func (n *Node) decodeRows(at int) error {
 	return nil
 }
 
-// lengthAt reads the shortest-form uvarint at data[at:], which can't exceed the
-// size of data. If there is none, next lies past the end.
+// lengthAt reads the shortest-form uvarint at data[at:], for a caller that checks
+// it against the size of data. If there is none, next lies past the end.
 func lengthAt(data []byte, at int) (length, next int) {
 	if at < len(data) && data[at] < 0x80 {
 		return int(data[at]), at + 1
+	}
+	if at+1 < len(data) && data[at+1]-1 < 0x7f { // as a record's is
+		return int(data[at]&0x7f) | int(data[at+1])<<7, at + 2
 	}
 	v, size := binary.Uvarint(data[min(at, len(data)):])
 	if size <= 0 || data[at+size-1] == 0 || v > uint64(len(data)) {

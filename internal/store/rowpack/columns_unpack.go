@@ -188,13 +188,10 @@ func (u *columnUnpacker) pattern() {
 	number, count, invalid := 0, 0, 0
 	for row := range numbers {
 		symbol := symbols.at(row)
-		other, more := symbol-stepEarlier, count+1
-		if symbol == stepNew {
-			other, count = more, more
-		}
-		if symbol != stepSame {
-			number = other
-		}
+		// A branch here would be guessed wrong half of the time. These are all ones, or zero.
+		same, isNew := (symbol-1)>>8, (symbol^stepNew-1)>>8
+		count -= isNew
+		number = number&same | count&isNew | (symbol-stepEarlier)&^(same|isNew)
 		numbers[row], invalid = uint8(number), invalid|(count-number)
 	}
 	u.counts[u.patterns], u.patterns, u.failed = uint8(count), u.patterns+1, u.failed || invalid < 0
