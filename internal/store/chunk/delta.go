@@ -15,12 +15,13 @@ import (
 // run's offset.
 
 const (
-	window    = 16   // bytes hashed to find a splice, and the stride at which the base is indexed
-	minResume = 8    // bytes that must agree to resume the last splice after a substitution
-	maxResume = 48   // the longest substitution after which that is tried
-	nearby    = 2048 // bytes of the base, on either side of a change, that new rows may borrow from
-	tableBits = 11
-	maxPasses = 64 // times that the search may compare as many bytes as the target has
+	window     = 16   // bytes hashed to find a splice, and the stride at which the base is indexed
+	minResume  = 8    // bytes that must agree to resume the last splice after a substitution
+	maxResume  = 48   // the longest substitution after which that is tried
+	nearby     = 2048 // bytes of the base, on either side of a change, that new rows may borrow from
+	tableBits  = 11
+	maxSplices = 1 << 14 // a usual leaf has a dozen
+	maxPasses  = 64      // times that the search may compare as many bytes as the target has
 )
 
 // A Splice is a stretch of N bytes that a new chunk has At one offset, and an old one From another.
@@ -84,7 +85,7 @@ func (s *search) release() {
 }
 
 // run fails if more than limit bytes stay uncovered. It also gives up if it compares the same
-// bytes over and over, as in a long stretch that repeats itself.
+// bytes over and over, or finds only tiny splices, as in a long stretch that repeats itself.
 func (s *search) run(base, target []byte, limit int, known []Splice) bool {
 	s.base, s.found, s.covered, s.budget = base, s.found[:0], 0, maxPasses*len(target)
 	if len(known) > 0 {
@@ -142,7 +143,7 @@ func (s *search) add(r Splice) {
 	}
 }
 
-// cover searches for the part of target that follows the last splice. It reports false if the budget runs out.
+// cover searches for the part of target that follows the last splice. It reports false if it gives up.
 func (s *search) cover(target []byte, limit int) bool {
 	base, last := s.base, s.last()
 	s.add(Splice{last.end(), last.From + last.N, commonPrefix(base[last.From+last.N:], target[last.end():])})
@@ -159,7 +160,7 @@ func (s *search) cover(target []byte, limit int) bool {
 		// Rows resemble each other, so earlier splices may have come from the wrong
 		// row. Growing backwards replaces them.
 		back := commonSuffix(base[:from], target[:at])
-		if s.budget -= r.N + back; s.budget < 0 {
+		if s.budget -= r.N + back; s.budget < 0 || len(s.found) >= maxSplices {
 			return false
 		}
 		s.add(Splice{at - back, from - back, r.N + back})

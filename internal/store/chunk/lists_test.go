@@ -1,10 +1,13 @@
 package chunk
 
 import (
+	"encoding/hex"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -105,4 +108,31 @@ func FuzzList(f *testing.F) {
 			t.Fatalf("reading all rows gives %v", err)
 		}
 	})
+}
+
+// This list, and what the table records of it, were written by a build whose rows had no fingerprints.
+func TestListsOfOlderFoldersAreRead(t *testing.T) {
+	const file = "" +
+		"0100000000000000000000000000000000000000000000000000000000000000010000000200000006000000040000000000000077cb2b98" +
+		"020000000000000000000000000000000100000000000000000000000000000005000000060000000e00000000000000000000006dc8a252" +
+		"0001000200000000020000009108304f"
+	const recorded = "\x01\x98\xa6\xd2\x3f\x02\x00"
+	disk := vfs.NewMem()
+	ls := newLists(t, disk, 1)
+	addRows(t, ls, map[key]entry{{9}: {}}) // which makes the folder
+	r := wire.NewReader([]byte(recorded))
+	check(t, ls.load(&r))
+	f, err := disk.Create(ls.all[0].path, vfs.WriteCategoryUnspecified)
+	check(t, err)
+	_, err = io.Copy(f, hex.NewDecoder(strings.NewReader(file)))
+	check(t, errors.Join(err, f.Close()))
+	want := []row{{key{1}, entry{location: location{1, 2, 3}, putAt: 4}}, {key{2}, entry{location: location{5, 6, 7}, base: key{1}}}}
+	for range 2 { // as they are, and then merged into a new list
+		rows, err := allRows(ls)
+		e, getErr := ls.get(key{2})
+		if err != nil || getErr != nil || !slices.Equal(rows[:2], want) || e != want[1].entry {
+			t.Fatalf("got %v (%v) and %v (%v)", rows, err, e, getErr)
+		}
+		addRows(t, ls, map[key]entry{{3}: e, {4}: e, {5}: e, {6}: e})
+	}
 }

@@ -4,6 +4,7 @@
 // imported, and a long script of one-record commits.
 //
 //	go run ./tools/bench corebench --profile scattered --records 10000000 merge
+//	GOMAXPROCS=1 go run ./tools/bench corebench --profile scattered --edits 50000 series
 //	go run ./tools/bench corebench --records 1000000 commits
 //
 // docs/benchmarks.md has the results, and says what each line means.
@@ -24,6 +25,7 @@ type bench struct {
 	peer        *fleet.Peer
 	edits       int
 	corrections int
+	calls       int
 	maxDisk     int64
 }
 
@@ -31,19 +33,21 @@ type bench struct {
 func Run(ctx context.Context, args []string) error {
 	var b bench
 	var setup fleet.Setup
-	flags := cli.Flags("corebench [FLAGS] import|merge|commits")
+	flags := cli.Flags("corebench [FLAGS] import|merge|series|commits")
 	setup.AddFlags(flags, 1_000_000)
 	flags.IntVar(&b.edits, "edits", 200_000, "in each version to merge, or the number of one-record commits")
 	flags.IntVar(&b.corrections, "corrections", -1, "percentage of edits that change a record (default: the profile's)")
+	flags.IntVar(&b.calls, "calls", 10, "in a series")
 	flags.Int64Var(&b.maxDisk, "max-disk", 0, "give up if the import's folder outgrows so many bytes")
 	flags.Parse(args)
 	then, ok := map[string]func(context.Context) error{
 		"import":  func(context.Context) error { return nil },
 		"merge":   b.merge,
+		"series":  b.series,
 		"commits": b.commits,
 	}[flags.Arg(0)]
 	if !ok || flags.NArg() != 1 {
-		return errors.New("after the flags, name one of import, merge and commits")
+		return errors.New("after the flags, name one of import, merge, series and commits")
 	}
 	if b.corrections < 0 {
 		b.corrections = setup.Profile.Corrections()

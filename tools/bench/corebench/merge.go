@@ -23,9 +23,12 @@ type signer struct{ *member.Identity }
 
 func (s signer) PublicKey() [32]byte { return s.ID() }
 
-// merge opens the folder in this process, as only the store can count nodes.
+// A measurer merges versions, and prints what that has cost.
+type measurer func(name string, versions ...history.Version) (history.Version, error)
+
+// inProcess opens the folder in this process, as only the store can count nodes.
 // Its memory is set as the command sets its own.
-func (b *bench) merge(ctx context.Context) error {
+func (b *bench) inProcess(ctx context.Context, run func(*atlas.DB, measurer) error) error {
 	debug.SetGCPercent(400)
 	debug.SetMemoryLimit(550 << 20)
 	self, err := member.Load(b.peer.Dir)
@@ -44,7 +47,7 @@ func (b *bench) merge(ctx context.Context) error {
 		return err
 	}
 	defer db.Close()
-	measure := func(name string, versions ...history.Version) (history.Version, error) {
+	return run(db, func(name string, versions ...history.Version) (history.Version, error) {
 		before, cpu, began := store.Stats(), fleet.ProcessUsage(os.Getpid()).CPU, time.Now()
 		root, err := db.Merge(ctx, versions...)
 		wall, after := time.Since(began), store.Stats()
@@ -52,8 +55,31 @@ func (b *bench) merge(ctx context.Context) error {
 			after.ChunksRead-before.ChunksRead, (after.BytesRead-before.BytesRead)/1e6,
 			after.ChunksWritten-before.ChunksWritten, (after.BytesWritten-before.BytesWritten)/1e6)
 		return history.Settled(root.Hash), err
-	}
+	})
+}
 
+// series settles one call on top of another, so that the later ones meet chains of deltas.
+func (b *bench) series(ctx context.Context) error {
+	return b.inProcess(ctx, func(db *atlas.DB, measure measurer) error {
+		base, root := db.Head(), db.Head()
+		for n := range uint64(b.calls) {
+			pending, err := b.commitVoyage(ctx, db, base, n+1)
+			if err != nil {
+				return err
+			}
+			if root, err = measure(fmt.Sprint("call ", n+1), root, pending); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (b *bench) merge(ctx context.Context) error {
+	return b.inProcess(ctx, func(db *atlas.DB, measure measurer) error { return b.mergeTwo(ctx, db, measure) })
+}
+
+func (b *bench) mergeTwo(ctx context.Context, db *atlas.DB, measure measurer) (err error) {
 	base := db.Head()
 	var pending, settled [2]history.Version
 	for i := range pending {
