@@ -2,6 +2,7 @@ package prolly
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -43,6 +44,37 @@ func TestSweepSelectsAsItsSpansDo(t *testing.T) {
 			if lo, hi := []byte{at}, []byte{at + 2}; sweep.Overlaps(lo, hi) != spans.Overlaps(lo, hi) {
 				t.Fatalf("they differ on key %d", at)
 			}
+		}
+	})
+}
+
+func TestAddedSegments(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var nodes chunk.Memory
+		var tops [2]chunk.Hash
+		var sides [2][]Subtree
+		step := rapid.SampledFrom([]int{1, 7, 500}).Draw(t, "step")
+		for side := range sides {
+			for i := range rapid.SampledFrom([]int{0, 3, 100, 3000}).Draw(t, "segments") {
+				s := Subtree{Count: 1, Kind: Leaf, Anchor: fmt.Appendf(nil, "d%05d", i)}
+				if s.Hash = chunk.Sum(s.Anchor); i%step == 0 {
+					s.Hash[0] += byte(side)
+				}
+				sides[side] = append(sides[side], s)
+			}
+			tops[side], _ = EditTop(t.Context(), &nodes, &nodes, chunk.Hash{}, sides[side])
+		}
+		all, _ := Segments(t.Context(), &nodes, tops[1], nil)
+		var want []Subtree
+		for i, s := range all {
+			if i >= len(sides[0]) || sides[0][i].Hash != s.Hash {
+				want = append(want, s)
+			}
+		}
+		asked := 0
+		got, err := AddedSegments(t.Context(), &nodes, tops[1], tops[0], func([]byte) bool { asked++; return true })
+		if err != nil || !reflect.DeepEqual(got, want) || asked != len(want) {
+			t.Fatalf("of %d segments that were added, it found %d, and asked about %d (%v)", len(want), len(got), asked, err)
 		}
 	})
 }
