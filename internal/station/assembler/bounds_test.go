@@ -56,10 +56,15 @@ func TestTheInlineRowsOfAnEpochAreBounded(t *testing.T) {
 		divided.Tasks.Add(prolly.Task{Span: prolly.Span{Lo: []byte{byte(id)}}})
 		divided.Weights = append(divided.Weights, 1)
 	}
+	divided.Weights[0] = 1000
 	w.assembler.Divided(0, divided)
-	derived := 0
+	derived, most := 0, 0
 	for _, a := range w.out.Take() {
-		derived += a.(epoch.SendDown).Order.InlineShare
+		share := a.(epoch.SendDown).Order.InlineShare
+		derived, most = derived+share, max(most, share)
+	}
+	if most < epoch.MaxInline/2 {
+		t.Errorf("the job that has all the rows may return only %d bytes inline", most)
 	}
 	if derived == 0 || derived > epoch.MaxInline {
 		t.Errorf("the jobs may return %d bytes inline", derived)

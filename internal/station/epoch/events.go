@@ -110,7 +110,7 @@ type (
 		Flight  Flight
 		Stage   Stage
 		Tasks   prolly.TaskList
-		Weights []int  // of each task: about how many rows it has
+		Weights []int  // of each task: TaskRows, and about how many rows it has
 		Touches []Bits // of each input that is held: the tasks for which it may have rows
 		Err     string
 	}
@@ -145,6 +145,9 @@ type (
 	// Gathered answers Gather, whether or not its commits were settled.
 	Gathered struct{ Root history.Root }
 )
+
+// TaskRows is what a task costs apart from its rows, in rows.
+const TaskRows = 100
 
 // A Verdict is what a plan makes of one offer.
 type Verdict struct {

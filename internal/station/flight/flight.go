@@ -373,8 +373,8 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if e.Tasks, err = prolly.PlanList(ctx, tops, a.Base.Top, added, removed, touched); err != nil {
 		return e, err
 	}
-	e.Weights = weigh(&e.Tasks, sample)
-	f.placeSplits(ctx, a.Base, &e.Tasks, func(t int) int { return e.Weights[t] - taskRows })
+	e.Weights = weigh(&e.Tasks, keys, sample)
+	f.placeSplits(ctx, a.Base, &e.Tasks, func(t int) int { return e.Weights[t] - epoch.TaskRows })
 	touches := covers.against(&e.Tasks, scatteredRuns*(len(f.x.Rosters.Roster().Succession())+1))
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, touches(in.Rows))
@@ -393,21 +393,20 @@ func (k *touchedKeys) Overlaps(lo, hi []byte) bool {
 	return k.held.Overlaps(lo, hi) && k.within.Overlaps(lo, hi) || k.inline.Overlaps(lo, hi)
 }
 
-// taskRows is what a task costs apart from its rows, in rows.
-const taskRows = 100
-
-// weigh estimates the work of each task from a sample of the rows' keys.
-func weigh(tasks *prolly.TaskList, sample [][]byte) []int {
-	weights := slices.Repeat([]int{taskRows}, tasks.Len())
-	for _, key := range sample {
-		t, starts := tasks.Search(key)
-		if !starts {
-			t--
-		}
-		if t >= 0 {
-			weights[t] += settle.SampleEvery
+// weigh estimates the work of each task from the keys of the inline rows, and a sample of those of the others.
+func weigh(tasks *prolly.TaskList, inline, sample [][]byte) []int {
+	weights := slices.Repeat([]int{epoch.TaskRows}, tasks.Len())
+	add := func(keys [][]byte, rows int) {
+		for _, key := range keys {
+			if t, starts := tasks.Search(key); starts {
+				weights[t] += rows
+			} else if t > 0 {
+				weights[t-1] += rows
+			}
 		}
 	}
+	add(inline, 1)
+	add(sample, settle.SampleEvery)
 	return weights
 }
 
