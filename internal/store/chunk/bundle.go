@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewater/internal/base/wire"
 	"tidewater/internal/store/rowpack"
 )
@@ -62,14 +60,6 @@ func packedRows(body []byte) (rowpack.Streams, bool) {
 // Len is about the size of the frames that were added.
 func (b *Bundle) Len() int { return b.rows.Len() + len(b.deltas) }
 
-// A BundleSum tells apart bundles of different frames. It is quick, and no defence against forgery.
-type BundleSum [4]xxh3.Uint128
-
-// Sum takes about a fiftieth of the time of Seal.
-func (b *Bundle) Sum() BundleSum {
-	return BundleSum{xxh3.Hash128(b.rows.Steps), xxh3.Hash128(b.rows.Text), xxh3.Hash128(b.rows.Noise), xxh3.Hash128(b.deltas)}
-}
-
 // Reset empties b, and keeps its memory.
 func (b *Bundle) Reset() {
 	b.rows.Reset()
@@ -87,7 +77,7 @@ func (b *Bundle) Seal() []byte {
 	defer spareColumns.Put(columns)
 	columns.reset()
 	for r := wire.NewReader(b.deltas); r.Len() > 0; {
-		columns.text = append(columns.text, r.Take(len(Hash{}))...)
+		columns.addHash(r.Take(hashSize))
 		if delta := r.Bytes(); len(delta) > 0 {
 			columns.add(key(delta), delta[len(key{}):])
 		}
@@ -124,11 +114,11 @@ func (u *Unbundler) Batches(sealed []byte, f func([]Frame) error) error {
 	if len(sealed) == 0 {
 		return nil
 	}
-	rest, err := u.columns.decompress(sealed)
+	deltas, rest, err := u.columns.decompress(sealed)
 	if err == nil {
 		err = u.rows.Decompress(rest)
 	}
-	in := bundleReader{wire.NewReader(u.rows.Steps), wire.NewReader(u.rows.Text), wire.NewReader(u.rows.Noise), u.columns.reader()}
+	in := bundleReader{wire.NewReader(u.rows.Steps), wire.NewReader(u.rows.Text), wire.NewReader(u.rows.Noise), deltas}
 	for err == nil && in.steps.Len() > 0 {
 		u.frames, u.bodies = u.frames[:0], u.bodies[:0]
 		for in.steps.Len() > 0 && len(u.frames) < batchFrames && len(u.bodies) < batchBytes {
@@ -149,7 +139,8 @@ type bundleReader struct {
 
 func (u *Unbundler) next(in *bundleReader) (f Frame) {
 	start := len(u.bodies)
-	in.deltas.text.Fill(f.Hash[:])
+	in.deltas.frames++
+	copy(f.Hash[:], in.deltas.hash(0))
 	switch codec := in.steps.Byte(); codec {
 	case codecDelta:
 		in.deltas.bases.Fill(f.Base[:len(key{})])

@@ -70,9 +70,9 @@ func FuzzUnbundle(f *testing.F) {
 	var u Unbundler
 	_ = u.Each(b.Seal(), func(Frame) error { return nil })
 	c := u.columns
-	f.Add(u.rows.Steps, u.rows.Text, u.rows.Noise, c.text, c.literals, c.places, c.lengths, c.offsets, c.bases)
+	f.Add(u.rows.Steps, u.rows.Text, u.rows.Noise, c.text, c.literals, c.places, c.lengths, c.offsets, make([]byte, 3*hashSize))
 	f.Fuzz(func(t *testing.T, steps, text, noise, c0, c1, c2, c3, c4, c5 []byte) {
-		columns := deltaColumns{text: c0, literals: c1, places: c2, lengths: c3, offsets: c4, bases: c5}
+		columns := deltaColumns{text: c0, literals: c1, places: c2, lengths: c3, offsets: c4, bases: c5, hashes: c5}
 		for _, sealed := range [][]byte{rowpack.Streams{Steps: steps, Text: text, Noise: noise}.Compress(columns.compress(nil)), text} {
 			_ = new(Unbundler).Each(sealed, func(f Frame) error {
 				_, _ = Unpack(f)

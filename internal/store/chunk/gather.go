@@ -57,7 +57,7 @@ func (s *Store) readTogether(buf *buffer, rows []row, f func(Frame)) error {
 			n++
 		}
 		p, start := s.packs.get(rows[0].pack), rows[0].offset
-		all := buf.sized(int((rows[n-1].offset+rows[n-1].size) - start))
+		all := buf.sized(int((rows[n-1].offset + rows[n-1].size) - start))
 		read := s.out.read(p, all, int64(start)) == nil
 		s.bytesRead.Add(int64(len(all)))
 		for _, r := range rows[:n] {
