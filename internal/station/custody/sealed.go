@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/store/chunk"
 )
 
@@ -14,28 +16,68 @@ const (
 	sealedLife = longestGiveWay + 5*time.Second
 )
 
-// sealedBundles lets the custodians of a segment share the work of compressing it, which is most of what serving a copy costs.
+// sealedBundles lets the custodians of a segment share the work of reading and compressing it.
 // None waits for another. One that falls too far behind has its bundles compressed again. The zero value is empty.
 type sealedBundles struct {
 	mu      sync.Mutex
-	waiting map[chunk.BundleSum]*sealedBundle
+	waiting map[xxh3.Uint128]*sealedBundle
 	bytes   int
 }
 
 type sealedBundle struct {
 	sealing sync.Once
 	data    []byte
+	nodes   int // of the queue, that are in it
+	err     error
 	takers  int // still to come
 	counted int // of its bytes
 	expiry  *time.Timer
 }
 
-// seal is b.Seal for one of so many takers. It reports whether another has done the work. The result must not be changed.
-func (s *sealedBundles) seal(b *chunk.Bundle, takers int) (data []byte, shared bool) {
+// A nodeQueue is nodes to be sent.
+type nodeQueue struct {
+	withBases []chunk.Hash // sending a delta's bases too takes less time than making it whole
+	alone     []chunk.Hash
+}
+
+func (q nodeQueue) len() int { return len(q.withBases) + len(q.alone) }
+
+func (q nodeQueue) after(n int) nodeQueue {
+	first := min(n, len(q.withBases))
+	return nodeQueue{q.withBases[first:], q.alone[n-first:]}
+}
+
+func (q nodeQueue) sum() xxh3.Uint128 {
+	h := xxh3.NewSeed(uint64(len(q.withBases)))
+	for _, nodes := range [...][]chunk.Hash{q.withBases, q.alone} {
+		for i := range nodes {
+			_, _ = h.Write(nodes[i][:]) // it never fails
+		}
+	}
+	return h.Sum128()
+}
+
+var spareBundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
+
+// seal makes a bundle of the first n nodes.
+func (q nodeQueue) seal(store *chunk.Store) (data []byte, n int, err error) {
+	b, left := spareBundles.Get().(*chunk.Bundle), q
+	defer spareBundles.Put(b)
 	defer b.Reset()
-	sum, shared := b.Sum(), true
+	if left.withBases, err = store.Gather(b, q.withBases, true, bundleBytes); err != nil {
+		return nil, 0, err
+	}
+	if left.alone, err = store.Gather(b, q.alone, false, bundleBytes); err != nil {
+		return nil, 0, err
+	}
+	return b.Seal(), q.len() - left.len(), nil
+}
+
+// take calls seal for one of so many takers of a queue, unless another has. The data must not be changed.
+func (s *sealedBundles) take(q nodeQueue, takers int, seal func() ([]byte, int, error)) (data []byte, n int, err error) {
+	sum := q.sum()
 	e := s.join(sum, takers)
-	e.sealing.Do(func() { e.data, shared = b.Seal(), false })
+	e.sealing.Do(func() { e.data, e.nodes, e.err = seal() })
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -43,19 +85,19 @@ func (s *sealedBundles) seal(b *chunk.Bundle, takers int) (data []byte, shared b
 		s.bytes, e.counted = s.bytes+len(e.data)-e.counted, len(e.data)
 	}
 	// Those that are here stay when it is full, as they are what the others will ask for first.
-	if e.takers--; e.takers <= 0 || s.bytes > maxSealedBytes {
+	if e.takers--; e.takers <= 0 || e.err != nil || s.bytes > maxSealedBytes {
 		s.drop(sum, e)
 	}
-	return e.data, shared
+	return e.data, e.nodes, e.err
 }
 
-func (s *sealedBundles) join(sum chunk.BundleSum, takers int) *sealedBundle {
+func (s *sealedBundles) join(sum xxh3.Uint128, takers int) *sealedBundle {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.waiting[sum]; e != nil {
 		return e
 	} else if s.waiting == nil {
-		s.waiting = map[chunk.BundleSum]*sealedBundle{}
+		s.waiting = map[xxh3.Uint128]*sealedBundle{}
 	}
 	e := &sealedBundle{takers: takers}
 	s.waiting[sum], e.expiry = e, time.AfterFunc(sealedLife, func() {
@@ -66,7 +108,7 @@ func (s *sealedBundles) join(sum chunk.BundleSum, takers int) *sealedBundle {
 	return e
 }
 
-func (s *sealedBundles) drop(sum chunk.BundleSum, e *sealedBundle) {
+func (s *sealedBundles) drop(sum xxh3.Uint128, e *sealedBundle) {
 	if e != nil && s.waiting[sum] == e {
 		delete(s.waiting, sum)
 		s.bytes -= e.counted

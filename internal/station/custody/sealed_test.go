@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"bytes"
 	"testing"
 
 	"tidewater/internal/store/chunk"
@@ -10,26 +11,19 @@ import (
 func TestSealedBundles(t *testing.T) {
 	const n = 2 * maxSealedBytes >> 20
 	var s sealedBundles
-	var b chunk.Bundle
-	for _, want := range []int{0, n/2 - 1} {
-		reused := 0
+	for _, want := range []int{n, n / 2} {
+		sealed := 0
 		for i := range byte(n) {
-			b.Add(chunk.Frame{Hash: chunk.Hash{i}, Body: make([]byte, 1<<20)})
-			data, shared := s.seal(&b, 2)
-			err := new(chunk.Unbundler).Each(data, func(f chunk.Frame) error {
-				if f.Hash[0] != i {
-					t.Errorf("bundle %d came in place of %d", f.Hash[0], i)
-				}
-				return nil
+			data, _, err := s.take(nodeQueue{alone: []chunk.Hash{{i}}}, 2, func() ([]byte, int, error) {
+				sealed++
+				return bytes.Repeat([]byte{i}, 1<<20), 1, nil
 			})
-			if err != nil || s.bytes > maxSealedBytes {
-				t.Fatalf("%d bytes wait: %v", s.bytes, err)
-			} else if shared {
-				reused++
+			if err != nil || data[0] != i || s.bytes > maxSealedBytes {
+				t.Fatalf("bundle %d came for %d, and %d bytes wait: %v", data[0], i, s.bytes, err)
 			}
 		}
-		if reused != want {
-			t.Errorf("%d bundles were shared, not %d", reused, want)
+		if sealed != want {
+			t.Errorf("%d bundles were sealed, not %d", sealed, want)
 		}
 	}
 }

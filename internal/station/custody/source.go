@@ -2,9 +2,7 @@ package custody
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -20,28 +18,23 @@ const (
 	// ownBundles is the number of new nodes from which a segment shares no bundle with another. Its bundles are
 	// then the same for all its custodians, whatever else they ask for.
 	ownBundles = 48
+	// sharedNodes is how many nodes of smaller segments are gathered before they are sent.
+	sharedNodes = 2048
 	// maxOld is how many old segments a source compares a new one with.
 	maxOld = 64
 )
-
-var spareBundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
 
 func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 	var req copyRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	if len(req.Segments) > copyBatch {
-		return op.BadInput("a copy of more than %d segments was asked for", copyBatch)
+	if len(req.Segments) > copyBatch || len(req.Bases) > maxBasesAsked {
+		return op.BadInput("a copy of more than %d segments or %d bases was asked for", copyBatch, maxBasesAsked)
 	}
 	defer cu.db.Work()()
-	out := &copySender{Custodian: cu, stream: stream, frames: spareBundles.Get().(*chunk.Bundle)}
-	defer spareBundles.Put(out.frames)
-	defer out.frames.Reset()
-	if err := out.send(req.Bases, true); err != nil {
-		return err
-	}
-	until := time.Now().Add(min(req.GiveWay, longestGiveWay))
+	out := &copySender{Custodian: cu, stream: stream, queue: nodeQueue{withBases: req.Bases}}
+	out.until = time.Now().Add(min(req.GiveWay, longestGiveWay))
 	var last prolly.Subtree
 	for i, w := range req.Segments {
 		if !cu.HoldsWhole(w.Segment.Hash) {
@@ -50,51 +43,51 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 		if w.Old = w.Old[:min(len(w.Old), maxOld)]; !last.Hash.IsZero() && slices.Equal(last.Anchor, w.Segment.Anchor) {
 			w.Old = append(w.Old, last)
 		}
-		if err := errors.Join(cu.afterCalls(ctx, until), out.sendSegment(ctx, w, i)); err != nil {
-			cu.auditIfMissing(w.Segment.Hash, err)
+		if err := out.sendSegment(ctx, w, i); err != nil {
 			return err
 		}
 		last = w.Segment
 	}
-	return out.flush()
+	return out.flush(ctx)
 }
 
 // A copySender answers one request for copies.
 type copySender struct {
 	*Custodian
 	stream *link.Stream
-	frames *chunk.Bundle
-	whole  []int
-	takers int // the stations that will want these frames
+	until  time.Time // it gives way to calls
+	queue  nodeQueue
+	whole  []int // the positions of the segments that end in the queue
+	takers int   // the stations that will want these nodes
 }
 
-// sendSegment sends the segment at a position of the request.
+// sendSegment sends or queues the segment at a position of the request.
 func (s *copySender) sendSegment(ctx context.Context, w wantedSegment, position int) error {
-	alone, withBases, err := s.lacking(ctx, w)
-	large := len(alone)+len(withBases) >= ownBundles
+	nodes, err := s.lacking(ctx, w)
+	large := nodes.len() >= ownBundles
 	if err == nil && large {
-		err = s.flush()
+		err = s.flush(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	s.takers = len(without(s.roster().Custodians(w.Segment.Anchor), []member.ID{s.self}))
-	if err := errors.Join(s.send(withBases, true), s.send(alone, false)); err != nil {
-		return err
-	}
-	if s.whole = append(s.whole, position); large {
-		return s.flush()
+	s.queue = nodeQueue{append(s.queue.withBases, nodes.withBases...), append(s.queue.alone, nodes.alone...)}
+	if s.whole = append(s.whole, position); large || s.queue.len() >= sharedNodes {
+		return s.flush(ctx)
 	}
 	return nil
 }
 
-// lacking lists the nodes of a segment that the asker lacks: those of whose deltas it nearly always has the bases, and the others.
-func (s *copySender) lacking(ctx context.Context, w wantedSegment) (alone, withBases []chunk.Hash, _ error) {
+// lacking lists the nodes of a segment that the asker lacks.
+func (s *copySender) lacking(ctx context.Context, w wantedSegment) (q nodeQueue, _ error) {
 	held := func(h chunk.Hash) bool {
 		return slices.ContainsFunc(w.Old, func(old prolly.Subtree) bool { return old.Hash == h })
 	}
 	if nodes, ok := s.written.beyond(w.Segment.Hash, held, s.HoldsWhole); ok {
-		return nodes, nil, nil
+		return nodeQueue{alone: nodes}, nil
+	} else if err := s.afterCalls(ctx, s.until); err != nil {
+		return q, err
 	}
 	s.metrics.compared.Inc()
 	// Leaving out an old segment only has more sent. A top tree among them would have the whole atlas read.
@@ -103,36 +96,41 @@ func (s *copySender) lacking(ctx context.Context, w wantedSegment) (alone, withB
 	slices.SortStableFunc(nodes, leavesFirst)
 	for _, n := range nodes {
 		if slices.ContainsFunc(w.Old, func(old prolly.Subtree) bool { return old.Span.Overlaps(n.Span) }) {
-			alone = append(alone, n.Hash)
+			q.alone = append(q.alone, n.Hash) // where the asker has an older node, it nearly always has the base
 		} else {
-			withBases = append(withBases, n.Hash)
+			q.withBases = append(q.withBases, n.Hash)
 		}
 	}
-	return alone, withBases, err
+	s.auditIfMissing(w.Segment.Hash, err)
+	return q, err
 }
 
 // leavesFirst is about the order in which nodes lie on the disk.
 func leavesFirst(a, b prolly.Subtree) int { return int(a.Kind) - int(b.Kind) }
 
-// send sends the frames of some chunks. Sending a delta's bases too takes less time than making it whole.
-func (s *copySender) send(nodes []chunk.Hash, withBases bool) (err error) {
-	for len(nodes) > 0 && err == nil {
-		if nodes, err = s.store.Gather(s.frames, nodes, withBases, bundleBytes); err == nil && s.frames.Len() >= bundleBytes {
-			err = s.flush()
+func (s *copySender) flush(ctx context.Context) (err error) {
+	for err == nil && s.queue.len()+len(s.whole) > 0 {
+		var m copied
+		if m.Frames, err = s.nextBundle(ctx); err != nil {
+			return err
+		} else if s.queue.len() == 0 {
+			m.Whole, s.whole = s.whole, nil
 		}
+		err = s.stream.Send(m)
 	}
 	return err
 }
 
-func (s *copySender) flush() error {
-	m, shared := copied{Whole: s.whole}, false
-	if s.whole = nil; s.frames.Len() > 0 {
-		if m.Frames, shared = s.sealed.seal(s.frames, s.takers); !shared {
-			s.metrics.sealed.Add(float64(len(m.Frames)))
-		}
-		s.metrics.served.Add(float64(len(m.Frames)))
-	} else if len(m.Whole) == 0 {
-		return nil
+func (s *copySender) nextBundle(ctx context.Context) ([]byte, error) {
+	if err := s.afterCalls(ctx, s.until); err != nil || s.queue.len() == 0 {
+		return nil, err
 	}
-	return s.stream.Send(m)
+	data, n, err := s.sealed.take(s.queue, s.takers, func() ([]byte, int, error) {
+		data, n, err := s.queue.seal(s.store)
+		s.metrics.sealed.Add(float64(len(data)))
+		return data, n, err
+	})
+	s.queue = s.queue.after(n)
+	s.metrics.served.Add(float64(len(data)))
+	return data, err
 }

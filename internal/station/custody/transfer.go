@@ -36,6 +36,8 @@ const (
 	longestCopy = longestGiveWay + 2*time.Minute
 	// maxOrphanBytes bounds the deltas that wait in memory for their bases.
 	maxOrphanBytes = 2 << 20
+	// maxBasesAsked is more than those and one more bundle can have.
+	maxBasesAsked = 1 << 16
 )
 
 type copyRequest struct {
