@@ -21,6 +21,7 @@ type Prefetch struct {
 	matcher   *index.Matcher
 	selection index.Selection // its range is chosen at the first root
 	tops      []chunk.Hash    // of the roots at which the store may hold some of it, newest first
+	warm      bool            // it has fetched the matches of a selective filter before
 }
 
 // NewPrefetch checks a filter, and fetches nothing yet.
@@ -42,11 +43,28 @@ func (p *Prefetch) FetchHead(ctx context.Context) error {
 
 // Fetch makes the store hold the query's data as it is in root.
 func (p *Prefetch) Fetch(ctx context.Context, root history.Root) error {
-	db := p.db
 	if p.selection.Range == 0 {
 		if err := p.plan(ctx, root); err != nil || p.selection.Range == 0 {
 			return err
 		}
+	}
+	if err := p.fetchRecords(ctx, root); err != nil {
+		return err
+	}
+	// A finding has the names that lie in its taxa. Without one, or if the taxa are doubtful, the query looks them up.
+	if taxa := p.selection.Filter.Taxon; len(taxa) == 0 || isNarrowed(p.selection) && len(index.Readings(taxa)) == len(taxa) {
+		return nil
+	}
+	_, err := p.db.keptTaxa(ctx, root, p.selection)
+	return err
+}
+
+func (p *Prefetch) fetchRecords(ctx context.Context, root history.Root) error {
+	db := p.db
+	if isNarrowed(p.selection) {
+		warm := p.warm
+		p.warm = true
+		return db.hold(ctx, root, p.selection, warm)
 	}
 	earlier := p.tops
 	p.tops = append([]chunk.Hash{root.Top}, earlier...)
@@ -74,12 +92,15 @@ func (p *Prefetch) plan(ctx context.Context, root history.Root) error {
 		return err
 	}
 	if slices.ContainsFunc(kept, func(k index.Selection) bool {
-		return slices.Contains(p.matcher.Ranges(), k.Range) && p.holds(ctx, history.Tree(base.Top), p.matcher.Selector(k.Range))
+		return !isNarrowed(k) && slices.Contains(p.matcher.Ranges(), k.Range) && p.holds(ctx, history.Tree(base.Top), p.matcher.Selector(k.Range))
 	}) {
 		return nil
 	}
 	p.tops = append([]chunk.Hash{base.Top}, s.Earlier...)
-	p.selection.Range, err = db.plan(ctx, root, p.selection.Filter, p.matcher)
+	planned, err := db.planToHold(ctx, root, p.selection.Filter, p.matcher)
+	if err == nil {
+		p.selection = planned
+	}
 	return err
 }
 

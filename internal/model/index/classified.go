@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 
@@ -45,11 +46,11 @@ func NameKeys(name string) (keys []string) {
 
 // EachName passes f each name, of any rank, that a record has. It is valid during the call.
 func EachName(s record.State, f func(name []byte)) {
-	for _, field := range taxonFields {
-		if value := s.Lookup(field); value.Quoted {
+	eachValue(s, taxonFields, func(_ record.Name, value record.Text) {
+		if value.Quoted {
 			f(bytes.TrimSpace(value.Unescaped(nil)))
 		}
-	}
+	})
 }
 
 // TaxonKeys returns the keys of the filter's taxa.
@@ -69,6 +70,7 @@ func (m *Matcher) AwaitsClassification(id []byte, s record.State) bool {
 func (m *Matcher) Including(names []string) *Matcher {
 	with := *m
 	with.classified = make(map[string]bool, len(names))
+	maps.Copy(with.classified, m.classified)
 	for _, name := range names {
 		with.classified[name] = true
 	}
