@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxSealedBytes bounds the sealed bundles that wait for other custodians. It is about a station's part of a large burst.
-	maxSealedBytes = 48 << 20
+	maxSealedBytes = 32 << 20
 	// sealedLife is how long one waits. A custodian that is only giving way to calls comes before then.
 	sealedLife = longestGiveWay + 5*time.Second
 )
