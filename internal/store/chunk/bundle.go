@@ -33,7 +33,7 @@ func (b *Bundle) Add(f Frame) {
 		base = nil
 	}
 	b.deltas = append(b.deltas, f.Hash[:]...)
-	if base != nil && len(f.Body) > 0 && f.Body[0] == codecDelta && len(b.deltas)+len(f.Body) <= maxBundledDeltas {
+	if base != nil && hasDeltaHead(f.Body) && len(b.deltas)+len(f.Body) <= maxBundledDeltas {
 		s.Steps = append(s.Steps, codecDelta)
 		b.deltas = append(append(binary.AppendUvarint(b.deltas, uint64(len(base)+len(f.Body)-1)), base...), f.Body[1:]...)
 		return
@@ -47,6 +47,11 @@ func (b *Bundle) Add(f Frame) {
 		s.Steps = binary.AppendUvarint(wire.AppendBytes(append(s.Steps, codecRaw), base), uint64(len(f.Body)))
 		s.Noise = append(s.Noise, f.Body...)
 	}
+}
+
+func hasDeltaHead(body []byte) bool {
+	r := wire.NewReader(body)
+	return r.Byte() == codecDelta && r.Uvarint() > 0
 }
 
 func packedRows(body []byte) (rowpack.Streams, bool) {

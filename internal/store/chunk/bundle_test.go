@@ -62,6 +62,25 @@ func TestABundleGivesBackItsFrames(t *testing.T) {
 	}
 }
 
+func TestBundle_ChildrensHashesAreSentOnce(t *testing.T) {
+	r := seeded(1)
+	old := New(noise(r, 3200))
+	parent := slices.Clone(old.Data)
+	var b Bundle
+	for i := range 20 {
+		child := New(fmt.Append(nil, i))
+		copy(parent[100+150*i:], child.Hash[:])
+		b.Add(Raw(child))
+	}
+	want, got := Pack(New(parent), Chunk{Hash: old.Hash, Data: old.Data, wholeSize: len(old.Data)}), []byte(nil)
+	b.Add(want)
+	sealed := b.Seal()
+	check(t, new(Unbundler).Each(sealed, func(f Frame) error { got = slices.Clone(f.Body); return nil }))
+	if !bytes.Equal(got, want.Body) || len(sealed) > 20*hashSize*7/4 {
+		t.Errorf("the parent came back otherwise, or the bundle has %d bytes", len(sealed))
+	}
+}
+
 func FuzzUnbundle(f *testing.F) {
 	var b Bundle
 	for _, frame := range bundled(seeded(1))[:3] {
@@ -82,7 +101,6 @@ func FuzzUnbundle(f *testing.F) {
 	})
 }
 
-// Whatever a delta's bytes are, it must make the same of its base after the link as before.
 func FuzzBundledDelta(f *testing.F) {
 	r := seeded(1)
 	base := testLeaf(r, 30)
@@ -95,9 +113,8 @@ func FuzzBundledDelta(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var b Bundle
 		b.Add(Frame{Base: base.Hash, Body: body})
-		want, wantErr := applyDelta(nil, base.Data, body)
 		check(t, new(Unbundler).Each(b.Seal(), func(f Frame) error {
-			if got, err := applyDelta(nil, base.Data, f.Body); wantErr == nil && (err != nil || !bytes.Equal(got, want)) {
+			if !bytes.Equal(f.Body, body) {
 				t.Errorf("%x came back as %x", body, f.Body)
 			}
 			return nil

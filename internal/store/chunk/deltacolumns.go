@@ -90,14 +90,10 @@ func (c *deltaColumns) slotFor(h []byte) *uint32 {
 	return &c.earlier[int(binary.LittleEndian.Uint16(h))%len(c.earlier)]
 }
 
-// add takes a delta's body, less its codec byte. Any that is malformed stays so.
+// add takes a delta's body, less its codec byte. Steps that it can't read are kept as they are.
 func (c *deltaColumns) add(base key, body []byte) {
 	r, m := wire.NewReader(body), runModel{}
-	size := r.Uvarint()
-	if r.Err() != nil {
-		size = MaxSize + 1
-	}
-	c.bases, c.offsets = append(c.bases, base[:]...), binary.AppendUvarint(c.offsets, size)
+	c.bases, c.offsets = append(c.bases, base[:]...), binary.AppendUvarint(c.offsets, r.Uvarint())
 	for {
 		left := r.Len()
 		literal, n, from := r.Bytes(), r.Uvarint(), r.Uvarint()

@@ -33,11 +33,13 @@ func (s *Store) Gather(b *Bundle, hashes []Hash, bases bool, full int) (left []H
 // locate appends the rows of the first n chunks, which take about so many bytes at most.
 func (s *Store) locate(rows []row, hashes []Hash, bases bool, bytes int) (_ []row, n int, err error) {
 	var scratch [maxDeltas + 1]row
-	for ; err == nil && n < len(hashes) && bytes > 0; n++ {
-		r := row{key: keyOf(hashes[n])}
-		r.entry, err = s.index.get(r.key)
-		chain := append(scratch[:0], r)
-		if err == nil && (r.damaged || s.packs.get(r.pack) == nil || bases && r.isDelta()) {
+	found := make([]row, min(len(hashes), maxExpected), maxExpected)
+	for i := range found {
+		found[i].key = keyOf(hashes[i])
+	}
+	for err = s.index.getAll(found); err == nil && n < len(found) && bytes > 0; n++ {
+		r, chain := found[n], found[n:n+1]
+		if r.damaged || s.packs.get(r.pack) == nil || bases && r.isDelta() {
 			chain, err = s.chain(scratch[:0], r.key)
 		}
 		for _, r := range slices.Backward(chain) {
@@ -53,11 +55,11 @@ func (s *Store) readTogether(buf *buffer, rows []row, f func(Frame)) error {
 	defer single.release()
 	for len(rows) > 0 {
 		n := 1
-		for n < len(rows) && rows[n].pack == rows[0].pack && rows[n].offset-(rows[n-1].offset+rows[n-1].size) <= maxGap {
+		for n < len(rows) && rows[n].pack == rows[0].pack && rows[n].offset-rows[n-1].end() <= maxGap {
 			n++
 		}
 		p, start := s.packs.get(rows[0].pack), rows[0].offset
-		all := buf.sized(int((rows[n-1].offset + rows[n-1].size) - start))
+		all := buf.sized(int(rows[n-1].end() - start))
 		read := s.out.read(p, all, int64(start)) == nil
 		s.bytesRead.Add(int64(len(all)))
 		for _, r := range rows[:n] {
