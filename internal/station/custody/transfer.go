@@ -32,8 +32,10 @@ const (
 	sourcesAtOnce = 16
 	// copyStall is how long a source may send nothing, beyond the time for which it may give way.
 	copyStall = 5 * time.Second
-	// longestCopy bounds a request, or a source that trickles would hold up all later copies. A repair pass takes over.
-	longestCopy = longestGiveWay + 2*time.Minute
+	// hedgeAfter is how long a request may take beyond that time, before the other sources are tried. They may have their copies by then.
+	hedgeAfter = 10 * time.Second
+	// longestCopy bounds the second try, or a source that trickles would hold up all later copies. A repair pass takes over.
+	longestCopy = 2 * time.Minute
 	// maxOrphanBytes bounds the deltas that wait in memory for their bases.
 	maxOrphanBytes = 2 << 20
 	// maxBasesAsked is more than those and one more bundle can have.
@@ -69,8 +71,26 @@ func (cu *Custodian) CopyNow(ctx context.Context, segments []prolly.Subtree) {
 // Several versions of a segment should come oldest first. Whether one has arrived shows in its mark.
 func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree, deadline time.Time, sources func(anchor []byte) []member.ID) {
 	defer cu.db.Work()()
-	wanted := cu.withOld(ctx, segments)
-	failed := map[member.ID]bool{cu.self: true}
+	wanted, failed := cu.withOld(ctx, segments), map[member.ID]bool{cu.self: true}
+	if slow := cu.askInTurn(ctx, slices.Clone(wanted), copyTimes{deadline, hedgeAfter}, sources, failed); len(slow) > 0 {
+		for _, id := range slow {
+			delete(failed, id)
+		}
+		cu.askInTurn(ctx, wanted, copyTimes{deadline, longestCopy}, sources, failed)
+	}
+}
+
+// copyTimes says until when a request gives way to calls, and how much longer it may take.
+type copyTimes struct {
+	giveWay time.Time
+	limit   time.Duration
+}
+
+var errSlowSource = errors.New("it is taking too long")
+
+// askInTurn adds to the sources that have failed, and returns those of them that were only slow.
+func (cu *Custodian) askInTurn(ctx context.Context, wanted []wantedSegment, times copyTimes, sources func(anchor []byte) []member.ID,
+	failed map[member.ID]bool) (slow []member.ID) {
 	for turn := 0; len(wanted) > 0 && ctx.Err() == nil; turn++ {
 		shares := map[member.ID][]wantedSegment{}
 		wanted = slices.DeleteFunc(wanted, func(w wantedSegment) bool {
@@ -88,11 +108,13 @@ func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree
 		for id, share := range shares {
 			asking.Go(func() error {
 				for batch := range slices.Chunk(share, copyBatch) {
-					if err := cu.copyFrom(ctx, id, batch, deadline); err != nil {
+					if err := cu.copyFrom(ctx, id, batch, times); err != nil {
 						cu.log.Debug("a copy broke off", "peer", id, "error", err)
 						mu.Lock()
 						defer mu.Unlock()
-						failed[id] = true
+						if failed[id] = true; errors.Is(err, errSlowSource) {
+							slow = append(slow, id)
+						}
 						break
 					}
 				}
@@ -101,6 +123,7 @@ func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree
 		}
 		_ = asking.Wait()
 	}
+	return slow
 }
 
 // withOld finds for each segment what this station holds of the same keys: in the last root that it has copied, and of its own making.
@@ -146,13 +169,13 @@ func wantedWith(seg prolly.Subtree, old []prolly.Subtree) wantedSegment {
 }
 
 // copyFrom asks one station for segments, and marks those that it has. So it does with those that came before the copy broke off.
-func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wantedSegment, deadline time.Time) error {
-	if err := cu.afterCalls(ctx, deadline); err != nil {
+func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wantedSegment, times copyTimes) error {
+	if err := cu.afterCalls(ctx, times.giveWay); err != nil {
 		return err
 	}
-	asking, cancel := context.WithTimeout(ctx, longestCopy)
+	asking, cancel := context.WithTimeoutCause(ctx, max(time.Until(times.giveWay), 0)+times.limit, errSlowSource)
 	defer cancel()
-	r := &copyReceiver{Custodian: cu, source: source, deadline: deadline}
+	r := &copyReceiver{Custodian: cu, source: source, deadline: times.giveWay}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans
 	err := r.ask(asking, copyRequest{Segments: wanted}, func(m copied) (err error) {
@@ -174,7 +197,7 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 		err = r.adoptOrphans(asking)
 	}
 	if err != nil {
-		whole = whole[:stored]
+		whole, err = whole[:stored], errors.Join(err, context.Cause(asking))
 	}
 	if len(whole) == 0 || errors.Is(err, errWrongCopy) || errors.Is(err, wire.ErrMalformed) {
 		return err

@@ -1,11 +1,13 @@
 package repair_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -58,6 +60,26 @@ func TestUnsampledCopy(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The builder keeps its answer going, and sends nothing. The other custodian has its copy already.
+func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 4)
+	builder, partner, receiver := f.Stations[0], f.Stations[1], f.Stations[2].Core()
+	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
+	segments := []prolly.Subtree{{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}}
+	Check(t, partner.Core().Store.Put(leaf, chunk.Chunk{}))
+	Check(t, partner.Core().WorkingStation().Custody().MarkWhole(segments))
+	hoard(builder)
+	for _, s := range []*TestPeer{partner, builder} {
+		receiver.Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(s.Core().Self.ID(), [][]byte{segments[0].Anchor})})
+	}
+	ctx, cancel := context.WithTimeout(Patient, 100*time.Second) // less than a request may take in all
+	defer cancel()
+	if receiver.WorkingStation().Custody().CopyNow(ctx, segments); !receiver.WorkingStation().Custody().HoldsWhole(leaf.Hash) {
+		t.Error("the custodian waited for the builder alone")
 	}
 }
 
