@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +17,8 @@ import (
 
 // Every custodian has a copy with a fault that its sample has missed. The only right one is on a station that would give it up.
 func TestUnsampledCopy(t *testing.T) {
-	for name, c := range map[string]struct{ leftOut, retire bool }{
-		"wrong/collect": {}, "wrong/retire": {retire: true}, "incomplete/collect": {leftOut: true}, "incomplete/retire": {true, true},
-	} {
+	for _, name := range []string{"wrong/collect", "wrong/retire", "incomplete/collect", "incomplete/retire", "incomplete/verify"} {
+		fault, action, _ := strings.Cut(name, "/")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := NewFleet(t, 4, 4)
@@ -37,7 +37,7 @@ func TestUnsampledCopy(t *testing.T) {
 				frames := []chunk.Frame{chunk.Raw(inner), chunk.Raw(first)}
 				if !slices.Contains(custodians, s) {
 					builder, frames = s, append(frames, chunk.Raw(second))
-				} else if !c.leftOut {
+				} else if fault == "wrong" {
 					frames = append(frames, chunk.Frame{Hash: second.Hash, Body: chunk.Raw(first).Body})
 				}
 				Must(s.Core().Store.PutFrames(frames))
@@ -46,9 +46,20 @@ func TestUnsampledCopy(t *testing.T) {
 			for _, s := range f.Stations {
 				s.RetainSegment(segment, time.Now().Add(time.Hour))
 			}
-			if c.retire {
+			switch action {
+			case "verify":
+				root := Forger{Fleet: f, Root: builder.Core().WorkingStation().Head()}.With(segment)
+				_, _ = builder.Verify(Patient, root, tidewater.VerifyOptions{AllCopies: true}) // the forged root is wrong in other ways too
+				Eventually(t, "the copy that was read was repaired", func() bool {
+					return slices.ContainsFunc(custodians, func(s *TestPeer) bool {
+						_, err := chunk.GetOne(Patient, s.Core().Store, second.Hash)
+						return err == nil
+					})
+				})
+				return
+			case "retire":
 				Check(t, builder.Retire(Patient, ""))
-			} else {
+			case "collect":
 				Eventually(t, "the surplus was given up", func() bool {
 					builder.CollectWith(Brief)
 					return !builder.Core().WorkingStation().Custody().HoldsWhole(segment.Hash)
