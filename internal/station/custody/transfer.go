@@ -57,10 +57,21 @@ type wantedSegment struct {
 
 // A copied is some frames, and the positions of the wanted segments whose last frames they include.
 type copied struct {
-	_      struct{} `cbor:",toarray"`
-	Frames []byte   // a sealed chunk.Bundle
+	_      struct{}    `cbor:",toarray"`
+	Frames reusedBytes // a sealed chunk.Bundle
 	Whole  []int
 }
+
+// reusedBytes are decoded into the memory that they have. Fresh pages for each message would cost a tenth of storing it.
+type reusedBytes []byte
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (b *reusedBytes) UnmarshalBinary(data []byte) error {
+	*b = append((*b)[:0], data...)
+	return nil
+}
+
+var spareMessages = sync.Pool{New: func() any { return new(copied) }}
 
 // CopyNow fetches new segments from their builders, as far as that works. It is the cheap way for a job to catch up.
 func (cu *Custodian) CopyNow(ctx context.Context, segments []prolly.Subtree) {
@@ -236,10 +247,12 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
 	}
+	m := spareMessages.Get().(*copied)
+	defer spareMessages.Put(m)
 	for {
-		var m copied
+		*m = copied{Frames: m.Frames[:0]}
 		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall + r.x.Slack())
-		if err := stream.Recv(&m); err == io.EOF {
+		if err := stream.Recv(m); err == io.EOF {
 			return nil
 		} else if stalled.Stop(); err != nil {
 			return err
@@ -250,7 +263,7 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if err := r.unbundle(ctx, m.Frames); err != nil {
 			return err
 		}
-		if err := got(m); err != nil {
+		if err := got(*m); err != nil {
 			return err
 		}
 		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
