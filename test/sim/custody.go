@@ -444,5 +444,8 @@ func (p *process) findLost(a epoch.Plan) epoch.Planned {
 	}
 	planned.Lost = lost
 	p.w.counts["replay planned"]++
+	if slices.ContainsFunc(lost, func(seg prolly.Subtree) bool { return p.bench.Of(idOf(m.byHash[seg.Hash].builder)) != 0 }) {
+		p.w.counts[benchedReplayed]++
+	}
 	return planned
 }

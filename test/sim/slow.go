@@ -140,7 +140,10 @@ func (p *process) shed(thin *station) {
 	}
 }
 
-const benched = "station benched"
+const (
+	benched         = "station benched"
+	benchedReplayed = "replay planned for a benched station"
+)
 
 func (p *process) isChoked(id member.ID) bool { return p.bench.Of(id) == epoch.ThinLink }
 
