@@ -39,7 +39,8 @@ type driver struct {
 	callers  map[member.ID]*mailbox
 	calls    map[uint64]*waiter
 	lastCall uint64
-	copied   []chunk.Hash        // the heads of which the machine was last told that the station has its share
+	copied   []chunk.Hash // the heads of which the machine was last told that the station has its share
+	copiedBy *member.Roster
 	replayed chan epoch.Replayed // for the replay that custody waits for
 }
 
@@ -55,7 +56,7 @@ func (d *driver) start() {
 	d.machine = shore.New(d.self, d.roster(), d.heads.list())
 	d.mu.Unlock()
 	d.x.Node.Handle(followMethod, d.serveFollow)
-	d.holds(d.custody.Checkpoint())
+	d.step(epoch.HoldsChanged{Roots: d.custody.Checkpoint(), Saved: true})
 	d.step(epoch.Tick{})
 	d.spawn(d.watchFitness)
 	d.spawn(d.sendPulses)
@@ -190,8 +191,11 @@ func (d *driver) roots() []history.Root {
 func (d *driver) holds(heads []chunk.Hash) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.machine != nil && !slices.Equal(heads, d.copied) {
-		d.copied = heads
+	if roster := d.roster(); d.machine != nil && (!slices.Equal(heads, d.copied) || roster != d.copiedBy) {
+		if roster != d.copiedBy {
+			d.stepLocked(epoch.RosterChanged{Roster: roster}) // which it may not have heard yet
+		}
+		d.copied, d.copiedBy = heads, roster
 		d.stepLocked(epoch.HoldsChanged{Roots: heads})
 	}
 }

@@ -108,7 +108,8 @@ func tooLarge(log *slog.Logger, giveBack func(epoch.Down)) func(any, error) any 
 	return func(message any, err error) any {
 		log.Warn("a message about settling is too large to send", "error", err)
 		if up, _ := message.(epoch.Up); up.Hello != nil {
-			return epoch.Up{Hello: &epoch.Hello{Ready: up.Hello.Ready, Disk: up.Hello.Disk, Holds: up.Hello.Holds, Misses: up.Hello.Misses, Bench: up.Hello.Bench}}
+			return epoch.Up{Hello: &epoch.Hello{Ready: up.Hello.Ready, Disk: up.Hello.Disk,
+				Holds: up.Hello.Holds, HoldsBy: up.Hello.HoldsBy, Misses: up.Hello.Misses, Bench: up.Hello.Bench}}
 		} else if up.Offer != nil {
 			why := fmt.Sprintf("its commits are too many to describe to the sequencer at once; hand over fewer in one call (%v)", err)
 			_, down := up.Offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: why}})

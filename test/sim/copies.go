@@ -69,17 +69,17 @@ func (p *process) watch(event epoch.Event, actions []epoch.Action) {
 
 // uncopiedOf returns a segment that keeps a published epoch from being let go of: fewer than two stations have had it or
 // their share of a later root, and one that hasn't is a custodian in touch with the sequencer. It returns nil if
-// the epoch is too old, or the roster has changed since its root was first published, as a station doesn't say by which roster it has its share.
+// the epoch is too old. It goes by the sequencer's roster, as a newer one may be beyond a split.
 func (p *process) uncopiedOf(f *flight) *item {
 	w := p.w
-	sameRoster := func(pub publication) bool { return pub.root == f.voted && (pub.roster == w.roster() || w.anyRoster) }
-	if w.now-f.votedAt > longestCopy || !slices.ContainsFunc(w.published, sameRoster) {
+	isVoted := func(pub publication) bool { return pub.root == f.voted }
+	if w.now-f.votedAt > longestCopy || !slices.ContainsFunc(w.published, isVoted) {
 		return nil
 	}
 	w.counts["checkpoint checked"]++
 	for _, it := range w.segmentsOf(f.voted) {
 		copies, wanting := len(it.hadBy.list()), false
-		for _, id := range w.roster().custodiansOf(it) {
+		for _, id := range p.roster.custodiansOf(it) {
 			switch {
 			case copies >= 2 || it.hadBy.has(numberOf(id)):
 			case p.hasPassed(id, f.voted):
@@ -99,7 +99,7 @@ func (p *process) uncopiedOf(f *flight) *item {
 func (p *process) hasPassed(id member.ID, root history.Root) bool {
 	m := p.w.model
 	lacked := func(it *item) bool {
-		return !it.hadBy.has(numberOf(id)) && slices.Contains(p.w.roster().custodiansOf(it), id)
+		return !it.hadBy.has(numberOf(id)) && slices.Contains(p.roster.custodiansOf(it), id)
 	}
 	return slices.ContainsFunc(p.w.published, func(pub publication) bool {
 		later := m.contains(pub.root, root) || p.mayLose && !m.contains(root, pub.root)

@@ -26,17 +26,18 @@ const (
 
 // custody is how a process comes by its share of each root: from the copier, or else from a repair pass.
 type custody struct {
-	builders  map[string][]member.ID // the last two that it has heard of for each anchor, latest first
-	holds     map[history.Root]bool  // the roots of which it has found that it has its share
-	said      []history.Root         // in its last HoldsChanged
-	queue     []history.Root         // for the copier, with those that it is at
-	learnedAt map[history.Root]time.Duration
-	bases     []history.Root // that are not published, and that it copies with them
-	hurried   bool           // a job has missed an old segment, so the copier gives way no longer
-	passed    bool           // a repair pass has been made
-	previous  history.Root   // the root before the first in the queue
-	asks      []ask          // for replays; the machine has the first
-	lagUntil  time.Duration  // for how long it shows the lag that the sequencer told it of
+	builders   map[string][]member.ID // the last two that it has heard of for each anchor, latest first
+	holds      map[history.Root]bool  // the roots of which it has found that it has its share
+	said       []history.Root         // in its last HoldsChanged
+	saidAfresh bool                   // since it started, and by its present roster
+	queue      []history.Root         // for the copier, with those that it is at
+	learnedAt  map[history.Root]time.Duration
+	bases      []history.Root // that are not published, and that it copies with them
+	hurried    bool           // a job has missed an old segment, so the copier gives way no longer
+	passed     bool           // a repair pass has been made
+	previous   history.Root   // the root before the first in the queue
+	asks       []ask          // for replays; the machine has the first
+	lagUntil   time.Duration  // for how long it shows the lag that the sequencer told it of
 }
 
 type ask struct {
@@ -49,17 +50,12 @@ func (w *world) publish(root history.Root) {
 	if slices.ContainsFunc(w.published, func(pub publication) bool { return pub.root == root }) {
 		return
 	}
-	pub := publication{root: root, at: w.now}
-	if len(w.rosters) > 0 && !slices.ContainsFunc(w.fleet, func(st *station) bool { return !st.retired && st.roster != w.roster() }) {
-		pub.roster = w.roster()
-	}
-	w.published = append(w.published, pub)
+	w.published = append(w.published, publication{root, w.now})
 }
 
 type publication struct {
-	root   history.Root
-	at     time.Duration
-	roster *roster // that all stations had then, or nil
+	root history.Root
+	at   time.Duration
 }
 
 // segmentsOf returns a list that must not be changed.
@@ -140,8 +136,9 @@ func (p *process) sayHolds(earlier []history.Root) {
 	for _, heads := range [][]history.Root{p.heads, earlier} {
 		if slices.ContainsFunc(heads, p.lacks) {
 			continue
-		} else if !slices.Equal(heads, p.said) {
+		} else if !slices.Equal(heads, p.said) || !p.saidAfresh {
 			p.checkpoints = append(p.checkpoints, savedHeads{p.w.now, heads})
+			p.saidAfresh = true
 			p.sayCheckpoint()
 		}
 		return
@@ -158,7 +155,7 @@ func (p *process) sayCheckpoint() {
 	for _, head := range p.said {
 		hashes = append(hashes, head.Hash)
 	}
-	p.step(epoch.HoldsChanged{Roots: hashes})
+	p.step(epoch.HoldsChanged{Roots: hashes, Saved: !p.saidAfresh})
 }
 
 // learned gives the copier a new head. Until the first repair pass, that is left to the pass.

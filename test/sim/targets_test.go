@@ -49,7 +49,7 @@ func TestKnownBugALossCostsMoreThanItsTargets(t *testing.T) {
 		}},
 		{"a change of roster", "early checkpoint", func(t *testing.T, at time.Duration) {
 			var out strings.Builder
-			if !report(&out, runSeeds(config{seed: 8 * uint64(at/(time.Second/2)), anyRoster: true}, 8)) {
+			if !report(&out, runSeeds(config{seed: 8 * uint64(at/(time.Second/2))}, 8)) {
 				t.Fatal(&out)
 			}
 		}},

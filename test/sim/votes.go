@@ -77,6 +77,7 @@ func (p *process) takeRoster(r *roster) {
 		p.witnessDoes(p.witness.SetRoster(p.clock(), r.forQuorum(p.id)))
 		p.step(epoch.RosterChanged{Roster: r})
 		clear(p.holds)
+		p.saidAfresh = false
 	}
 }
 

@@ -14,15 +14,14 @@ import (
 
 // A config describes a fleet and its data.
 type config struct {
-	seed      uint64
-	stations  int
-	costs     costs
-	shape     shape
-	noSums    bool      // the assembler's check of the sums always passes
-	anyRoster bool      // the checkpoint is checked after a change of roster too, which the sequencer fails
-	noPulses  bool      // so no station is benched, and all count as equally fast
-	digest    bool      // keep one of every event and action, which takes much of the time
-	trace     io.Writer // gets every event and action, unless it is nil
+	seed     uint64
+	stations int
+	costs    costs
+	shape    shape
+	noSums   bool      // the assembler's check of the sums always passes
+	noPulses bool      // so no station is benched, and all count as equally fast
+	digest   bool      // keep one of every event and action, which takes much of the time
+	trace    io.Writer // gets every event and action, unless it is nil
 }
 
 // A world is a fleet, its network and its boats. All of it runs in one goroutine,

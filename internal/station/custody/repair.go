@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -181,12 +182,12 @@ func (p *pass) whileRepairingHeads(ctx context.Context, work func(context.Contex
 func (p *pass) inTheWay() bool { return !p.urgent && p.state.repairs.Load() > 0 }
 
 func (p *pass) repairHeads(ctx context.Context) (failure error) {
-	heads, began := p.host.Heads(), time.Now()
+	heads, began, roster := p.host.Heads(), time.Now(), epoch.NameOfRoster(p.roster())
 	for _, head := range heads {
 		p.state.enqueue(head.Hash)
 		failure = cmp.Or(failure, p.repairRoot(ctx, head.Hash))
 	}
-	if failure == nil {
+	if failure == nil && roster == epoch.NameOfRoster(p.roster()) { // else another pass follows
 		p.noteHeld(heads, began)
 	}
 	return failure

@@ -69,6 +69,15 @@ func NameOfReplay(r Replay, try Flight, now Time) Name {
 	return nameOf(fmt.Appendf(slices.Concat(r.Base.Hash[:], r.Root.Hash[:]), "%d %d", try, now))
 }
 
+// NameOfRoster names what decides the stations' shares.
+func NameOfRoster(r Roster) Name {
+	text := []byte{byte(r.Copies())}
+	for _, id := range r.Succession() {
+		text = wire.AppendBytes(append(text, id[:]...), []byte(r.SiteOf(id)))
+	}
+	return nameOf(text)
+}
+
 // NameOfRuns names the sorted edits of some runs.
 func NameOfRuns(runs []history.Info) Name {
 	var text []byte

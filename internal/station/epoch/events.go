@@ -33,7 +33,10 @@ type (
 	// ReachChanged lists the stations that don't answer this one's own requests, whether or not they have streams to it.
 	ReachChanged struct{ Unreached []member.ID }
 	// HoldsChanged gives the latest roots of which the station holds its share.
-	HoldsChanged struct{ Roots []chunk.Hash }
+	HoldsChanged struct {
+		Roots []chunk.Hash
+		Saved bool // that was found before it started, perhaps by another roster
+	}
 	// Copying says that the station, whose copies lag, has fetched more of its share.
 	Copying struct{}
 	// Missed asks for a replay, in place of any earlier one. The action [Replayed] says when it has ended.

@@ -13,7 +13,7 @@ import (
 // take its place. A stream delivers messages in order until it breaks. What was
 // under way then is sent again on the next one, so any message may come twice.
 
-// Up is a message to a sequencer. It has one field set.
+// Up is a message to a sequencer. It has one field set, apart from HoldsBy.
 type Up struct {
 	Hello     *Hello       `cbor:"1,keyasint,omitempty"`
 	Ready     *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
@@ -23,6 +23,7 @@ type Up struct {
 	Copying   bool         `cbor:"6,keyasint,omitempty"` // the station has got on with fetching its share
 	Misses    *[]member.ID `cbor:"7,keyasint,omitempty"` // a change in Hello.Misses
 	Conveying bool         `cbor:"8,keyasint,omitempty"` // a long message between the two, either way, is getting on
+	HoldsBy   Name         `cbor:"19,keyasint,omitzero"` // goes with Holds, as in Hello
 	Pulse     *Pulse       `cbor:"9,keyasint,omitempty"`
 	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
@@ -50,6 +51,8 @@ type Hello struct {
 	Uncopied []Uncopied `cbor:",omitempty"`
 	// Holds is the latest roots of which the station has its whole share.
 	Holds []chunk.Hash `cbor:",omitempty"`
+	// HoldsBy names the roster by which that was its share. If it is zero, that is the sequencer's.
+	HoldsBy Name `cbor:",omitzero"`
 	// Misses is the stations that don't answer this one, or the first MaxMisses of them.
 	Misses []member.ID `cbor:",omitempty"`
 	// Bench is the last that the station was told of.

@@ -75,7 +75,9 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 func (s *Sequencer) noteHolds(st *station, roots []chunk.Hash) {
 	st.holds = roots
 	for _, root := range roots {
-		st.copied = max(st.copied, s.numbers[root])
+		if st.copied = max(st.copied, s.numbers[root]); st.holdsBy.IsZero() || st.holdsBy == s.rosterName {
+			st.secured = max(st.secured, s.numbers[root])
+		}
 	}
 }
 
@@ -128,7 +130,7 @@ func (s *Sequencer) moveCheckpoint() {
 	for _, id := range s.succession {
 		if st := s.stations[id]; s.Up(id) {
 			// One that has its share of the heads can do no more, even if they are another sequencer's.
-			if up = append(up, st.copied); st.copies() && st.hasAll(s.heads) {
+			if up = append(up, st.secured); st.copies() && st.hasAll(s.heads) {
 				ready = append(ready, s.numbered)
 			} else if st.copies() {
 				ready = append(ready, st.copied)

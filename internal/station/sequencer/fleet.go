@@ -27,6 +27,7 @@ const (
 type fleet struct {
 	self       member.ID
 	roster     epoch.Roster
+	rosterName epoch.Name
 	succession []member.ID
 	stations   map[member.ID]*station
 	inOrder    []*station
@@ -61,12 +62,20 @@ type station struct {
 	suspect   epoch.Time   // until when; 0 if it is not
 	holds     []chunk.Hash // the latest roots of which it has its share
 	copied    uint64       // the number of the latest of them that this term has published
+	holdsBy   epoch.Name   // the roster by which it has them
+	secured   uint64       // like copied, but only by the present roster
 	pace
 	seat
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
 	f.roster, f.succession, f.down = roster, roster.Succession(), nil
+	if name := epoch.NameOfRoster(roster); name != f.rosterName {
+		f.rosterName = name
+		for _, st := range f.listed() {
+			st.secured = 0
+		}
+	}
 }
 
 func (f *fleet) listed() []*station { return f.inOrder }
@@ -166,7 +175,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		s.holding = holding{}
 	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
-	st.copied, st.disk = 0, hello.Disk
+	st.copied, st.secured, st.holdsBy, st.disk = 0, 0, hello.HoldsBy, hello.Disk
 	st.setMisses(hello.Misses)
 	s.attachToBench(st, hello)
 	s.noteHolds(st, hello.Holds)

@@ -167,6 +167,9 @@ func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
 	s.beginRebalance()
 	if s.setRoster(roster); s.term != nil {
 		s.holding = holding{}
+		for _, st := range s.listed() {
+			s.noteHolds(st, st.holds) // it may have had the roster first
+		}
 	}
 	s.advance(now)
 }
@@ -216,6 +219,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		}
 	case m.Holds != nil:
 		lagged, copied := s.lags(st), st.copied
+		st.holdsBy = m.HoldsBy
 		if s.noteHolds(st, m.Holds); lagged && st.copied > copied {
 			s.caughtUpAt = now
 		}

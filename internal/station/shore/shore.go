@@ -41,23 +41,27 @@ type Machine struct {
 	sequencer *sequencer.Sequencer
 	owner     *owner.Owner
 
-	session    int
-	ready      bool
-	disk       string      // why the station can't write
-	misses     []member.ID // the stations that don't answer it
-	bench      epoch.Bench
-	holds      []chunk.Hash
-	backup     *epoch.Backup    // for the next sequencer
-	uncopied   []epoch.Uncopied // likewise
-	replay     *epoch.Replay    // that the station waits for
-	directAt   epoch.Time       // when it last used no relay
-	followedAt epoch.Time       // when it last had a stream to a sequencer
+	session         int
+	ready           bool
+	disk            string      // why the station can't write
+	misses          []member.ID // the stations that don't answer it
+	bench           epoch.Bench
+	holds           []chunk.Hash
+	backup          *epoch.Backup    // for the next sequencer
+	uncopied        []epoch.Uncopied // likewise
+	replay          *epoch.Replay    // that the station waits for
+	directAt        epoch.Time       // when it last used no relay
+	followedAt      epoch.Time       // when it last had a stream to a sequencer
+	roster, holdsBy epoch.Name       // its roster now, and when it found that it holds those roots
 	heartbeat
 }
 
+// unknownRoster is the name of none.
+var unknownRoster = epoch.Name{1}
+
 // New returns the machine of a station that has just started.
 func New(self member.ID, roster epoch.Roster, heads []history.Root) *Machine {
-	m := &Machine{self: self}
+	m := &Machine{self: self, roster: epoch.NameOfRoster(roster)}
 	m.intake, m.sequencer, m.owner = intake.New(self, &m.out), sequencer.New(self, &m.out), owner.New(self, &m.out)
 	m.intake.SetRoster(roster)
 	m.sequencer.SetRoster(0, roster)
@@ -108,6 +112,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.checking = false
 		m.say(now, m.callers...)
 	case epoch.RosterChanged:
+		m.roster = epoch.NameOfRoster(e.Roster)
 		m.intake.SetRoster(e.Roster)
 		m.sequencer.SetRoster(now, e.Roster)
 	case epoch.ReadyChanged:
@@ -122,8 +127,10 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.misses = append([]member.ID{}, e.Unreached[:min(len(e.Unreached), epoch.MaxMisses)]...) // nil would not be sent
 		m.tell(epoch.Up{Misses: new(m.misses)})
 	case epoch.HoldsChanged:
-		m.holds = e.Roots
-		m.tell(epoch.Up{Holds: e.Roots})
+		if m.holds, m.holdsBy = e.Roots, m.roster; e.Saved {
+			m.holdsBy = unknownRoster
+		}
+		m.tell(epoch.Up{Holds: m.holds, HoldsBy: m.holdsBy})
 	case epoch.Pulse:
 		m.tell(epoch.Up{Pulse: &e})
 	case epoch.Copying:
@@ -289,7 +296,7 @@ func (m *Machine) follow(now epoch.Time) {
 		m.backup = nil // its pulses would wait behind that, and the standby has it too
 	}
 	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied),
-		Holds: m.holds, Misses: m.misses, Bench: m.bench}})
+		Holds: m.holds, HoldsBy: m.holdsBy, Misses: m.misses, Bench: m.bench}})
 	if m.replay != nil {
 		m.askReplay()
 	}
