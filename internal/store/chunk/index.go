@@ -186,8 +186,8 @@ func (x *index) metaUnder(prefix, least string) (map[string][]byte, error) {
 		found[string(k[1:])] = append([]byte{}, value...)
 		return true, nil
 	})
-	for _, l := range []layer{x.frozen, x.recent} {
-		for name, value := range l.meta {
+	for _, meta := range []map[string][]byte{x.frozen.meta, x.recent.meta} {
+		for name, value := range meta {
 			if value == nil {
 				delete(found, name)
 			} else if strings.HasPrefix(name, prefix) && name >= least {
