@@ -199,11 +199,7 @@ func (c *fileCursor) seek(h *head, lo []byte) (bool, error) {
 			return false, err
 		}
 	}
-	for {
-		if ok, err := c.next(h); !ok || bytes.Compare(h.key, lo) >= 0 {
-			return ok, err
-		}
-	}
+	return scanTo(c, h, lo)
 }
 
 // loadBlock moves to the first later block that ends at or after lo.

@@ -10,6 +10,15 @@ type cursor interface {
 	close()
 }
 
+// scanTo is a seek that passes one row at a time.
+func scanTo(c cursor, h *head, lo []byte) (bool, error) {
+	for {
+		if ok, err := c.next(h); !ok || bytes.Compare(h.key, lo) >= 0 {
+			return ok, err
+		}
+	}
+}
+
 // A head is the row that a cursor is at.
 type head struct {
 	key, value []byte
@@ -95,7 +104,10 @@ func (it *Iter) open(s *source) {
 	if s.sheet.file != nil {
 		h.cursor = s.space.newFileCursor(s.sheet.file, &it.packed)
 	} else {
-		h.cursor = &bufferCursor{s.sheet.buffer, s.sheet.buffer.entries}
+		h.cursor = &bufferCursor{buffer: s.sheet.buffer}
+	}
+	if s.sheet.newUnpacker != nil {
+		h.cursor = &packedCursor{block: head{cursor: h.cursor}, unpacker: s.sheet.newUnpacker(), packed: &it.packed}
 	}
 	if s.opened, it.err = h.cursor.seek(h, it.lo); s.opened {
 		it.heap = append(it.heap, h)

@@ -24,6 +24,7 @@ type sheet struct {
 	buffer      *buffer
 	file        *file
 	first, last []byte
+	newUnpacker func() Unpacker // if set, the rows are packed in blocks, and the sheet is never merged
 	tier        int
 	merging     bool         // guarded by the set's lock
 	users       atomic.Int32 // readers and merges; the set itself is not counted
@@ -134,7 +135,7 @@ func (s *Set) replace(old []*sheet, sh *sheet) ([]*sheet, error) {
 
 	var tier []*sheet
 	for _, o := range s.sheets {
-		if !o.merging && o.tier == sh.tier && (o.file == nil) == (sh.file == nil) {
+		if !o.merging && o.newUnpacker == nil && o.tier == sh.tier && (o.file == nil) == (sh.file == nil) {
 			tier = append(tier, o)
 		}
 	}

@@ -63,7 +63,7 @@ func NewSpace(dir string, memory int64) *Space {
 }
 
 // mustSpill reports whether a writer that holds size bytes has had its share.
-// Writers split what resident sheets leave, which is at least half the budget.
+// Writers split what resident sheets leave, which is half the budget, or at least a full buffer.
 // Idle writers may hold more than today's share, so the rest then make do with less.
 func (sp *Space) mustSpill(size int64) bool {
 	if size < pageSize {
@@ -76,12 +76,12 @@ func (sp *Space) mustSpill(size int64) bool {
 
 // canSpare reports whether a full buffer can stay in memory without making the writers' next ones smaller.
 func (sp *Space) canSpare(size int64) bool {
-	return sp.Generous && sp.memory-sp.resident.Load()-size >= sp.writers.Load()*maxBuffer
+	return sp.Generous && sp.memory-sp.resident.Load()-size >= max(sp.writers.Load(), 1)*maxBuffer
 }
 
 // admit reserves room for a resident sheet, if it may have it.
 func (sp *Space) admit(size int64) bool {
-	if sp.resident.Add(size) <= sp.memory/2 || size <= tinyBuffer {
+	if sp.resident.Add(size) <= sp.memory/2 || sp.canSpare(0) || size <= tinyBuffer {
 		return true
 	}
 	sp.resident.Add(-size)

@@ -6,8 +6,9 @@ import "fmt"
 type Writer struct {
 	set     *Set
 	buffer  *buffer
-	charged int64 // bytes counted against the budget
-	sharing bool  // counted among the writers that split the budget
+	packing *packing // nil unless it serves a BlockWriter
+	charged int64    // bytes counted against the budget
+	sharing bool     // counted among the writers that split the budget
 	err     error
 }
 
@@ -21,16 +22,18 @@ func (w *Writer) Add(key, value []byte) error {
 	if w.err != nil {
 		return w.err
 	}
-	if size := rowHeader + len(key) + len(value); !w.buffer.fits(size) {
-		if w.err = w.makeRoom(size); w.err != nil {
-			return w.err
-		}
+	if w.buffer.add(key, value) {
+		return nil
 	}
-	w.buffer.add(key, value)
-	return nil
+	if w.err = w.makeRoom(); w.err == nil {
+		w.buffer.growFor(w.set.space, key, value, w.sharing)
+		w.chargeTo(w.buffer.size())
+		w.buffer.add(key, value)
+	}
+	return w.err
 }
 
-func (w *Writer) makeRoom(size int) error {
+func (w *Writer) makeRoom() error {
 	sp := w.set.space
 	if !w.sharing && w.buffer.size() >= pageSize {
 		w.sharing = true
@@ -51,15 +54,17 @@ func (w *Writer) makeRoom(size int) error {
 			return err
 		}
 	}
-	w.buffer.grow(sp, size, w.sharing)
-	w.chargeTo(w.buffer.size())
 	return nil
 }
 
 // publish adds sh, which holds the buffer's rows, to the set.
 func (w *Writer) publish(sh *sheet) error {
-	w.set.rows.Add(int64(len(w.buffer.entries)))
-	w.set.bytes.Add(w.buffer.bytes)
+	rows, bytes := int64(len(w.buffer.entries)), w.buffer.bytes
+	if p := w.packing; p != nil {
+		sh.newUnpacker, sh.first, rows, bytes, p.rows, p.bytes = p.newUnpacker, p.first, p.rows, p.bytes, 0, 0
+	}
+	w.set.rows.Add(rows)
+	w.set.bytes.Add(bytes)
 	if sh.file != nil {
 		w.buffer.recycle(w.set.space)
 	} else {
