@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -28,13 +29,14 @@ type job struct {
 	*Builder
 	*task.Scope
 	attempt  epoch.Attempt
-	spans    prolly.Spans
+	spans    func() []byte // of its tasks, packed
 	began    time.Time
 	fetching time.Duration // how long it took to get the old segments
 	tried    bool          // to fetch them
 	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
 
 	pulled    *extsort.Set
+	room      int // for each holder's block
 	pulls     sync.WaitGroup
 	pullCtx   context.Context
 	stopPulls context.CancelFunc
@@ -49,19 +51,23 @@ type job struct {
 }
 
 func (b *Builder) beginJob(a epoch.Fetch) *job {
-	j := &job{Builder: b, attempt: a.Attempt, spans: SpansOf(a.Order.Tasks), began: time.Now(), pulled: b.merger.Space.NewSet()}
+	j := &job{Builder: b, attempt: a.Attempt, began: time.Now(), pulled: b.merger.Space.NewSet()}
+	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
 	j.local, j.made = map[epoch.Name]*extsort.Set{}, make(chan made, 1)
+	holders := map[member.ID]bool{}
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {
 			if sets, _ := b.held.find([]epoch.Name{from.Name}); from.Holder == b.self && sets != nil {
 				j.local[from.Name] = sets[0]
 			} else {
 				j.arrivals.expect(from)
+				holders[from.Holder] = true
 			}
 		}
 	}
+	j.room = roomPerHolder(len(holders), min(op.Workers(), len(a.Order.Tasks)))
 	j.pullCtx, j.stopPulls = context.WithCancel(j.Ctx)
 	b.jobs[a.Attempt] = j
 	return j
@@ -115,16 +121,16 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	}
 	defer stream.Close()
 	stream.Watch(epoch.MovedInterval, j.moved)
-	req := rowsRequest{Names: a.Names, Spans: j.spans.Intersect(prolly.Spans{{Lo: a.From}})}
+	req := rowsRequest{Names: a.Names, Spans: j.spans(), From: a.From}
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
 	}
-	r := rowReader{w: j.pulled.NewWriter()}
+	in := newIntake(j.pulled, j.room)
 	var reached []byte
 	// The rows count only once their writer is closed, which sorts, and may spill. That
 	// leaves a sheet each time, so it is done after 1, 4, 16 ... blocks, and at the end.
 	flush := func(done bool) error {
-		if err := errors.Join(j.scheduler.Do(ctx, true, r.w.Close), r.w.Close()); err != nil {
+		if err := errors.Join(j.scheduler.Do(ctx, true, in.close), in.close()); err != nil {
 			return err
 		}
 		e.Done, e.Reached = done, slices.Clone(reached)
@@ -138,15 +144,16 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
 			return errors.Join(err, flush(false))
 		}
-		if err := j.scheduler.Do(ctx, true, func() error { return r.add(m.Block) }); err != nil {
+		var last []byte
+		if err := j.scheduler.Do(ctx, true, func() (err error) { last, err = in.add(m.Block); return err }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()
-		if reached = append(reached[:0], r.last...); blocks == due {
+		if reached = append(reached[:0], last...); blocks == due {
 			if err := flush(false); err != nil {
 				return err
 			}
-			r.w, due = j.pulled.NewWriter(), 4*due
+			in, due = newIntake(j.pulled, j.room), 4*due
 		}
 	}
 }

@@ -63,7 +63,11 @@ func TestACutPullResumesAtItsLastKey(t *testing.T) {
 		if err := stream.Recv(&req); err != nil {
 			return err
 		}
-		p := packer{sets: []*extsort.Set{held}, spans: req.Spans}
+		wanted, err := req.spans()
+		if err != nil {
+			return err
+		}
+		p := packer{sets: []*extsort.Set{held}, spans: wanted}
 		defer p.close()
 		block := slices.Clone(must(p.next()))
 		if err := stream.Send(rowsMessage{Block: block}); err != nil || must(p.next()) == nil {
@@ -72,7 +76,7 @@ func TestACutPullResumesAtItsLastKey(t *testing.T) {
 		return errors.New("the stream broke")
 	})
 
-	j := &job{Builder: &Builder{host: deafHost{}, x: &exchange.Exchange{Node: node}, scheduler: task.NewScheduler()}, spans: spans, pulled: space.NewSet()}
+	j := &job{Builder: &Builder{host: deafHost{}, x: &exchange.Exchange{Node: node}, scheduler: task.NewScheduler()}, spans: func() []byte { return packSpans(spans) }, pulled: space.NewSet()}
 	defer j.pulled.Close()
 	var from []byte
 	pulls := 1

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/base/coding"
 	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/extsort"
@@ -89,7 +90,7 @@ func (p *packer) next() ([]byte, error) {
 		p.rows = extsort.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
 	}
 	d := newDraftBlock()
-	defer d.release()
+	defer d.Close()
 	for len(p.spans) > 0 {
 		if p.held = p.held || p.rows.Next(); p.held && len(d.rows) >= rowBlockBytes {
 			break
@@ -152,34 +153,53 @@ func KeysOf(set *extsort.Set) (prolly.Keys, error) {
 	return keys, it.Err()
 }
 
-// A rowReader adds the rows of blocks to a set.
-type rowReader struct {
-	w    *extsort.Writer
-	last []byte // key of the last block; empty if it had none
-}
-
-func (r *rowReader) add(block []byte) error {
-	r.last = r.last[:0]
-	return eachRow(block, func(key, value []byte) error {
-		r.last = append(r.last[:0], key...)
-		return r.w.Add(key, value)
-	})
-}
-
 // AddBlocks adds the rows of some blocks to a set.
 func AddBlocks(set *extsort.Set, blocks [][]byte) (err error) {
-	r := rowReader{w: set.NewWriter()}
+	w := set.NewWriter()
 	for _, block := range blocks {
 		if err == nil {
-			err = r.add(block)
+			err = eachRow(block, w.Add)
 		}
 	}
-	return errors.Join(err, r.w.Close())
+	return errors.Join(err, w.Close())
 }
 
 type rowsRequest struct {
 	Names []epoch.Name
-	Spans prolly.Spans
+	Spans []byte // see packSpans
+	From  []byte // a key below which the caller has all rows
+}
+
+// packSpans makes a block of the spans' bounds. A job sends it to every holder, and
+// in a large fleet the spans as they are would come to a quarter of the rows that they ask for.
+func packSpans(spans prolly.Spans) []byte {
+	d := newDraftBlock()
+	defer d.Close()
+	key := []byte{0} // before each bound, as a row's key can't be empty; and by itself, as a block can't be
+	d.add(key, nil)
+	for _, span := range spans {
+		for _, bound := range [...][]byte{span.Lo, span.Hi} {
+			key = append(key[:1], bound...)
+			d.add(key, nil)
+		}
+	}
+	return d.seal(nil)
+}
+
+// spans returns the keys that are asked for.
+func (r rowsRequest) spans() (prolly.Spans, error) {
+	var bounds coding.Dictionary
+	if err := eachRow(r.Spans, func(key, _ []byte) error { bounds.Add(key[1:]); return nil }); err != nil {
+		return nil, err
+	}
+	spans := make(prolly.Spans, max(bounds.Len()-1, 0)/2)
+	for i := range spans {
+		spans[i].Lo = slices.Clip(bounds.Value(coding.Entry(2*i + 2)))
+		if hi := bounds.Value(coding.Entry(2*i + 3)); len(hi) > 0 {
+			spans[i].Hi = slices.Clip(hi)
+		}
+	}
+	return spans.Intersect(prolly.Spans{{Lo: r.From}}), nil
 }
 
 // A rowsMessage is a block of rows, or says that some of those asked for are not here.
@@ -197,7 +217,11 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	if !gone.IsZero() {
 		return stream.Send(rowsMessage{Gone: gone})
 	}
-	p := packer{sets: sets, spans: req.Spans}
+	spans, err := req.spans()
+	if err != nil {
+		return err
+	}
+	p := packer{sets: sets, spans: spans}
 	defer p.close()
 	b.held.pullers.Add(1)
 	defer b.held.pullers.Add(-1)

@@ -71,7 +71,7 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 			return
 		}
 		d := newDraftBlock()
-		defer d.release()
+		defer d.Close()
 		d.add(key1, value1)
 		d.add(key2, value2)
 		var got []string
@@ -87,7 +87,7 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 
 func TestABlockWithAFlippedBitGivesNoOtherRows(t *testing.T) {
 	d := newDraftBlock()
-	defer d.release()
+	defer d.Close()
 	for i := range 20 {
 		d.add(fmt.Appendf(nil, "d%032x", i*i*7919), []byte(fmt.Sprint("\x04h\x01\x08", 1000+i)))
 	}
@@ -106,5 +106,33 @@ func TestABlockWithAFlippedBitGivesNoOtherRows(t *testing.T) {
 		if got, err := read(spoiled); got != want && (err == nil || got != "") {
 			t.Fatalf("with bit %d flipped, it gave other rows: %v", bit, err)
 		}
+	}
+}
+
+func TestPackedSpans(t *testing.T) {
+	var many prolly.Spans
+	size := 0
+	for i := range 150 {
+		bound := func(n int) []byte {
+			return fmt.Appendf(nil, "t%04durn:catalog:XTDI:V003-C4210688:H%03d-05:02", n, n*37%1000)
+		}
+		many, size = append(many, prolly.Span{Lo: bound(3 * i), Hi: bound(3*i + 1)}), size+2*len(bound(i))
+	}
+	for name, c := range map[string]struct {
+		spans prolly.Spans
+		from  []byte
+	}{
+		"none":       {},
+		"everything": {spans: Everything},
+		"many":       {spans: many},
+		"resumed":    {many, append(slices.Clone(many[70].Lo), 1)},
+	} {
+		got, err := rowsRequest{Spans: packSpans(c.spans), From: c.from}.spans()
+		if want := c.spans.Intersect(prolly.Spans{{Lo: c.from}}); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("%s: got %q, want %q: %v", name, got, want, err)
+		}
+	}
+	if packed := len(packSpans(many)); packed > size/3 {
+		t.Errorf("%d bytes of bounds are packed in %d", size, packed)
 	}
 }
