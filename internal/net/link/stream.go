@@ -27,12 +27,40 @@ const (
 	lengthSize = 4
 	// gatherSize is how much a stream gathers before it sends without a Flush.
 	gatherSize = 2 * frameSize
-	// keptBuffer is the largest buffer that a stream keeps for its next message.
-	keptBuffer = 256 << 10
+	// firstRead is how much memory a message's length alone can claim.
+	firstRead = 256 << 10
+	// shoreBuffer is the largest buffer that is kept for another message between stations.
+	shoreBuffer = 1 << 20
 )
 
 // ErrTooLarge matches a message that was not sent, through no fault of the other end.
 var ErrTooLarge = errors.New("the message is too large")
+
+// Streams share their buffers, so that one which waits holds none, and a new one allocates none. A boat
+// or reader could hold a large one with each of many unfinished messages, so theirs are smaller, and apart.
+var shoreBuffers, seaBuffers sync.Pool
+
+func (s *Stream) pool() (_ *sync.Pool, largest int) {
+	if s.peer.Role == member.Station {
+		return &shoreBuffers, shoreBuffer
+	}
+	return &seaBuffers, firstRead
+}
+
+func (s *Stream) buffer() *bytes.Buffer {
+	pool, _ := s.pool()
+	if b, ok := pool.Get().(*bytes.Buffer); ok {
+		return b
+	}
+	return new(bytes.Buffer)
+}
+
+func (s *Stream) giveBack(b *bytes.Buffer) {
+	if pool, largest := s.pool(); b.Cap() <= largest {
+		b.Reset()
+		pool.Put(b)
+	}
+}
 
 // An end is the caller's or the handler's side of a stream.
 type end interface {
@@ -53,16 +81,15 @@ type Stream struct {
 	end   end
 	codec *codec
 
-	in      *bufio.Reader
-	message []byte
-	share   *share
+	in    *bufio.Reader
+	share *share
 
 	arriving func() // may be nil
 	every    time.Duration
 	arrived  int64
 
 	writing  sync.Mutex
-	out      bytes.Buffer
+	out      *bytes.Buffer // nil while all is flushed
 	writeErr error
 }
 
@@ -124,12 +151,11 @@ func (s *Stream) Recv(v any) error {
 		return err
 	}
 	s.in.Discard(lengthSize)
-	b, err := readGrowing(s.watched(size), s.message[:0], int(size))
-	if err != nil {
+	message := s.buffer()
+	defer s.giveBack(message)
+	b, err := readGrowing(s.watched(size), message.Bytes(), int(size))
+	if *message = *bytes.NewBuffer(b); err != nil {
 		return s.cutShort(err)
-	}
-	if cap(b) <= keptBuffer {
-		s.message = b
 	}
 	if s.peer.Role != member.Station && len(b) > smallMessage {
 		var room uint64
@@ -153,7 +179,7 @@ func (s *Stream) Recv(v any) error {
 // forged length costs nothing.
 func readGrowing(r io.Reader, b []byte, size int) ([]byte, error) {
 	for len(b) < size {
-		have, step := len(b), min(size-len(b), max(3*len(b), keptBuffer))
+		have, step := len(b), min(size-len(b), max(3*len(b), firstRead))
 		b = slices.Grow(b, step)[:have+step]
 		if _, err := io.ReadFull(r, b[have:]); err != nil {
 			return nil, err
@@ -182,9 +208,9 @@ func (s *Stream) Send(v any) error {
 func (s *Stream) Queue(v any) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	start := s.out.Len()
+	start := s.gathered().Len()
 	s.out.Write(make([]byte, lengthSize))
-	err := s.codec.encoder.MarshalToBuffer(v, &s.out)
+	err := s.codec.encoder.MarshalToBuffer(v, s.out)
 	size := s.out.Len() - start - lengthSize
 	if err == nil && size > MaxMessage {
 		err = fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, size, MaxMessage)
@@ -202,7 +228,7 @@ func (s *Stream) Write(p []byte) (int, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if len(p) < gatherSize {
-		s.out.Write(p)
+		s.gathered().Write(p)
 	} else if s.flush(false) == nil {
 		s.writeErr = s.end.send(p, false)
 	}
@@ -220,19 +246,27 @@ func (s *Stream) Flush() error {
 }
 
 func (s *Stream) flushIfFull() error {
-	if s.out.Len() < gatherSize && s.writeErr == nil {
+	if (s.out == nil || s.out.Len() < gatherSize) && s.writeErr == nil {
 		return nil
 	}
 	return s.flush(false)
 }
 
+// gathered returns what has been written since the last flush.
+func (s *Stream) gathered() *bytes.Buffer {
+	if s.out == nil {
+		s.out = s.buffer()
+	}
+	return s.out
+}
+
 func (s *Stream) flush(last bool) error {
-	if s.writeErr == nil && (s.out.Len() > 0 || last) {
-		s.writeErr = s.end.send(s.out.Bytes(), last)
+	out := s.gathered()
+	if s.writeErr == nil && (out.Len() > 0 || last) {
+		s.writeErr = s.end.send(out.Bytes(), last)
 	}
-	if s.out.Reset(); s.out.Cap() > keptBuffer {
-		s.out = bytes.Buffer{}
-	}
+	s.out = nil
+	s.giveBack(out)
 	return s.writeErr
 }
 
