@@ -136,8 +136,19 @@ func (col *column) decode(c *coder, laneOf []uint8) {
 		}
 		if col.cells[i] = e; !c.spend(len(values.Value(e))) {
 			return
+		} else if col.constant {
+			col.repeatFirst(c)
+			return
 		}
 	}
+}
+
+// repeatFirst gives all of a constant column's cells the first one's value.
+func (col *column) repeatFirst(c *coder) {
+	for i := range col.cells {
+		col.cells[i] = col.cells[0]
+	}
+	c.spend(int(min(int64(len(col.cells)-1)*int64(len(col.values.Data)), MaxRaw+1)))
 }
 
 // dropDuplicates gives a decoded column one entry for each value, as the

@@ -1,6 +1,11 @@
 package editblock
 
-import "tidewater/internal/base/coding"
+import (
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/base/coding"
+)
 
 // An alphabet is the digits of some kind of random text: hashes, UUIDs, keys.
 // Such text is coded at exactly the bits that its digits hold.
@@ -65,6 +70,10 @@ func (a *alphabet) run(b []byte) int {
 // code codes text, which is all digits. Decoding fills it in.
 func (a *alphabet) code(c *coder, text []byte) {
 	base := uint32(len(a.digits))
+	if c.Decoding && base&(base-1) == 0 {
+		a.decodeBits(c, text)
+		return
+	}
 	for len(text) > 0 {
 		batch := text[:min(len(text), a.batch)]
 		text = text[len(batch):]
@@ -77,6 +86,17 @@ func (a *alphabet) code(c *coder, text []byte) {
 		}
 		if v = uint32(c.Uniform(uint64(limit), uint64(v))); c.Decoding {
 			a.fill(batch, v)
+		}
+	}
+}
+
+// decodeBits is code, with shifts for its multiplications and divisions, for an alphabet whose size is a power of two.
+func (a *alphabet) decodeBits(c *coder, text []byte) {
+	digits, width := a.digits, bits.TrailingZeros(uint(len(a.digits)))
+	for batch := range slices.Chunk(text, a.batch) {
+		v := c.Raw(width*len(batch), 0)
+		for i := range batch {
+			batch[i], v = digits[v&uint64(len(digits)-1)], v>>(width&63)
 		}
 	}
 }

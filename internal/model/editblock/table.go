@@ -226,7 +226,7 @@ func (t *table) edits(size int) ([]record.Edit, error) {
 		buf = append(buf, t.keys.next()...)
 		middle := len(buf)
 		for _, col := range s.fields {
-			buf = record.AppendField(buf, col.name, record.Text{Bytes: col.next(), Quoted: col.quoted})
+			buf = col.appendNext(buf)
 		}
 		edits[row] = record.Edit{Op: s.op, ID: buf[start:middle:middle], Fields: buf[middle:len(buf):len(buf)]}
 		if total += edits[row].Size(); total > MaxRaw || middle == start {
@@ -234,6 +234,19 @@ func (t *table) edits(size int) ([]record.Edit, error) {
 		}
 	}
 	return edits, nil
+}
+
+// appendNext appends the field of the column's next cell. A short one is moved in a fixed stride, at a fraction of a copy's cost.
+func (col *column) appendNext(list []byte) []byte {
+	const stride = 48
+	value, at := col.next(), len(list)
+	if len(col.name) > 1 || len(value) > stride || cap(value) < stride || cap(list)-at < 2+stride {
+		return record.AppendField(list, col.name, record.Text{Bytes: value, Quoted: col.quoted})
+	}
+	to, from := (*[2 + stride]byte)(list[at:at+2+stride]), (*[stride]byte)(value[:stride])
+	to[0], to[1] = col.name[0], byte(len(value)<<1|one(col.quoted))
+	*(*[16]byte)(to[2:]), *(*[16]byte)(to[18:]), *(*[16]byte)(to[34:]) = [16]byte(from[:]), [16]byte(from[16:]), [16]byte(from[32:])
+	return list[:at+2+len(value)]
 }
 
 // next removes the column's first cell, and returns its value.

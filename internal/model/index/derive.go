@@ -12,26 +12,58 @@ type facts struct {
 	point point
 }
 
+// A locator reads records' points. It remembers the last, as an edit seldom moves
+// its record, and the records of one event tend to have neighbouring ids. The zero value is ready.
+type locator struct {
+	known                     bool
+	longitude, latitude, date record.Text
+	point                     point
+}
+
+// remember makes kept a copy of t, and reports whether that changed it.
+func remember(kept *record.Text, t record.Text) bool {
+	if kept.Equal(t) {
+		return false
+	}
+	kept.Bytes, kept.Quoted = append(kept.Bytes[:0], t.Bytes...), t.Quoted
+	return true
+}
+
+func (l *locator) locate(longitude, latitude, date record.Text, scratch *textBuffer) point {
+	if moved := remember(&l.longitude, longitude); remember(&l.latitude, latitude) || moved || !l.known {
+		l.point[where] = missing
+		if p, ok := readPosition(longitude, latitude); ok {
+			l.point[where] = p.place()
+		}
+	}
+	if remember(&l.date, date) || !l.known {
+		l.point[when] = missing
+		if t, ok := readInstant(date, scratch); ok {
+			l.point[when] = t.tick()
+		}
+	}
+	l.known = true
+	return l.point
+}
+
 // read takes the facts from s. A record that is not live has none.
-func (f *facts) read(s record.State) {
-	f.name, f.point = f.name[:0], point{missing, missing}
+func (f *facts) read(s record.State, l *locator) {
+	if f.name, f.point = f.name[:0], (point{missing, missing}); !s.Live() {
+		return
+	}
 	name, longitude, latitude, date := s.Indexed()
 	var scratch textBuffer
 	if name.Quoted {
 		f.name = appendName(f.name, name.Unescaped(scratch[:]))
 	}
-	if p, ok := readPosition(longitude, latitude); ok {
-		f.point[where] = p.place()
-	}
-	if t, ok := readInstant(date, &scratch); ok {
-		f.point[when] = t.tick()
-	}
+	f.point = l.locate(longitude, latitude, date, &scratch)
 }
 
 // A Deriver computes the derived ranges from changes to documents. The zero
 // value is ready. Use one per goroutine.
 type Deriver struct {
 	old, new       facts
+	locator        locator
 	oldKey, newKey []byte
 }
 
@@ -49,8 +81,8 @@ func (d *Deriver) Moves(id []byte, old, new record.State, f func(oldKey, newKey 
 	if bytes.Equal(old, new) {
 		return nil
 	}
-	d.old.read(old)
-	d.new.read(new)
+	d.old.read(old, &d.locator)
+	d.new.read(new, &d.locator)
 	for _, l := range [...]*layout{&cellLayout, &speciesLayout, &timeLayout} {
 		d.oldKey, d.newKey = d.oldKey[:0], d.newKey[:0]
 		if l.holds(&d.old) {
@@ -77,7 +109,7 @@ func (d *Deriver) Moves(id []byte, old, new record.State, f func(oldKey, newKey 
 // if there is no such key. The result is valid until d is next used.
 func (d *Deriver) Stem(r Range, s record.State) []byte {
 	l := r.layout()
-	if d.new.read(s); l == nil || len(l.parts) > 0 && !l.holds(&d.new) {
+	if d.new.read(s, &d.locator); l == nil || len(l.parts) > 0 && !l.holds(&d.new) {
 		return nil
 	}
 	d.newKey = l.appendKey(d.newKey[:0], &d.new, nil)

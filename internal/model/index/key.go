@@ -9,6 +9,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"tidewater/internal/base/wire"
@@ -139,10 +140,8 @@ func (l *layout) appendKey(dst []byte, f *facts, id []byte) []byte {
 
 func (l *layout) appendParts(dst []byte, at point) []byte {
 	for _, p := range l.parts {
-		n := p.of(at[p.axis])
-		for i := p.width() - 1; i >= 0; i-- {
-			dst = append(dst, byte(n>>(8*i)))
-		}
+		width := p.width()
+		dst = binary.BigEndian.AppendUint64(dst, p.of(at[p.axis])<<(64-8*width))[:len(dst)+width]
 	}
 	return dst
 }
@@ -153,8 +152,11 @@ const maxName = 64
 // appendName appends a name as keys have it: cut short, and ended by the only
 // zero byte in it.
 func appendName(dst, name []byte) []byte {
-	for _, c := range name[:min(len(name), maxName)] {
-		dst = append(dst, max(c, 1))
+	start := len(dst)
+	if dst = append(dst, name[:min(len(name), maxName)]...); bytes.IndexByte(dst[start:], 0) >= 0 {
+		for i := start; i < len(dst); i++ {
+			dst[i] = max(dst[i], 1)
+		}
 	}
 	return append(dst, 0)
 }

@@ -169,14 +169,18 @@ func (t table) sorted() bool {
 }
 
 // last reports whether cell i is the last of its field.
-func (t table) last(i int) bool {
-	return i+1 == len(t.cells) || t.cells[i].name.Compare(t.cells[i+1].name) != 0
+func (t *table) last(i int) bool {
+	if i+1 == len(t.cells) {
+		return true
+	}
+	name, next := t.cells[i].name, t.cells[i+1].name
+	return name[0] != next[0] || string(name) != string(next)
 }
 
-func (t table) displaced(i int) bool { return t.sources[t.cells[i].source].displaced }
+func (t *table) displaced(i int) bool { return t.sources[t.cells[i].source].displaced }
 
 // shown reports whether cell i is the last of its field, but for displaced ones.
-func (t table) shown(i int) bool {
+func (t *table) shown(i int) bool {
 	if t.displaced(i) {
 		return false
 	}
