@@ -31,10 +31,16 @@ func (ls *lists) describe(h listHead) *list {
 	return &list{listHead: h, disk: disk, path: disk.PathJoin(ls.table.dir, fmt.Sprintf(listName, h.id)), spare: &ls.spare}
 }
 
+// wideRows is added to the bits of a list that is not narrow.
+const wideRows = 0x80
+
 func encodeLists(all []*list) []byte {
 	b := binary.AppendUvarint(nil, uint64(len(all)))
 	for _, l := range all {
 		b = append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(l.id)), uint64(l.rows)), byte(l.bits))
+		if !l.narrow {
+			b[len(b)-1] |= wideRows
+		}
 	}
 	return b
 }
@@ -44,10 +50,11 @@ func (ls *lists) load(r *wire.Reader) error {
 	var all []*list
 	for n := r.Uvarint(); n > 0 && r.Err() == nil; n-- {
 		id, rows, bits := r.Uvarint(), r.Uvarint(), r.Byte()
-		if rows > math.MaxInt32 || bits > 30 {
+		head := listHead{uint32(id), int(rows), int(bits &^ wideRows), bits&wideRows == 0}
+		if rows > math.MaxInt32 || head.bits > 30 {
 			r.Fail()
 		}
-		all = append(all, ls.describe(listHead{uint32(id), int(rows), int(bits)}))
+		all = append(all, ls.describe(head))
 	}
 	if err := r.Close(); err != nil {
 		return err
@@ -72,20 +79,33 @@ func (ls *lists) get(k key) (entry, error) {
 	ls.mu.RLock()
 	defer ls.mu.RUnlock()
 	probes := make([]probe, 0, 12)
-	for _, l := range slices.Backward(ls.all) {
-		p, err := l.probe(k)
+	for _, l := range ls.all {
+		o, err := l.open()
 		if err != nil {
 			return entry{}, err
 		}
-		probes = append(probes, p)
+		probes = append(probes, l.probe(o, k))
 	}
+	locate(probes)
 	var r row
-	for i := range probes {
-		if found, err := probes[i].find(k, &r); found || err != nil {
+	for i, l := range slices.Backward(ls.all) {
+		if found, err := l.find(&probes[i], k, &r); found || err != nil {
 			return r.entry, err
 		}
 	}
 	return entry{}, ls.lost
+}
+
+// getAll is get for up to maxExpected rows. It overwrites the slice.
+func (ls *lists) getAll(rows []*row) (err error) {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	for i := len(ls.all) - 1; i >= 0 && len(rows) > 0; i-- {
+		if rows, err = ls.all[i].getAll(rows); err != nil {
+			return err
+		}
+	}
+	return ls.lost
 }
 
 // page returns the next rows after those in last, or the first if last is empty.
