@@ -39,7 +39,7 @@ func (in intake) add(block []byte) (last []byte, err error) {
 	b, _, err := summarize(block)
 	if err != nil {
 		return nil, err
-	} else if b.Bytes+2*len(block) > in.room {
+	} else if b.Bytes+2*len(block) > in.room || in.packed.Full() {
 		return b.Last, eachRow(block, in.plain.Add)
 	}
 	return b.Last, in.packed.Add(b)

@@ -23,6 +23,7 @@ func scanTo(c cursor, h *head, lo []byte) (bool, error) {
 type head struct {
 	key, value []byte
 	apart      *file // if set, value is the extent of the real value in this file
+	promised   bool  // only the key is known, and next brings the same row whole
 	cursor     cursor
 }
 
@@ -107,7 +108,7 @@ func (it *Iter) open(s *source) {
 		h.cursor = &bufferCursor{buffer: s.sheet.buffer}
 	}
 	if s.sheet.newUnpacker != nil {
-		h.cursor = &packedCursor{block: head{cursor: h.cursor}, unpacker: s.sheet.newUnpacker(), packed: &it.packed}
+		h.cursor = &packedCursor{block: head{cursor: h.cursor}, newUnpacker: s.sheet.newUnpacker, first: s.sheet.first, packed: &it.packed}
 	}
 	if s.opened, it.err = h.cursor.seek(h, it.lo); s.opened {
 		it.heap = append(it.heap, h)
@@ -137,6 +138,10 @@ func (it *Iter) Next() bool {
 		return false
 	}
 	h := it.heap[0]
+	if h.promised {
+		it.moved(h.cursor.next(h))
+		return it.Next()
+	}
 	if it.value = h.value; h.apart != nil {
 		it.large, it.err = h.apart.read(it.large, h.value, &it.packed)
 		it.value = it.large

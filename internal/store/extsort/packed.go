@@ -49,20 +49,32 @@ func (bw BlockWriter) Add(b Block) error {
 	return nil
 }
 
+// maxUnmerged bounds the sheets that blocks may leave in a set, as those are never merged.
+const maxUnmerged = 768
+
+// Full reports whether further rows should go to a Writer instead.
+func (bw BlockWriter) Full() bool {
+	s := bw.w.set
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.sheets) >= maxUnmerged
+}
+
 // Close is as for a Writer.
 func (bw BlockWriter) Close() error { return bw.w.Close() }
 
 // A packedCursor reads the rows in a sheet of blocks.
 type packedCursor struct {
-	block    head // of the cursor over the blocks
-	unpacker Unpacker
-	started  bool
-	packed   *[]byte // scratch, shared with the reader's other cursors
-	large    []byte  // a block that a file keeps apart
+	block       head // of the cursor over the blocks
+	newUnpacker func() Unpacker
+	unpacker    Unpacker // nil until a block is started
+	first       []byte   // the sheet's first key
+	packed      *[]byte  // scratch, shared with the reader's other cursors
+	large       []byte   // a block that a file keeps apart
 }
 
 func (c *packedCursor) next(h *head) (ok bool, err error) {
-	if c.started {
+	if h.promised = false; c.unpacker != nil {
 		if h.key, h.value, err = c.unpacker.Next(); h.key != nil || err != nil {
 			return err == nil, err
 		}
@@ -74,7 +86,11 @@ func (c *packedCursor) next(h *head) (ok bool, err error) {
 }
 
 func (c *packedCursor) seek(h *head, lo []byte) (bool, error) {
-	if !c.started || bytes.Compare(c.block.key, lo) < 0 {
+	if c.unpacker == nil && !h.promised && bytes.Compare(c.first, lo) >= 0 {
+		h.key, h.promised = c.first, true // a span may reach many sheets, of which few are read at once
+		return true, nil
+	}
+	if c.unpacker == nil || bytes.Compare(c.block.key, lo) < 0 {
 		if ok, err := c.start(c.block.cursor.seek(&c.block, lo)); !ok {
 			return false, err
 		}
@@ -92,14 +108,18 @@ func (c *packedCursor) start(reached bool, err error) (bool, error) {
 		c.large, err = c.block.apart.read(c.large, block, c.packed)
 		block = c.large
 	}
+	if c.unpacker == nil {
+		c.unpacker = c.newUnpacker()
+	}
 	if err == nil {
 		err = c.unpacker.Start(block)
 	}
-	c.started = err == nil
-	return c.started, err
+	return err == nil, err
 }
 
 func (c *packedCursor) close() {
-	c.unpacker.Close()
+	if c.unpacker != nil {
+		c.unpacker.Close()
+	}
 	c.block.cursor.close()
 }
