@@ -31,18 +31,18 @@ type intake struct {
 }
 
 func newIntake(set *extsort.Set, room int) intake {
-	return intake{room, set.NewBlockWriter(func() extsort.Unpacker { return newDraftBlock() }), set.NewWriter()}
+	return intake{room, set.NewBlockWriter(newBlockReader), set.NewWriter()}
 }
 
 // add returns the block's last key, which is a part of it.
 func (in intake) add(block []byte) (last []byte, err error) {
-	b, _, err := summarize(block)
+	b, err := parseBlock(block)
 	if err != nil {
 		return nil, err
-	} else if b.Bytes+2*len(block) > in.room || in.packed.Full() {
+	} else if b.room+len(block) > in.room || in.packed.Full() {
 		return b.Last, eachRow(block, in.plain.Add)
 	}
-	return b.Last, in.packed.Add(b)
+	return b.Last, in.packed.Add(b.Block)
 }
 
 // close makes the rows count. It may be called again.

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ func takeIn(t *testing.T, set *extsort.Set, room, n int, r *rand.Rand) (rows []s
 		if last, err := in.add(d.seal(nil)); err != nil || string(last) != string(d.last) {
 			t.Fatalf("a block that ends in %q is said to end in %q: %v", d.last, last, err)
 		}
-		d.Close()
+		d.release()
 	}
 	if err := in.close(); err != nil {
 		t.Fatal(err)
@@ -85,11 +86,11 @@ func TestASpoiledBlockGivesNoRows(t *testing.T) {
 	for _, where := range []string{"on_the_way", "by_the_codec"} {
 		t.Run(where, func(t *testing.T) {
 			d := newDraftBlock()
-			defer d.Close()
+			defer d.release()
 			d.add([]byte("d1"), []byte("\x04h\x01\x081234"))
 			block := d.seal(nil)
 			end := len(block) - checksumSize
-			if block[end-checksumSize-1] ^= 1; where == "by_the_codec" { // a digit, in the noise
+			if block[bytes.LastIndexByte(block[:end], 0x43)] ^= 1; where == "by_the_codec" { // the digits 3 and 4, in the noise
 				binary.LittleEndian.PutUint64(block[end:], xxh3.Hash(block[:end]))
 			}
 			set := extsort.NewSpace(t.TempDir(), 1<<20).NewSet()

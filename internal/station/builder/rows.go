@@ -21,7 +21,6 @@ import (
 var rowsMethod = link.Method{Name: "rows", Bulk: true, MaxBytes: 64 << 20}
 
 const (
-	rowBlockBytes = 384 << 10
 	// InlineBytes of rows are few enough to travel in a message.
 	InlineBytes = 2 << 20
 	// fewPullers may each keep their place in the rows while they wait for their links.
@@ -90,9 +89,9 @@ func (p *packer) next() ([]byte, error) {
 		p.rows = extsort.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
 	}
 	d := newDraftBlock()
-	defer d.Close()
+	defer d.release()
 	for len(p.spans) > 0 {
-		if p.held = p.held || p.rows.Next(); p.held && len(d.rows) >= rowBlockBytes {
+		if p.held = p.held || p.rows.Next(); p.held && d.full() {
 			break
 		} else if p.held {
 			d.add(p.rows.Key(), p.rows.Value())
@@ -174,7 +173,7 @@ type rowsRequest struct {
 // in a large fleet the spans as they are would come to a quarter of the rows that they ask for.
 func packSpans(spans prolly.Spans) []byte {
 	d := newDraftBlock()
-	defer d.Close()
+	defer d.release()
 	key := []byte{0} // before each bound, as a row's key can't be empty; and by itself, as a block can't be
 	d.add(key, nil)
 	for _, span := range spans {

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
@@ -71,7 +73,7 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 			return
 		}
 		d := newDraftBlock()
-		defer d.Close()
+		defer d.release()
 		d.add(key1, value1)
 		d.add(key2, value2)
 		var got []string
@@ -87,7 +89,7 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 
 func TestABlockWithAFlippedBitGivesNoOtherRows(t *testing.T) {
 	d := newDraftBlock()
-	defer d.Close()
+	defer d.release()
 	for i := range 20 {
 		d.add(fmt.Appendf(nil, "d%032x", i*i*7919), []byte(fmt.Sprint("\x04h\x01\x08", 1000+i)))
 	}
@@ -134,5 +136,28 @@ func TestPackedSpans(t *testing.T) {
 	}
 	if packed := len(packSpans(many)); packed > size/3 {
 		t.Errorf("%d bytes of bounds are packed in %d", size, packed)
+	}
+}
+
+func TestABlockHoldsPiecesOfEveryForm(t *testing.T) {
+	d := newDraftBlock()
+	defer d.release()
+	var want, got []string
+	for i := range 5 * maxPieceRows {
+		key, value := fmt.Sprintf("d%05d", i), fmt.Sprint("\x04h\x01\x08", 1000+i)
+		switch i {
+		case 300: // too long for columns
+			key += strings.Repeat("k", 300)
+		case 600:
+			value = "\x7fno record"
+		case 900:
+			value = string(record.AppendField([]byte("\x04h"), record.Name{1}, record.Text{Bytes: make([]byte, 2*maxPieceBytes)}))
+		}
+		d.add([]byte(key), []byte(value))
+		want = append(want, key, value)
+	}
+	err := eachRow(d.seal(nil), func(key, value []byte) error { got = append(got, string(key), string(value)); return nil })
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("got %d keys and values of %d, or other ones: %v", len(got), len(want), err)
 	}
 }
