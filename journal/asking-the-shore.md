@@ -1,1 +1,76 @@
 # Asking the shore
+
+## The problem
+On 1.07 million real records, one data set, one genus or a range of depths fetched the whole atlas. So did a count, and
+the map of an ocean took 127 MB for an answer of 70 kB. Only species, place, time and id have an index, and each index
+holds whole records, so another would add a quarter to the disk and to the work of every port call.
+
+## The design
+Custodians read their own segments, and say which leaves have matches or how many there are. The boat fetches those
+leaves by an ordinary walk, and checks them against the root. [protocol.md](../docs/protocol.md#questions) has the steps.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How does a boat know that all segments are answered? | Statements number their segments, and two stations sign the count | Fetching the top tree, which by its rows is some 70 kB a range at 20 million records, and grows with the atlas. The price is that a boat checks that the signers are stations, and not that they are custodians |
+| When is one station's word enough? | When the asker has itself found the others down | Believing the relay, who may be the liar |
+| How are pending edits counted? | Their ids go with the question, and custodians leave them out | Subtracting their old states. A put has none aboard, and an extent or a list of fields can't be subtracted from |
+| What does a summary hold? | One side of the records, made by the first scan that could use it, in memory | Summaries of every field, written with each segment. Every port call would pay for them |
+| Where are a taxon's records read? | In the species index, and the nameless ones in the documents | In the documents, where each match has a leaf to itself. Key ranges alone miss a record whose `genus` differs from its name |
+| How does a kept filter answer at sea? | The boat stores which leaves have its matches, and proves that a query lies within it | Nothing else can tell a leaf without matches from one that is not aboard |
+
+The alternatives were reasoned about, and not built.
+
+## Numbers
+18 million generated records without their random text, on one station, and a new boat for each command with a round trip
+of 100 ms. The machine's 32 cores were shared, at a load of 90 to 140, so the station got about five of them. Its CPU
+seconds are the steadier figure. *First* is the first use of that kind of filter since the station started.
+
+| Search | Records | First: seconds | CPU seconds | Another value: seconds | The same again | Down |
+|---|---|---|---|---|---|---|
+| `--dataset` | 4,096 | 6.3 | 31 | 0.46 | 0.42 | 85 kB |
+| `--event` | 4,096 | 7.2 | 32 | 1.5 | 0.47 | 85 kB |
+| `--taxon`, a genus | 1,920 | 7.1 | 36 | 0.54 | 0.50 | 84 kB |
+| A depth | 4,276 | 5.2 | 31 | 0.77 | 0.59 | 1.4 MB |
+| `--count` of an ocean | 2.1 million | 0.63 | 2.8 | | 0.23 | 1.5 kB |
+| Its map, over HTTP | 2.1 million | 0.70 | 4.9 | | 0.13 | 17 kB |
+| Its first 100 rows | | 0.25 | 1.3 | | 0.21 | 71 kB |
+| `summary --by year` | all | 5.3 | 26 | | 0.25 | 6 kB |
+| A page of OGC with `datetime` | 1,000 | 0.66 | 0.5 | | 0.48 | 226 kB |
+| `ogrinfo -so` | all | 7.9 | 45 | | 0.67 | 151 kB |
+
+The aim was 3 s. A first scan of everything missed it here. On idle cores 31 CPU seconds should take one or two, but that
+was not measured. The worst run, of an earlier build and beside other tests, took 14 to 27 s. In that build's profile,
+40% of the time went to reading, unpacking and hashing leaves. GDAL's bytes are mostly the first page, which it asks for itself.
+
+A count's bytes are the same at 50,000 records and at a million: 1.2 kB.
+
+With five stations, a million records and a classification of 1.5 million names, on loopback:
+
+| Search | First: seconds | Again | Down |
+|---|---|---|---|
+| A family's 1,575 records | 1.5 | 0.33 | 105 kB |
+| The count of a phylum, 248,913 | 0.56 | 0.26 | 16 kB |
+| `keep` of that family | 0.65 | 0.46 | 270 kB, and 34 kB a sync |
+| `keep` of 123,520 records with their taxa | 1.2 | 1.4 | 5.4 MB, and 0.6 MB of keys up |
+
+## What each later change gained
+- Reading a record once for all the fields of a condition, in place of once for each: 46 to 30 CPU seconds for a data set,
+  and 84 to 59 for a genus. The load differed between those runs.
+- Noting the nameless records during any scan of the documents: 59 to 36 for the first genus, if another search came before.
+- Leaving other segments' spans out of a parcel's label: a boat that was referred to the custodians had sent 1.2 MB for a
+  search by depth, and now sends 60 kB.
+- Event ids overflowed their summaries, so a second event scanned nearly all again (6 s). Four-byte hashes brought that
+  to 1.5 s. The room for values then came to grow with the segment, which was not measured.
+
+## Wrong guesses
+- I first narrowed every kept filter to its matches. A test kept a few ids with a condition, and read the others at sea,
+  as the manual allowed. So a small scope stays whole, and so does whatever was kept before.
+- I first took one statement whenever only one had come. An honest custodian that answers with an error is up, and must
+  not leave a liar as the only voice.
+
+## What is left
+- Summaries are lost at a restart, and each custodian makes its own. A station of one core reads about 600,000 records a second.
+- A checklist costs its names once for each group of custodians, as each statement is signed by itself.
+- A relay that sends false progress for ever holds a boat beyond its timeout.
+- A kept filter is asked about again in full at each sync. Custodians remember their answers for unchanged segments.
+- A scan rests for four fifths of the time while port calls are served. What it still costs them was not measured.

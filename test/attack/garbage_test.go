@@ -23,10 +23,13 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/tally"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/custody"
@@ -175,10 +178,21 @@ func blockOf(rows ...[2][]byte) []byte {
 	return binary.LittleEndian.AppendUint64(rowpack.Streams{Text: text}.Compress([]byte{plain}), xxh3.Hash(text))
 }
 
+func (m *mangler) question() sift.Question {
+	specs := []*tally.Spec{nil, {By: []string{string(m.key())}}, {Cell: 1e-300, Points: true, Fields: true}}
+	return sift.Question{
+		Top: []chunk.Hash{m.root.Top, m.node().Hash}[m.IntN(2)], Select: m.selection(), Classified: m.IntN(2) == 0,
+		Tally: specs[m.IntN(len(specs))], Except: [][]byte{nil, nil, m.key(), sift.IDs(m.key()).Pack()}[m.IntN(4)],
+		Skip: m.Uint32N(2) * uint32(m.number()), Take: uint32(m.number()),
+	}
+}
+
 func (m *mangler) readerRequests() map[string]any {
 	return map[string]any{
 		"walk":     map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5), 5: m.IntN(2), 6: m.IntN(2) == 0},
 		"estimate": map[string]any{"Top": m.node().Hash, "Selections": some(m, m.selection)},
+		"inquire":  inquiry.Request{Question: m.question()},
+		"sift":     inquiry.Request{Question: m.question(), Places: some(m, func() uint32 { return m.Uint32N(3) })},
 		"recipes":  recipe.Order{Select: m.selection(), Known: history.Settled(m.root.Hash).With(some(m, never)...), Segments: some(m, m.segment)},
 		"runs":     map[string]any{"Want": []history.Stretch{{From: m.number(), To: m.number()}}, "Reach": m.IntN(4)},
 		"locate":   map[string]any{"Prefix": m.node().Hash.String()[:m.IntN(65)], "Reach": m.IntN(4)},

@@ -70,10 +70,10 @@ func partsOf(s index.Selection) []index.Selection {
 	return []index.Selection{s, unnamed}
 }
 
-// A selection goes to the custodian of each of its segments, so a long list of spans is fetched in pieces.
+// A walk sends its selection to each custodian, so a long list of spans is fetched in pieces.
 const (
-	pieceSpans   = 256
-	piecesAtOnce = 16
+	pieceSpans   = 1024
+	piecesAtOnce = 4
 )
 
 // piecesOf confines a selection to some spans, so many at a time.

@@ -115,7 +115,11 @@ const (
 
 // scan passes f the selected records of a segment. If that is all of them, it makes the summaries that are lacking.
 func (r *run) scan(ctx context.Context, segment prolly.Subtree, f func(leaf *prolly.Subtree, id []byte, s record.State) error) error {
-	drafts := r.lackedSummaries(segment, r.matcher.Facets())
+	facets := r.matcher.Facets()
+	if r.Select.Range == index.Documents { // it costs next to nothing, and saves the first search by taxon a scan
+		facets = append(facets, index.UnnamedFacet())
+	}
+	drafts := r.lackedSummaries(segment, facets)
 	var leaves, entries uint64
 	began := time.Now()
 	_, err := r.reader.Walk(ctx, fetch.Want{From: []prolly.Subtree{segment}, Select: r.Select}, func(leaf prolly.Subtree, n *prolly.Node) error {

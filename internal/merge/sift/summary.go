@@ -21,8 +21,10 @@ type summary struct {
 	Lo, Hi  float64
 }
 
-// maxValueBytes is room for about a thousand names, or 4,600 events.
-const maxValueBytes = 32 << 10
+// valueRoom is the bytes that a summary's values may take. A usual segment has room for a thousand names, or 4,600 events.
+func valueRoom(segment prolly.Subtree) int {
+	return int(min(max(2*segment.Count, 32<<10), maxCached-100))
+}
 
 func (s *Sifter) summary(segment prolly.Subtree, facet string) (sum summary, known bool) {
 	encoded, known := s.summaries.get(cacheKey{segment.Hash, facet})
@@ -45,14 +47,14 @@ type draft struct {
 	summary
 	facet index.Facet
 	seen  map[string]struct{}
-	bytes int
+	room  int          // that is left for values
 	note  func([]byte) // addValue, which is then allocated once
 }
 
 func (s *Sifter) lackedSummaries(segment prolly.Subtree, facets []index.Facet) (drafts []*draft) {
 	for _, f := range facets {
 		if _, known := s.summaries.get(cacheKey{segment.Hash, f.Name}); !known {
-			d := &draft{summary: summary{Lo: math.Inf(1), Hi: math.Inf(-1)}, facet: f, seen: map[string]struct{}{}}
+			d := &draft{summary: summary{Lo: math.Inf(1), Hi: math.Inf(-1)}, facet: f, room: valueRoom(segment), seen: map[string]struct{}{}}
 			d.note, drafts = d.addValue, append(drafts, d)
 		}
 	}
@@ -73,8 +75,8 @@ func (d *draft) addValue(value []byte) {
 	if _, seen := d.seen[string(value)]; seen {
 		return
 	}
-	d.bytes += len(value) + 3 // with its length
-	if d.Various = d.bytes > maxValueBytes; !d.Various {
+	d.room -= len(value) + 3 // with its length
+	if d.Various = d.room < 0; !d.Various {
 		d.seen[string(value)] = struct{}{}
 	}
 }
@@ -102,7 +104,7 @@ type cacheKey struct {
 
 const (
 	generationBytes = 24 << 20
-	maxCached       = 64 << 10
+	maxCached       = 256 << 10
 	entryBytes      = 150 // besides its value
 )
 

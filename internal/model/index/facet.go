@@ -90,6 +90,12 @@ func (m *Matcher) depthFacet() Facet {
 	return f
 }
 
+// UnnamedFacet returns the facet of OnlyUnnamed.
+func UnnamedFacet() Facet {
+	d, _ := parseDerived(OnlyUnnamed)
+	return d.facet
+}
+
 // testFacet has a value for the records that pass a test.
 func testFacet(name string, holds func(record.State) bool) Facet {
 	return Facet{Name: name, MayHold: func([]byte) bool { return true }, Values: func(s record.State, f func([]byte)) {

@@ -108,7 +108,7 @@ type delivery struct {
 // keys identifies the first parcels, which is enough to tell one query from another.
 func (d *delivery) keys() (keys []chunk.Hash) {
 	for _, segment := range d.waiting[:min(len(d.waiting), parcelsAhead)] {
-		keys = append(keys, label{segment, d.selection}.key())
+		keys = append(keys, labelOf(segment, d.selection).key())
 	}
 	return keys
 }
@@ -140,7 +140,7 @@ func (d *delivery) window() int {
 
 // order returns a segment's parcel: off the shelf, out of the store, or from other stations.
 func (d *delivery) order(ctx context.Context, segment prolly.Subtree) *parcel {
-	x, req := d.x, parcelRequest{Label: label{segment, d.selection}, Small: d.small}
+	x, req := d.x, parcelRequest{Label: labelOf(segment, d.selection), Small: d.small}
 	key := req.Label.key()
 	if p := x.parcels.find(key); p != nil {
 		return p

@@ -33,6 +33,14 @@ type label struct {
 	Select  index.Selection `cbor:"2,keyasint"`
 }
 
+// labelOf leaves out the spans of other segments, of which a selection may have a thousand.
+func labelOf(segment prolly.Subtree, s index.Selection) label {
+	if own := (prolly.Spans{segment.Span}).Intersect(s.Spans); len(own) > 0 {
+		s.Spans = own
+	}
+	return label{segment, s}
+}
+
 func (l label) key() chunk.Hash { return chunk.Sum(history.Marshal(l)) }
 
 // A parcel travels as frames, its pieces. Each starts with one of these bytes.

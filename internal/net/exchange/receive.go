@@ -168,7 +168,7 @@ const directStall = 5 * time.Second
 
 // fromPacker asks a custodian for a segment. It fails only if this peer can't keep what came.
 func (r *reception) fromPacker(ctx context.Context, segment prolly.Subtree) error {
-	req, end := parcelRequest{Label: label{segment, r.want.Select}}, endBroken
+	req, end := parcelRequest{Label: labelOf(segment, r.want.Select)}, endBroken
 	packers := r.x.packersOf(req.Label)
 	for _, id := range packers[:min(len(packers), member.MinCopies-1)] {
 		_, err := r.x.askParcel(ctx, id, req, directStall, nil, func(in *watch) error {

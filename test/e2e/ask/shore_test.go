@@ -47,6 +47,20 @@ func TestQuestionsFetchLittle(t *testing.T) {
 	}
 }
 
+func TestAPortCallAsksNoQuestion(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(2000)
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, West))
+	boat.MustCommit(Puts(2000, 2100)...)
+	Must(boat.Sync(Patient, SyncOptions{Filter: &East}))
+	Must(boat.Ask(Patient, Query{Filter: East}))
+	if n := f.Stations[0].Served("inquire") + f.Stations[0].Served("sift"); n != 0 {
+		t.Errorf("the station was asked %d questions", n)
+	}
+}
+
 func TestSummariesRuleSegmentsOut(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 12)
