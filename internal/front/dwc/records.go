@@ -164,7 +164,7 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 		prefix(tidewater.MadePrefix)
 	}
 	differences := r.literalDifferences()
-	if r.higherEvents != "" { // which builds up to folder version 6 left out
+	if r.higherEvents != "" { // which builds up to folder version 5 left out
 		if len(differences) > 0 {
 			was(object{{index.HigherEventsField, "null"}})
 		}
