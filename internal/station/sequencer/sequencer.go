@@ -33,13 +33,14 @@
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
 // as when a whole group of custodians is down, the offers that can't have needed that group go on together.
+// Large ones that probably do are held (held.go).
 // The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
 // A large epoch waits for lost segments before it fails, and so does each of its halves. The calls in that
 // lane keep their places, but are told that it is stuck. Their callers' timeouts run whenever it does not move (progress.go).
 //
-// A station that is up but can't do its part is passed over: see passedover.go.
+// A station that is up but can't do its part is passed over: see passedover.go. One that is slow is benched: see bench.go.
 //
 // # After the vote
 //
@@ -106,6 +107,7 @@ type term struct {
 	arrivals
 	progress
 	stuck
+	holding
 	voting
 	strays
 	handover
@@ -137,9 +139,9 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		}
 		s.term, s.builders = nil, builders{}
 	}
-	s.attached, s.inquiry = 0, inquiry{}
+	s.attached, s.inquiry, s.bench = 0, inquiry{}, bench{}
 	for _, st := range s.listed() {
-		st.attached, st.up, st.calls, st.copied = false, false, 0, 0
+		st.attached, st.up, st.calls, st.copied, st.benched = false, false, 0, 0, 0
 	}
 }
 
@@ -163,7 +165,9 @@ func (s *Sequencer) Roots() (roots []history.Root) {
 // SetRoster takes the roster.
 func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
 	s.beginRebalance()
-	s.setRoster(roster)
+	if s.setRoster(roster); s.term != nil {
+		s.holding = holding{}
+	}
 	s.advance(now)
 }
 
@@ -180,7 +184,10 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	if s.now = now; s.term == nil || st == nil || !st.open {
 		return
 	}
-	switch {
+	switch st.noteHeard(); {
+	case m.Pulse != nil:
+		st.notePulse(now, *m.Pulse)
+		return
 	case m.Hello != nil:
 		s.attach(st, *m.Hello)
 	case m.Ready != nil:
@@ -257,6 +264,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.repairedBy = now + repairedTimeout
 	}
 	s.mends = now < s.repairedBy
+	s.reviewBench()
 	s.noteUnreached()
 	s.relent()
 	s.noteProgress()

@@ -15,13 +15,13 @@ import (
 // run's offset.
 
 const (
-	window    = 16   // bytes hashed to find a splice, and the stride at which the base is indexed
-	minResume = 8    // bytes that must agree to resume the last splice after a substitution
-	maxResume = 48   // the longest substitution after which that is tried
-	nearby    = 2048 // bytes of the base, on either side of a change, that new rows may borrow from
-	tableBits = 11
-	tagBits   = 10 // what a window's number in a chunk of MaxSize leaves of 32
-	maxPasses = 64 // times that the search may compare as many bytes as the target has
+	window     = 16   // bytes hashed to find a splice, and the stride at which the base is indexed
+	minResume  = 8    // bytes that must agree to resume the last splice after a substitution
+	maxResume  = 48   // the longest substitution after which that is tried
+	nearby     = 2048 // bytes of the base, on either side of a change, that new rows may borrow from
+	tableBits  = 11
+	maxSplices = 1 << 14 // a usual leaf has a dozen
+	maxPasses  = 64      // times that the search may compare as many bytes as the target has
 )
 
 // A Splice is a stretch of N bytes that a new chunk has At one offset, and an old one From another.
@@ -85,7 +85,7 @@ func (s *search) release() {
 }
 
 // run fails if more than limit bytes stay uncovered. It also gives up if it compares the same
-// bytes over and over, as in a long stretch that repeats itself.
+// bytes over and over, or finds only tiny splices, as in a long stretch that repeats itself.
 func (s *search) run(base, target []byte, limit int, known []Splice) bool {
 	s.base, s.found, s.covered, s.budget = base, s.found[:0], 0, maxPasses*len(target)
 	if len(known) > 0 {
@@ -107,7 +107,7 @@ func (s *search) run(base, target []byte, limit int, known []Splice) bool {
 }
 
 func (s *search) indexNearGaps() {
-	clear(s.table[:])
+	s.table = windowTable{}
 	var last Splice
 	indexed := 0
 	for _, next := range s.known {
@@ -143,7 +143,7 @@ func (s *search) add(r Splice) {
 	}
 }
 
-// cover searches for the part of target that follows the last splice. It reports false if the budget runs out.
+// cover searches for the part of target that follows the last splice. It reports false if it gives up.
 func (s *search) cover(target []byte, limit int) bool {
 	base, last := s.base, s.last()
 	s.add(Splice{last.end(), last.From + last.N, commonPrefix(base[last.From+last.N:], target[last.end():])})
@@ -160,7 +160,7 @@ func (s *search) cover(target []byte, limit int) bool {
 		// Rows resemble each other, so earlier splices may have come from the wrong
 		// row. Growing backwards replaces them.
 		back := commonSuffix(base[:from], target[:at])
-		if s.budget -= r.N + back; s.budget < 0 {
+		if s.budget -= r.N + back; s.budget < 0 || len(s.found) >= maxSplices {
 			return false
 		}
 		s.add(Splice{at - back, from - back, r.N + back})
@@ -170,45 +170,78 @@ func (s *search) cover(target []byte, limit int) bool {
 	return true
 }
 
-// A windowTable finds the base's aligned windows by their hash. A slot holds a
-// window's number above more bits of its hash, which spare most misses a look at the base.
-type windowTable [1 << tableBits]uint32
+// A windowTable finds the base's aligned windows by their hash. The tags are more
+// bits of the hash, which spare most misses a look at the base.
+type windowTable struct {
+	tags [1 << tableBits]uint16
+	at   [1 << tableBits]uint32
+}
 
 func (t *windowTable) fill(base []byte, from int) {
-	number := uint32(from/window) << tagBits
-	for rest := base[min(len(base), from/window*window):]; len(rest) >= window; rest = rest[window:] {
-		slot, tag := hashWindow((*[window]byte)(rest))
-		t[slot] = number | tag
-		number += 1 << tagBits
+	for at := from / window * window; at <= len(base)-window; at += window {
+		slot, tag := hashWindow((*[window]byte)(base[at : at+window]))
+		t.tags[slot], t.at[slot] = tag, uint32(at)
 	}
+}
+
+// skip passes over the windows of b whose tags the table lacks, and returns how many those are.
+// It is the inner loop of the search, so it tries four at a time, and leaves the last few to the caller.
+func (t *windowTable) skip(b []byte) (n int) {
+	for ; n < len(b)-window-3; n += 4 {
+		w := (*[window + 3]byte)(b[n : n+window+3])
+		switch {
+		case t.mayHave((*[window]byte)(w[:])):
+			return n
+		case t.mayHave((*[window]byte)(w[1:])):
+			return n + 1
+		case t.mayHave((*[window]byte)(w[2:])):
+			return n + 2
+		case t.mayHave((*[window]byte)(w[3:])):
+			return n + 3
+		}
+	}
+	return n
+}
+
+func (t *windowTable) mayHave(w *[window]byte) bool {
+	slot, tag := hashWindow(w)
+	return t.tags[slot] == tag
 }
 
 // next returns the first place in target, from at on, where a splice starts, and its
 // place in base, or -1 for that. Just past the last splice, it may be that one that resumes.
 func (t *windowTable) next(base, target []byte, at int, last Splice) (_, from int) {
 	end, shift := len(target)-window+1, last.From-last.At
-	from = -1
-	for i, stop := max(at, last.end()), min(end, last.end()+maxResume, len(base)-shift-minResume+1); i < stop; i++ {
+	found, from := t.find(base, target, at, min(end, last.end()+maxResume))
+	for i, stop := max(at, last.end()), min(found+1, end, len(base)-shift-minResume+1); i < stop; i++ {
 		if word(base, i+shift) == word(target, i) {
-			end, from = i, i+shift
-			break
+			return i, i + shift
 		}
 	}
+	if from >= 0 {
+		return found, from
+	}
+	return t.find(base, target, found, end)
+}
+
+// find is next by the table alone, for places before end.
+func (t *windowTable) find(base, target []byte, at, end int) (_, from int) {
 	for ; at < end; at++ {
+		at += t.skip(target[at : end+window-1])
 		w := (*[window]byte)(target[at : at+window])
-		if slot, tag := hashWindow(w); t[slot]%(1<<tagBits) == tag {
-			if i := int(t[slot]>>tagBits) * window; i+window <= len(base) && *(*[window]byte)(base[i:]) == *w {
+		if slot, tag := hashWindow(w); t.tags[slot] == tag {
+			if i := int(t.at[slot]); i+window <= len(base) && *(*[window]byte)(base[i:]) == *w {
 				return at, i
 			}
 		}
 	}
-	return at, from
+	return at, -1
 }
 
-func hashWindow(w *[window]byte) (slot uint64, tag uint32) {
+func hashWindow(w *[window]byte) (slot uint64, tag uint16) {
 	const odd = 0x9e3779b97f4a7c15
-	h := (word(w[:], 0) ^ bits.RotateLeft64(word(w[:], 8), 29)) * odd >> (64 - tableBits - tagBits)
-	return h >> tagBits, uint32(h) % (1 << tagBits)
+	h := (binary.LittleEndian.Uint64(w[:]) + 9*binary.LittleEndian.Uint64(w[8:])) * odd >> (48 - tableBits)
+	return h >> 16, uint16(h)
 }
 
 func word(b []byte, i int) uint64 { return binary.LittleEndian.Uint64(b[i : i+8]) }

@@ -1,11 +1,14 @@
 package repair_test
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -14,9 +17,8 @@ import (
 
 // Every custodian has a copy with a fault that its sample has missed. The only right one is on a station that would give it up.
 func TestUnsampledCopy(t *testing.T) {
-	for name, c := range map[string]struct{ leftOut, retire bool }{
-		"wrong/collect": {}, "wrong/retire": {retire: true}, "incomplete/collect": {leftOut: true}, "incomplete/retire": {true, true},
-	} {
+	for _, name := range []string{"wrong/collect", "wrong/retire", "incomplete/collect", "incomplete/retire", "incomplete/verify"} {
+		fault, action, _ := strings.Cut(name, "/")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := NewFleet(t, 4, 4)
@@ -35,7 +37,7 @@ func TestUnsampledCopy(t *testing.T) {
 				frames := []chunk.Frame{chunk.Raw(inner), chunk.Raw(first)}
 				if !slices.Contains(custodians, s) {
 					builder, frames = s, append(frames, chunk.Raw(second))
-				} else if !c.leftOut {
+				} else if fault == "wrong" {
 					frames = append(frames, chunk.Frame{Hash: second.Hash, Body: chunk.Raw(first).Body})
 				}
 				Must(s.Core().Store.PutFrames(frames))
@@ -44,9 +46,20 @@ func TestUnsampledCopy(t *testing.T) {
 			for _, s := range f.Stations {
 				s.RetainSegment(segment, time.Now().Add(time.Hour))
 			}
-			if c.retire {
+			switch action {
+			case "verify":
+				root := Forger{Fleet: f, Root: builder.Core().WorkingStation().Head()}.With(segment)
+				_, _ = builder.Verify(Patient, root, tidewater.VerifyOptions{AllCopies: true}) // the forged root is wrong in other ways too
+				Eventually(t, "the copy that was read was repaired", func() bool {
+					return slices.ContainsFunc(custodians, func(s *TestPeer) bool {
+						_, err := chunk.GetOne(Patient, s.Core().Store, second.Hash)
+						return err == nil
+					})
+				})
+				return
+			case "retire":
 				Check(t, builder.Retire(Patient, ""))
-			} else {
+			case "collect":
 				Eventually(t, "the surplus was given up", func() bool {
 					builder.CollectWith(Brief)
 					return !builder.Core().WorkingStation().Custody().HoldsWhole(segment.Hash)
@@ -58,6 +71,26 @@ func TestUnsampledCopy(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The builder keeps its answer going, and sends nothing. The other custodian has its copy already.
+func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 4)
+	builder, partner, receiver := f.Stations[0], f.Stations[1], f.Stations[2].Core()
+	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
+	segments := []prolly.Subtree{{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}}
+	Check(t, partner.Core().Store.Put(leaf, chunk.Chunk{}))
+	Check(t, partner.Core().WorkingStation().Custody().MarkWhole(segments))
+	hoard(builder)
+	for _, s := range []*TestPeer{partner, builder} {
+		receiver.Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(s.Core().Self.ID(), [][]byte{segments[0].Anchor})})
+	}
+	ctx, cancel := context.WithTimeout(Patient, 100*time.Second) // less than a request may take in all
+	defer cancel()
+	if receiver.WorkingStation().Custody().CopyNow(ctx, segments); !receiver.WorkingStation().Custody().HoldsWhole(leaf.Hash) {
+		t.Error("the custodian waited for the builder alone")
 	}
 }
 
