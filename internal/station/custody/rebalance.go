@@ -37,6 +37,7 @@ type holdsRequest struct {
 	Segments []chunk.Hash
 	// If the segments' anchors are given, only those count that are in the station's custody. Its map of homes may differ too.
 	Anchors []member.KeyHash `cbor:",omitempty"`
+	Read    []bool           `cbor:",omitempty"` // which segments count only if the station has read all of its copy
 	Runs    []commits
 	Root    chunk.Hash // if set, asks after its top tree and log
 	InInbox bool       `cbor:",omitempty"` // only runs count that it is trying to have settled
@@ -59,9 +60,10 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
 		return a, nil
 	}
+	vouches := cu.voucher(ctx, time.Now().Add(vouchTime))
 	for i, h := range req.Segments {
 		isOwn := i >= len(req.Anchors) || cu.roster().Keeps(cu.self, req.Anchors[i])
-		if isOwn && cu.HoldsWhole(h) && cu.canRead(ctx, h) {
+		if isOwn && cu.HoldsWhole(h) && cu.canRead(ctx, h) && (i >= len(req.Read) || !req.Read[i] || vouches(h)) {
 			a.Segments = append(a.Segments, i)
 		}
 	}
@@ -276,6 +278,7 @@ func (cu *Custodian) countSegmentHolders(ctx context.Context, roster *member.Ros
 	return cu.countHolders(ctx, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
 		func(req *holdsRequest, i int) {
 			req.Segments, req.Anchors = append(req.Segments, segments[i].Hash), append(req.Anchors, member.HashKey(segments[i].Anchor))
+			req.Read = append(req.Read, cu.HoldsWhole(segments[i].Hash))
 		})
 }
 

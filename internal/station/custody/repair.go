@@ -76,6 +76,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 	if losses != c.losses {
 		c.losses, c.due, c.unsure = losses, thorough, true
 	}
+	c.auditDaily(time.Now())
 	roster := cu.roster()
 	p := &pass{Custodian: cu, depth: c.due, urgent: urgent, head: cu.newest(), rosterWas: roster, placement: roster.Placement()}
 	routine := time.Since(c.lastFull) > fullInterval

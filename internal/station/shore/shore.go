@@ -41,15 +41,17 @@ type Machine struct {
 	sequencer *sequencer.Sequencer
 	owner     *owner.Owner
 
-	session  int
-	ready    bool
-	disk     string      // why the station can't write
-	misses   []member.ID // the stations that don't answer it
-	holds    []chunk.Hash
-	backup   *epoch.Backup    // for the next sequencer
-	uncopied []epoch.Uncopied // likewise
-	replay   *epoch.Replay    // that the station waits for
-	directAt epoch.Time       // when it last used no relay
+	session    int
+	ready      bool
+	disk       string      // why the station can't write
+	misses     []member.ID // the stations that don't answer it
+	bench      epoch.Bench
+	holds      []chunk.Hash
+	backup     *epoch.Backup    // for the next sequencer
+	uncopied   []epoch.Uncopied // likewise
+	replay     *epoch.Replay    // that the station waits for
+	directAt   epoch.Time       // when it last used no relay
+	followedAt epoch.Time       // when it last had a stream to a sequencer
 	heartbeat
 }
 
@@ -101,6 +103,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.owner.Tick(now)
 		m.checkDisk(now)
 		m.giveUpReplay(now)
+		m.expireBench(now)
 	case epoch.DiskChecked:
 		m.checking = false
 		m.say(now, m.callers...)
@@ -112,7 +115,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.tell(epoch.Up{Ready: &e.Ready})
 	case epoch.DiskChanged:
 		m.disk = e.Why
-		m.intake.SetUnfit(e.Why != "")
+		m.intake.SetUnfit(m.unfit())
 		m.tell(epoch.Up{Disk: &e.Why})
 	case epoch.ReachChanged:
 		m.sequencer.SetUnreached(e.Unreached)
@@ -121,6 +124,8 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.HoldsChanged:
 		m.holds = e.Roots
 		m.tell(epoch.Up{Holds: e.Roots})
+	case epoch.Pulse:
+		m.tell(epoch.Up{Pulse: &e})
 	case epoch.Copying:
 		m.tell(epoch.Up{Copying: true})
 	case epoch.Upload:
@@ -225,7 +230,7 @@ func (m *Machine) stepOwner(now epoch.Time, event epoch.Event) bool {
 }
 
 func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
-	if e.Heartbeat != nil {
+	if m.intake.Alive(now, e.From); e.Heartbeat != nil {
 		m.intake.Heard(now, e.From, *e.Heartbeat)
 		return
 	} else if leader, _ := m.intake.Leader(); e.From != leader {
@@ -249,6 +254,8 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.forget(e.Uncopied.Name)
 		m.uncopied = append(m.uncopied, *e.Uncopied)
 		m.uncopied = slices.Delete(m.uncopied, 0, max(len(m.uncopied)-epoch.MaxUncopied, 0))
+	case e.Bench != nil:
+		m.setBench(*e.Bench)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
@@ -268,6 +275,7 @@ func (m *Machine) forget(name epoch.Name) {
 // follow holds the election, and says hello if there is a new stream to a sequencer.
 func (m *Machine) follow(now epoch.Time) {
 	led := m.Leading()
+	m.intake.SetCallers(len(m.callers))
 	m.intake.Elect(now, m.sequencer)
 	m.sequencer.Lead(now, m.Leading())
 	_, session := m.intake.Leader()
@@ -277,8 +285,11 @@ func (m *Machine) follow(now epoch.Time) {
 	m.session = session
 	m.intake.Restart(now)
 	sequencer, _ := m.intake.Following()
-	m.owner.Follow(sequencer)
-	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds, Misses: m.misses}})
+	if m.owner.Follow(sequencer); m.bench.Of(m.self) == epoch.ThinLink {
+		m.backup = nil // its pulses would wait behind that, and the standby has it too
+	}
+	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied),
+		Holds: m.holds, Misses: m.misses, Bench: m.bench}})
 	if m.replay != nil {
 		m.askReplay()
 	}

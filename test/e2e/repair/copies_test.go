@@ -1,0 +1,112 @@
+package repair_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/peer"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+	. "tidewater/test/harness"
+)
+
+// Every custodian has a copy with a fault that its sample has missed. The only right one is on a station that would give it up.
+func TestUnsampledCopy(t *testing.T) {
+	for _, name := range []string{"wrong/collect", "wrong/retire", "incomplete/collect", "incomplete/retire", "incomplete/verify"} {
+		fault, action, _ := strings.Cut(name, "/")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 4, 4)
+			f.Load(10)
+			for _, s := range f.Stations {
+				s.Core().Note(peer.ScrubKey, peer.ScrubPlace{Began: time.Now()}) // or the scrub would find it
+			}
+			f.Reopen(tidewater.Options{CacheBytes: 1})
+			f.AwaitAllCopies()
+			first, second := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{1}}), prolly.EncodeLeaf([][]byte{[]byte("x2")}, [][]byte{{2}})
+			inner := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("x1"), Hash: first.Hash, Count: 1}, {Key: []byte("x2"), Hash: second.Hash, Count: 1}})
+			segment := prolly.Subtree{Anchor: []byte("x"), Hash: inner.Hash, Count: 2, Kind: prolly.Inner}
+			custodians := f.CustodiansOf(segment.Anchor)
+			var builder *TestPeer
+			for _, s := range f.Stations {
+				frames := []chunk.Frame{chunk.Raw(inner), chunk.Raw(first)}
+				if !slices.Contains(custodians, s) {
+					builder, frames = s, append(frames, chunk.Raw(second))
+				} else if fault == "wrong" {
+					frames = append(frames, chunk.Frame{Hash: second.Hash, Body: chunk.Raw(first).Body})
+				}
+				Must(s.Core().Store.PutFrames(frames))
+				Check(t, s.Core().WorkingStation().Custody().MarkWhole([]prolly.Subtree{segment}))
+			}
+			for _, s := range f.Stations {
+				s.RetainSegment(segment, time.Now().Add(time.Hour))
+			}
+			switch action {
+			case "verify":
+				root := Forger{Fleet: f, Root: builder.Core().WorkingStation().Head()}.With(segment)
+				_, _ = builder.Verify(Patient, root, tidewater.VerifyOptions{AllCopies: true}) // the forged root is wrong in other ways too
+				Eventually(t, "the copy that was read was repaired", func() bool {
+					return slices.ContainsFunc(custodians, func(s *TestPeer) bool {
+						_, err := chunk.GetOne(Patient, s.Core().Store, second.Hash)
+						return err == nil
+					})
+				})
+				return
+			case "retire":
+				Check(t, builder.Retire(Patient, ""))
+			case "collect":
+				Eventually(t, "the surplus was given up", func() bool {
+					builder.CollectWith(Brief)
+					return !builder.Core().WorkingStation().Custody().HoldsWhole(segment.Hash)
+				})
+			}
+			for _, s := range custodians {
+				if _, err := chunk.GetOne(Patient, s.Core().Store, second.Hash); err != nil {
+					t.Errorf("the only right copy was given up before a custodian had it: %v", err)
+				}
+			}
+		})
+	}
+}
+
+// The builder keeps its answer going, and sends nothing. The other custodian has its copy already.
+func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 4)
+	builder, partner, receiver := f.Stations[0], f.Stations[1], f.Stations[2].Core()
+	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
+	segments := []prolly.Subtree{{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}}
+	Check(t, partner.Core().Store.Put(leaf, chunk.Chunk{}))
+	Check(t, partner.Core().WorkingStation().Custody().MarkWhole(segments))
+	hoard(builder)
+	for _, s := range []*TestPeer{partner, builder} {
+		receiver.Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(s.Core().Self.ID(), [][]byte{segments[0].Anchor})})
+	}
+	ctx, cancel := context.WithTimeout(Patient, 100*time.Second) // less than a request may take in all
+	defer cancel()
+	if receiver.WorkingStation().Custody().CopyNow(ctx, segments); !receiver.WorkingStation().Custody().HoldsWhole(leaf.Hash) {
+		t.Error("the custodian waited for the builder alone")
+	}
+}
+
+func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 10)
+	f.Load(8000)
+	f.AwaitAllCopies()
+	totals := func() (compared, sealed, served float64) {
+		return f.Total("tidewater_custody_compared_segments_total"), f.Total("tidewater_custody_sealed_bytes_total"), f.Total("tidewater_custody_served_bytes_total")
+	}
+	compared, sealed, served := totals()
+	f.Stations[0].MustCommit(Patch(1, `"count":1`), Patch(5000, `"count":2`))
+	f.Stations[0].MustSync()
+	f.AwaitAllCopies()
+	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != 2*(nowSealed-sealed) {
+		t.Errorf("%v segments were walked, and %v bytes compressed to serve %v", nowCompared-compared, nowSealed-sealed, nowServed-served)
+	}
+}
