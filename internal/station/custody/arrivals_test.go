@@ -20,7 +20,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 	}
 	defer store.Close()
 	var log bytes.Buffer
-	cu := &Custodian{store: store, log: slog.New(slog.NewTextHandler(&log, nil)), metrics: newMetrics()}
+	cu := &Custodian{store: store, host: idleHost{}, log: slog.New(slog.NewTextHandler(&log, nil)), metrics: newMetrics()}
 	var deltas []chunk.Hash
 	for i, random := 0, rand.NewChaCha8([32]byte{}); i < 4000; i++ {
 		data := make([]byte, 1<<10)
