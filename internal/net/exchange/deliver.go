@@ -57,6 +57,14 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	if !disjoint(req.From) {
 		return op.BadInput("the subtrees of a walk overlap")
 	}
+	if !req.Stay {
+		var stop func()
+		ctx, stop = x.Health.UntilBenched(ctx, x.Self.ID())
+		defer stop()
+		if x.Health.Benched(x.Self.ID()) {
+			return sendFrame(s, []byte{endCrowded})
+		}
+	}
 	top := fetch.Want{From: req.From, Select: req.Select, Depth: fetch.Top}
 	if err := x.reader().Ensure(op.WithTimeout(ctx, min(req.Timeout, gatherTimeout)), top); err != nil {
 		return err
@@ -68,8 +76,7 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments}
 	defer d.close()
 	if !d.small {
-		req.NoRefer = req.NoRefer || len(segments) > mostReferred ||
-			slices.ContainsFunc(segments, func(seg prolly.Subtree) bool { return x.Builders.uncopied(seg.Anchor) }) // a boat knows only the custodians
+		req.NoRefer = req.NoRefer || len(segments) > mostReferred || slices.ContainsFunc(segments, x.misleadsBoats)
 		instead, done := x.traffic.admit(d.keys(), req)
 		defer done()
 		if instead == endCrowded {
@@ -78,7 +85,9 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 		d.refer = instead == endReferred
 	}
 	_, err = traverse(req.From, sel, fetch.Leaves, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
-		if sub.Anchor != nil {
+		if ctx.Err() != nil {
+			return chunk.Chunk{}, false, context.Cause(ctx)
+		} else if sub.Anchor != nil {
 			return chunk.Chunk{}, false, d.sendSegment(ctx)
 		}
 		frame, c, err := x.Store.Frame(sub.Hash)
@@ -90,6 +99,12 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 		return c, true, sendFrame(s, piece.Bytes())
 	})
 	return err
+}
+
+// misleadsBoats reports whether a boat, which knows only a segment's custodians, might ask one that lacks it or is benched.
+func (x *Exchange) misleadsBoats(segment prolly.Subtree) bool {
+	return x.Builders.uncopied(segment.Anchor) ||
+		x.Health.anyBenched() && slices.ContainsFunc(x.Rosters.Roster().Custodians(segment.Anchor), x.Health.Benched)
 }
 
 // A delivery sends one query's segments in order.
@@ -108,7 +123,7 @@ type delivery struct {
 // keys identifies the first parcels, which is enough to tell one query from another.
 func (d *delivery) keys() (keys []chunk.Hash) {
 	for _, segment := range d.waiting[:min(len(d.waiting), parcelsAhead)] {
-		keys = append(keys, label{segment, d.selection}.key())
+		keys = append(keys, labelOf(segment, d.selection).key())
 	}
 	return keys
 }
@@ -140,7 +155,7 @@ func (d *delivery) window() int {
 
 // order returns a segment's parcel: off the shelf, out of the store, or from other stations.
 func (d *delivery) order(ctx context.Context, segment prolly.Subtree) *parcel {
-	x, req := d.x, parcelRequest{Label: label{segment, d.selection}, Small: d.small}
+	x, req := d.x, parcelRequest{Label: labelOf(segment, d.selection), Small: d.small}
 	key := req.Label.key()
 	if p := x.parcels.find(key); p != nil {
 		return p

@@ -108,7 +108,7 @@ func (cu *Custodian) askInTurn(ctx context.Context, wanted []wantedSegment, time
 			ids := sources(w.Segment.Anchor)
 			if turn >= len(ids) || cu.HoldsWhole(w.Segment.Hash) {
 				return true
-			} else if id := ids[turn]; !failed[id] && !cu.x.Health.Down(id) {
+			} else if id := ids[turn]; !failed[id] && !cu.x.Health.OutOfReach(id) {
 				shares[id] = append(shares[id], w)
 			}
 			return false
@@ -186,6 +186,8 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	}
 	asking, cancel := context.WithTimeoutCause(ctx, max(time.Until(times.giveWay), 0)+times.limit, errSlowSource)
 	defer cancel()
+	asking, stop := cu.x.Health.UntilBenched(asking, source)
+	defer stop()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: times.giveWay}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans

@@ -23,7 +23,7 @@ const (
 )
 
 // A fleet is the stations that have opened streams to this one. A stream is the only sign of life
-// that the sequencer goes by, though it is not enough to be given work (passedover.go). It implements assembler.Fleet.
+// that the sequencer goes by, though it is not enough to be given work (passedover.go, bench.go). It implements assembler.Fleet.
 type fleet struct {
 	self       member.ID
 	roster     epoch.Roster
@@ -35,6 +35,7 @@ type fleet struct {
 	unreached  []member.ID
 	rebalance  rebalance
 	inquiry
+	bench
 
 	builders
 	stalled []member.ID // since the last tick
@@ -60,6 +61,8 @@ type station struct {
 	suspect   epoch.Time   // until when; 0 if it is not
 	holds     []chunk.Hash // the latest roots of which it has its share
 	copied    uint64       // the number of the latest of them that this term has published
+	pace
+	seat
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
@@ -127,12 +130,18 @@ func (f *fleet) Down() []member.ID {
 // Opened takes a station's new stream.
 func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration) {
 	s.Closed(now, id, false)
-	st := s.stations[id]
+	st := s.station(id)
+	st.open, st.distance = true, distance
+}
+
+// station lists one that is new.
+func (f *fleet) station(id member.ID) *station {
+	st := f.stations[id]
 	if st == nil {
 		st = &station{id: id}
-		s.stations[id], s.inOrder = st, append(s.inOrder, st)
+		f.stations[id], f.inOrder = st, append(f.inOrder, st)
 	}
-	st.open, st.distance = true, distance
+	return st
 }
 
 // Closed notes that a station's stream has ended. One that had fallen silent has been waited for already.
@@ -153,9 +162,13 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		s.attached, st.joined = s.attached+1, s.now
 		s.pardon(st.id)
 	}
+	if !st.up {
+		s.holding = holding{}
+	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied, st.disk = 0, hello.Disk
 	st.setMisses(hello.Misses)
+	s.attachToBench(st, hello)
 	s.noteHolds(st, hello.Holds)
 	if s.inherit(st.id, hello); !s.started {
 		return
