@@ -80,3 +80,4 @@ Nor were all the stations restarted under a backlog again. That fix is tested on
 
 ## The price
 In a fleet of 100 or more, a station that really hangs or is cut off holds up the calls that need it for 20 s or more. The target is 8. One that is killed is noticed at once, as its connections are reset.
+[Benching](benching.md) has since taken most of that price away.

@@ -9,5 +9,5 @@ fails in the same way. Seeds 2 and 4 of the command above passed.
 In two minutes of seed 1, no station settled a root, and 33 epochs failed, all at that sequencer. Most needed a segment whose custodians it
 took to be all down, although the other five stations were healthy. We infer that its own full link misled it. That was not traced in the code.
 
-## Still open
-Nothing takes the lead from a sequencer that is slow but still answers.
+## Fixed
+A sequencer whose link carries little while much waits [benches itself](../benching.md), and gives up the lead. `TestSlowStation_costs` has that case.

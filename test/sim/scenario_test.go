@@ -297,3 +297,30 @@ func TestUnderOverloadCallsQueueAndThroughputHolds(t *testing.T) {
 		t.Errorf("at ten times what the shore can take, throughput is %.0f%% of its peak", 100*rate/peak)
 	}
 }
+
+func TestGroupDown_largeCallsAreHeldTogether(t *testing.T) {
+	t.Parallel()
+	const calls = 40
+	w, failed := loaded(1, 15, 12_000), 0
+	play(t, w, func() {
+		end := w.takeDown(true, w.groupOf(w.fleet[9])...)
+		w.run(10 * time.Second)
+		w.observer = func(_ *process, action epoch.Action) {
+			if a, ok := action.(epoch.Warn); ok && a.Calls > 0 {
+				failed++
+			}
+		}
+		for i := range calls {
+			w.newCall(w.fleet[i%6], w.someDocuments(200), 20_000)
+		}
+		w.run(90 * time.Second)
+		if t.Logf("%d epochs failed", failed); failed > calls/2 {
+			t.Error("that is too many")
+		}
+		if i := slices.IndexFunc(w.calls, func(c *call) bool { return c.told.Waiting == "" }); i >= 0 {
+			t.Errorf("call %d is not told what it waits for", i)
+		}
+		end()
+		w.checkEnd()
+	})
+}

@@ -47,16 +47,18 @@ func TestKnownBugALossCostsMoreThanItsTargets(t *testing.T) {
 				})
 			}
 		}},
-		{"a change of roster", "early checkpoint", func(t *testing.T, at time.Duration) {
-			var out strings.Builder
-			if !report(&out, runSeeds(config{seed: 8 * uint64(at/(time.Second/2))}, 8)) {
-				t.Fatal(&out)
-			}
-		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			knownbug.Expect(t, c.reason, func(t *testing.T) { atEachMoment(t, c.try) })
 		})
+	}
+}
+
+func TestCheckpoint_outlastsAChangeOfRoster(t *testing.T) {
+	t.Parallel()
+	var out strings.Builder
+	if !report(&out, runSeeds(config{seed: 8}, 384)) {
+		t.Fatal(&out)
 	}
 }
