@@ -146,6 +146,17 @@ func keyOf(segment, piece int, salt uint64) []byte {
 
 const oldKeyBytes = 4
 
+// staysBit is set in the last byte of a piece's anchor if that has the home of the segment that it splits.
+const staysBit = 1
+
+// place follows package homes. In an old atlas, three splits in ten find their home full.
+func (t *task) place(isLast bool) {
+	salt := &t.key[len(t.key)-1]
+	if *salt &^= staysBit; (isLast || t.rows <= 4*t.kept) && *salt < 256*7/10 {
+		*salt |= staysBit
+	}
+}
+
 // divide lists the tasks of a stage, in key order.
 func (w *world) divide(base *tree, calls []*call, stage epoch.Stage) (tasks []*task) {
 	type sum struct {
@@ -174,6 +185,9 @@ func (w *world) divide(base *tree, calls []*call, stage epoch.Stage) (tasks []*t
 			t := &task{change: &s.change, key: keyOf(segment, len(s.pieces), w.dice.Uint64()), share: share, rows: s.rows * share, added: s.added * share, leaves: leaves * share}
 			if t.hash, t.kept = w.newHash(), entries*share; len(s.pieces) > 0 {
 				t.kept *= w.costs.MovedShare
+				if w.design.splitsStay {
+					t.place(share == left)
+				}
 			}
 			s.pieces, tasks, left = append(s.pieces, t), append(tasks, t), left-share
 		}

@@ -26,6 +26,7 @@ const sites = 3
 type bench struct {
 	fleet.Setup
 	stations, boatCount int
+	copies              string
 	length              time.Duration // of a phase
 	every               time.Duration
 	maxDisk             float64    // GB
@@ -44,6 +45,7 @@ func Run(ctx context.Context, args []string) error {
 	flags := cli.Flags("busy")
 	b.AddFlags(flags, 491_520) // 20 whole cruises for each of 6 boats
 	flags.IntVar(&b.stations, "stations", 6, "stations at the start")
+	flags.StringVar(&b.copies, "copies", "", "the atlas's `setting` for the number of copies (default: that of a new one)")
 	flags.IntVar(&b.boatCount, "boats", 6, "boats, which share the records out")
 	flags.DurationVar(&b.length, "for", time.Minute, "how long boats begin calls in each phase, or until the roster's change is complete")
 	flags.DurationVar(&b.every, "every", 0, "the least time from one of a boat's commits to its next")
@@ -103,6 +105,11 @@ func (b *bench) found(ctx context.Context) error {
 	b.shore = b.newStations(b.stations)
 	if err := b.shore.Found(ctx, 0); err != nil {
 		return err
+	}
+	if b.copies != "" {
+		if _, err := b.shore[0].Output(ctx, "copies", b.copies); err != nil {
+			return err
+		}
 	}
 	if err := b.shore.Load(ctx, b.rig.World, func(int64) {}); err != nil {
 		return err
