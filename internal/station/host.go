@@ -26,6 +26,7 @@ func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Working() bool                 { return h.s.working() }
+func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
 func (h host) Withholds() bool               { return h.s.loss().Any() }
@@ -88,7 +89,11 @@ func (s *Station) servingCalls() bool {
 
 // working leaves out calls that are uploading or waiting, which take little of the station.
 func (s *Station) working() bool {
-	return s.tasks.Busy() || peers.Serving(s.x, "rows", "walk", "deliver", "parcel", "recipes")
+	return s.computing() || peers.Serving(s.x, "walk")
+}
+
+func (s *Station) computing() bool {
+	return s.tasks.Busy() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
 }
 
 // Custody returns the part that repairs, collects and rebalances what this station stores.

@@ -43,6 +43,8 @@ type Want struct {
 	Borrow bool
 	// Unkept is for Single too: the chunks are only passed on.
 	Unkept bool
+	// Upkeep says that no call waits for it, so that the stations at both ends put calls first.
+	Upkeep bool
 }
 
 // Chunks returns a Want of just the given chunks, whose custodians are those of key.

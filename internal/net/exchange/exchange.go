@@ -42,6 +42,8 @@ type Exchange struct {
 	Tops     Tops
 	// CaughtUp is nil unless this peer works as a station.
 	CaughtUp atomic.Pointer[func() bool]
+	// Pacer is nil likewise. It returns a function that one walk of upkeep calls for each node, and that gives way to calls.
+	Pacer atomic.Pointer[func(context.Context) (pause func())]
 
 	library   Library
 	parcels   parcelCache

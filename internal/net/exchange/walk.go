@@ -55,6 +55,8 @@ type walkRequest struct {
 	BoatsWord bool `cbor:"7,keyasint,omitempty"`
 	// BestEffort passes on fetch.BestEffort likewise.
 	BestEffort bool `cbor:"8,keyasint,omitempty"`
+	// Upkeep passes on that of a fetch.Want.
+	Upkeep bool `cbor:"20,keyasint,omitempty"`
 }
 
 // A chunkList is chunks with the same custodians.
@@ -88,7 +90,7 @@ func newWalkRequest(s index.Selection, from []prolly.Subtree, depth fetch.Depth)
 }
 
 func (r walkRequest) want() (fetch.Want, error) {
-	w := fetch.Want{From: r.From, Select: r.Select, Depth: r.Depth}
+	w := fetch.Want{From: r.From, Select: r.Select, Depth: r.Depth, Upkeep: r.Upkeep}
 	if r.Depth > fetch.Single {
 		return w, op.BadInput("unknown depth of walk")
 	}
@@ -186,7 +188,7 @@ func isDenial(err error) bool {
 func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, depth fetch.Depth, gather bool,
 	stall time.Duration, signal chan<- struct{}, overtaken func(chunk.Hash) bool) ([]prolly.Subtree, error) {
 	req := newWalkRequest(j.want.Select, from, depth)
-	req.Batched = !j.x.isStation()
+	req.Batched, req.Upkeep = !j.x.isStation(), j.want.Upkeep
 	if gather {
 		// The station gives up just before the boat does, as only the station can say why.
 		timeout := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)
@@ -218,7 +220,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		receive = bundleReceiver(in)
 	}
 
-	k := j.newKeeper()
+	k, pause := j.newKeeper(), j.x.pacerFor(ctx, j.want)
 	left, err := traverse(from, j.sel, depth, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
 		next = arrival{node: sub.Hash}
 		frame, c, held, err := receive(sub.Hash)
@@ -229,6 +231,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 			return c, false, errOvertaken
 		}
 		j.advanced()
+		pause()
 		stalled.Reset(stall)
 		return c, true, k.keep(frame, c)
 	})
@@ -241,6 +244,13 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		_, err = io.Copy(io.Discard, io.LimitReader(s, 1<<10)) // the station says why it lacks them
 	}
 	return left, err
+}
+
+func (x *Exchange) pacerFor(ctx context.Context, w fetch.Want) (pause func()) {
+	if pacer := x.Pacer.Load(); pacer != nil && w.Upkeep {
+		return (*pacer)(ctx)
+	}
+	return func() {}
 }
 
 // bundles reports whether the frames of a walk on s go in bundles.
@@ -398,7 +408,9 @@ func (x *Exchange) sendStored(ctx context.Context, s *link.Stream, w fetch.Want)
 	if x.bundles(s) {
 		send = out.send
 	}
+	pause := x.pacerFor(ctx, w)
 	err := x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
+		pause()
 		frame, c, err := x.Store.Frame(h)
 		if err = lacking(err); err != nil {
 			return c, false, err

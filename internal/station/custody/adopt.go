@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
@@ -58,30 +57,34 @@ func appendToBatch(batches [][]prolly.Subtree, seg prolly.Subtree) [][]prolly.Su
 	return append(batches, []prolly.Subtree{seg})
 }
 
-// serveAdopt returns the segments that it has fetched. It leaves half of its time to calls, if there are any.
+// serveAdopt returns the segments that it has fetched.
 func (cu *Custodian) serveAdopt(ctx context.Context, from member.Member, segments []prolly.Subtree) (fetched []chunk.Hash, _ error) {
 	if e, _ := cu.roster().Station(from.ID); !e.Retired {
 		return nil, errCallerNotRetired
 	}
 	segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return !cu.InCustody(seg.Anchor) || cu.HoldsWhole(seg.Hash) })
-	began, reader := time.Now(), cu.x.Glancing()
-	reader.Remote = askingFirst{reader.Remote, from.ID}
-	if _, err := cu.fetchBatch(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)), reader, segments); err != nil {
+	if _, err := cu.fetchBatch(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)), cu.upkeepReader(from.ID), segments); err != nil {
 		return nil, err
 	}
 	for _, seg := range segments {
 		fetched = append(fetched, seg.Hash)
 	}
-	return fetched, cu.giveWay(ctx, min(time.Since(began), olderTurn))
+	return fetched, nil
 }
 
-// askingFirst asks one station before the likely holders.
-type askingFirst struct {
+// upkeepReader asks some stations and then the likely holders, once. Both ends give way to calls.
+func (cu *Custodian) upkeepReader(first ...[32]byte) fetch.Reader {
+	reader := cu.x.Glancing()
+	reader.Remote = upkeepRemote{reader.Remote, first}
+	return reader
+}
+
+type upkeepRemote struct {
 	fetch.Remote
-	station member.ID
+	first [][32]byte
 }
 
-func (a askingFirst) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
-	w.Hint = [][32]byte{a.station}
-	return a.Remote.Fetch(ctx, w, got)
+func (u upkeepRemote) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	w.Hint, w.Upkeep = u.first, true
+	return u.Remote.Fetch(ctx, w, got)
 }

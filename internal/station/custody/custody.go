@@ -96,6 +96,8 @@ type Host interface {
 	ServingCalls() bool
 	// Working reports whether it is computing or sending for one, rather than just waiting with it.
 	Working() bool
+	// Computing is Working, but leaves out the walks that it serves, as those may be upkeep.
+	Computing() bool
 	// Holds takes the heads of which this station holds its share.
 	Holds(heads []chunk.Hash)
 	// Replay has the shore make the lost segments of a root again, from an older root.
@@ -151,6 +153,7 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 func (cu *Custodian) Serve() {
 	cu.serving.Store(new(time.Now()))
 	cu.homes.Serve()
+	cu.x.Pacer.Store(new(cu.walkPacer))
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -19,10 +20,24 @@ const (
 // pacer returns a function for one goroutine of upkeep to call often, and under
 // no lock that calls need. It keeps that work to a fifth of a busy station.
 func (cu *Custodian) pacer(ctx context.Context) (pause func()) {
+	return pacerWhile(ctx, cu.host.ServingCalls)
+}
+
+// walkPacer is pacer for either end of a walk, which would itself count as a call. It also yields at each node,
+// or on one processor each goroutine that a small request passes through would wait for a preemption.
+func (cu *Custodian) walkPacer(ctx context.Context) (pause func()) {
+	giveWay := pacerWhile(ctx, cu.host.Computing)
+	return func() {
+		runtime.Gosched()
+		giveWay()
+	}
+}
+
+func pacerWhile(ctx context.Context, busy func() bool) (pause func()) {
 	began := time.Now()
 	return func() {
 		if took := time.Since(began); took > upkeepTurn {
-			_ = cu.giveWay(ctx, upkeepRest*min(took, 10*upkeepTurn)) // a longer step was waiting, not working
+			_ = giveWayWhile(ctx, busy, upkeepRest*min(took, 10*upkeepTurn)) // a longer step was waiting, not working
 			began = time.Now()
 		}
 	}
@@ -31,7 +46,11 @@ func (cu *Custodian) pacer(ctx context.Context) (pause func()) {
 // giveWay waits while calls are being served, but no longer than most. Work that
 // calls it between short steps takes a bounded share of a busy station, and still ends.
 func (cu *Custodian) giveWay(ctx context.Context, most time.Duration) error {
-	for began := time.Now(); time.Since(began) < most && cu.host.ServingCalls(); {
+	return giveWayWhile(ctx, cu.host.ServingCalls, most)
+}
+
+func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) error {
+	for began := time.Now(); time.Since(began) < most && busy(); {
 		if err := op.Sleep(ctx, min(giveWayStep, most)); err != nil {
 			return err
 		}

@@ -422,8 +422,12 @@ func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []pr
 }
 
 func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
+	from := p.x.Glancing()
+	if !p.urgent {
+		from = p.upkeepReader()
+	}
 	for batch := range slices.Chunk(segments, repairBatch) {
-		left, err := p.fetchBatch(ctx, p.x.Glancing(), batch)
+		left, err := p.fetchBatch(ctx, from, batch)
 		if lacking = append(lacking, left...); err != nil && !errors.Is(err, op.ErrUnreachable) {
 			return lacking, err
 		}
