@@ -37,6 +37,9 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	g.Go(func() error { return db.refreshTaxaPaths(ctx, root) })
 	for _, k := range kept {
 		g.Go(func() error {
+			if isNarrowed(k) {
+				return db.hold(ctx, root, k, true)
+			}
 			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
 			ensure := func(depth fetch.Depth) error {
 				return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: k, Depth: depth})
@@ -58,7 +61,7 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 		err = db.fetchShares(whole, root, kept...)
 	}
 	if err == nil {
-		_, err = db.keptTaxa(whole, root, kept...)
+		err = db.refreshKeptTaxa(whole, old, root, kept)
 	}
 	if err != nil {
 		return fmt.Errorf("refresh a kept area: %w", err)

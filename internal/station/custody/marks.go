@@ -66,12 +66,20 @@ func (cu *Custodian) unmark(segments []chunk.Hash) error {
 		var b chunk.Batch
 		for _, h := range batch {
 			b.Delete(wholePrefix + h.String())
+			cu.vouched.segments.remove(h)
 		}
 		if err := cu.persist(&b); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// auditIfMissing takes the result of reading a segment from the store. A node that a copy has left out is no damage that the store would count.
+func (cu *Custodian) auditIfMissing(segment chunk.Hash, err error) {
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing && cu.HoldsWhole(segment) {
+		cu.Damaged()
+	}
 }
 
 // audit takes the marks from the segments of which the store has lost a node.
