@@ -23,4 +23,7 @@ Keeping commits and segments on separate stations would help from 30 to 59 stati
 | Disjoint groups | A tenth of 250 still takes a whole one in 7% of cases |
 | More copies of the commits, or erasure coding | This would do it, over 26 stations. It is another design for storage, and every miss would wait for a pass over all commits |
 
-**Test.** `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` in `test/sim` runs the shore's machines on 30 simulated stations, and is expected to fail.
+**Test.** `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` in `test/sim` runs the shore's machines on 40 simulated stations, and is expected to fail.
+
+**Since then,** large fleets keep [a fourth copy](../four-copies.md). That closes it below 40 stations (`TestATenthOfThirtyStationsLeavesACopy`, which is the test as it was), and leaves under 1% of draws
+up to 300. The test that is expected to fail takes four of 40.

@@ -58,3 +58,6 @@ The tries compare only the records, a moment after the roots were checked, and t
   Its disk was destroyed, the others lost power and collected, and the name and the tagged root were still there.
 
 The links had no delay. A station whose disk is emptied between its answer about the roots and a try is not noticed, but nor is one that is emptied just after the last check.
+
+## Roots that kept expiring held it up too
+See [what a retirement costs](../changing-the-roster.md), and `TestRetireMakesNoStationTakeBackARootThatHasExpired`.
