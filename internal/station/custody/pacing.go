@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -56,4 +58,18 @@ func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// upkeepReader asks the likely holders, once. Both ends give way to calls.
+func (cu *Custodian) upkeepReader() fetch.Reader {
+	reader := cu.x.Glancing()
+	reader.Remote = upkeepRemote{reader.Remote}
+	return reader
+}
+
+type upkeepRemote struct{ fetch.Remote }
+
+func (u upkeepRemote) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	w.Upkeep = true
+	return u.Remote.Fetch(ctx, w, got)
 }

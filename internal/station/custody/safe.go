@@ -55,12 +55,10 @@ func (cu *Custodian) Safe() bool {
 	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && cu.inventory.outdated.allLookedInto() && cu.Whole()
 }
 
-var errCallerNotRetired = op.Unreachable("this station has not heard that the caller has retired")
-
 func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)
 	if e, _ := cu.roster().Station(from.ID); len(req.Aliases) > 0 && !e.Retired {
-		return keepsAnswer{}, errCallerNotRetired
+		return keepsAnswer{}, op.Unreachable("this station has not heard that the caller has retired")
 	}
 	a, err := cu.answerKeeps(ctx, req)
 	if err != nil {
@@ -209,9 +207,6 @@ func (l leftovers) String() string {
 type handing struct {
 	advanced  func()
 	retention time.Duration
-	// lacking is the segments that some custodian lacked in the last pass, and adopted those that each has ever fetched when they were offered.
-	lacking []prolly.Subtree
-	adopted map[adoption]bool
 	// early is the roots that this station retained once it had no more work. Others keep coming while the fleet is busy.
 	early map[chunk.Hash]bool
 	// held is the runs that their custodians have been found to hold. A station may have so many that asking after all outlasts a timeout.
@@ -224,24 +219,12 @@ type handing struct {
 	keepers []member.ID
 }
 
-type adoption struct {
-	by      member.ID
-	segment chunk.Hash
-}
-
-func (h *handing) noteAdopted(by member.ID, segment chunk.Hash) {
-	if !h.adopted[adoption{by, segment}] {
-		h.adopted[adoption{by, segment}] = true
-		h.advanced()
-	}
-}
-
 // HandOn waits until the other stations hold all that this one does, which must have retired.
 func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error {
 	waitCtx, timeout := op.Wait(ctx)
 	defer timeout.End()
 	most, least, why := 0, -1, "the other stations don't answer"
-	h := &handing{advanced: timeout.Advanced, retention: retention, adopted: map[adoption]bool{}, held: map[chunk.Hash]bool{}}
+	h := &handing{advanced: timeout.Advanced, retention: retention, held: map[chunk.Hash]bool{}}
 	for {
 		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)), h)
 		if err != nil {
@@ -261,7 +244,6 @@ func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error 
 				why = err.Error()
 			}
 		}
-		cu.offer(waitCtx, h.lacking, h.noteAdopted)
 		if op.Sleep(waitCtx, repairDelay/2) == nil {
 			continue
 		}
@@ -311,12 +293,7 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 		return left, err
 	}
 	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) })
-	safe := map[chunk.Hash]bool{}
-	for _, seg := range cu.confirm(ctx, surplus{segments: sur.segments}).segments {
-		safe[seg.Hash] = true
-	}
-	h.lacking = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return safe[seg.Hash] })
-	left.segments = len(h.lacking)
+	left.segments = len(sur.segments) - len(cu.confirm(ctx, surplus{segments: sur.segments}).segments)
 	left.runs += h.runsLeft(sur.runs, left.count() == 0, func(runs []history.Info) []history.Info {
 		return cu.confirm(ctx, surplus{runs: runs}).runs
 	})
