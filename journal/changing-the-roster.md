@@ -24,8 +24,7 @@ for each writer.** While some run is lost there is no mark, and each pass does t
 | Cause | Change | Effect |
 |---|---|---|
 | `holds` read a writer's runs again for each run, and `history.Tail` searched all for each | Both go through them once | The others' CPU for 500 and 4,000 runs: 2.3 and 147 s → 0.1 and 1.0 |
-| Some station has always just collected a root that the retiring one retains. It was made to take that back, and by then there was another | A root that has expired here too, has no tag and is retained elsewhere need not be taken back | With the next row, under `bench busy`: not done after 3 minutes, at nine stations → 15 s, at six |
-| A busy station's repair pass waits up to 30 s for the copier, and then gives older roots 2 s | The retiring station has the new custodians fetch from it | Not measured by itself under that load. Under the light load below it gained nothing |
+| Some station has always just collected a root that the retiring one retains. It was made to take that back, and by then there was another | A root that has expired here too, has no tag and is retained elsewhere need not be taken back | Under `bench busy`: not done after 3 minutes, at nine stations → 15 s, at six |
 
 We had guessed that the segments held it up. But the station had handed all of them on, and had 37 MB left.
 

@@ -12,8 +12,11 @@ Bytes differ by up to 13% between runs, as the stations' keys and the epochs do,
 |---|---|---|---|
 | Survey | 319 → 271, and 240 in another run | 18.4 → 15.6, 15.0 | 1,745 → 1,551, 1,470 |
 | Scattered | 559 → 418, 382 | 29.0 → 24.1, 20.4 | 2,292 → 2,080, 1,982 |
-UNKIND
-A build with no limits, in which every split stays, sent 227 and 374 MB beside those second runs. So little is left.
+| A hot species and bay | 250 → 215 | 14.8 → 12.6 | |
+| Moved ranges | 294 → 286 | 14.5 → 15.9 | |
+
+A build with no limits, in which every split stays, sent 227 and 374 MB beside those second runs. So little is left
+there. Moved ranges gain nothing beyond the noise. Their segments merge as well as split, but the cause was not looked for.
 
 ## Which splits stay
 A throwaway loop over `growingAtlas`, in `member`'s tests, tried the limits at 250 stations with four copies. A fiftieth of
@@ -48,7 +51,7 @@ These were reasoned, and not built.
 | A rule without state, such as rarer anchors that start regions | Whatever starts a region moves half of one, which comes to the same bytes |
 | Sending the entries with the vote | Roots are also learned from pings, answers and catching up, so the comparison is needed anyway. Sent by themselves, they arrive while the stage is built |
 | Having the witnesses agree on the map | A wrong entry only costs time |
-| Giving two segments that merge the home of the larger | One of them must move, and this would save half of that at best. But the anchor's older versions would move too. An anchor that goes from a family moves nothing, and the runs with no limits, which have next to no moves, bound the rest |
+| Giving two segments that merge the home of the larger | One of them must move, and this would save half of that at best. But the anchor's older versions would move too. An anchor that goes from a family moves nothing, and the runs with no limits, which have next to no moves, bound the rest for surveys and scattered calls |
 | An entry for every anchor, so that none is ever placed twice | A pin in memory does that, and is neither saved nor sent |
 
 ## The guards
