@@ -22,8 +22,10 @@ const (
 // pacer returns a function for one goroutine of upkeep to call often, and under
 // no lock that calls need. It keeps that work to a fifth of a busy station.
 func (cu *Custodian) pacer(ctx context.Context) (pause func()) {
-	return pacerWhile(ctx, cu.host.ServingCalls)
+	return pacerWhile(ctx, cu.servingCalls)
 }
+
+func (cu *Custodian) servingCalls() bool { return cu.host.ServingCalls() }
 
 // walkPacer is pacer for either end of a walk, which would itself count as a call. It also yields at each node,
 // or on one processor each goroutine that a small request passes through would wait for a preemption.
@@ -48,7 +50,7 @@ func pacerWhile(ctx context.Context, busy func() bool) (pause func()) {
 // giveWay waits while calls are being served, but no longer than most. Work that
 // calls it between short steps takes a bounded share of a busy station, and still ends.
 func (cu *Custodian) giveWay(ctx context.Context, most time.Duration) error {
-	return giveWayWhile(ctx, cu.host.ServingCalls, most)
+	return giveWayWhile(ctx, cu.servingCalls, most)
 }
 
 func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) error {
