@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
 	"tidewater/internal/store/prolly"
 )
@@ -106,5 +108,56 @@ func TestABlockWithAFlippedBitGivesNoOtherRows(t *testing.T) {
 		if got, err := read(spoiled); got != want && (err == nil || got != "") {
 			t.Fatalf("with bit %d flipped, it gave other rows: %v", bit, err)
 		}
+	}
+}
+
+func TestPackedSpans(t *testing.T) {
+	var many prolly.Spans
+	size := 0
+	for i := range 150 {
+		bound := func(n int) []byte {
+			return fmt.Appendf(nil, "t%04durn:catalog:XTDI:V003-C4210688:H%03d-05:02", n, n*37%1000)
+		}
+		many, size = append(many, prolly.Span{Lo: bound(3 * i), Hi: bound(3*i + 1)}), size+2*len(bound(i))
+	}
+	for name, c := range map[string]struct {
+		spans prolly.Spans
+		from  []byte
+	}{
+		"none":       {},
+		"everything": {spans: Everything},
+		"many":       {spans: many},
+		"resumed":    {many, append(slices.Clone(many[70].Lo), 1)},
+	} {
+		got, err := rowsRequest{Spans: packSpans(c.spans), From: c.from}.spans()
+		if want := c.spans.Intersect(prolly.Spans{{Lo: c.from}}); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("%s: got %q, want %q: %v", name, got, want, err)
+		}
+	}
+	if packed := len(packSpans(many)); packed > size/3 {
+		t.Errorf("%d bytes of bounds are packed in %d", size, packed)
+	}
+}
+
+func TestABlockHoldsPiecesOfEveryForm(t *testing.T) {
+	d := newDraftBlock()
+	defer d.release()
+	var want, got []string
+	for i := range 5 * maxPieceRows {
+		key, value := fmt.Sprintf("d%05d", i), fmt.Sprint("\x04h\x01\x08", 1000+i)
+		switch i {
+		case 300: // too long for columns
+			key += strings.Repeat("k", 300)
+		case 600:
+			value = "\x7fno record"
+		case 900:
+			value = string(record.AppendField([]byte("\x04h"), record.Name{1}, record.Text{Bytes: make([]byte, 2*maxPieceBytes)}))
+		}
+		d.add([]byte(key), []byte(value))
+		want = append(want, key, value)
+	}
+	err := eachRow(d.seal(nil), func(key, value []byte) error { got = append(got, string(key), string(value)); return nil })
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("got %d keys and values of %d, or other ones: %v", len(got), len(want), err)
 	}
 }

@@ -10,10 +10,20 @@ type cursor interface {
 	close()
 }
 
+// scanTo is a seek that passes one row at a time.
+func scanTo(c cursor, h *head, lo []byte) (bool, error) {
+	for {
+		if ok, err := c.next(h); !ok || bytes.Compare(h.key, lo) >= 0 {
+			return ok, err
+		}
+	}
+}
+
 // A head is the row that a cursor is at.
 type head struct {
 	key, value []byte
 	apart      *file // if set, value is the extent of the real value in this file
+	promised   bool  // only the key is known, and next brings the same row whole
 	cursor     cursor
 }
 
@@ -95,7 +105,10 @@ func (it *Iter) open(s *source) {
 	if s.sheet.file != nil {
 		h.cursor = s.space.newFileCursor(s.sheet.file, &it.packed)
 	} else {
-		h.cursor = &bufferCursor{s.sheet.buffer, s.sheet.buffer.entries}
+		h.cursor = &bufferCursor{buffer: s.sheet.buffer}
+	}
+	if s.sheet.newUnpacker != nil {
+		h.cursor = &packedCursor{block: head{cursor: h.cursor}, newUnpacker: s.sheet.newUnpacker, first: s.sheet.first, packed: &it.packed}
 	}
 	if s.opened, it.err = h.cursor.seek(h, it.lo); s.opened {
 		it.heap = append(it.heap, h)
@@ -125,6 +138,10 @@ func (it *Iter) Next() bool {
 		return false
 	}
 	h := it.heap[0]
+	if h.promised {
+		it.moved(h.cursor.next(h))
+		return it.Next()
+	}
 	if it.value = h.value; h.apart != nil {
 		it.large, it.err = h.apart.read(it.large, h.value, &it.packed)
 		it.value = it.large
