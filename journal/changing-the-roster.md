@@ -28,6 +28,10 @@ for each writer.** While some run is lost there is no mark, and each pass does t
 
 We had guessed that the segments held it up. But the station had handed all of them on, and had 37 MB left.
 
+We also had the new custodians fetch straight from the retiring station ([the code](trials/adopt-on-retire.patch)). By
+mistake its handler was not registered, so all other figures here are without it. With it, `retire` took 25 s against 27
+under the load below, and so it was dropped.
+
 ## Calls during a change
 A throwaway script had six stations of one thread hold 2 million records. One boat synced 10,000 scattered rows every
 3 s, and another ten rows. Three stations joined, and later one retired. Cells are the median and the worst sync, in
