@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -136,6 +137,20 @@ func TestPackedSpans(t *testing.T) {
 	}
 	if packed := len(packSpans(many)); packed > size/3 {
 		t.Errorf("%d bytes of bounds are packed in %d", size, packed)
+	}
+}
+
+// A piece has few large rows, and its first value has no other to share a prefix with, so it stays text.
+func TestLargeBase64ValuesTakeSixBitsALetter(t *testing.T) {
+	d, noise, r := newDraftBlock(), make([]byte, 45000), rand.NewChaCha8([32]byte{})
+	defer d.release()
+	for i := range 4 {
+		_, _ = r.Read(noise)
+		value := record.Text{Bytes: base64.RawURLEncoding.AppendEncode([]byte("img/"), noise), Quoted: true}
+		d.add(fmt.Append(nil, "d", i), record.AppendField([]byte("\x04h"), record.Name{1}, value))
+	}
+	if size := len(d.seal(nil)); size > 4*len(noise)*102/100 {
+		t.Errorf("%d random bytes are packed in %d", 4*len(noise), size)
 	}
 }
 

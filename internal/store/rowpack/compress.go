@@ -15,7 +15,9 @@ import (
 const MaxStream = 72 << 20
 
 var (
-	encoders = zstdpool.NewEncoders(zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<18))
+	// Text without repeats, such as a long value in base64, still gains by a Huffman code.
+	encoders = zstdpool.NewEncoders(zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<18),
+		zstd.WithAllLitEntropyCompression(true))
 	decoders = zstdpool.NewDecoders(MaxStream)
 )
 
