@@ -1,7 +1,7 @@
 # Rewriting leaves for less
 
 Rewriting leaves was most of a scattered call's CPU ([the ledger](trials/ledger.md)). The aim was a third of its cost.
-**It fell to about two thirds, so the aim was missed.** What is left is spread over eight steps.
+**It fell to between 0.64 and 0.77, so the aim was missed.** What is left is spread over eight steps.
 
 ## Method
 One process settles calls on one thread, on a copy of a folder of a million records. `corebench series` does the same without
@@ -21,9 +21,13 @@ Seconds of CPU: the median of three, and the range.
 | Scattered, fresh | 9.0 (8.7-9.4) | 5.8 (5.4-6.1) | 7.2 (7.1-7.5) | 6.8 (6.8-7.2) |
 | Sparse, aged | 6.0 (5.9-6.0) | 4.5 (4.4-4.7) | 5.1 (5.0-5.2) | 5.2 (5.1-5.3) |
 | Survey, aged | 3.5 (3.2-3.5) | 2.7 (2.5-2.9) | 3.0 (3.0-3.2) | 3.1 (2.8-3.1) |
+| Records with 2 KB of noise: 60,000, aged | 1.33 (1.33-1.44) | 0.92 (0.92-0.95) | | |
 | Scattered, aged, with AVX-512 and SHA-NI switched off | 18.7 (18.3-19.3) | 9.6 (9.2-9.8) | | |
 
-The bytes written differ by under 2%. The steps of the first row, from single profiles at somewhat lighter loads:
+The bytes written differ by under 2%. Importing the published files gained nothing: Argos took the same CPU and 7% more disk, and North Sea benthos
+13 to 16% more CPU and 1% more disk. Those are two runs each, of about a second, between builds that differ in much else.
+
+The steps of the first row, from single profiles at somewhat lighter loads:
 
 | Step | Before | After | Change |
 |---|---|---|---|
