@@ -22,3 +22,7 @@ which `TestAFailedPrefetchDoesNotFailTheSync` forbids. The sequencer would have 
 
 ## Since then
 This is closed. A sync reads its conflicts from its root, and leaves those that it can't read to the next: see [conflicts-of-a-sync.md](../conflicts-of-a-sync.md).
+
+A head can also gain a base by a join: `commit --root` on a root that has diverged from the head's, or a swap. If that
+root held some of the peer's pending commits, the join dropped them with no note, and the next sync counted 0. They are
+noted whenever the head gains a base (`TestLeftBehindByACommitOnADivergedRoot`).

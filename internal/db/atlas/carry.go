@@ -344,7 +344,11 @@ func (db *DB) takeOn(ctx context.Context, was, joined history.Version, carried [
 		next.Head, _ = db.join(Offline(ctx), next.Head, joined) // if that fails, they stay carried
 	}
 	next.Carried = db.outermost(next.Head, slices.Concat(next.Carried, carried))
-	return db.save(new(chunk.Batch), next)
+	var b chunk.Batch
+	if err := db.noteJoined(Offline(ctx), &b, next.Head); err != nil {
+		return err
+	}
+	return db.save(&b, next)
 }
 
 // An admission works out which of the commits aboard can join a sealed head.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/editblock"
@@ -271,6 +272,12 @@ func (db *DB) withCommit(ctx context.Context, parent history.Version, nonce hist
 	// The head holds the journal's commits. Any other parent's are on the shelf, as the journal has been sealed.
 	if !parent.Equal(next.Head) && db.open == nil {
 		next.Head, err = db.join(ctx, next.Head, parent)
+	}
+	if err == nil && !slices.Equal(next.Head.Bases, db.state.Head.Bases) {
+		var b chunk.Batch // true even if the commit fails
+		if err = db.noteJoined(ctx, &b, next.Head); err == nil {
+			err = db.persistFacts(&b)
+		}
 	}
 	next.Head = next.Head.With(tip)
 	return next, err

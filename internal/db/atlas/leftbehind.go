@@ -3,13 +3,15 @@ package atlas
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
 // Commits can settle without a call of this peer hearing of it: a station's head follows the shore, and a boat's moves
-// to a root that it commits on. A sync must still report their conflicts. So they are noted as the head moves.
+// to a root that it commits on, or joins it. A sync must still report their conflicts. So they are noted whenever the
+// head gains a base.
 
 func leftBehindKey(p history.Part) string {
 	return fmt.Sprintf("%s%s/%d", leftBehindPrefix, p.Writer, p.From)
@@ -42,6 +44,23 @@ func (db *DB) noteLeftBehind(ctx context.Context, b *chunk.Batch, root history.R
 			if p.From <= settled.Seq {
 				b.Set(leftBehindKey(p), history.Marshal(p))
 			}
+		}
+	}
+	return nil
+}
+
+// noteJoined is noteLeftBehind for each base that a join has given the head. The caller holds writeMu.
+func (db *DB) noteJoined(ctx context.Context, b *chunk.Batch, joined history.Version) error {
+	for _, h := range joined.Bases {
+		if slices.Contains(db.state.Head.Bases, h) {
+			continue
+		}
+		root, err := history.LoadRoot(ctx, db.reader, h)
+		if err == nil {
+			err = db.noteLeftBehind(ctx, b, root, nil)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -62,10 +62,13 @@ func (tx *Tx) SetHoldings(h Holdings) {
 // Join adds a version's commits to the head, or fails unless the head is then proved to hold their whole past.
 // It can't read the commits that this transaction has written, so it comes before them.
 func (tx *Tx) Join(ctx context.Context, v history.Version) (err error) {
-	if !v.Equal(tx.next.Head) {
-		tx.next.Head, err = tx.db.join(ctx, tx.next.Head, v)
+	if v.Equal(tx.next.Head) {
+		return nil
 	}
-	return err
+	if tx.next.Head, err = tx.db.join(ctx, tx.next.Head, v); err != nil {
+		return err
+	}
+	return tx.db.noteJoined(ctx, tx.Batch, tx.next.Head)
 }
 
 // A Chain writes consecutive commits of one writer.
