@@ -295,7 +295,10 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	defer p.attendIfSlow(ctx)()
 	began := time.Now()
 	report, err := caller.Sync(ctx, station, p.Syncer.broken.Load())
-	if p.Syncer.broken.Store(err != nil || report.Left); err != nil {
+	if report.Reached { // or every try at sea would cost the next call a round trip
+		p.Syncer.broken.Store(err != nil || report.Left)
+	}
+	if err != nil {
 		return SyncResult{}, err
 	}
 	report.Include(*calls)

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
-	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
@@ -37,16 +37,18 @@ type call struct {
 	stream *link.Stream
 	hello  exchange.Hello
 	inbox.Progress
+	earlier []*submission // that are having some of its runs settled
 
 	logMu    sync.Mutex
 	logSent  map[chunk.Hash]bool // nodes that the boat has
 	logBytes int                 // sent
 
 	background sync.WaitGroup
+	advising   sync.WaitGroup // while it looks for a station to send the boat on to
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
-	if s.driver.stalled.Load() || s.driver.disk.hangs(s.x.Slack()) {
+	if s.diskHangs() {
 		return op.Unreachable("%s; call at another", diskHangs)
 	}
 	c := &call{s: s, stream: stream}
@@ -67,11 +69,19 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	directory.NoteCall(s.store, stream.Peer())
 	defer s.heartbeat.BeginCall()()
 	defer c.background.Wait()
+	defer c.advising.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))
 	defer cancel()
 
 	head := s.Head()
 	held := c.held(ctx, head)
+	if c.hello.Edits >= leastSentOn {
+		load, end := s.large.begin(stream.Peer().ID)
+		defer end()
+		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
+			c.advising.Go(func() { c.sendOn(ctx, load) })
+		}
+	}
 	first := exchange.Notice{Held: &held}
 	if c.hello.Prefetch {
 		first.Head = &head
@@ -112,6 +122,10 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 }
 
 const diskHangs = "this station's disk does not respond"
+
+func (s *Station) diskHangs() bool {
+	return s.driver.stalled.Load() || s.driver.disk.hangs(s.x.Slack())
+}
 
 // watchDisk tells the boat if the call stands still because the disk hangs, until stop is called.
 // The call itself can then neither speak nor end. A boat that is told so for long enough calls at another station.
@@ -179,6 +193,10 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 	for _, l := range c.hello.Runs {
 		if !lacking[l.Tip] {
 			held.Settled = append(held.Settled, l.Hash)
+		} else if sub := c.s.submitted.of(l.Hash); sub != nil && len(c.hello.Carried) == 0 { // those are judged along with their past
+			if held.Settled = append(held.Settled, l.Hash); !slices.Contains(c.earlier, sub) {
+				c.earlier = append(c.earlier, sub)
+			}
 		} else if len(held.Chunks) < maxHeld {
 			chunks, _ := c.s.custody.HeldChunks(ctx, l.Hash)
 			held.Chunks = append(held.Chunks, chunks...)
@@ -216,6 +234,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if stop(); err != nil {
 		return result, err
 	}
+	c.advising.Wait() // a boat must not be sent on once it has handed over
 	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
 		held = append(held, head.Hash)
@@ -249,7 +268,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}
-	sub := s.startSubmission(ctx, req, func() { withdraw(); lot.Rows.Close() })
+	sub := s.startSubmission(ctx, req, c.earlier, func() { withdraw(); lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
 	}
@@ -269,7 +288,16 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if answer.counted && len(runs) == len(c.hello.Runs) {
 		result.Suspects, result.Listed = listConflicts(answer.conflicts)
 	}
+	if !result.Listed && len(runs) > 0 && len(runs) == len(c.hello.Runs) {
+		result.Edited = upload.Edited()
+	}
 	return result, nil
+}
+
+// countConflicts implements exchange.ConflictCounter.
+func (s *Station) countConflicts(ctx context.Context, q exchange.ConflictQuery) (int64, []string, error) {
+	defer s.db.Work()()
+	return s.db.ConflictsIn(ctx, q.Root.Hash, fetch.Want{From: []prolly.Subtree{*q.Segment}, Select: q.Select}, q.Since)
 }
 
 // listConflicts returns the ids of the records, unless some are only counted.
@@ -282,48 +310,6 @@ func listConflicts(byWriter []settle.Conflicts) (ids []string, all bool) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), true
-}
-
-// A submission is a call's request, under way.
-type submission struct {
-	cancel   context.CancelFunc
-	told     chan epoch.Tell
-	advanced chan struct{}
-	ended    chan struct{}
-	answer   reply
-	err      error
-}
-
-// startSubmission submits a request, and calls release when it has ended. One
-// that is stuck ends with its call, and is left to the inbox, which bounds how many it holds open.
-func (s *Station) startSubmission(call context.Context, req request, release func()) *submission {
-	ctx, cancel := context.WithCancel(s.ctx)
-	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), advanced: make(chan struct{}, 1), ended: make(chan struct{})}
-	run := func(context.Context) {
-		defer release()
-		sub.answer, sub.err = s.driver.submit(ctx, req, func(t epoch.Tell) {
-			if t.Waiting != "" && call.Err() != nil {
-				cancel()
-			}
-			select {
-			case sub.told <- t:
-			default:
-			}
-		}, func() {
-			select {
-			case sub.advanced <- struct{}{}:
-			default:
-			}
-		})
-		cancel()
-		if close(sub.ended); sub.err == nil && req.Rows.Held() {
-			_ = op.Sleep(s.ctx, epoch.RowsLinger)
-		}
-	}
-	if !s.spawn(run) {
-		run(ctx) // which fails at once, as the station is closing
-	}
-	return sub
 }
 
 // await tells the boat how a submission is doing until it ends. It says Working only when something has moved.

@@ -62,6 +62,8 @@ type Station struct {
 	marker    *RestartMarker
 	driver    *driver
 	scheduler *task.Scheduler
+	large     largeCalls
+	submitted submissions
 	leases    sync.Map                // member.ID → when its last call ended
 	holders   sync.Map                // an invite key → holder
 	refused   chan custody.Redemption // members that were turned away, for barLoop
@@ -107,6 +109,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	caughtUp := s.caughtUp
 	names.SetCaughtUp(caughtUp)
 	x.CaughtUp.Store(&caughtUp)
+	x.Busy.Store(new(s.large.fillCores))
 	s.driver.start()
 	x.Node.Guard(s.admitCaller)
 	x.Node.OnRefusal(s.noteRefused)
@@ -117,6 +120,8 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	link.HandleCall(x.Node, exchange.StationListMethod, x.ServeStationList)
 	link.HandleCall(x.Node, welcomeMethod, s.serveWelcome)
 	link.HandleCall(x.Node, stayMethod, s.serveStay)
+	link.HandleCall(x.Node, bookMethod, s.serveBook)
+	x.ServeConflicts(s.countConflicts, settle.MaxConflictIDs)
 	s.custody.Serve()
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)

@@ -22,6 +22,7 @@ type Prefetch struct {
 	selection index.Selection // its range is chosen at the first root
 	tops      []chunk.Hash    // of the roots at which the store may hold some of it, newest first
 	warm      bool            // it has fetched the matches of a selective filter before
+	whole     chunk.Hash      // the root at which it was last fetched to the end
 }
 
 // NewPrefetch checks a filter, and fetches nothing yet.
@@ -43,6 +44,17 @@ func (p *Prefetch) FetchHead(ctx context.Context) error {
 
 // Fetch makes the store hold the query's data as it is in root.
 func (p *Prefetch) Fetch(ctx context.Context, root history.Root) error {
+	if p.whole == root.Hash {
+		return nil
+	}
+	err := p.fetchAnew(ctx, root)
+	if err == nil {
+		p.whole = root.Hash
+	}
+	return err
+}
+
+func (p *Prefetch) fetchAnew(ctx context.Context, root history.Root) error {
 	if p.selection.Range == 0 {
 		if err := p.plan(ctx, root); err != nil || p.selection.Range == 0 {
 			return err

@@ -42,12 +42,33 @@ func (s *Suspects) Add(parts []history.Part, ids []string) {
 	}
 }
 
-func (s *Suspects) addKey(key []byte) {
-	if s.Keys = append(s.Keys, key); s.Span == nil && len(s.Keys) <= lookupKeys {
-		return // other members' conflicts between these ids may be all the atlas's
+// AddRange adds all the records that the parts have edited, given the least and the greatest of their ids.
+// It does nothing, and reports false, if they are few enough to be listed.
+func (s *Suspects) AddRange(parts []history.Part, least, greatest []byte) bool {
+	edits := uint64(0)
+	for _, p := range parts {
+		edits += uint64(p.Edits)
 	}
+	if edits <= lookupKeys || len(least) == 0 {
+		return false
+	}
+	s.Keys = append(s.Keys, conflictKey(least), conflictKey(greatest))
+	s.spanKeys()
+	s.Add(parts, nil)
+	return true
+}
+
+func (s *Suspects) addKey(key []byte) {
+	// Few are listed, as other members' conflicts between these ids may be all the atlas's.
+	if s.Keys = append(s.Keys, key); s.Span != nil || len(s.Keys) > lookupKeys {
+		s.spanKeys()
+	}
+}
+
+// spanKeys replaces the keys, of which there must be some, with a span that has them.
+func (s *Suspects) spanKeys() {
 	if s.Span == nil {
-		s.Span = &prolly.Span{Lo: key, Hi: key}
+		s.Span = &prolly.Span{Lo: s.Keys[0], Hi: s.Keys[0]}
 	}
 	for _, key := range s.Keys {
 		if bytes.Compare(key, s.Span.Lo) < 0 {
@@ -60,14 +81,12 @@ func (s *Suspects) addKey(key []byte) {
 	s.Keys = s.Keys[:0]
 }
 
-func (s Suspects) selection() (_ index.Selection, wanted func(key []byte) bool) {
+// Selection selects the suspects in the range of conflicts.
+func (s Suspects) Selection() index.Selection {
 	if s.Span != nil {
-		return index.Selection{Spans: prolly.Spans{*s.Span}}, s.Span.Contains
+		return index.Selection{Spans: prolly.Spans{*s.Span}}
 	}
-	return index.Selection{Keys: s.Keys}, func(key []byte) bool {
-		_, found := slices.BinarySearchFunc(s.Keys, key, bytes.Compare)
-		return found
-	}
+	return index.Selection{Keys: s.Keys}
 }
 
 func conflictKey(id []byte) []byte { return append([]byte{byte(index.Conflicts)}, id...) }
@@ -100,12 +119,19 @@ func (db *DB) ConflictsAmong(ctx context.Context, root chunk.Hash, s Suspects) (
 	if err != nil {
 		return 0, nil, err
 	}
-	since := s.Since
+	return db.ConflictsIn(ctx, root, fetch.Want{From: history.Tree(base.Top), Select: s.Selection()}, s.Since)
+}
+
+// ConflictsIn is ConflictsAmong for some subtrees of the root, given the suspects' Selection and Since.
+func (db *DB) ConflictsIn(ctx context.Context, root chunk.Hash, w fetch.Want, since map[record.Writer]uint64) (count int64, ids []string, err error) {
 	isParty := func(c record.Conflict) bool {
 		return slices.ContainsFunc(c.Values, func(v record.Value) bool { return since[v.Dot.Writer] > 0 })
 	}
-	selection, wanted := s.selection()
-	err = db.reader.Scan(ctx, fetch.Want{From: history.Tree(base.Top), Select: selection}, func(key, value []byte) error {
+	wanted := func(key []byte) bool {
+		_, listed := slices.BinarySearchFunc(w.Select.Keys, key, bytes.Compare)
+		return listed || slices.ContainsFunc(w.Select.Spans, func(s prolly.Span) bool { return s.Contains(key) })
+	}
+	err = db.reader.Scan(ctx, w, func(key, value []byte) error {
 		if !wanted(key) || record.IsTaxon(index.ID(key)) {
 			return nil
 		}

@@ -9,13 +9,15 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/store/chunk"
 )
 
 // A sync reports the conflicts that the root which it returns has in the records of all commits that no sync has reported on yet.
 // They are always read from that root. The stations only narrow the search, when they can list every record that may have one.
-// Mostly that list is empty, and nothing is read.
+// Mostly that list is empty, and nothing is read. Many records are read ashore.
 
 // suspectsKey notes the records that are still to be looked at. A call writes it before it moves the head.
 const suspectsKey = "conflict-suspects"
@@ -51,7 +53,7 @@ func (b Boat) noteSuspects(ctx context.Context, r *Report) {
 	}
 	if r.Listed {
 		b.suspects(r).Add(r.parts, r.Suspects)
-	} else {
+	} else if !b.suspects(r).AddRange(r.parts, r.Edited.Least, r.Edited.Greatest) {
 		b.DB.Suspect(fetch.ForReading(ctx), b.suspects(r), r.parts)
 	}
 	b.saveSuspects(new(chunk.Batch), r)
@@ -78,12 +80,27 @@ func (b Boat) Conflicts(ctx context.Context, r *Report, at chunk.Hash) (count in
 	defer b.DB.Work()()
 	ctx = op.Within(fetch.ForReading(ctx), countTimeout) // a full disk can count too
 	if err = b.gatherSuspects(ctx, r, at); err == nil {
-		count, ids, err = b.DB.ConflictsAmong(ctx, at, *b.suspects(r))
+		count, ids, err = b.count(ctx, r, at)
 	}
 	if err != nil {
 		return 0, nil, fmt.Errorf("the conflicts of root %s could not be read: %w", at.Short(), err)
 	}
 	return count, ids, nil
+}
+
+// count leaves many suspects to the station that has returned the root. If that fails, the boat reads them itself.
+func (b Boat) count(ctx context.Context, r *Report, at chunk.Hash) (int64, []string, error) {
+	s := *b.suspects(r)
+	if many := s.Span != nil || len(s.Keys) > settle.MaxConflictIDs; many && r.Root.Hash == at {
+		q := exchange.ConflictQuery{Root: r.Root, Since: s.Since, Select: s.Selection()}
+		end := op.Spend(ctx)
+		count, ids, err := b.X.CountConflicts(ctx, r.Station, q)
+		if end(); err == nil {
+			return count, ids, nil
+		}
+		b.X.Log.Debug("the station did not count the conflicts", "error", err)
+	}
+	return b.DB.ConflictsAmong(ctx, at, s)
 }
 
 // gatherSuspects completes the records to look at in a root. If some are not known, it fails once.

@@ -52,6 +52,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 			c.more = true
 			report, err = c.run(ctx, report.Station, true)
 		}
+		sum.Reached = sum.Reached || c.begun
 		if sum.Station, sum.Left = report.Station, report.Left; err != nil || report.Left {
 			if c.handedOver { // they settle without another call
 				b.noteSuspects(ctx, &sum)
@@ -62,11 +63,16 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		if err != nil {
 			return sum, err
 		}
-		sum.Suspects, sum.Listed = report.Suspects, report.Listed && len(instalment) == len(parts)
+		if len(instalment) == len(parts) {
+			sum.Suspects, sum.Listed, sum.Edited = report.Suspects, report.Listed, report.Edited
+		}
 		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
+	}
+	if kept, err := b.DB.Kept(); err == nil && len(kept) == 0 { // or else their refresh may bring the same data for less
+		b.Prefetcher.offer(sum.Root)
 	}
 	b.noteSuspects(ctx, &sum)
 	if err := b.disown(ctx, sum.Refused); err != nil {
@@ -74,6 +80,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 	}
 	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
 	if err == nil {
+		b.Prefetcher.offer(sum.Root)
 		b.noteLeftBehind(ctx, &sum, sum.Root)
 	}
 	return sum, err

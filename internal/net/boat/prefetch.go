@@ -78,8 +78,11 @@ func briefly(ctx context.Context) context.Context {
 	return op.WithProgress(op.Within(ctx, prefetchTimeout), func(op.Progress) {})
 }
 
-// offer has root fetched next, in place of any that is waiting. The zero root ends the work.
+// offer has root fetched next, in place of any that is waiting. The zero root ends the work. p may be nil.
 func (p *Prefetcher) offer(root history.Root) {
+	if p == nil {
+		return
+	}
 	select {
 	case <-p.next:
 	default:

@@ -42,6 +42,7 @@ type Report struct {
 	exchange.Result
 	Station        member.ID
 	Commits, Edits int64 // handed over
+	Reached        bool  // a station began the call, and so may hold part of the upload even if the call failed
 	Left           bool  // the call ended at the hand-over, so there is no Result
 
 	parts    []history.Part  // handed over
@@ -59,6 +60,7 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
 	last       member.ID   // the station of the last attempt
+	begun      bool        // by some station
 	handedOver bool
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
@@ -139,7 +141,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 
 // run makes attempts until one ends the call, and takes in the roster that comes with the result.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
-	c.endless = op.Timeout(ctx) == 0
+	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero()
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -147,9 +149,9 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 				return exchange.IsRefusal(err), fmt.Errorf("no station answers: %w", err)
 			}
 		}
-		c.last = report.Station
 		repeated := c.uploaded.Load()
-		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
+		report.Station, report.Result, err = c.attemptOrMove(ctx, report.Station, resuming, advanced)
+		c.last = report.Station
 		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
@@ -433,7 +435,11 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if n.Result != nil {
 			return *n.Result, nil
 		}
+		if n.Elsewhere != nil && hello.Movable {
+			return exchange.Result{}, sentOn(*n.Elsewhere)
+		}
 		if n.Held != nil {
+			c.begun = true
 			up.hear(n.Held)
 		}
 		if n.Head != nil && c.Prefetcher != nil {

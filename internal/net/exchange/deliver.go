@@ -17,7 +17,7 @@ import (
 )
 
 // A boat's query is a walk in which each segment comes as a parcel. Its station
-// passes them on, unless that would crowd its link for no other boat's benefit:
+// passes them on, unless that would crowd its link or a large call, for no other boat's benefit:
 // then it sends only the top nodes, and refers the boat to the custodians.
 
 var deliverMethod = link.Method{Name: "deliver", Least: member.Reader, MaxBytes: maxWalkRequest}
@@ -70,7 +70,8 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	if !d.small {
 		req.NoRefer = req.NoRefer || len(segments) > mostReferred ||
 			slices.ContainsFunc(segments, func(seg prolly.Subtree) bool { return x.Builders.uncopied(seg.Anchor) }) // a boat knows only the custodians
-		instead, done := x.traffic.admit(d.keys(), req)
+		busy := x.Busy.Load()
+		instead, done := x.traffic.admit(d.keys(), req, busy != nil && (*busy)())
 		defer done()
 		if instead == endCrowded {
 			return sendFrame(s, []byte{endCrowded})
@@ -170,7 +171,7 @@ type traffic struct {
 // admit returns endWhole if the station is to pass a query's parcels on, or else
 // what it sends instead. A query that mostly repeats another is never referred:
 // the custodians would see it from every boat, and the shelf may have it.
-func (t *traffic) admit(keys []chunk.Hash, req deliverRequest) (instead byte, done func()) {
+func (t *traffic) admit(keys []chunk.Hash, req deliverRequest, busy bool) (instead byte, done func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	unknown := slices.DeleteFunc(slices.Clone(keys), func(key chunk.Hash) bool { return slices.Contains(t.recent, key) })
@@ -178,7 +179,7 @@ func (t *traffic) admit(keys []chunk.Hash, req deliverRequest) (instead byte, do
 	t.recent = t.recent[max(len(t.recent)-rememberedParcels, 0):]
 	novel := 2*len(unknown) > len(keys)
 	switch {
-	case novel && !req.NoRefer && t.novel >= mostRelayed:
+	case novel && !req.NoRefer && (busy || t.novel >= mostRelayed):
 		return endReferred, func() {}
 	case !req.Stay && t.all >= mostDeliveries:
 		return endCrowded, func() {}

@@ -42,6 +42,8 @@ type Exchange struct {
 	Tops     Tops
 	// CaughtUp is nil unless this peer works as a station.
 	CaughtUp atomic.Pointer[func() bool]
+	// Busy, which is nil likewise, reports whether large calls take all the station's cores.
+	Busy atomic.Pointer[func() bool]
 
 	library   Library
 	parcels   parcelCache

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"bytes"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -29,6 +31,8 @@ type Hello struct {
 	Casual bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
+	// Movable says that the user has named no station, so that the call may be sent on.
+	Movable bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
 }
@@ -62,12 +66,14 @@ type Notice struct {
 	Lost       bool          `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
+	// Elsewhere is a station that has less to do, and has a place for the call. This one carries on until the boat leaves.
+	Elsewhere *member.ID `cbor:"15,keyasint,omitempty"`
 }
 
 // Held is what need not be sent.
 type Held struct {
 	Chunks  []chunk.Hash
-	Settled []chunk.Hash // runs
+	Settled []chunk.Hash // runs, also those that an earlier call is having settled at this station
 }
 
 // Result ends a port call, or answers a join.
@@ -80,11 +86,26 @@ type Result struct {
 	Listed   bool      `cbor:",omitempty"`
 	Refused  []Refusal `cbor:",omitempty"`
 	Roster   []byte    `cbor:",omitempty"` // if the boat's differs
+	// Edited is, unless Listed, the range of the ids of all the call's edits, if the station has seen them all.
+	Edited IDRange `cbor:",omitzero"`
 	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
 	// Proof answers the join of a boat or reader: see ProveJoin.
 	Proof []byte `cbor:",omitempty"`
+}
+
+// An IDRange is the least and the greatest of some ids. The zero value is of none.
+type IDRange struct{ Least, Greatest []byte }
+
+// Add widens the range to have an id, unless that is empty.
+func (r *IDRange) Add(id []byte) {
+	if len(id) > 0 && (len(r.Least) == 0 || bytes.Compare(id, r.Least) < 0) {
+		r.Least = append(r.Least[:0], id...)
+	}
+	if bytes.Compare(id, r.Greatest) > 0 {
+		r.Greatest = append(r.Greatest[:0], id...)
+	}
 }
 
 // LeftOut returns the writers that are refused or deferred.

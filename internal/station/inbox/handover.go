@@ -55,6 +55,7 @@ type takenRun struct {
 	author member.Member
 	// credential is the author's.
 	credential []byte
+	edited     exchange.IDRange
 }
 
 // NewUpload returns an upload that adds its edits to a lot. It must be closed. A bulk one gives way to small ones.
@@ -187,6 +188,7 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 		if err := e.Validate(); err != nil {
 			return err
 		}
+		taken.edited.Add(e.ID)
 		writeErr = w.Add(dot, e)
 		return writeErr
 	}
@@ -213,6 +215,15 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 	}
 	taken.info = history.NewInfo(h, run, commits)
 	return nil
+}
+
+// Edited returns the range of the ids in the runs that Take has checked.
+func (u *Upload) Edited() (all exchange.IDRange) {
+	for _, r := range u.runs {
+		all.Add(r.edited.Least)
+		all.Add(r.edited.Greatest)
+	}
+	return all
 }
 
 // badEdits is an error that lies in what was uploaded.

@@ -1,0 +1,124 @@
+package station
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+)
+
+// Taking a large call keeps a core busy, and every stage of its epoch waits for the busiest station. So a station whose
+// cores all have such a call sends the next boat on. In a burst all boats come at once, and any news of who is free is
+// stale. The station therefore books a place for the boat, which moves only once. The upload goes on meanwhile, so it
+// loses nothing if no station has less to do.
+
+var bookMethod = link.Method{Name: "book"}
+
+const (
+	// bookingLife is how long a place is kept. A boat needs five round trips to take it.
+	bookingLife = 5 * time.Second
+	// A station asks mostAsked others, one after another, and within searchTime. By then the boat has sent too much to move.
+	mostAsked  = 6
+	searchTime = time.Second
+	// leastSentOn is the edits for which a move, of about four round trips, is worth while.
+	leastSentOn = 2 * largeUpload
+)
+
+// A booking asks a station for a place. It gets one if the station has fewer large calls for each core than Load.
+type booking struct {
+	Boat member.ID
+	Load int
+}
+
+// largeCalls is the boats whose large calls a station has taken on, or has a place for. The zero value has none.
+type largeCalls struct {
+	mu     sync.Mutex
+	calls  map[member.ID]int
+	booked map[member.ID]time.Time
+}
+
+// loadLocked is how many other boats there are for each core.
+func (l *largeCalls) loadLocked(boat member.ID) int {
+	maps.DeleteFunc(l.booked, func(id member.ID, at time.Time) bool {
+		return id == boat || l.calls[id] > 0 || time.Since(at) > bookingLife
+	})
+	return (len(l.calls) - min(l.calls[boat], 1) + len(l.booked)) / op.Workers()
+}
+
+// fillCores reports whether every core has a large call.
+func (l *largeCalls) fillCores() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.loadLocked(member.ID{}) > 0
+}
+
+// begin counts a boat's call until end is called, and returns the load that it found.
+func (l *largeCalls) begin(boat member.ID) (load int, end func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.calls == nil {
+		l.calls = map[member.ID]int{}
+	}
+	l.calls[boat]++
+	return l.loadLocked(boat), func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.calls[boat]--; l.calls[boat] == 0 {
+			delete(l.calls, boat)
+		}
+	}
+}
+
+func (l *largeCalls) book(b booking) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.loadLocked(b.Boat) >= b.Load {
+		return false
+	}
+	if l.booked == nil {
+		l.booked = map[member.ID]time.Time{}
+	}
+	l.booked[b.Boat] = time.Now()
+	return true
+}
+
+func (s *Station) serveBook(_ context.Context, _ member.Member, b booking) (bool, error) {
+	fit := s.caughtUp() && !s.diskHangs() && !s.custody.Retired() && s.store.Room() == nil
+	return fit && s.large.book(b), nil
+}
+
+// sendOn tells the boat of a station that has less than load, and has a place for it, if one is found soon.
+func (c *call) sendOn(ctx context.Context, load int) {
+	ctx, cancel := context.WithTimeout(ctx, searchTime)
+	defer cancel()
+	b := booking{c.stream.Peer().ID, load}
+	for _, id := range c.s.alternatives(b.Boat) {
+		if booked, _ := link.Call[booking, bool](ctx, c.s.x.Node, link.Target{ID: id}, bookMethod, b); booked {
+			_ = c.stream.Send(exchange.Notice{Elsewhere: &id}) // if the stream has broken, the upload says so
+			return
+		}
+	}
+}
+
+// alternatives lists the stations to ask for a place. Those of this site come first, as they answer soonest and are
+// as near to the boat. The sequencer has work enough.
+func (s *Station) alternatives(boat member.ID) []member.ID {
+	roster, sequencer := s.roster(), s.Sequencer()
+	here, _ := roster.Station(s.self)
+	var near, far []member.ID
+	for _, id := range roster.Rank(boat[:]) {
+		switch entry, _ := roster.Station(id); {
+		case id == s.self || id == sequencer || s.x.Health.Down(id):
+		case entry.Site == here.Site:
+			near = append(near, id)
+		default:
+			far = append(far, id)
+		}
+	}
+	return append(near, far...)[:min(len(near)+len(far), mostAsked)]
+}

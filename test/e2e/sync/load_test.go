@@ -1,0 +1,133 @@
+package sync_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	. "tidewater/test/harness"
+)
+
+// marks returns puts of n tiny records, a step apart.
+func marks(n, step int, value string) (edits []string) {
+	for i := range n {
+		edits = append(edits, fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"r%06d","x":%s}}`, i*step, value))
+	}
+	return edits
+}
+
+// occupy gives each core of some stations a large call that never sends its runs.
+func occupy(t *testing.T, f *Fleet, stations []*TestPeer) {
+	for range op.Workers() {
+		boat := f.Join("boat").Core()
+		hello := exchange.Hello{Bases: boat.DB.Head().Bases, Edits: 200_000, Roster: boat.Rosters.Roster().Digest(),
+			Runs: []exchange.Listed{{Hash: chunk.Sum(nil)}}}
+		for _, s := range stations {
+			stream := Must(boat.Node.Open(t.Context(), link.Target{ID: s.Core().Self.ID()}, exchange.SyncMethod))
+			Check(t, stream.Send(hello))
+			Check(t, stream.Recv(new(exchange.Notice)))
+		}
+	}
+}
+
+func TestABusyStationSendsALargeCallOn(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		edits, busy  int
+		named, moves bool
+	}{
+		"to_one_that_is_free": {edits: 33_000, busy: 1, moves: true},
+		"unless_it_was_named": {edits: 33_000, busy: 1, named: true},
+		"unless_none_is_free": {edits: 33_000, busy: 2},
+		"but_no_small_call":   {edits: 10, busy: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 10)
+			sequencer := f.Stations[0].Core().WorkingStation().Sequencer()
+			others := slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return s.Core().Self.ID() == sequencer })
+			boat, want, with := f.Join("boat"), others[0].Core().Self.ID(), ""
+			boat.MustCommit(marks(c.edits, 1, "1")...)
+			occupy(t, f, others[:c.busy])
+			Must(boat.Core().Node.Nearest(Patient, func(id member.ID) bool { return id != want }))
+			if c.named {
+				with = others[0].Addr()
+			} else if c.moves {
+				want = others[1].Core().Self.ID()
+			}
+			if r := boat.SyncWith(with); r.Peer != want.String() || !r.Settled || r.Edits != int64(c.edits) {
+				t.Errorf("the sync should end at %s, and reports %+v", want, r)
+			}
+		})
+	}
+}
+
+func TestManyConflictsAreCountedAshore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ edits, conflicts int }{"by_keys": {900, 300}, "by_span": {18_000, 6000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 5, 7)
+			boat, rival, third := f.Join("boat"), f.Join("boat"), f.Join("boat")
+			boat.MustCommit(marks(c.edits, 2, "1")...)
+			rival.MustCommit(marks(c.edits, 3, "2")...)
+			third.MustCommit(marks(c.edits/3, 9, "3")...) // conflicts of others, among the boat's
+			rival.MustSync()
+			third.MustSync()
+			before := boat.Core().Store.Stats().ChunksWritten
+			r := boat.MustSync()
+			var first []string
+			for i := range 100 {
+				first = append(first, fmt.Sprintf("r%06d", 6*i))
+			}
+			if r.Conflicts != int64(c.conflicts) || !slices.Equal(r.ConflictIDs, first) {
+				t.Errorf("of %d conflicts, the sync counts %d and names %q", c.conflicts, r.Conflicts, r.ConflictIDs)
+			}
+			if fetched := boat.Core().Store.Stats().ChunksWritten - before; fetched > 8 {
+				t.Errorf("the boat has stored %d chunks", fetched)
+			}
+			if r := boat.MustSync(); r.Conflicts != 0 {
+				t.Errorf("the next sync counts %d", r.Conflicts)
+			}
+		})
+	}
+}
+
+func TestARunThatIsBeingSettledIsNotTakenAgain(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 8)
+	boat, station := f.Join("boat"), f.Stations[0]
+	const large, later = 20_000, 3
+	station.MustCommit(marks(1, 1, "2")...)
+	station.MustSync()
+	boat.MustCommit(marks(large, 1, "1")...)
+	held, parts, err := boat.Core().DB.Outgoing(Patient)
+	Check(t, err)
+	hasty := SyncOptions{Peer: station.Addr(), NoWait: true}
+	Must(boat.Sync(Patient, hasty))
+
+	stream := Must(boat.Core().Node.Open(Patient, link.Target{Addr: station.Addr()}, exchange.SyncMethod))
+	Check(t, stream.Send(exchange.Hello{Bases: held.Head.Bases, Roster: boat.Core().Rosters.Roster().Digest(),
+		Runs: []exchange.Listed{{Hash: parts[0].Hash, Tip: parts[0].LastTip()}}}))
+	var first exchange.Notice
+	Check(t, stream.Recv(&first))
+	if stream.Close(); first.Held == nil || len(first.Held.Settled) != 1 {
+		t.Errorf("the station would check the run again: %+v", first.Held)
+	}
+
+	for i := range later {
+		boat.MustCommit(Put(i))
+		if r := Must(boat.Sync(Patient, hasty)); !r.HandedOver {
+			t.Errorf("call %d reports %+v", i, r)
+		}
+	}
+	if r := boat.SyncWith(station.Addr()); !r.Fresh || r.Conflicts != 1 || len(boat.All(r.Root)) != large+later {
+		t.Errorf("the last call reports %+v", r)
+	}
+}
