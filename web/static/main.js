@@ -67,6 +67,7 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = und
 corrections.onCorrected = handOver.onTaken = refresh;
 results.onCorrect = filter => corrections.open(filter);
 offerTaxaImport(refresh);
+peer.nextSearch = () => results.dueNext();
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 let atlas, head, online, missed;

@@ -7,6 +7,7 @@ import { describeFleet } from './stations.js';
 export class Peer {
   onStatus = () => {};
   onSynced = () => {};
+  nextSearch = async () => {}; // gives the filter that a plain sync should fetch
   onShowKept = () => {};
   #activity; // what this page has the peer doing
   #timer;
@@ -16,7 +17,7 @@ export class Peer {
     this.chart = chart;
     const syncs = (button, work) => button.onclick = busy(button, work, error => notify(!$('#refused').hidden ? 'The stations refuse this member, so nothing was synced.' : error.code === 'unreachable'
       ? 'The sync did not finish, as no station could be reached in time. Your edits are safe on this computer.' : error.message, true));
-    syncs($('#sync'), () => this.#sync());
+    syncs($('#sync'), () => this.#syncNow());
     syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope));
@@ -87,11 +88,17 @@ export class Peer {
       result.fresh ? '' : 'Some stations were out of reach or restored, so the newest records may be missing.',
       result.prefetch_error ? `The search could not be fetched whole: ${result.prefetch_error}.` : '',
       ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0);
-    this.onSynced(options?.filter);
+  }
+
+  async #syncNow() {
+    await this.#sync({ filter: await this.nextSearch() });
+    this.onSynced(false);
   }
 
   async #syncSearch(filter) {
-    if (Object.keys(filter).length || await ask('This search has no limits, so it downloads every record of the atlas.', 'Download')) await this.#sync({ filter });
+    if (!Object.keys(filter).length && !await ask('This search has no limits, so it downloads every record of the atlas.', 'Download')) return;
+    await this.#sync({ filter });
+    this.onSynced(true);
   }
 
   async #handOver() {

@@ -65,6 +65,15 @@ export class Results {
   /** Repeats the last search, if there was one. One that was declined or failed is asked about again. */
   refresh() { return this.filter && this.search(this.filter, { again: Boolean(this.#shown) }); }
 
+  /** Returns what a refresh would download without asking, if anything, so that a sync can bring it on the way. */
+  async dueNext() {
+    const { absences, ...scope } = this.filter ?? {};
+    if (!Object.keys(scope).length) return;
+    if (this.#shown) return scope;
+    const size = this.online && await api.get('measure', { ...scope, timeout: '1s' }).catch(() => {}); // the sync reports what is wrong
+    if (size?.records <= askAbove) return scope;
+  }
+
   /** Offers newer data, but doesn't fetch it: the link may be dear, and the user is reading. */
   noteHead(root) {
     $('#refresh').hidden = !this.#shown || this.#shown.root === root;

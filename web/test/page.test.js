@@ -205,6 +205,13 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await shows(page, '#pending', 'Nothing pending');
   });
 
+  await t.test('a plain sync fetches the search that is shown', async () => {
+    await shows(page, '#summary', /^[\d,]+ records/);
+    const response = page.waitForResponse(r => r.url().includes('api/sync'));
+    await press(page, 'Sync now');
+    assert.ok((await response).request().postDataJSON().filter.bbox);
+  });
+
   await t.test('another site cannot write through the browser', async () => {
     const other = createServer((_, response) => response.end('another site')).listen(0, '127.0.0.1');
     await once(other, 'listening');
