@@ -112,6 +112,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err
 	}
+	if c.hello.Fetches != nil && result.Root.Top != head.Top {
+		_ = c.sendTop(ctx, head, result.Root) // the boat asks for what it lacks
+	}
 	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
 		result.Attestation = s.x.Vouch(result.Root.Hash, s.ancestry.Summaries.Of(result.Root.Hash))
 	}
@@ -340,59 +343,4 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 			return reply{}, err
 		}
 	}
-}
-
-// mostPadding bounds what a call sends only to open the boat's downlink.
-const mostPadding = 448 << 10
-
-// pad sends the boat padding while the call lasts, up to about twice what it has
-// uploaded. TCP doubles its window once a round trip, so the query that follows a
-// call would otherwise start with five of them at a trickle. Each step fits the
-// window that the last one opened, so the result never waits behind it.
-func (c *call) pad(ctx context.Context) {
-	rtt := c.s.x.Node.RTT(c.stream.Peer().ID)
-	c.logMu.Lock()
-	sent := c.logBytes
-	c.logMu.Unlock()
-	for step := 12 << 10; rtt >= peers.Nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
-		if int64(sent+step) <= 2*c.Received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
-			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
-				return
-			}
-			sent, step = sent+step, 2*step
-		}
-		if op.Sleep(ctx, rtt+rtt/8) != nil {
-			return
-		}
-	}
-}
-
-// sendLog sends the nodes of a root's log that the boat lacks, so that it needn't ask level by level.
-func (c *call) sendLog(ctx context.Context, root history.Root) error {
-	c.logMu.Lock()
-	defer c.logMu.Unlock()
-	s := c.s
-	if c.logSent == nil {
-		c.logSent = map[chunk.Hash]bool{}
-		if theirs, err := history.LoadRoot(ctx, s.store, c.hello.Bases[0]); err == nil {
-			note := func(sub prolly.Subtree) bool {
-				c.logSent[sub.Hash] = true
-				return sub.Kind != prolly.Leaf
-			}
-			_ = prolly.Walk(ctx, s.store, history.Tree(theirs.Log), nil, note, func(prolly.Subtree, *prolly.Node) error { return nil })
-		}
-	}
-	var nodes [][]byte
-	unsent := func(sub prolly.Subtree) bool { return !c.logSent[sub.Hash] }
-	err := prolly.Walk(ctx, s.merger.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
-		c.logSent[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
-		c.logBytes += len(n.Chunk().Data)
-		return nil
-	})
-	for batch := range slices.Chunk(nodes, 256) {
-		if err == nil {
-			err = c.stream.Send(exchange.Notice{Log: batch})
-		}
-	}
-	return err
 }

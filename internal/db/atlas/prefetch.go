@@ -31,6 +31,14 @@ func (db *DB) NewPrefetch(filter index.Filter) (*Prefetch, error) {
 	return &Prefetch{db: db, matcher: m, selection: index.Selection{Filter: filter}}, err
 }
 
+// Foreseen returns what the query will read, or nil if that depends on the root.
+func (p *Prefetch) Foreseen() *index.Selection {
+	if ranges := worthwhileRanges(p.selection.Filter, p.matcher); len(ranges) == 1 {
+		return &index.Selection{Range: ranges[0], Filter: p.selection.Filter}
+	}
+	return nil
+}
+
 // FetchHead is Fetch at the settled root under the head.
 func (p *Prefetch) FetchHead(ctx context.Context) error {
 	head, release := p.db.HoldHead()

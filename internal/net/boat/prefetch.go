@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 )
 
 const (
@@ -26,6 +27,7 @@ const (
 // never hears of its failures.
 type Prefetcher struct {
 	data     *atlas.Prefetch
+	foreseen *index.Selection
 	next     chan history.Root // the latest that has not been started on
 	done     chan struct{}
 	cancel   context.CancelFunc
@@ -34,7 +36,7 @@ type Prefetcher struct {
 
 // StartPrefetch returns a prefetcher for b's calls, which must be closed.
 func (b Boat) StartPrefetch(ctx context.Context, data *atlas.Prefetch) *Prefetcher {
-	p := &Prefetcher{data: data, next: make(chan history.Root, 1), done: make(chan struct{})}
+	p := &Prefetcher{data: data, foreseen: data.Foreseen(), next: make(chan history.Root, 1), done: make(chan struct{})}
 	ctx, p.cancel = context.WithCancel(op.WithAdvances(briefly(ctx), func() { p.advances.Add(1) }))
 	hasRoom := func() bool { return b.X.Store.Free() >= roomForTheCall }
 	go func() {

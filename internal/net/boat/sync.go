@@ -129,6 +129,9 @@ func (b Boat) Newest(ctx context.Context, first member.ID) (chunk.Hash, error) {
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil}
+	if b.Prefetcher != nil {
+		c.hello.Fetches = b.Prefetcher.foreseen
+	}
 	for i, p := range c.parts {
 		c.hello.Runs, c.hello.Edits = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()}), c.hello.Edits+int64(p.Edits)
 		if carried[p.Hash] || i >= len(parts) {

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -31,6 +32,8 @@ type Hello struct {
 	Casual bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
+	// Fetches is what it will fetch, if it knows. The new top nodes of that come before the Result, which saves a round trip.
+	Fetches *index.Selection `cbor:",omitempty"`
 	// Movable says that the user has named no station, so that the call may be sent on.
 	Movable bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
@@ -53,7 +56,7 @@ type Piece struct {
 // A Notice is something that the station has to say.
 type Notice struct {
 	Held       *Held         `cbor:"1,keyasint,omitempty"`
-	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log that the boat lacks
+	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log or top tree that the boat lacks
 	HandedOver bool          `cbor:"3,keyasint,omitempty"` // the runs are on two stations
 	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
 	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what

@@ -1,0 +1,106 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// What a station sends during a call without being asked, as the boat would otherwise spend round trips on it.
+
+// mostPadding bounds what a call sends only to open the boat's downlink.
+const mostPadding = 448 << 10
+
+// pad sends the boat padding while the call lasts, up to about twice what it has
+// uploaded. TCP doubles its window once a round trip, so the query that follows a
+// call would otherwise start with five of them at a trickle. Each step fits the
+// window that the last one opened, so the result never waits behind it.
+func (c *call) pad(ctx context.Context) {
+	rtt := c.s.x.Node.RTT(c.stream.Peer().ID)
+	c.logMu.Lock()
+	sent := c.logBytes
+	c.logMu.Unlock()
+	for step := 12 << 10; rtt >= peers.Nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
+		if int64(sent+step) <= 2*c.Received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
+			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
+				return
+			}
+			sent, step = sent+step, 2*step
+		}
+		if op.Sleep(ctx, rtt+rtt/8) != nil {
+			return
+		}
+	}
+}
+
+// sendLog sends the nodes of a root's log that the boat lacks, so that it needn't ask level by level.
+func (c *call) sendLog(ctx context.Context, root history.Root) error {
+	c.logMu.Lock()
+	defer c.logMu.Unlock()
+	s := c.s
+	if c.logSent == nil {
+		c.logSent = map[chunk.Hash]bool{}
+		if theirs, err := history.LoadRoot(ctx, s.store, c.hello.Bases[0]); err == nil {
+			note := func(sub prolly.Subtree) bool {
+				c.logSent[sub.Hash] = true
+				return sub.Kind != prolly.Leaf
+			}
+			_ = prolly.Walk(ctx, s.store, history.Tree(theirs.Log), nil, note, func(prolly.Subtree, *prolly.Node) error { return nil })
+		}
+	}
+	var nodes [][]byte
+	unsent := func(sub prolly.Subtree) bool { return !c.logSent[sub.Hash] }
+	err := prolly.Walk(ctx, s.merger.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
+		c.logSent[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
+		c.logBytes += len(n.Chunk().Data)
+		return nil
+	})
+	for batch := range slices.Chunk(nodes, 256) {
+		if err == nil {
+			err = c.stream.Send(exchange.Notice{Log: batch})
+		}
+	}
+	return err
+}
+
+// The result waits for at most mostTopBytes of top nodes, and for at most topTimeout.
+const (
+	mostTopBytes = 64 << 10
+	topTimeout   = time.Second
+)
+
+// sendTop sends the nodes of a root's top tree that the boat is about to fetch, and that it has not got from an earlier root.
+func (c *call) sendTop(ctx context.Context, earlier, root history.Root) error {
+	ctx, cancel := context.WithTimeout(ctx, topTimeout)
+	defer cancel()
+	sel, err := c.hello.Fetches.Selector()
+	if err != nil {
+		return err
+	}
+	seen := map[chunk.Hash]bool{}
+	unseen := func(sub prolly.Subtree) bool { return sub.Anchor == nil && !seen[sub.Hash] }
+	var nodes [][]byte
+	for _, top := range []chunk.Hash{earlier.Top, root.Top} {
+		nodes = nil
+		size := 0
+		err := prolly.Walk(ctx, c.s.merger.Reader, history.Tree(top), sel, unseen, func(sub prolly.Subtree, n *prolly.Node) error {
+			seen[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
+			if size += len(n.Chunk().Data); size > mostTopBytes {
+				return errors.New("the query has too many top nodes")
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.stream.Send(exchange.Notice{Log: nodes})
+}
