@@ -21,6 +21,10 @@ var (
 	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
 )
 
+// RelayedTo is how many of a large run's custodians get it from the call's station. They are the first in its order, and
+// the others fetch it once it has settled. One would do for the hand-over, but the call would then wait for a slow one.
+const RelayedTo = 2
+
 // Hello opens a port call.
 type Hello struct {
 	Bases   []chunk.Hash // settled roots that the result must contain

@@ -162,7 +162,11 @@ func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk), u.relayed), map[string][]member.ID{}
 	}
 	if _, ok := u.holders[string(key)]; !ok {
-		u.holders[string(key)] = u.ib.copyHolders(key, nil, member.MinCopies)
+		holders := u.ib.copyHolders(key, nil, member.MinCopies)
+		if u.bulk {
+			holders = holders[:min(len(holders), exchange.RelayedTo)]
+		}
+		u.holders[string(key)] = holders
 	}
 	return func(c chunk.Chunk) {
 		for _, id := range u.holders[string(key)] {
