@@ -27,8 +27,6 @@ const (
 	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
-	// largeUpload is the edits from which an upload gives way to small ones.
-	largeUpload = 16 << 10
 )
 
 // A call is one port call, as the station sees it.
@@ -228,7 +226,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return exchange.Result{Root: head}, nil
 	}
 	lot := s.merger.NewLot()
-	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= largeUpload)
+	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= exchange.LargeUpload)
 	defer upload.Close()
 	release := lot.Rows.Close
 	defer func() { release() }()

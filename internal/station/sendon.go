@@ -26,7 +26,7 @@ const (
 	mostAsked  = 6
 	searchTime = time.Second
 	// leastSentOn is the edits for which a move, of about four round trips, is worth while.
-	leastSentOn = 2 * largeUpload
+	leastSentOn = 2 * exchange.LargeUpload
 )
 
 // A booking asks a station for a place. It gets one if the station has fewer large calls for each core than Load.

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/station/epoch"
 )
 
 // announce keeps the sequencer told of a large upload, until stop is called. taken counts its edits so far.
 func (d *driver) announce(ctx context.Context, edits uint64, taken func() int64) (stop func()) {
-	if edits < largeUpload {
+	if edits < exchange.LargeUpload {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -154,7 +154,6 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		}
 		repeated := c.uploaded.Load()
 		report.Station, report.Result, err = c.attemptOrMove(ctx, report.Station, resuming, advanced)
-		c.last = report.Station
 		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
@@ -224,7 +223,12 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 // relayedTo returns the stations to which most of the upload is passed on as it arrives.
 func (c *call) relayedTo() []member.ID {
 	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-	return slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+	holders := slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+	if c.hello.Edits < exchange.LargeUpload {
+		return holders
+	}
+	holders = slices.DeleteFunc(holders, func(id member.ID) bool { return id == c.last })
+	return holders[:min(len(holders), exchange.RelayedTo)]
 }
 
 // suspectAfter is how long a station may leave a ping unanswered, beyond two round
@@ -377,6 +381,7 @@ var (
 // attempt makes the call to one station. Unless it is resuming, it doesn't wait
 // to hear what the station holds before it starts to send.
 func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, advanced func()) (exchange.Result, error) {
+	c.last = station
 	var uploading sync.WaitGroup
 	defer uploading.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -21,7 +21,10 @@ var (
 	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
 )
 
-// RelayedTo is how many of a large run's custodians get it from the call's station. They are the first in its order, and
+// LargeUpload is the edits from which an upload gives way to small ones.
+const LargeUpload = 16 << 10
+
+// RelayedTo is how many of a run's custodians get it during a large upload. They are the first in its order, and
 // the others fetch it once it has settled. One would do for the hand-over, but the call would then wait for a slow one.
 const RelayedTo = 2
 
