@@ -7,6 +7,7 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -96,6 +97,29 @@ func TestManyConflictsAreCountedAshore(t *testing.T) {
 				t.Errorf("the next sync counts %d", r.Conflicts)
 			}
 		})
+	}
+}
+
+func TestACountOfConflictsIsWholeOrFails(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 7)
+	boat, rival := f.Join("boat"), f.Join("boat")
+	const conflicts = 3000
+	boat.MustCommit(marks(conflicts, 1, "1")...)
+	rival.MustCommit(marks(conflicts, 1, "2")...)
+	rival.MustSync()
+	var all atlas.Suspects
+	_, parts, err := boat.Core().DB.Outgoing(Patient)
+	Check(t, err)
+	boat.Core().DB.Suspect(Patient, &all, parts)
+	q := exchange.ConflictQuery{Root: Must(boat.Core().Boat.Sync(Patient, member.ID{}, false)).Root, Since: all.Since, Select: all.Selection()}
+	f.AwaitCopies()
+	for down, station := range f.Stations[1:] {
+		Stop(station)
+		count, _, err := boat.Core().Exchange.CountConflicts(Patient, f.Stations[0].Core().Self.ID(), q)
+		if err == nil && count != conflicts || err != nil && down < 2 {
+			t.Errorf("with %d stations down, %d conflicts are counted: %v", down+1, count, err)
+		}
 	}
 }
 
