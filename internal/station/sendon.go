@@ -88,7 +88,7 @@ func (l *largeCalls) book(b booking) bool {
 }
 
 func (s *Station) serveBook(_ context.Context, _ member.Member, b booking) (bool, error) {
-	fit := s.caughtUp() && !s.diskHangs() && !s.custody.Retired() && s.store.Room() == nil
+	fit := s.caughtUp() && !s.diskHangs() && !s.custody.Retired() && !s.x.Health.Benched(s.self) && s.store.Room() == nil
 	return fit && s.large.book(b), nil
 }
 
@@ -113,7 +113,7 @@ func (s *Station) alternatives(boat member.ID) []member.ID {
 	var near, far []member.ID
 	for _, id := range roster.Rank(boat[:]) {
 		switch entry, _ := roster.Station(id); {
-		case id == s.self || id == sequencer || s.x.Health.Down(id):
+		case id == s.self || id == sequencer || s.x.Health.Ailing(id):
 		case entry.Site == here.Site:
 			near = append(near, id)
 		default:

@@ -1,0 +1,59 @@
+package link
+
+import (
+	"errors"
+
+	"tidewater/internal/net/member"
+)
+
+// A Delivery is how a node's sockets have got on between two looks.
+type Delivery struct {
+	Sent, Received int64 // bytes that have arrived
+	// Late is, for each station, the bytes that were written before the first look, and have not arrived.
+	Late map[member.ID]int64
+}
+
+// A deliveryMark is how far one socket had come at the last look.
+type deliveryMark struct{ written, arrived, received int64 }
+
+// LookAtDelivery returns what has happened since it was last called. Calls must not overlap.
+// Where the system doesn't say what has arrived, nothing is ever late.
+func (n *Node) LookAtDelivery() Delivery {
+	d := Delivery{Late: map[member.ID]int64{}}
+	for _, c := range n.allConns() {
+		l := c.line
+		if l.tcp == nil {
+			continue
+		}
+		was, now := l.looked, deliveryMark{written: l.sent.Load(), received: l.received.Load()}
+		if now.arrived = now.written; was.arrived < now.written {
+			if acked, ok := bytesAcked(l.tcp); ok {
+				now.arrived = min(acked, now.written)
+			}
+		}
+		if late := was.written - now.arrived; late > 0 && c.peer.Role == member.Station {
+			d.Late[c.peer.ID] += late
+		}
+		l.looked, d.Sent, d.Received = now, d.Sent+now.arrived-was.arrived, d.Received+now.received-was.received
+	}
+	return d
+}
+
+// cloggedBytes is more than pings and short messages leave on their way.
+const cloggedBytes = 16 << 10
+
+var errShed = errors.New("the connection was given up to clear a thin link")
+
+// Shed clears the link of a member, which may be this one, for short messages. It resets this node's connections over
+// that link which are for bulk, or have much on its way. What they have not delivered is thrown away.
+func (n *Node) Shed(id member.ID) {
+	for _, c := range n.allConns() {
+		if c.line.tcp == nil || id != c.peer.ID && id != n.self.ID() {
+			continue
+		}
+		acked, known := bytesAcked(c.line.tcp)
+		if known && c.line.sent.Load()-acked > cloggedBytes || c == n.pooled(Target{ID: c.peer.ID}, true) {
+			c.fail(errShed)
+		}
+	}
+}
