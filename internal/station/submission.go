@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
 )
@@ -26,6 +27,7 @@ type submission struct {
 	err      error
 
 	// For those that queue behind it:
+	inLane    bool // it was offered at once, in the lane of large calls
 	advances  atomic.Int64
 	lastTold  atomic.Pointer[epoch.Tell]
 	followers atomic.Int32 // whose boats are waiting
@@ -48,6 +50,7 @@ func (s *Station) startSubmission(call context.Context, req request, earlier []*
 	ctx, cancel := context.WithCancel(s.ctx)
 	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), advanced: make(chan struct{}, 1), ended: make(chan struct{})}
 	sub.lastTold.Store(new(epoch.Tell))
+	sub.inLane = req.Rows.Held() && !slices.ContainsFunc(earlier, func(other *submission) bool { return !other.inLane })
 	for _, other := range earlier {
 		other.followers.Add(1)
 		context.AfterFunc(call, func() { other.followers.Add(-1) })
@@ -57,14 +60,12 @@ func (s *Station) startSubmission(call context.Context, req request, earlier []*
 	}
 	run := func(context.Context) {
 		defer release()
-		if sub.err = sub.queueBehind(earlier, &req); sub.err == nil {
-			sub.answer, sub.err = s.driver.submit(ctx, req, func(t epoch.Tell) {
-				if t.Waiting != "" && call.Err() != nil && sub.followers.Load() == 0 {
-					cancel()
-				}
-				sub.tell(t)
-			}, sub.advance)
-		}
+		sub.answer, sub.err = s.submitAfter(ctx, sub, earlier, req, func(t epoch.Tell) {
+			if t.Waiting != "" && call.Err() != nil && sub.followers.Load() == 0 {
+				cancel()
+			}
+			sub.tell(t)
+		})
 		cancel()
 		for _, r := range req.Runs {
 			s.submitted.byRun.CompareAndDelete(r.Hash, sub)
@@ -77,6 +78,28 @@ func (s *Station) startSubmission(call context.Context, req request, earlier []*
 		run(ctx) // which fails at once, as the station is closing
 	}
 	return sub
+}
+
+// submitAfter returns a root that holds a request and those of some earlier submissions. The lane of large calls keeps
+// its offers in order, and settles several for less than one by one, so there the request doesn't wait to be offered.
+func (s *Station) submitAfter(ctx context.Context, sub *submission, earlier []*submission, req request, tell func(epoch.Tell)) (r reply, err error) {
+	if sub.inLane {
+		if r, err = s.driver.submit(ctx, req, tell, sub.advance); err != nil {
+			return r, err
+		}
+		req = request{needs: []history.Root{r.root}, trusted: req.trusted}
+	}
+	if err := sub.queueBehind(earlier, &req); err != nil {
+		return r, err
+	}
+	lacks := func(need history.Root) bool {
+		held, _ := s.ancestry.AtHand().Contains(ctx, r.root, need)
+		return !held
+	}
+	if sub.inLane && !slices.ContainsFunc(req.needs[1:], lacks) {
+		return r, nil
+	}
+	return s.driver.submit(ctx, req, tell, sub.advance)
 }
 
 func (sub *submission) tell(t epoch.Tell) {

@@ -146,7 +146,9 @@ func TestARunThatIsBeingSettledIsNotTakenAgain(t *testing.T) {
 	}
 
 	for i := range later {
-		boat.MustCommit(Put(i))
+		if boat.MustCommit(Put(i)); i == 0 { // a large call, and then small ones
+			boat.MustCommit(marks(large, 1, "3")[1:]...)
+		}
 		if r := Must(boat.Sync(Patient, hasty)); !r.HandedOver {
 			t.Errorf("call %d reports %+v", i, r)
 		}
