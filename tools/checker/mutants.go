@@ -54,7 +54,7 @@ func mutants() []mutant {
 		}, noSums}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
 		// The markers are spared, so the checker has to miss the records themselves.
 		{"cut-answer-short", []edit{{"tidewater/internal/db/atlas/query.go",
-			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
+			"return fetch.Entries(n, f)", "if reading.Leaves > 8 && selection.Range != index.Documents { return Stop }; return fetch.Entries(n, f)",
 		}}, "pause", []judge.Promise{judge.Snapshot}},
 		{"stale-as-fresh", []edit{{"tidewater/internal/station/sequencer/vote.go",
 			"Fresh: e.Fresh,", "Fresh: true,",
