@@ -19,7 +19,7 @@ Codings were compared on the frames that three stations wrote in such a run, whi
 | Sparse, four waves: the same | 2.29 | under 0.05 | The builder's list |
 | Survey: reading frames | 0.57 | 0.39, then 0.19 | Reading neighbours in one call; then reading once for both custodians |
 | Survey: compressing | 1.54 | 0.71 | Compressing once. [Splits that stay](splits-stay.md) also left about a fifth fewer frames |
-| Survey: checking | not in the profile; 3.0 in the ledger | 0.06 | Sampling |
+| Survey: checking | none in the profile; 3.0 in the ledger | 0.06 | Sampling |
 | **Survey: all of custody** | 3.5 without the checks; 9.2 in the ledger | **2.15** | |
 | **Sparse, four waves: serving, storing and checking** | 3.4, with some of the checks | **0.7** | |
 
@@ -27,6 +27,16 @@ The old checks began after three idle seconds, by when the benchmark had mostly 
 
 Of the survey's 2.15 s, sealing takes 0.71 and opening 0.35, storing 0.36, reading 0.19, and the link's framing 0.39.
 The floor for moving the same bytes with no coding is about 0.6 s, by the ledger's primitives.
+
+The aim was to make copies four or five times cheaper. **Sparse copies are five times cheaper. In this benchmark a survey's are only 1.6 times,** and four times only by the ledger's count.
+
+Beside `5e6d719c`, the whole build at `b98ed8ea` then took the following. It has the changes to leaves, rows and splits too. These are single runs on a million records, and the machine's load differed within each pair.
+
+| | CPU in all, s | Between stations, MB |
+|---|---|---|
+| Two survey calls at 16 stations | 32.0 of 43.7: 0.73 | 488 of 586: 0.83 |
+| Two scattered calls | 35.4 of 59.3: 0.60 | 730 of 1,008: 0.72 |
+| `quick-sparse` | 0.86 of 1.73: 0.50 | 6.0 of 7.2: 0.83 |
 
 ## The coding
 On the small machines of [the large runs](../docs/scale.md), a megabyte on a link costs 45 to 60 ms of CPU. A bundle is compressed once and sent twice,
