@@ -2,9 +2,12 @@ package custody
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/store/chunk"
 )
 
 const (
@@ -19,10 +22,26 @@ const (
 // pacer returns a function for one goroutine of upkeep to call often, and under
 // no lock that calls need. It keeps that work to a fifth of a busy station.
 func (cu *Custodian) pacer(ctx context.Context) (pause func()) {
+	return pacerWhile(ctx, cu.servingCalls)
+}
+
+func (cu *Custodian) servingCalls() bool { return cu.host.ServingCalls() }
+
+// walkPacer is pacer for either end of a walk, which would itself count as a call. It also yields at each node,
+// or on one processor each goroutine that a small request passes through would wait for a preemption.
+func (cu *Custodian) walkPacer(ctx context.Context) (pause func()) {
+	giveWay := pacerWhile(ctx, cu.host.Computing)
+	return func() {
+		runtime.Gosched()
+		giveWay()
+	}
+}
+
+func pacerWhile(ctx context.Context, busy func() bool) (pause func()) {
 	began := time.Now()
 	return func() {
 		if took := time.Since(began); took > upkeepTurn {
-			_ = cu.giveWay(ctx, upkeepRest*min(took, 10*upkeepTurn)) // a longer step was waiting, not working
+			_ = giveWayWhile(ctx, busy, upkeepRest*min(took, 10*upkeepTurn)) // a longer step was waiting, not working
 			began = time.Now()
 		}
 	}
@@ -31,10 +50,28 @@ func (cu *Custodian) pacer(ctx context.Context) (pause func()) {
 // giveWay waits while calls are being served, but no longer than most. Work that
 // calls it between short steps takes a bounded share of a busy station, and still ends.
 func (cu *Custodian) giveWay(ctx context.Context, most time.Duration) error {
-	for began := time.Now(); time.Since(began) < most && cu.host.ServingCalls(); {
+	return giveWayWhile(ctx, cu.servingCalls, most)
+}
+
+func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) error {
+	for began := time.Now(); time.Since(began) < most && busy(); {
 		if err := op.Sleep(ctx, min(giveWayStep, most)); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// upkeepReader asks the likely holders, once. Both ends give way to calls.
+func (cu *Custodian) upkeepReader() fetch.Reader {
+	reader := cu.x.Glancing()
+	reader.Remote = upkeepRemote{reader.Remote}
+	return reader
+}
+
+type upkeepRemote struct{ fetch.Remote }
+
+func (u upkeepRemote) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	w.Upkeep = true
+	return u.Remote.Fetch(ctx, w, got)
 }
