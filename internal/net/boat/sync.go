@@ -42,6 +42,7 @@ type Report struct {
 	exchange.Result
 	Station        member.ID
 	Commits, Edits int64 // handed over
+	Reached        bool  // a station began the call, and so may hold part of the upload even if the call failed
 	Left           bool  // the call ended at the hand-over, so there is no Result
 
 	parts    []history.Part  // handed over
@@ -59,6 +60,7 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
 	last       member.ID   // the station of the last attempt
+	begun      bool        // by some station
 	slow       []member.ID // the stations that it has left because they said so
 	handedOver bool
 	lost       bool              // no station has some commits of the bases
@@ -128,6 +130,9 @@ func (b Boat) Newest(ctx context.Context, first member.ID) (chunk.Hash, error) {
 func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
 	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
 	c.hello = exchange.Hello{Bases: bases, Casual: b.Casual, Prefetch: b.Prefetcher != nil}
+	if b.Prefetcher != nil {
+		c.hello.Fetches = b.Prefetcher.foreseen
+	}
 	for i, p := range c.parts {
 		c.hello.Runs, c.hello.Edits = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()}), c.hello.Edits+int64(p.Edits)
 		if carried[p.Hash] || i >= len(parts) {
@@ -140,7 +145,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 
 // run makes attempts until one ends the call, and takes in the roster that comes with the result.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
-	c.endless = op.Timeout(ctx) == 0
+	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero()
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -148,9 +153,8 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 				return exchange.IsRefusal(err), fmt.Errorf("no station answers: %w", err)
 			}
 		}
-		c.last = report.Station
 		repeated := c.uploaded.Load()
-		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
+		report.Station, report.Result, err = c.attemptOrMove(ctx, report.Station, resuming, advanced)
 		if err == nil || errors.Is(err, errStaysLost) || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
 		}
@@ -223,7 +227,12 @@ func (c *call) relayedTo() []member.ID {
 		return nil
 	}
 	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-	return slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+	holders := slices.Clone(c.X.Rosters.Roster().Custodians(largest.Key()))
+	if c.hello.Edits < exchange.LargeUpload {
+		return holders
+	}
+	holders = slices.DeleteFunc(holders, func(id member.ID) bool { return id == c.last })
+	return holders[:min(len(holders), exchange.RelayedTo)]
 }
 
 const (
@@ -350,6 +359,7 @@ var (
 // attempt makes the call to one station. Unless it is resuming, it doesn't wait
 // to hear what the station holds before it starts to send.
 func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, advanced func()) (exchange.Result, error) {
+	c.last = station
 	var uploading sync.WaitGroup
 	defer uploading.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -411,10 +421,14 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if n.Result != nil {
 			return *n.Result, nil
 		}
+		if n.Elsewhere != nil && hello.Movable {
+			return exchange.Result{}, sentOn(*n.Elsewhere)
+		}
 		if n.Slow {
 			slow.Store(true)
 		}
 		if n.Held != nil {
+			c.begun = true
 			up.hear(n.Held)
 		}
 		if n.Head != nil && c.Prefetcher != nil {

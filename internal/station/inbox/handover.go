@@ -55,6 +55,7 @@ type takenRun struct {
 	author member.Member
 	// credential is the author's.
 	credential []byte
+	edited     exchange.IDRange
 }
 
 // NewUpload returns an upload that adds its edits to a lot. It must be closed. A bulk one gives way to small ones.
@@ -161,7 +162,11 @@ func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk), u.relayed), map[string][]member.ID{}
 	}
 	if _, ok := u.holders[string(key)]; !ok {
-		u.holders[string(key)] = u.ib.copyHolders(key, nil, member.MinCopies)
+		holders := u.ib.copyHolders(key, nil, member.MinCopies)
+		if u.bulk {
+			holders = holders[:min(len(holders), exchange.RelayedTo)]
+		}
+		u.holders[string(key)] = holders
 	}
 	return func(c chunk.Chunk) {
 		for _, id := range u.holders[string(key)] {
@@ -187,6 +192,7 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 		if err := e.Validate(); err != nil {
 			return err
 		}
+		taken.edited.Add(e.ID)
 		writeErr = w.Add(dot, e)
 		return writeErr
 	}
@@ -213,6 +219,15 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 	}
 	taken.info = history.NewInfo(h, run, commits)
 	return nil
+}
+
+// Edited returns the range of the ids in the runs that Take has checked.
+func (u *Upload) Edited() (all exchange.IDRange) {
+	for _, r := range u.runs {
+		all.Add(r.edited.Least)
+		all.Add(r.edited.Greatest)
+	}
+	return all
 }
 
 // badEdits is an error that lies in what was uploaded.
