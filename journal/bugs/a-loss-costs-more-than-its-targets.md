@@ -16,8 +16,10 @@ At 48 moments in place of six, four of the nine cases of `TestWhatALostSequencer
 after the sequencer has the new one. The cure is to name the roster in that report, which changes the shore's protocol for a fault that only costs time. It was not made.
 
 ## Since benching
-[Benching](../benching.md) narrowed the first three, which stay open. A silent station costs a small call up to 5 s, and a large one up to 10.9 s: over 8 at two of the 48 moments.
+[Benching](../benching.md) narrowed the first two, which stay open. A silent station costs a small call up to 5 s, and a large one up to 10.9 s: over 8 at two of the 48 moments.
 Its sorting, documents and indexes are made again one after the other. A site's calls end up to 32.6 s after the heal, at 12 moments.
 
-The last is closed. A station names the roster by which it has its share, and the checkpoint counts only the sequencer's own. Every seed checks that, by the sequencer's
+The third is closed: no epoch failed in 3,456 losses (`TestLostBuilder_failsNoEpoch` with `-loss-seeds 8`).
+
+So is the last. A station names the roster by which it has its share, and the checkpoint counts only the sequencer's own. Every seed checks that, by the sequencer's
 roster, as a newer one may be beyond a split. `TestCheckpoint_outlastsAChangeOfRoster` has the known bug's seeds.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
 
@@ -29,9 +31,14 @@ func (checkpointCounter) Heads() []history.Root { return nil }
 func (c checkpointCounter) Holds([]chunk.Hash)  { *c.moves++ }
 
 func TestTheHeadsAreSeenToThroughoutALongAudit(t *testing.T) {
+	rosters, err := member.OpenRosterStore(t.TempDir(), member.ID{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	x := &exchange.Exchange{Rosters: rosters}
 	synctest.Test(t, func(t *testing.T) {
 		host, found := checkpointCounter{moves: new(int)}, errors.New("what the audit found")
-		err := (&pass{Custodian: &Custodian{host: host}}).whileRepairingHeads(t.Context(), func(context.Context) error {
+		err := (&pass{Custodian: &Custodian{host: host, x: x}}).whileRepairingHeads(t.Context(), func(context.Context) error {
 			time.Sleep(time.Minute)
 			return found
 		})
