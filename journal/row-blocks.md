@@ -73,6 +73,10 @@ About 0.8 ms of the 1.4 is packing the rows, so what a pair adds is near 0.6.
 
 Deriving keys at the receiver was not built. It would take about 250 ns a row, to save some 6 bytes in a third of them (both estimates).
 
+## Tests that changed
+The helpers of `test/attack` that forge a block of rows or a request for them (`blockOf`, `rowsRequest`) make the new forms. No assertion changed.
+A block without rows is refused, so the case of endless empty blocks tests that refusal.
+
 ## What bounds it
 A survey row has 30 to 35 bytes of random digits, so its 64 bytes can't be halved. Packing is nearly a third of what is left, shared between columns and zstd.
 Decoding edits is a fifth, in an arithmetic coder whose format is fixed. Nothing else is over a twentieth. A link costs 1.2 to 1.6 ms a MiB for both ends

@@ -209,10 +209,7 @@ func (f *fleet) recovers(r *rogue, ids []string) {
 }
 
 func rowsAreGone(_ context.Context, s *link.Stream) error {
-	var req struct {
-		Names []epoch.Name
-		Spans prolly.Spans
-	}
+	var req rowsRequest
 	if err := s.Recv(&req); err != nil {
 		return err
 	}
@@ -437,7 +434,7 @@ func TestMangledOrdersCrashNoOwner(t *testing.T) {
 			if waiting = false; up.Report.Result != nil && up.Report.Result.Rows.Held() {
 				built++
 				for _, at := range f.stations {
-					r.askWithoutPanic(at, "rows", map[string]any{"Names": []epoch.Name{down.Order.Name, down.Order.Name}, "Spans": some(m, m.span)})
+					r.askWithoutPanic(at, "rows", m.rowsRequest([]epoch.Name{down.Order.Name, down.Order.Name}))
 				}
 			}
 		}

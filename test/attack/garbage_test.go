@@ -168,14 +168,34 @@ func (m *mangler) rows() []byte {
 	return blockOf(rows...)
 }
 
-// blockOf makes a block of keys and values, with a true checksum.
+// blockOf makes a block of keys and values, in one piece and with true checksums.
 func blockOf(rows ...[2][]byte) []byte {
-	const plain = 2
-	text := []byte{0}
+	const plain = 3
+	text, first, last := []byte{0}, []byte(nil), []byte(nil)
+	if len(rows) > 0 {
+		first, last = rows[0][0], rows[len(rows)-1][0]
+	}
 	for _, row := range rows {
 		text = wire.AppendBytes(wire.AppendBytes(append(text, 0), row[0]), row[1])
 	}
-	return binary.LittleEndian.AppendUint64(rowpack.Streams{Text: text}.Compress([]byte{plain}), xxh3.Hash(text))
+	size := uint64(len(text))
+	block := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(rows))), size), size)
+	piece := binary.AppendUvarint(append(binary.AppendUvarint([]byte{plain, 0}, size), 0), xxh3.Hash(text))
+	block = rowpack.Streams{Text: text}.Compress(wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(block, first), last), piece))
+	return binary.LittleEndian.AppendUint64(block, xxh3.Hash(block))
+}
+
+type rowsRequest struct {
+	Names       []epoch.Name
+	Spans, From []byte
+}
+
+func (m *mangler) rowsRequest(names []epoch.Name) rowsRequest {
+	bounds := [][2][]byte{{{0}}}
+	for _, span := range some(m, m.span) {
+		bounds = append(bounds, [2][]byte{append([]byte{0}, span.Lo...)}, [2][]byte{append([]byte{0}, span.Hi...)})
+	}
+	return rowsRequest{Names: names, Spans: blockOf(bounds...)}
 }
 
 func (m *mangler) question() sift.Question {
@@ -204,7 +224,7 @@ func (m *mangler) stationRequests() map[string]any {
 	return map[string]any{
 		"count":   map[int]any{1: some(m, m.subtree), 3: m.selection()},
 		"seek":    map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
-		"rows":    map[string]any{"Names": some(m, m.name), "Spans": some(m, m.span)},
+		"rows":    m.rowsRequest(some(m, m.name)),
 		"in-hand": some(m, func() record.Writer { return record.Writer{byte(m.number())} }),
 		"relay":   map[int]any{2: m.part().Info},
 		"ping":    pingOf([]history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]),

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/store/chunk"
-	"tidewater/internal/store/prolly"
 )
 
 // A standby lists what it was told in its next hello, and its collections spare the bases.
@@ -78,10 +77,7 @@ func TestFalseUncopiedEpochsMakeNoRoot(t *testing.T) {
 		offer.Station, offer.Rows.Name[1] = r.Self.ID(), byte(i) // the true epochs of earlier turns are revived too, and pull their own rows
 		var pulled atomic.Bool
 		r.Node.Handle(link.Method{Name: "rows"}, func(_ context.Context, s *link.Stream) error {
-			var req struct {
-				Names []epoch.Name
-				Spans prolly.Spans
-			}
+			var req rowsRequest
 			if err := s.Recv(&req); err != nil {
 				return err
 			}

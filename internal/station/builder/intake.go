@@ -23,6 +23,13 @@ func roomPerHolder(holders, workers int) int {
 	return readingMemory / max(holders*workers, 1)
 }
 
+// newOrderedReader is for rows that are not sorted again. It refuses a key that is below the one before.
+func newOrderedReader() extsort.Unpacker {
+	r := newBlockReader()
+	r.ordered = true
+	return r
+}
+
 // An intake adds blocks to a set. They must come in key order.
 type intake struct {
 	room   int
@@ -31,7 +38,7 @@ type intake struct {
 }
 
 func newIntake(set *extsort.Set, room int) intake {
-	return intake{room, set.NewBlockWriter(newBlockReader), set.NewWriter()}
+	return intake{room, set.NewBlockWriter(newOrderedReader), set.NewWriter()}
 }
 
 // add returns the block's last key, which is a part of it.

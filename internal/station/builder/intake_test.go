@@ -108,3 +108,27 @@ func TestASpoiledBlockGivesNoRows(t *testing.T) {
 		})
 	}
 }
+
+func TestPackedRowsOutOfOrderAreRefused(t *testing.T) {
+	for _, blocks := range [][]string{{"acb"}, {"bc", "ad"}} {
+		set := extsort.NewSpace(t.TempDir(), 1<<20).NewSet()
+		in := newIntake(set, readingMemory)
+		var refusal error
+		for _, keys := range blocks {
+			d := newDraftBlock()
+			for _, key := range []byte(keys) {
+				d.add([]byte{key}, nil)
+			}
+			_, refusal = in.add(d.seal(nil))
+			d.release()
+		}
+		closing, it := in.close(), set.Read(nil, nil)
+		for it.Next() {
+		}
+		if err := errors.Join(refusal, closing, it.Err()); !errors.Is(err, extsort.ErrUnordered) {
+			t.Errorf("%q gave %v", blocks, err)
+		}
+		it.Close()
+		set.Close()
+	}
+}

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -139,12 +140,13 @@ type blockReader struct {
 	left         [3]wire.Reader // of the steps, the text and the noise
 	pieces, rows wire.Reader
 	piece, key   []byte
+	ordered      bool
 }
 
-func newBlockReader() extsort.Unpacker { return blockReaders.Get().(*blockReader) }
+func newBlockReader() *blockReader { return blockReaders.Get().(*blockReader) }
 
 func (r *blockReader) Close() {
-	*r = blockReader{streams: rowpack.Streams{Steps: r.streams.Steps, Text: r.streams.Text}, piece: r.piece, key: r.key}
+	*r = blockReader{streams: rowpack.Streams{Steps: r.streams.Steps, Text: r.streams.Text}, piece: r.piece, key: r.key[:0]}
 	if cap(r.piece)+cap(r.streams.Text) <= 2*rowBlockStreams {
 		blockReaders.Put(r)
 	}
@@ -154,11 +156,13 @@ func (r *blockReader) Start(block []byte) error {
 	b, err := parseBlock(block)
 	if err != nil {
 		return err
+	} else if r.ordered && bytes.Compare(b.First, r.key) < 0 {
+		return extsort.ErrUnordered
 	} else if err := r.streams.Decompress(b.compressed); err != nil {
 		return badBlock(err)
 	}
 	r.left = [...]wire.Reader{wire.NewReader(r.streams.Steps), wire.NewReader(r.streams.Text), wire.NewReader(r.streams.Noise)}
-	r.pieces, r.rows = wire.NewReader(b.pieces), wire.Reader{}
+	r.pieces, r.rows, r.key = wire.NewReader(b.pieces), wire.Reader{}, append(r.key[:0], b.First...)
 	return nil
 }
 
@@ -174,6 +178,8 @@ func (r *blockReader) Next() (key, value []byte, _ error) {
 	shared, suffix, value := in.Uvarint(), in.Bytes(), in.Bytes()
 	if in.Err() != nil || shared > uint64(len(r.key)) || shared == 0 && len(suffix) == 0 {
 		return nil, nil, badBlock(wire.ErrMalformed)
+	} else if r.ordered && bytes.Compare(suffix, r.key[shared:]) < 0 {
+		return nil, nil, extsort.ErrUnordered
 	}
 	r.key = append(r.key[:shared], suffix...)
 	return r.key, value, nil
@@ -195,7 +201,7 @@ func (r *blockReader) startPiece() (err error) {
 	} else if len(r.piece) == 0 || xxh3.Hash(r.piece) != sum {
 		return errChecksum
 	}
-	r.rows, r.key = wire.NewReader(r.piece[1:]), r.key[:0]
+	r.rows = wire.NewReader(r.piece[1:])
 	return nil
 }
 

@@ -1,6 +1,12 @@
 package extsort
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+)
+
+// ErrUnordered reports packed rows that can't be read in key order.
+var ErrUnordered = errors.New("packed rows are out of order")
 
 // An Unpacker reads the rows of packed blocks.
 type Unpacker interface {
@@ -25,7 +31,7 @@ type BlockWriter struct{ w *Writer }
 // packing describes the blocks in a writer's buffer, where each is the value of its last key.
 type packing struct {
 	newUnpacker func() Unpacker
-	first       []byte
+	first, last []byte
 	rows, bytes int64
 }
 
@@ -38,10 +44,13 @@ func (s *Set) NewBlockWriter(newUnpacker func() Unpacker) BlockWriter {
 
 // Add copies a block, which must not begin before the one before it ends.
 func (bw BlockWriter) Add(b Block) error {
-	if err := bw.w.Add(b.Last, b.Packed); err != nil {
+	p := bw.w.packing
+	if bytes.Compare(b.First, p.last) < 0 || bytes.Compare(b.Last, b.First) < 0 {
+		return ErrUnordered
+	} else if err := bw.w.Add(b.Last, b.Packed); err != nil {
 		return err
 	}
-	p := bw.w.packing
+	p.last = append(p.last[:0], b.Last...)
 	if p.rows == 0 {
 		p.first = bytes.Clone(b.First)
 	}
