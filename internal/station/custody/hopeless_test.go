@@ -36,7 +36,7 @@ func TestARepairDoesNotTryTheHeadsTwiceForAShortAudit(t *testing.T) {
 	for audit, want := range map[time.Duration]int{repairDelay / 2: 0, 5 * repairDelay / 2: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			host := checkpointCounter{moves: new(int)}
-			err := (&pass{Custodian: &Custodian{host: host}, urgent: true}).whileRepairingHeads(t.Context(), func(ctx context.Context) error { return op.Sleep(ctx, audit) })
+			err := (&pass{Custodian: &Custodian{x: exchangeWithNoStations(t), host: host}, urgent: true}).whileRepairingHeads(t.Context(), func(ctx context.Context) error { return op.Sleep(ctx, audit) })
 			if err != nil || *host.moves != want {
 				t.Errorf("in an audit of %v the heads were seen to %d times: %v", audit, *host.moves, err)
 			}

@@ -30,15 +30,18 @@ type checkpointCounter struct {
 func (checkpointCounter) Heads() []history.Root { return nil }
 func (c checkpointCounter) Holds([]chunk.Hash)  { *c.moves++ }
 
-func TestTheHeadsAreSeenToThroughoutALongAudit(t *testing.T) {
+func exchangeWithNoStations(t *testing.T) *exchange.Exchange {
 	rosters, err := member.OpenRosterStore(t.TempDir(), member.ID{1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	x := &exchange.Exchange{Rosters: rosters}
+	return &exchange.Exchange{Rosters: rosters}
+}
+
+func TestTheHeadsAreSeenToThroughoutALongAudit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host, found := checkpointCounter{moves: new(int)}, errors.New("what the audit found")
-		err := (&pass{Custodian: &Custodian{host: host, x: x}}).whileRepairingHeads(t.Context(), func(context.Context) error {
+		err := (&pass{Custodian: &Custodian{host: host, x: exchangeWithNoStations(t)}}).whileRepairingHeads(t.Context(), func(context.Context) error {
 			time.Sleep(time.Minute)
 			return found
 		})
