@@ -3,18 +3,14 @@
 package portcall
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"slices"
-	"time"
 
 	"tidewater/tools/internal/fleet"
 )
@@ -31,7 +27,7 @@ type profiler struct {
 	untilRoot, afterRoot []string // files of the stretches that have ended
 }
 
-// start begins a stretch. Its length isn't known yet, so it asks for a day.
+// start begins a stretch.
 func (p *profiler) start() error {
 	if p.shore == nil {
 		return nil
@@ -43,8 +39,7 @@ func (p *profiler) start() error {
 				return err
 			}
 			p.requests = append(p.requests, conn.(*net.TCPConn))
-			_, err = fmt.Fprintf(conn, "GET /debug/pprof/profile?seconds=86400 HTTP/1.0\r\nHost: %s\r\n\r\n", metricsAddr)
-			return err
+			return fleet.BeginProfile(conn)
 		})
 		if err != nil {
 			return fmt.Errorf("ask %s for a CPU profile: %w", m.Addr, err)
@@ -69,7 +64,7 @@ func (p *profiler) stop(ctx context.Context, list *[]string) error {
 	}
 	files := make([]string, len(requests))
 	err := p.shore.Fleet[:len(requests)].Each(ctx, func(_ context.Context, i int, station *fleet.Peer) error {
-		profile, err := endProfile(requests[i])
+		profile, err := fleet.EndProfile(requests[i])
 		if err != nil {
 			return fmt.Errorf("read the CPU profile of %s: %w", station.Name(), err)
 		}
@@ -78,25 +73,6 @@ func (p *profiler) stop(ctx context.Context, list *[]string) error {
 	})
 	*list = append(*list, files...)
 	return err
-}
-
-// endProfile closes its half of the connection, which cancels the request's context. The handler of net/http/pprof
-// then stops profiling, and sends what it has.
-func endProfile(conn *net.TCPConn) ([]byte, error) {
-	defer conn.Close()
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(time.Minute)), conn.CloseWrite()); err != nil {
-		return nil, err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s", response.Status, body)
-	}
-	return body, err
 }
 
 // write merges all stretches into one file, and those until a root into another.

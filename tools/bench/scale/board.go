@@ -106,6 +106,7 @@ func serveBoard(ctx context.Context, l net.Listener, journal string) error {
 	mux := http.NewServeMux()
 	mux.Handle("POST /write", endpoint(b.write))
 	mux.Handle("POST /read", endpoint(b.read))
+	mux.Handle("POST /has", endpoint(b.has))
 	mux.Handle("POST /list", endpoint(b.list))
 	mux.Handle("POST /meet", endpoint(b.meet))
 	mux.Handle("POST /alive", endpoint(b.alive))
@@ -202,6 +203,12 @@ func (b *board) read(ctx context.Context, n note) (json.RawMessage, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+func (b *board) has(_ context.Context, n note) (bool, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.written[[2]string{n.Topic, n.Key}] != nil, nil
 }
 
 func (b *board) list(_ context.Context, topic string) (all []json.RawMessage, _ error) {

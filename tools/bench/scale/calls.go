@@ -3,17 +3,23 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"runtime"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/tools/internal/survey"
 )
 
-const ageingEdits = 10
+const (
+	ageingEdits = 10
+	sizedEvery  = 7 // of the many calls of a herd or a steady load, one in so many has its U and D taken
+)
 
 func (m *machine) lone(ctx context.Context) { m.loneCalls(ctx, "lone", false) }
 
@@ -45,110 +51,113 @@ func (m *machine) loneCalls(ctx context.Context, name string, tenth bool) {
 	m.tallyAll(ctx, name, trips, false)
 }
 
-// calls sends boats to sea, lets the atlas age without them, and has them call in bursts.
-func (m *machine) calls(ctx context.Context) {
-	large, small, rest := m.layout.cast(m.Calls, m.Small, m.SmallSite)
-	trips := m.sailForBursts(ctx, "calls", large, small)
-	m.age(ctx, first(rest, m.Ageing))
-	defer m.watch(ctx)()
-	m.step(ctx, "calls", m.burstsLast(len(large))+m.Limit, func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) })
-	m.tallyAll(ctx, "calls", trips, true)
-}
-
-func (m *machine) bursts(calls int) int { return max(1, (calls+m.Burst-1)/m.Burst) }
-
-// burstsLast returns when the last call of some bursts has begun.
-func (m *machine) burstsLast(calls int) time.Duration {
-	return time.Duration(m.bursts(calls)-1)*m.Every + max(m.Spread, m.Every/2)
-}
-
-// sail gets boats ready with the voyages of some waves, and returns this machine's trips by slot.
+// sail gets boats ready, each with the next voyage of some waves, and returns this machine's trips by slot.
 // The function assign gives the ith its step, kind and time. Lone calls need a quiet shore.
 func (m *machine) sail(ctx context.Context, name string, boats []berth, waves []wave, lone bool, assign func(t *trip, i int)) []*trip {
 	trips := make([]*trip, len(m.peers))
-	m.chore(ctx, name+"-sail", func(ctx context.Context, s step) error {
+	m.between(ctx, name+"-sail", false, max(m.allowed, m.ChoreLimit), m.inTime(func(ctx context.Context, s step) error {
 		c, err := m.plan(ctx, waves...)
 		if err != nil {
 			return err
 		}
-		var voyages []voyage
-		for _, w := range waves {
-			voyages = append(voyages, c.byWave[w.Name]...)
+		voyages := c.voyagesOf(waves)
+		var g errgroup.Group
+		g.SetLimit(3 * cap(m.cores)) // some fetch while others commit
+		for i, b := range boats {
+			if b.machine == m.Index {
+				t := m.tripFor(m.Take+"/"+name, m.peers[b.slot], voyages[i])
+				trips[b.slot] = t
+				assign(t, i)
+				g.Go(func() error {
+					t.do(func() error { return t.setOut(ctx, c, voyages[i], lone) })
+					return nil
+				})
+			}
 		}
-		room := make(chan struct{}, max(2, runtime.GOMAXPROCS(0))) // a large commit takes most of a gigabyte, with its text
-		m.each(boats, func(i int, p *peer) error {
-			if voyages[i].Edits > m.SmallEdits {
-				room <- struct{}{}
-				defer func() { <-room }()
-			}
-			t, v := m.newTrip(m.Take+"/"+name, kindSurvey, p), voyages[i]
-			if trips[slices.Index(m.peers, p)] = t; v.Scattered {
-				t.Kind = kindScattered
-			}
-			assign(t, i)
-			t.do(func() error {
-				if err := t.chooseQuery(c, v, lone); err != nil {
-					return err
-				}
-				if err := t.moor(ctx, lone || t.Kind == kindSmall); err != nil {
-					return err
-				}
-				return t.write(ctx, v, true)
-			})
-			return nil
-		})
-		if lone {
+		if g.Wait(); lone { // each trip has recorded its own failure
 			return m.awaitQuiet(ctx, s)
 		}
+		m.rest(ctx, s)
 		return nil
-	})
+	}))
 	return trips
 }
 
-func (m *machine) sailForBursts(ctx context.Context, name string, large, small []berth) []*trip {
-	waves := []wave{
-		{Name: m.Take + "/" + name, Count: len(large), Edits: m.Edits, Scattered: m.ScatteredCalls, Moves: m.Moves},
-		{Name: m.Take + "/" + name + "/small", Count: len(small), Edits: m.SmallEdits, Scattered: m.ScatteredCalls},
+func (c *catalogue) voyagesOf(waves []wave) (voyages []voyage) {
+	for _, w := range waves {
+		voyages = append(voyages, c.byWave[w.Name]...)
 	}
-	return m.sail(ctx, name, slices.Concat(large, small), waves, false, func(t *trip, i int) { m.schedule(t, i, len(large), len(small)) })
+	return voyages
 }
 
-// schedule gives the ith trip its time.
-func (m *machine) schedule(t *trip, i, large, small int) {
-	if i >= large {
-		at := (i - large) * m.bursts(large) // over small, the burst and how far into it
-		t.Kind, t.after = kindSmall, time.Duration(at/small)*m.Every+m.Every/2*time.Duration(at%small)/time.Duration(small)
-		return
+// rest gives a station a while to finish the copies of earlier phases, and records it if that is not enough.
+func (m *machine) rest(ctx context.Context, s step) {
+	ctx, cancel := context.WithTimeout(ctx, 2*grace)
+	defer cancel()
+	if m.awaitCopies(ctx, s) != nil {
+		m.post(markTopic, fmt.Sprint(s.name, " ", m.Index), mark{At: time.Now(), Text: "a station had not finished its copies"})
 	}
-	burst := i / m.Burst
-	t.Prefetch = !m.older && (m.Prefetch == "always" || m.Prefetch == "alternate" && burst%2 == 1)
-	t.after = time.Duration(burst)*m.Every + m.Spread*time.Duration(i%m.Burst)/time.Duration(m.Burst)
 }
 
-func (t *trip) chooseQuery(c *catalogue, v voyage, box bool) (err error) {
-	t.Shape, t.Filter = survey.ShapeBox, new(survey.Filter)
-	switch loaded := c.loaded(v); {
-	case t.Kind == kindSmall:
-		*t.Filter, err = loaded.sizing.SmallBox(uint64(v.Number), c.beforeGrowth(t.m.SmallHits))
-	case box:
-		*t.Filter, err = loaded.query(t.Shape, v.Number, t.m.Results)
-	default:
-		t.Shape, *t.Filter, err = c.query(v.Number, t.m.Results)
+func (m *machine) tripFor(step string, p *peer, v voyage) *trip {
+	t := m.newTrip(step, kindSurvey, p)
+	if t.Voyage = v.Number; v.Scattered {
+		t.Kind = kindScattered
 	}
+	return t
+}
+
+// setOut syncs, and then prepares a call.
+func (t *trip) setOut(ctx context.Context, c *catalogue, v voyage, lone bool) error {
+	root, err := t.moor(ctx, lone || t.Kind == kindSmall)
+	if err != nil {
+		return err
+	}
+	if lone {
+		t.Shape = survey.ShapeBox
+	}
+	return t.prepare(ctx, c, v, root)
+}
+
+// prepare takes a boat that is at a root to sea, with a voyage committed and a query chosen.
+func (t *trip) prepare(ctx context.Context, c *catalogue, v voyage, root string) error {
+	if err := t.chooseQuery(ctx, c, v, v.Number, root); err != nil {
+		return err
+	}
+	return t.write(ctx, v, true)
+}
+
+// chooseQuery gives the trip the nth query, of its shape if it has one, and of the right size at about that root.
+func (t *trip) chooseQuery(ctx context.Context, c *catalogue, v voyage, n int, root string) error {
+	held, err := t.m.learn(ctx, t.peer, root)
+	if err != nil {
+		return err
+	}
+	loaded := c.loaded(v)
+	if t.Filter = new(survey.Filter); t.Kind == kindSmall {
+		t.Shape = survey.ShapeBox
+		*t.Filter, err = loaded.sizing.SmallBox(uint64(n), c.baseResults(t.Shape, t.m.SmallHits, loaded, held))
+		return err
+	}
+	if v.Hot {
+		n = n / 10 % 2 // one bay, or one species
+	}
+	t.Shape = cmp.Or(t.Shape, shapeOf(n))
+	*t.Filter, err = c.query(loaded, t.Shape, n, c.baseResults(t.Shape, t.m.Results, loaded, held))
 	return err
 }
 
 // moor makes the boat's last sync before it sails. One that stays home can reach only the
 // stations of its own site from then on, so that its round trip is known.
-func (t *trip) moor(ctx context.Context, home bool) error {
+func (t *trip) moor(ctx context.Context, home bool) (root string, _ error) {
 	if home && t.link != "" && t.m.SmallSite != "" {
 		abroad := slices.DeleteFunc(slices.Clone(t.m.layout.Stations), func(s place) bool { return s.Site == t.m.Site })
 		if err := errors.Join(t.Stop(), t.link.bar(abroad), t.serve(ctx)); err != nil {
-			return err
+			return "", err
 		}
 	}
-	_, err := t.insist(ctx, "sync")
-	return err
+	r, err := t.insist(ctx, "sync")
+	return r.Root, err
 }
 
 // age has boats make small commits, each with a sync of its own.
@@ -156,7 +165,7 @@ func (m *machine) age(ctx context.Context, boats []berth) {
 	if len(boats) == 0 {
 		return
 	}
-	m.step(ctx, "ageing", m.Spread+m.ChoreLimit, func(ctx context.Context, s step) error {
+	m.chore(ctx, "ageing", m.inTime(func(ctx context.Context, s step) error {
 		c, err := m.plan(ctx, wave{Name: s.name, Count: m.Ageing, Edits: ageingEdits})
 		if err != nil {
 			return err
@@ -173,7 +182,7 @@ func (m *machine) age(ctx context.Context, boats []berth) {
 			}
 			return nil
 		})
-	})
+	}))
 }
 
 func makeCalls(ctx context.Context, s step, trips []*trip) error {
@@ -190,34 +199,48 @@ func makeCalls(ctx context.Context, s step, trips []*trip) error {
 	return nil // each trip has recorded its own failure
 }
 
-// herd has every boat sync to a new root and query it, all at once: first with one query, then each with its own.
+// herd has the boats sync to a new root and query it, all at once: with one query, or in herd-many each with its own.
 func (m *machine) herd(ctx context.Context) {
-	for _, name := range []string{"herd-same", "herd-different"} {
-		trips := make([]*trip, len(m.peers))
-		m.chore(ctx, name+"-sail", func(ctx context.Context, s step) error {
-			c, err := m.plan(ctx, wave{Name: s.name, Count: 1, Edits: m.SmallEdits})
-			if err != nil {
+	name, boats, trips := m.phase.name, m.allBoats(), make([]*trip, len(m.peers))
+	boats = first(boats, cmp.Or(m.Herd, len(boats)))
+	m.chore(ctx, name+"-sail", m.inTime(func(ctx context.Context, s step) error {
+		c, err := m.plan(ctx, wave{Name: s.name, Count: 1, Edits: m.SmallEdits})
+		if err != nil {
+			return err
+		}
+		m.rest(ctx, s)
+		v := c.byWave[s.name][0]
+		return m.each(boats, func(i int, p *peer) error {
+			if i == 0 {
+				m.makeNews(ctx, s, p, c, v)
+			}
+			t := m.newTrip(m.Take+"/"+name, kindHerd, p)
+			var news call
+			if err := m.board.read(ctx, syncedTopic, s.name, &news); err != nil {
 				return err
 			}
-			v := c.byWave[s.name][0]
-			return m.each(m.allBoats(), func(i int, p *peer) (err error) {
-				if i == 0 {
-					t := m.newTrip(s.name, kindAgeing, p)
-					t.do(func() error { return errors.Join(t.moor(ctx, false), t.write(ctx, v, false)) })
-					t.do(func() error { return t.makeCall(ctx) })
-				}
-				t := m.newTrip(m.Take+"/"+name, kindHerd, p)
-				if name == "herd-same" {
-					err = t.chooseQuery(c, v, true)
-				} else {
-					t.Filter = new(survey.Filter)
-					t.Shape, *t.Filter, err = c.query(v.Number<<16+i, m.Results)
-				}
-				trips[slices.Index(m.peers, p)] = t
-				return err
-			})
+			trips[boats[i].slot], t.Unsized = t, i%sizedEvery > 0
+			if name == "herd" {
+				t.Shape, t.Filter = news.Shape, news.Filter
+				return nil
+			}
+			return t.chooseQuery(ctx, c, v, v.Number<<16+i, "")
 		})
-		m.step(ctx, name, m.Limit, func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) })
-		m.tallyAll(ctx, name, trips, false)
+	}))
+	m.step(ctx, name, m.Limit, m.inTime(func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) }))
+	m.tallyAll(ctx, name, trips, false)
+}
+
+// makeNews makes the root that is new to the herd, and leaves the herd's query on the board.
+func (m *machine) makeNews(ctx context.Context, s step, p *peer, c *catalogue, v voyage) {
+	t, asker := m.newTrip(s.name, kindAgeing, p), m.newTrip(s.name, kindHerd, p)
+	asker.Shape = survey.ShapeBox
+	t.do(func() error {
+		root, err := t.moor(ctx, false)
+		return errors.Join(err, asker.chooseQuery(ctx, c, v, v.Number, root), t.write(ctx, v, false))
+	})
+	if t.do(func() error { return t.makeCall(ctx) }) {
+		m.post(syncedTopic, s.name, asker.call)
+		m.flush(ctx)
 	}
 }

@@ -38,7 +38,7 @@ func (m *machine) end(ctx context.Context) {
 			return err
 		}))
 	})
-	m.between(ctx, "verify", 0, m.VerifyLimit, func(ctx context.Context, _ step) (err error) {
+	m.between(ctx, "verify", false, m.VerifyLimit, func(ctx context.Context, _ step) (err error) {
 		var stations []int // that are alive
 		if m.Station {
 			err = m.board.list(ctx, servingTopic+m.Take, &stations)

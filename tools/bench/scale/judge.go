@@ -64,7 +64,11 @@ func (r *record) judge() (*verdict, error) {
 		return nil, err
 	}
 	j := &judge{record: r, holds: map[string]rootRow{}}
-	if j.model, err = newModel(w.catalogue(r.waves), r.calls); err != nil {
+	c, made := w.catalogue(r.waves), rootRow{}
+	for _, row := range r.roots {
+		made = made.with(row)
+	}
+	if j.model, err = newModel(c, r.calls, made); err != nil {
 		return nil, err
 	}
 	if j.probes, err = r.loadProbes(); err != nil {
@@ -75,6 +79,7 @@ func (r *record) judge() (*verdict, error) {
 			j.fail("two peers read different markers at %s", row.Root)
 		}
 		j.holds[row.Root] = row
+		j.checkOrder(c, row, made)
 	}
 	for _, c := range r.calls {
 		j.checkCall(c)
@@ -86,6 +91,18 @@ func (r *record) judge() (*verdict, error) {
 	}
 	j.checkProbes()
 	return &j.verdict, nil
+}
+
+// checkOrder checks that a root with a boat's voyage has those that the boat made on that plot before.
+func (j *judge) checkOrder(c *catalogue, root, made rootRow) {
+	for _, v := range c.all {
+		for _, n := range v.Earlier {
+			if root.has(v.Number) && made.has(n) && !root.has(n) {
+				j.fail("%s holds voyage %d without the same boat's earlier voyage %d", root.Root, v.Number, n)
+				return
+			}
+		}
+	}
 }
 
 func (j *judge) checkCall(c *call) {
@@ -199,8 +216,8 @@ func (j *judge) checkProbes() {
 		return
 	}
 	h := j.probes
-	// The records of earlier takes are still there, but those takes' roots were not the last.
-	last := j.barriers[j.histories[len(j.histories)-1].take+"/faults/begin"].At
+	// The records of earlier steps are still there, but those steps' roots were not the last.
+	last := j.barriers[j.histories[len(j.histories)-1].step+"/begin"].At
 	for _, c := range h.Calls {
 		c.Final = c.Final && c.Start.After(last)
 	}

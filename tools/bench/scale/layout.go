@@ -7,19 +7,23 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
+
+	"tidewater/tools/internal/fleet"
 )
 
 // A layout is the fleet. Both lists take the sites in turn, so that any stretch has them all.
 type layout struct {
 	Data     data
-	Stations []place // the first founds the atlas
-	Harbours []place // the machines with boats
-	Boats    int     // on each of those
+	Stations []place   // the first founds the atlas
+	Harbours []place   // the machines with boats
+	Boats    int       // on each of those
+	Began    time.Time // the first take
 }
 
 func newLayout(places []place, s *script) layout {
 	slices.SortFunc(places, func(a, b place) int { return a.Index - b.Index })
-	l := layout{Data: s.data, Boats: s.Boats}
+	l := layout{Data: s.data, Boats: s.Boats, Began: time.Now()}
 	turn, seen := map[int]int{}, map[place]int{}
 	for _, p := range places {
 		kind := place{Site: p.Site, Station: p.Station}
@@ -41,6 +45,14 @@ func (p place) addr() string { return net.JoinHostPort(p.Host, strconv.Itoa(p.Po
 
 // A berth names a boat.
 type berth struct{ machine, slot int }
+
+// crew names some boats.
+func crew(boats []berth) (names []string) {
+	for _, b := range boats {
+		names = append(names, peerName(fleet.Boat, b))
+	}
+	return names
+}
 
 // berths lists the boats of some machines: the first of each, then the second, and so on.
 func (l *layout) berths(harbours []place) (all []berth) {

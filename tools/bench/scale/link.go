@@ -7,8 +7,10 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -101,12 +103,31 @@ func (l link) bar(stations []place) error {
 	return netem.IP(string(l), commands...)
 }
 
+func (l link) counter(name string) int64 {
+	text, _ := os.ReadFile("/sys/class/net/" + string(l) + "/statistics/" + name) // none for the empty link
+	n, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	return n
+}
+
 // traffic returns the bytes of all packets so far, with their Ethernet headers.
-func (l link) traffic() (up, down int64) {
-	read := func(counter string) int64 {
-		text, _ := os.ReadFile("/sys/class/net/" + string(l) + "/statistics/" + counter) // none for the empty link
-		n, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
-		return n
+func (l link) traffic() (up, down int64) { return l.counter("rx_bytes"), l.counter("tx_bytes") }
+
+// timeUpload runs f, and returns the seconds after which the boat had sent 97% of what it sent meanwhile.
+// The rest allows for the requests that follow an upload.
+func (l link) timeUpload(f func() error) (seconds float64, err error) {
+	const every, headers = 200 * time.Millisecond, 66 // an acknowledgement is all headers
+	payload := func() int64 { return l.counter("rx_bytes") - headers*l.counter("rx_packets") }
+	before, began, done := payload(), time.Now(), make(chan error)
+	go func() { done <- f() }()
+	sent, times := []int64{0}, []float64{0}
+	for running := true; running; {
+		select {
+		case <-time.After(every):
+		case err = <-done:
+			running = false
+		}
+		sent, times = append(sent, payload()-before), append(times, time.Since(began).Seconds())
 	}
-	return read("rx_bytes"), read("tx_bytes")
+	most := slices.Max(sent) * 97 / 100
+	return times[slices.IndexFunc(sent, func(n int64) bool { return n >= most })], err
 }

@@ -17,7 +17,7 @@ import (
 	"tidewater/tools/internal/fleet"
 )
 
-// localCommand plays every machine's part in one process, over loopback and without faults.
+// localCommand plays every machine's part in one process, over loopback and without the operator's faults.
 func localCommand(ctx context.Context, args []string) error {
 	s := new(script)
 	fs := cli.Flags("local")
@@ -70,11 +70,14 @@ func localMachines(s *script, ports []int, binary, dir, board string) (machines 
 	for i := range s.Machines {
 		home := filepath.Join(dir, strconv.Itoa(i))
 		m := &machine{
-			script: s, board: newClient(board), folders: folders{binary, home, home},
+			script: s, board: newClient(board), folders: folders{binary, home, home, ""},
 			place: place{Index: i, Host: "127.0.0.1", Site: string(rune('a' + i%4)), Station: i < len(ports)},
 		}
 		if m.Station {
 			m.Port = ports[i]
+		}
+		if i == len(ports)-1 && i >= 2 { // a majority stays where it is
+			m.moveTo = filepath.Join(home, "moved")
 		}
 		machines = append(machines, m)
 	}

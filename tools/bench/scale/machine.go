@@ -9,9 +9,9 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -31,9 +31,27 @@ type machine struct {
 
 	older bool // the build is from before sync took filters and said whether it had handed over
 
-	mu     sync.Mutex
-	outbox []note // sent when a step ends
-	gauges []gauge
+	phase    phase
+	allowed  time.Duration // for the phase
+	deadline time.Time
+
+	leads  bool          // its station was the sequencer when last asked
+	logged int64         // how much of the station's log has been reported
+	cores  chan struct{} // has a token for each heavy job that is running
+
+	flushing sync.Mutex // keeps the notes in order
+	mu       sync.Mutex
+	outbox   []note // sent when a step ends
+	gauges   []gauge
+	known    map[string]bool // the roots whose markers have been read here
+	held     rootRow         // the voyages that any of those holds
+}
+
+// heavy runs f when a core is free. A large commit also takes half a gigabyte.
+func (m *machine) heavy(f func() error) error {
+	m.cores <- struct{}{}
+	defer func() { <-m.cores }()
+	return f()
 }
 
 func runCommand(ctx context.Context, args []string) error {
@@ -50,6 +68,7 @@ func runCommand(ctx context.Context, args []string) error {
 	fs.StringVar(&m.binary, "binary", "tidewater", "the tidewater binary")
 	fs.StringVar(&m.folders.data, "data", "", "the `folder` for the peers")
 	fs.StringVar(&m.work, "work", "", "the `folder` for answers and this program's state, which must outlast a loss of power")
+	fs.StringVar(&m.moveTo, "move-to", "", "the `folder` to which the phase move takes this machine's station")
 	fs.Parse(args)
 	if *addr == "" || m.Host == "" || m.folders.data == "" || m.work == "" {
 		return errors.New("give --board, --host, --data and --work")
@@ -70,6 +89,7 @@ func (m *machine) run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	m.cores, m.known = make(chan struct{}, runtime.GOMAXPROCS(0)+1), map[string]bool{}
 	go m.board.beat(ctx, m.Index)
 	if err := m.open(ctx); err != nil {
 		return err
@@ -82,13 +102,10 @@ func (m *machine) run(ctx context.Context) error {
 	if err := m.learnLayout(ctx); err != nil {
 		return err
 	}
-	phases := map[string]func(context.Context){
-		"up": m.up, "tenth": m.tenth, "load": m.load, "idle": m.idle, "lone": m.lone, "calls": m.calls,
-		"silent": m.silent, "herd": m.herd, "faults": m.faults, "end": m.end, "down": m.down,
-	}
-	for _, name := range strings.Split(m.Phases, ",") {
-		if done := m.Take + "." + name; !m.did(done) {
-			if phases[name](ctx); ctx.Err() != nil {
+	phases, _ := m.timetable() // validate has tried it
+	for _, next := range phases {
+		if done := m.Take + "." + next.name; !m.did(done) {
+			if m.play(ctx, next); ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
 			m.note(done)
@@ -99,6 +116,7 @@ func (m *machine) run(ctx context.Context) error {
 			}
 		}
 	}
+	m.post(pauseTopic+m.Take, finished, finished)
 	m.announce(ctx, "take %s has finished %s", m.Take, m.Phases)
 	return nil
 }
@@ -175,25 +193,27 @@ const grace = 20 * time.Second
 // step runs work that is on the clock between two barriers, for at most limit, and records what
 // the peers used until every machine was done. If work fails, that is recorded and the script goes on.
 func (m *machine) step(ctx context.Context, name string, limit time.Duration, work func(context.Context, step) error) {
-	m.between(ctx, name, m.Lead, limit, work)
+	m.between(ctx, name, true, limit, work)
 }
 
 // chore is a step that the machines need not begin at the same instant.
 func (m *machine) chore(ctx context.Context, name string, work func(context.Context, step) error) {
-	m.between(ctx, name, 0, m.ChoreLimit, work)
+	m.between(ctx, name, false, m.ChoreLimit, work)
 }
 
-func (m *machine) between(ctx context.Context, name string, lead, limit time.Duration, work func(context.Context, step) error) {
+func (m *machine) between(ctx context.Context, name string, onClock bool, limit time.Duration, work func(context.Context, step) error) {
 	done := m.Take + ".step-" + name
 	if m.did(done) {
 		return
 	}
+	lead := map[bool]time.Duration{true: m.Lead}[onClock]
 	closed, err := m.meet(ctx, name+"/begin", arrival{Until: time.Now().Add(grace), Lead: lead})
 	s := step{name: m.Take + "/" + name, start: closed.At}
 	if err != nil || !s.wait(ctx, 0) {
 		return
 	}
 	s.before = m.startMeter(ctx)
+	stopWatching := m.watch(ctx, s, onClock)
 	timed, cancel := context.WithDeadlineCause(ctx, s.start.Add(limit), fmt.Errorf("not done within the limit of %v", limit))
 	defer cancel()
 	if err := work(timed, s); err != nil {
@@ -201,7 +221,8 @@ func (m *machine) between(ctx context.Context, name string, lead, limit time.Dur
 		m.post(failureTopic, s.name+" "+strconv.Itoa(m.Index), failure{s.name, m.Index, fmt.Sprintf("%.1000v", err)})
 	}
 	m.flush(ctx)
-	if _, err := m.meet(ctx, name+"/end", arrival{Until: s.start.Add(limit + grace)}); err == nil {
+	_, err = m.meet(ctx, name+"/end", arrival{Until: s.start.Add(limit + grace)})
+	if stopWatching(); err == nil {
 		m.postUsage(ctx, s.name, s.before)
 		m.revive(ctx, s)
 		m.flush(ctx)
@@ -229,12 +250,16 @@ func (m *machine) post(topic, key string, value any) {
 }
 
 func (m *machine) flush(ctx context.Context) {
+	m.flushing.Lock()
+	defer m.flushing.Unlock()
 	m.mu.Lock()
 	notes := m.outbox
 	m.outbox = nil
 	m.mu.Unlock()
-	if len(notes) > 0 {
-		m.board.write(ctx, notes...) // it fails only when the run is interrupted
+	if len(notes) > 0 && m.board.write(ctx, notes...) != nil { // ctx has ended, so they wait for the next flush
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.outbox = append(notes, m.outbox...)
 	}
 }
 

@@ -4,11 +4,15 @@ package scale
 
 import (
 	"context"
+	"log"
 	"math"
+	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewater/tools/internal/cli"
@@ -22,7 +26,6 @@ type reading struct {
 	machine        fleet.MachineCPU
 	sent, received int64
 	metrics        map[string]float64
-	logged         int64
 }
 
 func (m *machine) read(ctx context.Context) (r reading) {
@@ -34,9 +37,6 @@ func (m *machine) read(ctx context.Context) (r reading) {
 	if m.Station {
 		r.metrics = m.peers[0].Scrape(ctx)
 		r.sent, r.received = int64(r.metrics["sent_bytes_total"]), int64(r.metrics["received_bytes_total"])
-		if info, err := os.Stat(m.peers[0].LogPath()); err == nil {
-			r.logged = info.Size()
-		}
 	}
 	return r
 }
@@ -49,34 +49,83 @@ func (m *machine) startMeter(ctx context.Context) reading {
 }
 
 // The metrics whose rise a station's row keeps: where its time went, and what failed.
-var keptMetric = regexp.MustCompile(`^(request|round_stage_seconds_(sum|count)|round_(edits|failures)|custody_fetched|rebuilds|store_read_bytes).*`)
+var keptMetric = regexp.MustCompile(`^(request|round_stage_seconds_(sum|count)|round_(edits|failures)|custody_fetched|rebuilds|replays|store_read_bytes).*`)
 
-// A gauge is how far behind a station was at some time.
+// A gauge is how busy a machine was since the last, and how far behind its station.
 type gauge struct {
 	At    int64   `json:"at"`              // in Unix seconds
+	Busy  float64 `json:"busy"`            // percent of the machine's cores
+	Own   float64 `json:"own,omitempty"`   // percent of a core, by the station's process
 	Lag   float64 `json:"lag_s,omitempty"` // of the checkpoint
 	Inbox float64 `json:"inbox,omitempty"` // runs that are not settled
 }
 
-// watch reads a station's gauges until it is stopped. They go into the row of the step that is running.
-func (m *machine) watch(ctx context.Context) (stop func()) {
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		for m.Station && cli.Sleep(ctx, m.Every/12) {
-			metrics := m.peers[0].Scrape(ctx)
-			if g := (gauge{time.Now().Unix(), math.Ceil(metrics["checkpoint_lag_seconds"]), metrics["inbox_runs"]}); g.Lag+g.Inbox > 0 {
-				m.mu.Lock()
-				m.gauges = append(m.gauges, g)
-				m.mu.Unlock()
-			}
+// watch reads gauges during a step that is on the clock, for the step's row, and profiles the station if it is to.
+func (m *machine) watch(ctx context.Context, s step, onClock bool) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	if onClock {
+		wg.Go(func() { m.readGauges(ctx) })
+		// The elders have more to do than the rest, and the youngest is slowed.
+		if rank := slices.Index(m.layout.Stations, m.place); m.Profiles > 0 && m.leads || rank >= elders && rank < elders+m.Profiles {
+			role := map[bool]string{true: "sequencer", false: "station"}[m.leads]
+			wg.Go(func() {
+				if err := m.peers[0].profile(ctx, role+"-"+strings.ReplaceAll(s.name, "/", "-")); err != nil {
+					log.Printf("%s: no profile: %v", s.name, err)
+				}
+			})
 		}
-	}()
-	return stop
+	}
+	return func() {
+		cancel()
+		wg.Wait()
+	}
+}
+
+func (m *machine) readGauges(ctx context.Context) {
+	p := m.peers[0]
+	for {
+		began, machine, own := time.Now(), fleet.ReadMachineCPU(), p.Usage()
+		if !cli.Sleep(ctx, m.Every/12) {
+			return
+		}
+		busy, _ := fleet.ReadMachineCPU().Since(machine)
+		g := gauge{At: time.Now().Unix(), Busy: math.Round(100 * busy)}
+		if m.Station {
+			g.Own = math.Round(100 * max(0, p.Usage().Since(own).CPU) / time.Since(began).Seconds())
+			metrics := p.Scrape(ctx)
+			g.Lag, g.Inbox = math.Ceil(metrics["checkpoint_lag_seconds"]), metrics["inbox_runs"]
+		}
+		m.mu.Lock()
+		m.gauges = append(m.gauges, g)
+		m.mu.Unlock()
+	}
+}
+
+// profile writes a CPU profile of the station, from now until ctx ends.
+func (p *peer) profile(ctx context.Context, name string) error {
+	conn, err := net.Dial("tcp", p.Metrics)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := fleet.BeginProfile(conn); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	profile, err := fleet.EndProfile(conn.(*net.TCPConn))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(p.files+"-"+name+".pprof", profile, 0o644)
 }
 
 // postUsage records what the peers have used since an earlier reading.
 func (m *machine) postUsage(ctx context.Context, name string, before reading) {
 	now := m.read(ctx)
+	if m.Station && now.pids[0] != before.pids[0] { // its counters have started again
+		before.sent, before.received, before.metrics = 0, 0, nil
+	}
 	busy, _ := now.machine.Since(before.machine)
 	row := usageRow{
 		Step: name, Machine: m.Index, Station: m.Station, Peers: len(m.peers),
@@ -95,7 +144,10 @@ func (m *machine) postUsage(ctx context.Context, name string, before reading) {
 	if m.Station {
 		row.Disk, row.Segments = int64(now.metrics["disk_bytes"]), int64(now.metrics["custody_segments"])
 		_, row.HasLag = now.metrics["checkpoint_lag_seconds"]
-		row.Counters, row.Warnings = map[string]float64{}, warnings(m.peers[0].LogPath(), before.logged)
+		row.Counters = map[string]float64{}
+		if !strings.HasSuffix(name, untilRoot) {
+			m.readLogInto(&row)
+		}
 		for name, value := range now.metrics {
 			if rise := math.Round(100*(value-before.metrics[name])) / 100; rise > 0 && keptMetric.MatchString(name) {
 				row.Counters[strings.NewReplacer("_total", "", `{method="`, " ", `{stage="`, " ", `"}`, "").Replace(name)] = rise
@@ -103,16 +155,4 @@ func (m *machine) postUsage(ctx context.Context, name string, before reading) {
 		}
 	}
 	m.post(usageTopic, name+" "+strconv.Itoa(m.Index), row)
-}
-
-var warning = regexp.MustCompile(`level=(?:WARN|ERROR) msg="([^"]*)"`)
-
-// warnings counts each kind in a log, from an offset on.
-func warnings(path string, offset int64) map[string]int {
-	text, _ := os.ReadFile(path) // no log, no warnings
-	counts := map[string]int{}
-	for _, match := range warning.FindAllSubmatch(text[min(offset, int64(len(text))):], -1) {
-		counts[string(match[1])]++
-	}
-	return counts
 }

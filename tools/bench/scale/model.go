@@ -4,6 +4,7 @@ package scale
 
 import (
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,8 +12,8 @@ import (
 	"tidewater/tools/internal/survey"
 )
 
-// A model says what queries must return. No two voyages edit the same record, so an answer at
-// a root is the sum of what each voyage that it holds does to that answer.
+// A model says what queries must return. No two boats edit the same record, and a root holds a boat's voyages
+// in order. So an answer at a root is the sum of what each voyage that it holds does to that answer.
 type model struct {
 	filters map[string]int // by key
 	effects [][]effect     // by filter
@@ -32,7 +33,8 @@ func filterKey(f *survey.Filter) (key string) {
 }
 
 // newModel makes every record and edit again, once, whatever the number of queries.
-func newModel(c *catalogue, calls []*call) (*model, error) {
+// It leaves out the voyages that were planned but never made.
+func newModel(c *catalogue, calls []*call, made rootRow) (*model, error) {
 	m := &model{filters: map[string]int{}, growth: make([]int64, len(c.all))}
 	var filters []survey.Filter
 	for _, call := range calls {
@@ -46,9 +48,23 @@ func newModel(c *catalogue, calls []*call) (*model, error) {
 	sieve, passes := survey.NewSieve(filters), make([]pass, len(c.all))
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
-	for i, v := range c.all {
-		passes[i] = pass{sieve: sieve, tallies: map[int]oracle.Tally{}}
-		g.Go(func() error { return passes[i].run(c.worlds, v) })
+	plots := map[int][]voyage{} // by the first voyage on each
+	for _, v := range c.all {
+		if first := append(slices.Clip(v.Earlier), v.Number)[0]; made.has(v.Number) {
+			plots[first] = append(plots[first], v)
+		}
+	}
+	for _, voyages := range plots {
+		g.Go(func() error {
+			corrected := map[int64]*survey.Record{}
+			for _, v := range voyages {
+				passes[v.Number] = pass{sieve: sieve, tallies: map[int]oracle.Tally{}}
+				if err := passes[v.Number].run(c.worlds, v, corrected); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	err := g.Wait()
 	m.effects = make([][]effect, len(filters))
@@ -89,7 +105,8 @@ type pass struct {
 	text    []byte
 }
 
-func (p *pass) run(w worlds, v voyage) error {
+// run applies a voyage. The map has the base records that earlier ones have corrected, with nil for those deleted.
+func (p *pass) run(w worlds, v voyage, corrected map[int64]*survey.Record) error {
 	if v.Edits == 0 {
 		w.eachPart(v, func(world *survey.World, lo, hi int64) {
 			world.Scan(lo, hi, survey.Filter{}, func(r *survey.Record) { p.count(world, r, 1) })
@@ -102,17 +119,29 @@ func (p *pass) run(w worlds, v voyage) error {
 		return err
 	}
 	for _, e := range edits.Edits {
-		r := e.Record
-		if r.Serial < w.size {
-			r = world.Record(r.Serial)
-			p.count(world, &r, -1)
+		serial := e.Record.Serial
+		if serial >= w.size {
+			p.count(world, &e.Record, 1)
+			continue
+		}
+		r, again := corrected[serial]
+		if !again {
+			loaded := world.Record(serial)
+			r = &loaded
+		}
+		if r != nil {
+			p.count(world, r, -1)
 		}
 		switch e.Op {
 		case survey.Put:
-			p.count(world, &e.Record, 1)
+			r = &e.Record
 		case survey.Patch:
 			r.Patch(&e.Record, e.Parts)
-			p.count(world, &r, 1)
+		case survey.Delete:
+			r = nil
+		}
+		if corrected[serial] = r; r != nil {
+			p.count(world, r, 1)
 		}
 	}
 	return nil

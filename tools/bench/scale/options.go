@@ -5,8 +5,6 @@ package scale
 import (
 	"errors"
 	"flag"
-	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -21,39 +19,45 @@ type script struct {
 	SegmentBits int
 	Retention   time.Duration
 
+	Budget  time.Duration
+	Minutes string // PHASE=DURATION pairs, which replace the usual lengths
+
 	LoadOver, Idle time.Duration
+	Loading        int // percent
 	Ageing         int
 
-	Calls, Small, Burst int
-	Every, Spread       time.Duration
-	Edits, SmallEdits   int
-	Results, SmallHits  int64
-	ScatteredCalls      int // percent
-	SmallSite           string
-	Prefetch            string
-	Moves               bool
+	Small, Burst       int
+	Every, Spread      time.Duration
+	Edits, SmallEdits  int
+	Results, SmallHits int64
+	ScatteredCalls     int // percent
+	SmallSite          string
+	Moves              bool
 
-	FaultCalls, Probes int
-	FaultsFor, CueWait time.Duration
-	Verify             string
+	Rate, Giants, Herd    int
+	Hot                   int // percent
+	SteadyFor, Turnaround time.Duration
+
+	Probes                         int
+	FaultAfter, FaultsFor, CueWait time.Duration
+	Verify                         string
+	Profiles                       int
 
 	Shape    bool
 	Down, Up float64
 	Restart  bool
 	BoatEnv  string
 
-	Lead, SilentAfter, SilentFor              time.Duration
-	Limit, ChoreLimit, LoadLimit, VerifyLimit time.Duration
+	Lead, Limit, ChoreLimit, VerifyLimit time.Duration
 }
 
-const (
-	usualPhases = "up,tenth,load,lone,idle,calls,herd,faults,end"
-	allPhases   = usualPhases + ",silent,down"
-)
+const usualPhases = "up,load,burst,filters,power,move,slow-thin,silent,cut,steady,herd,end"
 
 func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.StringVar(&s.Take, "take", "1", "names this run of the phases; give a new `name` to run a phase again")
-	fs.StringVar(&s.Phases, "phases", usualPhases, "the phases to run, in order; there are also silent and down")
+	fs.StringVar(&s.Phases, "phases", usualPhases, "the phases to run, in order; plan lists them all")
+	fs.DurationVar(&s.Budget, "budget", 0, "all takes must be over this long after the first began; phases are cut short or left out to leave time for end")
+	fs.StringVar(&s.Minutes, "minutes", "", "other lengths for some phases, such as load=10m,herd=90s")
 	fs.IntVar(&s.Machines, "machines", 1000, "number of machines")
 	fs.IntVar(&s.Boats, "boats", 5, "boats on each machine that has boats")
 	fs.Uint64Var(&s.Seed, "seed", 1, "seed of the data")
@@ -65,32 +69,37 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.DurationVar(&s.Retention, "retention", 0, "passed to serve; a root's markers are read when its phase ends, so it must last until then")
 	fs.IntVar(&s.SegmentBits, "segment-bits", 0, "passed to init")
 
-	fs.DurationVar(&s.LoadOver, "load-over", time.Minute, "the boats begin their imports evenly over this time")
+	fs.DurationVar(&s.LoadOver, "load-over", 30*time.Second, "the first boats begin their imports evenly over this time")
+	fs.IntVar(&s.Loading, "loading", 40, "`percent` of a machine's boats that import or sync their slices at once")
 	fs.DurationVar(&s.Idle, "idle", 20*time.Second, "length of the idle phase")
-	fs.IntVar(&s.Ageing, "ageing", 3000, "small commits by other boats while the callers are at sea")
+	fs.IntVar(&s.Ageing, "ageing", 3000, "small commits by other boats while the callers of the phase burst are at sea")
 
-	fs.IntVar(&s.Calls, "calls", 500, "large port calls")
-	fs.IntVar(&s.Small, "small", 100, "small calls among them")
 	fs.IntVar(&s.Burst, "burst", 100, "large calls in a burst")
-	fs.DurationVar(&s.Every, "every", time.Minute, "from one burst to the next; small calls begin in the first half of this")
+	fs.IntVar(&s.Small, "small", 20, "small calls among them")
+	fs.DurationVar(&s.Every, "minute", time.Minute, "the length of a minute, for --rate and the report; small calls begin in the first half of one")
 	fs.DurationVar(&s.Spread, "spread", 10*time.Second, "a burst's large calls begin evenly over this time")
 	fs.IntVar(&s.Edits, "edits", 200_000, "edits of a large call")
 	fs.Int64Var(&s.Results, "results", 200_000, "about how many records a large query returns")
 	fs.IntVar(&s.SmallEdits, "small-edits", 1000, "edits of a small call")
 	fs.Int64Var(&s.SmallHits, "small-results", 2000, "about how many records its query returns")
 	fs.IntVar(&s.ScatteredCalls, "scattered-calls", 20, "`percent` of calls that have the scattered profile's edits")
-	fs.StringVar(&s.Prefetch, "prefetch", "alternate", "in which bursts a large call gives sync the filters of its query: never, always or alternate")
 	// Off, as it is not the usual load. Turn it on to measure a worst case. It gains no speed (journal/generator.md).
 	fs.BoolVar(&s.Moves, "moves", false, "the large calls' corrections move whole ranges of every index")
 	fs.StringVar(&s.SmallSite, "small-site", "", "make the small and the lone calls in this `site`; with --shape, they reach only its stations")
 
-	fs.IntVar(&s.FaultCalls, "fault-calls", 200, "large calls during the faults")
-	fs.IntVar(&s.Probes, "probes", 24, "boats that edit the same few records during the faults, for the promise checker")
-	fs.DurationVar(&s.FaultsFor, "faults-for", 150*time.Second, "every fault must be over this long after the cue")
-	fs.DurationVar(&s.CueWait, "cue-wait", 5*time.Minute, "how long to wait for the cue before going on without it")
+	fs.IntVar(&s.Rate, "rate", 200, "large calls a minute in the phase steady")
+	fs.DurationVar(&s.SteadyFor, "steady-for", 5*time.Minute, "and for how long")
+	fs.DurationVar(&s.Turnaround, "turnaround", 150*time.Second, "from one of those calls to the same boat's next, if there are boats enough")
+	fs.IntVar(&s.Giants, "giants", 3, "calls beside those, with five times the edits")
+	fs.IntVar(&s.Hot, "hot", 10, "`percent` of those calls that add to one species and one position, and ask for one species or one bay")
+	fs.IntVar(&s.Herd, "herd", 0, "boats in the herd (default: all)")
+
+	fs.IntVar(&s.Probes, "probes", 24, "boats that edit the same few records in the phases cut and power, for the promise checker")
+	fs.DurationVar(&s.FaultAfter, "fault-after", 12*time.Second, "how far into a burst a station is slowed or paused")
+	fs.DurationVar(&s.FaultsFor, "faults-for", 65*time.Second, "every fault must be over this far into its burst")
+	fs.DurationVar(&s.CueWait, "cue-wait", 2*time.Minute, "how long to wait for a cue before going on without it")
 	fs.StringVar(&s.Verify, "verify", "verify --ashore --all-copies", "the `command` that checks the last root")
-	fs.DurationVar(&s.SilentAfter, "silent-after", 12*time.Second, "in the phase silent: how far into a burst a station is paused")
-	fs.DurationVar(&s.SilentFor, "silent-for", 45*time.Second, "and for how long")
+	fs.IntVar(&s.Profiles, "profiles", 0, "write CPU profiles of the sequencer and of this many other stations to their --work, in every timed step")
 
 	// Off, as it needs root. Turn it on for times that include the boats' links. The gain was not measured. See
 	// journal/emulated-links.md.
@@ -105,21 +114,17 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.DurationVar(&s.Lead, "lead", 2*time.Second, "from the last arrival at a barrier to the common start")
 	fs.DurationVar(&s.Limit, "limit", 3*time.Minute, "how long a step may go on after its last planned call; then stragglers have failed")
 	fs.DurationVar(&s.ChoreLimit, "chore-limit", 90*time.Second, "the same for steps that prepare, wait or check, and for lone calls")
-	fs.DurationVar(&s.LoadLimit, "load-limit", 15*time.Minute, "the same for the load")
 	fs.DurationVar(&s.VerifyLimit, "verify-limit", 5*time.Minute, "the same for verify")
 }
 
 func (s *script) validate() error {
-	for _, name := range strings.Split(s.Phases, ",") {
-		if !slices.Contains(strings.Split(allPhases, ","), name) {
-			return fmt.Errorf("unknown phase %q: use some of %s", name, allPhases)
-		}
+	if _, err := s.timetable(); err != nil {
+		return err
 	}
 	switch {
-	case min(s.Machines-1, s.Boats, s.Burst, s.Edits, s.SmallEdits) < 1 || min(s.Records/100, s.Results, s.SmallHits, int64(s.Every)) < 1:
-		return errors.New("give at least two machines and 100 records; boats, burst, every, edits and results must be above 0")
-	case !slices.Contains([]string{"never", "always", "alternate"}, s.Prefetch):
-		return errors.New("--prefetch takes never, always or alternate")
+	case min(s.Machines-1, s.Boats, s.Burst, s.Rate, s.Loading, s.Edits, s.SmallEdits) < 1,
+		min(s.Records/100, s.Results, s.SmallHits, int64(s.Every)) < 1:
+		return errors.New("give at least two machines and 100 records; boats, burst, rate, loading, minute, edits and results must be above 0")
 	case s.RandomIDs < 0 || s.RandomIDs > 99 || s.ScatteredCalls < 0 || s.ScatteredCalls > 100:
 		return errors.New("--random-ids takes 0 to 99, and --scattered-calls 0 to 100")
 	case s.Take == "" || strings.ContainsAny(s.Take, "/ "):
@@ -138,4 +143,4 @@ type place struct {
 }
 
 // folders are a machine's own flags, besides its place.
-type folders struct{ binary, data, work string }
+type folders struct{ binary, data, work, moveTo string }

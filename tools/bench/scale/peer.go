@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -29,6 +30,9 @@ const patience = time.Minute
 
 // open finds the machine's peers, and serves those that have joined.
 func (m *machine) open(ctx context.Context) error {
+	if m.did("moved") {
+		m.folders.data = m.moveTo
+	}
 	if err := errors.Join(os.MkdirAll(m.folders.data, 0o755), os.MkdirAll(m.work, 0o755)); err != nil {
 		return err
 	}
@@ -36,6 +40,9 @@ func (m *machine) open(ctx context.Context) error {
 		p := m.addPeer(fleet.Station)
 		p.Listen, p.Advertise, p.Site = ":"+strconv.Itoa(m.Port), m.addr(), m.Site
 		p.Metrics = "127.0.0.1:" + strconv.Itoa(m.Port+1)
+		if info, err := os.Stat(p.LogPath()); err == nil {
+			m.logged = info.Size()
+		}
 	} else if err := m.addBoats(); err != nil {
 		return err
 	}
@@ -49,10 +56,37 @@ func (m *machine) open(ctx context.Context) error {
 			return nil
 		}
 		if !restart {
-			m.post(markTopic, p.Name()+" "+time.Now().String(), mark{time.Now(), "a " + p.Role + " was started again"})
+			m.mark(p, "a "+p.Role+startedAgain)
 		}
 		return p.serve(ctx)
 	})
+}
+
+// move takes a station to another disk, for when the one that can lose power is too small for the whole run.
+func (m *machine) move(ctx context.Context) {
+	m.between(ctx, "move", false, 2*m.ChoreLimit, func(ctx context.Context, _ step) error {
+		if !m.Station || m.moveTo == "" || m.did("moved") {
+			return nil
+		}
+		p := m.peers[0]
+		m.mark(p, "a station was stopped, to be moved")
+		p.Stop()                             // it kills a peer that ignores it
+		files, _ := filepath.Glob(p.Cache()) // if there is one
+		if err := os.MkdirAll(m.moveTo, 0o755); err != nil {
+			return err
+		}
+		if out, err := exec.Command("mv", append(files, p.Dir, m.moveTo)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("move %s to %s: %w: %s", p.Dir, m.moveTo, err, out)
+		}
+		p.Dir = filepath.Join(m.moveTo, p.Name())
+		m.note("moved")
+		return p.serve(ctx)
+	})
+}
+
+// mark records a fault that has just struck a peer, or ended.
+func (m *machine) mark(p *peer, text string) {
+	m.post(markTopic, p.Name()+" "+time.Now().String(), mark{At: time.Now(), Text: text, Victim: p.Name()})
 }
 
 func (m *machine) addBoats() error {
@@ -80,6 +114,7 @@ func (m *machine) addPeer(role string) *peer {
 		Peer:  &fleet.Peer{Binary: m.binary, Dir: filepath.Join(m.folders.data, name), Role: role, Detached: true, Timeout: patience, Retention: m.Retention},
 		files: filepath.Join(m.work, name),
 	}
+	p.Log = p.files + ".log"                // where no loss of power cuts it
 	pid, _ := os.ReadFile(p.files + ".pid") // none if it was never served
 	p.PID, _ = strconv.Atoi(string(pid))
 	m.peers = append(m.peers, p)

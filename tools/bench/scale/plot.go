@@ -49,9 +49,9 @@ func plotCommand(_ context.Context, args []string) error {
 func (s *summary) latencyChart() chart {
 	c := chart{title: fmt.Sprintf("Time of a call: %d million records, %d machines", s.Records/1e6, s.Machines), x: "seconds", y: "% of calls done"}
 	for _, which := range [][3]string{
-		{"calls", kindSmall, "small calls"}, {"calls", kindSurvey, "survey calls"}, {"calls", kindScattered, "scattered calls"},
-		{"calls", kindSurvey + withFilters, "survey, FILTERS"}, {"calls", kindScattered + withFilters, "scattered, FILTERS"},
-		{"herd-same", kindHerd, "herd, one query"}, {"herd-different", kindHerd, "herd, many queries"}, {"faults", kindSurvey, "survey calls, faults"},
+		{"burst", kindSmall, "small calls"}, {"burst", kindSurvey, "survey calls"}, {"burst", kindScattered, "scattered calls"},
+		{"filters", kindSurvey + withFilters, "survey, FILTERS"}, {"filters", kindScattered + withFilters, "scattered, FILTERS"},
+		{"herd", kindHerd, "herd, one query"}, {"herd-many", kindHerd, "herd, many queries"}, {"steady", kindSurvey, "survey calls, steady"},
 	} {
 		if step := s.step(which[0]); step != nil {
 			l := line{name: which[2]}
@@ -67,8 +67,8 @@ func (s *summary) latencyChart() chart {
 func (s *summary) stationChart() chart {
 	c := chart{title: fmt.Sprintf("Load on each of %d stations", s.Stations), x: "% of stations, least loaded first", y: "times the mean"}
 	for _, which := range [][3]string{
-		{"copies", "disk_mb", "disk after the load"}, {"calls", "cpu_s", "CPU in the calls"},
-		{"herd-same", "sent_mb", "sent, herd, one query"}, {"herd-different", "sent_mb", "sent, herd, many"},
+		{"copies", "disk_mb", "disk after the load"}, {"burst", "cpu_s", "CPU in the calls"},
+		{"herd", "sent_mb", "sent, herd, one query"}, {"herd-many", "sent_mb", "sent, herd, many"},
 	} {
 		if step := s.step(which[0]); step != nil && step.Stations[which[1]].Mean > 0 {
 			l, f := line{name: which[2]}, step.Stations[which[1]]
@@ -83,7 +83,7 @@ func (s *summary) stationChart() chart {
 
 func costChart(runs []summary) chart {
 	c := chart{title: "Cost of one lone call", x: "million records", y: "times the cost at the least size", dots: true}
-	for _, kind := range loneKinds[:2] {
+	for _, kind := range largeKinds {
 		for i, what := range costNames {
 			l, least := line{name: kind + ": " + what}, 0.0
 			for _, s := range runs {

@@ -26,7 +26,7 @@ import (
 type probe struct {
 	*peer
 	*rand.Rand
-	take    string
+	take    string // with the phase
 	keeps   bool
 	older   bool
 	history *history.Writer
@@ -52,7 +52,7 @@ func probeMarkers() []string {
 }
 
 func (m *machine) newProbe(i int, p *peer) (*probe, error) {
-	r := &probe{peer: p, Rand: rand.New(rand.NewPCG(m.Seed, uint64(i))), take: m.Take, keeps: i%3 > 0, older: m.older, known: map[string]bool{}}
+	r := &probe{peer: p, Rand: rand.New(rand.NewPCG(m.Seed, uint64(i))), take: m.Take + "-" + m.phase.name, keeps: i%3 > 0, older: m.older, known: map[string]bool{}}
 	var err error
 	r.history, err = history.Create(r.historyPath())
 	return r, err

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 )
 
 // A record is a journal, sorted out.
@@ -17,7 +16,6 @@ type record struct {
 	waves     []wave
 	steps     []string // that have begun, in order
 	barriers  map[string]closing
-	cues      map[string]time.Time
 	usage     map[string][]usageRow // by step
 	calls     []*call               // each at its last stage
 	roots     []rootRow
@@ -26,9 +24,12 @@ type record struct {
 	audits    []audit
 	failures  []failure
 	marks     []mark
+	cuts      []string
+	ids       map[string]int // the stations' machines, by the first eight digits of their ids
+	outside   []outsideReading
 }
 
-type probeHistory struct{ take, text string }
+type probeHistory struct{ step, text string }
 
 func takeOf(step string) string {
 	take, _, _ := strings.Cut(step, "/")
@@ -40,7 +41,7 @@ func readRecord(journal string) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &record{scripts: map[string]script{}, barriers: map[string]closing{}, cues: map[string]time.Time{}, usage: map[string][]usageRow{}}
+	r := &record{scripts: map[string]script{}, barriers: map[string]closing{}, usage: map[string][]usageRow{}, ids: map[string]int{}}
 	calls := map[string]*call{}
 	for _, n := range notes {
 		if err := r.add(n, calls); err != nil {
@@ -68,15 +69,19 @@ func (r *record) add(n note, calls map[string]*call) error {
 		return decode(n, func(s script) { r.scripts[n.Key] = s })
 	case waveTopic:
 		return decode(n, func(w wave) { r.waves = append(r.waves, w) })
-	case cueTopic:
-		return decode(n, func(t time.Time) { r.cues[n.Key] = t })
+	case cutTopic:
+		return decode(n, func(text string) { r.cuts = append(r.cuts, text) })
+	case outsideTopic:
+		return decode(n, func(o outsideReading) { r.outside = append(r.outside, o) })
 	case barrierTopic:
 		if step, begins := strings.CutSuffix(n.Key, "/begin"); begins {
 			r.steps = append(r.steps, step)
 		}
 		return decode(n, func(c closing) { r.barriers[n.Key] = c })
 	case usageTopic:
-		return decode(n, func(u usageRow) { r.usage[u.Step] = append(r.usage[u.Step], u) })
+		return decode(n, func(u usageRow) {
+			r.usage[u.Step], r.ids[fmt.Sprintf("%.8s", u.ID)] = append(r.usage[u.Step], u), u.Machine
+		})
 	case callTopic:
 		key := n.Key[:max(0, strings.LastIndex(n.Key, " "))] // without the stage
 		if calls[key] == nil {

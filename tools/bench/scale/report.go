@@ -23,7 +23,7 @@ func reportCommand(_ context.Context, args []string) error {
 	path := fs.String("summary", "", "also write the figures to this `file`")
 	// Off, as wrong answers would go unseen. Turn it on for a first look at the times. The gain was not measured. See journal/scale.md.
 	quick := fs.Bool("quick", false, "don't judge, which makes every record again")
-	detail := fs.String("detail", "", "print every figure of the steps that match this `pattern`")
+	detail := fs.String("detail", "", "print every epoch and figure of the steps that match this `pattern`")
 	fs.Parse(args)
 	detailed, err := regexp.Compile(cmp.Or(*detail, "^$"))
 	if err != nil {
@@ -50,7 +50,7 @@ func reportCommand(_ context.Context, args []string) error {
 
 // outcome is an error unless all work was done and every answer was right. Missed targets are only printed.
 func (s *summary) outcome() error {
-	var failures, wrong int
+	failures, wrong := len(s.Cuts), 0
 	for _, step := range s.Steps {
 		if step.Seconds == 0 {
 			failures++
@@ -61,7 +61,7 @@ func (s *summary) outcome() error {
 		failures, wrong = failures+s.Verdict.Unchecked, len(s.Verdict.Violations)
 	}
 	if failures+wrong > 0 {
-		return fmt.Errorf("%d violations; %d failures, absences and unchecked answers", wrong, failures)
+		return fmt.Errorf("%d violations; %d failures, absences, phases cut short and unchecked answers", wrong, failures)
 	}
 	return nil
 }
@@ -80,6 +80,12 @@ func (s *summary) print(w io.Writer, detailed *regexp.Regexp) {
 	if n := len(s.Steps); n > 0 {
 		fmt.Fprintf(w, "%.1f minutes in all\n", (s.Steps[n-1].Start.Sub(s.Steps[0].Start).Seconds()+s.Steps[n-1].Seconds)/60)
 	}
+	for _, text := range s.Cuts {
+		fmt.Fprintln(w, "CUT SHORT:", text)
+	}
+	for _, text := range s.Outside {
+		fmt.Fprintln(w, text)
+	}
 	absent := 0
 	for _, step := range s.Steps {
 		var text strings.Builder
@@ -89,6 +95,7 @@ func (s *summary) print(w io.Writer, detailed *regexp.Regexp) {
 			absent = step.Absent
 			fmt.Fprintf(&text, "  from its end on, %d machines were absent\n", absent)
 		}
+		step.printEvents(&text, detailed.MatchString(step.Name))
 		step.printTrouble(&text)
 		if detailed.MatchString(step.Name) {
 			step.printDetail(&text)
@@ -105,9 +112,13 @@ func (s *stepSummary) printCalls(w io.Writer) {
 		t := f["seconds"]
 		fmt.Fprintf(w, "  %d %s: p50 %.1f s, p99 %.1f, most %.1f; %.0f not fresh. Medians: sync %.1f s", t.N, kind, t.P50, t.P99, t.Max, f["not_fresh"].sum(), f["sync_s"].P50)
 		if f["results"].N > 0 {
-			fmt.Fprintf(w, ", query %.1f s, F %.1f s, %.0f results, %.1f MB up, %.1f down", f["query_s"].P50, f["floor_s"].P50, f["results"].P50, f["up_mb"].P50, f["down_mb"].P50)
+			fmt.Fprintf(w, ", query %.1f s, F %.1f s, %.0f results (mean %.0f), %.1f MB up, %.1f down",
+				f["query_s"].P50, f["floor_s"].P50, f["results"].P50, f["results"].Mean, f["up_mb"].P50, f["down_mb"].P50)
 		}
 		fmt.Fprintln(w)
+	}
+	for _, text := range s.Timelines {
+		fmt.Fprintf(w, "  %s\n", text)
 	}
 }
 
@@ -151,6 +162,9 @@ func (s *stepSummary) printTrouble(w io.Writer) {
 }
 
 func (s *stepSummary) printDetail(w io.Writer) {
+	for _, text := range s.Epochs {
+		fmt.Fprintf(w, "    %s\n", text)
+	}
 	groups := map[string]map[string]spread{"station": s.Stations, "boat": s.Boats}
 	maps.Copy(groups, s.Calls)
 	for _, group := range slices.Sorted(maps.Keys(groups)) {

@@ -15,11 +15,14 @@ const (
 	placeTopic   = "places"   // place
 	setupTopic   = "setup"    // layout, under layoutKey
 	servingTopic = "serving"  // the index of a station that has joined; with a take's name after it, of one that has ended
-	syncedTopic  = "synced"   // true, by step, once a lone call has its root
+	syncedTopic  = "synced"   // by step: true once a lone call has its root, or a call with the herd's query
 	markTopic    = "marks"    // mark
 	scriptTopic  = "scripts"  // script, by take
 	waveTopic    = "waves"    // wave
-	cueTopic     = "cues"     // a time, by take
+	cueTopic     = "cues"     // a time, by step
+	pauseTopic   = "pauses"   // with a take's name after it: a step that is ready for its cue, or finished
+	cutTopic     = "cuts"     // a line that says which phase was cut short
+	outsideTopic = "outside"  // outsideReading
 	barrierTopic = "barriers" // closing
 	newsTopic    = "news"     // a line for the operator
 	usageTopic   = "usage"    // usageRow
@@ -30,7 +33,9 @@ const (
 	auditTopic   = "audit"    // audit
 	failureTopic = "failures" // failure
 
-	layoutKey = "layout"
+	layoutKey   = "layout"
+	finished    = "finished"
+	phaseBegins = "/phase" // ends the name of a phase's first barrier
 )
 
 // A failure is work that a machine could not do, or not in time.
@@ -40,10 +45,24 @@ type failure struct {
 	Text    string `json:"text"`
 }
 
-// A mark says when a fault began or ended. The report knows "cut SITE" and "heal".
+// A mark says when a fault began or ended. Of the operator's, the report knows "cut SITE", "thin STATION" and "heal".
 type mark struct {
-	At   time.Time `json:"at"`
-	Text string    `json:"text"`
+	At     time.Time `json:"at"`
+	Text   string    `json:"text"`
+	Victim string    `json:"victim,omitempty"` // a peer or a site
+}
+
+// How the machines' own marks end.
+const (
+	startedAgain = " was started again"
+	wasSlowed    = " was slowed to a tenth"
+	wasPaused    = " was paused"
+)
+
+// An outsideReading is what the host says that the median machine has used lately, in percent.
+type outsideReading struct {
+	At          time.Time
+	CPU, Memory float64
 }
 
 // untilRoot ends the name of the usage rows that stop when a lone call's sync does.
@@ -59,8 +78,9 @@ type usageRow struct {
 	Resident int64   `json:"resident_bytes"` // of the largest peer, at the end
 	Busy     float64 `json:"busy"`           // the share of the machine's cores, whoever used them
 	// A station's are at its sockets, and boats' on their links, if they are shaped.
-	Sent     int64 `json:"sent"`
-	Received int64 `json:"received"`
+	Sent     int64   `json:"sent"`
+	Received int64   `json:"received"`
+	Gauges   []gauge `json:"gauges,omitempty"`
 
 	// The rest is of stations only.
 	Disk     int64              `json:"disk,omitempty"`
@@ -68,7 +88,8 @@ type usageRow struct {
 	Counters map[string]float64 `json:"counters,omitempty"` // by how much some metrics rose
 	Warnings map[string]int     `json:"warnings,omitempty"` // in its log
 	HasLag   bool               `json:"has_lag,omitempty"`  // older builds have no checkpoint
-	Gauges   []gauge            `json:"gauges,omitempty"`
+	ID       string             `json:"id,omitempty"`       // as logs give it
+	Events   []event            `json:"events,omitempty"`
 }
 
 // The kinds of call.
@@ -78,12 +99,16 @@ const (
 	kindSurvey    = "survey"
 	kindScattered = "scattered"
 	kindSmall     = "small"
+	kindGiant     = "giant"
 	kindHerd      = "herd"
 
 	withFilters = " with FILTERS" // after a kind, in a summary
 )
 
-var loneKinds = []string{kindSurvey, kindScattered, kindSmall}
+var (
+	loneKinds  = []string{kindSurvey, kindScattered, kindSmall}
+	largeKinds = loneKinds[:2]
+)
 
 // A call is one boat's sync, with the commit before it and the query after it if it has them.
 type call struct {
@@ -98,9 +123,17 @@ type call struct {
 	// Commit is the acknowledged root of the voyage of this number.
 	Commit        string  `json:"commit,omitempty"`
 	Voyage        int     `json:"voyage,omitempty"`
+	Edits         int     `json:"edits,omitempty"`
+	Uncorrected   int     `json:"uncorrected,omitempty"` // corrections that found no record, and became new records
 	Corrections   int     `json:"corrections,omitempty"`
 	KeepSeconds   float64 `json:"keep_s,omitempty"`
 	CommitSeconds float64 `json:"commit_s,omitempty"`
+
+	// A steady call has a time at which it is Due, whatever became of others. Its boat's previous call ended at Freed.
+	Due   time.Time `json:"due,omitzero"`
+	Freed time.Time `json:"freed,omitzero"`
+
+	UploadSeconds float64 `json:"upload_s,omitempty"`
 
 	Began   time.Time `json:"began,omitzero"`
 	Synced  time.Time `json:"synced,omitzero"`
@@ -115,6 +148,7 @@ type call struct {
 	Answered bool           `json:"answered,omitempty"`
 	Answer   *oracle.Tally  `json:"answer,omitempty"`
 
+	Unsized   bool    `json:"unsized,omitempty"` // U and D were not taken, to save CPU
 	U         int64   `json:"u,omitempty"`
 	D         int64   `json:"d,omitempty"`
 	Up        int64   `json:"up,omitempty"`
@@ -131,6 +165,16 @@ type rootRow struct {
 
 func (r rootRow) has(voyage int) bool {
 	return voyage/8 < len(r.Holds) && r.Holds[voyage/8]>>(voyage%8)&1 == 1
+}
+
+// with returns the voyages that either root holds.
+func (r rootRow) with(other rootRow) rootRow {
+	holds := make([]byte, max(len(r.Holds), len(other.Holds)))
+	copy(holds, r.Holds)
+	for i, bits := range other.Holds {
+		holds[i] |= bits
+	}
+	return rootRow{Holds: holds}
 }
 
 // An endRow is where a peer ended.

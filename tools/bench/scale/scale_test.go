@@ -8,6 +8,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,9 +21,10 @@ import (
 	"tidewater/tools/internal/survey"
 )
 
-const tiny = `--machines 5 --stations 3 --boats 2 --records 12000 --segment-bits 9 --load-over 0 --idle 10ms
-	--ageing 2 --calls 2 --small 1 --burst 1 --every 200ms --spread 0 --edits 200 --results 200 --small-edits 20 --small-results 50
-	--scattered-calls 50 --fault-calls 2 --probes 2 --faults-for 2s --lead 0`
+const tiny = `--machines 5 --stations 3 --boats 3 --records 12000 --segment-bits 9 --load-over 0 --idle 10ms
+	--ageing 2 --small 1 --burst 2 --minute 1s --spread 0 --edits 200 --results 200 --small-edits 20 --small-results 50
+	--scattered-calls 50 --probes 2 --faults-for 2s --fault-after 0 --lead 0 --rate 2 --steady-for 4s --turnaround 1s --giants 1 --hot 50
+	--phases up,tenth,load,lone,idle,burst,filters,power,move,slow,silent,cut,steady,herd,herd-many,end`
 
 func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 	if _, err := exec.LookPath("zstd"); err != nil {
@@ -42,7 +44,9 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 	var report strings.Builder
 	r.summarize().print(&report, regexp.MustCompile("^$"))
 	for _, want := range []string{
-		"large calls that ended well: 2 (at least 2: met)", "survey, p99 of time - 1.5 F", "scattered with FILTERS, p99 of time - 1.5 F",
+		"calls that ended well: 3 (at least 3: met)", "the slowest large call, s: ", "1 scattered with FILTERS", "wait for the root",
+		"stations that the fault struck: 1 (at least 1: met)", "stations that the fault struck: 0 (at least 1: MISSED)", "epochs settled",
+		"calls really offered a minute", "1 giant",
 		"most up over 1.5 U + 1 MB: NOT MEASURED", "MB between stations until the root", "station CPU over that at a tenth of the records",
 	} {
 		if !strings.Contains(report.String(), want) {
@@ -52,26 +56,50 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 	find := func(r *record, step, kind string) *call {
 		return r.calls[slices.IndexFunc(r.calls, func(c *call) bool { return c.Step == "1/"+step && c.Kind == kind })]
 	}
+	forget := func(r *record, voyage int) { // at the last root
+		for _, row := range r.roots {
+			if row.Root == r.ends[0].Root {
+				row.Holds[voyage/8] &^= 1 << (voyage % 8)
+			}
+		}
+	}
 	for _, lie := range []struct {
 		caught string
 		tell   func(*record)
 	}{
-		{"has the tally", func(r *record) { find(r, "calls", kindScattered).Answer.Sum++ }},
-		{"has the tally", func(r *record) { find(r, "herd-same", kindHerd).Answer.Records-- }},
-		{"lacks the boat's own voyage", func(r *record) { find(r, "calls", kindSmall).Root = find(r, "lone-survey", kindSurvey).Root }},
+		{"has the tally", func(r *record) { find(r, "burst", kindScattered).Answer.Sum++ }},
+		{"has the tally", func(r *record) { find(r, "herd", kindHerd).Answer.Records-- }},
+		{"has the tally", func(r *record) { find(r, "steady", kindSurvey).Answer.Sum++ }},
+		{"has the tally", func(r *record) { find(r, "steady", kindGiant).Answer.Records++ }},
+		{"without the same boat's earlier voyage", func(r *record) { forget(r, find(r, "burst", kindSurvey).Voyage) }},
+		{"or its log lacks", func(r *record) { forget(r, find(r, "power", kindSurvey).Voyage) }},
+		{"lacks the boat's own voyage", func(r *record) { find(r, "burst", kindSmall).Root = find(r, "lone-survey", kindSurvey).Root }},
 		{"was called fresh", func(r *record) {
-			c := find(r, "herd-different", kindHerd)
+			c := find(r, "herd-many", kindHerd)
 			c.Root, c.Began = find(r, "lone-survey", kindSurvey).Root, c.Began.Add(time.Second)
 		}},
-		{"6 of 7 peers", func(r *record) { r.ends[0].Root = "another" }},
-		{"or its log lacks", func(r *record) { find(r, "faults", kindSurvey).Commit = "lost" }},
+		{"8 of 9 peers", func(r *record) { r.ends[0].Root = "another" }},
+		{"or its log lacks", func(r *record) {
+			boat := find(r, "power", kindSurvey).Boat
+			for _, c := range r.calls {
+				if c.Boat == boat && c.Commit != "" {
+					c.Commit = "lost"
+				}
+			}
+		}},
 		{"verify counted", func(r *record) {
 			r.audits[slices.IndexFunc(r.audits, func(a audit) bool { return a.Check == auditVerify })].Records--
 		}},
 		{"promise 2", func(r *record) { // two settled roots with the same commits
-			last := r.ends[0].Root
+			last, probe := "", &r.histories[len(r.histories)-1]
+			probes, _ := r.loadProbes()
+			for _, c := range probes.Calls {
+				if c.Final {
+					last = c.Report().Root
+				}
+			}
 			twin := strings.Repeat("0", len(last))
-			r.histories[0].text = strings.ReplaceAll(r.histories[0].text, last, twin)
+			probe.text = strings.ReplaceAll(probe.text, last, twin)
 			r.roots = append(r.roots, rootRow{twin, r.roots[slices.IndexFunc(r.roots, func(row rootRow) bool { return row.Root == last })].Holds})
 		}},
 		{"promise", func(r *record) { r.histories = r.histories[:1] }},
@@ -138,7 +166,7 @@ func TestOtherBoatsLoadTheRecordsOfAMachineThatDied(t *testing.T) {
 		t.Fatal(err)
 	}
 	v, err := r.judge()
-	if want := s.Records + 4; err != nil || v.Ends[0].Verified != want { // with a marker for each boat's slice
+	if want := s.Records + 6; err != nil || v.Ends[0].Verified != want { // with a marker for each boat's slice
 		t.Errorf("want %d records at the end, but got %+v, %v", want, v, err)
 	}
 }
@@ -219,20 +247,26 @@ func TestABarrierDoesNotWaitForTheDead(t *testing.T) {
 	}
 }
 
+func usualScript(flags string) *script {
+	s, fs := new(script), flag.NewFlagSet("", flag.PanicOnError)
+	s.addFlags(fs)
+	fs.Parse(strings.Fields(flags))
+	return s
+}
+
 func TestAtFullSizeEveryCallHasItsBoatAndItsPlot(t *testing.T) {
-	s := new(script)
-	s.addFlags(flag.NewFlagSet("", flag.PanicOnError))
+	s := usualScript("--steady-for 10m")
 	places := make([]place, s.Machines)
 	for i := range places {
 		places[i] = place{Index: i, Site: string(rune('a' + i/250)), Station: i%4 == 0}
 	}
 	l := newLayout(places, s)
-	large, small, rest := l.cast(s.Calls, s.Small, "b")
+	large, small, rest := l.cast(s.Burst, s.Small, "b")
 	machines := map[int]bool{}
 	for _, b := range large {
 		machines[b.machine] = true
 	}
-	if len(machines) != s.Calls || len(small) != s.Small || len(rest) < s.Ageing || slices.ContainsFunc(small, func(b berth) bool { return machines[b.machine] }) {
+	if len(machines) != s.Burst || len(small) != s.Small || len(rest) < s.Ageing || slices.ContainsFunc(small, func(b berth) bool { return machines[b.machine] }) {
 		t.Errorf("%d machines have large calls, %d boats small ones, and %d are left", len(machines), len(small), len(rest))
 	}
 	w, err := s.worlds()
@@ -240,10 +274,83 @@ func TestAtFullSizeEveryCallHasItsBoatAndItsPlot(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := w.catalogue([]wave{
-		{Count: 2, Edits: s.Edits, Scattered: 50, Tenth: true}, {Count: s.Calls + s.FaultCalls + 2, Edits: s.Edits, Scattered: s.ScatteredCalls},
-		{Count: s.Small, Edits: s.SmallEdits, Scattered: s.ScatteredCalls}, {Count: s.Ageing, Edits: ageingEdits},
+		{Count: 2, Edits: s.Edits, Scattered: 50, Tenth: true}, {Count: 7 * s.Burst, Edits: s.Edits, Scattered: s.ScatteredCalls, Crew: crew(large)},
+		{Count: 7 * s.Small, Edits: s.SmallEdits, Scattered: s.ScatteredCalls}, {Count: s.Ageing, Edits: ageingEdits},
+		{Count: s.Giants, Edits: giantEdits * s.Edits},
+		{Count: s.steadyCalls(s.SteadyFor), Edits: s.Edits, Scattered: s.ScatteredCalls, Crew: crew(l.berths(l.Harbours)[:s.steadyCalls(s.Turnaround)])},
 	})
 	if c.surveyPlots > w.survey.Records-w.tenth.survey.Records || c.scatteredPlots > s.Records-w.survey.Records {
 		t.Errorf("the plots take %d and %d records, more than there are", c.surveyPlots, c.scatteredPlots)
+	}
+}
+
+func TestABoatThatReturnsNeverRunsOutOrPatchesWhatIsMissing(t *testing.T) {
+	w, err := data{Seed: 1, Records: 100_000, RandomIDs: 50}.worlds()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := w.catalogue([]wave{{Count: 20}, {Unloaded: []int{13, 17}}, {Count: 200, Edits: 2000, Scattered: 50, Hot: 10, Crew: []string{"a", "b"}}})
+	missing := map[int64]bool{}
+	for _, v := range c.all[20:] {
+		edits, err := w.edits(v)
+		if err != nil {
+			t.Fatal(err)
+		}
+		corrections := slices.DeleteFunc(edits.Edits, func(e survey.Edit) bool { return e.Record.Serial >= w.size })
+		if len(corrections) != w.corrections(v) {
+			t.Fatalf("voyage %d has %d corrections, not %d", v.Number, len(corrections), w.corrections(v))
+		}
+		for _, e := range corrections {
+			if _, unloaded := findGap(c.gaps, e.Record.Serial); unloaded || missing[e.Record.Serial] && e.Op != survey.Put {
+				t.Fatalf("voyage %d corrects record %d, which is not there", v.Number, e.Record.Serial)
+			}
+			missing[e.Record.Serial] = e.Op == survey.Delete
+		}
+	}
+}
+
+func TestARunThatIsOutOfTimeStillEndsAndIsJudged(t *testing.T) {
+	dir := t.TempDir()
+	flags := " --phases up,load,burst,filters,steady,end --budget 20m --minutes burst=1ms,filters=1h,steady=1m --dir "
+	if err := localCommand(t.Context(), append(strings.Fields(tiny+flags), dir)); err == nil || !strings.HasPrefix(err.Error(), "0 violations") {
+		t.Fatalf("want failures but no violation, and got %v", err)
+	}
+	r, err := readRecord(filepath.Join(dir, "journal.ndjson"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v, err := r.judge(); err != nil || len(v.Ends) != 1 || len(r.cuts) != 3 {
+		t.Errorf("want an end and three phases cut short, but got %+v, %q and %v", v, r.cuts, err)
+	}
+}
+
+func TestLateCallsLowerTheOfferedRateAndCountFromWhenTheyWereDue(t *testing.T) {
+	step := stepSummary{Name: "1/steady", Start: time.Unix(1e9, 0)}
+	r := &record{waves: []wave{{Name: step.Name, Count: 6, Crew: []string{"a", "b"}}}}
+	for _, c := range []struct{ freed, due, began int64 }{{0, 0, 0}, {0, 30, 31}, {10, 60, 80}, {200, 90, 210}} {
+		at := func(seconds int64) time.Time { return time.Unix(1e9+seconds, 0) }
+		r.calls = append(r.calls, &call{Step: step.Name, Kind: kindSurvey, Freed: at(c.freed), Due: at(c.due), Began: at(c.began), Seconds: 10})
+	}
+	step.addOffer(r, *usualScript("--rate 2"))
+	want := offer{Planned: 6, Minutes: 3, Begun: 3, LateByShore: 1, LateByBoats: 1, NeverBegun: 2, FromDue: step.Offer.FromDue}
+	if !reflect.DeepEqual(*step.Offer, want) || want.FromDue.Max != 130 {
+		t.Errorf("got %+v", step.Offer)
+	}
+}
+
+func TestASuspicionIsFalseUnlessAFaultOfItsPhaseStruck(t *testing.T) {
+	_, events := parseLog(`time=2027-01-08T10:00:14.000Z level=WARN msg="a station is slow, and others take over its work" peer=aaaaaaaa11 why="it has been silent"
+time=2027-01-08T10:00:15.000Z level=WARN msg="a station does not answer" peer=bbbbbbbb22 error=EOF
+`)
+	step := stepSummary{Name: "1/slow", Start: time.Date(2027, 1, 8, 10, 0, 0, 0, time.UTC)}
+	r := &record{
+		layout: layout{Stations: []place{{Index: 0}, {Index: 1}, {Index: 2}}}, ids: map[string]int{"aaaaaaaa": 1, "bbbbbbbb": 2},
+		usage: map[string][]usageRow{step.Name: {{Events: events}}}, barriers: map[string]closing{step.Name + phaseBegins: {At: step.Start}},
+		marks: []mark{{At: step.Start.Add(-time.Minute), Victim: "s2"}, {At: step.Start.Add(time.Second), Victim: "s1"}},
+	}
+	step.addEvents(r, new(int))
+	want := []suspicion{{"s1", benched, false, 14, 1, `why="it has been silent"`}, {"s2", takenDown, true, 15, 1, ""}}
+	if !slices.Equal(step.Suspicions, want) {
+		t.Errorf("got %+v", step.Suspicions)
 	}
 }

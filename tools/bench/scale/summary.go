@@ -19,6 +19,8 @@ type summary struct {
 	Boats    int               `json:"boats"`
 	Scripts  map[string]script `json:"scripts"`
 	Steps    []stepSummary     `json:"steps"`
+	Cuts     []string          `json:"cut_short,omitempty"`
+	Outside  []string          `json:"outside,omitempty"`
 	Verdict  *verdict          `json:"verdict,omitempty"`
 }
 
@@ -40,16 +42,24 @@ type stepSummary struct {
 	Minutes   []minute          `json:"minutes,omitempty"`
 	HasLag    bool              `json:"has_lag,omitempty"`
 	Marks     []string          `json:"marks,omitempty"`
-	// Cut has the figures of the large calls that were under way while a site was cut off.
+	Struck    int               `json:"stations_struck,omitempty"`
+	// Cut has the figures of the calls that were under way while a site was cut off.
 	Cut map[string]spread `json:"cut,omitempty"`
+
+	Offer      *offer      `json:"offer,omitempty"`
+	Timelines  []string    `json:"timelines,omitempty"`
+	Epochs     []string    `json:"-"`
+	Elections  int         `json:"elections,omitempty"`
+	Suspicions []suspicion `json:"suspicions,omitempty"`
 }
 
-// A minute has the greatest values from the start of one burst to that of the next.
+// A minute has the greatest values in one minute of a step.
 type minute struct {
 	Lag   float64 `json:"checkpoint_lag_s"`
 	Inbox float64 `json:"inbox_runs"` // of one station
-	// Backlog is the large calls that still had no root at its end.
+	// Backlog is the large calls that were due, but still had no root at its end.
 	Backlog float64 `json:"backlog"`
+	Begun   float64 `json:"begun"` // large calls
 }
 
 // A spread describes some values.
@@ -97,6 +107,8 @@ func (r *record) summarize() *summary {
 	s := &summary{
 		Records: l.Data.Records, Machines: len(l.Stations) + len(l.Harbours), Stations: len(l.Stations), Boats: len(l.Harbours) * l.Boats, Scripts: r.scripts,
 	}
+	s.Cuts, s.Outside = r.cuts, r.compareOutside()
+	sequencer := -1
 	for _, name := range r.steps {
 		script := r.scripts[takeOf(name)]
 		step := stepSummary{Name: name, Start: r.barriers[name+"/begin"].At}
@@ -115,6 +127,9 @@ func (r *record) summarize() *summary {
 		early.addUsage(r.usage[name+untilRoot])
 		step.UntilRoot = early.Stations
 		step.addMarks(r)
+		step.addEvents(r, &sequencer)
+		step.addTimelines(r)
+		step.addOffer(r, script)
 		s.Steps = append(s.Steps, step)
 	}
 	return s
@@ -137,9 +152,9 @@ func (s *stepSummary) addMinutes(r *record, every time.Duration) {
 		if c.Step != s.Name || c.Began.IsZero() || !c.large() {
 			continue
 		}
-		at(c.Began)
+		at(c.Began).Begun++
 		for t := s.Start.Add(every); t.Before(cmp.Or(c.Synced, c.ended())); t = t.Add(every) {
-			if c.Began.Before(t) {
+			if cmp.Or(c.Due, c.Began).Before(t) {
 				at(t.Add(-every)).Backlog++
 			}
 		}
@@ -150,12 +165,11 @@ func (s *stepSummary) addMinutes(r *record, every time.Duration) {
 func (s *stepSummary) addMarks(r *record) {
 	var cut mark
 	times := figures{}
-	for _, m := range r.marks {
-		after := m.At.Sub(s.Start).Seconds()
-		if after < 0 || after > s.Seconds {
-			continue
+	s.Struck = len(r.struck(s))
+	for _, m := range r.phaseMarks(s) {
+		if after := m.At.Sub(s.Start).Seconds(); after >= 0 && after <= s.Seconds {
+			times.add(m.Text, after)
 		}
-		times.add(m.Text, after)
 		if strings.HasPrefix(m.Text, "cut ") {
 			cut = m
 		} else if m.Text == "heal" && cut.Text != "" {
@@ -172,11 +186,13 @@ func (s *stepSummary) addCut(calls []*call, cut mark, healed time.Time) {
 	f := figures{}
 	for _, c := range calls {
 		switch {
-		case c.Step != s.Name || !c.large() || c.Began.After(healed) || c.ended().Before(cut.At):
+		case c.Step != s.Name || c.Began.After(healed) || c.ended().Before(cut.At):
 		case "cut "+c.Site == cut.Text:
 			f.add("own_after_heal_s", c.ended().Sub(healed).Seconds())
-		default:
+		case c.large():
 			f.add("others_s", c.Seconds)
+		default:
+			f.add("others_small_s", c.Seconds)
 		}
 	}
 	s.Cut = f.spreads()
@@ -246,36 +262,66 @@ func (f figures) addCall(c *call, s script) {
 	f.add("done", map[bool]float64{true: 1}[c.Error == ""])
 	if c.Root != "" {
 		f.add("sync_s", c.Synced.Sub(c.Began).Seconds())
+		f.add("edits", float64(c.Edits))
 		f.add("not_fresh", map[bool]float64{false: 1}[c.Fresh])
 	}
 	if c.Commit != "" {
 		f.add("keep_s", c.KeepSeconds)
 		f.add("commit_s", c.CommitSeconds)
 		f.add("corrections", float64(c.Corrections))
-		f.add("uncorrected", map[bool]float64{true: 1}[c.Corrections == 0])
+		f.add("uncorrected", map[bool]float64{true: 1}[c.Uncorrected > 0])
 	}
-	if c.Filter == nil {
+	if c.Answer != nil {
+		f.add("query_s", c.Seconds-c.Synced.Sub(c.Began).Seconds())
+		f.add("results", float64(c.Answer.Records))
+	}
+	if c.Answer == nil || c.Unsized {
 		return
 	}
 	u, d := float64(c.U)/megabyte, float64(c.D)/megabyte
-	floor := 8 * (u/s.Up + d/s.Down)
-	f.add("floor_s", floor)
-	f.add("over_1.5_floor_s", c.Seconds-1.5*floor)
-	f.add("over_1.25_floor_s", c.Seconds-1.25*floor)
-	if c.Answer == nil {
-		return
-	}
-	f.add("query_s", c.Seconds-c.Synced.Sub(c.Began).Seconds())
-	f.add("results", float64(c.Answer.Records))
+	f.add("floor_s", 8*(u/s.Up+d/s.Down))
 	f.add("u_mb", u)
 	f.add("d_mb", d)
 	if !s.Shape { // so no bytes were counted
 		return
 	}
+	f.add("upload_s", c.UploadSeconds)
 	f.add("up_mb", float64(c.Up)/megabyte)
 	f.add("down_mb", float64(c.Down)/megabyte)
 	f.add("query_down_mb", float64(c.QueryDown)/megabyte)
 	f.add("up_of_bound", float64(c.Up)/megabyte/(1.5*u+1))
 	f.add("down_of_bound", float64(c.Down)/megabyte/(2*d+1))
 	f.add("down_of_bound "+string(c.Shape), float64(c.Down)/megabyte/(2*d+1))
+}
+
+// compareOutside sets each reading from outside beside the stations' own gauges of the half minute that it covers.
+func (r *record) compareOutside() (lines []string) {
+	const covers = 30 // seconds
+	for _, o := range r.outside {
+		f, during := figures{}, ""
+		for _, step := range r.steps {
+			for _, u := range r.usage[step] {
+				machine := figures{}
+				for _, g := range u.Gauges {
+					if ago := o.At.Unix() - g.At; u.Station && ago >= 0 && ago < covers {
+						machine.add("own", g.Own)
+						machine.add("busy", g.Busy)
+						during = step
+					}
+				}
+				for name, s := range machine.spreads() {
+					f.add(name, s.Mean)
+				}
+			}
+		}
+		line := fmt.Sprintf("At %s the host gave the median machine %g%% of CPU and %g%% of memory. ", o.At.Format(time.TimeOnly), o.CPU, o.Memory)
+		if inside := f.spreads(); during == "" {
+			line += "No timed step has gauges of that time."
+		} else {
+			line += fmt.Sprintf("In %s, the median station's machine was %.0f%% busy by its own count, and the station took %.0f%%. So the network and the host took %.0f%% of a core.",
+				during, inside["busy"].P50, inside["own"].P50, o.CPU-inside["own"].P50)
+		}
+		lines = append(lines, line)
+	}
+	return lines
 }

@@ -48,15 +48,15 @@ func (s *stepSummary) total(figure string, kinds ...string) (sum float64) {
 // done counts the calls that ended well.
 func (s *stepSummary) done(kinds ...string) float64 { return math.Round(s.total("done", kinds...)) }
 
-// slowest returns the time of the slowest call.
-func (s *stepSummary) slowest() (seconds float64) {
+// slowest returns the time of the slowest call of some kinds.
+func (s *stepSummary) slowest(kinds ...string) (seconds float64) {
 	if s == nil {
 		return math.NaN()
 	}
-	for _, f := range s.Calls {
-		seconds = max(seconds, f["seconds"].Max)
+	for _, kind := range kinds {
+		seconds = max(seconds, s.Calls[kind]["seconds"].Max, s.Calls[kind+withFilters]["seconds"].Max)
 	}
-	return seconds
+	return cmp.Or(seconds, math.NaN())
 }
 
 func (s *summary) printTargets(w io.Writer, step *stepSummary) {
@@ -64,12 +64,12 @@ func (s *summary) printTargets(w io.Writer, step *stepSummary) {
 	script, stations := s.Scripts[take], step.Stations
 	switch name {
 	case "load":
-		seconds := step.Seconds
+		seconds, records := step.Seconds, step.total("edits", kindLoad)
 		if tenth := s.takeStep(take + "/tenth-load"); tenth != nil && seconds > 0 {
-			seconds += tenth.Seconds
+			seconds, records = seconds+tenth.Seconds, records+tenth.total("edits", kindLoad)
 		}
-		fmt.Fprintf(w, "  all records took %.0f s, without the pause\n", seconds)
-		atLeast(w, "records a second", math.Round(float64(s.Records)/seconds), 100_000)
+		atLeast(w, "million records loaded", math.Round(records)/1e6, float64(s.Records)/1e6)
+		atLeast(w, "records a second", math.Round(records/seconds), 600_000)
 		step.printMinutes(w, 0)
 	case "copies":
 		fmt.Fprintf(w, "  %.0f MB on a mean station, in %.0f segments\n", stations["disk_mb"].Mean, stations["segments"].Mean)
@@ -82,64 +82,77 @@ func (s *summary) printTargets(w io.Writer, step *stepSummary) {
 		}
 	case "ageing":
 		atLeast(w, "small commits", step.done(kindAgeing), float64(script.Ageing))
-	case "calls":
-		s.printBursts(w, step, script)
-	case "herd-same", "herd-different":
+	case "burst", "filters":
+		step.printCounts(w, script.Burst, script.Small)
+		atMost(w, "the slowest large call, s", step.slowest(largeKinds...), map[string]float64{"burst": 35, "filters": 30}[name])
+		atMost(w, "the slowest small call, s", step.slowest(kindSmall), 3)
+		s.printCosts(w, step)
+	case "slow", "thin", "slow-thin", "silent", "cut", "power":
+		step.printCounts(w, script.Burst, script.Small)
+		s.printFault(w, step, name)
+	case "steady":
+		if step.Offer != nil {
+			step.printCounts(w, step.Offer.Planned, 0)
+			step.Offer.print(w, script)
+			step.printMinutes(w, int(step.Offer.Minutes))
+		}
+	case "herd", "herd-many":
 		atLeast(w, "boats that had their answer", step.done(kindHerd), float64(s.Boats))
-		atMost(w, "p99 s", step.Calls[kindHerd]["seconds"].measured().P99, 20)
+		atMost(w, "p99 s", step.Calls[kindHerd]["seconds"].measured().P99, 30)
 		atMost(w, "most that a station sent over the mean", stations["sent_mb"].Max/stations["sent_mb"].Mean, 3)
-		atMost(w, "a boat's CPU s, median", step.Calls[kindHerd]["boat_cpu_s"].measured().P50, 1.5)
-	case "silent-station", "silent-sequencer":
-		atLeast(w, "calls that ended well", step.done(kindSurvey, kindScattered), float64(script.Burst))
-		atLeast(w, "stations that were paused", float64(len(step.Marks)), 1)
-		atMost(w, "the slowest call, s more than without faults", step.slowest()-s.sibling(step, "calls").slowest(), 8)
-	case "faults":
-		atLeast(w, "calls that ended well", step.done(kindSurvey, kindScattered), float64(script.FaultCalls))
-		atLeast(w, "large calls under way in the site that was cut off", float64(step.Cut["own_after_heal_s"].N), 1)
-		atMost(w, "s from the heal to the end of the last of those", step.Cut["own_after_heal_s"].measured().Max, 30)
-		atMost(w, "other sites' slowest call, over the slowest without faults", step.Cut["others_s"].measured().Max/s.sibling(step, "calls").slowest(), 2)
-		step.printMinutes(w, 0)
 	}
 	if size, kind, lone := strings.Cut(name, "lone-"); lone && slices.Contains(loneKinds, kind) && step.Seconds > 0 {
 		s.printLone(w, step, kind, size == "")
 	}
 }
 
-func (s *summary) printBursts(w io.Writer, step *stepSummary, script script) {
-	large := step.done(kindSurvey, kindScattered)
-	atLeast(w, "large calls that ended well", large, float64(script.Calls))
-	atMost(w, "large calls that found no records left to correct", math.Round(step.total("uncorrected", kindSurvey, kindScattered)), 0)
-	for _, kind := range slices.Sorted(maps.Keys(step.Calls)) {
-		f := step.Calls[kind]
-		if kind == kindSmall {
-			atLeast(w, "small calls that ended well", step.done(kind), float64(script.Small))
-			atMost(w, "small, p99 s", f["seconds"].P99, 3)
-			continue
-		}
-		limit := 15.0
-		if strings.HasPrefix(kind, kindSurvey) && !script.Moves && !script.HotSpot && script.Payload == 0 {
-			limit = 10
-		}
-		atMost(w, kind+", p99 of time - 1.5 F", f["over_1.5_floor_s"].P99, limit)
-		if kind == kindSurvey+withFilters {
-			atMost(w, kind+", p99 of time - 1.25 F", f["over_1.25_floor_s"].P99, 5)
-		}
-		atMost(w, kind+", most up over 1.5 U + 1 MB", f["up_of_bound"].measured().Max, 1)
-		atMost(w, kind+", most down over 2 D + 1 MB", f["down_of_bound"].measured().Max, 1)
+func (s *stepSummary) printCounts(w io.Writer, large, small int) {
+	atLeast(w, "calls that ended well", s.done(loneKinds...), float64(large+small))
+	if short := math.Round(s.total("uncorrected", largeKinds...)); short > 0 {
+		atMost(w, "large calls that found too few records to correct, and added more instead", short, 0)
 	}
-	if copies := s.takeStep(step.Name + "-tally"); copies != nil {
+}
+
+// printFault judges a burst with a fault against the one without.
+func (s *summary) printFault(w io.Writer, step *stepSummary, name string) {
+	atLeast(w, "stations that the fault struck", float64(step.Struck), float64(max(1, map[string]int{"slow-thin": 2, "power": s.Stations / 10}[name])))
+	without := s.sibling(step, "burst")
+	large, small := step.slowest(largeKinds...), step.slowest(kindSmall)
+	limits, where := [2]float64{5, 3}, ""
+	switch name {
+	case "silent":
+		limits = [2]float64{10, 10}
+	case "power": // its target is that calls don't stop, which is taken to mean that they lose no more than to a site's cut
+		limits = [2]float64{10, 10}
+	case "cut":
+		limits, where = [2]float64{10, 10}, " in another site"
+		large, small = step.Cut["others_s"].measured().Max, step.Cut["others_small_s"].measured().Max
+		atMost(w, "s from the heal to the end of the last call in the site that was cut off", step.Cut["own_after_heal_s"].measured().Max, 30)
+	}
+	atMost(w, "the slowest large call"+where+", s more than without a fault", large-without.slowest(largeKinds...), limits[0])
+	atMost(w, "the slowest small call"+where+", s more than without a fault", small-without.slowest(kindSmall), limits[1])
+}
+
+func (s *summary) printCosts(w io.Writer, step *stepSummary) {
+	for _, kind := range slices.Sorted(maps.Keys(step.Calls)) {
+		if f := step.Calls[kind]; kind != kindSmall {
+			atMost(w, kind+", most up over 1.5 U + 1 MB", f["up_of_bound"].measured().Max, 1)
+			atMost(w, kind+", most down over 2 D + 1 MB", f["down_of_bound"].measured().Max, 1)
+		}
+	}
+	if copies := s.takeStep(step.Name + "-tally"); copies != nil && strings.HasSuffix(step.Name, "/burst") {
+		large := step.done(largeKinds...)
 		sum := func(figure string) float64 { return step.Stations[figure].sum() + copies.Stations[figure].sum() }
 		fmt.Fprintf(w, "  for each large call, until the stations were quiet: %.1f s of their CPU, %.0f MB between them, %.0f MB written\n",
 			sum("cpu_s")/large, (sum("received_mb")-step.total("up_mb", loneKinds...))/large, sum("written_mb")/large)
 	}
-	step.printMinutes(w, script.Calls/script.Burst)
 }
 
-// printMinutes lists the gauges, and judges whether they grow over some bursts.
-func (s *stepSummary) printMinutes(w io.Writer, bursts int) {
-	series := figures{}
+// printMinutes lists the gauges, and judges whether they grow over so many minutes.
+func (s *stepSummary) printMinutes(w io.Writer, minutes int) {
+	series, begun := figures{}, []float64{}
 	for _, m := range s.Minutes {
-		if s.HasLag {
+		if begun = append(begun, m.Begun); s.HasLag {
 			series.add("checkpoint lag in s", m.Lag)
 		}
 		series.add("runs in a station's inbox", m.Inbox)
@@ -147,13 +160,16 @@ func (s *stepSummary) printMinutes(w io.Writer, bursts int) {
 			series.add("large calls still without a root", m.Backlog)
 		}
 	}
+	if minutes > 0 {
+		fmt.Fprintf(w, "  large calls begun, each minute: %v\n", begun)
+	}
 	for _, name := range slices.Sorted(maps.Keys(series)) {
 		values := series[name]
 		fmt.Fprintf(w, "  %s, each minute: %v\n", name, values)
 		// The first minute starts from rest, so it is left out. The slack is for the noise of small counts.
-		if n := min(bursts, len(values)); n >= 3 {
+		if n := min(minutes, len(values)); n >= 3 {
 			early, late := slices.Max(values[1:(n+1)/2]), slices.Max(values[(n+1)/2:n])
-			atMost(w, name+", in the later half of the bursts", late, 1.25*early+2)
+			atMost(w, name+", in the later half", late, 1.25*early+2)
 		}
 	}
 }

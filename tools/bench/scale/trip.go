@@ -4,7 +4,6 @@ package scale
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/oracle"
 	"tidewater/tools/internal/survey"
 )
@@ -50,53 +50,76 @@ func (t *trip) do(stage func() error) bool {
 	return t.Error == ""
 }
 
-// write keeps what a voyage corrects, and commits it: at sea, if the boat is to go there.
+// write fetches what a voyage corrects, and commits it. Then the boat goes to sea, if it is to.
 func (t *trip) write(ctx context.Context, v voyage, atSea bool) error {
-	t.Voyage = v.Number
+	t.Voyage, t.Edits = v.Number, v.Edits
+	began := time.Now()
+	if err := t.fetch(ctx, t.m.worlds.plot(v).Keep); err != nil {
+		return err
+	}
+	t.KeepSeconds = time.Since(began).Seconds()
+	commit := func() error { return t.commit(ctx, v, atSea && !t.Unsized) }
+	if !atSea {
+		return commit()
+	}
+	if err := t.m.heavy(commit); err != nil {
+		return err
+	}
+	return t.link.setOnline(false)
+}
+
+func (t *trip) commit(ctx context.Context, v voyage, sized bool) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	edits, err := t.m.worlds.edits(v)
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	if err := t.keep(ctx, edits.Keep); err != nil {
-		return err
-	}
-	t.KeepSeconds = time.Since(began).Seconds()
-	var text bytes.Buffer
-	v.putMarker(&text)
-	t.m.worlds.world(v).WriteEdits(&text, edits.Edits) // to memory
 	for _, e := range edits.Edits {
 		if e.Record.Serial < t.m.Records {
 			t.Corrections++
 		}
 	}
-	if atSea {
-		if t.U, err = survey.ZstdSize(ctx, bytes.NewReader(text.Bytes())); err != nil {
-			return err
-		}
-		if err := t.link.setOnline(false); err != nil {
+	t.Uncorrected = t.m.worlds.corrections(v) - t.Corrections
+	text := func(out io.Writer) {
+		v.putMarker(out)
+		t.m.worlds.world(v).WriteEdits(out, edits.Edits)
+	}
+	if sized {
+		if t.U, err = pipe(text, func(in io.Reader) (int64, error) { return survey.ZstdSize(ctx, in) }); err != nil {
 			return err
 		}
 	}
-	began = time.Now()
-	r, err := t.peer.Commit(ctx, text.Bytes())
-	if err != nil {
-		return err
-	}
-	t.call.Commit, t.CommitSeconds = r.Root, time.Since(began).Seconds()
-	_, err = t.Output(ctx, "release")
+	_, err = t.feed(ctx, text, "commit")
 	return err
 }
 
-func (t *trip) keep(ctx context.Context, filters []survey.Filter) error {
+// feed makes the trip's commit, with a command that reads the text.
+func (t *trip) feed(ctx context.Context, text func(io.Writer), command string) (fleet.Report, error) {
+	began := time.Now()
+	r, err := pipe(text, func(in io.Reader) (fleet.Report, error) { return t.Feed(ctx, in, command, "-") })
+	t.call.Commit, t.CommitSeconds = r.Root, time.Since(began).Seconds()
+	return r, err
+}
+
+// pipe has read take what write gives. A write fails only if read has, which then says why.
+func pipe[T any](write func(io.Writer), read func(io.Reader) (T, error)) (T, error) {
+	in, out := io.Pipe()
+	defer in.Close()
+	go func() {
+		write(out)
+		out.Close()
+	}()
+	return read(in)
+}
+
+// fetch brings records into the boat's cache.
+func (t *trip) fetch(ctx context.Context, filters []survey.Filter) error {
 	var g errgroup.Group
 	g.SetLimit(sideBySide)
 	for _, f := range filters {
-		g.Go(func() error {
-			t.Query(ctx, "", f, nil) // only to fetch: a peer makes its keeps one at a time
-			_, err := t.insist(ctx, append([]string{"keep"}, f.Args()...)...)
-			return err
-		})
+		g.Go(func() error { return retry(ctx, nil, func() error { return t.Query(ctx, "", f, nil) }) })
 	}
 	return g.Wait()
 }
@@ -116,14 +139,16 @@ func (t *trip) makeCall(ctx context.Context) error {
 	if err := t.link.setOnline(true); err != nil {
 		return err
 	}
-	if err := retry(ctx, &t.call, func() error { return t.sync(ctx) }); err != nil || t.Filter == nil {
+	var err error
+	t.UploadSeconds, err = t.link.timeUpload(func() error { return retry(ctx, &t.call, func() error { return t.sync(ctx) }) })
+	if err != nil || t.Filter == nil {
 		return err
 	}
 	if t.synced != nil {
 		go t.synced()
 	}
 	_, synced := t.link.traffic()
-	err := retry(ctx, &t.call, func() error {
+	err = retry(ctx, &t.call, func() error {
 		answer, err := os.Create(t.answerPath())
 		if err != nil {
 			return err
@@ -164,8 +189,9 @@ func (t *trip) tally(ctx context.Context) error {
 	if _, err := answer.Seek(0, io.SeekStart); err != nil || lines.Err() != nil {
 		return errors.Join(err, lines.Err())
 	}
-	t.Answer = &sum
-	t.D, err = survey.ZstdSize(ctx, answer)
+	if t.Answer = &sum; !t.Unsized {
+		t.D, err = survey.ZstdSize(ctx, answer)
+	}
 	return err
 }
 
@@ -180,10 +206,24 @@ func (m *machine) readMarkers(ctx context.Context, p *peer, root string) (row ro
 		if err == nil { // peers that agree write the same note
 			row = rootRow{root, holds}
 			m.post(rootTopic, fmt.Sprint(root, " ", crc32.ChecksumIEEE(holds)), row)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.known[root], m.held = true, m.held.with(row)
 		}
 		return err
 	})
 	return row, err
+}
+
+// learn reads a root's markers, unless a boat of this machine has. It returns the voyages that are known to be ashore.
+func (m *machine) learn(ctx context.Context, p *peer, root string) (rootRow, error) {
+	m.mu.Lock()
+	known, held := m.known[root], m.held
+	m.mu.Unlock()
+	if known || root == "" {
+		return held, nil
+	}
+	return m.readMarkers(ctx, p, root)
 }
 
 func (m *machine) readAllMarkers(ctx context.Context, p *peer, roots []string) error {
@@ -198,29 +238,31 @@ func (m *machine) readAllMarkers(ctx context.Context, p *peer, roots []string) e
 	return g.Wait()
 }
 
+// account records all that the judge needs of a call that is over, and leaves the boat in reach of every station.
+func (t *trip) account(ctx context.Context) error {
+	err := errors.Join(t.link.setOnline(true), t.link.bar(nil))
+	if t.Answered {
+		t.do(func() error { return t.m.heavy(func() error { return t.tally(ctx) }) })
+	}
+	_, unread := t.m.learn(ctx, t.peer, t.Root)
+	return errors.Join(err, unread)
+}
+
 // tallyAll runs once every call is over, so that it takes no core from one. With awaitShore the
 // stations finish their copies meanwhile, so that the step's usage has the rest of the calls' cost.
 func (m *machine) tallyAll(ctx context.Context, name string, trips []*trip, awaitShore bool) {
-	m.chore(ctx, name+"-tally", func(ctx context.Context, s step) (err error) {
-		read := map[string]bool{"": true}
+	m.chore(ctx, name+"-tally", func(ctx context.Context, s step) error {
+		var g errgroup.Group
+		g.SetLimit(sideBySide)
 		for _, t := range trips {
-			if t == nil {
-				continue
+			if t != nil {
+				g.Go(func() error { return t.account(ctx) })
 			}
-			err = errors.Join(err, t.link.setOnline(true))
-			if !read[t.Root] {
-				read[t.Root] = true
-				_, failed := m.readMarkers(ctx, t.peer, t.Root)
-				err = errors.Join(err, failed)
-			}
-			if t.Answered {
-				t.do(func() error { return t.tally(ctx) })
-			}
-			err = errors.Join(err, t.link.bar(nil))
 		}
+		err := g.Wait()
 		if m.flush(ctx); !awaitShore {
 			return err
 		}
-		return errors.Join(err, m.awaitQuiet(ctx, s))
+		return errors.Join(err, m.inTime(m.awaitQuiet)(ctx, s))
 	})
 }

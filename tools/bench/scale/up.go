@@ -6,10 +6,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/tools/internal/cli"
 	"tidewater/tools/internal/fleet"
@@ -59,7 +63,7 @@ func (m *machine) awaitRoster(ctx context.Context, _ step) error {
 		return err
 	}
 	return m.peers[0].await(ctx, func(status fleet.Report) string {
-		if len(status.Peers) < len(serving) {
+		if m.leads = status.Coordinator == status.Peer; len(status.Peers) < len(serving) {
 			return fmt.Sprintf("knows %d of %d stations", len(status.Peers), len(serving))
 		}
 		return ""
@@ -139,12 +143,11 @@ func (m *machine) load(ctx context.Context) {
 
 // loadSlices loads the first tenth, which a tenth of the boats have, or all the records.
 func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
-	defer m.watch(ctx)()
 	boats := m.allBoats()
-	early, over, limit := (len(boats)+9)/10, m.LoadOver, m.LoadLimit
+	early, over := (len(boats)+9)/10, m.LoadOver
 	waves := []wave{{Name: "tenth", Count: early, Tenth: true}, {Name: kindLoad, Count: len(boats) - early}}
 	if tenth {
-		boats, over, limit = boats[:early], over/10, limit/4
+		boats, over = boats[:early], over/10
 	}
 	var voyages []voyage
 	plan := func(ctx context.Context) error {
@@ -156,24 +159,31 @@ func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
 	}
 	deliver := func(ctx context.Context, s step, p *peer, v voyage) {
 		t, done := m.newTrip(s.name, kindLoad, p), fmt.Sprint("slice-", v.Number)
-		if m.did(done + ".settled") {
+		if t.Edits = int(v.Hi - v.Lo); m.did(done + ".settled") {
 			return
 		}
-		if m.did(done) || t.do(func() error { return t.load(ctx, v) }) {
+		if m.did(done) || t.do(func() error { return m.heavy(func() error { return t.load(ctx, v) }) }) {
 			if m.note(done); t.do(func() error { return t.makeCall(ctx) }) {
 				m.note(done + ".settled")
+				m.flush(ctx)
+				return
 			}
 		}
+		m.leaveOut(v)
 	}
-	m.step(ctx, name, over+limit, func(ctx context.Context, s step) error {
+	m.step(ctx, name, m.allowed+m.Limit, func(ctx context.Context, s step) error {
 		if err := plan(ctx); err != nil {
 			return err
 		}
-		return m.each(boats, func(i int, p *peer) error {
-			s.wait(ctx, over*time.Duration(i)/time.Duration(len(boats)))
-			deliver(ctx, s, p, voyages[i])
-			return nil
+		m.admit(ctx, s, boats, over, func(i int, inTime bool) {
+			if inTime {
+				deliver(ctx, s, m.peers[boats[i].slot], voyages[i])
+			} else if !m.did(fmt.Sprint("slice-", voyages[i].Number, ".settled")) {
+				m.leaveOut(voyages[i])
+				m.cutShort(ctx, "fell behind, and some slices were left out")
+			}
 		})
+		return nil
 	})
 
 	// Every scattered call corrects records of every slice with random ids, and would fail
@@ -210,18 +220,44 @@ func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
 	})
 }
 
+// admit has some of this machine's boats load at a time. A slice that has been imported will settle even if its sync is
+// stopped. So a load is cut short here, by not beginning those that would end after the deadline if they took as long as the last.
+func (m *machine) admit(ctx context.Context, s step, boats []berth, over time.Duration, load func(i int, inTime bool)) {
+	var g errgroup.Group
+	var took atomic.Int64
+	width, begun := (m.Boats*m.Loading+99)/100, 0
+	g.SetLimit(width)
+	// The order is random, so that the slices left out are of both kinds of id.
+	for _, i := range rand.New(rand.NewPCG(m.Seed, 0)).Perm(len(boats)) {
+		if boats[i].machine != m.Index {
+			continue
+		}
+		s.wait(ctx, over*time.Duration(min(begun, width)*len(boats)+i)/time.Duration((width+1)*len(boats)))
+		begun++
+		g.Go(func() error {
+			began := time.Now()
+			inTime := began.Add(time.Duration(took.Load())).Before(m.deadline)
+			if load(i, inTime); inTime {
+				took.Store(int64(time.Since(began)))
+			}
+			return nil
+		})
+	}
+	g.Wait() // each trip has recorded its own failure
+}
+
+// leaveOut tells later voyages to correct no record of a slice.
+func (m *machine) leaveOut(v voyage) {
+	name := fmt.Sprint("unloaded/", v.Number)
+	m.post(waveTopic, name, wave{Name: name, Unloaded: []int{v.Number}})
+}
+
 func (t *trip) load(ctx context.Context, v voyage) error {
-	in, out := io.Pipe()
-	defer in.Close()
-	go func() {
-		// A write fails only if the import has, which then says why.
+	t.Voyage = v.Number
+	r, err := t.feed(ctx, func(out io.Writer) {
 		t.m.worlds.eachPart(v, func(w *survey.World, lo, hi int64) { w.WriteRecords(out, lo, hi) })
 		fmt.Fprintln(out, v.marker())
-		out.Close()
-	}()
-	began := time.Now()
-	r, err := t.Feed(ctx, in, "import", "-")
-	t.Voyage, t.call.Commit, t.CommitSeconds = v.Number, r.Root, time.Since(began).Seconds()
+	}, "import")
 	if want := v.Hi - v.Lo + 1; err == nil && r.Records != want {
 		return fmt.Errorf("import reports %d records, but was given %d", r.Records, want)
 	}
@@ -234,10 +270,20 @@ func (m *machine) awaitCopies(ctx context.Context, _ step) error {
 		return nil
 	}
 	return m.peers[0].await(ctx, func(status fleet.Report) string {
-		if !status.Replicated || status.Unsettled > 0 || status.CheckpointLag > 0 {
+		if m.leads = status.Coordinator == status.Peer; !status.Replicated || status.Unsettled > 0 || status.CheckpointLag > 0 {
 			return fmt.Sprintf("has replicated=%v, %d runs unsettled and a checkpoint %.0f s old", status.Replicated, status.Unsettled, status.CheckpointLag)
 		}
 		return ""
+	})
+}
+
+// awaitSettled waits until a station has nothing to settle.
+func (m *machine) awaitSettled(ctx context.Context) error {
+	if !m.Station {
+		return nil
+	}
+	return m.peers[0].await(ctx, func(status fleet.Report) string {
+		return map[bool]string{true: "has runs to settle"}[status.Unsettled > 0]
 	})
 }
 

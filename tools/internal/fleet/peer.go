@@ -43,6 +43,8 @@ type Peer struct {
 	Detached bool `json:"detached,omitempty"`
 	PID      int  `json:"pid,omitempty"` // of the last serving process
 
+	// Log, if set, takes the place of the file beside the folder.
+	Log string `json:"log,omitempty"`
 	// Env is added to the environment of the serving process.
 	Env []string `json:"-"`
 	// Timeout, if set, is every command's --timeout.

@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ const (
 var readyLine = regexp.MustCompile(`(?m)^ready (\S+).*\n`)
 
 // LogPath is the file that takes the serving process's output.
-func (p *Peer) LogPath() string { return p.Dir + ".log" }
+func (p *Peer) LogPath() string { return cmp.Or(p.Log, p.Dir+".log") }
 
 // Serve starts the peer and waits until it is ready.
 //
