@@ -51,6 +51,9 @@ func (b burst) play(m *machine, ctx context.Context) {
 			return probes.each(func(p *probe) error { return p.drive(ctx, s.start.Add(m.FaultsFor)) })
 		})
 		err := m.inTime(func(ctx context.Context, s step) error { return b.call(ctx, m, s, trips) })(ctx, s)
+		if b.cued {
+			s.wait(ctx, m.FaultsFor) // so that the fault doesn't reach into the next phase
+		}
 		return errors.Join(err, g.Wait())
 	})
 	if b.probed {

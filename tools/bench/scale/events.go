@@ -103,6 +103,8 @@ type suspicion struct {
 // addEvents sums the stations' logs up. The sequencer is the station that last settled an epoch, or -1.
 func (s *stepSummary) addEvents(r *record, sequencer *int) {
 	struck, listed := r.struck(s), map[suspicion]int{}
+	take := takeOf(s.Name)
+	restarted := r.scripts[take].Restart && r.steps[slices.IndexFunc(r.steps, func(step string) bool { return takeOf(step) == take })] == s.Name
 	for _, e := range r.events(s.Name) {
 		after := e.At.Sub(s.Start).Seconds()
 		if e.Kind == settled || e.Kind == epochFailed {
@@ -114,7 +116,7 @@ func (s *stepSummary) addEvents(r *record, sequencer *int) {
 			continue
 		}
 		suspect := r.stationWithID(e.Of)
-		key := suspicion{Station: stationName(suspect), Kind: e.Kind, False: !struck[suspect] && !struck[e.by]}
+		key := suspicion{Station: stationName(suspect), Kind: e.Kind, False: !restarted && !struck[suspect] && !struck[e.by]}
 		if listed[key] == 0 {
 			s.Suspicions = append(s.Suspicions, suspicion{key.Station, key.Kind, key.False, after, 0, e.Text})
 			listed[key] = len(s.Suspicions)
