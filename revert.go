@@ -36,6 +36,7 @@ type RevertResult struct {
 type LeftAlone struct {
 	ID string `json:"id"`
 	// Fields has "_deleted" if the record has been deleted or brought back, and only "_out_of_reach" if it is that.
+	// "_undone" follows the latter if the row was taken back before. OutOfReach doesn't count such a record.
 	// It has "_crowded" if the record's values and conflicts are too large to bring back.
 	Fields []string `json:"fields"`
 }

@@ -63,6 +63,8 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	for _, left := range r.LeftAlone {
 		if slices.Equal(left.Fields, []string{revert.OutOfReachField}) {
 			a.hint("Left alone, as out of reach: %s", printable(left.ID))
+		} else if slices.Contains(left.Fields, revert.UndoneField) {
+			a.hint("Undone before, and any other record with its id is out of reach: %s", printable(left.ID))
 		} else if slices.Contains(left.Fields, revert.CrowdedField) {
 			a.hint("Left alone, as its values and conflicts are too large to bring back; history shows them: %s", printable(left.ID))
 		} else {

@@ -8,6 +8,7 @@ import { writeBack } from './writeback.js';
 const reasons = new Map([
   ['_deleted', 'Deleted or written whole since'],
   ['_out_of_reach', 'Not aboard'],
+  ['_undone', 'undone before'],
 ]);
 
 export class Undo {
@@ -24,7 +25,8 @@ export class Undo {
       link(id, () => this.onRecord(id)),
       (fields ?? []).map(name => reasons.get(name) ?? name).join(', '),
     ];
-    await panel(!result.left_alone_count ? 'Undone' : result.edits ? 'Partly undone' : 'Not undone', async () => [
+    const whole = !result.left_alone_count || undoneBefore(result.left_alone);
+    await panel(whole ? 'Undone' : result.edits ? 'Partly undone' : 'Not undone', async () => [
       ...describe(result).map(text => el('p', {}, text)),
       ...(await pagedTable(['Record', 'Left alone'], pagesOf(result.left_alone ?? [], 200), row)),
     ]);
@@ -39,14 +41,17 @@ export class Undo {
   }
 }
 
+const undoneBefore = listed => listed?.every(({ fields }) => fields?.includes('_undone'));
+
 function describe({ edits, left_alone: listed, left_alone_count: left, out_of_reach: waiting = 0 }) {
+  const written = left > waiting && !undoneBefore(listed);
   return [
     edits
       ? `That is undone by a new commit, which changes ${count(edits, 'record')}.`
       : left
         ? 'No record was changed.'
         : 'Nothing was left to undo.',
-    left > waiting && `In ${count(left - waiting, 'record')}, what was written since was left alone.`,
+    written && `In ${count(left - waiting, 'record')}, what was written since was left alone.`,
     waiting &&
       `${count(waiting, 'record')} can't be undone at sea. Press the same Undo again when a station is in reach.`,
     left > (listed?.length ?? 0) && `The first ${count(listed.length, 'record')} are listed.`,

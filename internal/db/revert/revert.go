@@ -55,6 +55,9 @@ const MaxListed = 1000
 // OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
 const OutOfReachField = "_out_of_reach"
 
+// UndoneField follows OutOfReachField if a pending revert has taken the row back, so that nothing waits for port.
+const UndoneField = "_undone"
+
 // CrowdedField is listed with the fields of a record that is left because it is too large to be restored by one edit.
 const CrowdedField = "_crowded"
 

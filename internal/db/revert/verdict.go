@@ -61,7 +61,9 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading)
 		return verdict{edit: record.NewSeen(id, nil)}, nil // so that the row counts when it comes again
 	case read.withdrawn && read.stored[now].Live(): // a later commit has brought the record back
 		return verdict{left: []string{record.DeletedField}}, nil
-	case e.op == record.Seen, read.withdrawn:
+	case read.withdrawn: // nothing is left to undo, but the shore may have a record under that id
+		return verdict{left: []string{OutOfReachField, UndoneField}}, nil
+	case e.op == record.Seen:
 		return verdict{}, nil
 	case read.whole:
 		u, err := r.reader.states(ctx, key, read)

@@ -59,7 +59,7 @@ func (v trip) adds(doc string) string {
 func (v trip) undoes(ctx context.Context, root string, edits int64, left string) string {
 	v.t.Helper()
 	r := Must(v.Revert(ctx, RevertOptions{Root: root}))
-	if r.Edits != edits || fmt.Sprint(r.LeftAlone) != left || r.OutOfReach != int64(strings.Count(left, "_out_of_reach")) {
+	if r.Edits != edits || fmt.Sprint(r.LeftAlone) != left || r.OutOfReach != int64(strings.Count(left, "[_out_of_reach]")) {
 		v.t.Errorf("the revert reports %+v, want %d edits and %s", r, edits, left)
 	}
 	return r.Root
@@ -154,7 +154,7 @@ func TestRevertAtSea(t *testing.T) {
 		v := sail(t, nil)
 		root := v.adds(westerly("new", 1))
 		v.undoes(none, root, 1, "[]")
-		v.undoes(none, root, 0, "[]")
+		v.undoes(none, root, 0, "[{new [_out_of_reach _undone]}]")
 		v.has()
 		v.returns()
 		v.undoes(Patient, root, 0, "[]")
@@ -165,9 +165,9 @@ func TestRevertAtSea(t *testing.T) {
 		v.undoes(none, root, 2, "[]")
 		v.Restart()
 		v.MustCollect()
-		v.undoes(Hasty, root, 0, "[]")
+		v.undoes(Hasty, root, 0, "[{new [_out_of_reach _undone]} {"+IDOf(219)+" [_out_of_reach _undone]}]")
 		v.imports(westerly("new", 2))
-		v.undoes(none, root, 0, "[{new [_deleted]}]")
+		v.undoes(none, root, 0, "[{new [_deleted]} {"+IDOf(219)+" [_out_of_reach _undone]}]")
 		v.returns(westerly("new", 2))
 	})
 	t.Run("rows_that_hid_the_shores", func(t *testing.T) {
