@@ -69,7 +69,7 @@ func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 // A splitFunc cuts a record, less its lists, and those lists into rows.
 type splitFunc func(record object, lists []itemList, emit rowFunc) error
 
-// chooseCore takes events for the core if that is wanted, or suits the records.
+// chooseCore takes events for the core if that is wanted, or if some of the records are known to have come so.
 func (a *Answer) chooseCore(wanted string, memory *scratch) (*extensionType, splitFunc, error) {
 	if wanted == occurrenceCore || wanted == "" && a.Records == 0 {
 		return occurrenceType, splitOccurrence, nil
@@ -82,7 +82,7 @@ func (a *Answer) chooseCore(wanted string, memory *scratch) (*extensionType, spl
 			events.obstacle)
 	case events.obstacle != "":
 		return occurrenceType, splitOccurrence, memory.err
-	case wanted == "" && !events.suitsRecords():
+	case wanted == "" && !a.Credits.Events && !events.traced:
 		return occurrenceType, splitOccurrence, err
 	}
 	return eventType, events.split, err

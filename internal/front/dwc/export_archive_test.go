@@ -25,6 +25,32 @@ func archived(t *testing.T, p *tidewater.Peer, how Publication) (path string, fi
 	return writeFile(t, "a.zip", content), z, tables[1:]
 }
 
+func TestArchiveExport_KeepsTheCoreThatCame(t *testing.T) {
+	const record = `{"occurrenceID":"a","eventID":"haul","parentEventID":"cruise","eventDate":"2020"}`
+	saved := func(core string) string {
+		path, _, _ := archived(t, newPeer(t, record), Publication{Core: core})
+		return path
+	}
+	flat := writeFile(t, "flat.csv", "occurrenceID,eventID,parentEventID\na,haul,cruise\n")
+	for name, c := range map[string]struct {
+		path, events, tables string
+	}{
+		"flat_table":      {flat, "", "Occurrence:1"},
+		"table_of_events": {flat, writeFile(t, "events.csv", "eventID,eventDate\nhaul,2020\n"), "Event:2 Occurrence:1"},
+		"occurrence_core": {saved(occurrenceCore), "", "Occurrence:1"},
+		"event_core":      {saved(eventCore), "", "Event:2 Occurrence:1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPeer(t)
+			_, err := Import(t.Context(), p, c.path, tidewater.ImportOptions{Message: "a survey"}, Options{Events: c.events})
+			must(t, err)
+			if _, _, tables := archived(t, p, Publication{}); tables != c.tables {
+				t.Errorf("the tables are %s", tables)
+			}
+		})
+	}
+}
+
 func TestArchiveExport(t *testing.T) {
 	const gear, length = `{"measurementType":"gear","eventID":"cruise"}`, `{"measurementValue":%d,"eventID":"haul"}`
 	inHaul := func(id, measurements string) string {

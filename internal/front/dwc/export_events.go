@@ -18,9 +18,8 @@ type eventSurvey struct {
 	memory   *scratch
 	obstacle string // why the records can't be put under events
 
-	hasTree     bool // there are parents, or events that are records, or rows about an event
-	hasOwnLists bool // occurrences have extensions besides measurements, which GBIF reads only under a core of them
-	mixed       bool // somewhere, records of one event differ in rows that name it. So such rows may be a record's own
+	traced bool // some record has what only a table of events leaves, which serves if its import has no mark
+	mixed  bool // somewhere, records of one event differ in rows that name it. So such rows may be a record's own
 }
 
 // The prefixes of keys in an eventSurvey's memory. An event's id follows, as JSON.
@@ -45,7 +44,20 @@ var eventTerms = sync.OnceValue(func() map[string]bool {
 	return of
 })
 
-func (s *eventSurvey) suitsRecords() bool { return s.hasTree || !s.hasOwnLists }
+// hasTraces reports whether a record is an event, names the events above its parent, or has rows that are copies of an
+// event's. A flat table may have any eventID and parentEventID, and an occurrence's own rows may all name its event.
+func hasTraces(record object, lists []itemList, lineage []string) bool {
+	return isEventRecord(record) || len(lineage) > 2 || slices.ContainsFunc(lists, func(l itemList) bool {
+		names := func(event string) bool {
+			return slices.ContainsFunc(l.rows, func(row object) bool { return row.get("eventID") == event })
+		}
+		return slices.ContainsFunc(lineage[1:], names) || names(lineage[0]) && names("")
+	})
+}
+
+func isEventRecord(record object) bool {
+	return record.text("basisOfRecord") == "Event" && !record.has("scientificName")
+}
 
 // lineageOf returns the ids of a record's event and of those above it, nearest first.
 func lineageOf(record object) []string {
@@ -68,6 +80,7 @@ func (s *eventSurvey) add(record object, lists []itemList) error {
 		s.obstacle = fmt.Sprintf("record %q has no eventID", clip(record.text(idField), 80))
 		return errEnough
 	}
+	s.traced = s.traced || hasTraces(record, lists, lineage)
 	for i, event := range lineage {
 		first := s.memory.get(firstKey+event) == ""
 		if first {
@@ -100,7 +113,6 @@ func (s *eventSurvey) link(event, parent string) {
 		return
 	}
 	s.memory.set(parentKey+event, parent)
-	s.hasTree = s.hasTree || parent != noParent
 	for n := 1; n < maxGenerations && parent != ""; n++ {
 		parent = s.memory.get(parentKey + parent)
 	}
@@ -110,10 +122,9 @@ func (s *eventSurvey) link(event, parent string) {
 }
 
 func (s *eventSurvey) agreeOnFields(event string, record object) {
-	if record.text("basisOfRecord") == "Event" && !record.has("scientificName") && s.memory.get(recordKey+event) == "" {
+	if isEventRecord(record) && s.memory.get(recordKey+event) == "" {
 		own := slices.Clone(record).without(idField).without("basisOfRecord").without(index.HigherEventsField)
 		s.memory.set(recordKey+event, record.get(idField)+"\x00"+string(own.appendJSON(nil)))
-		s.hasTree = true
 	}
 	fields := slices.DeleteFunc(slices.Clone(record), func(f field) bool { return !eventTerms()[f.name] })
 	text, agreed := string(fields.appendJSON(nil)), s.memory.get(agreedKey+event)
@@ -138,9 +149,8 @@ func (s *eventSurvey) agreeOnItems(event string, lists []itemList, first, ancest
 		for _, row := range l.rows {
 			switch row.get("eventID") {
 			case event:
-				text, s.hasTree = row.appendJSON(append(text, l.table.file...)), true
+				text = row.appendJSON(append(text, l.table.file...))
 			case "":
-				s.hasOwnLists = s.hasOwnLists || l.table != measurementsType
 				s.note(l.table.file + provenKey + event) // as this data set's rows about one record name no event
 			}
 		}

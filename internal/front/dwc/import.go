@@ -13,6 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/credit"
 )
 
 // Options say how to read a file. The zero value suits most.
@@ -88,7 +89,10 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	finish := func() error { return nil }
 	sum := &Summary{Format: src.format, Credit: src.credit}
 	message := how.Message
-	how.Message, how.NamedAfter = src.credit.Message(message), src.namedAfter(path, o)
+	if (src.data.events != nil || o.Events != "") && !src.data.occurrenceCore {
+		how.Message = credit.MarkEvents(message)
+	}
+	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
 	if o.update = how.Update; o.update {
 		o.NoMadeDates, sum.parts, sum.Credit = true, true, o.Credit // an export's credits are its records' already
 		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON

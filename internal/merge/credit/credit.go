@@ -53,6 +53,7 @@ func Parse(message string) (c Credit, rest string) {
 		return c, message
 	}
 	rest, _ = cutSources(withoutCredit(message))
+	rest, _ = cutEventsMark(rest)
 	return Credit{title, licence, citation}, rest
 }
 

@@ -24,6 +24,8 @@ type Credits struct {
 	Datasets []Dataset `json:"datasets"`
 	// Incomplete says that some records' commits were out of reach, so that a data set may be missing.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// Events says that some of the records were imported under a table of events.
+	Events bool `json:"-" cbor:"events,omitempty"`
 }
 
 // A Dataset is a credit, and how many of an answer's records it is for.
@@ -112,6 +114,7 @@ type note struct {
 	Credit      Credit
 	Sources     []source `cbor:",omitempty"` // whose credits they have instead
 	Copy        bool     `cbor:",omitempty"` // of a commit whose sources may have been lost since
+	Events      bool     `cbor:",omitempty"` // its records came under events
 }
 
 // Find returns the credits of the tallied records, the largest data set first.
@@ -121,7 +124,7 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 		return nil, err
 	}
 	records := found.records
-	c := &Credits{Datasets: []Dataset{}, Incomplete: len(found.unknown) > 0}
+	c := &Credits{Datasets: []Dataset{}, Incomplete: len(found.unknown) > 0, Events: found.events}
 	for credit, n := range records {
 		if n > 0 && credit != (Credit{}) {
 			c.Datasets = append(c.Datasets, Dataset{credit, n})
@@ -150,6 +153,7 @@ type finding struct {
 	records map[Credit]int64
 	sources map[Credit]source // a commit that has each
 	unknown []source          // those that were out of reach
+	events  bool
 }
 
 // find looks up the tallied commits, and then those whose credits they have taken over.
@@ -163,6 +167,7 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 				if delete(t[w], seq); records == 0 {
 					continue
 				}
+				found.events = found.events || n.Events
 				if len(n.Sources) == 0 || n.Copy && slices.ContainsFunc(n.Sources, f.madeUp) {
 					found.records[n.Credit], found.sources[n.Credit] = found.records[n.Credit]+records, at
 				}
@@ -246,7 +251,7 @@ func (f Finder) read(ctx context.Context, info history.Info) (n note, err error)
 	if run.Writer() != info.Writer || run.First != info.First {
 		return n, op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
 	}
-	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy()}
+	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy(), Events: hasEventsMark(run.Commits[0].Message)}
 	if n.Credit, n.Sources = parseWithSources(run.Commits[0].Message); n.Copy && len(n.Sources) > 0 {
 		err = f.renameCopied(ctx, run.Parent, n.Sources)
 	}
