@@ -94,6 +94,9 @@ func (u Update) fields() ([]byte, error) {
 
 func (p *Peer) correct(ctx context.Context, s Selection,
 	run func(context.Context, index.Filter, bulk.Options) (bulk.Result, error)) (CorrectionResult, error) {
+	if s.Filter.IDFrom == "\x00" { // the least id, as an empty variable in a script gives
+		s.Filter.IDFrom = ""
+	}
 	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" { // an empty list is no condition either
 		return CorrectionResult{}, op.BadInput("no filter was given, and that would mean every record; say which are meant")
 	}
