@@ -53,7 +53,7 @@ writes all the records.
 	flags.StringVar(&p.Email, "email", "", "the `ADDRESS` of its contact")
 	flags.StringVar(&p.Licence, "licence", "", "the `LICENCE` of the whole; GBIF and OBIS take CC0, CC-BY and CC-BY-NC")
 	flags.StringVar(&p.Citation, "citation", "", "`TEXT` to cite it by")
-	addChoiceFlag(cmd, &p.Core, "core", "its main table (default: event, if all records have an eventID)", "event", "occurrence")
+	addChoiceFlag(cmd, &p.Core, "core", "its main table (default: event, if the records were imported under events)", "event", "occurrence")
 	return cmd
 }
 

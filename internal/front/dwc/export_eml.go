@@ -15,7 +15,7 @@ type Publication struct {
 	Creator           string // the organisation, which is also the contact
 	Email             string
 	Licence, Citation string
-	Core              string // "event" or "occurrence"; by default, as the records suggest
+	Core              string // "event" or "occurrence"; by default, as the records came
 }
 
 // Check refuses a publication for a format that has no place for it.

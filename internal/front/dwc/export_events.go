@@ -48,10 +48,10 @@ var eventTerms = sync.OnceValue(func() map[string]bool {
 // event's. A flat table may have any eventID and parentEventID, and an occurrence's own rows may all name its event.
 func hasTraces(record object, lists []itemList, lineage []string) bool {
 	return isEventRecord(record) || len(lineage) > 2 || slices.ContainsFunc(lists, func(l itemList) bool {
-		names := func(event string) bool {
-			return slices.ContainsFunc(l.rows, func(row object) bool { return row.get("eventID") == event })
-		}
-		return slices.ContainsFunc(lineage[1:], names) || names(lineage[0]) && names("")
+		return slices.ContainsFunc(l.rows, func(row object) bool {
+			event := row.text("eventID")
+			return event != l.rows[0].text("eventID") || event != "" && !sameEvent(event, plain(lineage[0]))
+		})
 	})
 }
 
