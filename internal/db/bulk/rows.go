@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"reflect"
 	"slices"
 
 	"tidewater/internal/base/op"
@@ -35,12 +36,23 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, untyped bool,
 		groups := settle.NewGroups(it)
 		return atlas.EachKeys(in.Rows(), func(keys prolly.Keys) error {
 			states, err := snapshot.States(ctx, keys)
+			exported := map[string]patches{} // by their rows' source
 			for i := 0; i < len(states) && err == nil; i++ {
 				if _, more := groups.Peek(); !more {
 					return it.Err()
 				}
 				_, same := groups.Take()
-				err = c.updateRow(index.ID(keys[i]), states[i], same, untyped)
+				source := takeSource(same)
+				var written []byte
+				written, err = c.updateRow(index.ID(keys[i]), states[i], same, untyped)
+				if p := exported[source]; written != nil && source != "" && o.Parent == "" && source != c.result.Root.String() {
+					exported[source] = patches{append(p.keys, keys[i]), append(p.fields, written)}
+				}
+			}
+			for source, p := range exported {
+				if err == nil {
+					err = p.checkAgainst(ctx, db, source, c.result.Root)
+				}
 			}
 			op.Report(ctx, op.Progress{Stage: "comparing", Unit: "records", Done: c.result.Records, Total: in.Rows().Rows()})
 			return cmp.Or(err, it.Err(), context.Cause(ctx))
@@ -48,22 +60,33 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, untyped bool,
 	})
 }
 
-// parseRow sorts a row's fields under its document's key. The edit is worked out later.
+// parseRow sorts a row's source, a zero and its fields under its document's key. The edit is worked out later.
 func parseRow(p *record.Parser, _ uint64, text []byte, last atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
+	source, text := cutSource(text)
 	e, err := p.Doc(text)
-	return record.Edit{}, atlas.SortedRow{Key: index.DocKey(last.Key[:0], e.ID), Value: append(last.Value[:0], e.Fields...)}, err
+	value := append(append(append(last.Value[:0], source...), 0), e.Fields...)
+	return record.Edit{}, atlas.SortedRow{Key: index.DocKey(last.Key[:0], e.ID), Value: value}, err
 }
 
-// updateRow patches one record with all the rows that have its id.
-func (c *correction) updateRow(id []byte, state record.State, rows [][]byte, untyped bool) error {
+// takeSource leaves only the fields in one record's rows, and returns a source that they name.
+func takeSource(rows [][]byte) (source string) {
+	for i, row := range rows {
+		named, fields, _ := bytes.Cut(row, []byte{0})
+		source, rows[i] = cmp.Or(source, string(named)), fields
+	}
+	return source
+}
+
+// updateRow patches one record with all the rows that have its id, and returns the fields that it wrote.
+func (c *correction) updateRow(id []byte, state record.State, rows [][]byte, untyped bool) ([]byte, error) {
 	if c.result.Records++; !state.Live() {
-		return op.BadInput("there is no record %q to update, so nothing was changed; correct that id, or remove its row", id)
+		return nil, op.BadInput("there is no record %q to update, so nothing was changed; correct that id, or remove its row", id)
 	}
 	fields := rows[0]
 	for _, row := range rows[1:] {
 		both := record.Patched(fields, row)
 		for name := range record.Differing(both, record.Patched(row, fields)) {
-			return op.BadInput("two rows give record %q different values of %q, so nothing was changed; remove one", id, name.String())
+			return nil, op.BadInput("two rows give record %q different values of %q, so nothing was changed; remove one", id, name.String())
 		}
 		fields = both
 	}
@@ -77,14 +100,24 @@ func (c *correction) updateRow(id []byte, state record.State, rows [][]byte, unt
 		}
 	}
 	if differing == nil {
-		return nil
+		return nil, nil
 	}
-	return c.patch(id, state, differing)
+	return differing, c.patch(id, state, differing)
 }
 
-// sameValue ignores how a string is escaped and, for a cell, whether it is one.
+// sameValue ignores how a string is escaped and, for a cell, whether it is one, and how a spreadsheet has saved it.
 func sameValue(value, shown record.Text, untyped bool) bool {
-	return value.Equal(shown) || !shown.IsNull() && (untyped || value.Quoted == shown.Quoted) && bytes.Equal(plain(value), plain(shown))
+	if same := value.Equal(shown); same || shown.IsNull() || !untyped && value.Quoted != shown.Quoted {
+		return same
+	}
+	cell, was := plain(value), plain(shown)
+	return bytes.Equal(cell, was) || untyped && (isResaved(string(cell), string(was)) || !shown.Quoted && sameRows(cell, was))
+}
+
+// sameRows reports whether two lists of objects differ only in the order of their fields, which an archive doesn't keep.
+func sameRows(a, b []byte) bool {
+	var x, y []map[string]json.RawMessage
+	return json.Unmarshal(a, &x) == nil && json.Unmarshal(b, &y) == nil && reflect.DeepEqual(x, y)
 }
 
 func plain(value record.Text) []byte {
@@ -100,7 +133,11 @@ func typedLike(cell, shown record.Text) record.Text {
 		return cell
 	}
 	var compact bytes.Buffer
-	if json.Compact(&compact, plain(cell)) != nil || kindOf(compact.Bytes()) != kindOf(shown.Bytes) {
+	text := plain(cell)
+	if string(text) == "TRUE" || string(text) == "FALSE" {
+		text = bytes.ToLower(text)
+	}
+	if json.Compact(&compact, text) != nil || kindOf(compact.Bytes()) != kindOf(shown.Bytes) {
 		return cell
 	}
 	return record.Text{Bytes: compact.Bytes()}

@@ -27,10 +27,12 @@ type renamer struct {
 	used    map[string]bool
 	named   map[string]bool    // the fields that tables have columns for
 	factors map[string]float64 // of the scales that mapped names in JSON have
+	// keepsRoot makes a field of an export's column of roots, which an update checks its rows against.
+	keepsRoot bool
 }
 
 func newRenamer(mapping map[string]string) *renamer {
-	return &renamer{mapping, map[string]bool{}, map[string]bool{}, map[string]float64{}}
+	return &renamer{mapping: mapping, used: map[string]bool{}, named: map[string]bool{}, factors: map[string]float64{}}
 }
 
 func (r *renamer) lookup(name string) (to string, ok bool) {
@@ -56,7 +58,9 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 	for i, heading := range headings {
 		heading = strings.TrimSpace(toUTF8(heading))
 		name, mapped := r.lookup(heading)
-		if !mapped && heading != rootColumn && heading != creditsColumn {
+		if !mapped && heading == rootColumn && r.keepsRoot {
+			name = rootColumn
+		} else if !mapped && heading != rootColumn && heading != creditsColumn {
 			usual := standardName(heading)
 			name = freeName(usual, i, taken)
 			if holder, ok := holders[usual]; ok && claim(heading) > claim(holder) {

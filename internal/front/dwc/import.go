@@ -80,6 +80,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	failure := new(ioWatch)
 	ctx = context.WithValue(ctx, ioWatchKey{}, failure)
 	defer func() { err = failure.or(err) }()
+	o.update = how.Update
 	src, err := open(ctx, path, &o)
 	if err != nil {
 		return res, err
@@ -93,7 +94,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		how.Message = credit.MarkEvents(message)
 	}
 	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
-	if o.update = how.Update; o.update {
+	if o.update {
 		o.NoMadeDates, sum.parts, sum.Credit = true, true, o.Credit // an export's credits are its records' already
 		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON
 	}
@@ -158,6 +159,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
+	rename.keepsRoot = o.update
 	data, err := src.dataset(rename, o.Measurements != "")
 	if book, ok := data.occurrences.(workbookTable); ok && err == nil {
 		err = book.checkLaterSheets()

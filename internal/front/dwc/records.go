@@ -9,6 +9,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/bulk"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -120,6 +121,9 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 	}
 	if rw.ids.options.marked {
 		rw.mark(r, repeat, oldestID)
+	} else if rw.ids.options.update && r.fields.has(rootColumn) {
+		rw.line = bulk.AppendSource(rw.line, r.fields.text(rootColumn))
+		r.fields = r.fields.without(rootColumn)
 	}
 	start := len(rw.line)
 	fields := r.fields.set(idField, quoted(toUTF8(id)))

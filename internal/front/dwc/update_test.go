@@ -31,8 +31,17 @@ func TestImportUpdate(t *testing.T) {
 			wantRecords(t, []string{got}, strings.Replace(a, c.from, c.to, 1))
 		})
 	}
+	t.Run("an_export_that_a_spreadsheet_saved", func(t *testing.T) {
+		const doc = `{"occurrenceID":"a","decimalLatitude":55.50,"code":"007","alive":true,"tagged":true,"n":1}`
+		p := newPeer(t, doc)
+		text := "occurrenceID;decimalLatitude;code;alive;tagged;n\r\na;55,5;7;TRUE;FALSE;2\r\n"
+		_, err := Import(t.Context(), p, writeFile(t, "a.csv", text), tidewater.ImportOptions{Update: true}, Options{})
+		must(t, err)
+		got, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+		wantRecords(t, []string{got}, strings.Replace(doc, `true,"n":1`, `false,"n":2`, 1))
+	})
 	t.Run("an_untouched_export_changes_nothing", func(t *testing.T) {
-		p := newPeer(t, append(sampleRecords(), strings.Replace(a, `"a"`, `"c"`, 1))...)
+		p := newPeer(t, append(sampleRecords(), strings.Replace(a, `"a"`, `"c","multimedia":[{"title":"t","identifier":"i"}]`, 1))...)
 		for _, f := range []Format{CSV, GeoParquet, Archive, NDJSON} {
 			content, _ := exported(t, p, tidewater.Query{}, f, Layout{RootColumn: true})
 			r, err := Import(t.Context(), p, writeFile(t, "a"+f.Extension(), content), tidewater.ImportOptions{Update: true}, Options{})
