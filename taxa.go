@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/classification"
+	"tidewater/internal/model/record"
 )
 
 // TaxaOptions are the optional parts of an import of taxa.
@@ -33,3 +34,6 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 	result := TaxaResult{Root: w.Root.String(), Taxa: w.Taxa, Changed: w.Changed}
 	return result, p.settleIfAlone(ctx, result.Root)
 }
+
+// AllTaxa returns the filter with which Keep holds the whole classification.
+func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }

@@ -71,6 +71,7 @@ With five stations, a million records and a classification of 1.5 million names,
 ## What is left
 - Summaries are lost at a restart, and each custodian makes its own. A station of one core reads about 600,000 records a second.
 - A checklist costs its names once for each group of custodians, as each statement is signed by itself.
-- A relay that sends false progress for ever holds a boat beyond its timeout.
+- A relay that sent false progress for ever held a boat beyond its timeout. That, and what `keep` holds, were
+  [changed after a trial](bugs/asking-the-shore-tried-afresh.md).
 - A kept filter is asked about again in full at each sync. Custodians remember their answers for unchanged segments.
 - A scan rests for four fifths of the time while port calls are served. What it still costs them was not measured.

@@ -357,3 +357,15 @@ That reader also read two later changes. `acceptFearedLoss` now looks at every r
 ## The oracle took the past of a carried commit for cargo
 Seed 1002 of `TestRandomHistories` said that a repair had lost two commits that built on nothing damaged. The boat's holdings, printed before and after, show that it never had them.
 They were settled, and lay in the base of a commit that it only carried. The check leaves out such commits (`onlyNamed`), and the history is among the fixed sequences.
+
+## After the stations began to filter and count
+A second reader, who wrote none of that, compared each with its earlier form.
+
+| Test | Verdict |
+|---|---|
+| `TestASearchWithNoIndexSaysSoAtATerminal`, deleted | Right to go, as its warning about the whole atlas is untrue. `TestALargeSearchAsksFirstAtATerminal` demands no question before such a search, and `TestQuestionsFetchLittle` bounds its bytes, which is stricter |
+| `TestDensityStaysSmallAndCountsEveryRecord` | As strict: the same records and four checks, through a real boat. It lost a line in two writes, but the map parses no lines |
+| `TestTheSchemaHasFieldsThatComeLate` | Was weaker. Only 18,001 of its records were in the layer, where 100,000 had come before the late field. It has 100,000 more with a position. Its other two checks are new |
+| `part.txtar` | As strict. Only the set-up changed, as a count brings no records aboard |
+| `season.test.js` | As strict. The same question and size are demanded before a download, and the search must show the right count |
+| `TestABoatCannotActAsAStation` | As strict. The two methods that it opens only read what a reader may fetch anyway, and their signatures have a prefix of their own |

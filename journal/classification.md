@@ -52,3 +52,4 @@ links make a circle, and the synonym's own parent then leads out of it.
 ## What it costs
 With a classification, each sync reads the kept areas once more for their names. At sea, a pending record with a name
 that is new to the kept areas can't be placed, and a search by taxon that meets it exits 3.
+So a boat [keeps a small classification whole](bugs/asking-the-shore-tried-afresh.md#a-new-name-at-sea).

@@ -103,6 +103,9 @@ func (a *app) explainNothing(f tidewater.Filter, records int64) {
 
 // describeFilter returns the flags that would give f.
 func describeFilter(f tidewater.Filter) string {
+	if f.IDFrom == tidewater.AllTaxa().IDFrom {
+		return "the whole classification"
+	}
 	var words []string
 	add := func(flag string, values ...string) {
 		for _, v := range values {

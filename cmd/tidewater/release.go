@@ -18,18 +18,20 @@ none. Status lists what is kept. Pending commits are untouched.`,
 		Example: "  tidewater release --bbox=-10,50,5,62 --from 2015",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			n, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (int, error) {
-				if noFilter(filter) {
-					return db.Release(ctx, nil)
-				}
-				return db.Release(ctx, &filter)
-			})
-			if err != nil {
-				return err
+			if noFilter(filter) {
+				return a.release(nil)
 			}
-			return a.reportLine(object{"released": n}, "Released %s.", count(int64(n), "kept area"))
+			return a.release(&filter)
 		},
 	}
 	addFilterFlags(cmd, &filter)
 	return cmd
+}
+
+func (a *app) release(filter *tidewater.Filter) error {
+	n, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (int, error) { return db.Release(ctx, filter) })
+	if err != nil {
+		return err
+	}
+	return a.reportLine(object{"released": n}, "Released %s.", count(int64(n), "kept area"))
 }

@@ -14,7 +14,7 @@ import (
 func (a *app) taxaCommand() *cobra.Command {
 	var how tidewater.TaxaOptions
 	cmd := &cobra.Command{
-		Use:   "taxa import FILE",
+		Use:   "taxa import FILE | keep | release",
 		Short: "Commit a classification, for --taxon",
 		Long: `Taxa import commits a classification in place of the head's, and prints the root.
 --taxon NAME then also finds all that lies under NAME, and their synonyms.
@@ -23,15 +23,26 @@ FILE is a Darwin Core Taxon table, or an archive with one; - is stdin. Its colum
 are taxonID, parentNameUsageID, acceptedNameUsageID, scientificName and taxonRank.
 A cycle, or a link to a taxon that the file lacks, refuses the whole file.
 
-Taxa are no records: no query, count or export has them. Revert undoes the import.`,
+Taxa are no records: no query, count or export has them. Revert undoes the import.
+
+Of a large classification, a boat keeps the part that its kept areas need. Taxa keep
+holds all of it, so that a search at sea can place any name that the crew records.`,
 		Example: "  tidewater taxa import taxon.txt\n  tidewater checklist --taxon Mollusca",
 		Args: func(_ *cobra.Command, args []string) error {
-			if len(args) != 2 || args[0] != "import" {
-				return op.BadInput("taxa takes the word import, and then a file")
+			if len(args) == 2 && args[0] == "import" || len(args) == 1 && (args[0] == "keep" || args[0] == "release") {
+				return nil
 			}
-			return nil
+			return op.BadInput("taxa takes the word import, and then a file; or the word keep or release")
 		},
-		RunE: func(_ *cobra.Command, args []string) error { return a.importTaxa(args[1], how) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			switch args[0] {
+			case "keep":
+				return a.keepTaxa()
+			case "release":
+				return a.release(new(tidewater.AllTaxa()))
+			}
+			return a.importTaxa(args[1], how)
+		},
 	}
 	cmd.Flags().StringVarP(&how.Message, "message", "m", "", "say in the log where the classification is from, as `TEXT`")
 	return cmd
@@ -54,4 +65,15 @@ func (a *app) importTaxa(path string, how tidewater.TaxaOptions) error {
 	}
 	a.hint("Taxa read: %s. Names that are new, gone or changed: %s.", humanize.Comma(result.Taxa), humanize.Comma(result.Changed))
 	return a.reportLine(result, "%s", result.Root)
+}
+
+func (a *app) keepTaxa() error {
+	kept, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.KeepResult, error) {
+		return db.Keep(ctx, tidewater.AllTaxa())
+	})
+	if err != nil {
+		return err
+	}
+	a.noteStale(kept.Stale)
+	return a.reportLine(kept, "Keeping the whole classification at root %s.", kept.Root)
 }

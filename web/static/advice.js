@@ -1,5 +1,6 @@
 // Searches that the page proposes: one to open on, and others in place of one that found nothing.
 import * as api from './api.js';
+import { isAllTaxa } from './filter.js';
 
 const unasked = 20_000; // records, some 2 MB, that may be read without the user asking
 const timeout = '2s';
@@ -8,7 +9,8 @@ const without = (filter, ...names) => Object.fromEntries(Object.entries(filter).
 
 /** Returns the search to open on: what is sure to be aboard, or else everything if that is little, or else the newest records. */
 export async function opening(kept, signal) {
-  if (kept.length) return { filter: kept.at(-1) };
+  const last = kept.findLast(filter => !isAllTaxa(filter));
+  if (last) return { filter: last };
   const all = await api.get('measure', { timeout }, signal);
   if (all.records <= (all.aboard ? 50 : 5) * unasked) return { filter: {} };
   // Bisect for a day since which there are a few thousand. Measuring downloads no records.

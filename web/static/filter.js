@@ -10,10 +10,14 @@ const otherParts = filter => Object.keys(filter).filter(name => !formParts.inclu
 const describePart = (name, value) => name === 'wkt' ? 'inside a polygon' : `${name.replace('_', ' ')} ${value}`;
 
 export function describeFilter(f) {
+  if (isAllTaxa(f)) return 'The whole classification';
   const parts = [f.species?.join(' or '), f.taxon?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
     f.dataset && `data set ${f.dataset.join(' or ')}`, f.event && `event ${f.event}`, ...f.where ?? [], ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
 }
+
+/** Tells the filter that `taxa keep` keeps, which has no records. */
+export const isAllTaxa = f => f.id_from === '\u{10FFFF}taxon:';
 
 /** Reads a search from the page's address, which spells it as the API does. */
 export function filterInAddress() {

@@ -17,6 +17,19 @@ type finding struct {
 	Top    chunk.Hash
 	Select index.Selection
 	Number uint64 // is higher for later ones
+	// Wider, unless it is nil, is a filter around Select's whose matches those leaves have too.
+	Wider *index.Filter `cbor:",omitempty"`
+}
+
+// covers returns the widest filter whose matches are all in the finding's leaves.
+func (f finding) covers() index.Filter { return *cmp.Or(f.Wider, &f.Select.Filter) }
+
+// namedTaxa returns the taxa of which the finding has the names of all that it covers.
+func (f finding) namedTaxa() []string {
+	if f.covers().Event != f.Select.Filter.Event {
+		return nil
+	}
+	return f.Select.Filter.Taxon
 }
 
 func (f finding) name() string { return f.Top.String() + chunk.Sum(history.Marshal(f.Select)).String() }
@@ -38,8 +51,8 @@ func (db *DB) findingsAround(ctx context.Context, base history.Root, filter inde
 	if len(around) == 0 {
 		return nil
 	}
-	classified, err := base.MayHaveTaxa(Offline(ctx), db.reader)
-	return slices.DeleteFunc(around, func(f finding) bool { return !filter.Within(f.Select.Filter, classified || err != nil) })
+	synonyms := db.mayBeSynonyms(Offline(ctx), base, filter.Taxon)
+	return slices.DeleteFunc(around, func(f finding) bool { return !filter.Within(f.covers(), synonyms) })
 }
 
 // A recollection has leaves among which are all of a selection's matches.
@@ -56,7 +69,7 @@ func (db *DB) recall(ctx context.Context, base history.Root, s index.Selection) 
 			continue
 		}
 		a, found := db.leavesOf(f)
-		r := &recollection{a, f.Select.Filter.Taxon, found && db.holdsAll(ctx, base, piecesOf(s, a.Spans, len(a.Spans)+1))}
+		r := &recollection{a, f.namedTaxa(), found && db.holdsAll(ctx, base, piecesOf(s, a.Spans, len(a.Spans)+1))}
 		if r.aboard && slices.Equal(r.taxa, s.Filter.Taxon) {
 			return r
 		} else if r.aboard || found && best == nil && f.Select.Filter.Within(s.Filter, true) {
@@ -85,13 +98,12 @@ func (db *DB) recalledRange(ctx context.Context, base history.Root, filter index
 }
 
 // remember saves a finding, and drops old ones. It is durable with the next change of the head or of what is kept.
-func (db *DB) remember(ctx context.Context, base history.Root, s index.Selection, a sift.Answer) error {
+func (db *DB) remember(ctx context.Context, f finding, a sift.Answer) error {
 	db.findingsMu.Lock()
 	defer db.findingsMu.Unlock()
 	var all []finding
 	_ = history.ScanMeta(db.store, findingPrefix, func(_ string, f finding) error { all = append(all, f); return nil })
 	slices.SortFunc(all, func(a, b finding) int { return cmp.Compare(b.Number, a.Number) })
-	f := finding{Top: base.Top, Select: s}
 	if len(all) > 0 {
 		f.Number = all[0].Number + 1
 	}

@@ -49,7 +49,7 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64,
 	if err != nil {
 		return 0, false, err
 	}
-	if filter.Selective() {
+	if filter.Selective() && !keepsScope(filter) {
 		s, err := db.planToHold(ctx, base, filter, m)
 		if err != nil {
 			return 0, false, err
@@ -94,11 +94,8 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	}
 	selection := index.Selection{Range: reading.Range, Filter: filter}
 	base, err := db.Base(ctx, head)
-	if err == nil {
-		selection, err = db.narrowIfLarge(ctx, base, selection)
-	}
 	if err == nil { // the query may have read less
-		err = db.hold(ctx, base, selection, false)
+		selection, err = db.holdToKeep(ctx, base, selection)
 	}
 	if err == nil && crowded {
 		err = db.fetchShares(ctx, base, selection)
@@ -112,7 +109,7 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	var b chunk.Batch
 	b.Set(keepKey(filter), history.Marshal(selection))
 	was, kept, err := history.ReadMeta[index.Selection](db.store, keepKey(filter))
-	if err == nil && kept && was.Range != reading.Range {
+	if err == nil && kept && was.Range != selection.Range {
 		return head, records, db.giveUpRanges(ctx, &b)
 	} else if err == nil && !kept {
 		if err := db.RoomForNote(); err != nil {
@@ -319,7 +316,7 @@ func (db *DB) KeptAt(ctx context.Context, root history.Root) ([]index.Selection,
 	needed := slices.Concat(db.keptPieces(root, kept), db.keptShares(ctx, root, kept))
 	if entries, err := db.keptTaxa(Offline(ctx), root, kept...); err != nil {
 		needed = append(needed, index.Selection{Spans: prolly.Spans{index.TaxaSpan}})
-	} else if len(entries.Keys) > 0 {
+	} else if len(entries.Keys)+len(entries.Spans) > 0 {
 		needed = append(needed, entries)
 	}
 	return needed, nil

@@ -2,8 +2,10 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
@@ -19,17 +21,17 @@ func isNarrowed(s index.Selection) bool { return len(s.Spans) > 0 }
 // smallScope is about a megabyte. To hold so many records is cheaper than to ask about them at every sync.
 const smallScope = 10_000
 
+// keepsScope reports whether to keep a filter is to keep all that its species, area, dates and ids select, however much.
+func keepsScope(f index.Filter) bool {
+	return f.BBox+f.WKT != "" || f.HasScope() && len(f.Dataset) == 0 && f.Event == ""
+}
+
 // narrowIfLarge narrows a selective query, unless it names species, an area, dates or ids that have few records.
 func (db *DB) narrowIfLarge(ctx context.Context, root history.Root, s index.Selection) (index.Selection, error) {
 	if db.cfg.Shore == nil || !s.Filter.Selective() {
 		return s, nil
 	}
-	kept, err := db.Kept()
-	if err != nil {
-		return s, err
-	}
-	isAround := func(k index.Selection) bool { return isNarrowed(k) && s.Filter.Within(k.Filter, true) } // so that it works at sea
-	if s.Filter.HasScope() && len(partsOf(s)) == 1 && !slices.ContainsFunc(kept, isAround) {
+	if s.Filter.HasScope() && len(partsOf(s)) == 1 && !db.isInNarrowed(s.Filter) { // so that it works at sea
 		_, entries, err := db.smallest(ctx, root, s.Filter, []index.Range{s.Range})
 		if err != nil || entries <= smallScope {
 			return s, err
@@ -37,6 +39,30 @@ func (db *DB) narrowIfLarge(ctx context.Context, root history.Root, s index.Sele
 	}
 	s.Spans = prolly.Spans{{}}
 	return s, nil
+}
+
+// isInNarrowed reports whether a filter is known to lie within one of which only the matches are kept.
+func (db *DB) isInNarrowed(f index.Filter) bool {
+	kept, _ := db.Kept()
+	return slices.ContainsFunc(kept, func(k index.Selection) bool { return isNarrowed(k) && f.Within(k.Filter, true) })
+}
+
+// holdToKeep makes the store hold what is kept of a query that was just read in s.Range, and selects that.
+func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selection) (_ index.Selection, err error) {
+	if !keepsScope(s.Filter) {
+		s, err = db.narrowIfLarge(ctx, root, s)
+	} else if len(partsOf(s)) > 1 || !db.holdsAll(ctx, root, partsOf(s)) { // a finding may have led to any range
+		m, _ := index.Compile(s.Filter) // the query has checked it
+		read := s.Range
+		s.Range, _, err = db.smallest(ctx, root, s.Filter, worthwhileRanges(s.Filter, m))
+		if errors.Is(err, op.ErrUnreachable) && db.isInNarrowed(s.Filter) { // at sea, its matches are all that there is
+			s.Range, s.Spans, err = read, prolly.Spans{{}}, nil
+		}
+	}
+	if err != nil {
+		return s, err
+	}
+	return s, db.holdKept(ctx, root, s, false)
 }
 
 // planToHold returns what to hold of a root for a query of a filter.
@@ -58,7 +84,7 @@ func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection
 		a, found := db.leavesOf(finding{Top: root.Top, Select: part})
 		if !found {
 			if a, err = db.findLeaves(ctx, root, part); err == nil {
-				err = db.remember(ctx, root, part, a)
+				err = db.remember(ctx, finding{Top: root.Top, Select: part}, a)
 			}
 			if err != nil && !fetch.MayCarryOn(ctx, err) {
 				return nil, 0, err

@@ -75,7 +75,7 @@ func (p *Prefetch) fetchAnew(ctx context.Context, root history.Root) error {
 	if taxa := p.selection.Filter.Taxon; len(taxa) == 0 || isNarrowed(p.selection) && len(index.Readings(taxa)) == len(taxa) {
 		return nil
 	}
-	_, err := p.db.keptTaxa(ctx, root, p.selection)
+	_, err := p.db.addedTaxa(ctx, root, chunk.Hash{}, []index.Selection{p.selection})
 	return err
 }
 

@@ -259,18 +259,11 @@ func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filt
 	sure := true
 	for i, r := range ranges {
 		selections[i] = index.Selection{Range: r, Filter: filter}
-		sel, err := selections[i].Selector()
+		entries, exact, err := db.atMost(ctx, base, selections[i])
 		if err != nil {
 			return 0, 0, err
 		}
-		var lacked []prolly.Subtree
-		if extents[i].Entries, lacked, err = fetch.Count(ctx, db.store, history.Tree(base.Top), sel); err != nil {
-			return 0, 0, err
-		}
-		sure = sure && len(lacked) == 0
-		for _, s := range lacked {
-			extents[i].Entries += s.Count // at most
-		}
+		extents[i].Entries, sure = entries, sure && exact
 	}
 	if !sure && !db.reader.Alone() && !db.mergedHere(base.Hash) {
 		var err error
@@ -284,6 +277,26 @@ func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filt
 		return cmp.Compare(a.Entries+perSegment*a.Segments, b.Entries+perSegment*b.Segments)
 	})
 	return ranges[slices.Index(extents, least)], least.Entries, nil
+}
+
+// atMost bounds the entries of some selections, as far as the store alone can tell.
+func (db *DB) atMost(ctx context.Context, root history.Root, selections ...index.Selection) (entries uint64, exact bool, err error) {
+	exact = true
+	for _, s := range selections {
+		sel, err := s.Selector()
+		if err != nil {
+			return 0, false, err
+		}
+		counted, lacked, err := fetch.Count(ctx, db.store, history.Tree(root.Top), sel)
+		if err != nil {
+			return 0, false, err
+		}
+		entries, exact = entries+counted, exact && len(lacked) == 0
+		for _, s := range lacked {
+			entries += s.Count
+		}
+	}
+	return entries, exact, nil
 }
 
 // mergedHere reports whether this peer made a root, whose top tree no station may have.

@@ -38,7 +38,7 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	for _, k := range kept {
 		g.Go(func() error {
 			if isNarrowed(k) {
-				return db.hold(ctx, root, k, true)
+				return db.holdKept(ctx, root, k, true)
 			}
 			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
 			ensure := func(depth fetch.Depth) error {

@@ -197,7 +197,7 @@ func (s *search) eachPiece(ctx context.Context, p part, whole index.Selection, w
 		}
 		all, more = append(all, o.Answers...), q.Take > 0 && o.Segments == int(q.Take)
 		if !more && len(whole.Spans) == 0 && s.db.store.Room() == nil {
-			_ = s.db.remember(ctx, s.base, whole, sift.Join(all)) // or the shore is asked again
+			_ = s.db.remember(ctx, finding{Top: s.base.Top, Select: whole}, sift.Join(all)) // or the shore is asked again
 		}
 		if err := s.walkLeaves(ctx, p, whole, sift.Join(o.Answers), walk); err != nil {
 			return err

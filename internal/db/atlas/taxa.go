@@ -82,15 +82,70 @@ func (v *view) taxa(ctx context.Context) (taxa.Lookup, error) {
 }
 
 // keptTaxa makes the store hold the entries that place the names in some kept areas, which it holds already, and
-// selects them.
+// selects them. Those are all entries if they are few enough.
 func (db *DB) keptTaxa(ctx context.Context, root history.Root, kept ...index.Selection) (index.Selection, error) {
+	if held, err := db.holdTaxaIfFew(ctx, root, kept); held || err != nil {
+		return allTaxa, err
+	}
 	return db.addedTaxa(ctx, root, chunk.Hash{}, kept)
+}
+
+var allTaxa = index.Selection{Spans: prolly.Spans{index.TaxaSpan}}
+
+// taxaPerRecord bounds a whole classification that is kept unasked, by the records that are kept.
+const taxaPerRecord = 10
+
+// holdTaxaIfFew makes the store hold the whole classification, if that is small beside some kept queries, or is one of
+// them. Only the whole can place any name that a crew may record.
+func (db *DB) holdTaxaIfFew(ctx context.Context, root history.Root, kept []index.Selection) (held bool, err error) {
+	if len(kept) == 0 {
+		return false, nil
+	} else if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
+		return false, err
+	}
+	all := []index.Selection{allTaxa}
+	if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: firstTaxon}); err != nil {
+		return false, err
+	}
+	names, _, errNames := db.atMost(ctx, root, allTaxa)
+	records, _, err := db.atMost(ctx, root, db.keptPieces(root, kept)...)
+	asked := slices.ContainsFunc(kept, func(k index.Selection) bool { return k.Filter.IDFrom == record.TaxonPrefix })
+	if err = errors.Join(errNames, err); err != nil || !asked && names > smallScope+taxaPerRecord*records {
+		return false, err
+	} else if db.holdsAll(ctx, root, all) {
+		return true, nil
+	}
+	return true, db.fetchPieces(ctx, root, all, true)
+}
+
+// firstTaxon selects the path on which the records end and the classification begins.
+var firstTaxon = index.Selection{Keys: prolly.Keys{index.TaxaSpan.Lo}}
+
+// taxaOf returns the way to read a root's classification.
+func (db *DB) taxaOf(ctx context.Context, root history.Root) taxa.Lookup {
+	return func(keys prolly.Keys, f func(int, record.State)) error {
+		return db.reader.Lookup(ctx, history.Tree(root.Top), keys, func(i int, state []byte) { f(i, state) })
+	}
+}
+
+// mayBeSynonyms is false if a root is known to have none of some names stand for another.
+func (db *DB) mayBeSynonyms(ctx context.Context, root history.Root, names []string) bool {
+	if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
+		return err != nil
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		key := []string{index.TaxonKey(name)}
+		ledBack, err := taxa.Within(key, key, db.taxaOf(ctx, root)) // a synonym lies under the name that lists it
+		return err != nil || len(ledBack) > 0
+	})
 }
 
 // refreshKeptTaxa is keptTaxa for a store that has those of an old head. Unless the classification has changed, it
 // reads only the segments that have.
 func (db *DB) refreshKeptTaxa(ctx context.Context, old history.Version, root history.Root, kept []index.Selection) error {
 	if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
+		return err
+	} else if held, err := db.holdTaxaIfFew(ctx, root, kept); held || err != nil {
 		return err
 	}
 	was, err := db.Base(Offline(ctx), old)
@@ -117,21 +172,34 @@ func (db *DB) addedTaxa(ctx context.Context, root history.Root, oldTop chunk.Has
 		return sought, err
 	}
 	names := taxa.Names{}
-	for _, k := range db.keptPieces(root, kept) {
-		if err := db.addNames(ctx, root, oldTop, k, names); err != nil {
-			return sought, err
-		}
+	if err := db.eachKept(ctx, root, oldTop, kept, names.Add); err != nil {
+		return sought, err
 	}
+	sought.Keys = slices.Clone(firstTaxon.Keys)
 	_, err = taxa.Within(names.Sorted(), nil, func(keys prolly.Keys, f func(int, record.State)) error {
 		sought.Keys = append(sought.Keys, keys...)
-		return db.reader.Lookup(ctx, history.Tree(root.Top), keys, func(i int, state []byte) { f(i, state) })
+		return db.taxaOf(ctx, root)(keys, f)
 	})
 	sought.Keys = settle.SortKeys(sought.Keys)
 	return sought, err
 }
 
-// addNames adds those in the selected leaves that the store holds, but for the segments that are under oldTop too.
-func (db *DB) addNames(ctx context.Context, root history.Root, oldTop chunk.Hash, s index.Selection, names taxa.Names) error {
+// eachKept passes f the records in the leaves of some kept queries. It may leave out those that were kept under oldTop.
+func (db *DB) eachKept(ctx context.Context, root history.Root, oldTop chunk.Hash, kept []index.Selection, f func(record.State)) error {
+	for _, piece := range db.keptPieces(root, kept) {
+		old := oldTop
+		if isNarrowed(piece) { // it may have come to need more of an old segment
+			old = chunk.Hash{}
+		}
+		if err := db.eachAdded(ctx, root, old, piece, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachAdded passes f the records in the selected leaves that the store holds, but for the segments that are under oldTop too.
+func (db *DB) eachAdded(ctx context.Context, root history.Root, oldTop chunk.Hash, s index.Selection, f func(record.State)) error {
 	sel, err := s.Selector()
 	if err != nil {
 		return err
@@ -145,7 +213,7 @@ func (db *DB) addNames(ctx context.Context, root history.Root, oldTop chunk.Hash
 		if isOld[at.Hash] {
 			return prolly.SkipChildren
 		}
-		return fetch.Entries(n, func(_, state []byte) error { names.Add(state); return nil })
+		return fetch.Entries(n, func(_, state []byte) error { f(state); return nil })
 	})
 }
 
@@ -158,8 +226,7 @@ func (db *DB) refreshTaxaPaths(ctx context.Context, root history.Root) error {
 	if err := db.reader.Refresh(ctx, history.Tree(root.Top), prolly.Spans{index.TaxaSpan}, fetch.Top); err != nil {
 		return err
 	}
-	first := index.Selection{Keys: prolly.Keys{index.TaxaSpan.Lo}}
-	return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: first})
+	return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: firstTaxon})
 }
 
 // EachTaxon passes f the entries of a version's classification, in order of id. Each is valid during its call.

@@ -262,12 +262,16 @@ func TestExamples(t *testing.T) {
 func TestTheSchemaHasFieldsThatComeLate(t *testing.T) {
 	t.Parallel()
 	station := newStation(t, 100_000)
+	var placed strings.Builder
+	for i := range 100_000 {
+		fmt.Fprintf(&placed, `{"occurrenceID":"s%d","decimalLatitude":0,"decimalLongitude":0}`+"\n", i)
+	}
 	last := `{"occurrenceID":"z","decimalLatitude":0,"decimalLongitude":0,"occurrenceStatus":"absent"}`
-	_, err := station.Import(t.Context(), strings.NewReader(last), tidewater.ImportOptions{})
+	_, err := station.Import(t.Context(), strings.NewReader(placed.String()+last), tidewater.ImportOptions{})
 	must(t, err)
 	s := newSite(t, newBoat(t, station), Options{})
 	schema, items := linksOf(s)
 	want(t, s.get(schema), "properties.properties.properties.occurrenceStatus.type", `"string"`)
-	want(t, s.get(items+"&limit=1"), "numberMatched", "18002") // which are placed; a GIS would else read them to count them
+	want(t, s.get(items+"&limit=1"), "numberMatched", "118002") // which are placed; a GIS would else read them to count them
 	want(t, s.get("/api/measure"), "aboard", "")
 }

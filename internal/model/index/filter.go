@@ -74,6 +74,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.taxa = append(m.taxa, t)
 	}
+	m.listTaxa()
 	return m, cmp.Or(m.compileMemberships(f), m.compileDepth(f))
 }
 

@@ -19,7 +19,8 @@ type Matcher struct {
 	derived            []*derived
 	memberships        []membership
 	taxa               []taxon
-	classified         map[string]bool // the names that a classification puts in those taxa
+	taxaByWord         map[string][]int // their places, if they are many
+	classified         map[string]bool  // the names that a classification puts in those taxa
 
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -13,9 +14,23 @@ import (
 // HigherEventsField lists the events above a record's parentEventID, the nearest first. An import writes it.
 const HigherEventsField = "higherEventIDs"
 
+const (
+	eventKind = "event"
+	// eventSeparator, a noncharacter, parts the events of a filter that an Inner has made.
+	eventSeparator = "\U0010FFFF"
+)
+
+func (f Filter) events() []string {
+	if f.Event == "" {
+		return nil
+	}
+	return strings.Split(f.Event, eventSeparator)
+}
+
 var (
-	datasetFields = ascendingNames("datasetID", "datasetKey", "datasetName")
-	eventFields   = ascendingNames("eventID", "parentEventID", HigherEventsField)
+	datasetFields = sortedNames(namesOf("datasetID", "datasetKey", "datasetName"))
+	eventRanks    = namesOf("eventID", "parentEventID", HigherEventsField)
+	eventFields   = sortedNames(eventRanks)
 	higherEvents  = record.NameOf(HigherEventsField)
 )
 
@@ -41,7 +56,7 @@ func (m *Matcher) compileMemberships(f Filter) error {
 		add("dataset", datasetFields, f.Dataset...)
 	}
 	if f.Event != "" {
-		add("event", eventFields, f.Event)
+		add(eventKind, eventFields, f.events()...)
 	}
 	return nil
 }
@@ -83,12 +98,15 @@ func eachValue(s record.State, fields []record.Name, f func(field record.Name, v
 	}
 }
 
-func ascendingNames(names ...string) (fields []record.Name) {
+func namesOf(names ...string) (fields []record.Name) {
 	for _, name := range names {
 		fields = append(fields, record.NameOf(name))
 	}
-	slices.SortFunc(fields, record.Name.Compare)
 	return fields
+}
+
+func sortedNames(fields []record.Name) []record.Name {
+	return slices.SortedFunc(slices.Values(fields), record.Name.Compare)
 }
 
 // textOf returns a string's content, and any other value as it is written.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -22,16 +23,16 @@ func (f Filter) HasScope() bool {
 	return len(f.Species) > 0 || f.BBox+f.From+f.To+f.IDFrom+f.IDTo != "" || f.WKT != ""
 }
 
-// Within reports whether it can be shown that every match of f is one of wider, at a root that may have a
-// classification or not. Doubtful words of their taxa count as names.
-func (f Filter) Within(wider Filter, classified bool) bool {
+// Within reports whether it can be shown that every match of f is one of wider, where f's taxa may be
+// synonyms or not. Doubtful words of their taxa count as names.
+func (f Filter) Within(wider Filter, synonyms bool) bool {
 	m, err := Compile(f)
 	w, errWider := Compile(wider)
 	return err == nil && errWider == nil &&
 		isAmong(f.Species, wider.Species) && isAmong(f.Dataset, wider.Dataset) &&
-		(wider.Event == "" || f.Event == wider.Event) && (wider.WKT == "" || f.WKT == wider.WKT) &&
-		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.hasTighterBound(c) }) &&
-		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, classified)
+		isAmong(f.events(), wider.events()) && (wider.WKT == "" || f.WKT == wider.WKT) &&
+		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.implies(c) }) &&
+		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, synonyms)
 }
 
 func all[T any](list []T, holds func(T) bool) bool {
@@ -40,15 +41,45 @@ func all[T any](list []T, holds func(T) bool) bool {
 
 // isAmong compares two lists of choices. An empty one allows anything.
 func isAmong(some, more []string) bool {
-	return len(more) == 0 || len(some) > 0 && all(some, func(s string) bool { return slices.Contains(more, s) })
+	more = slices.Sorted(slices.Values(more))
+	return len(more) == 0 || len(some) > 0 && all(some, func(s string) bool { _, found := slices.BinarySearch(more, s); return found })
 }
 
-// hasTighterBound reports whether a condition bounds a number, and one of m's bounds it further on the same side.
-func (m *Matcher) hasTighterBound(text string) bool {
+// implies reports whether one of m's conditions leaves no value that fails another.
+func (m *Matcher) implies(text string) bool {
 	w, err := parseCondition(text)
-	return err == nil && w.orders() && w.number != nil && slices.ContainsFunc(m.conditions, func(c condition) bool {
-		return bytes.Equal(c.field, w.field) && c.operator[0] == w.operator[0] && c.number != nil && c.date == nil && w.holdsOf(c.text, false)
+	return err == nil && slices.ContainsFunc(m.conditions, func(c condition) bool {
+		switch {
+		case !bytes.Equal(c.field, w.field):
+			return false
+		case c.operator == "=":
+			return w.saysOfValue(&c, true)
+		case w.operator == "!=":
+			return c.saysOfValue(&w, false)
+		}
+		return c.orders() && c.operator[0] == w.operator[0] && c.boundsWithin(&w)
 	})
+}
+
+// saysOfValue reports whether c has some verdict on all that equals the value of another condition.
+func (c *condition) saysOfValue(of *condition, verdict bool) bool {
+	if _, isNumber := parseDecimal(c.text); of.number != nil && c.number == nil && (isNumber || c.date != nil) {
+		return false // c tells 2020 from 2020.0
+	}
+	onlyString := of.number == nil && !json.Valid(of.text)
+	return c.holdsOf(of.text, true) == verdict && (onlyString || c.holdsOf(of.text, false) == verdict)
+}
+
+// boundsWithin compares two bounds on the same side.
+func (c *condition) boundsWithin(w *condition) bool {
+	within := func(order int) bool { return w.allows(order) || order == 0 && !c.allows(0) }
+	switch {
+	case (c.number == nil) != (w.number == nil), c.number != nil && !within(c.number.compare(w.number)):
+		return false
+	case c.date != nil:
+		return w.date != nil && within(c.date.compare(*w.date))
+	}
+	return c.number != nil || w.date == nil && within(bytes.Compare(c.text, w.text))
 }
 
 func (b *box) within(w *box) bool {
@@ -71,15 +102,15 @@ func (m *Matcher) boundsWithin(w *Matcher) bool {
 		(w.scope.idTo == nil || m.scope.idTo != nil && bytes.Compare(m.scope.idTo, w.scope.idTo) <= 0)
 }
 
-// taxaWithin takes a species to lie in its genus only without a classification, in which it may be a synonym.
-func (m *Matcher) taxaWithin(w *Matcher, classified bool) bool {
+// taxaWithin takes a species to lie in its genus only if it is no synonym.
+func (m *Matcher) taxaWithin(w *Matcher, synonyms bool) bool {
 	bySpecies := len(m.species) > 0
 	for name := range m.species {
 		bySpecies = bySpecies && w.isInTaxa([]byte(strings.TrimSpace(name)))
 	}
 	return len(w.taxa) == 0 || bySpecies || len(m.taxa) > 0 && all(m.taxa, func(t taxon) bool {
-		return slices.ContainsFunc(w.taxa, func(above taxon) bool {
-			return (len(t) == len(above) || len(t) > len(above) && !classified) && slices.EqualFunc(t[:len(above)], above, sameWord)
+		return slices.ContainsFunc(w.taxaLike([]byte(t[0])), func(above taxon) bool {
+			return (len(t) == len(above) || len(t) > len(above) && !synonyms) && slices.EqualFunc(t[:len(above)], above, sameWord)
 		})
 	})
 }

@@ -16,7 +16,10 @@ import (
 // begins with those words, in any case: itself with any authorship, and the taxa below it.
 type taxon []string
 
-var taxonFields = ascendingNames("scientificName", "genus", "family", "order", "class", "phylum", "kingdom")
+var (
+	taxonRanks  = namesOf("scientificName", "genus", "family", "order", "class", "phylum", "kingdom")
+	taxonFields = sortedNames(taxonRanks)
+)
 
 // nameWords splits a name, and leaves out a subgenus and marks of rank, which only some people write.
 func nameWords(name string) []string {
@@ -101,5 +104,38 @@ func (m *Matcher) matchTaxa(s record.State) (found bool) {
 }
 
 func (m *Matcher) isInTaxa(name []byte) bool {
-	return m.classified[string(name)] || slices.ContainsFunc(m.taxa, func(t taxon) bool { return t.begins(name) })
+	return m.classified[string(name)] || slices.ContainsFunc(m.taxaLike(name), func(t taxon) bool { return t.begins(name) })
+}
+
+// fewTaxa are quicker to try one by one than to look up.
+const fewTaxa = 32
+
+// listTaxa prepares taxaLike.
+func (m *Matcher) listTaxa() {
+	if len(m.taxa) <= fewTaxa {
+		return
+	}
+	m.taxaByWord = map[string][]int{}
+	for i, t := range m.taxa {
+		word := foldedFirstWord([]byte(t[0]))
+		m.taxaByWord[word] = append(m.taxaByWord[word], i)
+	}
+}
+
+// taxaLike returns at least those of the filter's taxa that have the same first word as a name.
+func (m *Matcher) taxaLike(name []byte) (like []taxon) {
+	if m.taxaByWord == nil {
+		return m.taxa
+	}
+	for _, i := range m.taxaByWord[foldedFirstWord(name)] {
+		like = append(like, m.taxa[i])
+	}
+	return like
+}
+
+func foldedFirstWord(name []byte) string {
+	if end := bytes.IndexFunc(name, func(r rune) bool { return unicode.IsSpace(r) || r == '(' || r == ',' }); end >= 0 {
+		name = name[:end]
+	}
+	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, string(name))
 }

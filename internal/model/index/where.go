@@ -113,7 +113,12 @@ func (c *condition) holdsOf(text []byte, isString bool) bool {
 		return c.equals(text, isString) == (c.operator == "=")
 	}
 	order, ok := c.compare(text, isString)
-	return ok && (order < 0 && c.operator[0] == '<' || order > 0 && c.operator[0] == '>' || order == 0 && len(c.operator) == 2)
+	return ok && c.allows(order)
+}
+
+// allows reports whether a bound holds of a value that compares with it so.
+func (c *condition) allows(order int) bool {
+	return order < 0 && c.operator[0] == '<' || order > 0 && c.operator[0] == '>' || order == 0 && len(c.operator) == 2
 }
 
 func (c *condition) equals(text []byte, isString bool) bool {

@@ -54,6 +54,7 @@ func (t *Table) list() *listing {
 		}
 		return cmp.Compare(t.rows[a].id, t.rows[b].id)
 	})
+	l.order = l.order[len(t.rows)-t.taxa:] // rows without a key come first
 	ends := map[int32]int32{}
 	for group := range l.names() {
 		isAccepted := slices.ContainsFunc(group, func(i int32) bool { return t.rows[i].accepted == none })

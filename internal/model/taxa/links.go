@@ -7,6 +7,7 @@ func (t *Table) checkLinks() error {
 	if len(t.rows) == 0 {
 		return op.BadInput("there are no taxa to import; to take a classification back, revert its root")
 	}
+	t.dropLackedAcceptedNames()
 	for _, link := range []struct {
 		term string
 		of   func(*row) int32
@@ -28,6 +29,15 @@ func (t *Table) checkLinks() error {
 		t.leaveCircleByParents(start)
 	}
 	return t.refuseCircles("parent or accepted name", (*row).up)
+}
+
+// dropLackedAcceptedNames leaves a synonym under its parent if the table lacks its accepted name, as WoRMS's can.
+func (t *Table) dropLackedAcceptedNames() {
+	for i := range t.rows {
+		if r := &t.rows[i]; r.accepted != none && r.parent != none && t.rows[r.accepted].key == "" {
+			r.accepted = none
+		}
+	}
 }
 
 func (t *Table) refuseCircles(what string, next func(*row) int32) error {

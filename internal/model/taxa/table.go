@@ -31,6 +31,7 @@ const none = -1
 type Table struct {
 	rows      []row
 	byID      map[string]int32 // while it is read
+	taxa      int              // the rows that have a key
 	textBytes int
 }
 
@@ -51,7 +52,7 @@ func (r *row) up() int32 {
 }
 
 // Len returns the number of taxa.
-func (t *Table) Len() int { return len(t.rows) }
+func (t *Table) Len() int { return t.taxa }
 
 // Read reads NDJSON with the terms of a Darwin Core Taxon table. What it refuses is op.ErrBadInput.
 func Read(ctx context.Context, r io.Reader) (*Table, error) {
@@ -102,6 +103,7 @@ func (t *Table) add(line string) error {
 		return op.BadInput("an earlier taxon has the taxonID %q too; give each its own", id)
 	}
 	r.key, r.parent, r.accepted = strings.Clone(key), parent, accepted
+	t.taxa++
 	if t.textBytes += len(key); len(t.rows) > maxTaxa || t.textBytes > maxTextBytes {
 		return op.BadInput("a classification may have %d taxa, with %d MiB of ids and names; leave out groups that you don't need",
 			maxTaxa, maxTextBytes>>20)

@@ -40,27 +40,58 @@ const namesAtOnce = 16 << 10
 // Within returns those of some records' names that lie in one of the taxa with the given keys. A name that the
 // classification lacks lies where its species or genus does. It reads the same entries whatever the taxa are.
 func Within(names, taxa []string, lookup Lookup) (within []string, err error) {
-	for batch := range slices.Chunk(names, namesAtOnce) {
-		a := ascent{taxa: taxa, entries: map[string][]usage{}, verdicts: map[*usage]bool{}}
-		starts := make([][]string, len(batch))
-		for i, name := range batch {
-			starts[i] = index.NameKeys(name)
-		}
-		if err := a.load(slices.Concat(starts...), lookup); err != nil {
-			return nil, err
-		}
+	err = ascend(names, taxa, lookup, func(a *ascent, batch []string, starts [][]string) {
 		for i, name := range batch {
 			if a.isWithin(starts[i]) {
 				within = append(within, name)
 			}
 		}
+	})
+	return within, err
+}
+
+// Between returns the keys of the taxa, and of their synonyms, that lead from some names up to those with the given
+// keys. It leaves out a name that lies under its own first words.
+func Between(names, taxa []string, lookup Lookup) (keys []string, err error) {
+	err = ascend(names, taxa, lookup, func(a *ascent, _ []string, _ [][]string) {
+		for key, usages := range a.entries {
+			for i, u := range usages {
+				isNamed := a.beginsWithTaxon(key)
+				if !isNamed && !a.leadsToTaxon(&usages[i]) {
+					continue
+				}
+				if keys = append(keys, u.Also...); !isNamed && (!strings.HasPrefix(key, u.Up+" ") || a.standsForTaxon(&u)) {
+					keys = append(keys, key)
+				}
+			}
+		}
+	})
+	return keys, err
+}
+
+// ascend passes f each batch of names, with the keys of each and with all the entries above them.
+func ascend(names, taxa []string, lookup Lookup, f func(a *ascent, batch []string, starts [][]string)) error {
+	sought := make(map[string]bool, len(taxa))
+	for _, key := range taxa {
+		sought[key] = true
 	}
-	return within, nil
+	for batch := range slices.Chunk(names, namesAtOnce) {
+		a := &ascent{taxa: sought, entries: map[string][]usage{}, verdicts: map[*usage]bool{}}
+		starts := make([][]string, len(batch))
+		for i, name := range batch {
+			starts[i] = index.NameKeys(name)
+		}
+		if err := a.load(slices.Concat(starts...), lookup); err != nil {
+			return err
+		}
+		f(a, batch, starts)
+	}
+	return nil
 }
 
 // An ascent has some entries with all that are above them.
 type ascent struct {
-	taxa     []string
+	taxa     map[string]bool
 	entries  map[string][]usage
 	verdicts map[*usage]bool
 }
@@ -117,15 +148,23 @@ func (a *ascent) leadsToTaxon(u *usage) (found bool) {
 			break
 		}
 		a.verdicts[u], path = false, append(path, u)
-		found = slices.ContainsFunc(a.taxa, func(taxon string) bool {
-			rest, begins := strings.CutPrefix(u.Up, taxon)
-			return begins && (rest == "" || rest[0] == ' ') || slices.Contains(u.Also, taxon)
-		})
+		found = a.beginsWithTaxon(u.Up) || a.standsForTaxon(u)
 	}
 	for _, u := range path {
 		a.verdicts[u] = found
 	}
 	return found
+}
+
+func (a *ascent) beginsWithTaxon(key string) bool {
+	for key != "" && !a.taxa[key] {
+		key = key[:max(strings.LastIndexByte(key, ' '), 0)]
+	}
+	return key != ""
+}
+
+func (a *ascent) standsForTaxon(u *usage) bool {
+	return slices.ContainsFunc(u.Also, func(synonym string) bool { return a.taxa[synonym] })
 }
 
 func (a *ascent) above(u *usage) *usage {

@@ -55,6 +55,7 @@ func TestWithin(t *testing.T) {
 		"11|||Plantae", "12|11||Morus", "13|1||Morus", "14|12||Morus alba", "15|13||Morus bassanus", // homonyms
 		"16|4|8|Gadus (Lota)|Subgenus",
 		"17|8|18|Lota lota", "18|17||Lota lota lota", // accepted as its own subspecies
+		"19|11|99|Ficus", // WoRMS leaves out some accepted names
 	)
 	if err != nil {
 		t.Fatal(err)
@@ -75,11 +76,11 @@ func TestWithin(t *testing.T) {
 		}
 		return nil
 	}
-	names := []string{"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris", "Gadus molva", "Morus alba", "Morus bassanus", "Lota lota lota", "Aus", ""}
+	names := []string{"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris", "Gadus molva", "Morus alba", "Morus bassanus", "Lota lota lota", "Aus", "", "Ficus"}
 	for taxon, want := range map[string][]string{
 		"gadidae":         {"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris"},
 		"lotidae":         {"Gadus molva", "Lota lota lota"},
-		"plantae":         {"Morus alba"},
+		"plantae":         {"Morus alba", "Ficus"},
 		"gadus callarias": {"GADUS MORHUA L.", "Morhua vulgaris"},
 		"gad":             nil,
 	} {

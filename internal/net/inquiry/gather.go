@@ -147,8 +147,9 @@ func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint
 	if id == g.x.Self.ID() {
 		statement, err = g.state(ctx, places)
 	} else {
-		err = g.call(ctx, link.Target{ID: id}, SiftMethod, Request{Question: g.question, Places: places}, g.silence, func(r Reply) error {
-			if statement.Body != nil || r.Done > int64(len(places)) {
+		p := patience{g.silence, max(standstill, g.silence), len(places)}
+		err = g.call(ctx, link.Target{ID: id}, SiftMethod, Request{Question: g.question, Places: places}, p, func(r Reply) error {
+			if statement.Body != nil {
 				return errors.New("it says more than it was asked")
 			}
 			if g.advanced(); r.Statement != nil {

@@ -48,8 +48,11 @@ func New(x *exchange.Exchange, busy func() bool) *Shore {
 func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) (sift.Outcome, error) {
 	var v verdict
 	g := &gathering{Shore: sh, question: q, digest: digestOf(q), forItself: true, silence: max(op.Share(ctx, usualSilence), leastSilence)}
+	relayIsSlow := false
 	if sh.sifter == nil {
-		if err := g.throughRelay(ctx, &v); err != nil || v.isWhole() {
+		// Only statements count as progress here, as nothing bounds what a relay may report.
+		err := g.throughRelay(ctx, &v, patience{silence: g.silence, standstill: max(op.Spare(ctx, standstill), heartbeatInterval)})
+		if relayIsSlow = err == errStandstill; err != nil && !relayIsSlow || v.isWhole() {
 			return sift.Outcome{Answers: v.answers, Segments: int(v.total)}, err
 		}
 	}
@@ -62,6 +65,15 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 	if err := g.directly(ctx, &v); err != nil {
 		return sift.Outcome{}, err
 	}
+	if relayIsSlow && len(v.answered) < len(g.segments) { // it may reach custodians that this peer can't
+		var relayed verdict
+		err := g.throughRelay(ctx, &relayed, patience{g.silence, standstill, member.MaxCopies * len(g.segments)})
+		if err != nil && err != errStandstill {
+			return sift.Outcome{}, err
+		} else if int(relayed.total) == len(g.segments) && len(relayed.answered) > len(v.answered) {
+			v = relayed
+		}
+	}
 	outcome := sift.Outcome{Answers: v.answers, Segments: len(g.segments)}
 	for i, segment := range g.segments {
 		if !v.answered[uint32(i)] {
@@ -73,8 +85,8 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 
 // throughRelay has the nearest station gather, which saves a boat a connection to each custodian. It adds nothing if
 // only other boats are in reach, or if the station says that it can't.
-func (g *gathering) throughRelay(ctx context.Context, v *verdict) error {
-	req, silence, furthest := Request{Question: g.question, Silence: g.silence}, g.silence, int64(0)
+func (g *gathering) throughRelay(ctx context.Context, v *verdict, p patience) error {
+	req, furthest := Request{Question: g.question, Silence: p.silence}, int64(0)
 	return exchange.Retry(ctx, "ask the stations", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
 		return g.x.ViaStation(ctx, func(to link.Target, station bool) (bool, error) {
@@ -84,7 +96,7 @@ func (g *gathering) throughRelay(ctx context.Context, v *verdict) error {
 			triedStation = true
 			rtt := g.x.Node.RTT(to.ID)
 			g.silence = req.Silence + 6*rtt // which leaves this peer time to dial a custodian
-			err := g.call(ctx, to, RelayMethod, req, silence+2*rtt, func(r Reply) error {
+			err := g.call(ctx, to, RelayMethod, req, patience{p.silence + 2*rtt, p.standstill, p.steps}, func(r Reply) error {
 				before := len(v.answered)
 				if r.Statement != nil {
 					if g.take(*r.Statement, v); len(v.answered) == before {
@@ -98,10 +110,10 @@ func (g *gathering) throughRelay(ctx context.Context, v *verdict) error {
 				return nil
 			})
 			_, said := errors.AsType[*link.RemoteError](err)
-			if silence *= 2; err == nil || err == errUnconvincing || v.isWhole() || said && !exchange.IsRefusal(err) {
+			if p.silence *= 2; err == nil || err == errUnconvincing || v.isWhole() || said && !exchange.IsRefusal(err) {
 				return true, nil
 			}
-			return false, err
+			return err == errStandstill, err
 		})
 	})
 }

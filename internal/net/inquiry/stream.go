@@ -60,11 +60,17 @@ var (
 	errStandstill = op.Unreachable("a station gets no further with a question")
 )
 
-// call passes f each reply that says something new. It gives up on a station that is silent for so long.
-func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Request, silence time.Duration, f func(Reply) error) error {
+// A patience says when a caller gives up on a station.
+type patience struct {
+	silence, standstill time.Duration
+	steps               int // that the work can have. To report more is no progress
+}
+
+// call passes f each reply that says something new.
+func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Request, p patience, f func(Reply) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silent := time.AfterFunc(silence, func() { cancel(errSilent) })
+	silent := time.AfterFunc(p.silence, func() { cancel(errSilent) })
 	defer silent.Stop()
 	s, err := sh.x.Node.Open(ctx, to, m)
 	if err != nil {
@@ -72,20 +78,21 @@ func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Re
 	}
 	defer s.Close()
 	s.Watch(heartbeatInterval, func() {
-		silent.Reset(silence)
+		silent.Reset(p.silence)
 		op.Arriving(ctx, m.Name, s.Arrived())
 	})
 	if err := errors.Join(s.Send(req), s.CloseSend()); err != nil && !errors.Is(err, link.ErrEnded) {
 		return err
 	}
-	for done, moved := int64(0), time.Now(); time.Since(moved) < max(standstill, silence); {
+	for done, moved := int64(0), time.Now(); time.Since(moved) < p.standstill; {
 		var r Reply
-		silent.Reset(silence)
+		silent.Reset(p.silence)
 		if err := s.Recv(&r); err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
 		}
+		r.Done = min(r.Done, int64(p.steps))
 		if silent.Stop(); r.Done > done || r.Statement != nil {
 			if err := f(r); err != nil {
 				return err

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	. "tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/index"
@@ -223,5 +225,32 @@ func TestAPausedStation(t *testing.T) {
 		if count != records || n > records*NoiseBytes/8 {
 			t.Errorf("it counts %d records, for %d bytes", count, n)
 		}
+	}
+}
+
+func TestARelayThatGetsNowhere(t *testing.T) {
+	t.Parallel()
+	const records = 500
+	for name, step := range map[string]int64{"fakes_progress": 1, "shows_only_life": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 6)
+			f.Load(records)
+			f.AwaitAllCopies()
+			var asked atomic.Bool
+			f.Stations[1].Core().Node.Handle(inquiry.RelayMethod, func(ctx context.Context, s *link.Stream) (err error) {
+				asked.Store(true)
+				for done := step; err == nil; done += step {
+					err = errors.Join(s.Send(inquiry.Reply{Done: done}), op.Sleep(ctx, 50*time.Millisecond))
+				}
+				return err
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // or the search may never end
+			defer cancel()
+			res, err := callsOnly(f, f.Stations[1]).Query(WithTimeout(ctx, 10*time.Second), Query{Count: true}, io.Discard)
+			if err != nil || res.Records != records || !asked.Load() {
+				t.Errorf("it counts %d records, with the error %v; the relay was asked: %v", res.Records, err, asked.Load())
+			}
+		})
 	}
 }

@@ -143,11 +143,8 @@ func TestTaxaOfKeptAreas(t *testing.T) {
 		t.Run(fmt.Sprint("keeps_first_", keepsFirst), func(t *testing.T) {
 			t.Parallel()
 			f := NewFleet(t, 1, 8)
-			station, rows := f.Stations[0], slices.Clone(animals)
-			const others, nameBytes = 20_000, 16
-			for i := range others {
-				rows = append(rows, fmt.Sprintf("n%d|2||N%x", i, Noise(i, nameBytes)))
-			}
+			const others, nameBytes = 20_000, otherTaxonBytes
+			station, rows := f.Stations[0], withOtherTaxa(others)
 			station.MustCommit(seen("mussel", "Mytilus edulis", 1), seen("cod", "Gadus morhua", 1))
 			station.MustSync()
 			boat := f.Join("boat")
