@@ -159,6 +159,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An import left out rows without a word](rows-that-an-import-left-out.md)
 - [An export came back changed, or without its credits](an-export-comes-back-changed.md)
 - [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
+- [Asking the shore, tried afresh](asking-the-shore-tried-afresh.md)
 - [Files and filters, tried afresh](files-and-filters-tried-afresh.md)
 
 ## Answers

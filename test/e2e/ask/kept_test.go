@@ -8,6 +8,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func putOf(id, fields string) string {
@@ -90,6 +91,21 @@ func TestAKeptEventLeavesOthersThatShareItsHaulsAshore(t *testing.T) {
 	if _, err := boat.Ask(Hasty, Query{Filter: Filter{Event: "1"}}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("the haul of every cruise gives %v", err)
 	}
+}
+
+func TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "part of the answer is not aboard", func(t *testing.T) {
+		f := NewFleet(t, 1, 6)
+		newSurvey(9).load(f, 1500)
+		boat := f.Join("boat")
+		Must(boat.Keep(Patient, Filter{Event: "cruise3"}))
+		f.CutOff(true)
+		boat.MustCommit(putOf("new", `"eventID":"haul900","parentEventID":"cruise3"`))
+		if lines, err := boat.Ask(Hasty, Query{Filter: Filter{Event: "haul900"}}); err != nil || len(lines) != 1 {
+			t.Errorf("the haul has %q, %v", lines, err)
+		}
+	})
 }
 
 func otherTaxon(n int) string { return fmt.Sprintf("N%x", Noise(n, otherTaxonBytes)) }
