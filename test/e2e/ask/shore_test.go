@@ -254,3 +254,30 @@ func TestARelayThatGetsNowhere(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowRelayIsAwaitedIfNoCustodianAnswersTheBoat(t *testing.T) {
+	t.Parallel()
+	const records = 2000
+	f := NewFleet(t, 1, 8)
+	f.Load(records)
+	station, boat := f.Stations[0].Core(), callsOnly(f, f.Stations[0])
+	var calls atomic.Int64
+	station.Node.Handle(inquiry.SiftMethod, func(context.Context, *link.Stream) error { return ErrUnreachable })
+	station.Node.Handle(inquiry.RelayMethod, func(ctx context.Context, s *link.Stream) error {
+		var req inquiry.Request
+		err := s.Recv(&req)
+		for first := calls.Add(1) == 1; first && err == nil; {
+			err = errors.Join(s.Send(inquiry.Reply{}), op.Sleep(ctx, 50*time.Millisecond))
+		}
+		segments, errList := req.Question.Segments(ctx, station.DB.Reader())
+		none := inquiry.Content{Total: uint32(len(segments))}
+		for place := range none.Total {
+			none.Places = append(none.Places, place)
+		}
+		return errors.Join(err, errList, s.Send(inquiry.Reply{Statement: new(inquiry.Sign(station.Self, req.Question, none))}))
+	})
+	q := Query{Filter: Filter{Event: "none"}}
+	if n := boat.Received(func() { Must(boat.Ask(WithTimeout(t.Context(), 10*time.Second), q)) }); n > records*NoiseBytes/4 {
+		t.Errorf("the boat fetched %d bytes, after %d questions", n, calls.Load())
+	}
+}
