@@ -257,9 +257,8 @@ func (w *world) noteContest(f *folder, tip history.Tip) {
 		id, unset := string(e.ID), model.Row{}
 		for it := record.Iterate(e.Fields); it.Next(); {
 			field := modelName(it.Name.String())
-			leftOut := func(c *model.Commit) bool { return c.Edits[id].Op == model.Put && c.Edits[id].Row[field] == "" }
-			if unset[field] = ""; !it.Value.IsNull() || !slices.ContainsFunc(slices.Collect(maps.Keys(w.tips)), leftOut) {
-				return fmt.Errorf("a sync has contested %s of %s, which no put left out", field, id)
+			if unset[field] = ""; !it.Value.IsNull() || !w.mayContest(id, field) {
+				return fmt.Errorf("a sync has contested %s of %s, on which no put and import differ unstamped", field, id)
 			}
 		}
 		edits[id] = model.Edit{Op: model.Patch, Row: unset}
@@ -267,6 +266,17 @@ func (w *world) noteContest(f *folder, tip history.Tip) {
 	}))
 	c := w.note(tip, model.Commit{Kind: model.ByEdit, Member: f.Member, Dot: modelDot(read.Dot), Edits: edits})
 	w.stranded = w.stranded.With(c) // so that it may settle unannounced
+}
+
+// mayContest reports whether an import has a field that a put has left out, and an older build made one of them.
+func (w *world) mayContest(id, field string) bool {
+	commits := slices.Collect(maps.Keys(w.tips))
+	return slices.ContainsFunc(commits, func(put *model.Commit) bool {
+		bringsBack := func(c *model.Commit) bool {
+			return c.Kind == model.ByImport && c.Edits[id].Row[field] != "" && (c.Old || put.Old)
+		}
+		return put.Edits[id].Op == model.Put && put.Edits[id].Row[field] == "" && slices.ContainsFunc(commits, bringsBack)
+	})
 }
 
 // readHoldings has the model follow a peer. The caller judges where that leads.
