@@ -29,6 +29,20 @@ it stays with its record, which loses nothing.
 The North Sea Benthos Survey has 1,429 events, 16,846 occurrences and 22,123 measurements. Imported with
 `--event-records`, it leaves with the same three counts.
 
+## Which core
+At first any records that all had an `eventID` got a core of events. So did a flat table, which broke programs that read the
+core as occurrences, and gave them nothing. A record looks the same whether its event came from its own row or from another table.
+
+| Option | |
+|---|---|
+| Take a `parentEventID` for a sign of events | Flat downloads have that column too |
+| Go only by what a table of events leaves in records | Right where there is a trace, but hauls of one cruise with no measurements leave none |
+| A field in each record | It changes every row, and shows in every answer |
+| **A line `Core: events` in the import's message, and the traces for older imports** | Chosen. An export reads those messages anyway, for the credits |
+
+The traces are a record that is an event, `higherEventIDs`, and a list with a row about another event than the record's or its other rows'.
+The benthos survey as `5e6d719c` imported it has the last. An import that writes nothing marks nothing, and a record that is put anew loses its mark with its credit.
+
 ## Data Packages
 The standard's drafts differ: 0.1 joins by `eventID`, and the later one by `event_pk` and `event_fk`. Rows are rewritten
 to have ids, and then go through an archive's join.

@@ -161,6 +161,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
 - [Asking the shore, tried afresh](asking-the-shore-tried-afresh.md)
 - [Files and filters, tried afresh](files-and-filters-tried-afresh.md)
+- [Corrections, archives and files of commits, tried afresh](corrections-and-files-tried-afresh.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)

@@ -3,7 +3,7 @@ package credit
 import "strings"
 
 // A record doesn't show whether its event's fields came from a table of events. So its import's message says that, in
-// the line before the credit, and an exported archive takes its core from there. See journal/core-of-an-archive.md.
+// the line before the credit, and an exported archive takes its core from there. See journal/archives-to-publish.md.
 const eventsMark = "Core: events"
 
 // MarkEvents returns the message of an import whose records came under events. The credit is added afterwards.
