@@ -47,7 +47,7 @@ func TestForgedCommitsAreRefused(t *testing.T) {
 	if _, err := reader.call(at, r.empty, once); !errors.Is(err, link.ErrDenied) {
 		t.Errorf("a reader's hand-over gave %v", err)
 	}
-	for _, method := range []string{"vote", "recall", "ping", "follow", "in-hand", "copy", "relay", "relay.bulk", "rows", "seek", "count", "stock", "holds", "feed"} {
+	for _, method := range []string{"vote", "recall", "ping", "follow", "in-hand", "copy", "relay", "relay.bulk", "rows", "seek", "count", "stock", "holds", "feed", "top"} {
 		if _, err := link.Call[bool, any](patient, r.Node, at.target(), link.Method{Name: method}, true); !errors.Is(err, link.ErrDenied) {
 			t.Errorf("a boat's call of %s gave %v", method, err)
 		}

@@ -190,3 +190,18 @@ func TestASharedTagThatLooksLikeARootMisleadsNoRead(t *testing.T) {
 		at.holds(name, ids...)
 	}
 }
+
+func TestMangledTopNodesCrashNoStation(t *testing.T) {
+	f, m, ids := stocked(t, 2)
+	r := f.enlist()
+	m.stations = r.Rosters.Roster().Succession()
+	for range 50 {
+		at, vote := oneOf(m, f.stations...), voteWith(m.root, nil, nil)
+		vote.(map[string]any)["Copies"].(map[string]any)["Top"] = map[string]any{"Root": m.hash(), "From": m.station()}
+		r.askWithoutPanic(at, "vote", vote)
+		frames := some(m, func() chunk.Frame { return chunk.Frame{Hash: chunk.Sum(m.key()), Base: m.hash(), Body: m.key()} })
+		r.askWithoutPanic(at, "vote", voteWith(m.root, nil, nil, frames...))
+		r.askWithoutPanic(at, "top", map[string]any{"Root": m.hash(), "PassTo": some(m, m.station)})
+	}
+	f.recovers(r, ids)
+}

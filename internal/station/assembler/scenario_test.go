@@ -27,7 +27,8 @@ import (
 //
 //	epoch 1@g 2@h             starts an epoch on {0}, from commits that g and h have sorted; "3" alone is unsorted.
 //	                          It may be "large" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
-//	                          "down=gh", or leave alone its "sequencer=a". It is a replay if some segments are "lost=D-abc,I-def"
+//	                          "down=gh", or leave alone its "sequencer=a". It is a replay if some segments are "lost=D-abc,I-def",
+//	                          or the nodes of a root's "top=01"
 //	base                      makes the base whole
 //	uncopied D-abc@h          says that h has built that old segment, and its custodians may not have it yet
 //	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, D-def*9 weighs 9 times as much,
@@ -209,6 +210,9 @@ func (w *world) start(c scenario.Command) {
 	}
 	for anchor := range strings.FieldsFuncSeq(c.Value("lost"), func(r rune) bool { return r == ',' }) {
 		e.Remake = append(e.Remake, segment(anchor, "new"))
+	}
+	if published := c.Value("top"); published != "" {
+		e.RemakeRoot = &history.Root{Log: scenario.Root(published).Log}
 	}
 	for _, word := range c[1:] {
 		if found, ok := strings.CutPrefix(word, "found="); ok {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
@@ -52,6 +54,26 @@ func TestTopNodes(t *testing.T) {
 		}
 		if n := f.Total("tidewater_replays_total"); n > 0 {
 			t.Errorf("%v roots were replayed", n)
+		}
+	})
+	t.Run("a_call_fetches_its_own", func(t *testing.T) {
+		f, boat := fleetWithLargeCommit(t, 3)
+		for _, s := range f.Stations {
+			s.Core().Node.Handle(link.Method{Name: "top"}, func(ctx context.Context, _ *link.Stream) error {
+				for op.Sleep(ctx, 10*time.Millisecond) == nil { // as if they were coming, but very slowly
+					s.Core().Exchange.Tops.Arrived()
+				}
+				return nil
+			})
+		}
+		at := f.Stations[2]
+		boat.SyncWith(at.Addr())
+		before := lackedTopNodes(at)
+		if !at.Has(IDOf(8000)) {
+			t.Error("a new record is not found")
+		}
+		if after := lackedTopNodes(at); before < 100 || after < before-5 {
+			t.Errorf("the station lacked %d nodes when the call ended, and %d after reading one record", before, after)
 		}
 	})
 	for name, restart := range map[string]bool{"lost_with_the_sequencer": false, "lost_and_all_restart": true} {
