@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
-	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
@@ -27,8 +27,6 @@ const (
 	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
-	// largeUpload is the edits from which an upload gives way to small ones.
-	largeUpload = 16 << 10
 )
 
 // A call is one port call, as the station sees it.
@@ -37,16 +35,18 @@ type call struct {
 	stream *link.Stream
 	hello  exchange.Hello
 	inbox.Progress
+	earlier []*submission // that are having some of its runs settled
 
 	logMu    sync.Mutex
 	logSent  map[chunk.Hash]bool // nodes that the boat has
 	logBytes int                 // sent
 
 	background sync.WaitGroup
+	advising   sync.WaitGroup // while it looks for a station to send the boat on to
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
-	if s.driver.stalled.Load() || s.driver.disk.hangs(s.x.Slack()) {
+	if s.diskHangs() {
 		return op.Unreachable("%s; call at another", diskHangs)
 	}
 	c := &call{s: s, stream: stream}
@@ -67,11 +67,19 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	directory.NoteCall(s.store, stream.Peer())
 	defer s.heartbeat.BeginCall()()
 	defer c.background.Wait()
+	defer c.advising.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))
 	defer cancel()
 
 	head := s.Head()
 	held := c.held(ctx, head)
+	if c.hello.Edits >= leastSentOn {
+		load, end := s.large.begin(stream.Peer().ID)
+		defer end()
+		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
+			c.advising.Go(func() { c.sendOn(ctx, load) })
+		}
+	}
 	first := exchange.Notice{Held: &held}
 	if c.hello.Prefetch {
 		first.Head = &head
@@ -103,6 +111,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err
 	}
+	if c.hello.Fetches != nil && result.Root.Top != head.Top {
+		_ = c.sendTop(ctx, head, result.Root) // the boat asks for what it lacks
+	}
 	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
 		result.Attestation = s.x.Vouch(result.Root.Hash, s.ancestry.Summaries.Of(result.Root.Hash))
 	}
@@ -113,6 +124,10 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 }
 
 const diskHangs = "this station's disk does not respond"
+
+func (s *Station) diskHangs() bool {
+	return s.driver.stalled.Load() || s.driver.disk.hangs(s.x.Slack())
+}
 
 // watchDisk tells the boat if the call stands still because the disk hangs, until stop is called.
 // The call itself can then neither speak nor end. A boat that is told so for long enough calls at another station.
@@ -180,6 +195,10 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 	for _, l := range c.hello.Runs {
 		if !lacking[l.Tip] {
 			held.Settled = append(held.Settled, l.Hash)
+		} else if sub := c.s.submitted.of(l.Hash); sub != nil && len(c.hello.Carried) == 0 { // those are judged along with their past
+			if held.Settled = append(held.Settled, l.Hash); !slices.Contains(c.earlier, sub) {
+				c.earlier = append(c.earlier, sub)
+			}
 		} else if len(held.Chunks) < maxHeld {
 			chunks, _ := c.s.custody.HeldChunks(ctx, l.Hash)
 			held.Chunks = append(held.Chunks, chunks...)
@@ -208,7 +227,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return exchange.Result{Root: head}, nil
 	}
 	lot := s.merger.NewLot()
-	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= largeUpload)
+	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= exchange.LargeUpload)
 	defer upload.Close()
 	release := lot.Rows.Close
 	defer func() { release() }()
@@ -217,6 +236,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if stop(); err != nil {
 		return result, err
 	}
+	c.advising.Wait() // a boat must not be sent on once it has handed over
 	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
 		held = append(held, head.Hash)
@@ -250,7 +270,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}
-	sub := s.startSubmission(ctx, req, func() { withdraw(); lot.Rows.Close() })
+	sub := s.startSubmission(ctx, req, c.earlier, func() { withdraw(); lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
 	}
@@ -270,7 +290,16 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if answer.counted && len(runs) == len(c.hello.Runs) {
 		result.Suspects, result.Listed = listConflicts(answer.conflicts)
 	}
+	if !result.Listed && len(runs) > 0 && len(runs) == len(c.hello.Runs) {
+		result.Edited = upload.Edited()
+	}
 	return result, nil
+}
+
+// countConflicts implements exchange.ConflictCounter.
+func (s *Station) countConflicts(ctx context.Context, q exchange.ConflictQuery) (int64, []string, error) {
+	defer s.db.Work()()
+	return s.db.ConflictsIn(ctx, q.Root.Hash, fetch.Want{From: []prolly.Subtree{*q.Segment}, Select: q.Select}, q.Since)
 }
 
 // listConflicts returns the ids of the records, unless some are only counted.
@@ -283,48 +312,6 @@ func listConflicts(byWriter []settle.Conflicts) (ids []string, all bool) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), true
-}
-
-// A submission is a call's request, under way.
-type submission struct {
-	cancel   context.CancelFunc
-	told     chan epoch.Tell
-	advanced chan struct{}
-	ended    chan struct{}
-	answer   reply
-	err      error
-}
-
-// startSubmission submits a request, and calls release when it has ended. One
-// that is stuck ends with its call, and is left to the inbox, which bounds how many it holds open.
-func (s *Station) startSubmission(call context.Context, req request, release func()) *submission {
-	ctx, cancel := context.WithCancel(s.ctx)
-	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), advanced: make(chan struct{}, 1), ended: make(chan struct{})}
-	run := func(context.Context) {
-		defer release()
-		sub.answer, sub.err = s.driver.submit(ctx, req, func(t epoch.Tell) {
-			if t.Waiting != "" && call.Err() != nil {
-				cancel()
-			}
-			select {
-			case sub.told <- t:
-			default:
-			}
-		}, func() {
-			select {
-			case sub.advanced <- struct{}{}:
-			default:
-			}
-		})
-		cancel()
-		if close(sub.ended); sub.err == nil && req.Rows.Held() {
-			_ = op.Sleep(s.ctx, epoch.RowsLinger)
-		}
-	}
-	if !s.spawn(run) {
-		run(ctx) // which fails at once, as the station is closing
-	}
-	return sub
 }
 
 // await tells the boat how a submission is doing until it ends. It says Working only when something has moved.
@@ -355,59 +342,4 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 			return reply{}, err
 		}
 	}
-}
-
-// mostPadding bounds what a call sends only to open the boat's downlink.
-const mostPadding = 448 << 10
-
-// pad sends the boat padding while the call lasts, up to about twice what it has
-// uploaded. TCP doubles its window once a round trip, so the query that follows a
-// call would otherwise start with five of them at a trickle. Each step fits the
-// window that the last one opened, so the result never waits behind it.
-func (c *call) pad(ctx context.Context) {
-	rtt := c.s.x.Node.RTT(c.stream.Peer().ID)
-	c.logMu.Lock()
-	sent := c.logBytes
-	c.logMu.Unlock()
-	for step := 12 << 10; rtt >= peers.Nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
-		if int64(sent+step) <= 2*c.Received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
-			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
-				return
-			}
-			sent, step = sent+step, 2*step
-		}
-		if op.Sleep(ctx, rtt+rtt/8) != nil {
-			return
-		}
-	}
-}
-
-// sendLog sends the nodes of a root's log that the boat lacks, so that it needn't ask level by level.
-func (c *call) sendLog(ctx context.Context, root history.Root) error {
-	c.logMu.Lock()
-	defer c.logMu.Unlock()
-	s := c.s
-	if c.logSent == nil {
-		c.logSent = map[chunk.Hash]bool{}
-		if theirs, err := history.LoadRoot(ctx, s.store, c.hello.Bases[0]); err == nil {
-			note := func(sub prolly.Subtree) bool {
-				c.logSent[sub.Hash] = true
-				return sub.Kind != prolly.Leaf
-			}
-			_ = prolly.Walk(ctx, s.store, history.Tree(theirs.Log), nil, note, func(prolly.Subtree, *prolly.Node) error { return nil })
-		}
-	}
-	var nodes [][]byte
-	unsent := func(sub prolly.Subtree) bool { return !c.logSent[sub.Hash] }
-	err := prolly.Walk(ctx, s.merger.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
-		c.logSent[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
-		c.logBytes += len(n.Chunk().Data)
-		return nil
-	})
-	for batch := range slices.Chunk(nodes, 256) {
-		if err == nil {
-			err = c.stream.Send(exchange.Notice{Log: batch})
-		}
-	}
-	return err
 }

@@ -1,8 +1,11 @@
 package exchange
 
 import (
+	"bytes"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -18,6 +21,13 @@ var (
 	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
 )
 
+// LargeUpload is the edits from which an upload gives way to small ones.
+const LargeUpload = 16 << 10
+
+// RelayedTo is how many of a run's custodians get it during a large upload. They are the first in its order, and
+// the others fetch it once it has settled. One would do for the hand-over, but the call would then wait for a slow one.
+const RelayedTo = 2
+
 // Hello opens a port call.
 type Hello struct {
 	Bases   []chunk.Hash // settled roots that the result must contain
@@ -29,6 +39,10 @@ type Hello struct {
 	Casual bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
+	// Fetches is what it will fetch, if it knows. The new top nodes of that come before the Result, which saves a round trip.
+	Fetches *index.Selection `cbor:",omitempty"`
+	// Movable says that the user has named no station, so that the call may be sent on.
+	Movable bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
 }
@@ -49,7 +63,7 @@ type Piece struct {
 // A Notice is something that the station has to say.
 type Notice struct {
 	Held       *Held         `cbor:"1,keyasint,omitempty"`
-	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log that the boat lacks
+	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log or top tree that the boat lacks
 	HandedOver bool          `cbor:"3,keyasint,omitempty"` // the runs are on two stations
 	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
 	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what
@@ -63,12 +77,14 @@ type Notice struct {
 	Slow       bool          `cbor:"19,keyasint,omitempty"` // the station is benched, so any other would serve the call sooner
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
+	// Elsewhere is a station that has less to do, and has a place for the call. This one carries on until the boat leaves.
+	Elsewhere *member.ID `cbor:"15,keyasint,omitempty"`
 }
 
 // Held is what need not be sent.
 type Held struct {
 	Chunks  []chunk.Hash
-	Settled []chunk.Hash // runs
+	Settled []chunk.Hash // runs, also those that an earlier call is having settled at this station
 }
 
 // Result ends a port call, or answers a join.
@@ -81,11 +97,26 @@ type Result struct {
 	Listed   bool      `cbor:",omitempty"`
 	Refused  []Refusal `cbor:",omitempty"`
 	Roster   []byte    `cbor:",omitempty"` // if the boat's differs
+	// Edited is, unless Listed, the range of the ids of all the call's edits, if the station has seen them all.
+	Edited IDRange `cbor:",omitzero"`
 	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
 	// Proof answers the join of a boat or reader: see ProveJoin.
 	Proof []byte `cbor:",omitempty"`
+}
+
+// An IDRange is the least and the greatest of some ids. The zero value is of none.
+type IDRange struct{ Least, Greatest []byte }
+
+// Add widens the range to have an id, unless that is empty.
+func (r *IDRange) Add(id []byte) {
+	if len(id) > 0 && (len(r.Least) == 0 || bytes.Compare(id, r.Least) < 0) {
+		r.Least = append(r.Least[:0], id...)
+	}
+	if bytes.Compare(id, r.Greatest) > 0 {
+		r.Greatest = append(r.Greatest[:0], id...)
+	}
 }
 
 // LeftOut returns the writers that are refused or deferred.

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	. "tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/index"
@@ -223,5 +225,59 @@ func TestAPausedStation(t *testing.T) {
 		if count != records || n > records*NoiseBytes/8 {
 			t.Errorf("it counts %d records, for %d bytes", count, n)
 		}
+	}
+}
+
+func TestARelayThatGetsNowhere(t *testing.T) {
+	t.Parallel()
+	const records = 500
+	for name, step := range map[string]int64{"fakes_progress": 1, "shows_only_life": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 6)
+			f.Load(records)
+			f.AwaitAllCopies()
+			var asked atomic.Bool
+			f.Stations[1].Core().Node.Handle(inquiry.RelayMethod, func(ctx context.Context, s *link.Stream) (err error) {
+				asked.Store(true)
+				for done := step; err == nil; done += step {
+					err = errors.Join(s.Send(inquiry.Reply{Done: done}), op.Sleep(ctx, 50*time.Millisecond))
+				}
+				return err
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // or the search may never end
+			defer cancel()
+			res, err := callsOnly(f, f.Stations[1]).Query(WithTimeout(ctx, 10*time.Second), Query{Count: true}, io.Discard)
+			if err != nil || res.Records != records || !asked.Load() {
+				t.Errorf("it counts %d records, with the error %v; the relay was asked: %v", res.Records, err, asked.Load())
+			}
+		})
+	}
+}
+
+func TestASlowRelayIsAwaitedIfNoCustodianAnswersTheBoat(t *testing.T) {
+	t.Parallel()
+	const records = 2000
+	f := NewFleet(t, 1, 8)
+	f.Load(records)
+	station, boat := f.Stations[0].Core(), callsOnly(f, f.Stations[0])
+	var calls atomic.Int64
+	station.Node.Handle(inquiry.SiftMethod, func(context.Context, *link.Stream) error { return ErrUnreachable })
+	station.Node.Handle(inquiry.RelayMethod, func(ctx context.Context, s *link.Stream) error {
+		var req inquiry.Request
+		err := s.Recv(&req)
+		for first := calls.Add(1) == 1; first && err == nil; {
+			err = errors.Join(s.Send(inquiry.Reply{}), op.Sleep(ctx, 50*time.Millisecond))
+		}
+		segments, errList := req.Question.Segments(ctx, station.DB.Reader())
+		none := inquiry.Content{Total: uint32(len(segments))}
+		for place := range none.Total {
+			none.Places = append(none.Places, place)
+		}
+		return errors.Join(err, errList, s.Send(inquiry.Reply{Statement: new(inquiry.Sign(station.Self, req.Question, none))}))
+	})
+	q := Query{Filter: Filter{Event: "none"}}
+	if n := boat.Received(func() { Must(boat.Ask(WithTimeout(t.Context(), 10*time.Second), q)) }); n > records*NoiseBytes/4 {
+		t.Errorf("the boat fetched %d bytes, after %d questions", n, calls.Load())
 	}
 }
