@@ -369,3 +369,21 @@ A second reader, who wrote none of that, compared each with its earlier form.
 | `part.txtar` | As strict. Only the set-up changed, as a count brings no records aboard |
 | `season.test.js` | As strict. The same question and size are demanded before a download, and the search must show the right count |
 | `TestABoatCannotActAsAStation` | As strict. The two methods that it opens only read what a reader may fetch anyway, and their signatures have a prefix of their own |
+
+## A second reading of the tests of undo, old imports and the clock
+The reader wrote none of these changes.
+
+| Test | As strict as before? |
+|---|---|
+| `TestRevertAtSea/twice` | As exact, but it pinned a wrong answer: a list that is empty though the record is out of reach, which seed 68 showed. See below |
+| The oracle's `onlyNamed` | Yes, for all that a folder holds. `Carried` has the tip of every writer that is carried, so only commits that were never aboard are left out, and it is read before the repair |
+| The oracle's `noteContest` | No. Any commit that no command returned had been a failure. It accepted a contest of any field that some put had left out, even with no import and no old commit. See below |
+| `TestOldCorrectionConflictsWithARemoval` | Stricter. It has both histories of the known bug, with one more field, and demands the same conflict and no other. The test of the warning went with the warning |
+| The tick in its voyages, and in `TestOldCorrectionIsCheckedAfterAFault` | Yes. Without it five cases fail, only by the order of the three values of a `_deleted` conflict, as two commits have the same time. No value or conflict differs |
+| `TestACheckThatStartsAgainGoesOnWhileItMoves` | Yes. One exact value became a range, but that value was the known bug. `TestWorkThatACheckRepeatsRenewsNoTimeout` forbids it, and the range is only as wide as the time that has passed |
+| `TestProgressMakesTheTimeoutOfACommandWholeAgain` | Yes, with the same limits. The contract takes the same count again for no progress, and `TestLocalWorkThatIsRepeatedDoesNotRenewATimeout` demands that |
+
+That reader changed two, which another has yet to read.
+- `noteContest` wants an import that has the field, and that it or the put is old. It still doesn't say when a contest is due, or that it settles. The importer's tests do.
+- `TestRevertAtSea/twice`, `/import_twice` and the sequence `the_same_revert_at_sea_finds_nothing_left_of_what_it_withdrew` want the row
+  [listed](bugs/corrections-and-files-tried-afresh.md), and still no edit and no count of records that wait for port.
