@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -15,6 +16,7 @@ import (
 // it already. So only a sample is checked as it arrives, which finds a faulty source. The rest is checked by whichever comes first:
 //
 //   - any read, and so any job that builds on it;
+//   - the station's next idle spell, which leaves out only most deltas (idlecheck.go);
 //   - any damage that the station finds, after which it reads its latest copies;
 //   - a station that would give up its own copy (vouch.go);
 //   - the daily scrub, and the daily audit of the marks.
@@ -28,8 +30,8 @@ const (
 	entriesPerCheck = 512
 	// waryFor is how long everything is checked once a copy was wrong.
 	waryFor = 10 * time.Minute
-	// maxUnread bounds the frames that are remembered as left out of the sample.
-	maxUnread = 1 << 17
+	// maxUnread bounds the frames, and the segments, that are remembered as left out of the sample.
+	maxUnread = 1 << 19
 )
 
 // arrivals decides which of the copies that arrive are checked at once.
@@ -39,8 +41,9 @@ type arrivals struct {
 	mu               sync.Mutex
 	frames, segments allowance
 	waryUntil        time.Time
-	unread           []chunk.Hash // oldest first
-	suspect          bool         // they must be read after all
+	backlog          backlog      // for the next idle spell
+	unread           []chunk.Hash // the deltas that are not in it, oldest first
+	suspect          bool         // the frames of both must be read at once
 }
 
 // An allowance is the checks that a station has saved up.
@@ -60,32 +63,47 @@ func (a *arrivals) due(saved *allowance, cost float64, now time.Time) bool {
 }
 
 // pickFrames returns the frames to read, and remembers the others.
-func (a *arrivals) pickFrames(frames []chunk.Hash) (sample []chunk.Hash) {
+func (a *arrivals) pickFrames(frames []chunk.Frame) (sample []chunk.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
-	for _, h := range frames {
-		if a.due(&a.frames, 1, now) {
-			sample = append(sample, h)
-		} else {
-			a.unread = append(a.unread, h)
+	for _, f := range frames {
+		switch {
+		case a.due(&a.frames, 1, now):
+			sample = append(sample, f.Hash)
+		case f.Base.IsZero() || rand.N(idleOneIn) == 0:
+			a.backlog.frames = append(a.backlog.frames, f.Hash)
+		default:
+			a.unread, a.backlog.tail = append(a.unread, f.Hash), min(a.backlog.tail+1, idleTail)
 		}
 	}
-	a.unread = a.unread[max(0, len(a.unread)-maxUnread):]
+	a.backlog.frames = lastOf(a.backlog.frames, maxUnread)
+	a.unread = lastOf(a.unread, maxUnread-len(a.backlog.frames))
+	if len(sample) < len(frames) {
+		signal(a.woken)
+	}
 	return sample
 }
 
-func (a *arrivals) pickSegment(entries uint64) bool {
+func lastOf(hashes []chunk.Hash, n int) []chunk.Hash { return hashes[max(0, len(hashes)-n):] }
+
+// pickSegment reports whether to check a segment at once. If not, it is left for an idle spell.
+func (a *arrivals) pickSegment(seg prolly.Subtree) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.due(&a.segments, float64(entries)/entriesPerCheck, time.Now())
+	if a.due(&a.segments, float64(seg.Count)/entriesPerCheck, time.Now()) {
+		return true
+	}
+	a.backlog.segments = lastOf(append(a.backlog.segments, seg.Hash), maxUnread)
+	signal(a.woken)
+	return false
 }
 
 // doubt has the frames read that the sample has left out.
 func (a *arrivals) doubt() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.suspect = len(a.unread) > 0; a.suspect {
+	if a.suspect = len(a.unread)+len(a.backlog.frames) > 0; a.suspect {
 		signal(a.woken)
 	}
 }
@@ -94,7 +112,8 @@ func (a *arrivals) takeSuspects() (frames []chunk.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.suspect {
-		frames, a.unread, a.suspect = a.unread, nil, false
+		frames = append(a.backlog.frames, a.unread...)
+		a.backlog.frames, a.unread, a.suspect = nil, nil, false
 	}
 	return frames
 }
@@ -102,7 +121,7 @@ func (a *arrivals) takeSuspects() (frames []chunk.Hash) {
 var errWrongCopy = errors.New("it is wrong or incomplete")
 
 // sampleFrames checks some of the frames that the caller has just stored, as atlas.DB.Work.
-func (cu *Custodian) sampleFrames(ctx context.Context, frames []chunk.Hash) error {
+func (cu *Custodian) sampleFrames(ctx context.Context, frames []chunk.Frame) error {
 	if !cu.readFrames(ctx, cu.arrivals.pickFrames(frames), func() {}) {
 		return cu.wrongCopy()
 	}
@@ -114,7 +133,7 @@ func (cu *Custodian) sampleSegments(ctx context.Context, segments []prolly.Subtr
 	verdicts := map[chunk.Hash]bool{}
 	for _, seg := range segments {
 		sound := cu.store.Has(seg.Hash)
-		if sound && cu.arrivals.pickSegment(seg.Count) {
+		if sound && cu.arrivals.pickSegment(seg) {
 			if sound, err = cu.isSound(ctx, prolly.Subtree{Hash: seg.Hash}, verdicts); err != nil && !errors.Is(err, prolly.ErrMalformed) {
 				return err
 			}
@@ -155,14 +174,24 @@ func (cu *Custodian) readFrames(ctx context.Context, frames []chunk.Hash, pause 
 
 // CheckLoop makes the checks of copies that nobody waits for, until ctx ends.
 func (cu *Custodian) CheckLoop(ctx context.Context) {
-	for {
-		select {
-		case <-cu.arrivals.woken:
-		case <-ctx.Done():
-			return
-		}
+	for quietSince := time.Now(); ctx.Err() == nil; {
 		cu.checkSuspects(ctx)
 		cu.vouchForRest(ctx)
+		if cu.host.ServingCalls() {
+			quietSince = time.Now()
+		}
+		switch {
+		case !cu.arrivals.hasBacklog():
+			select {
+			case <-cu.arrivals.woken:
+			case <-ctx.Done():
+			}
+			quietSince = time.Now()
+		case time.Since(quietSince) < idleAfter:
+			_ = op.Sleep(ctx, idleAfter/16)
+		default:
+			cu.checkBacklog(ctx)
+		}
 	}
 }
 

@@ -95,7 +95,7 @@ func TestSampleFrames(t *testing.T) {
 			if _, err := cu.store.PutFrames(frames); err != nil {
 				t.Fatal(err)
 			}
-			if err := cu.sampleFrames(t.Context(), hashes); err != nil && wrong == 0 {
+			if err := cu.sampleFrames(t.Context(), frames[1:]); err != nil && wrong == 0 {
 				t.Fatal(err)
 			}
 			if _, err := chunk.GetOne(t.Context(), cu.store, hashes[c.queried]); err != nil {

@@ -294,10 +294,10 @@ func (r *copyReceiver) put(ctx context.Context, frames []chunk.Frame) error {
 	if err != nil {
 		return err
 	}
-	stored := make([]chunk.Hash, 0, len(frames))
+	stored := make([]chunk.Frame, 0, len(frames))
 	for _, f := range frames {
 		if len(orphans) == 0 || orphans[0].Hash != f.Hash {
-			stored = append(stored, f.Hash)
+			stored = append(stored, f)
 			continue
 		} else if r.orphanBytes > 2*maxOrphanBytes+chunk.MaxSize {
 			return errNoBases

@@ -1,0 +1,72 @@
+package custody
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// beIdle does what CheckLoop does in an idle spell.
+func (cu *Custodian) beIdle(ctx context.Context) {
+	for cu.checkSuspects(ctx); cu.arrivals.hasBacklog(); cu.checkSuspects(ctx) {
+		cu.checkBacklog(ctx)
+	}
+}
+
+func TestIdleCheck_Frames(t *testing.T) {
+	const n = 8 * idleTail
+	for name, c := range map[string]struct {
+		wrongWhole, wrongDelta func(i int) bool
+		wantDamaged            int64
+	}{
+		"none_wrong":                  {},
+		"whole_one_and_delta_before":  {func(i int) bool { return i == n/2 }, func(i int) bool { return i == n/4 }, 2},
+		"half_of_the_early_deltas":    {nil, func(i int) bool { return i < n/2 && i%2 == 0 }, n / 4},
+		"the_last_delta_of_very_many": {nil, func(i int) bool { return i == n-1 }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cu := custodianWithStore(t)
+			ship := func(f chunk.Frame, wrong func(int) bool, i int) {
+				if wrong != nil && wrong(i) {
+					f.Hash[0]++
+				}
+				if err := cu.store.PutFrame(f); err != nil {
+					t.Fatal(err)
+				}
+				_ = cu.sampleFrames(t.Context(), []chunk.Frame{f})
+			}
+			base := chunk.New(make([]byte, 1<<10))
+			ship(chunk.Raw(base), nil, 0)
+			for i := range n {
+				if ship(chunk.Pack(chunk.New(fmt.Append(bytes.Clone(base.Data), i)), base), c.wrongDelta, i); i%16 == 0 {
+					ship(chunk.Raw(chunk.New(fmt.Append(nil, i))), c.wrongWhole, i)
+				}
+			}
+			cu.beIdle(t.Context())
+			if stats := cu.store.Stats(); stats.Damaged != c.wantDamaged || c.wantDamaged == 0 && stats.ChunksRead > n/3 {
+				t.Errorf("%d frames were read, and %d of %d wrong ones were found", stats.ChunksRead, stats.Damaged, c.wantDamaged)
+			}
+		})
+	}
+}
+
+func TestIdleCheck_Segments(t *testing.T) {
+	for name, nodes := range map[string]int{"whole": 3, "leaf_left_out": 2} {
+		t.Run(name, func(t *testing.T) {
+			cu := custodianWithStore(t)
+			segments := []prolly.Subtree{twoLeaves(t, cu.store, 0, nodes)}
+			segments[0].Count = 2 * maxSavedChecks * entriesPerCheck // too many to check at once
+			_ = cu.sampleSegments(t.Context(), segments)
+			if err := cu.MarkWhole(segments); err != nil {
+				t.Fatal(err)
+			}
+			if cu.beIdle(t.Context()); (cu.state.due == thorough) != (nodes < 3) {
+				t.Errorf("with %d of a segment's 3 nodes, the next pass has depth %d", nodes, cu.state.due)
+			}
+		})
+	}
+}
