@@ -3,6 +3,7 @@ package chunk
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -186,12 +187,18 @@ func (q *queued) check() error {
 	return &MissingError{Hashes: []Hash{q.like.Hash}, Damaged: true}
 }
 
+// errChangedInMemory is for data that changed between being packed and being hashed. No frame would ever match
+// that hash, and no replay would give it.
+var errChangedInMemory = errors.New("a chunk changed while it waited to be stored; check this machine's memory")
+
 func (w *Rewriter) store(q *queued) error {
 	if len(q.holes) > 0 {
 		for _, hole := range q.holes {
 			copy(q.Data[hole.At:], hole.Hash[:])
 		}
 		q.Sum, q.frame = Sum(q.Data), q.body.packMade(Chunk{Data: q.Data}, q.like, q.splices...)
+	} else if q.frame.fingerprint != fingerprintOf(q.Data) {
+		return errChangedInMemory
 	}
 	*q.hash, q.frame.Hash = q.Sum, q.Sum
 	if q.frame.Base != q.frame.Hash { // they are equal if an edit has undone all of a chain's deltas

@@ -43,7 +43,7 @@ func TestRewriter(t *testing.T) {
 
 	t.Run("every_size_and_chain", func(t *testing.T) {
 		s := mustOpen(t, vfs.NewMem(), tiny)
-		for _, size := range []int{5, 1024, 3072, 3073, 70_000, 2 * maxQueuedBytes, 5000} {
+		for _, size := range []int{1, 5, 1024, 3072, 3073, 70_000, 2 * maxQueuedBytes, 5000} {
 			c := New(noise(r, size))
 			check(t, s.Put(c, Chunk{}))
 			for range 12 {
@@ -81,6 +81,20 @@ func TestRewriter(t *testing.T) {
 		check(t, s.append(wrongCopy(base), nil)) // as a repair from a bad source would
 		if _, err := rewrite(t, s, made.Hash, true, edit); !isDamage(err) {
 			t.Errorf("got %v, want damage", err)
+		}
+	})
+
+	t.Run("bit_flips_in_the_queue", func(t *testing.T) {
+		s, c := mustOpen(t, vfs.NewMem(), roomy), testLeaf(seeded(2), 40)
+		w := NewRewriter(s)
+		defer w.Close()
+		_, err := w.Put(Draft{Data: c.Data})
+		if check(t, err); len(w.queue) == 0 {
+			t.Skip("this processor hashes each chunk at once")
+		}
+		w.queue[0].Data[10] ^= 1
+		if err := w.Flush(); err == nil || s.Stats().ChunksWritten > 0 {
+			t.Errorf("a frame was stored under the hash of other data: %v", err)
 		}
 	})
 
