@@ -41,7 +41,7 @@ func unpackColumns(t *testing.T, packed []byte) []byte {
 	return eachWay(t, func() []byte {
 		stale += 0x55
 		u := columnUnpackers.Get().(*columnUnpacker)
-		copy(u.pool[:], bytes.Repeat([]byte{stale}, 1<<15))
+		copy(u.pool[:], bytes.Repeat([]byte{stale}, len(u.pool)))
 		columnUnpackers.Put(u)
 		data, _ := UnpackColumns(bytes.Repeat([]byte{stale}, 1<<13), s)
 		return data
