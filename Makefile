@@ -94,6 +94,7 @@ lint:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && [ -z "$$unformatted" ] || \
 		{ echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
 	GOGC=400 GOMEMLIMIT=2GiB go vet ./...
+	go vet -tags purego ./internal/base/multisha ./internal/store/rowpack
 	GOGC=400 GOMEMLIMIT=2GiB go tool staticcheck ./...
 
 # Writes the golden files of the versions that are dated today. See docs/versions.md.

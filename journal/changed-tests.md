@@ -357,3 +357,17 @@ That reader also read two later changes. `acceptFearedLoss` now looks at every r
 ## The oracle took the past of a carried commit for cargo
 Seed 1002 of `TestRandomHistories` said that a repair had lost two commits that built on nothing damaged. The boat's holdings, printed before and after, show that it never had them.
 They were settled, and lay in the base of a commit that it only carried. The check leaves out such commits (`onlyNamed`), and the history is among the fixed sequences.
+
+## The store, copies and placement of folder 7
+A second reader, who wrote none of the changes, compared each test with that of `d119d5db`.
+
+| Test | Verdict |
+|---|---|
+| `TestSampleFrames`, for the test that deltas are sampled until a frame is wrong | **Weaker.** It didn't demand that one wrong whole frame amid a large copy, or its last delta, be found unread. `TestIdleCheck_Frames` has the old four cases and limits again. Its earlier wrong delta is a quarter of the way in, as the first is read at once |
+| `TestABundleGivesBackItsFrames`, `TestNoFlippedBitInABundleChangesADelta` | As strict. They compare the 16 bytes of a base's hash that are sent, which are all that the index goes by |
+| `FuzzUnbundle` | As strict, and it reaches the new columns past their checksum |
+| `TestRewriter/every_size_and_chain`, for the test that lent chunks make the same hashes | As strict, with a chunk of one byte put back. The hashes of prefixes tested saved hash states, which are gone |
+| `TestPackChoosesTheCodec` | Stricter: both codecs of rows have a case |
+| `TestATenthOfThirtyStationsLeavesACopy` | As strict as the known bug that it closes: the same seed, three custodians down, the same call and limit. The bug remains from 40 stations on, and in an upgraded atlas that keeps three copies |
+| `TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch` | As strict. The pins bring about the old situation, which the test still checks for. Its demands are unchanged |
+| `blockOf` and `rowsRequest` in `test/attack` | As strict: both get past the checksums, with the same mangled rows and spans. `From` is never set, and a block's summary is never forged |

@@ -78,6 +78,8 @@ The generator's records have two random fields each, and published files will ga
 - That reading 256 frames a second, with 512 saved up, would cost next to nothing. A read took about 100 µs, and that was 4 to 6% of all CPU. It is a quarter of that.
 
 ## The price
+This was the price of sampling alone. [The check in idle spells is back](bugs/breaking-the-store.md), and the figures above are without it.
+
 One wrong frame in a large copy is usually found by a read or by the daily scrub, and not within seconds. The other two copies stand meanwhile, as none is dropped unchecked.
 A builder that is no custodian has all of its segments read by each custodian, at its next collection.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -68,5 +69,31 @@ func TestIdleCheck_Segments(t *testing.T) {
 				t.Errorf("with %d of a segment's 3 nodes, the next pass has depth %d", nodes, cu.state.due)
 			}
 		})
+	}
+}
+
+func TestIdleCheck_RunsUnasked(t *testing.T) {
+	t.Parallel()
+	cu := custodianWithStore(t)
+	cu.woken, cu.arrivals.woken = make(chan struct{}, 1), make(chan struct{}, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	go func() {
+		var frames []chunk.Frame
+		for i := range 4 * maxSavedChecks {
+			frames = append(frames, chunk.Raw(chunk.New(fmt.Append(nil, i))))
+		}
+		frames[2*maxSavedChecks].Hash[0]++
+		if _, err := cu.store.PutFrames(frames); err == nil {
+			_ = cu.sampleFrames(ctx, frames)
+		}
+		select {
+		case <-cu.woken: // for a repair
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if cu.CheckLoop(ctx); cu.store.Stats().Damaged != 1 {
+		t.Error("an idle station did not find the wrong frame")
 	}
 }
