@@ -371,3 +371,15 @@ A second reader, who wrote none of the changes, compared each test with that of 
 | `TestATenthOfThirtyStationsLeavesACopy` | As strict as the known bug that it closes: the same seed, three custodians down, the same call and limit. The bug remains from 40 stations on, and in an upgraded atlas that keeps three copies |
 | `TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch` | As strict. The pins bring about the old situation, which the test still checks for. Its demands are unchanged |
 | `blockOf` and `rowsRequest` in `test/attack` | As strict: both get past the checksums, with the same mangled rows and spans. `From` is never set, and a block's summary is never forged |
+
+## After the stations began to filter and count
+A second reader, who wrote none of that, compared each with its earlier form.
+
+| Test | Verdict |
+|---|---|
+| `TestASearchWithNoIndexSaysSoAtATerminal`, deleted | Right to go, as its warning about the whole atlas is untrue. `TestALargeSearchAsksFirstAtATerminal` demands no question before such a search, and `TestQuestionsFetchLittle` bounds its bytes, which is stricter |
+| `TestDensityStaysSmallAndCountsEveryRecord` | As strict: the same records and four checks, through a real boat. It lost a line in two writes, but the map parses no lines |
+| `TestTheSchemaHasFieldsThatComeLate` | Was weaker. Only 18,001 of its records were in the layer, where 100,000 had come before the late field. It has 100,000 more with a position. Its other two checks are new |
+| `part.txtar` | As strict. Only the set-up changed, as a count brings no records aboard |
+| `season.test.js` | As strict. The same question and size are demanded before a download, and the search must show the right count |
+| `TestABoatCannotActAsAStation` | As strict. The two methods that it opens only read what a reader may fetch anyway, and their signatures have a prefix of their own |
