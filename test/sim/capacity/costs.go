@@ -41,9 +41,11 @@ var fittedCosts = costs{
 }
 
 // productCosts scales those by what has been gained since, as measured on one machine.
+// Building, copying and splitting keep their fitted prices, and stations tell no speeds, so it errs on the slow side.
 func productCosts() costs {
 	c := fittedCosts
 	c.ListTask, c.ListCover = 0.7*c.ListTask, 0.1*c.ListCover
+	c.MoveRow, c.SortEdit, c.Pull = 0.65*c.MoveRow, 0.9*c.SortEdit, 0.5*c.Pull // journal/row-blocks.md
 	return c
 }
 
