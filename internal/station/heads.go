@@ -77,6 +77,9 @@ func (s *Station) sourcesOfRoots(from member.ID) [][32]byte {
 // holdBase is holdLog for a root known only by its hash. A commit's base is
 // trusted for nothing: it is just a claim of which commits came before.
 func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) (history.Root, error) {
+	if s.db.IsCollected(h) {
+		from = slices.Concat(from, s.custody.LogHolders(h))
+	}
 	root, err := history.LoadRoot(ctx, s.merger.Reader.Source(nil, from...), h)
 	if err != nil {
 		return root, err

@@ -24,6 +24,9 @@ type Policy struct {
 	Unexpired *chunk.Expiries
 	// Unshelved has runs that are safe elsewhere. They get no grace.
 	Unshelved []history.Info
+	// Names, if not nil, passes f the names whose roots are to be marked. It answers for the chunks and logs of the rest,
+	// which must be collected.
+	Names func(ctx context.Context, m Marker, f func(history.Named) error) error
 	// Trees marks what is wanted of the retained roots. It runs before any
 	// other node of theirs is marked. If it is nil, they are cached.
 	Trees func(ctx context.Context, m Marker, retained []history.Root) error

@@ -16,7 +16,7 @@ import (
 
 // mark walks all that a peer retains.
 func mark(ctx context.Context, db *atlas.DB, m Marker, p Policy) error {
-	shore, own, err := markRoots(ctx, db, m)
+	shore, own, err := markRoots(ctx, db, m, p)
 	if err != nil {
 		return err
 	}
@@ -56,9 +56,12 @@ func markTrees(ctx context.Context, db *atlas.DB, m Marker) error {
 
 // markRoots keeps every root's chunk and log. It returns the retained roots:
 // those that stations settled, and those that no other peer can supply.
-func markRoots(ctx context.Context, db *atlas.DB, m Marker) (shore, own []history.Root, err error) {
+func markRoots(ctx context.Context, db *atlas.DB, m Marker, p Policy) (shore, own []history.Root, err error) {
 	head := db.Head()
-	err = (history.Names{Store: m.store}).Each("", func(named history.Named) error {
+	if p.Names == nil {
+		p.Names = allNames
+	}
+	err = p.Names(ctx, m, func(named history.Named) error {
 		for _, h := range named.Version.Bases {
 			root, err := m.Root(ctx, h)
 			switch {
@@ -87,6 +90,10 @@ func markRoots(ctx context.Context, db *atlas.DB, m Marker) (shore, own []histor
 		own, err = append(own, root), errors.Join(err, rootErr)
 	}
 	return shore, own, errors.Join(err, useErr)
+}
+
+func allNames(_ context.Context, m Marker, f func(history.Named) error) error {
+	return history.Names{Store: m.store}.Each("", f)
 }
 
 // markRuns keeps the shelved runs, and the logs that they build on.

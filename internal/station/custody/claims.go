@@ -232,8 +232,15 @@ func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted
 	cu.records.Lock()
 	defer cu.records.Unlock()
 	claimed, err := cu.claimed()
+	var retained []history.Named
+	err = cmp.Or(err, cu.names.EachLive(func(named history.Named) error {
+		if named.Version.IsSettled() && !named.Collected {
+			retained = append(retained, named)
+		}
+		return nil
+	}))
 	if err == nil {
-		_, err = gc.Expire(ctx, cu.db, retention, append(claimed, wanted...))
+		_, err = gc.ExpireAmong(ctx, cu.db, retained, retention, append(claimed, wanted...))
 	}
 	return err
 }

@@ -34,8 +34,9 @@ type collector struct {
 
 	began atomic.Pointer[int64] // takenBack when the running collection began, if one is running
 
-	running   op.Lock          // guards what follows
-	times     *chunk.Expiries  // see dater
+	running   op.Lock         // guards what follows
+	times     *chunk.Expiries // see dater
+	logs      keptLogs
 	placement member.Placement // under which they were given
 
 	mu      sync.Mutex
@@ -131,6 +132,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	c := &cu.collector
 	if placement := cu.roster().Placement(); c.times == nil || c.placement != placement {
 		c.times, c.placement = new(chunk.Expiries), placement
+		c.logs = keptLogs{partial: map[chunk.Hash]bool{}}
 	}
 	r, err := cu.release(ctx, inv, grace, inv.busySince.Add(-retention).Unix(), pause)
 	if err != nil {
@@ -139,6 +141,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	return gc.Collect(ctx, cu.db, gc.Policy{
 		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause, Unexpired: c.times, Unshelved: r.runs,
 		Tight: retention < maxGrace, // whoever asks for so short a retention is short of disk
+		Names: cu.namesToMark,
 		Trees: func(ctx context.Context, m gc.Marker, retained []history.Root) error {
 			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},

@@ -276,6 +276,7 @@ func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
 func ForgetCheckpoint(b *chunk.Batch) {
 	b.Delete(checkpointKey)
 	b.Delete(runsMarkKey)
+	b.Delete(logsMarkKey)
 }
 
 // Checkpoint returns the last heads of which this station was found to hold its share.

@@ -1,8 +1,8 @@
 // Package custody keeps a station's share of the atlas on its disk, and frees the disk of everything else.
 //
-// A station's share is the top tree and log of every retained root, and the segments and runs whose
-// keys the roster gives to it. Nobody hands out shares. Each station works out its own from the roster,
-// and five activities bring its disk into line.
+// A station's share is the top tree and log of every retained root, and the segments, runs and logs of
+// collected roots (oldlogs.go) whose keys the roster gives to it. Nobody hands out shares. Each station works out its own
+// from the roster, and five activities bring its disk into line.
 //
 // The copier (copier.go, transfer.go, source.go) fetches the new segments of each root from the stations that built
 // them. No boat waits for that, so it gives way to calls, for a limited time.
@@ -115,6 +115,7 @@ type Custodian struct {
 	self   member.ID
 	opened time.Time
 	homes  *homes.Keeper
+	names  history.NameIndex
 
 	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
 	copier    copier
@@ -147,7 +148,9 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 		arrivals: arrivals{woken: make(chan struct{}, 1)},
 		auditors: make(chan struct{}, op.Workers()),
 		metrics:  newMetrics(),
+		names:    history.NameIndex{Store: x.Store},
 	}
+	cu.names.Read = cu.inventory.recent.noteIfRecent
 	cu.homes = homes.Open(x, cu.wake)
 	return cu
 }

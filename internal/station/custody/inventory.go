@@ -24,7 +24,7 @@ import (
 // Pings spread only the heads. Before a station collects, and when it may have
 // missed something, it takes an inventory: it asks the others which roots there are,
 // which they need, and what work they have under way.
-var inventoryMethod = link.Method{Name: "stock", MaxConcurrent: 4, MaxBytes: 1 << 10}
+var inventoryMethod = link.Method{Name: "stock", MaxConcurrent: 4, MaxBytes: 64 << 10}
 
 const (
 	inventoryTimeout = 5 * time.Second // for each message
@@ -37,6 +37,8 @@ type inventoryRequest struct {
 	Within  time.Duration // only the roots that were heads this recently; 0 for all, and the tokens
 	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is the sum of their holders
 	Aliases chunk.Hash    `cbor:",omitzero"` // with Records, the aliases that were handed on too, unless this is their sum
+	// Collected has the sums of the roots that the caller has collected. It needs none of a bucket whose sum is the same.
+	Collected map[history.Bucket]uint64 `cbor:",omitempty"`
 }
 
 // A inventoryReport is followed by any pages of aliases, and then by pages of listedRoot.
@@ -285,6 +287,9 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if records {
 		req.Aliases = cu.sumHandedOn()
 	}
+	if records && (req.Within == 0 || req.Within > recentSpan) {
+		req.Collected, _ = cu.names.CollectedSums() // without them, it is sent all
+	}
 	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+cu.x.Slack())))
 	defer timeout.End()
 	stream, err := cu.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
@@ -393,8 +398,13 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 		if err != nil {
 			return err
 		}
-		cu.inventory.recent.add(r.Root)
-		c.enqueue(named.Hash)
+		if named.Collected {
+			cu.inventory.recent.noteIfRecent(named)
+			cu.queueOldLog(named.Hash)
+		} else {
+			cu.inventory.recent.add(r.Root)
+			c.enqueue(named.Hash)
+		}
 		if takeBack {
 			cu.collector.takenBack.Add(1) // for a collection that has begun since
 			cu.checkAll()
@@ -490,7 +500,7 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 			return err
 		}
 	}
-	err = cu.eachRootWithin(req.Within, func(named history.Named) error {
+	err = cu.eachRootWithin(req.Within, req.Collected, func(named history.Named) error {
 		if pause(); tagged[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
 			return nil
 		}

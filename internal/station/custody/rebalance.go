@@ -346,9 +346,7 @@ func (cu *Custodian) FindCopies(ctx context.Context, runs []history.Info, candid
 // shoreRoots returns the retained roots that stations have settled.
 func (cu *Custodian) shoreRoots() (roots []history.Named, err error) {
 	err = cu.eachShoreRoot(func(named history.Named) error {
-		if !named.Collected {
-			roots = append(roots, named)
-		}
+		roots = append(roots, named)
 		return nil
 	})
 	return roots, err

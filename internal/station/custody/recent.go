@@ -18,7 +18,6 @@ type recentRoots struct {
 	mu     sync.Mutex
 	noted  map[chunk.Hash]time.Time
 	pruned time.Time
-	seeded bool // with those from before this station started
 }
 
 func (r *recentRoots) add(roots ...history.Root) {
@@ -46,26 +45,34 @@ func (r *recentRoots) note(root chunk.Hash, at time.Time) {
 func (r *recentRoots) within(d time.Duration) (roots []chunk.Hash, complete bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.seeded || d <= 0 || d > recentSpan {
+	if d <= 0 || d > recentSpan {
 		return nil, false
 	}
 	return slices.DeleteFunc(slices.Collect(maps.Keys(r.noted)), func(h chunk.Hash) bool { return time.Since(r.noted[h]) > d }), true
 }
 
-// eachRootWithin is eachShoreRoot, but may leave out roots that were last a head more than d ago. 0 means none.
-func (cu *Custodian) eachRootWithin(d time.Duration, f func(history.Named) error) error {
-	recent := &cu.inventory.recent
-	roots, complete := recent.within(d)
+func (r *recentRoots) noteIfRecent(named history.Named) {
+	if at := time.Unix(named.Time, 0); time.Since(at) < recentSpan && named.IsShoreRoot() {
+		r.note(named.Hash, at)
+	}
+}
+
+// eachRootWithin calls f for the shore's roots, collected ones too. It may leave out those that were last a head more
+// than d ago, unless that is 0, and the collected ones of the buckets that have the given sums.
+func (cu *Custodian) eachRootWithin(d time.Duration, unless map[history.Bucket]uint64, f func(history.Named) error) error {
+	if err := cu.names.Refresh(); err != nil { // which notes those from before this station started
+		return err
+	}
+	roots, complete := cu.inventory.recent.within(d)
 	if !complete {
-		err := cu.eachShoreRoot(func(named history.Named) error {
-			if at := time.Unix(named.Time, 0); time.Since(at) < recentSpan {
-				recent.note(named.Hash, at)
-			}
-			return f(named)
-		})
-		recent.mu.Lock()
-		defer recent.mu.Unlock()
-		recent.seeded = recent.seeded || err == nil
+		takenBack := cu.collector.takenBack.Load()
+		err := cu.eachShoreRoot(f)
+		if err == nil {
+			_, err = cu.names.EachCollected(unless, f)
+		}
+		if err == nil && cu.collector.takenBack.Load() != takenBack { // that root may have been in neither list
+			err = cu.eachShoreRoot(f)
+		}
 		return err
 	}
 	for _, h := range roots {

@@ -43,6 +43,7 @@ type pass struct {
 	*Custodian
 	depth     depth
 	urgent    bool // somebody is waiting for it
+	aside     bool // see whileCopying
 	head      history.Root
 	rosterWas *member.Roster
 	placement member.Placement
@@ -110,7 +111,8 @@ func (cu *Custodian) endPass(p *pass, err error) {
 // run sees to the heads first, as they are what calls need, then to the commits, then to older roots.
 func (p *pass) run(ctx context.Context) error {
 	c := &p.state
-	if p.depth > quick && c.runsOf == p.db.Empty() {
+	unmarked := p.depth > quick && c.runsOf == p.db.Empty()
+	if unmarked {
 		p.unmarkRuns()
 	}
 	if p.depth == thorough {
@@ -140,7 +142,7 @@ func (p *pass) run(ctx context.Context) error {
 		err := cmp.Or(p.store.Room(), p.eachShoreRoot(func(named history.Named) error {
 			c.enqueue(named.Hash)
 			return nil
-		}))
+		}), p.queueOldLogs(unmarked))
 		if p.depth == thorough {
 			err = cmp.Or(p.db.RepairRuns(ctx), err)
 		}
@@ -177,11 +179,28 @@ func (p *pass) whileRepairingHeads(ctx context.Context, work func(context.Contex
 	}
 }
 
+// whileCopying sees to older roots for as long as the copier has the head. On a busy station that is most of the time.
+// It searches for nothing, and what fails stays queued for the rest of the pass.
+func (p *pass) whileCopying(ctx context.Context, head chunk.Hash) {
+	if p.urgent || p.depth > quick || !p.Ready() || !p.copier.has(head) {
+		return
+	}
+	aside := &pass{Custodian: p.Custodian, aside: true, head: p.head, rosterWas: p.rosterWas, attempts: p.attempts}
+	aside.vain.Store(maxVainSearches)
+	copying, stop := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() { _ = aside.repairOlder(copying) })
+	p.copier.await(ctx, p.x, head, p.inTheWay)
+	stop()
+	wg.Wait()
+}
+
 // inTheWay reports whether a repair queues behind this pass, and will do all its work again.
 func (p *pass) inTheWay() bool { return !p.urgent && p.state.repairs.Load() > 0 }
 
 func (p *pass) repairHeads(ctx context.Context) (failure error) {
 	heads, began := p.host.Heads(), time.Now()
+	p.whileCopying(ctx, heads[0].Hash)
 	for _, head := range heads {
 		p.state.enqueue(head.Hash)
 		failure = cmp.Or(failure, p.repairRoot(ctx, head.Hash))
@@ -205,6 +224,7 @@ func (p *pass) repairOlder(ctx context.Context) error {
 	var g errgroup.Group
 	g.SetLimit(rootsAtOnce)
 	began := time.Now()
+	turnIsOver := func() bool { return !p.urgent && !p.aside && time.Since(began) > olderTurn && p.newest() != p.head }
 	for _, h := range queued {
 		if p.inTheWay() {
 			break
@@ -217,11 +237,13 @@ func (p *pass) repairOlder(ctx context.Context) error {
 			}
 			return cmp.Or(err, p.giveWay(ctx, min(upkeepRest*time.Since(rootBegan), olderTurn)))
 		})
-		if ctx.Err() != nil || !p.urgent && time.Since(began) > olderTurn && p.newest() != p.head {
+		if ctx.Err() != nil || turnIsOver() {
 			break
 		}
 	}
-	return g.Wait()
+	err := g.Wait()
+	p.fetchOldLogs(ctx, func() bool { return turnIsOver() || p.inTheWay() })
+	return err
 }
 
 // repairRoot sees to one root, which stays queued if that fails.
@@ -232,10 +254,7 @@ func (p *pass) repairRoot(ctx context.Context, h chunk.Hash) error {
 		return err
 	}
 	if named.Collected {
-		// Only a late commit on that root needs its log, and the boat that made the commit has it too.
-		if l, err := p.listLacking(ctx, p.x.Glancing(), h, false); err == nil {
-			l.noteWhole(c.seen, nil)
-		}
+		p.queueOldLog(h)
 	} else if err := p.fetchShare(ctx, h); err != nil {
 		return err
 	}
@@ -248,10 +267,10 @@ func (p *pass) repairRoot(ctx context.Context, h chunk.Hash) error {
 	return nil
 }
 
-// eachShoreRoot calls f for the roots that stations have settled, collected ones too.
+// eachShoreRoot calls f for the retained roots that stations have settled.
 func (cu *Custodian) eachShoreRoot(f func(history.Named) error) error {
-	return history.Names{Store: cu.store}.Each("", func(named history.Named) error {
-		if !named.Version.IsSettled() || named.MadeOf != nil {
+	return cu.names.EachLive(func(named history.Named) error {
+		if !named.IsShoreRoot() {
 			return nil
 		}
 		return f(named)
@@ -265,16 +284,13 @@ type shortfall struct {
 	parents  map[chunk.Hash]chunk.Hash // of the walked nodes' children
 }
 
-// listLacking makes the store hold a root's chunk and log and, if asked, its top tree. It lists the segments to fetch.
-func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash, withTop bool) (l shortfall, err error) {
+// listLacking makes the store hold a root's chunk, log and top tree. It lists the segments to fetch.
+func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash) (l shortfall, err error) {
 	root, err := history.LoadRoot(ctx, from, h)
 	if err != nil {
 		return l, err
 	}
-	trees := history.Tree(root.Log)
-	if withTop {
-		trees = append(trees, history.Tree(root.Top)...)
-	}
+	trees := append(history.Tree(root.Log), history.Tree(root.Top)...)
 	l.parents = map[chunk.Hash]chunk.Hash{}
 	enter := func(sub prolly.Subtree) bool {
 		if sub.Anchor == nil {
@@ -317,10 +333,10 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	if !p.urgent {
 		p.copier.await(ctx, p.x, h, p.inTheWay) // fetching here costs both ends several times as much
 	}
-	l, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
+	l, failure := p.listLacking(ctx, p.x.Glancing(), h)
 	failure = p.searchAfter(ctx, failure, h, func() (err error) {
 		p.replayTop(ctx, h)
-		l, err = p.listLacking(ctx, p.reader, h, true)
+		l, err = p.listLacking(ctx, p.reader, h)
 		return err
 	})
 	if len(l.segments) > 0 && h == p.head.Hash {

@@ -202,7 +202,7 @@ func (p *pass) replayFrom(ctx context.Context, base, root history.Root) bool {
 // hasLostPartOf reports whether some of this station's share of a root is on no station in reach. The versions of a segment
 // share most of their nodes, so damage to the head is mostly damage to the checkpoint too. A replay from that would wait for it in vain.
 func (p *pass) hasLostPartOf(ctx context.Context, root history.Root) bool {
-	l, err := p.listLacking(ctx, fetch.Reader{Store: p.store}, root.Hash, true)
+	l, err := p.listLacking(ctx, fetch.Reader{Store: p.store}, root.Hash)
 	return err == nil && len(p.Locate(ctx, l.segments)) > 0
 }
 
@@ -334,7 +334,7 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 // rootsBefore returns the newest retained roots that are usable, and no newer than another.
 func (cu *Custodian) rootsBefore(root history.Named, usable func(history.Named) bool) (older []history.Named) {
 	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
-		if !n.Collected && n.Hash != root.Hash && n.Time <= root.Time+1 && usable(n) {
+		if n.Hash != root.Hash && n.Time <= root.Time+1 && usable(n) {
 			older = append(older, n)
 		}
 		return nil

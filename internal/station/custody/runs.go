@@ -142,7 +142,13 @@ func (cu *Custodian) fetchSought(ctx context.Context, sought []soughtRuns) error
 
 // keepRuns fetches and shelves runs, with the logs that they build on.
 func (cu *Custodian) keepRuns(ctx context.Context, runs []history.Info) error {
-	for _, h := range history.BasesOf(runs) {
+	bases := history.BasesOf(runs)
+	collected := slices.DeleteFunc(slices.Clone(bases), func(h chunk.Hash) bool { return !cu.db.IsCollected(h) })
+	held := cu.fetchLogs(ctx, collected, new(hashSet)) // HoldBase would go through every writer of each
+	for _, h := range bases {
+		if held && slices.Contains(collected, h) {
+			continue
+		}
 		if err := cu.host.HoldBase(ctx, h); err != nil {
 			return err
 		}

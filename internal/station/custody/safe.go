@@ -37,6 +37,8 @@ type keepsRequest struct {
 	Roots   []chunk.Hash
 	Commits *history.Root   // asks after the station's share of this root's commits
 	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
+	// LogsUnder asks how many logs of collected roots the station has yet to look for under this roster.
+	LogsUnder chunk.Hash `cbor:",omitzero"`
 }
 
 type keepsAnswer struct {
@@ -45,6 +47,7 @@ type keepsAnswer struct {
 	Collected []int // and of those that it has collected
 	Unknown   []int // and of those that it has not heard of
 	Commits   bool
+	LogsLeft  int `cbor:",omitempty"`
 	// Failing says that its disk has failed the request, and nothing else. It will ask for all roots itself, and is not safe until it has them.
 	Failing bool `cbor:",omitempty"`
 }
@@ -88,6 +91,9 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 		case cu.hasSeenTo(h) || cu.holdsTop(ctx, h):
 			a.Roots = append(a.Roots, i)
 		}
+	}
+	if !req.LogsUnder.IsZero() {
+		a.LogsLeft = cu.state.oldLogsLeft(req.LogsUnder)
 	}
 	a.Records, a.Commits = cu.Records(), req.Commits != nil && cu.holdsCommitsOf(ctx, *req.Commits)
 	return a, cu.store.Sync()
@@ -215,8 +221,9 @@ type handing struct {
 	// first is the runs that the first pass asked after. To find those that keep coming is no progress.
 	first map[chunk.Hash]bool
 	// aliases is those that all of keepers have taken.
-	aliases map[chunk.Hash]bool
-	keepers []member.ID
+	aliases  map[chunk.Hash]bool
+	keepers  []member.ID
+	logsLeft int // when it last asked
 }
 
 // HandOn waits until the other stations hold all that this one does, which must have retired.
@@ -297,6 +304,11 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 	left.runs += h.runsLeft(sur.runs, left.count() == 0, func(runs []history.Info) []history.Info {
 		return cu.confirm(ctx, surplus{runs: runs}).runs
 	})
+	if left.count() == 0 { // as it asks every station
+		if left.roots, err = cu.oldLogsNotHandedOn(ctx, h); err != nil {
+			return left, err
+		}
+	}
 	aliases, err := cu.handOnAliases(ctx, h) // last, as it may have given out names meanwhile
 	left.roots += aliases
 	return left, err
@@ -507,7 +519,8 @@ func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
 		within = time.Since(*last) + time.Minute
 	}
 	var roots []chunk.Hash
-	done = cu.eachRootWithin(within, func(named history.Named) error {
+	collected, _ := cu.names.CollectedSums() // it has no use for those
+	done = cu.eachRootWithin(within, collected, func(named history.Named) error {
 		if !named.Collected {
 			roots = append(roots, named.Hash)
 		}

@@ -58,6 +58,7 @@ type repairState struct {
 	wanted       int                 // how often an inventory has been asked for
 	losses       int64               // the store's, as of the last thorough pass
 	queued       map[chunk.Hash]bool // roots to see to
+	oldLogs      oldLogs
 	listed       map[chunk.Hash]bool // if a collection has released something since the last pass began, the roots that it allowed for
 }
 
@@ -70,6 +71,9 @@ func (c *repairState) enqueue(root chunk.Hash) {
 	}
 	c.queued[root] = true
 }
+
+// backlog counts the roots that are still to be seen to. The caller holds mu.
+func (c *repairState) backlog() int { return len(c.queued) + len(c.oldLogs.queued) }
 
 func (c *repairState) isQueued(root chunk.Hash) bool {
 	c.mu.Lock()
@@ -103,7 +107,7 @@ func (cu *Custodian) Ready() bool {
 func (c *repairState) unfinished() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.queued) > 0 || c.listed != nil || c.inventoryDue > sometime || c.due > quick
+	return c.backlog() > 0 || c.listed != nil || c.inventoryDue > sometime || c.due > quick
 }
 
 // InCustody reports whether this station is a custodian of a key.
@@ -126,7 +130,7 @@ func (cu *Custodian) Whole() bool {
 	c, losses := &cu.state, cu.store.Losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.problem == nil && !c.unsure && c.losses == losses && len(c.queued) == 0 && c.inventoryDue == sometime &&
+	return c.problem == nil && !c.unsure && c.losses == losses && c.backlog() == 0 && c.inventoryDue == sometime &&
 		c.head == cu.newest() && c.placement == cu.roster().Placement()
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
@@ -96,16 +95,11 @@ func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
 
 // tellRoots gives stations the retained roots that they have not heard of, and returns those that answered each time.
 func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID, ask func(context.Context, []member.ID, keepsRequest) map[member.ID]keepsAnswer) []member.ID {
-	var roots []chunk.Hash
-	if len(ids) == 0 || cu.eachShoreRoot(func(named history.Named) error {
-		if !named.Collected {
-			roots = append(roots, named.Hash)
-		}
-		return nil
-	}) != nil {
+	roots, err := cu.shoreRoots()
+	if len(ids) == 0 || err != nil {
 		return nil
 	}
-	for batch := range slices.Chunk(roots, holdsBatch) {
+	for batch := range slices.Chunk(hashesOf(roots), holdsBatch) {
 		answers := ask(ctx, ids, keepsRequest{Roots: batch})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, answered := answers[id]; return !answered })
 		lacking := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return len(answers[id].Unknown) == 0 })

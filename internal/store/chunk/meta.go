@@ -167,7 +167,7 @@ func (s *Store) addBatch(body []byte, changes []change, apart bool) {
 		s.out.endSector()
 	}
 	s.out.add(rec) // no other peer has a copy to repair it from
-	s.index.apply(changes)
+	s.watch.noting(changes, s.index.apply)
 }
 
 // Meta returns the value of key, which the caller may keep.

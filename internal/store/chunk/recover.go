@@ -136,6 +136,7 @@ func (s *Store) recover() error {
 func (s *Store) rebuild(cause error, reached position) (*replay, error) {
 	s.log.Warn("rebuilding the index from the packs", "dir", s.dir, "reason", cause)
 	s.rebuilds++
+	s.watch.loseTrack()
 	s.out.unindexed.Store(true)
 	if err := s.index.discard(); err != nil {
 		return nil, err

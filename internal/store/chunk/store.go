@@ -66,6 +66,7 @@ type Store struct {
 	index *index
 
 	counter *counter // nil unless Count was called
+	watch   watch
 
 	saving   sync.Mutex    // held for a checkpoint
 	savedIn  atomic.Uint32 // the pack of the last checkpoint
