@@ -125,7 +125,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	}
 	cu.giveUpOutdated(ctx, true)
 	ctx = op.WithTimeout(ctx, timeout)
-	pause := cu.collectionPacer(ctx)
+	pause := cu.collectionPacer(ctx, retention)
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {
 		pause = func() {} // a full disk would cost calls more
 	}
@@ -155,13 +155,13 @@ func (cu *Custodian) HurryCollections() (done func()) {
 	return func() { cu.collector.hurried.Add(-1) }
 }
 
-func (cu *Custodian) collectionPacer(ctx context.Context) (pause func()) {
-	giveWay := cu.pacer(ctx)
-	return func() {
-		if cu.collector.hurried.Load() == 0 {
-			giveWay()
-		}
-	}
+// collectionPacer gives way to calls for an eighth of a retention period, after which the next collection is due. One
+// that went on resting would leave a larger store to the next, which would take longer still.
+func (cu *Custodian) collectionPacer(ctx context.Context, retention time.Duration) (pause func()) {
+	began := time.Now()
+	return pacerWhile(ctx, func() bool {
+		return cu.collector.hurried.Load() == 0 && time.Since(began) < retention/8 && cu.servingCalls()
+	})
 }
 
 // released is what became of a station's surplus.

@@ -13,7 +13,7 @@ func (neverIdle) ServingCalls() bool { return true }
 func TestACollectionGivesWayToCallsUnlessItIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cu := &Custodian{host: neverIdle{}}
-		pause := cu.collectionPacer(t.Context())
+		pause := cu.collectionPacer(t.Context(), 8*time.Minute)
 		restAfterAStep := func() time.Duration {
 			time.Sleep(2 * upkeepTurn)
 			began := time.Now()
@@ -26,6 +26,9 @@ func TestACollectionGivesWayToCallsUnlessItIsWaitedFor(t *testing.T) {
 		}
 		if done(); restAfterAStep() == 0 {
 			t.Error("it did not give way afterwards")
+		}
+		if time.Sleep(time.Minute); restAfterAStep() > 0 {
+			t.Error("it gave way although the next collection was due")
 		}
 	})
 }

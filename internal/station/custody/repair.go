@@ -200,9 +200,9 @@ func (p *pass) inTheWay() bool { return !p.urgent && p.state.repairs.Load() > 0 
 
 func (p *pass) repairHeads(ctx context.Context) (failure error) {
 	heads, began := p.host.Heads(), time.Now()
-	p.whileCopying(ctx, heads[0].Hash)
 	for _, head := range heads {
 		p.state.enqueue(head.Hash)
+		p.whileCopying(ctx, head.Hash)
 		failure = cmp.Or(failure, p.repairRoot(ctx, head.Hash))
 	}
 	if failure == nil {
