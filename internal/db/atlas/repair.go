@@ -14,11 +14,20 @@ import (
 
 // RunChunks lists a run's chunk and its blocks.
 func (db *DB) RunChunks(ctx context.Context, src chunk.Source, info history.Info) ([]chunk.Hash, error) {
+	return runChunks(ctx, src, info, history.DecodeRun)
+}
+
+// ShelvedChunks is RunChunks for a run whose signature was checked when it was shelved here.
+func (db *DB) ShelvedChunks(ctx context.Context, info history.Info) ([]chunk.Hash, error) {
+	return runChunks(ctx, db.store, info, history.ParseRun)
+}
+
+func runChunks(ctx context.Context, src chunk.Source, info history.Info, decode func(chunk.Chunk) (*history.Run, error)) ([]chunk.Hash, error) {
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return nil, err
 	}
-	run, err := history.DecodeRun(c)
+	run, err := decode(c)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +51,7 @@ func (db *DB) SecureRun(ctx context.Context, info history.Info) error {
 // RepairRuns fetches whatever is damaged or missing of the shelved runs.
 func (db *DB) RepairRuns(ctx context.Context) error {
 	failure := db.UseSpares(ctx, false)
-	err := db.runIndex.Each(func(info history.Info) error {
+	err := db.runIndex.EachInParts(func(info history.Info) error {
 		if db.holdsRun(ctx, info) {
 			return nil
 		}

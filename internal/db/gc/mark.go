@@ -103,11 +103,11 @@ func markRuns(ctx context.Context, db *atlas.DB, m Marker) error {
 		return err
 	}
 	parents := map[chunk.Hash]bool{}
-	err = (history.RunIndex{Store: m.store}).Each(func(info history.Info) error {
+	err = (history.RunIndex{Store: m.store}).EachInParts(func(info history.Info) error {
 		for _, h := range info.Parent.Bases {
 			parents[h] = true
 		}
-		chunks, err := db.RunChunks(ctx, db.Store(), info)
+		chunks, err := db.ShelvedChunks(ctx, info)
 		for _, h := range chunks {
 			m.keep(h)
 		}

@@ -267,6 +267,18 @@ func (s RunIndex) Each(f func(Info) error) error {
 	return ScanMeta(s.Store, runIndexPrefix, func(_ string, info Info) error { return f(info) })
 }
 
+// EachInParts is Each for a station's whole share, of which it holds a sixteenth in memory at a time.
+// Only each writer's runs are read as of one moment.
+func (s RunIndex) EachInParts(f func(Info) error) (skipped error) {
+	for _, digit := range hexDigits {
+		err := ScanMeta(s.Store, runIndexPrefix+string(digit), func(_ string, info Info) error { return f(info) })
+		if skipped = cmp.Or(skipped, err); SkipUnreadable(err) != nil {
+			return err
+		}
+	}
+	return skipped
+}
+
 // ByWriter returns each writer's runs, by their first numbers.
 func ByWriter(runs []Info) map[record.Writer][]Info {
 	byWriter := map[record.Writer][]Info{}

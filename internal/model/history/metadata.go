@@ -20,6 +20,9 @@ const (
 	ancestrySummaryPrefix = "pedigree/" // see AncestrySummaries
 )
 
+// hexDigits divide a long list into scans, each of which holds all that it finds.
+const hexDigits = "0123456789abcdef"
+
 // Marshal encodes a note for the store's metadata. Notes are never hashed.
 func Marshal(meta any) []byte {
 	b, err := cbor.Marshal(meta)

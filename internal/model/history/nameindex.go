@@ -119,7 +119,7 @@ func (x *NameIndex) refresh() (err error) {
 		}
 	} else {
 		x.buckets = map[Bucket]bucketSummary{}
-		for _, digit := range "0123456789abcdef" { // a scan holds all that it finds
+		for _, digit := range hexDigits {
 			stale[string(digit)] = true
 		}
 	}

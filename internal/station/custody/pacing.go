@@ -30,7 +30,7 @@ func (cu *Custodian) servingCalls() bool { return cu.host.ServingCalls() }
 // walkPacer is pacer for either end of a walk, which would itself count as a call. It also yields at each node,
 // or on one processor each goroutine that a small request passes through would wait for a preemption.
 func (cu *Custodian) walkPacer(ctx context.Context) (pause func()) {
-	giveWay := pacerWhile(ctx, cu.host.Computing)
+	giveWay := pacerWhile(ctx, func() bool { return cu.host.Computing() })
 	return func() {
 		runtime.Gosched()
 		giveWay()

@@ -141,10 +141,27 @@ func (cu *Custodian) canRead(ctx context.Context, segment chunk.Hash) bool {
 
 // holdsTop reports whether the store holds a root's chunk, top tree and log.
 func (cu *Custodian) holdsTop(ctx context.Context, h chunk.Hash) bool {
-	local := fetch.Reader{Store: cu.store}
-	root, err := history.LoadRoot(ctx, local, h)
-	return err == nil && local.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Depth: fetch.Top}) == nil &&
-		local.Ensure(ctx, fetch.Want{From: history.Tree(root.Log)}) == nil
+	return cu.holdsTopBeside(ctx, h, map[chunk.Hash]bool{})
+}
+
+// holdsTopBeside is holdsTop for one of many roots, which share most of their nodes. whole has those under which nothing is lacking.
+func (cu *Custodian) holdsTopBeside(ctx context.Context, h chunk.Hash, whole map[chunk.Hash]bool) bool {
+	var lacks func(prolly.Subtree) bool
+	lacks = func(sub prolly.Subtree) bool {
+		if sub.Anchor != nil || whole[sub.Hash] {
+			return false
+		}
+		children, held := cu.heldChildren(ctx, sub)
+		if !held || slices.ContainsFunc(children, lacks) {
+			return true
+		} else if len(whole) >= maxSeen {
+			clear(whole)
+		}
+		whole[sub.Hash] = true
+		return false
+	}
+	root, err := history.LoadRoot(ctx, cu.store, h)
+	return err == nil && !slices.ContainsFunc(append(history.Tree(root.Top), history.Tree(root.Log)...), lacks)
 }
 
 // A surplus is what a station holds beyond its share.
@@ -233,7 +250,7 @@ func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, e
 		return sur, err
 	}
 	ledger := history.NewLedger(ctx, cu.reader, base)
-	err = history.RunIndex{Store: cu.store}.Each(func(info history.Info) error {
+	err = history.RunIndex{Store: cu.store}.EachInParts(func(info history.Info) error {
 		if cu.InCustody(info.Key()) {
 			return nil
 		}

@@ -439,11 +439,12 @@ func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []pr
 }
 
 func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
-	from := p.x.Glancing()
+	from, pause := p.x.Glancing(), func() {}
 	if !p.urgent {
-		from = p.upkeepReader()
+		from, pause = p.upkeepReader(), p.walkPacer(ctx) // most of an older version is here already, and is only walked
 	}
 	for batch := range slices.Chunk(segments, repairBatch) {
+		pause()
 		left, err := p.fetchBatch(ctx, from, batch)
 		if lacking = append(lacking, left...); err != nil && !errors.Is(err, op.ErrUnreachable) {
 			return lacking, err

@@ -78,6 +78,7 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 	} else if err := cu.keepAliases(req.Aliases); err != nil {
 		return a, err
 	}
+	whole := map[chunk.Hash]bool{}
 	for i, h := range req.Roots {
 		named, known, err := history.Names{Store: cu.store}.Get(h)
 		switch {
@@ -88,7 +89,7 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 		case named.Collected:
 			a.Collected = append(a.Collected, i)
 		case cu.collector.mayDropRetained():
-		case cu.hasSeenTo(h) || cu.holdsTop(ctx, h):
+		case cu.hasSeenTo(h) || cu.holdsTopBeside(ctx, h, whole):
 			a.Roots = append(a.Roots, i)
 		}
 	}

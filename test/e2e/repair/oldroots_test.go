@@ -82,7 +82,8 @@ func costOfCollectedRoots(t *testing.T, n int) map[string]int64 {
 	f.Load(20)
 	nameOldRoots(f, n, true)
 	s, costs := f.Stations[2], map[string]int64{}
-	s.Restart()
+	Stop(s)
+	Start(s)
 	f.AwaitAllCopies()
 	read := func(stations ...*TestPeer) (chunks int64) {
 		for _, s := range stations {
