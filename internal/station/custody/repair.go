@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -199,13 +200,13 @@ func (p *pass) whileCopying(ctx context.Context, head chunk.Hash) {
 func (p *pass) inTheWay() bool { return !p.urgent && p.state.repairs.Load() > 0 }
 
 func (p *pass) repairHeads(ctx context.Context) (failure error) {
-	heads, began := p.host.Heads(), time.Now()
+	heads, began, roster := p.host.Heads(), time.Now(), epoch.NameOfRoster(p.roster())
 	for _, head := range heads {
 		p.state.enqueue(head.Hash)
 		p.whileCopying(ctx, head.Hash)
 		failure = cmp.Or(failure, p.repairRoot(ctx, head.Hash))
 	}
-	if failure == nil {
+	if failure == nil && roster == epoch.NameOfRoster(p.roster()) { // else another pass follows
 		p.noteHeld(heads, began)
 	}
 	return failure
