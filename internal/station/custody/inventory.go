@@ -30,6 +30,8 @@ const (
 	inventoryTimeout = 5 * time.Second // for each message
 	inventoryPage    = 512
 	aliasPage        = 64
+	// maxRootsHeld is how many roots wait for the end of a report. Beyond that, collected ones are named as they come.
+	maxRootsHeld = inventoryPage
 )
 
 type inventoryRequest struct {
@@ -310,11 +312,16 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 		aliases = append(aliases, page...)
 	}
 	var roots []listedRoot
+	hear := sync.OnceValue(func() error { return cu.host.Hear(ctx, report.Heads, id) })
 	for err == nil {
 		var page []listedRoot
 		timeout.Advanced()
 		err = stream.Recv(&page)
-		roots = append(roots, page...)
+		early := len(roots) >= maxRootsHeld && report.Roster == cu.roster().Digest() &&
+			!slices.ContainsFunc(page, func(r listedRoot) bool { return !r.Collected })
+		if !early || hear() != nil || cu.listRoots(page) != nil {
+			roots = append(roots, page...)
+		}
 	}
 	if err != io.EOF || slices.ContainsFunc(report.Tips, func(r history.Root) bool { return !r.Valid() }) {
 		return report, fmt.Errorf("no whole report: %w", err)
@@ -330,7 +337,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if disputed := cu.disputed(report.Tokens); len(disputed) > 0 {
 		cu.host.CheckTokens(disputed)
 	}
-	if err = cu.host.Hear(ctx, report.Heads, id); err == nil {
+	if err = hear(); err == nil {
 		err = cu.listRoots(roots)
 	}
 	for page := range slices.Chunk(aliases, aliasesAtOnce) {
@@ -484,9 +491,9 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	}
 	var page []listedRoot
 	pause := cu.pacer(ctx)
-	send := func(h chunk.Hash) error {
-		if listed, ok := cu.listed(ctx, h); ok {
-			listed.Keep = tagged[h]
+	send := func(listed listedRoot, ok bool) error {
+		if ok {
+			listed.Keep = tagged[listed.Root.Hash]
 			page = append(page, listed)
 		}
 		if len(page) < inventoryPage {
@@ -496,7 +503,7 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		return stream.Send(page)
 	}
 	for h := range tagged { // whatever their age
-		if err := send(h); err != nil {
+		if err := send(cu.listed(ctx, h)); err != nil {
 			return err
 		}
 	}
@@ -504,7 +511,7 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		if pause(); tagged[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
 			return nil
 		}
-		return send(named.Hash)
+		return send(cu.describe(ctx, named))
 	})
 	if err != nil {
 		return err

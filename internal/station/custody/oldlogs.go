@@ -3,6 +3,9 @@ package custody
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -13,11 +16,11 @@ import (
 )
 
 // Only a late commit on a collected root needs that root's log. A station keeps the logs that it has had whole,
-// but only the custodians of the root's hash fetch one that they lack.
-// So a new station pays for its share of them, and a restart for none.
+// but only the custodians of the root's hash fetch one that they lack. So a new station pays for its share of them, and a
+// restart for those that were collected since its last full pass.
 //
-// A mark has the sums of the buckets of roots (see history.NameIndex) that the station has been through, and under which share.
-// As with a log that is not found, a mark that is wrong only lasts until the daily pass, which doesn't go by it.
+// A mark has the sums of the buckets of roots (see history.NameIndex) that the station has been through, and under
+// which share. The daily pass doesn't go by it, and so looks again for any log that was not found.
 const logsMarkKey = "station/logs-held"
 
 // logsAtOnce is how many logs are fetched together, with a round trip for each of their levels.
@@ -113,16 +116,24 @@ func (cu *Custodian) fetchLogs(ctx context.Context, roots []chunk.Hash, whole *h
 		}
 		byHolder[first] = append(byHolder[first], h)
 	}
-	all = true
+	var lacking atomic.Bool
+	var singly errgroup.Group
+	singly.SetLimit(rootsAtOnce)
 	for _, roots := range byHolder {
 		if cu.fetchLogsTogether(ctx, roots, whole) {
 			continue
 		}
 		for one := range slices.Chunk(roots, 1) { // their other holders differ
-			all = len(roots) > 1 && cu.fetchLogsTogether(ctx, one, whole) && all
+			singly.Go(func() error {
+				if len(roots) == 1 || !cu.fetchLogsTogether(ctx, one, whole) {
+					lacking.Store(true)
+				}
+				return nil
+			})
 		}
 	}
-	return all
+	_ = singly.Wait() // none fails
+	return !lacking.Load()
 }
 
 // LogHolders returns whom to ask for a collected root's log: its other custodians that are up, and the stations

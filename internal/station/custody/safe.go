@@ -563,9 +563,17 @@ func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
 // listed describes one of the shore's roots to another station.
 func (cu *Custodian) listed(ctx context.Context, h chunk.Hash) (_ listedRoot, ok bool) {
 	named, known, _ := history.Names{Store: cu.store}.Get(h)
-	if !known || !named.Version.IsSettled() || named.MadeOf != nil {
+	if !known {
 		return listedRoot{}, false
 	}
-	root, err := history.LoadRoot(ctx, cu.store, h)
+	return cu.describe(ctx, named)
+}
+
+// describe is listed for a caller that has read the name.
+func (cu *Custodian) describe(ctx context.Context, named history.Named) (_ listedRoot, ok bool) {
+	if !named.IsShoreRoot() {
+		return listedRoot{}, false
+	}
+	root, err := history.LoadRoot(ctx, cu.store, named.Hash)
 	return listedRoot{Root: root, Age: max(time.Now().Unix()-named.Time, 0), Collected: named.Collected}, err == nil
 }

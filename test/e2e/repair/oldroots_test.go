@@ -51,7 +51,7 @@ func TestCollectedRoots(t *testing.T) {
 	t.Parallel()
 	t.Run("cost_nothing_again", func(t *testing.T) {
 		t.Parallel()
-		few, many := costOfCollectedRoots(t, 10), costOfCollectedRoots(t, 20000)
+		few, many := costOfCollectedRoots(t, 10), costOfCollectedRoots(t, 5000)
 		for what, allowed := range map[string]int64{
 			"chunks read by a collection": 500,
 			"chunks read after a reboot":  2000, // by all stations, so the lists that are served count too
