@@ -1,1 +1,62 @@
 # Old roots, and upkeep under load
+
+## The problem
+A station paid for every root that there had ever been. Each start walked the log of each collected root, and so did each
+collection. A new station fetched them all, one at a time. After a reboot, a station had every witness list every root
+before it took a call. And with a short retention, a busy fleet's disks never levelled off.
+
+All figures here are single runs, on a machine of 32 cores that other work kept at a load average of 15 to 270.
+
+## Roots
+| Cost | Change |
+|---|---|
+| A collection read all names three times, and `retire` twice in each pass | `history.NameIndex` has the retained roots in memory, and a sum of the collected ones for each of 4,096 buckets. The store says which keys have changed |
+| A rebooted station was sent all roots | It sends its sums, and gets the retained roots and the buckets that differ |
+| Every station fetched every collected log | Only the custodians of the root's hash do, 256 logs together, and a saved mark spares a restart the rest |
+| Each collection walked every log | A whole log of a collected root gets a time that never comes, among the times that trees have |
+| Each collection checked the signature of every run | They were checked when they were shelved. Listing runs' chunks was 44% of a profile after a restart |
+| `keeps` walked a whole top tree and log for each root | Once for what the roots share |
+| A new station held every witness's list whole | It names collected roots page by page. Four stations in one process took 1,074 MB before, and 637 after |
+
+We chose an index in memory over a second list in the store. That list would spare a start one reading of the names, but
+needs a migration, and a lost note in it could get a retained root collected.
+
+Three stations in one process had 180,000 collected roots and 20,000 retained ones. These were written straight into
+their stores, each with a log of one node and the same top tree, so **real roots would cost more to walk.**
+
+| | Seconds, in two runs |
+|---|---|
+| A restart, until a call has ended | 0.04 to 0.44 |
+| A reboot, until a call has ended | 1.7 and 2.4. One commit earlier, at a load of 200: 3.7 and 6.1 |
+| Then until it is whole | 2.0 to 4.8; 14 the first time, without a mark |
+| `gc`: the first; later ones | 9.4 and 28; 6.7 to 9.3 |
+| A fourth station, until it is whole | 33 and 90 |
+
+`TestCollectedRoots` counts the chunks that a collection and a reboot read, at two sizes.
+
+**A miss:** adding a station after 5,000 real roots cost 5.6 times the CPU that it did after 500, and 4.9 times with the
+first four changes. We had guessed that the logs were that cost. A later profile put it in runs: each of those roots has
+one, a fourth station keeps three quarters of all, and each is verified and needs its base's log. With a retention of
+2 s, every station also collects each second. It was not run again with the last three changes.
+
+## Upkeep under load
+`bench busy --records 122880`, with a retention of 20 s. At 36 calls a minute a collection took under 0.5 s, and the disks
+grew by about 130 MB a minute, which we take to be the commits. At 150 a minute they reached 15 GB in four minutes.
+
+We had guessed that roots were kept from expiring. They were not: about 40 were retained throughout. But a collection rests
+four fifths of the time, so its length follows the store's size, and the next waits as long again. One station's took 1, 2,
+4, 8 and 11 s in a row. So a collection stops resting after an eighth of the retention period.
+
+`all_copies` is never true under such a load. That is what it promises: the newest root is always still being copied. But
+a pass also sat idle while the copier had the head, and then gave older roots 2 s. It sees to them meanwhile. That
+change's gain was not measured by itself.
+
+## What still follows age
+- Every station has every root's name and chunk. A start reads the names once, and a new station is sent them by each witness.
+- The first collection after a start or a change of placement walks every log that the station has.
+- Each collection goes through all the station's runs and chunks, and all retained roots. The pass after it walks the head's
+  whole top tree and log, as does each pass of `retire`, for the top trees.
+- A start checks the signature of each of the station's runs, in the background.
+- A new station walks the head's whole log. The pages of homes are never joined.
+- Claims and used tokens are read and sent whole, and the marks of segments are held whole in a collection.
+- An older version of a segment is fetched by walking all of it.
