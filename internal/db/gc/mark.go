@@ -16,7 +16,7 @@ import (
 
 // mark walks all that a peer retains.
 func mark(ctx context.Context, db *atlas.DB, m Marker, p Policy) error {
-	shore, own, err := markRoots(ctx, db, m)
+	shore, own, err := markRoots(ctx, db, m, p)
 	if err != nil {
 		return err
 	}
@@ -56,9 +56,12 @@ func markTrees(ctx context.Context, db *atlas.DB, m Marker) error {
 
 // markRoots keeps every root's chunk and log. It returns the retained roots:
 // those that stations settled, and those that no other peer can supply.
-func markRoots(ctx context.Context, db *atlas.DB, m Marker) (shore, own []history.Root, err error) {
+func markRoots(ctx context.Context, db *atlas.DB, m Marker, p Policy) (shore, own []history.Root, err error) {
 	head := db.Head()
-	err = (history.Names{Store: m.store}).Each("", func(named history.Named) error {
+	if p.Names == nil {
+		p.Names = allNames
+	}
+	err = p.Names(ctx, m, func(named history.Named) error {
 		for _, h := range named.Version.Bases {
 			root, err := m.Root(ctx, h)
 			switch {
@@ -89,6 +92,10 @@ func markRoots(ctx context.Context, db *atlas.DB, m Marker) (shore, own []histor
 	return shore, own, errors.Join(err, useErr)
 }
 
+func allNames(_ context.Context, m Marker, f func(history.Named) error) error {
+	return history.Names{Store: m.store}.Each("", f)
+}
+
 // markRuns keeps the shelved runs, and the logs that they build on.
 func markRuns(ctx context.Context, db *atlas.DB, m Marker) error {
 	base, err := history.LoadRoot(ctx, db.Reader(), db.Head().Bases[0])
@@ -96,11 +103,11 @@ func markRuns(ctx context.Context, db *atlas.DB, m Marker) error {
 		return err
 	}
 	parents := map[chunk.Hash]bool{}
-	err = (history.RunIndex{Store: m.store}).Each(func(info history.Info) error {
+	err = (history.RunIndex{Store: m.store}).EachInParts(func(info history.Info) error {
 		for _, h := range info.Parent.Bases {
 			parents[h] = true
 		}
-		chunks, err := db.RunChunks(ctx, db.Store(), info)
+		chunks, err := db.ShelvedChunks(ctx, info)
 		for _, h := range chunks {
 			m.keep(h)
 		}
