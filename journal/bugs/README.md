@@ -159,7 +159,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An import left out rows without a word](rows-that-an-import-left-out.md)
 - [An export came back changed, or without its credits](an-export-comes-back-changed.md)
 - [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
+- [Asking the shore, tried afresh](asking-the-shore-tried-afresh.md)
 - [Files and filters, tried afresh](files-and-filters-tried-afresh.md)
+- [Corrections, archives and files of commits, tried afresh](corrections-and-files-tried-afresh.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)
@@ -274,6 +276,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
 
 ## Tests
+- [Trying to break packed columns, sampled copies and homes](breaking-the-store.md)
 - [The changed fault tests, checked apart](../changed-tests.md), and [what became of the limits that had been admitted](admitted-limits.md)
 - [Five tests failed on a busy machine](tests-fail-on-a-busy-machine.md)
 - [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
