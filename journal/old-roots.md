@@ -47,9 +47,33 @@ We had guessed that roots were kept from expiring. They were not: about 40 were 
 four fifths of the time, so its length follows the store's size, and the next waits as long again. One station's took 1, 2,
 4, 8 and 11 s in a row. So a collection stops resting after an eighth of the retention period.
 
+**That change has no gain shown.** Mean MB of all disks, in five phases of about 50 s:
+
+| Build | Calls a minute | MB |
+|---|---|---|
+| Without it, and with it, side by side | 115 to 120 after the first phase | 1,104, 3,725, 3,817, 3,632, 4,137; and 1,057, 3,480, 3,672, 3,671, 4,145 |
+| Before all changes here, on five cores | 111 to 154 | 2,376, 6,413, 8,790, 9,898, 13,001 |
+| With it, on five cores | Falling from 120 to 44 | 2,028, 6,042, 6,391, 3,901, 5,026 |
+
+With processors to spare, both builds level off. The last run did too, but its calls fell as the machine's other load rose,
+so it can't be compared with the one before, and doesn't show that the change costs calls nothing.
+
 `all_copies` is never true under such a load. That is what it promises: the newest root is always still being copied. But
 a pass also sat idle while the copier had the head, and then gave older roots 2 s. It sees to them meanwhile. That
 change's gain was not measured by itself.
+
+## `retire`
+Six stations of one thread had 400,000 records. One boat synced 10,000 rows every 3 s, and another ten rows. The builds
+ran side by side. Cells are the median and the worst sync in seconds, of 6 to 9 large ones and about 45 small ones.
+
+| Build | Large: before | During | Small: before | During |
+|---|---|---|---|---|
+| Before all changes here | 0.49, 0.61 | 0.70, 0.80 | 0.04, 0.72 | 0.21, 0.61 |
+| After, with a refill that also gives way between its batches | 0.42, 0.64 | 0.82, 0.98 | 0.04, 0.39 | 0.21, 0.66 |
+
+So nothing was gained, and this size doesn't show the worst call of [2 million records](changing-the-roster.md). In a
+profile of one custodian, 29% went on hashing its segments for `holds`, and nothing else of custody's was over 6%. That work
+doesn't yield at each node, as a refill does. It is what to try next.
 
 ## What still follows age
 - Every station has every root's name and chunk. A start reads the names once, and a new station is sent them by each witness.
