@@ -35,7 +35,6 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	}
 	noting, finder := p.core.CreditFinder(ctx, version)
 	if err := finder.Note(noting, tally); err != nil {
-		p.core.Syncer.Credited.Store(nil)
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
 	named, err := p.core.DB.Name(ctx, version)

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -10,7 +9,7 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // creditTimeout is how long an answer at sea waits for its credits before it says that they are incomplete.
@@ -29,8 +28,11 @@ func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Con
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
-// NoteKeptCredits does for the head what Keep does. It reads only what is aboard, and fetches only credits that are new.
-// After an automatic sync it does nothing if it has had them all at that settled root.
+// creditedKey holds the atlas.KeptMark of the records whose credits are all aboard.
+const creditedKey = "credited"
+
+// NoteKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
+// the credits, and fetches only those that are new.
 func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	kept, _ := p.DB.Kept()
 	if len(kept) == 0 || p.IsStation() {
@@ -38,17 +40,18 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	}
 	head, release, err := p.DB.ResolveToRead(ctx, "")
 	defer release()
-	if done := p.Syncer.Credited.Load(); err != nil || automatic && done != nil && slices.Equal(*done, head.Version.Bases) {
+	if err != nil {
 		return
 	}
 	tally := credit.Tally{}
-	for _, k := range kept {
-		_, _ = p.DB.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
-	}
+	since, _, _ := history.ReadMeta[atlas.KeptMark](p.Store, creditedKey)
+	mark := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
 	ctx, finder := p.CreditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
-	if err := finder.Note(ctx, tally); err == nil {
-		p.Syncer.Credited.Store(&head.Version.Bases)
-	} else if !automatic {
+	if err := finder.Note(ctx, tally); err == nil && mark != since {
+		var b chunk.Batch
+		b.Set(creditedKey, history.Marshal(mark))
+		_ = p.Store.Apply(&b) // without the mark, the records are read again
+	} else if err != nil && !automatic {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}
 }

@@ -55,10 +55,9 @@ type SyncResult struct {
 type Syncer struct {
 	turn      op.Lock
 	Progress  atomic.Pointer[op.Progress]
-	broken    atomic.Bool                  // the last sync failed or didn't wait, so a station may hold part of the upload
-	Periodic  atomic.Bool                  // the peer syncs by itself
-	refreshed atomic.Pointer[time.Time]    // when a sync last brought the directory
-	Credited  atomic.Pointer[[]chunk.Hash] // the head's bases, when it last had the credits of all that is kept
+	broken    atomic.Bool               // the last sync failed or didn't wait, so a station may hold part of the upload
+	Periodic  atomic.Bool               // the peer syncs by itself
+	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way

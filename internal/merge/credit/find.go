@@ -132,13 +132,13 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 }
 
 // Note has the credits of the tallied records at hand for later. It fails if
-// some are out of reach, but not for those that an older revert has left unnamed.
+// some are out of reach or can't be saved, but not for those that an older revert has left unnamed.
 func (f Finder) Note(ctx context.Context, t Tally) error {
 	found, err := f.find(ctx, t)
 	if err == nil && slices.ContainsFunc(found.unknown, func(s source) bool { return s != source{} }) {
 		err = op.Unreachable("some of their data sets' credits are out of reach")
 	}
-	return err
+	return cmp.Or(err, found.unsaved)
 }
 
 // madeUp reports whether a message's source is known to be no commit.
@@ -150,6 +150,7 @@ type finding struct {
 	records map[Credit]int64
 	sources map[Credit]source // a commit that has each
 	unknown []source          // those that were out of reach
+	unsaved error             // why some of the notes are not in the store
 }
 
 // find looks up the tallied commits, and then those whose credits they have taken over.
@@ -188,7 +189,11 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 			}
 		}
 		if len(want) > 0 {
-			if err := f.learn(ctx, t, want, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
+			var notes chunk.Batch
+			err := f.learn(ctx, t, want, &notes, take)
+			// The notes are only a cache, and a full disk is no reason to fail an export.
+			found.unsaved = cmp.Or(found.unsaved, f.Reader.Store.Apply(&notes), f.Reader.Store.Sync())
+			if err != nil && !errors.Is(err, op.ErrUnreachable) {
 				return found, fmt.Errorf("look up the credits: %w", err)
 			}
 		}
@@ -205,11 +210,10 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 	return found, nil
 }
 
-// learn notes the credits of as many of the stretches' runs as can be reached, and passes each to take.
-func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take func(record.Writer, note)) error {
+// learn notes in b the credits of as many of the stretches' runs as can be reached, and passes each to take.
+func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, b *chunk.Batch, take func(record.Writer, note)) error {
 	runs, err := f.FindRuns(ctx, want)
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return r.First == r.Last && t[r.Writer][r.First] == 0 })
-	var b chunk.Batch
 	var mu sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(runsAtOnce)
@@ -227,10 +231,7 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 			return err
 		})
 	}
-	if err = cmp.Or(g.Wait(), err); f.Reader.Store.Apply(&b) == nil {
-		_ = f.Reader.Store.Sync() // the notes are only a cache, and a full disk is no reason to fail an export
-	}
-	return err
+	return cmp.Or(g.Wait(), err)
 }
 
 // read returns the note of a run of one commit.
