@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -28,6 +29,8 @@ const gossipInterval = time.Minute
 type gossip struct {
 	Digest   uint64   `cbor:",omitempty"` // asks for Known, unless the callee's is the same
 	Known    []uint64 `cbor:",omitempty"` // fingerprints: in a question those wanted, and in an answer all
+	Sums     []uint64 `cbor:",omitempty"` // with Digest, of each bucket: asks for Known only of those that differ
+	Alike    uint32   `cbor:",omitempty"` // a bit for each bucket that Known leaves out
 	News     []Entry  `cbor:",omitempty"`
 	Differ   bool     `cbor:",omitempty"`
 	Confirm  bool     `cbor:",omitempty"` // asks the callee to hear the witnesses first
@@ -111,9 +114,9 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 		}
 	}
 	if answer.Differ = q.Digest != 0 && q.Digest != digest; answer.Differ {
-		for fingerprint := range entries {
-			answer.Known = append(answer.Known, fingerprint)
-		}
+		answer.Alike = alikeBuckets(q.Sums, bucketSums(entries))
+		dropBuckets(entries, answer.Alike)
+		answer.Known = slices.Collect(maps.Keys(entries))
 	}
 	return answer, err
 }
@@ -181,7 +184,11 @@ type comparison struct {
 
 func (d *Directory) compare(ctx context.Context, with member.ID, news ...Entry) (comparison, error) {
 	ours, digest := d.fingerprints(d.x.Self.Role())
-	theirs, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, gossip{Digest: digest, News: news})
+	q := gossip{Digest: digest, News: news}
+	if len(ours) > fewEntries {
+		q.Sums = bucketSums(ours)
+	}
+	theirs, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, q)
 	return comparison{with, ours, theirs}, err
 }
 
@@ -190,6 +197,7 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 	if !c.theirs.Differ {
 		return true, nil
 	}
+	dropBuckets(c.ours, c.theirs.Alike)
 	var q gossip
 	for _, fingerprint := range c.theirs.Known {
 		if _, held := c.ours[fingerprint]; !held {
