@@ -2,6 +2,8 @@ package peer
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -9,6 +11,7 @@ import (
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
@@ -32,7 +35,7 @@ func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Con
 const creditedKey = "credited"
 
 // NoteKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
-// the credits, and fetches only those that are new.
+// the credits, and fetches only those that are new. It leaves their authors for atlas.Authors.Learn.
 func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	kept, _ := p.DB.Kept()
 	if len(kept) == 0 || p.IsStation() {
@@ -47,11 +50,15 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	since, _, _ := history.ReadMeta[atlas.KeptMark](p.Store, creditedKey)
 	mark := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
 	ctx, finder := p.CreditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
+	var b chunk.Batch
+	authors := atlas.NewAuthors(p.DB)
+	for w, commits := range tally {
+		authors.Want(&b, record.Dot{Writer: w, Seq: slices.Max(slices.Collect(maps.Keys(commits)))})
+	}
 	if err := finder.Note(ctx, tally); err == nil && mark != since {
-		var b chunk.Batch
 		b.Set(creditedKey, history.Marshal(mark))
-		_ = p.Store.Apply(&b) // without the mark, the records are read again
 	} else if err != nil && !automatic {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}
+	_ = p.Store.Apply(&b) // without the mark, the records are read again
 }

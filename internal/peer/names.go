@@ -101,7 +101,7 @@ func (p *Peer) awaitNames(ctx context.Context) error {
 const directoryInterval = 5 * time.Minute
 
 // refreshDirectory fetches names, shared tags and the lists of members and stations beside a call at a station, to have them at sea. After a call that
-// succeeded, finish also finds out whose the head's new writers are. That takes two round trips, so it is
+// succeeded, finish also finds out whose the newest and the kept writers are. That takes two round trips, so it is
 // done only if members have names, and a serving peer doesn't wait for it.
 func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
 	done := make(chan struct{})

@@ -197,6 +197,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		p.countConflicts(ctx, &result, &calls, root)
 	}
 	if peer.Role == member.Station {
+		p.NoteKeptCredits(ctx, automatic)
 		awaitDirectory()
 		p.afterCall(ctx, automatic)
 		result.LateTags = p.lateTags()
@@ -227,7 +228,6 @@ func (p *Peer) countConflicts(ctx context.Context, result *SyncResult, calls *bo
 
 // afterCall does what else is due while a station is in reach.
 func (p *Peer) afterCall(ctx context.Context, automatic bool) {
-	p.NoteKeptCredits(ctx, automatic)
 	if automatic {
 		p.RenewClaim(ctx, automaticRenewal)
 	} else {

@@ -77,20 +77,50 @@ func (a *Authors) IsOwn(ctx context.Context, d record.Dot) bool {
 // learnedAtOnce bounds what Learn adds to a port call.
 const learnedAtOnce = 64
 
-// Learn looks up the newest of the head's writers whose members this peer doesn't know yet.
+func (a *Authors) isNoted(w record.Writer) bool {
+	_, noted, _ := a.db.store.Meta(authorPrefix + w.String())
+	return noted
+}
+
+// Want notes in b that Learn should look up who made a dot, unless that is known.
+func (a *Authors) Want(b *chunk.Batch, d record.Dot) {
+	if !a.isNoted(d.Writer) {
+		b.Set(wantedAuthorPrefix+d.Writer.String(), history.Marshal(d))
+	}
+}
+
+// Learn looks up some writers whose members this peer doesn't know yet: the head's newest, and then the wanted ones.
+// What fails is left for the next time.
 func (a *Authors) Learn(ctx context.Context) {
-	tips, _ := a.db.LogTips(ctx, a.db.Head())
-	slices.SortFunc(tips, func(a, b history.Tip) int { return bytes.Compare(b.Writer[:], a.Writer[:]) }) // a writer starts with its day
-	tips = slices.DeleteFunc(tips, func(t history.Tip) bool {
-		_, known, _ := a.db.store.Meta(authorPrefix + t.Writer.String())
-		return known
+	unknown := map[record.Writer]uint64{}
+	if base, err := a.db.Base(ctx, a.db.Head()); err == nil {
+		newest, _ := base.NewestWriters(ctx, a.db.reader, learnedAtOnce)
+		for _, t := range newest {
+			if !a.isNoted(t.Writer) {
+				unknown[t.Writer] = t.Seq
+			}
+		}
+	}
+	var met chunk.Batch
+	_ = history.ScanMeta(a.db.store, wantedAuthorPrefix, func(_ string, d record.Dot) error {
+		if a.isNoted(d.Writer) {
+			met.Delete(wantedAuthorPrefix + d.Writer.String())
+		} else if len(unknown) >= learnedAtOnce {
+			return errEnoughAuthors
+		} else {
+			unknown[d.Writer] = d.Seq
+		}
+		return nil
 	})
+	_ = a.db.store.Apply(&met)
 	var wg sync.WaitGroup
-	for _, t := range tips[:min(len(tips), learnedAtOnce)] {
-		wg.Go(func() { a.Of(ctx, record.Dot{Writer: t.Writer, Seq: t.Seq}) })
+	for w, seq := range unknown {
+		wg.Go(func() { a.Of(ctx, record.Dot{Writer: w, Seq: seq}) })
 	}
 	wg.Wait()
 }
+
+var errEnoughAuthors = errors.New("enough authors for one call")
 
 // manyRecords is how many records of other members a commit that asks first may not delete or replace.
 const manyRecords = 10

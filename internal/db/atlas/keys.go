@@ -16,6 +16,8 @@ const (
 	leftBehindPrefix = "left-behind/"
 	// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
 	authorPrefix = "author/"
+	// wantedAuthorPrefix and a writer hold one of its dots in a kept record, until its member is known.
+	wantedAuthorPrefix = "wanted-author/"
 
 	// outgrownPrefix lists settled roots that the head's base is known to hold. As a head
 	// only grows, that stays true, and a commit on one of them needs no link to prove it.

@@ -126,6 +126,20 @@ func (r Root) Tip(ctx context.Context, src chunk.Source, w record.Writer) (Tip, 
 	return decodeTip(w[:], value)
 }
 
+// NewestWriters returns the tips of the last n writers in r's log, last first. A writer's name starts with its day.
+func (r Root) NewestWriters(ctx context.Context, src chunk.Source, n int) (tips []Tip, err error) {
+	_, readErr := prolly.Backward(ctx, src, prolly.Subtree{Hash: r.Log}, func(key, value []byte) bool {
+		if !inAnnex(key) {
+			var tip Tip
+			if tip, err = decodeTip(key, value); err == nil {
+				tips = append(tips, tip)
+			}
+		}
+		return err == nil && len(tips) < n
+	})
+	return tips, errors.Join(err, readErr)
+}
+
 // CheckLog reads all of r's log, and fails unless it has the form of one.
 func (r Root) CheckLog(ctx context.Context, src chunk.Source) error {
 	if err := prolly.Check(ctx, src, prolly.Subtree{Hash: r.Log}, -1); err != nil {
