@@ -45,7 +45,7 @@ var errCrowded = errors.New("an entry holds only part of its record")
 // not be all that has changed: an answer also depends on findings, shares or taxa, or the old nodes are gone.
 func (db *DB) diffKept(ctx context.Context, oldTop chunk.Hash, root history.Root, kept []index.Selection,
 	f func(record.State)) bool {
-	if needed, err := db.KeptAt(ctx, root); err != nil || len(needed) != len(kept) || slices.ContainsFunc(kept, isNarrowed) {
+	if taxa, err := root.MayHaveTaxa(ctx, db.reader); err != nil || taxa || slices.ContainsFunc(kept, isNarrowed) {
 		return false
 	}
 	changed := func(_, _, value []byte) error {
