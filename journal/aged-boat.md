@@ -11,7 +11,7 @@ Each figure is from one run, on a busy machine. `bench aged` was not run again.
 |---|---|---|---|
 | A saved mark of the kept records whose credits are aboard | A sync with nothing to do, with 10,000 and 1 million records kept | 0.029 and 0.96 s of CPU | 0.022 and 0.027 s |
 | The directory is compared in 32 buckets | A sync after one new name among 4,000 | 38 kB down, at `5e6d719c` | 2.8 kB |
-| `Learn` reads only the end of the log | A sync of ten edits | The whole log, and 64 more credentials until it has all | At most ten nodes at 100,000 writers, and no old writer's credential unless its records are kept |
+| `Learn` reads only the end of the log | A sync of ten edits | 4 round trips and 50 kB at 1,000 writers, at `5e6d719c` | 2 round trips and 9.3 kB at 12,000, and 1.2 times the CPU that 44 take |
 
 ## Choices
 - **A mark, not a saved tally.** Credits are never dropped, so only new entries matter, and a diff of the kept ranges
