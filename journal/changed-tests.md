@@ -358,6 +358,20 @@ That reader also read two later changes. `acceptFearedLoss` now looks at every r
 Seed 1002 of `TestRandomHistories` said that a repair had lost two commits that built on nothing damaged. The boat's holdings, printed before and after, show that it never had them.
 They were settled, and lay in the base of a commit that it only carried. The check leaves out such commits (`onlyNamed`), and the history is among the fixed sequences.
 
+## The store, copies and placement of folder 7
+A second reader, who wrote none of the changes, compared each test with that of `d119d5db`.
+
+| Test | Verdict |
+|---|---|
+| `TestSampleFrames`, for the test that deltas are sampled until a frame is wrong | **Weaker.** It didn't demand that one wrong whole frame amid a large copy, or its last delta, be found unread. `TestIdleCheck_Frames` has the old four cases and limits again. Its earlier wrong delta is a quarter of the way in, as the first is read at once |
+| `TestABundleGivesBackItsFrames`, `TestNoFlippedBitInABundleChangesADelta` | As strict. They compare the 16 bytes of a base's hash that are sent, which are all that the index goes by |
+| `FuzzUnbundle` | As strict, and it reaches the new columns past their checksum |
+| `TestRewriter/every_size_and_chain`, for the test that lent chunks make the same hashes | As strict, with a chunk of one byte put back. The hashes of prefixes tested saved hash states, which are gone |
+| `TestPackChoosesTheCodec` | Stricter: both codecs of rows have a case |
+| `TestATenthOfThirtyStationsLeavesACopy` | As strict as the known bug that it closes: the same seed, three custodians down, the same call and limit. The bug remains from 40 stations on, and in an upgraded atlas that keeps three copies |
+| `TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch` | As strict. The pins bring about the old situation, which the test still checks for. Its demands are unchanged |
+| `blockOf` and `rowsRequest` in `test/attack` | As strict: both get past the checksums, with the same mangled rows and spans. `From` is never set, and a block's summary is never forged |
+
 ## After the stations began to filter and count
 A second reader, who wrote none of that, compared each with its earlier form.
 
@@ -369,3 +383,21 @@ A second reader, who wrote none of that, compared each with its earlier form.
 | `part.txtar` | As strict. Only the set-up changed, as a count brings no records aboard |
 | `season.test.js` | As strict. The same question and size are demanded before a download, and the search must show the right count |
 | `TestABoatCannotActAsAStation` | As strict. The two methods that it opens only read what a reader may fetch anyway, and their signatures have a prefix of their own |
+
+## A second reading of the tests of undo, old imports and the clock
+The reader wrote none of these changes.
+
+| Test | As strict as before? |
+|---|---|
+| `TestRevertAtSea/twice` | As exact, but it pinned a wrong answer: a list that is empty though the record is out of reach, which seed 68 showed. See below |
+| The oracle's `onlyNamed` | Yes, for all that a folder holds. `Carried` has the tip of every writer that is carried, so only commits that were never aboard are left out, and it is read before the repair |
+| The oracle's `noteContest` | No. Any commit that no command returned had been a failure. It accepted a contest of any field that some put had left out, even with no import and no old commit. See below |
+| `TestOldCorrectionConflictsWithARemoval` | Stricter. It has both histories of the known bug, with one more field, and demands the same conflict and no other. The test of the warning went with the warning |
+| The tick in its voyages, and in `TestOldCorrectionIsCheckedAfterAFault` | Yes. Without it five cases fail, only by the order of the three values of a `_deleted` conflict, as two commits have the same time. No value or conflict differs |
+| `TestACheckThatStartsAgainGoesOnWhileItMoves` | Yes. One exact value became a range, but that value was the known bug. `TestWorkThatACheckRepeatsRenewsNoTimeout` forbids it, and the range is only as wide as the time that has passed |
+| `TestProgressMakesTheTimeoutOfACommandWholeAgain` | Yes, with the same limits. The contract takes the same count again for no progress, and `TestLocalWorkThatIsRepeatedDoesNotRenewATimeout` demands that |
+
+That reader changed two, which another has yet to read.
+- `noteContest` wants an import that has the field, and that it or the put is old. It still doesn't say when a contest is due, or that it settles. The importer's tests do.
+- `TestRevertAtSea/twice`, `/import_twice` and the sequence `the_same_revert_at_sea_finds_nothing_left_of_what_it_withdrew` want the row
+  [listed](bugs/corrections-and-files-tried-afresh.md), and still no edit and no count of records that wait for port.

@@ -24,12 +24,14 @@ import (
 // Pings spread only the heads. Before a station collects, and when it may have
 // missed something, it takes an inventory: it asks the others which roots there are,
 // which they need, and what work they have under way.
-var inventoryMethod = link.Method{Name: "stock", MaxConcurrent: 4, MaxBytes: 1 << 10}
+var inventoryMethod = link.Method{Name: "stock", MaxConcurrent: 4, MaxBytes: 64 << 10}
 
 const (
 	inventoryTimeout = 5 * time.Second // for each message
 	inventoryPage    = 512
 	aliasPage        = 64
+	// maxRootsHeld is how many roots wait for the end of a report. Beyond that, collected ones are named as they come.
+	maxRootsHeld = inventoryPage
 )
 
 type inventoryRequest struct {
@@ -37,6 +39,8 @@ type inventoryRequest struct {
 	Within  time.Duration // only the roots that were heads this recently; 0 for all, and the tokens
 	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is the sum of their holders
 	Aliases chunk.Hash    `cbor:",omitzero"` // with Records, the aliases that were handed on too, unless this is their sum
+	// Collected has the sums of the roots that the caller has collected. It needs none of a bucket whose sum is the same.
+	Collected map[history.Bucket]uint64 `cbor:",omitempty"`
 }
 
 // A inventoryReport is followed by any pages of aliases, and then by pages of listedRoot.
@@ -285,6 +289,9 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if records {
 		req.Aliases = cu.sumHandedOn()
 	}
+	if records && (req.Within == 0 || req.Within > recentSpan) {
+		req.Collected, _ = cu.names.CollectedSums() // without them, it is sent all
+	}
 	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+cu.x.Slack())))
 	defer timeout.End()
 	stream, err := cu.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
@@ -305,11 +312,16 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 		aliases = append(aliases, page...)
 	}
 	var roots []listedRoot
+	hear := sync.OnceValue(func() error { return cu.host.Hear(ctx, report.Heads, id) })
 	for err == nil {
 		var page []listedRoot
 		timeout.Advanced()
 		err = stream.Recv(&page)
-		roots = append(roots, page...)
+		early := len(roots) >= maxRootsHeld && report.Roster == cu.roster().Digest() &&
+			!slices.ContainsFunc(page, func(r listedRoot) bool { return !r.Collected })
+		if !early || hear() != nil || cu.listRoots(page) != nil {
+			roots = append(roots, page...)
+		}
 	}
 	if err != io.EOF || slices.ContainsFunc(report.Tips, func(r history.Root) bool { return !r.Valid() }) {
 		return report, fmt.Errorf("no whole report: %w", err)
@@ -325,7 +337,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if disputed := cu.disputed(report.Tokens); len(disputed) > 0 {
 		cu.host.CheckTokens(disputed)
 	}
-	if err = cu.host.Hear(ctx, report.Heads, id); err == nil {
+	if err = hear(); err == nil {
 		err = cu.listRoots(roots)
 	}
 	for page := range slices.Chunk(aliases, aliasesAtOnce) {
@@ -393,8 +405,13 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 		if err != nil {
 			return err
 		}
-		cu.inventory.recent.add(r.Root)
-		c.enqueue(named.Hash)
+		if named.Collected {
+			cu.inventory.recent.noteIfRecent(named)
+			cu.queueOldLog(named.Hash)
+		} else {
+			cu.inventory.recent.add(r.Root)
+			c.enqueue(named.Hash)
+		}
 		if takeBack {
 			cu.collector.takenBack.Add(1) // for a collection that has begun since
 			cu.checkAll()
@@ -474,9 +491,9 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	}
 	var page []listedRoot
 	pause := cu.pacer(ctx)
-	send := func(h chunk.Hash) error {
-		if listed, ok := cu.listed(ctx, h); ok {
-			listed.Keep = tagged[h]
+	send := func(listed listedRoot, ok bool) error {
+		if ok {
+			listed.Keep = tagged[listed.Root.Hash]
 			page = append(page, listed)
 		}
 		if len(page) < inventoryPage {
@@ -486,15 +503,15 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		return stream.Send(page)
 	}
 	for h := range tagged { // whatever their age
-		if err := send(h); err != nil {
+		if err := send(cu.listed(ctx, h)); err != nil {
 			return err
 		}
 	}
-	err = cu.eachRootWithin(req.Within, func(named history.Named) error {
+	err = cu.eachRootWithin(req.Within, req.Collected, func(named history.Named) error {
 		if pause(); tagged[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
 			return nil
 		}
-		return send(named.Hash)
+		return send(cu.describe(ctx, named))
 	})
 	if err != nil {
 		return err
