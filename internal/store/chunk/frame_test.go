@@ -84,7 +84,10 @@ func FuzzDelta(f *testing.F) {
 	f.Add([]byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, base, target []byte) {
 		applyDelta(nil, base, target)
-		delta, _ := appendDelta(nil, base, target, math.MaxInt32/2)
+		delta, ok := appendDelta(nil, base, target, math.MaxInt32/2)
+		if s := new(search); !ok && !s.run(base, target, math.MaxInt32/2, nil) && s.budget < 0 {
+			return // it repeats itself so much that the search gives up, and it is stored whole
+		}
 		if got, err := applyDelta(nil, base, delta); err != nil || !bytes.Equal(got, target) {
 			t.Fatalf("the delta gives %q, %v", got, err)
 		}
