@@ -37,6 +37,8 @@ type keepsRequest struct {
 	Roots   []chunk.Hash
 	Commits *history.Root   // asks after the station's share of this root's commits
 	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
+	// LogsUnder asks how many logs of collected roots the station has yet to look for under this roster.
+	LogsUnder chunk.Hash `cbor:",omitzero"`
 }
 
 type keepsAnswer struct {
@@ -45,6 +47,7 @@ type keepsAnswer struct {
 	Collected []int // and of those that it has collected
 	Unknown   []int // and of those that it has not heard of
 	Commits   bool
+	LogsLeft  int `cbor:",omitempty"`
 	// Failing says that its disk has failed the request, and nothing else. It will ask for all roots itself, and is not safe until it has them.
 	Failing bool `cbor:",omitempty"`
 }
@@ -75,6 +78,7 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 	} else if err := cu.keepAliases(req.Aliases); err != nil {
 		return a, err
 	}
+	whole := map[chunk.Hash]bool{}
 	for i, h := range req.Roots {
 		named, known, err := history.Names{Store: cu.store}.Get(h)
 		switch {
@@ -85,9 +89,12 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 		case named.Collected:
 			a.Collected = append(a.Collected, i)
 		case cu.collector.mayDropRetained():
-		case cu.hasSeenTo(h) || cu.holdsTop(ctx, h):
+		case cu.hasSeenTo(h) || cu.holdsTopBeside(ctx, h, whole):
 			a.Roots = append(a.Roots, i)
 		}
+	}
+	if !req.LogsUnder.IsZero() {
+		a.LogsLeft = cu.state.oldLogsLeft(req.LogsUnder)
 	}
 	a.Records, a.Commits = cu.Records(), req.Commits != nil && cu.holdsCommitsOf(ctx, *req.Commits)
 	return a, cu.store.Sync()
@@ -215,8 +222,9 @@ type handing struct {
 	// first is the runs that the first pass asked after. To find those that keep coming is no progress.
 	first map[chunk.Hash]bool
 	// aliases is those that all of keepers have taken.
-	aliases map[chunk.Hash]bool
-	keepers []member.ID
+	aliases  map[chunk.Hash]bool
+	keepers  []member.ID
+	logsLeft int // when it last asked
 }
 
 // HandOn waits until the other stations hold all that this one does, which must have retired.
@@ -297,6 +305,11 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 	left.runs += h.runsLeft(sur.runs, left.count() == 0, func(runs []history.Info) []history.Info {
 		return cu.confirm(ctx, surplus{runs: runs}).runs
 	})
+	if left.count() == 0 { // as it asks every station
+		if left.roots, err = cu.oldLogsNotHandedOn(ctx, h); err != nil {
+			return left, err
+		}
+	}
 	aliases, err := cu.handOnAliases(ctx, h) // last, as it may have given out names meanwhile
 	left.roots += aliases
 	return left, err
@@ -507,7 +520,8 @@ func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
 		within = time.Since(*last) + time.Minute
 	}
 	var roots []chunk.Hash
-	done = cu.eachRootWithin(within, func(named history.Named) error {
+	collected, _ := cu.names.CollectedSums() // it has no use for those
+	done = cu.eachRootWithin(within, collected, func(named history.Named) error {
 		if !named.Collected {
 			roots = append(roots, named.Hash)
 		}
@@ -549,9 +563,17 @@ func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
 // listed describes one of the shore's roots to another station.
 func (cu *Custodian) listed(ctx context.Context, h chunk.Hash) (_ listedRoot, ok bool) {
 	named, known, _ := history.Names{Store: cu.store}.Get(h)
-	if !known || !named.Version.IsSettled() || named.MadeOf != nil {
+	if !known {
 		return listedRoot{}, false
 	}
-	root, err := history.LoadRoot(ctx, cu.store, h)
+	return cu.describe(ctx, named)
+}
+
+// describe is listed for a caller that has read the name.
+func (cu *Custodian) describe(ctx context.Context, named history.Named) (_ listedRoot, ok bool) {
+	if !named.IsShoreRoot() {
+		return listedRoot{}, false
+	}
+	root, err := history.LoadRoot(ctx, cu.store, named.Hash)
 	return listedRoot{Root: root, Age: max(time.Now().Unix()-named.Time, 0), Collected: named.Collected}, err == nil
 }
