@@ -55,10 +55,9 @@ type SyncResult struct {
 type Syncer struct {
 	turn      op.Lock
 	Progress  atomic.Pointer[op.Progress]
-	broken    atomic.Bool                  // the last sync failed or didn't wait, so a station may hold part of the upload
-	Periodic  atomic.Bool                  // the peer syncs by itself
-	refreshed atomic.Pointer[time.Time]    // when a sync last brought the directory
-	Credited  atomic.Pointer[[]chunk.Hash] // the head's bases, when it last had the credits of all that is kept
+	broken    atomic.Bool               // the last sync failed or didn't wait, so a station may hold part of the upload
+	Periodic  atomic.Bool               // the peer syncs by itself
+	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way
@@ -198,6 +197,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		p.countConflicts(ctx, &result, &calls, root)
 	}
 	if peer.Role == member.Station {
+		p.NoteKeptCredits(ctx, automatic)
 		awaitDirectory()
 		p.afterCall(ctx, automatic)
 		result.LateTags = p.lateTags()
@@ -228,7 +228,6 @@ func (p *Peer) countConflicts(ctx context.Context, result *SyncResult, calls *bo
 
 // afterCall does what else is due while a station is in reach.
 func (p *Peer) afterCall(ctx context.Context, automatic bool) {
-	p.NoteKeptCredits(ctx, automatic)
 	if automatic {
 		p.RenewClaim(ctx, automaticRenewal)
 	} else {

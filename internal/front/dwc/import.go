@@ -13,6 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/credit"
 )
 
 // Options say how to read a file. The zero value suits most.
@@ -79,6 +80,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	failure := new(ioWatch)
 	ctx = context.WithValue(ctx, ioWatchKey{}, failure)
 	defer func() { err = failure.or(err) }()
+	o.update = how.Update
 	src, err := open(ctx, path, &o)
 	if err != nil {
 		return res, err
@@ -88,8 +90,11 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	finish := func() error { return nil }
 	sum := &Summary{Format: src.format, Credit: src.credit}
 	message := how.Message
-	how.Message, how.NamedAfter = src.credit.Message(message), src.namedAfter(path, o)
-	if o.update = how.Update; o.update {
+	if (src.data.events != nil || o.Events != "") && !src.data.occurrenceCore {
+		how.Message = credit.MarkEvents(message)
+	}
+	how.Message, how.NamedAfter = src.credit.Message(how.Message), src.namedAfter(path, o)
+	if o.update {
 		o.NoMadeDates, sum.parts, sum.Credit = true, true, o.Credit // an export's credits are its records' already
 		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON
 	}
@@ -154,6 +159,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
+	rename.keepsRoot = o.update
 	data, err := src.dataset(rename, o.Measurements != "")
 	if book, ok := data.occurrences.(workbookTable); ok && err == nil {
 		err = book.checkLaterSheets()

@@ -24,6 +24,8 @@ type Credits struct {
 	Datasets []Dataset `json:"datasets"`
 	// Incomplete says that some records' commits were out of reach, so that a data set may be missing.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// Events says that some of the records were imported under a table of events.
+	Events bool `json:"-" cbor:"events,omitempty"`
 }
 
 // A Dataset is a credit, and how many of an answer's records it is for.
@@ -112,6 +114,7 @@ type note struct {
 	Credit      Credit
 	Sources     []source `cbor:",omitempty"` // whose credits they have instead
 	Copy        bool     `cbor:",omitempty"` // of a commit whose sources may have been lost since
+	Events      bool     `cbor:",omitempty"` // its records came under events
 }
 
 // Find returns the credits of the tallied records, the largest data set first.
@@ -121,7 +124,7 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 		return nil, err
 	}
 	records := found.records
-	c := &Credits{Datasets: []Dataset{}, Incomplete: len(found.unknown) > 0}
+	c := &Credits{Datasets: []Dataset{}, Incomplete: len(found.unknown) > 0, Events: found.events}
 	for credit, n := range records {
 		if n > 0 && credit != (Credit{}) {
 			c.Datasets = append(c.Datasets, Dataset{credit, n})
@@ -132,13 +135,13 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 }
 
 // Note has the credits of the tallied records at hand for later. It fails if
-// some are out of reach, but not for those that an older revert has left unnamed.
+// some are out of reach or can't be saved, but not for those that an older revert has left unnamed.
 func (f Finder) Note(ctx context.Context, t Tally) error {
 	found, err := f.find(ctx, t)
 	if err == nil && slices.ContainsFunc(found.unknown, func(s source) bool { return s != source{} }) {
 		err = op.Unreachable("some of their data sets' credits are out of reach")
 	}
-	return err
+	return cmp.Or(err, found.unsaved)
 }
 
 // madeUp reports whether a message's source is known to be no commit.
@@ -150,6 +153,8 @@ type finding struct {
 	records map[Credit]int64
 	sources map[Credit]source // a commit that has each
 	unknown []source          // those that were out of reach
+	unsaved error             // why some of the notes are not in the store
+	events  bool
 }
 
 // find looks up the tallied commits, and then those whose credits they have taken over.
@@ -163,6 +168,7 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 				if delete(t[w], seq); records == 0 {
 					continue
 				}
+				found.events = found.events || n.Events
 				if len(n.Sources) == 0 || n.Copy && slices.ContainsFunc(n.Sources, f.madeUp) {
 					found.records[n.Credit], found.sources[n.Credit] = found.records[n.Credit]+records, at
 				}
@@ -188,7 +194,11 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 			}
 		}
 		if len(want) > 0 {
-			if err := f.learn(ctx, t, want, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
+			var notes chunk.Batch
+			err := f.learn(ctx, t, want, &notes, take)
+			// The notes are only a cache, and a full disk is no reason to fail an export.
+			found.unsaved = cmp.Or(found.unsaved, f.Reader.Store.Apply(&notes), f.Reader.Store.Sync())
+			if err != nil && !errors.Is(err, op.ErrUnreachable) {
 				return found, fmt.Errorf("look up the credits: %w", err)
 			}
 		}
@@ -205,11 +215,10 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 	return found, nil
 }
 
-// learn notes the credits of as many of the stretches' runs as can be reached, and passes each to take.
-func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take func(record.Writer, note)) error {
+// learn notes in b the credits of as many of the stretches' runs as can be reached, and passes each to take.
+func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, b *chunk.Batch, take func(record.Writer, note)) error {
 	runs, err := f.FindRuns(ctx, want)
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return r.First == r.Last && t[r.Writer][r.First] == 0 })
-	var b chunk.Batch
 	var mu sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(runsAtOnce)
@@ -227,10 +236,7 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 			return err
 		})
 	}
-	if err = cmp.Or(g.Wait(), err); f.Reader.Store.Apply(&b) == nil {
-		_ = f.Reader.Store.Sync() // the notes are only a cache, and a full disk is no reason to fail an export
-	}
-	return err
+	return cmp.Or(g.Wait(), err)
 }
 
 // read returns the note of a run of one commit.
@@ -246,7 +252,7 @@ func (f Finder) read(ctx context.Context, info history.Info) (n note, err error)
 	if run.Writer() != info.Writer || run.First != info.First {
 		return n, op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
 	}
-	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy()}
+	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy(), Events: hasEventsMark(run.Commits[0].Message)}
 	if n.Credit, n.Sources = parseWithSources(run.Commits[0].Message); n.Copy && len(n.Sources) > 0 {
 		err = f.renameCopied(ctx, run.Parent, n.Sources)
 	}

@@ -34,8 +34,9 @@ type collector struct {
 
 	began atomic.Pointer[int64] // takenBack when the running collection began, if one is running
 
-	running   op.Lock          // guards what follows
-	times     *chunk.Expiries  // see dater
+	running   op.Lock         // guards what follows
+	times     *chunk.Expiries // see dater
+	logs      keptLogs
 	placement member.Placement // under which they were given
 
 	mu      sync.Mutex
@@ -124,13 +125,14 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	}
 	cu.giveUpOutdated(ctx, true)
 	ctx = op.WithTimeout(ctx, timeout)
-	pause := cu.collectionPacer(ctx)
+	pause := cu.collectionPacer(ctx, retention)
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {
 		pause = func() {} // a full disk would cost calls more
 	}
 	c := &cu.collector
 	if placement := cu.roster().Placement(); c.times == nil || c.placement != placement {
 		c.times, c.placement = new(chunk.Expiries), placement
+		c.logs = keptLogs{partial: map[chunk.Hash]bool{}}
 	}
 	r, err := cu.release(ctx, inv, grace, inv.busySince.Add(-retention).Unix(), pause)
 	if err != nil {
@@ -139,6 +141,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	return gc.Collect(ctx, cu.db, gc.Policy{
 		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause, Unexpired: c.times, Unshelved: r.runs,
 		Tight: retention < maxGrace, // whoever asks for so short a retention is short of disk
+		Names: cu.namesToMark,
 		Trees: func(ctx context.Context, m gc.Marker, retained []history.Root) error {
 			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},
@@ -152,13 +155,13 @@ func (cu *Custodian) HurryCollections() (done func()) {
 	return func() { cu.collector.hurried.Add(-1) }
 }
 
-func (cu *Custodian) collectionPacer(ctx context.Context) (pause func()) {
-	giveWay := cu.pacer(ctx)
-	return func() {
-		if cu.collector.hurried.Load() == 0 {
-			giveWay()
-		}
-	}
+// collectionPacer gives way to calls for an eighth of a retention period, after which the next collection is due. One
+// that went on resting would leave a larger store to the next, which would take longer still.
+func (cu *Custodian) collectionPacer(ctx context.Context, retention time.Duration) (pause func()) {
+	began := time.Now()
+	return pacerWhile(ctx, func() bool {
+		return cu.collector.hurried.Load() == 0 && time.Since(began) < retention/8 && cu.servingCalls()
+	})
 }
 
 // released is what became of a station's surplus.
