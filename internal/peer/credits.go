@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // creditTimeout is how long an answer at sea waits for its credits before it says that they are incomplete.
@@ -29,8 +31,11 @@ func (p *Peer) CreditFinder(ctx context.Context, v history.Version) (context.Con
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.DB.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
-// NoteKeptCredits does for the head what Keep does. It reads only what is aboard, and fetches only credits that are new.
-// After an automatic sync it does nothing if it has had them all at that settled root.
+// creditedKey holds the atlas.KeptMark of the records whose credits are all aboard.
+const creditedKey = "credited"
+
+// NoteKeptCredits does for the head what Keep does. It reads only what is aboard and has changed since it last had all
+// the credits, and fetches only those that are new. It leaves their authors for atlas.Authors.Learn.
 func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	kept, _ := p.DB.Kept()
 	if len(kept) == 0 || p.IsStation() {
@@ -38,17 +43,22 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	}
 	head, release, err := p.DB.ResolveToRead(ctx, "")
 	defer release()
-	if done := p.Syncer.Credited.Load(); err != nil || automatic && done != nil && slices.Equal(*done, head.Version.Bases) {
+	if err != nil {
 		return
 	}
 	tally := credit.Tally{}
-	for _, k := range kept {
-		_, _ = p.DB.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
-	}
+	since, _, _ := history.ReadMeta[atlas.KeptMark](p.Store, creditedKey)
+	mark := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
 	ctx, finder := p.CreditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
-	if err := finder.Note(ctx, tally); err == nil {
-		p.Syncer.Credited.Store(&head.Version.Bases)
-	} else if !automatic {
+	var b chunk.Batch
+	authors := atlas.NewAuthors(p.DB)
+	for w, commits := range tally {
+		authors.Want(&b, record.Dot{Writer: w, Seq: slices.Max(slices.Collect(maps.Keys(commits)))})
+	}
+	if err := finder.Note(ctx, tally); err == nil && mark != since {
+		b.Set(creditedKey, history.Marshal(mark))
+	} else if err != nil && !automatic {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}
+	_ = p.Store.Apply(&b) // without the mark, the records are read again
 }
