@@ -167,7 +167,7 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 	if err != nil {
 		return nil, p.core.ExplainIfOffline(ctx, err)
 	}
-	commits, err := blame.Log(ctx, p.core.DB, named.Version, max(limit, 0))
+	commits, err := p.core.Blame.Log(ctx, p.core.DB, named.Version, max(limit, 0))
 	log := make([]CommitInfo, len(commits))
 	for i, c := range commits {
 		log[i] = p.commitInfo(c)
@@ -208,7 +208,7 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 			return History{}, p.core.DB.Explain(op.WithTimeout(trees, peer.MaxAside), err, named.Version)
 		}
 	}
-	found, whole, err := blame.History(ctx, p.core.DB, named.Version, id)
+	found, whole, err := p.core.Blame.History(ctx, p.core.DB, named.Version, id)
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}

@@ -123,6 +123,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		})
 	}
 	p.Exchange.Serve(p.DB)
+	p.Blame = inquiry.Commits(p.Exchange, p.DB)
 	p.Boat.Serve()
 	return p, p.Boat.Recall()
 }

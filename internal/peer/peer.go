@@ -16,6 +16,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/boat"
@@ -56,6 +57,7 @@ type Peer struct {
 	Node       *link.Node
 	Exchange   *exchange.Exchange
 	DB         *atlas.DB
+	Blame      blame.Shore
 	Importer   *importer.Importer
 	Boat       boat.Boat
 	Directory  *directory.Directory

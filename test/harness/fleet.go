@@ -6,7 +6,9 @@
 package harness
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater"
@@ -51,6 +53,17 @@ func (f *Fleet) AwaitCopies() {
 func (f *Fleet) Load(n int) {
 	Must(f.Stations[0].Import(Patient, Sightings(0, n), tidewater.ImportOptions{}))
 	f.Loaded = f.Stations[0].MustSync().Root
+}
+
+// AddWriters settles a commit of each of n new writers.
+func (f *Fleet) AddWriters(n int) {
+	s := f.Stations[0]
+	base := s.MustSync().Root
+	for i := range n { // a commit on a root that lacks its peer's last one takes a new writer
+		edit := fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"writer %d on %.8s"}}`, i, base)
+		Must(s.Commit(Patient, strings.NewReader(edit), tidewater.CommitOptions{Parent: base}))
+	}
+	s.MustSync()
 }
 
 // CutOff shuts or opens every station's gate.

@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/model/history"
 )
 
-const MaxCompared, LongTrail = maxCompared, longTrail
+const LongTrail = longTrail
 
 var HistoryWithin, Trace, Search = historyWithin, trace, search
 

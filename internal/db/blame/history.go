@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ type Change struct {
 // Once old roots are collected, only a search of every commit finds them all. If
 // that would be too much it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
+	if db.Config().Ashore {
+		return historyWithin(op.Begin(ctx), db, version, id, searchedAshore)
+	}
 	return historyWithin(op.Begin(ctx), db, version, id, atlas.MaxSearched)
 }
 
@@ -38,33 +42,49 @@ func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, i
 	} else if atlas.IsOffline(ctx) {
 		return changes, false, atlas.ErrPartial
 	}
-	parts, err := Parts(ctx, db, version)
+	if all, whole, err := searchWithin(ctx, db, version, id, mostEdits); whole || err != nil {
+		return all, whole, err
+	}
+	return changes, false, nil
+}
+
+var errTooMany = errors.New("the edits are too many to search")
+
+// searchWithin reads all the commits of a version for the edits of one record, unless that would be more than mostEdits.
+func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
+	mostEdits uint64) (changes []Change, whole bool, err error) {
+	tips, err := db.LogTips(ctx, version)
 	if err != nil {
 		return nil, false, err
 	}
-	if hasMoreEdits(parts, mostEdits) {
-		return changes, false, nil
+	var parts []history.Part
+	var edits uint64
+	err = eachPage(ctx, db, lastCommits(tips, math.MaxUint64), func(page []history.Part) error {
+		for _, run := range history.RunsOf(page) {
+			edits += min(run.Edits, mostEdits+1)
+		}
+		if parts = append(parts, page...); edits > mostEdits || len(parts) > atlas.MaxSearched {
+			return errTooMany
+		}
+		return nil
+	})
+	if err == errTooMany {
+		return nil, false, nil
+	} else if err == nil {
+		changes, err = search(ctx, db, parts, []byte(id))
 	}
-	changes, err = search(ctx, db, parts, []byte(id))
-	return changes, true, err
+	return changes, err == nil, err
 }
 
-func hasMoreEdits(parts []history.Part, most uint64) bool {
-	var edits uint64
-	for _, run := range history.RunsOf(parts) {
-		edits += min(run.Edits, most+1)
-	}
-	return edits > most
-}
+// searchedAtOnce is how many runs a search fetches before it reads them.
+const searchedAtOnce = 8 * logFetches
 
 // search reads the parts for the edits of one record.
 func search(ctx context.Context, db *atlas.DB, parts []history.Part, id []byte) ([]Change, error) {
-	if err := fetchLogged(ctx, db, history.RunsOf(parts), 0); err != nil {
-		return nil, err
-	}
 	var changes []Change
-	for _, p := range parts {
-		some, err := changesIn(ctx, db, p, func(e record.Edit) bool { return bytes.Equal(e.ID, id) })
+	for read := 0; read < len(parts); read += searchedAtOnce {
+		op.Report(ctx, op.Progress{Stage: searchStage, Unit: "runs", Done: int64(read), Total: int64(len(parts))})
+		some, err := skim(ctx, db, parts[read:min(len(parts), read+searchedAtOnce)], map[string]bool{string(id): true})
 		if changes = append(changes, some...); err != nil {
 			return nil, err
 		}
@@ -96,11 +116,16 @@ func orderChanges(ctx context.Context, db *atlas.DB, changes []Change) (ordered 
 	for i, c := range changes {
 		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: i}
 	}
-	err = eachNewest(ctx, db, entries, func(e *listEntry) ([]*listEntry, error) {
-		ordered = append(ordered, changes[e.index])
-		return nil, nil
-	})
-	return ordered, err
+	order := newOrdering(db)
+	for order.add(ctx, entries); len(order.lists) > 0; {
+		next, err := order.newest(ctx)
+		if err != nil {
+			return ordered, err
+		}
+		order.remove(next)
+		ordered = append(ordered, changes[next.index])
+	}
+	return ordered, nil
 }
 
 // trace follows a record back through its states.

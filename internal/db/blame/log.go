@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -23,6 +22,17 @@ func newestFirst(a, b atlas.Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.
 // Log returns the latest commits of a version, newest
 // first: all of them, if limit is 0.
 func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) ([]atlas.Logged, error) {
+	if limit > 0 && limit <= maxLimit && !atlas.IsOffline(ctx) {
+		frontier, tips, err := newFrontier(ctx, db, version, limit)
+		if err != nil {
+			return nil, err
+		}
+		parts, err := describe(ctx, db, lastCommits(tips, uint64(limit)))
+		if err != nil {
+			return nil, err
+		}
+		return newLister(db, limit, frontier).list(ctx, parts)
+	}
 	parts, err := Parts(ctx, db, version)
 	var partial error
 	if atlas.NotAboard(ctx, err) {
@@ -30,67 +40,86 @@ func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) 
 	} else if err != nil {
 		return nil, err
 	}
+	log, err := newLister(db, limit, nil).list(ctx, parts)
+	return log, cmp.Or(err, partial)
+}
+
+// A lister reads runs, newest first, until it has enough commits.
+type lister struct {
+	db       *atlas.DB
+	limit    int
+	frontier *frontier
+	runs     []history.Info
+	read     []atlas.Logged
+	seen     map[chunk.Hash]bool // the commits in read
+}
+
+// newLister returns a lister that finds further parts with a frontier, unless that is nil.
+func newLister(db *atlas.DB, limit int, f *frontier) *lister {
+	return &lister{db: db, limit: limit, frontier: cmp.Or(f, &frontier{whole: true}), seen: map[chunk.Hash]bool{}}
+}
+
+func (l *lister) list(ctx context.Context, parts []history.Part) (log []atlas.Logged, err error) {
+	entries := l.unread(parts)
+	if l.frontier.whole {
+		if err := fetchLogged(ctx, l.db, l.runs, l.limit); err != nil {
+			return nil, err
+		}
+	}
+	order := newOrdering(l.db)
+	for order.add(ctx, entries); len(order.lists) > 0 && (l.limit == 0 || len(log) < l.limit); order.add(ctx, entries) {
+		next, err := order.newest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if entries, err = l.rivals(ctx, next); err == nil && len(entries) == 0 {
+			if order.remove(next); next.unread {
+				entries, err = l.readRun(ctx, next)
+			} else {
+				log = append(log, l.read[next.index])
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return log, nil
+}
+
+// unread returns an entry for each run of the parts.
+func (l *lister) unread(parts []history.Part) (entries []*listEntry) {
 	runs, last := history.RunsOf(parts), map[chunk.Hash]uint64{}
 	for _, p := range parts {
 		last[p.Hash] = max(last[p.Hash], p.To)
 	}
 	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Last, a.Last)) })
-	if err := fetchLogged(ctx, db, runs, limit); err != nil {
-		return nil, err
+	for _, info := range runs {
+		dot := record.Dot{Time: info.Time, Writer: info.Writer, Seq: last[info.Hash]}
+		entries, l.runs = append(entries, &listEntry{dot: dot, parent: info.Parent, index: len(l.runs), unread: true}), append(l.runs, info)
 	}
-	entries := make([]*listEntry, len(runs))
-	for i, info := range runs {
-		entries[i] = &listEntry{dot: record.Dot{Time: info.Time, Writer: info.Writer, Seq: last[info.Hash]}, parent: info.Parent, index: i, unread: true}
-	}
-	var read, log []atlas.Logged
-	seen := map[chunk.Hash]bool{}
-	err = eachNewest(ctx, db, entries, func(e *listEntry) (instead []*listEntry, err error) {
-		if !e.unread {
-			if log = append(log, read[e.index]); len(log) == limit {
-				return nil, errEnough
-			}
-			return nil, nil
-		}
-		commits, err := db.ReadRun(ctx, runs[e.index], func(record.Dot, record.Edit) error { return nil })
-		for _, c := range commits {
-			if c.Dot.Seq <= e.dot.Seq && !seen[c.Hash] {
-				instead = append(instead, &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: len(read)})
-				seen[c.Hash], read = true, append(read, c)
-			}
-		}
-		return instead, err
-	})
-	if err != nil && err != errEnough {
-		return nil, err
-	}
-	return log, partial
+	return entries
 }
 
-// Parts describes all the commits of a version.
-func Parts(ctx context.Context, db *atlas.DB, version history.Version) (parts []history.Part, err error) {
-	tips, err := db.LogTips(ctx, version)
-	if err != nil {
+// rivals returns entries for any further runs that may come before e.
+func (l *lister) rivals(ctx context.Context, e *listEntry) ([]*listEntry, error) {
+	tips, err := l.frontier.beyond(ctx, e.parent)
+	if err != nil || len(tips) == 0 {
 		return nil, err
 	}
-	want := make([]history.Stretch, len(tips))
-	for i, t := range tips {
-		want[i] = history.StretchTo(0, t)
-	}
-	runs, err := db.FindRuns(ctx, want)
-	byWriter := history.ByWriter(runs)
-	for _, t := range tips {
-		parts = append(parts, history.Tail(byWriter[t.Writer], 0, t)...)
-	}
-	return parts, err
+	parts, err := describe(ctx, l.db, lastCommits(tips, uint64(l.limit)))
+	return l.unread(parts), err
 }
 
-// FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
-func FindCommitsAshore(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
-	parts, err := Parts(ctx, db, history.Settled(root))
-	if at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Hearsay }); err == nil && at >= 0 {
-		return op.Unreachable("only a boat has commit %d of writer %s", parts[at].From, parts[at].Writer)
+// readRun returns entries for the commits of an unread one.
+func (l *lister) readRun(ctx context.Context, e *listEntry) (entries []*listEntry, err error) {
+	commits, err := l.db.ReadRun(ctx, l.runs[e.index], nil)
+	for _, c := range commits {
+		if c.Dot.Seq <= e.dot.Seq && !l.seen[c.Hash] {
+			entries = append(entries, &listEntry{dot: c.Dot, hash: c.Hash, parent: c.Parent, index: len(l.read)})
+			l.seen[c.Hash], l.read = true, append(l.read, c)
+		}
 	}
-	return err
+	return entries, err
 }
 
 // logFetches is how many runs a log fetches at once.

@@ -3,7 +3,6 @@ package blame
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +17,8 @@ import (
 // the rest.
 
 // maxCompared is the most writers whose parents' logs are all read to place one commit. Of more, it first leaves
-// out those whose next commit that one had seen, as they can't have seen it too. That takes its own parent's whole log.
-const maxCompared = 128
+// out those whose next commit that one had seen, as they can't have seen it too.
+const maxCompared = 8
 
 // A listEntry is a commit to be listed, or a run that is yet to be read. That has its last number and its latest time.
 type listEntry struct {
@@ -42,56 +41,67 @@ type backlist struct {
 	asked   map[*history.Past]bool // about this writer
 }
 
-var errEnough = errors.New("enough are listed")
+// An ordering has the entries that are yet to be listed.
+type ordering struct {
+	db       *atlas.DB
+	pasts    map[chunk.Hash]*history.Past
+	byWriter map[record.Writer]*backlist
+	lists    []*backlist // those that have entries, by the clock
+	log      movingLog
+}
 
-// eachNewest passes f the entries, newest first. Those that f returns take the place of the one that it was given.
-func eachNewest(ctx context.Context, db *atlas.DB, entries []*listEntry, f func(*listEntry) ([]*listEntry, error)) error {
-	pasts := map[chunk.Hash]*history.Past{}
-	prepare := func(entries []*listEntry) {
-		for _, e := range entries {
-			bases := history.Version{Bases: e.parent.Bases}
-			digest := bases.Digest()
-			if pasts[digest] == nil {
-				pasts[digest] = history.NewPast(ctx, db.Reader(), bases)
-			}
-			e.bases = pasts[digest]
-		}
-		slices.SortFunc(entries, func(a, b *listEntry) int { return cmp.Or(cmp.Compare(b.dot.Seq, a.dot.Seq), a.compare(b)) })
-	}
-	prepare(entries)
-	var lists []*backlist
-	byWriter := map[record.Writer]*backlist{}
+func newOrdering(db *atlas.DB) *ordering {
+	return &ordering{db: db, pasts: map[chunk.Hash]*history.Past{}, byWriter: map[record.Writer]*backlist{}}
+}
+
+func byClock(a, b *backlist) int { return a.entries[0].compare(b.entries[0]) }
+
+func (o *ordering) add(ctx context.Context, entries []*listEntry) {
+	added := map[record.Writer][]*listEntry{}
 	for _, e := range entries {
-		l := byWriter[e.dot.Writer]
-		if l == nil {
-			l = &backlist{asked: map[*history.Past]bool{}}
-			byWriter[e.dot.Writer], lists = l, append(lists, l)
-		}
-		l.entries = append(l.entries, e)
+		e.bases, added[e.dot.Writer] = o.pastOf(ctx, e.parent.Bases), append(added[e.dot.Writer], e)
 	}
-	byClock := func(a, b *backlist) int { return a.entries[0].compare(b.entries[0]) }
-	slices.SortFunc(lists, byClock)
-	var log wholeLog
-	for len(lists) > 0 {
-		at, err := newestList(ctx, db, lists, &log)
-		if err != nil {
-			return err
+	for w, own := range added {
+		l := cmp.Or(o.byWriter[w], &backlist{asked: map[*history.Past]bool{}})
+		if o.byWriter[w] = l; len(l.entries) == 0 {
+			o.lists = append(o.lists, l)
 		}
-		l := lists[at]
-		instead, err := f(l.entries[0])
-		if err != nil {
-			return err
-		}
-		if lists, l.entries = slices.Delete(lists, at, at+1), l.entries[1:]; len(instead) > 0 {
-			l.entries = append(instead, l.entries...)
-			prepare(l.entries[:overlap(l.entries, len(instead))])
-		}
-		if len(l.entries) > 0 {
-			at, _ = slices.BinarySearchFunc(lists, l, byClock)
-			lists = slices.Insert(lists, at, l)
+		l.entries = append(own, l.entries...)
+		slices.SortFunc(l.entries[:overlap(l.entries, len(own))], func(a, b *listEntry) int {
+			return cmp.Or(cmp.Compare(b.dot.Seq, a.dot.Seq), a.compare(b))
+		})
+		if len(added) == 1 {
+			o.place(l)
 		}
 	}
-	return nil
+	if len(added) > 1 {
+		slices.SortFunc(o.lists, byClock)
+	}
+}
+
+func (o *ordering) pastOf(ctx context.Context, bases []chunk.Hash) *history.Past {
+	v := history.Version{Bases: bases}
+	digest := v.Digest()
+	if o.pasts[digest] == nil {
+		o.pasts[digest] = history.NewPast(ctx, o.db.Reader(), v)
+	}
+	return o.pasts[digest]
+}
+
+// remove takes out an entry that newest has returned.
+func (o *ordering) remove(e *listEntry) {
+	l := o.byWriter[e.dot.Writer]
+	l.entries = l.entries[1:]
+	o.place(l)
+}
+
+// place moves a list whose next entry has changed.
+func (o *ordering) place(l *backlist) {
+	at := slices.Index(o.lists, l)
+	if o.lists = slices.Delete(o.lists, at, at+1); len(l.entries) > 0 {
+		at, _ = slices.BinarySearchFunc(o.lists, l, byClock)
+		o.lists = slices.Insert(o.lists, at, l)
+	}
 }
 
 // overlap returns n, plus those entries after the first n whose numbers may lie among theirs. The same commits may
@@ -104,38 +114,55 @@ func overlap(entries []*listEntry, n int) int {
 	return n
 }
 
-// A wholeLog has each writer's last number in one settled root. To move it to another costs their difference.
-type wholeLog struct {
+// A movingLog has some writers' last numbers in one settled root. To move it to another costs their difference.
+type movingLog struct {
 	root history.Root
 	seqs map[record.Writer]uint64
 }
 
-// moveTo leaves the log empty if it fails.
-func (l *wholeLog) moveTo(ctx context.Context, src chunk.Source, h chunk.Hash) error {
-	if h == l.root.Hash {
-		return nil
-	} else if l.seqs == nil {
-		l.seqs = map[record.Writer]uint64{}
+// moveTo makes it have the writers of the lists, in root h. It leaves the log empty if it fails.
+func (l *movingLog) moveTo(ctx context.Context, src chunk.Source, h chunk.Hash, lists []*backlist) (err error) {
+	if old := l.root; h != old.Hash {
+		if l.root, err = history.LoadRoot(ctx, src, h); l.seqs == nil {
+			l.seqs = map[record.Writer]uint64{}
+		} else if err == nil {
+			err = history.DiffLogs(ctx, src, old, l.root, l.note)
+		}
 	}
-	root, err := history.LoadRoot(ctx, src, h)
-	if err == nil {
-		err = history.DiffLogs(ctx, src, l.root, root, func(_, tip history.Tip) error { l.seqs[tip.Writer] = tip.Seq; return nil })
+	var unknown []record.Writer
+	for _, list := range lists {
+		if _, ok := l.seqs[list.entries[0].dot.Writer]; !ok {
+			unknown = append(unknown, list.entries[0].dot.Writer)
+		}
 	}
-	if l.root = root; err != nil {
-		*l = wholeLog{}
+	if err == nil && len(unknown) > 0 {
+		var tips []history.Tip
+		tips, err = l.root.Tips(ctx, src, unknown)
+		for _, tip := range tips {
+			l.seqs[tip.Writer] = tip.Seq
+		}
+	}
+	if err != nil {
+		*l = movingLog{}
 	}
 	return err
 }
 
-// newestList returns the first list, unless another's next entry had seen its next; then that one, and so on.
-func newestList(ctx context.Context, db *atlas.DB, lists []*backlist, log *wholeLog) (at int, err error) {
+func (l *movingLog) note(_, tip history.Tip) error {
+	l.seqs[tip.Writer] = tip.Seq
+	return nil
+}
+
+// newest returns the next entry of the first list, unless another's next had seen it; then that one, and so on.
+func (o *ordering) newest(ctx context.Context) (*listEntry, error) {
+	lists, log, at := o.lists, &o.log, 0
 	for range lists { // numbers can go round in a circle where a writer has forked
 		l := lists[at]
 		next := l.entries[0]
 		if len(lists) <= maxCompared || len(next.parent.Bases) == 0 { // a change that is not aboard has no parent
-			*log = wholeLog{}
-		} else if err := log.moveTo(ctx, db.Reader(), next.parent.Bases[0]); err != nil && !atlas.NotAboard(ctx, err) {
-			return 0, err
+			*log = movingLog{}
+		} else if err := log.moveTo(ctx, o.db.Reader(), next.parent.Bases[0], lists); err != nil && !atlas.NotAboard(ctx, err) {
+			return nil, err
 		}
 		var rivals []int
 		var g errgroup.Group
@@ -158,7 +185,7 @@ func newestList(ctx context.Context, db *atlas.DB, lists []*backlist, log *whole
 				later = i
 				break
 			} else if err := e.bases.Err(); err != nil && !atlas.NotAboard(ctx, err) {
-				return 0, err
+				return nil, err
 			}
 		}
 		if later < 0 {
@@ -166,5 +193,5 @@ func newestList(ctx context.Context, db *atlas.DB, lists []*backlist, log *whole
 		}
 		at = later
 	}
-	return at, nil
+	return lists[at].entries[0], nil
 }

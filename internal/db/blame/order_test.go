@@ -3,6 +3,7 @@ package blame_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/db/revert"
+	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
 
@@ -40,13 +42,15 @@ func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) 
 	}
 }
 
+const manyWriters = 128
+
 // slowAmongMany returns a peer on which many writers have edited a record. The last edit, which it returns, has seen
 // them all, and has the earliest time.
 func slowAmongMany(t *testing.T) (*Peer, chunk.Hash) {
 	p := NewSea(t, 4).Add()
 	p.Clock.Store(1_000_000)
 	empty := p.Head()
-	for range blame.MaxCompared + 1 {
+	for range manyWriters + 1 {
 		Must(p.Commit(ctx, Lines(Put("r", `"x":1`)), &empty, ""))
 	}
 	p.Settle()
@@ -72,12 +76,12 @@ func TestALogOfManyWritersReadsFewOfTheirParents(t *testing.T) {
 	sea := NewSea(t, 4)
 	station, reader := sea.Add(), sea.Add()
 	var want []chunk.Hash
-	for n := range blame.MaxCompared + 20 {
+	for n := range manyWriters + 20 {
 		station.Restart() // so that each has a writer, and a parent, of its own
 		want = slices.Insert(want, 0, station.CommitLines(Put(fmt.Sprint(n), "")))
 		station.Settle()
 	}
-	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 1)); log[0].Hash != want[0] || reader.Fetched.Load() > blame.MaxCompared/2 {
+	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 1)); log[0].Hash != want[0] || reader.Fetched.Load() > manyWriters/2 {
 		t.Errorf("it fetched %d chunks, to list commit %s", reader.Fetched.Load(), log[0].Hash.Short())
 	}
 	station.Restart()
@@ -86,6 +90,26 @@ func TestALogOfManyWritersReadsFewOfTheirParents(t *testing.T) {
 	station.Settle()
 	if log := Must(blame.Log(ctx, reader.DB, station.Head(), 0)); !slices.EqualFunc(log, want, func(c atlas.Logged, h chunk.Hash) bool { return c.Hash == h }) {
 		t.Error("the log is out of order")
+	}
+}
+
+func TestAShortLogIsTheStartOfTheWhole(t *testing.T) {
+	p, random := NewSea(t, 4).Add(), rand.New(rand.NewPCG(1, 2))
+	parents := []history.Version{p.Head()}
+	for n := range 2 * manyWriters {
+		p.Clock.Add(1000)
+		parent := parents[max(0, len(parents)-1-random.IntN(4))] // an older one takes a new writer
+		if Must(p.Commit(ctx, Lines(Put(fmt.Sprint(n), "")), &parent, "")); n%8 == 7 {
+			p.Settle()
+			parents = append(parents, p.Head())
+		}
+	}
+	whole := Must(blame.Log(ctx, p.DB, p.Head(), 0))
+	for _, limit := range []int{1, 7, 40} {
+		log := Must(blame.Log(ctx, p.DB, p.Head(), limit))
+		if !slices.EqualFunc(log, whole[:limit], func(a, b atlas.Logged) bool { return a.Hash == b.Hash }) {
+			t.Errorf("a log of %d is not the start of the whole", limit)
+		}
 	}
 }
 

@@ -126,6 +126,21 @@ func (r Root) Tip(ctx context.Context, src chunk.Source, w record.Writer) (Tip, 
 	return decodeTip(w[:], value)
 }
 
+// Tips is Tip for many writers, and returns them in order.
+func (r Root) Tips(ctx context.Context, src chunk.Source, writers []record.Writer) ([]Tip, error) {
+	writers = slices.Compact(slices.SortedFunc(slices.Values(writers), compareWriters))
+	tips, keys := make([]Tip, len(writers)), make(prolly.Keys, len(writers))
+	for i := range writers {
+		tips[i].Writer, keys[i] = writers[i], writers[i][:]
+	}
+	return tips, prolly.Scan(ctx, src, Tree(r.Log), keys, func(key, value []byte) (err error) {
+		if i, wanted := slices.BinarySearchFunc(keys, key, bytes.Compare); wanted {
+			tips[i], err = decodeTip(key, value)
+		}
+		return err
+	})
+}
+
 // NewestWriters returns the tips of the last n writers in r's log, last first. A writer's name starts with its day.
 func (r Root) NewestWriters(ctx context.Context, src chunk.Source, n int) (tips []Tip, err error) {
 	_, readErr := prolly.Backward(ctx, src, prolly.Subtree{Hash: r.Log}, func(key, value []byte) bool {

@@ -1,0 +1,97 @@
+package blame
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// One request describes at most so many writers and commits: some tens of megabytes, if each commit is a run.
+const (
+	pageWriters = 4096
+	pageCommits = 1 << 16
+)
+
+// Parts describes all the commits of a version.
+func Parts(ctx context.Context, db *atlas.DB, version history.Version) ([]history.Part, error) {
+	tips, err := db.LogTips(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return describe(ctx, db, lastCommits(tips, math.MaxUint64))
+}
+
+// FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
+func FindCommitsAshore(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
+	parts, err := Parts(ctx, db, history.Settled(root))
+	if at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Hearsay }); err == nil && at >= 0 {
+		return op.Unreachable("only a boat has commit %d of writer %s", parts[at].From, parts[at].Writer)
+	}
+	return err
+}
+
+// lastCommits returns the stretches of at most n commits that end in the tips.
+func lastCommits(tips []history.Tip, n uint64) []history.Stretch {
+	stretches := make([]history.Stretch, len(tips))
+	for i, t := range tips {
+		stretches[i] = history.StretchTo(t.Seq-min(t.Seq, n), t)
+	}
+	return stretches
+}
+
+// pendingParts describes the commits of a version that its bases lack.
+func pendingParts(ctx context.Context, db *atlas.DB, version history.Version) ([]history.Part, error) {
+	settled := history.NewPast(ctx, db.Reader(), history.Version{Bases: version.Bases})
+	var want []history.Stretch
+	for _, t := range version.Tips {
+		if held := settled.Seq(t.Writer); held < t.Seq {
+			want = append(want, history.StretchTo(held, t))
+		}
+	}
+	if err := settled.Err(); err != nil {
+		return nil, err
+	}
+	return describe(ctx, db, want)
+}
+
+// describe returns the parts of some stretches, each of which has its End. With an error, it returns those that it found.
+func describe(ctx context.Context, db *atlas.DB, want []history.Stretch) (parts []history.Part, err error) {
+	err = eachPage(ctx, db, want, func(page []history.Part) error { parts = append(parts, page...); return nil })
+	return parts, err
+}
+
+// eachPage is describe for a caller that takes a page at a time. At sea it goes on past the commits that are not aboard.
+func eachPage(ctx context.Context, db *atlas.DB, want []history.Stretch, f func([]history.Part) error) (missed error) {
+	for len(want) > 0 {
+		var page []history.Stretch
+		for room := uint64(pageCommits); room > 0 && len(page) < min(len(want), pageWriters); {
+			s := want[len(page)]
+			n := min(s.To+1-s.From, room)
+			s.From, room = s.To+1-n, room-n
+			page = append(page, s)
+		}
+		runs, err := db.FindRuns(ctx, page)
+		byWriter := history.ByWriter(runs)
+		var parts []history.Part
+		for i, s := range page {
+			held := want[i].From - 1
+			tail := history.Tail(byWriter[s.Writer], held, history.Tip{Writer: s.Writer, Seq: s.To, Hash: s.End})
+			if parts = append(parts, tail...); len(tail) > 0 && held+1 < tail[0].From && tail[0].From <= s.From {
+				want = append(slices.Clip(want), history.StretchTo(held, tail[0].PrevTip()))
+			}
+		}
+		if want = want[len(page):]; atlas.NotAboard(ctx, err) {
+			missed, err = err, nil
+		}
+		if err := cmp.Or(f(parts), err); err != nil {
+			return err
+		}
+	}
+	return missed
+}
