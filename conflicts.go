@@ -42,7 +42,7 @@ func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 	authors, hasNames := atlas.NewAuthors(p.core.DB), p.core.Directory.HasNames()
 	return p.conflicts(ctx, ConflictQuery{Root: root}, false, w, func(d record.Dot) (a Author) {
 		if hasNames {
-			a = p.author(authors.Of(ctx, d))
+			a = p.authorOf(ctx, authors, d)
 		}
 		if a.Name == "" {
 			return Author{}
@@ -56,7 +56,7 @@ func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Write
 	ctx = op.Begin(ctx)
 	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(ctx), q.Root)
 	authors := atlas.NewAuthors(p.core.DB)
-	return p.conflicts(ctx, q, true, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
+	return p.conflicts(ctx, q, true, w, func(d record.Dot) Author { return p.authorOf(ctx, authors, d) })
 }
 
 func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w io.Writer, author func(record.Dot) Author) error {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
 )
 
@@ -27,6 +29,13 @@ func (p *Peer) author(m member.Member) Author {
 		return Author{}
 	}
 	return Author{Peer: m.ID.String(), Name: p.core.Directory.Name(m.Invite), Yours: m.ID == p.core.Self.ID()}
+}
+
+// authorOf returns who made a dot, and fetches that member's name if need be.
+func (p *Peer) authorOf(ctx context.Context, authors *atlas.Authors, d record.Dot) Author {
+	m := authors.Of(ctx, d)
+	p.core.FetchNames(ctx, m.Invite)
+	return p.author(m)
 }
 
 // MemberInfo describes one member.

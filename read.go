@@ -59,6 +59,8 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	var out, last []byte
 	tally, rights, datums := credit.Tally{}, credit.Rights{}, datum.Counter{}
 	placesMatter := q.Credits || q.hasArea()
+	var writers atlas.Sample
+	writersMatter := !p.core.IsStation() && p.core.Directory.HasNames()
 	reading, err := p.core.DB.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -70,6 +72,9 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		if q.Credits {
 			tally.Add(state)
 			rights.Add(state)
+		}
+		if writersMatter {
+			writers.Add(state)
 		}
 		if placesMatter {
 			datums.Add(state)
@@ -105,6 +110,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 			result.Credits.AddRights(rights)
 		}
 	}
+	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
 	result.Plan = planOf(reading)
 	return result, p.core.Explain(ctx, err, root.Version)
@@ -129,6 +135,9 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	if !state.Live() {
 		return Record{Stale: p.stale(root)}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
+	var writers atlas.Sample
+	writers.Add(state)
+	p.core.NoteAuthors(writers)
 	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root), Conflicted: state.HasConflict()}, nil
 }
 
@@ -168,6 +177,10 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 		return nil, p.core.ExplainIfOffline(ctx, err)
 	}
 	commits, err := p.core.Blame.Log(ctx, p.core.DB, named.Version, max(limit, 0))
+	for _, c := range commits {
+		p.core.Directory.Want(c.Invite)
+	}
+	p.core.FetchNames(ctx)
 	log := make([]CommitInfo, len(commits))
 	for i, c := range commits {
 		log[i] = p.commitInfo(c)
@@ -212,11 +225,15 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
+	for _, c := range found {
+		p.core.Directory.Want(c.Invite)
+	}
+	p.core.FetchNames(ctx)
 	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.core.DB)
 	for i, c := range found {
 		changes[i] = Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.Simplified().AppendJSON(nil)}
 		if changes[i].Withdrawn = c.Edit.Op == record.Withdraw; c.Hash.IsZero() {
-			changes[i].Root, changes[i].Author = "", p.author(authors.Of(ctx, c.Dot))
+			changes[i].Root, changes[i].Author = "", p.authorOf(ctx, authors, c.Dot)
 		}
 	}
 	err = peer.Unseen(p.core.ExplainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")

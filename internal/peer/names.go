@@ -101,7 +101,7 @@ func (p *Peer) awaitNames(ctx context.Context) error {
 const directoryInterval = 5 * time.Minute
 
 // refreshDirectory fetches names, shared tags and the lists of members and stations beside a call at a station, to have them at sea. After a call that
-// succeeded, finish also finds out whose the newest and the kept writers are. That takes two round trips, so it is
+// succeeded, finish also finds out whose the writers of kept and cached records are. That takes two round trips, so it is
 // done only if members have names, and a serving peer doesn't wait for it.
 func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
 	done := make(chan struct{})
@@ -136,9 +136,32 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 		switch {
 		case p.IsStation() || !p.Directory.HasNames():
 		case p.IsServing():
-			p.Background.Go(func() { atlas.NewAuthors(p.DB).Learn(p.Ctx) })
+			p.Background.Go(func() { p.learnAuthors(p.Ctx) })
 		default:
-			atlas.NewAuthors(p.DB).Learn(ctx)
+			p.learnAuthors(ctx)
 		}
+	}
+}
+
+func (p *Peer) learnAuthors(ctx context.Context) {
+	atlas.NewAuthors(p.DB).Learn(ctx)
+	p.Directory.FetchWanted(ctx)
+}
+
+// NoteAuthors has a boat or reader find out who wrote some records that it has cached, to show that at sea.
+// One that serves starts at once. For any other that would delay the command, so it is left to the next sync.
+func (p *Peer) NoteAuthors(s atlas.Sample) {
+	if !p.IsStation() && p.Directory.HasNames() && atlas.NewAuthors(p.DB).WantSample(s) && p.IsServing() && p.Online() {
+		p.Background.Go(func() { p.learnAuthors(p.Ctx) })
+	}
+}
+
+// FetchNames brings aboard the names of some members, which are about to be shown. At sea the next sync does.
+func (p *Peer) FetchNames(ctx context.Context, invites ...member.ID) {
+	for _, invite := range invites {
+		p.Directory.Want(invite)
+	}
+	if !atlas.IsOffline(ctx) {
+		p.Directory.FetchWanted(ctx)
 	}
 }

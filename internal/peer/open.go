@@ -97,6 +97,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
 	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
 	cfg.Shore = inquiry.New(p.Exchange, func() bool { return p.WorkingStation().Busy() })
+	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
 	cfg.BeforeHeadMoves = p.indexImports
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
 		return nil, err
@@ -116,7 +117,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}
 	}
-	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange}
+	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory}
 	if !p.IsStation() {
 		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
 			return p.Exchange.CheckHolder(caller)

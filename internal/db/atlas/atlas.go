@@ -27,6 +27,7 @@ import (
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 )
@@ -67,6 +68,8 @@ type Config struct {
 	HasAttestation func(chunk.Hash) bool
 	// OthersWrite, unless it is nil, reports whether another member may have made roots. Only a peer that is alone asks.
 	OthersWrite func() bool
+	// MetAuthor, unless it is nil, is told of each member that is found to be some writer's.
+	MetAuthor func(member.Member)
 	// Shared has the tags that all members know, or is nil.
 	Shared SharedTags
 	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.

@@ -66,6 +66,9 @@ func (a *Authors) credential(ctx context.Context, d record.Dot) ([]byte, error) 
 	var b chunk.Batch
 	b.Set(authorPrefix+d.Writer.String(), history.Marshal(run.Credential))
 	_ = db.store.Apply(&b) // it can be looked up again
+	if db.cfg.MetAuthor != nil {
+		db.cfg.MetAuthor(member.Claimed(run.Credential))
+	}
 	return run.Credential, nil
 }
 
@@ -89,14 +92,49 @@ func (a *Authors) Want(b *chunk.Batch, d record.Dot) {
 	}
 }
 
-// Learn looks up some writers whose members this peer doesn't know yet: the head's newest, and then the wanted ones.
+// A Sample has one dot each of some writers of an answer's records. It has room for one more writer with each
+// recordsPerAuthor, so that looking them up costs about as many bytes as the answer.
+type Sample struct {
+	dots    map[record.Writer]record.Dot
+	records int
+	last    record.Writer
+}
+
+const recordsPerAuthor = 16
+
+// Add takes the next record.
+func (s *Sample) Add(state record.State) {
+	s.records++
+	state.Dots(func(d record.Dot) {
+		if d.Writer != s.last && len(s.dots) < learnedAtOnce+min(s.records/recordsPerAuthor, 15*learnedAtOnce) {
+			if s.dots == nil {
+				s.dots = map[record.Writer]record.Dot{}
+			}
+			s.dots[d.Writer], s.last = d, d.Writer
+		}
+	})
+}
+
+// WantSample is Want for a sample, and reports whether that has added any writer.
+func (a *Authors) WantSample(s Sample) (unknown bool) {
+	var b chunk.Batch
+	for w, d := range s.dots {
+		if _, wanted, _ := a.db.store.Meta(wantedAuthorPrefix + w.String()); !wanted && !a.isNoted(w) {
+			a.Want(&b, d)
+			unknown = true
+		}
+	}
+	return unknown && a.db.store.Apply(&b) == nil
+}
+
+// Learn looks up some writers whose members this peer doesn't know yet: all of the head's while they are few, and the wanted ones.
 // What fails is left for the next time.
 func (a *Authors) Learn(ctx context.Context) {
 	unknown := map[record.Writer]uint64{}
 	if base, err := a.db.Base(ctx, a.db.Head()); err == nil {
-		newest, _ := base.NewestWriters(ctx, a.db.reader, learnedAtOnce)
+		newest, _ := base.NewestWriters(ctx, a.db.reader, learnedAtOnce+1)
 		for _, t := range newest {
-			if !a.isNoted(t.Writer) {
+			if len(newest) <= learnedAtOnce && !a.isNoted(t.Writer) {
 				unknown[t.Writer] = t.Seq
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -37,6 +39,7 @@ type swapItem struct {
 	Parcel      *atlas.Parcel         `cbor:"3,keyasint,omitempty"`
 	Attestation *exchange.Attestation `cbor:"4,keyasint,omitempty"`
 	Runs        []history.Info        `cbor:"5,keyasint,omitempty"`
+	Names       []directory.Entry     `cbor:"6,keyasint,omitempty"` // with the parcel, of its authors
 }
 
 // Serve starts answering other boats.
@@ -219,8 +222,21 @@ func (b Boat) sendParcel(ctx context.Context, stream sender, theirs atlas.Holdin
 		}
 		op.Report(ctx, op.Progress{Stage: "listing commits", Done: int64(i + 1), Total: int64(len(instalments))})
 	}
+	names := b.namesOf(ctx, parcel.Runs)
 	parcel.Runs = instalments[0]
-	return stream.Send(swapItem{Parcel: &parcel})
+	return stream.Send(swapItem{Parcel: &parcel, Names: names})
+}
+
+// namesOf returns the names of the authors of some runs aboard.
+func (b Boat) namesOf(ctx context.Context, runs []history.Info) []directory.Entry {
+	if b.Names == nil || !b.Names.HasNames() {
+		return nil
+	}
+	authors, invites := atlas.NewAuthors(b.DB), map[member.ID]bool{}
+	for _, run := range runs {
+		invites[authors.Of(atlas.Offline(ctx), record.Dot{Writer: run.Writer, Seq: run.Last}).Invite] = true
+	}
+	return b.Names.NamesFor(slices.Collect(maps.Keys(invites))...)
 }
 
 func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) (atlas.Parcel, error) {
@@ -234,6 +250,11 @@ func (b Boat) receiveParcel(ctx context.Context, stream receiver, taken *Given) 
 		}
 		if slices.ContainsFunc(item.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
 			return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
+		}
+		if len(item.Names) > 0 && b.Names != nil {
+			if err := b.Names.TakeNames(item.Names); err != nil {
+				return atlas.Parcel{}, err
+			}
 		}
 		if taken.add(item.Runs); item.Parcel != nil {
 			return *item.Parcel, nil

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -27,6 +28,8 @@ import (
 type Boat struct {
 	DB *atlas.DB
 	X  *exchange.Exchange
+	// Names, unless it is nil, has the names that go with swapped commits.
+	Names *directory.Directory
 	// Casual calls that bring no commits don't ask for a fresh root, and so spare the sequencer.
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.

@@ -14,7 +14,7 @@ func TestGossipListsOneBucket(t *testing.T) {
 		for i := range names {
 			must(d.SetName(member.ID{1, byte(i), byte(i >> 8)}, "Skua "+strconv.Itoa(i)))
 		}
-		aboard, digest := d.fingerprints(member.Boat)
+		aboard, digest := d.fingerprints(member.Boat, nil)
 		added := must(d.SetName(member.ID{2}, "Tern")).fingerprint()
 		q := gossip{Digest: digest, Sums: bucketSums(aboard)}
 		answer := must(d.serveGossip(t.Context(), member.Member{Role: member.Boat}, q))

@@ -45,7 +45,7 @@ type listed struct {
 
 // summary is the same for two peers that have the same roster, and the same entries of those that a role keeps.
 func (d *Directory) summary(role member.Role) uint64 {
-	_, entries := d.fingerprints(role)
+	_, entries := d.fingerprints(role, nil)
 	roster := d.x.Rosters.Roster().Digest()
 	return entries + binary.BigEndian.Uint64(roster[:])
 }
@@ -82,6 +82,7 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 
 // Members asks the stations for everyone who has joined, and takes in their names and revocations. A boat or reader keeps the answer for Known.
 func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
+	d.wantAll()
 	ctx, stalled := op.Watch(ctx)
 	err = d.Ashore(ctx, "list the members", func(ctx context.Context, id member.ID) (err error) {
 		calls, err = d.askMembers(ctx, id, stalled)

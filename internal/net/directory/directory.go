@@ -2,7 +2,7 @@
 // members, and the tags that they share. It also knows when each member last called.
 //
 // Names and tags are a set of signed entries, so they may come from anyone, and
-// merge to the same set in any order. Every member keeps all of them, to have them
+// merge to the same set in any order. Members keep them, to have them
 // at sea. They are no part of a root, and nothing that settles depends on them.
 package directory
 
@@ -96,15 +96,21 @@ type Directory struct {
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 	restored atomic.Pointer[func() bool]     // nil until this peer is opened as one
 
-	mu      sync.Mutex
-	entries map[string]Entry
-	digest  uint64 // of the entries, or 0 if they have changed since
+	fetching sync.Mutex // held by FetchWanted
+
+	mu        sync.Mutex
+	entries   map[string]Entry
+	prints    map[uint64]Entry // the same by fingerprint, or nil if they have changed since; it is never written to
+	interest  interest
+	unfetched bool   // there are new wants for FetchWanted
+	digest    uint64 // of the entries, or 0 if they have changed since
 }
 
 // New returns the directory in x's store.
 func New(x *exchange.Exchange) *Directory {
 	d := &Directory{x: x, checkTimeout: hedgeDelay, entries: map[string]Entry{}}
 	d.load = sync.OnceValue(func() error {
+		d.interest, _, _ = history.ReadMeta[interest](x.Store, interestKey) // names are wanted again as they are shown
 		return history.ScanMeta(x.Store, notePrefix, func(_ string, e Entry) error {
 			if e.leavesRoom() {
 				d.entries[e.Key] = e
@@ -205,7 +211,7 @@ func (d *Directory) save(news []Entry, replaces func(e, held Entry) bool) error 
 		return err
 	}
 	maps.Copy(d.entries, saved) // only now, as whoever sees an entry here takes it to be on disk
-	d.digest = 0
+	d.digest, d.prints = 0, nil
 	return nil
 }
 
@@ -245,7 +251,7 @@ func (d *Directory) Digest() uint64 {
 func (d *Directory) Name(invite member.ID) string { return d.get(namePrefix + invite.Hex()).Value }
 
 // HasNames reports whether any member has one.
-func (d *Directory) HasNames() bool { return len(d.list(namePrefix)) > 0 }
+func (d *Directory) HasNames() bool { return d.hasManyNames() || len(d.list(namePrefix)) > 0 }
 
 // Find returns the invite key that has a name, whatever its case. A revoked
 // member's name may be given again, and then means the new member.

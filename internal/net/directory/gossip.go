@@ -31,6 +31,9 @@ type gossip struct {
 	Known    []uint64 `cbor:",omitempty"` // fingerprints: in a question those wanted, and in an answer all
 	Sums     []uint64 `cbor:",omitempty"` // with Digest, of each bucket: asks for Known only of those that differ
 	Alike    uint32   `cbor:",omitempty"` // a bit for each bucket that Known leaves out
+	Scope    []byte   `cbor:",omitempty"` // packed: the question is only about those names
+	IfFew    bool     `cbor:",omitempty"` // asks for nothing but Many, if there are more than fewNames
+	Many     bool     `cbor:",omitempty"`
 	News     []Entry  `cbor:",omitempty"`
 	Differ   bool     `cbor:",omitempty"`
 	Confirm  bool     `cbor:",omitempty"` // asks the callee to hear the witnesses first
@@ -74,19 +77,36 @@ func (d *Directory) Follow(ctx context.Context) {
 	}
 }
 
-// fingerprints lists the entries that a peer of some role keeps.
-func (d *Directory) fingerprints(role member.Role) (entries map[uint64]Entry, digest uint64) {
+// fingerprints lists the entries that a peer of some role and scope keeps.
+func (d *Directory) fingerprints(role member.Role, s *scope) (entries map[uint64]Entry, digest uint64) {
 	entries, digest = map[uint64]Entry{}, 1
-	for _, e := range d.list("") {
-		if role == member.Station || !e.isVote() {
-			entries[e.fingerprint()], digest = e, digest+e.fingerprint()
+	for fingerprint, e := range d.byFingerprint() {
+		if s.has(e.Key) && (role == member.Station || !e.isVote()) {
+			entries[fingerprint], digest = e, digest+fingerprint
 		}
 	}
 	return entries, digest
 }
 
+func (d *Directory) byFingerprint() map[uint64]Entry {
+	_ = d.load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.prints == nil {
+		d.prints = make(map[uint64]Entry, len(d.entries))
+		for _, e := range d.entries {
+			d.prints[e.fingerprint()] = e
+		}
+	}
+	return d.prints
+}
+
 // serveGossip saves what it is sent before it reads what it answers. A vote relies on that.
 func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossip) (answer gossip, err error) {
+	scope, err := unpackScope(q.Scope)
+	if err != nil {
+		return answer, err
+	}
 	if q.Confirm {
 		if err := d.hear(ctx); err != nil {
 			return answer, err
@@ -106,7 +126,10 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 	if len(news) > 0 {
 		d.endorse()
 	}
-	entries, digest := d.fingerprints(from.Role)
+	if answer.Many = q.IfFew && d.hasManyNames(); answer.Many {
+		return answer, err
+	}
+	entries, digest := d.fingerprints(from.Role, scope)
 	for _, wanted := range q.Known {
 		if e, ok := entries[wanted]; ok {
 			answer.News = append(answer.News, e)
@@ -183,12 +206,17 @@ type comparison struct {
 }
 
 func (d *Directory) compare(ctx context.Context, with member.ID, news ...Entry) (comparison, error) {
-	ours, digest := d.fingerprints(d.x.Self.Role())
-	q := gossip{Digest: digest, News: news}
+	scope, ifFew := d.scope()
+	ours, digest := d.fingerprints(d.x.Self.Role(), scope)
+	q := gossip{Digest: digest, News: news, Scope: scope.pack(), IfFew: ifFew}
 	if len(ours) > fewEntries {
 		q.Sums = bucketSums(ours)
 	}
 	theirs, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, q)
+	if err == nil && ifFew && theirs.Many {
+		d.changeInterest(func(i *interest) { i.Many = true })
+		return d.compare(ctx, with)
+	}
 	return comparison{with, ours, theirs}, err
 }
 
@@ -303,6 +331,7 @@ func (d *Directory) Seek(ctx context.Context, name string) error {
 
 // SeekMember is Seek for a member's name, and Find.
 func (d *Directory) SeekMember(ctx context.Context, name string) error {
+	d.wantAll()
 	return d.seek(ctx, "find out whether a member is called "+strconv.Quote(name), func() bool { _, known := d.Find(name); return known })
 }
 
