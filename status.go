@@ -16,6 +16,7 @@ import (
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
+	p.core.EndIdling(ctx, 0)
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
 	head, err := p.core.DB.Name(fetch.ForReading(ctx), holdings.Head)
 	if err != nil {

@@ -17,21 +17,27 @@ const (
 	// An automatic sync waits for a lull in writing, but not for ever.
 	writeLull    = time.Second
 	maxWriteWait = 30 * time.Second
-	// Without writes, a boat moves its head this often, and at sea looks for other boats.
+	// Without writes, a boat that is in use moves its head this often, and at sea looks for other boats.
 	RefreshInterval = 30 * time.Second
 	atSeaInterval   = 5 * time.Second
 )
 
 // attend keeps a boat connected to a station whenever it has a link. Calls then
 // start without a handshake, and the shore can ask the boat for a last copy.
-func (p *Peer) attend() {
+func (p *Peer) attend(manual bool) {
+	attend := p.Node.Attend
+	if manual {
+		attend = p.Node.AttendSilently
+	}
 	for {
 		ctx, cancel := context.WithTimeout(p.Ctx, attendTimeout)
 		station, err := p.Exchange.Nearest(ctx)
 		cancel()
 		if p.adrift.Store(err != nil); err == nil {
 			p.NoteWrite() // a link has appeared
-			_ = p.Node.Attend(p.Ctx, station)
+			p.attended.Store(&station)
+			_ = attend(p.Ctx, station)
+			p.attended.Store(nil)
 		}
 		if op.Sleep(p.Ctx, attendInterval/2+rand.N(attendInterval/2)) != nil {
 			return
@@ -41,13 +47,22 @@ func (p *Peer) attend() {
 
 // autoSync syncs after writes, when a link appears, and now and then.
 func (p *Peer) autoSync() {
-	for pause := writeLull; p.awaitWrites(pause); {
+	for pause, synced := writeLull, false; ; {
+		wrote := p.awaitWrites(pause)
+		if p.Ctx.Err() != nil {
+			return
+		}
 		pause = RefreshInterval/2 + rand.N(RefreshInterval/2) // boats that started together fall out of step
 		if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}
+		done := func() {}
+		if synced && !wrote && !p.IsStation() {
+			done = p.idle()
+		}
 		_, err := p.RunSync(p.Ctx, SyncOptions{}, true)
-		if err == nil || p.Ctx.Err() != nil {
+		done()
+		if synced = err == nil || errors.Is(err, context.Canceled); err == nil || p.Ctx.Err() != nil {
 			continue
 		}
 		pause = atSeaInterval
@@ -71,7 +86,7 @@ func (p *Peer) swapAtSea() {
 	}
 }
 
-// awaitWrites waits at most d for a write, and then for a lull. It reports false once the peer is closing.
+// awaitWrites waits at most d for a write, and then for a lull. It reports whether there was one.
 func (p *Peer) awaitWrites(d time.Duration) bool {
 	var first time.Time
 	for {
@@ -79,7 +94,7 @@ func (p *Peer) awaitWrites(d time.Duration) bool {
 		case <-p.Ctx.Done():
 			return false
 		case <-time.After(d):
-			return true
+			return !first.IsZero()
 		case <-p.wrote:
 		}
 		if d = writeLull; first.IsZero() {

@@ -72,7 +72,8 @@ type Peer struct {
 	wrote      chan struct{} // there may be something to sync
 	Syncer     Syncer
 	Upkeep     Upkeep
-	adrift     atomic.Bool // a serving boat's last try for a station failed
+	attended   atomic.Pointer[member.ID] // the station that a serving boat attends, or nil
+	adrift     atomic.Bool               // a serving boat's last try for a station failed
 
 	shownMu sync.Mutex // held to change the note of the conflicts that were listed
 
@@ -105,8 +106,10 @@ func (p *Peer) startStation() (err error) {
 }
 
 // AwaitHead holds up whatever uses the head of a station that may have an old or empty disk, until it has caught up.
+// A boat that has been idle gets a moment to sync.
 func (p *Peer) AwaitHead(ctx context.Context) error {
 	if !p.IsStation() {
+		p.EndIdling(ctx, ProbeTimeout)
 		return nil
 	}
 	if s := p.WorkingStation(); s != nil {

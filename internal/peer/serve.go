@@ -52,7 +52,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 				p.Log.Warn("other boats won't find this one by themselves", "error", err)
 			}
 		}
-		p.Background.Go(p.attend)
+		p.Background.Go(func() { p.attend(o.ManualSync) })
 	}
 	p.Background.Go(p.keepUp)
 	if !o.ManualSync {

@@ -3,7 +3,6 @@ package station
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -41,34 +40,26 @@ func (c *call) pad(ctx context.Context) {
 	}
 }
 
-// sendLog sends the nodes of a root's log that the boat lacks, so that it needn't ask level by level.
+// sendLog sends the entries in which a root's log differs from the boat's. Their leaves would be thirty times as large.
 func (c *call) sendLog(ctx context.Context, root history.Root) error {
 	c.logMu.Lock()
 	defer c.logMu.Unlock()
-	s := c.s
+	src := c.s.x.Glancing()
 	if c.logSent == nil {
-		c.logSent = map[chunk.Hash]bool{}
-		if theirs, err := history.LoadRoot(ctx, s.store, c.hello.Bases[0]); err == nil {
-			note := func(sub prolly.Subtree) bool {
-				c.logSent[sub.Hash] = true
-				return sub.Kind != prolly.Leaf
-			}
-			_ = prolly.Walk(ctx, s.store, history.Tree(theirs.Log), nil, note, func(prolly.Subtree, *prolly.Node) error { return nil })
-		}
+		theirs, err := history.LoadRoot(ctx, src, c.hello.Bases[0])
+		c.logSent, c.logFailed = &theirs, err != nil
 	}
-	var nodes [][]byte
-	unsent := func(sub prolly.Subtree) bool { return !c.logSent[sub.Hash] }
-	err := prolly.Walk(ctx, s.merger.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
-		c.logSent[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
-		c.logBytes += len(n.Chunk().Data)
+	if c.logFailed {
 		return nil
-	})
-	for batch := range slices.Chunk(nodes, 256) {
-		if err == nil {
-			err = c.stream.Send(exchange.Notice{Log: batch})
-		}
 	}
-	return err
+	var sendErr error
+	err := history.EachLogPatch(ctx, src, *c.logSent, root, func(patch []byte) error {
+		c.logBytes += len(patch)
+		sendErr = c.stream.Send(exchange.Notice{Log: patch})
+		return sendErr
+	})
+	c.logSent, c.logFailed = &root, err != nil
+	return sendErr
 }
 
 // The result waits for at most mostTopBytes of top nodes, and for at most topTimeout.
@@ -102,5 +93,5 @@ func (c *call) sendTop(ctx context.Context, earlier, root history.Root) error {
 			return err
 		}
 	}
-	return c.stream.Send(exchange.Notice{Log: nodes})
+	return c.stream.Send(exchange.Notice{Top: nodes})
 }

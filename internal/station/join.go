@@ -107,7 +107,7 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 		return nil
 	}
 	// A restored disk may have lost a revocation. Rosters still pass, also by way of a call, as they may be what it needs.
-	if caller.Role != member.Station && s.marker.restored.Load() && !slices.Contains([]string{"roster", "link.attend", exchange.SyncMethod.Name}, method) {
+	if caller.Role != member.Station && s.marker.restored.Load() && !slices.Contains([]string{"roster", "link.attend", "link.attend.silently", exchange.SyncMethod.Name}, method) {
 		if err := s.admitOnceIntact(ctx, caller); err != nil {
 			return err
 		}

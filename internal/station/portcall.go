@@ -37,9 +37,10 @@ type call struct {
 	inbox.Progress
 	earlier []*submission // that are having some of its runs settled
 
-	logMu    sync.Mutex
-	logSent  map[chunk.Hash]bool // nodes that the boat has
-	logBytes int                 // sent
+	logMu     sync.Mutex
+	logSent   *history.Root // whose log the boat has; nil until the first is sent
+	logFailed bool          // so the boat must ask for the nodes that it lacks
+	logBytes  int           // sent
 
 	background sync.WaitGroup
 	advising   sync.WaitGroup // while it looks for a station to send the boat on to

@@ -115,6 +115,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	x.Node.OnRefusal(s.noteRefused)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
+	link.HandleCall(x.Node, exchange.NewsMethod, s.serveNews)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
 	link.HandleCall(x.Node, exchange.HoldersMethod, s.serveHolders)
 	link.HandleCall(x.Node, exchange.StationListMethod, x.ServeStationList)

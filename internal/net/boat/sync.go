@@ -405,6 +405,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			}
 		})
 	}
+	log, logErr := history.LoadRoot(ctx, c.X.Store, hello.Bases[0])
 	for stuck, settling := 0, false; stuck < stuckNotices; {
 		var n exchange.Notice
 		long = time.Time{}
@@ -441,7 +442,10 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			c.handedOver = true
 			return exchange.Result{}, nil
 		}
-		for _, node := range n.Log {
+		if len(n.Log) > 0 && logErr == nil { // if that fails, the nodes are fetched
+			log.Log, logErr = history.PatchLog(ctx, c.X.Store, log.Log, n.Log)
+		}
+		for _, node := range n.Top {
 			if err := c.X.Store.PutInReserve(chunk.New(node)); err != nil {
 				return exchange.Result{}, err
 			}

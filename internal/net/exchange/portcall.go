@@ -21,6 +21,15 @@ var (
 	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
 )
 
+// NewsMethod takes a NewsRequest, and is answered once the caller has reason to sync.
+var NewsMethod = link.Method{Name: "news", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 20, Parked: true}
+
+// A NewsRequest says what a boat has.
+type NewsRequest struct {
+	Top, Roster chunk.Hash
+	Kept        []index.Selection `cbor:",omitempty"`
+}
+
 // LargeUpload is the edits from which an upload gives way to small ones.
 const LargeUpload = 16 << 10
 
@@ -63,7 +72,7 @@ type Piece struct {
 // A Notice is something that the station has to say.
 type Notice struct {
 	Held       *Held         `cbor:"1,keyasint,omitempty"`
-	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log or top tree that the boat lacks
+	Top        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest top tree that the boat lacks
 	HandedOver bool          `cbor:"3,keyasint,omitempty"` // the runs are on two stations
 	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
 	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what
@@ -75,6 +84,8 @@ type Notice struct {
 	Steps      int64         `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
 	Lost       bool          `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 	Slow       bool          `cbor:"19,keyasint,omitempty"` // the station is benched, so any other would serve the call sooner
+	// Log has changes to the log of the call's first base, after those of earlier notices. They lead to the newest log.
+	Log []byte `cbor:"20,keyasint,omitempty"`
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
 	// Elsewhere is a station that has less to do, and has a place for the call. This one carries on until the boat leaves.

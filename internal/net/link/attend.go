@@ -11,14 +11,29 @@ import (
 )
 
 func attendMethod() Method {
-	return Method{Name: "link.attend", Least: member.Reader, MaxConcurrent: 4, MaxBytes: math.MaxInt64, Idle: Forever, parked: true}
+	return Method{Name: "link.attend", Least: member.Reader, MaxConcurrent: 4, MaxBytes: math.MaxInt64, Idle: Forever, Parked: true}
+}
+
+func silentAttendMethod() Method {
+	m := attendMethod()
+	m.Name, m.silent = "link.attend.silently", true
+	return m
 }
 
 // Attend lets a station open streams to this node, which may be behind NAT, by
 // running HTTP/2 backwards through one stream of this node's own connection.
 // It returns when ctx ends or the link breaks, always with an error.
 func (n *Node) Attend(ctx context.Context, station member.ID) error {
-	s, err := n.Open(ctx, Target{ID: station}, attendMethod())
+	return n.attend(ctx, station, attendMethod())
+}
+
+// AttendSilently is Attend without a byte while nothing is asked. Only the next request finds out that the link has broken.
+func (n *Node) AttendSilently(ctx context.Context, station member.ID) error {
+	return n.attend(ctx, station, silentAttendMethod())
+}
+
+func (n *Node) attend(ctx context.Context, station member.ID, m Method) error {
+	s, err := n.Open(ctx, Target{ID: station}, m)
 	if err != nil {
 		return err
 	}

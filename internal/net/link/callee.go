@@ -26,8 +26,8 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(connKey{}).(*conn)
 	h, err := n.authorise(c.peer, strings.TrimPrefix(r.URL.Path, "/"))
 	if err == nil {
-		defer c.watch.begin(h.parked)()
-		if !h.parked {
+		defer c.watch.begin(h.Method)()
+		if !h.Parked {
 			defer n.noteRequest(c.peer.ID)()
 		}
 		err = h.count(func() error {

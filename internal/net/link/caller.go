@@ -83,7 +83,7 @@ func (e *caller) use(c *conn, mayRepeat bool) {
 	if e.queued {
 		allowance = queuedAllowance
 	}
-	e.conn, e.body, e.unwatch = c, e.box.rewind(&c.out, unheard, allowance), c.watch.begin(e.method.parked)
+	e.conn, e.body, e.unwatch = c, e.box.rewind(&c.out, unheard, allowance), c.watch.begin(e.method)
 }
 
 // run sends the request, and cleans up after the stream.

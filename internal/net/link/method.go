@@ -36,7 +36,10 @@ type Method struct {
 	// with nothing moving either way. Zero means two minutes.
 	Idle time.Duration
 
-	parked bool // an open stream doesn't mean that anybody is waiting
+	// Parked streams wait for what may never come, so their connection is checked only now and then.
+	Parked bool
+
+	silent bool // it is parked, and its connection is not checked at all
 }
 
 func (m Method) withDefaults() Method {

@@ -108,6 +108,7 @@ func New(id *member.Identity, rosters *member.RosterStore, log *slog.Logger) *No
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.forStations, n.forOthers = n.newServer(stationConnWindow), n.newServer(otherConnWindow)
 	n.Handle(attendMethod(), n.handleAttend)
+	n.Handle(silentAttendMethod(), n.handleAttend)
 	n.spawn(n.followRoster)
 	return n
 }

@@ -136,11 +136,15 @@ func (n *Node) newSocket(c net.Conn) *meteredConn {
 	return l
 }
 
+// Keep-alives only free what vanished peers leave behind. They are patient,
+// as an idle connection that outlives an outage saves two round trips.
+func keepAlive(idle time.Duration) net.KeepAliveConfig {
+	return net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Minute, Count: 9}
+}
+
 // tune ignores most errors: each option only makes a working socket better.
 func (t *tuner) tune(c *net.TCPConn) {
-	// Keep-alives only free what vanished peers leave behind. They are patient,
-	// as an idle connection that outlives an outage saves two round trips.
-	c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: time.Minute, Count: 9})
+	c.SetKeepAliveConfig(keepAlive(time.Minute))
 	setUnsentLimit(c, leastUnsent)
 	t.measure.Do(func() { t.sndbuf = betterSendBuffer() })
 	if t.sndbuf > 0 {

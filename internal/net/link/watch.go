@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	tick      = 250 * time.Millisecond
+	tick      = 240 * time.Millisecond
 	pingTicks = int(time.Second / tick)
 
 	// How long total silence may last, the second before the first ping included.
 	shoreTimeout = 4500 * time.Millisecond
 	seaTimeout   = 10 * time.Second
 
-	// parkedPing is how often a connection is checked whose only stream is
-	// Attend's. It also keeps a carrier's NAT mapping alive.
-	parkedPing = 25 * time.Second
+	// parkedPing is how often a connection is checked whose streams are all parked: 21 kB an hour.
+	// It also keeps a carrier's NAT mapping alive. The end that was dialled waits a little longer, so that only one pings.
+	parkedPing = 50 * time.Second
 )
 
 // A watch notices that the other end of a connection is dead. It runs only
@@ -45,9 +45,11 @@ type watch struct {
 }
 
 // begin notes a new stream, and returns the function that notes its end.
-func (w *watch) begin(parked bool) (end func()) {
+func (w *watch) begin(m Method) (end func()) {
 	count := &w.streams
-	if parked {
+	if m.silent {
+		count = new(int)
+	} else if m.Parked {
 		count = &w.parked
 	}
 	w.mu.Lock()
@@ -149,7 +151,11 @@ func (w *watch) rest() {
 	if w.parked == 0 {
 		return
 	}
-	if wait := parkedPing - w.conn.line.quiet(); wait > 0 {
+	wait := parkedPing - w.conn.line.quiet()
+	if w.conn.client == nil {
+		wait += parkedPing / 10
+	}
+	if wait > 0 {
 		w.timer.Reset(wait)
 	} else {
 		w.ping()
