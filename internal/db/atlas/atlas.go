@@ -90,6 +90,9 @@ type Config struct {
 
 // DB is safe for concurrent use.
 type DB struct {
+	// MostSearched is the most edits that a history reads in the place of roots that are gone. Tests lower it.
+	MostSearched atomic.Uint64
+
 	cfg      Config
 	store    *chunk.Store
 	reader   fetch.Reader
@@ -165,6 +168,9 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 		cfg.Network = unlessOffline{cfg.Network}
 	}
 	db := &DB{cfg: cfg, store: cfg.Store, continuity: &continuity{dir: cfg.NoteDir}}
+	if db.MostSearched.Store(MaxSearched); cfg.Ashore {
+		db.MostSearched.Store(maxSearchedAshore)
+	}
 	db.continuity.tidy(cfg.Now())
 	db.reader = fetch.Reader{Store: cfg.Store}
 	if cfg.Network != nil {

@@ -16,6 +16,9 @@ import (
 // MaxSearched is the most edits that are read in the place of a root that is gone: about 10 MB, on a boat's link.
 const MaxSearched = 250_000
 
+// maxSearchedAshore is the same for a history on a station: about 200 MB, and some seconds.
+const maxSearchedAshore = 20 * MaxSearched
+
 // tellsOfPast reports whether a record that has this state now was live in an earlier version just if it is now.
 func tellsOfPast(state record.State, past *history.Past) bool {
 	if state.Crowded() {

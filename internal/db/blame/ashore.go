@@ -48,12 +48,8 @@ type Shore func(context.Context, Question) (Answer, error)
 // ErrNoAnswer means that no station has taken a question on.
 var ErrNoAnswer = errors.New("no station answers the question")
 
-const (
-	// maxLimit is the longest log that is found from a frontier. A longer one may as well describe all commits.
-	maxLimit = 10_000
-	// searchedAshore is the most edits that a station reads in the place of roots that are gone: about 200 MB.
-	searchedAshore = 20 * atlas.MaxSearched
-)
+// maxLimit is the longest log that is found from a frontier. A longer one may as well describe all commits.
+const maxLimit = 10_000
 
 // Respond answers a question on a station. It returns ErrNoAnswer for a root that the station doesn't know.
 func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error) {
@@ -76,7 +72,7 @@ func Respond(ctx context.Context, db *atlas.DB, q Question) (a Answer, err error
 	var changes []Change
 	var whole bool
 	if slices.ContainsFunc(q.Bases, db.IsCollected) { // a boat that has been away still has it
-		if changes, whole, err = searchWithin(ctx, db, version, q.ID, searchedAshore); !whole && err == nil {
+		if changes, whole, err = searchWithin(ctx, db, version, q.ID, db.MostSearched.Load()); !whole && err == nil {
 			return a, ErrNoAnswer
 		}
 	} else {

@@ -29,10 +29,7 @@ type Change struct {
 // Once old roots are collected, only a search of every commit finds them all. If
 // that would be too much it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
-	if db.Config().Ashore {
-		return historyWithin(op.Begin(ctx), db, version, id, searchedAshore)
-	}
-	return historyWithin(op.Begin(ctx), db, version, id, atlas.MaxSearched)
+	return historyWithin(op.Begin(ctx), db, version, id, db.MostSearched.Load())
 }
 
 func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,

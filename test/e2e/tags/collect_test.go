@@ -448,7 +448,7 @@ func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 	station := f.Stations[0]
 	old := station.Rewrite(1, 1)
 	station.Rewrite(1, 2)
-	edits := make([]string, 250_000) // more than a history searches
+	edits := make([]string, 250_000) // more than a boat searches
 	for i := range edits {
 		edits[i] = fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"x%d"}}`, i)
 	}
@@ -456,7 +456,14 @@ func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 	station.MustSync()
 	f.Reopen(Options{Retention: Brief})
 	f.AwaitCollected(old)
-	if h, err := f.Stations[0].History(Patient, IDOf(0), ""); !errors.Is(err, ErrPartial) || !h.Truncated || len(h.Changes) == 0 {
-		t.Errorf("%d of 3 edits came with %v; truncated: %v", len(h.Changes), err, h.Truncated)
+	boat := f.Join("boat")
+	if h := Must(boat.History(Patient, IDOf(0), "")); len(h.Changes) != 3 {
+		t.Errorf("a station's search has found %d of 3 edits", len(h.Changes))
+	}
+	station.Core().DB.MostSearched.Store(uint64(len(edits)))
+	for _, p := range []*TestPeer{station, boat} {
+		if h, err := p.History(Patient, IDOf(0), ""); !errors.Is(err, ErrPartial) || !h.Truncated || len(h.Changes) == 0 {
+			t.Errorf("%d of 3 edits came with %v; truncated: %v", len(h.Changes), err, h.Truncated)
+		}
 	}
 }
