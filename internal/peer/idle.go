@@ -79,3 +79,6 @@ func (p *Peer) EndIdling(ctx context.Context, d time.Duration) {
 	case <-time.After(op.Share(ctx, d)):
 	}
 }
+
+// IsIdle reports whether an automatic sync waits for a reason.
+func (p *Peer) IsIdle() bool { return p.Syncer.idling.Load() != nil }

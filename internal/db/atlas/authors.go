@@ -140,7 +140,7 @@ func (a *Authors) Learn(ctx context.Context) {
 		}
 	}
 	var met chunk.Batch
-	_ = history.ScanMeta(a.db.store, wantedAuthorPrefix, func(_ string, d record.Dot) error {
+	_ = history.ScanMetaInPages(a.db.store, wantedAuthorPrefix, func(_ string, d record.Dot) error {
 		if a.isNoted(d.Writer) {
 			met.Delete(wantedAuthorPrefix + d.Writer.String())
 		} else if len(unknown) >= learnedAtOnce {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ import (
 type Holdings struct {
 	Head    history.Version
 	Carried []history.Tip
+	// Log may have the result of [DB.LogParts], so that another boat need not send those.
+	Log []uint64 `cbor:",omitempty"`
 }
 
 // Tips returns the last commits, pending or carried.
@@ -30,6 +33,22 @@ func (db *DB) Holdings() Holdings {
 	s, _ := db.snapshot()
 	return Holdings{Head: s.Head, Carried: s.Carried}
 }
+
+// LogParts returns the start of the hash of each node above the leaves of the head's log: one for about 1,000 writers.
+func (db *DB) LogParts(ctx context.Context) (parts []uint64) {
+	base, _ := history.LoadRoot(ctx, db.store, db.Head().Bases[0]) // what can't be read is not listed
+	enter := func(s prolly.Subtree) bool {
+		if s.Level == 1 && db.store.Has(s.Hash) {
+			parts = append(parts, logPart(s))
+		}
+		return s.Level != 1 && s.Kind != prolly.Leaf
+	}
+	_ = prolly.Walk(ctx, db.store, history.Tree(base.Log), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+	slices.Sort(parts)
+	return parts
+}
+
+func logPart(s prolly.Subtree) uint64 { return binary.BigEndian.Uint64(s.Hash[:]) }
 
 // Outgoing returns this peer's holdings, sealed, and the runs that make them up.
 func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
@@ -179,6 +198,7 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 		return send(c)
 	}
 	node := func(_ prolly.Subtree, n *prolly.Node) error { return once(n.Chunk()) }
+	lacked := func(s prolly.Subtree) bool { _, held := slices.BinarySearch(theirs.Log, logPart(s)); return !held }
 	parcel := Parcel{Tips: ours.Tips()}
 	held := db.alongOurs(theirs.Tips(), parcel.Tips)
 	for _, p := range parts {
@@ -195,7 +215,7 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 			}
 			base, err := history.LoadRoot(ctx, db.reader, h)
 			if err == nil {
-				err = errors.Join(once(base.Chunk()), prolly.Walk(ctx, db.reader, history.Tree(base.Log), nil, nil, node))
+				err = errors.Join(once(base.Chunk()), prolly.Walk(ctx, db.reader, history.Tree(base.Log), nil, lacked, node))
 			}
 			if err != nil {
 				return parcel, err

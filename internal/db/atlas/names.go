@@ -415,7 +415,7 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 	if _, open := db.snapshot(); open != nil && open.info.MayHold(start) {
 		addCommits(open.info, open.hashes)
 	}
-	err = db.runIndex.Each(func(info history.Info) (err error) {
+	err = db.runIndex.EachInPages(func(info history.Info) (err error) {
 		if !info.MayHold(start) {
 			return nil
 		}

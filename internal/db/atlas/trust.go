@@ -30,7 +30,8 @@ func (db *DB) CheckBase(ctx context.Context, h chunk.Hash) error {
 	if root.Bits != db.cfg.Bits {
 		return op.BadInput("root %s is not one of this atlas", h.Short())
 	}
-	return root.CheckLog(ctx, db.reader)
+	own, _ := history.LoadRoot(ctx, db.store, db.Head().Bases[0]) // without it, all of the log differs
+	return root.CheckLogBeside(ctx, db.reader, own)
 }
 
 // checkBases is CheckBase for the parents of some parts. It skips those in checked, and adds to them.

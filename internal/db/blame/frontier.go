@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
@@ -39,12 +40,13 @@ func newFrontier(ctx context.Context, db *atlas.DB, version history.Version, lim
 			return nil, nil, err
 		}
 		f.bases, f.whole = append(f.bases, base), f.whole && len(newest) < limit+spareSeeds
-		ledger := history.NewLedger(ctx, db.Reader(), base)
+		var writers []record.Writer
 		for _, t := range newest {
-			chain, err := ledger.Chain(t.Writer)
-			if tips = append(tips, chain.Ends()...); err != nil {
-				return nil, nil, err
-			}
+			writers = append(writers, t.Writer)
+		}
+		ends, err := endsOf(ctx, db, base, writers)
+		if tips = append(tips, ends...); err != nil {
+			return nil, nil, err
 		}
 	}
 	return f, f.news(tips), nil

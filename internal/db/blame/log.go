@@ -33,7 +33,11 @@ func Log(ctx context.Context, db *atlas.DB, version history.Version, limit int) 
 		}
 		return newLister(db, limit, frontier).list(ctx, parts)
 	}
-	parts, err := Parts(ctx, db, version)
+	describeAll := Parts
+	if atlas.IsOffline(ctx) {
+		describeAll = partsAboard
+	}
+	parts, err := describeAll(ctx, db, version)
 	var partial error
 	if atlas.NotAboard(ctx, err) {
 		partial = atlas.ErrPartial

@@ -3,12 +3,14 @@ package blame
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 )
 
@@ -27,13 +29,55 @@ func Parts(ctx context.Context, db *atlas.DB, version history.Version) ([]histor
 	return describe(ctx, db, lastCommits(tips, math.MaxUint64))
 }
 
+// partsAboard is Parts at sea. It looks up only the writers of the runs aboard.
+func partsAboard(ctx context.Context, db *atlas.DB, version history.Version) ([]history.Part, error) {
+	writers, tips := map[record.Writer]bool{}, version.Tips
+	err := history.RunIndex{Store: db.Store()}.EachInPages(func(run history.Info) error { writers[run.Writer] = true; return nil })
+	if history.SkipUnreadable(err) != nil {
+		return nil, err
+	}
+	var missed error
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.Reader(), h)
+		if err != nil {
+			return nil, err
+		}
+		ends, err := endsOf(ctx, db, base, slices.Collect(maps.Keys(writers)))
+		newest, newestErr := base.NewestWriters(ctx, db.Reader(), len(writers)+1)
+		if tips, err = history.DistinctTips(tips, ends), cmp.Or(err, newestErr); err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(newest, func(t history.Tip) bool { return !writers[t.Writer] }) {
+			missed = op.Unreachable("some writers have no commit aboard")
+		}
+	}
+	parts, err := describe(ctx, db, lastCommits(tips, math.MaxUint64))
+	return parts, cmp.Or(err, missed)
+}
+
+// endsOf returns the last commits that a root has of some writers.
+func endsOf(ctx context.Context, db *atlas.DB, root history.Root, writers []record.Writer) (ends []history.Tip, err error) {
+	ledger := history.NewLedger(ctx, db.Reader(), root)
+	for _, w := range writers {
+		chain, err := ledger.Chain(w)
+		if ends = append(ends, chain.Ends()...); err != nil {
+			return nil, err
+		}
+	}
+	return ends, nil
+}
+
 // FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
 func FindCommitsAshore(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
-	parts, err := Parts(ctx, db, history.Settled(root))
-	if at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Hearsay }); err == nil && at >= 0 {
-		return op.Unreachable("only a boat has commit %d of writer %s", parts[at].From, parts[at].Writer)
+	tips, err := db.LogTips(ctx, history.Settled(root))
+	if err != nil {
+		return err
 	}
-	return err
+	return eachPage(ctx, db, lastCommits(tips, math.MaxUint64), func(parts []history.Part) error {
+		if at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Hearsay }); at >= 0 {
+			return op.Unreachable("only a boat has commit %d of writer %s", parts[at].From, parts[at].Writer)
+		}
+		return nil
+	})
 }
 
 // lastCommits returns the stretches of at most n commits that end in the tips.

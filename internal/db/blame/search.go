@@ -136,7 +136,11 @@ func forksIn(ctx context.Context, db *atlas.DB, version history.Version) (forks,
 	found := forks{}
 	for _, h := range version.Bases {
 		base, err := history.LoadRoot(ctx, db.Reader(), h)
+		forked := false
 		if err == nil {
+			forked, err = base.Forked(ctx, db.Reader())
+		}
+		if forked {
 			err = history.DiffChains(ctx, db.Reader(), history.Root{}, base, func(_, c history.Chain) error {
 				if len(c.Twigs) > len(found[c.Trunk.Writer].Twigs) {
 					found[c.Trunk.Writer] = c

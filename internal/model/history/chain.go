@@ -213,13 +213,19 @@ func (l *Ledger) Chain(w record.Writer) (Chain, error) {
 		return c, nil
 	}
 	last, err := l.root.Tip(l.ctx, l.src, w)
-	if err != nil {
-		return c, err
+	if err == nil {
+		c, err = l.chainTo(last)
 	}
-	return l.chainTo(last)
+	if err != nil {
+		return Chain{}, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.chains[w] = c
+	return c, nil
 }
 
-// chainTo is Chain for a writer whose own entry has been read.
+// chainTo is Chain for a writer whose own entry has been read. It remembers nothing.
 func (l *Ledger) chainTo(last Tip) (Chain, error) {
 	c := Chain{Trunk: last}
 	forked, err := l.forked()
@@ -239,9 +245,6 @@ func (l *Ledger) chainTo(last Tip) (Chain, error) {
 	if c.Forked() {
 		c.Trunk = c.Twigs[0].prev()
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.chains[last.Writer] = c
 	return c, nil
 }
 
@@ -251,11 +254,12 @@ func DiffChains(ctx context.Context, src chunk.Source, a, b Root, f func(inA, in
 	ledgerA, ledgerB := NewLedger(ctx, src, a), NewLedger(ctx, src, b)
 	visited, regrown := map[record.Writer]bool{}, map[record.Writer]bool{}
 	err := diffEntries(ctx, src, a, b, func(tipA, tipB Tip) error {
-		visited[tipA.Writer] = true
 		inA, errA := ledgerA.chainTo(tipA)
 		inB, errB := ledgerB.chainTo(tipB)
 		if err := cmp.Or(errA, errB); err != nil {
 			return err
+		} else if inA.Forked() || inB.Forked() {
+			visited[tipA.Writer] = true
 		}
 		return f(inA, inB)
 	}, func(key, av, bv []byte) error {

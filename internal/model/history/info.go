@@ -239,16 +239,21 @@ func (s RunIndex) Has(info Info) bool {
 func (s RunIndex) Runs(want Stretch) (runs []Info, err error) {
 	prefix := fmt.Sprintf("%s%s/", runIndexPrefix, want.Writer)
 	from := fmt.Sprintf("%s%012x", prefix, want.From)
-	err = s.Store.ScanMetaFrom(prefix, from, func(key string, value []byte) error {
+	err = s.Store.ScanMetaInPages(prefix, from, func(key string, value []byte) error {
 		var info Info
 		if err := Unmarshal(value, &info); err != nil {
 			return fmt.Errorf("%w; on a boat, run repair", unreadable(key, err))
 		}
 		if info.First <= want.To {
 			runs = append(runs, info)
+		} else if info.Last-want.To >= MaxCommits { // no run that ends later can start early enough
+			return errStop
 		}
 		return nil
 	})
+	if err == errStop {
+		err = nil
+	}
 	return runs, err
 }
 
@@ -265,6 +270,11 @@ func (s RunIndex) Unreadable(f func(key string, meta []byte)) error {
 // Each calls f for every listed run.
 func (s RunIndex) Each(f func(Info) error) error {
 	return ScanMeta(s.Store, runIndexPrefix, func(_ string, info Info) error { return f(info) })
+}
+
+// EachInPages is Each for a search, which may miss a run that is listed meanwhile. It holds few in memory.
+func (s RunIndex) EachInPages(f func(Info) error) error {
+	return ScanMetaInPages(s.Store, runIndexPrefix, func(_ string, info Info) error { return f(info) })
 }
 
 // EachInParts is Each for a station's whole share, of which it holds a sixteenth in memory at a time.

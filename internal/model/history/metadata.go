@@ -79,13 +79,24 @@ func ReadMeta[T any](s *chunk.Store, key string) (meta T, ok bool, err error) {
 // that can't be read, and then ends with ErrUnreadableMeta, so that a part never passes for all.
 func ScanMeta[T any](s *chunk.Store, prefix string, f func(key string, meta T) error) error {
 	var skipped error
-	err := s.ScanMeta(prefix, func(key string, value []byte) error {
+	err := s.ScanMeta(prefix, decoding(f, &skipped))
+	return cmp.Or(err, skipped)
+}
+
+// ScanMetaInPages is ScanMeta by way of [chunk.Store.ScanMetaInPages].
+func ScanMetaInPages[T any](s *chunk.Store, prefix string, f func(key string, meta T) error) error {
+	var skipped error
+	err := s.ScanMetaInPages(prefix, "", decoding(f, &skipped))
+	return cmp.Or(err, skipped)
+}
+
+func decoding[T any](f func(key string, meta T) error, skipped *error) func(key string, value []byte) error {
+	return func(key string, value []byte) error {
 		var meta T
 		if err := Unmarshal(value, &meta); err != nil {
-			skipped = cmp.Or(skipped, unreadable(key, err))
+			*skipped = cmp.Or(*skipped, unreadable(key, err))
 			return nil
 		}
 		return f(key, meta)
-	})
-	return cmp.Or(err, skipped)
+	}
 }

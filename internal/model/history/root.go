@@ -163,6 +163,31 @@ func (r Root) CheckLog(ctx context.Context, src chunk.Source) error {
 	return DiffChains(ctx, src, Root{}, r, func(_, _ Chain) error { return nil })
 }
 
+// mostChecked is the bytes of changed entries that CheckLogBeside holds: those of 20,000 writers.
+const mostChecked = 1 << 20
+
+// CheckLogBeside is CheckLog, but reads only what differs from a sound root's log if that is little. Editing
+// a log gives a log, so r's is one if those edits lead to it.
+func (r Root) CheckLogBeside(ctx context.Context, src chunk.Source, sound Root) error {
+	var changes []prolly.Change
+	size := 0
+	err := prolly.Diff(ctx, src, Tree(sound.Log), Tree(r.Log), nil, func(key, _, value []byte) error {
+		if size += len(key) + len(value); size > mostChecked {
+			return errStop
+		}
+		changes = append(changes, prolly.Change{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		return nil
+	})
+	if err != nil && err != errStop {
+		return err
+	} else if err == nil {
+		if log, err := sound.editLog(ctx, src, new(chunk.Memory), nil, changes); err == nil && log == r.Log {
+			return DiffChains(ctx, src, sound, r, func(_, _ Chain) error { return nil })
+		}
+	}
+	return r.CheckLog(ctx, src)
+}
+
 // DiffLogs calls f for each writer whose tips in a and b differ. It costs the
 // size of the difference.
 func DiffLogs(ctx context.Context, src chunk.Source, a, b Root, f func(inA, inB Tip) error) error {

@@ -84,7 +84,9 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	}
 	var missed []record.Writer
 	for range 2 {
-		theirs, err := b.greet(stream, b.DB.Holdings().Without(missed))
+		ours := b.DB.Holdings().Without(missed)
+		ours.Log = b.DB.LogParts(ctx)
+		theirs, err := b.greet(stream, ours)
 		if err != nil {
 			return err
 		}

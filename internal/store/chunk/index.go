@@ -173,14 +173,17 @@ func (x *index) meta(name string) (value []byte, err error) {
 }
 
 // metaUnder returns the metadata whose names start with prefix and are
-// not below least, as of one moment.
-func (x *index) metaUnder(prefix, least string) (map[string][]byte, error) {
+// not below least, as of one moment. It stops after about most names, and then returns the least of the rest.
+func (x *index) metaUnder(prefix, least string, most int) (found map[string][]byte, rest string, err error) {
 	x.metaMu.RLock()
 	defer x.metaMu.RUnlock()
-	found := map[string][]byte{}
+	found = map[string][]byte{}
 	from := append([]byte{metaPrefix}, prefix...)
-	err := x.table.scan(append([]byte{metaPrefix}, max(prefix, least)...), func(k, value []byte) (bool, error) {
+	err = x.table.scan(append([]byte{metaPrefix}, max(prefix, least)...), func(k, value []byte) (bool, error) {
 		if !bytes.HasPrefix(k, from) {
+			return false, nil
+		} else if len(found) == most {
+			rest = string(k[1:])
 			return false, nil
 		}
 		found[string(k[1:])] = append([]byte{}, value...)
@@ -190,12 +193,12 @@ func (x *index) metaUnder(prefix, least string) (map[string][]byte, error) {
 		for name, value := range meta {
 			if value == nil {
 				delete(found, name)
-			} else if strings.HasPrefix(name, prefix) && name >= least {
+			} else if strings.HasPrefix(name, prefix) && name >= least && (rest == "" || name < rest) {
 				found[name] = bytes.Clone(value)
 			}
 		}
 	}
-	return found, err
+	return found, rest, err
 }
 
 // apply makes a batch's changes visible, all at once.

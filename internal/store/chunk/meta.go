@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewater/internal/base/wire"
@@ -182,24 +183,36 @@ func (s *Store) Meta(key string) (value []byte, ok bool, err error) {
 // ScanMeta calls f, in ascending order, with the keys that had this prefix
 // when the scan began. f may keep the values, and may call the store.
 func (s *Store) ScanMeta(prefix string, f func(key string, value []byte) error) error {
-	return s.ScanMetaFrom(prefix, "", f)
+	_, err := s.scanMetaPage(prefix, "", math.MaxInt, f)
+	return err
 }
 
-// ScanMetaFrom is ScanMeta without the keys below least.
-func (s *Store) ScanMetaFrom(prefix, least string, f func(key string, value []byte) error) error {
+// metaPage is about how many values ScanMetaInPages holds at a time.
+const metaPage = 256
+
+// ScanMetaInPages is ScanMeta for a list of any length, without the keys below least. A key that is set or deleted
+// during the scan may or may not be passed.
+func (s *Store) ScanMetaInPages(prefix, least string, f func(key string, value []byte) error) (err error) {
+	for more := true; more && err == nil; more = least != "" {
+		least, err = s.scanMetaPage(prefix, least, metaPage, f)
+	}
+	return err
+}
+
+func (s *Store) scanMetaPage(prefix, least string, most int, f func(key string, value []byte) error) (rest string, err error) {
 	var found map[string][]byte
 	if err := s.shared(func() (err error) {
-		found, err = s.index.metaUnder(prefix, least)
+		found, rest, err = s.index.metaUnder(prefix, least, most)
 		return err
 	}); err != nil {
-		return err
+		return "", err
 	}
 	for _, key := range slices.Sorted(maps.Keys(found)) {
 		if err := f(key, found[key]); err != nil {
-			return err
+			return "", err
 		}
 	}
-	return nil
+	return rest, nil
 }
 
 // restate appends the current state of each name again, so that older records
