@@ -32,6 +32,8 @@ type table struct {
 	log       *slog.Logger
 	written   atomic.Int64
 	resting   sync.WaitGroup
+	// memo is replaced after each change of db. A read that began before then adds its value only to the old one.
+	memo atomic.Pointer[readMemo]
 
 	mu      sync.RWMutex // shared to use db, exclusive to replace it
 	db      *pebble.DB   // nil if there is none
@@ -63,6 +65,7 @@ func (t *table) reopen(readOnly bool) (err error) {
 	db, err := pebble.Open(t.dir, t.options)
 	if err == nil {
 		t.db = db
+		t.memo.Store(new(readMemo))
 	}
 	return err
 }
@@ -138,18 +141,34 @@ func (t *table) view(f func(*pebble.DB) error) error {
 	return err
 }
 
-// get calls found with k's value, if it has one.
+// get calls found with k's value, if it has one. found must not change that.
 func (t *table) get(k []byte, found func(value []byte) error) error {
-	return t.view(func(db *pebble.DB) error {
-		value, closer, err := db.Get(k)
-		if err == nil {
-			err = found(value)
-			return errors.Join(err, closer.Close())
-		} else if errors.Is(err, pebble.ErrNotFound) {
+	return t.view(func(db *pebble.DB) (err error) {
+		memo := t.memo.Load()
+		value, known := memo.get(k)
+		if !known {
+			if value, err = valueOf(db, k); err != nil {
+				return err
+			}
+			memo.add(k, value)
+		}
+		if value == nil {
 			return nil
 		}
-		return err
+		return found(value)
 	})
+}
+
+// valueOf returns a copy of k's value, or nil if it has none.
+func valueOf(db *pebble.DB, k []byte) ([]byte, error) {
+	value, closer, err := db.Get(k)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	value = append([]byte{}, value...)
+	return value, closer.Close()
 }
 
 // scan calls f with the keys from from on, while it returns true.
@@ -193,6 +212,7 @@ func (t *table) ingestOnce(fill func(put func(k, value []byte))) error {
 		path := t.disk.PathJoin(t.dir, "incoming.sst")
 		if err = t.writeFile(path, fill); err == nil {
 			err = t.db.Ingest(context.Background(), []string{path})
+			t.memo.Store(new(readMemo))
 		}
 		if err != nil {
 			g.fail(err)
