@@ -177,6 +177,16 @@ func Afresh(ctx context.Context) context.Context {
 	return ctx
 }
 
+// Aside returns a context for a step whose answers bring the command no nearer to its end. The step's waits have what is
+// left of the timeout, and its progress renews only those. When done is called, the time that it has lost goes on the clock.
+func Aside(ctx context.Context) (_ context.Context, done func()) {
+	if clockOf(ctx) == nil {
+		return ctx, func() {}
+	}
+	aside := Afresh(WithTimeout(ctx, Timeout(ctx)))
+	return aside, func() { Charge(ctx, Read(aside).Lost) }
+}
+
 func clockOf(ctx context.Context) *clock {
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
 	return t.clock

@@ -202,3 +202,20 @@ func TestLocalWorkThatIsRepeatedDoesNotRenewATimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestAStepAsideSpendsItsCommandsTimeoutAndNeverRenewsIt(t *testing.T) {
+	for name, c := range map[string]struct{ answeredAfter, lost time.Duration }{
+		"answered": {time.Second, whole / 2},
+		"in_vain":  {time.Hour, whole + grace},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := Begin(WithTimeout(t.Context(), whole))
+			waitFor(WithTimeout(ctx, whole/2), time.Hour)
+			aside, done := Aside(ctx)
+			waitFor(aside, c.answeredAfter)
+			if done(); Read(ctx).Lost != c.lost {
+				t.Errorf("%s: the clock shows %v, and not %v", name, Read(ctx).Lost, c.lost)
+			}
+		})
+	}
+}

@@ -174,6 +174,11 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 	if last := p.inventory.last.Load(); last != nil && time.Since(*last) < gap {
 		return nil
 	}
+	if len(p.gaps) > 0 { // that the others list their roots must not renew the search for what is lost
+		var done func()
+		ctx, done = op.Aside(ctx)
+		defer done()
+	}
 	began := time.Now()
 	_, err := p.takeInventory(ctx, peers.RecordKeepers(p.x))
 	if u > sometime {

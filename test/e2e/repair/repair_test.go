@@ -350,14 +350,18 @@ func TestOneWitnessCannotSayThatARootIsCollected(t *testing.T) {
 
 func TestAStationsRepairOfWhatIsLostForGoodEndsInTime(t *testing.T) {
 	t.Parallel()
-	const timeout = time.Second
-	_, asked := stationsWithAllLost(t)
-	began := time.Now()
-	if _, err := asked.Repair(WithTimeout(Patient, timeout)); !errors.Is(err, ErrUnreachable) {
-		t.Fatalf("the repair ended with: %v", err)
-	}
-	if took := time.Since(began); took > timeout+1500*time.Millisecond {
-		t.Fatalf("it took %v, with a timeout of %v", took, timeout)
+	for _, timeout := range []time.Duration{time.Second, 3 * time.Second} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			t.Parallel()
+			_, asked := stationsWithAllLost(t)
+			began := time.Now()
+			if _, err := asked.Repair(WithTimeout(Patient, timeout)); !errors.Is(err, ErrUnreachable) {
+				t.Fatalf("the repair ended with: %v", err)
+			}
+			if took := time.Since(began); took > timeout+1500*time.Millisecond {
+				t.Fatalf("it took %v, with a timeout of %v", took, timeout)
+			}
+		})
 	}
 }
 
