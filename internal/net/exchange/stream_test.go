@@ -1,8 +1,10 @@
 package exchange
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/store/chunk"
@@ -32,5 +34,36 @@ func TestLeavesBetweenStationsAreCompressedTogether(t *testing.T) {
 	must(asker.Store.Get(patient, hashes))
 	if _, received := asker.Node.Traffic(); received > stored/2 {
 		t.Errorf("leaves that are stored in %d bytes came in %d", stored, received)
+	}
+}
+
+// A source that sent nothing until its bundle was full would seem to have stalled, and be asked for all of it again.
+func TestASlowSourceSendsItsBundleBeforeThatIsFull(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	holder, asker := sh.stations[0], sh.stations[1]
+	var hashes []chunk.Hash
+	for _, key := range []string{"da", "db", "dc"} {
+		leaf := sampleLeaf(key)
+		if err := holder.Store.Put(leaf, chunk.Chunk{}); err != nil {
+			t.Fatal(err)
+		}
+		hashes = append(hashes, leaf.Hash)
+	}
+	gotOne, noteOne := context.WithCancel(context.Background())
+	defer noteOne()
+	holder.Pacer.Store(new(func(context.Context) func() {
+		leaves := 0
+		return func() {
+			if leaves++; leaves == 2 {
+				time.Sleep(2 * longestHeldBack)
+			} else if leaves == 3 {
+				<-gotOne.Done()
+			}
+		}
+	}))
+	want := fetch.Chunks([]byte("d"), hashes...)
+	want.Upkeep = true
+	if err := asker.Fetch(patient, want, func(chunk.Chunk) { noteOne() }); err != nil {
+		t.Fatal(err)
 	}
 }

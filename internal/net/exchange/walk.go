@@ -412,15 +412,23 @@ func (x *Exchange) servePiece(ctx context.Context, s *link.Stream, out *batchSen
 	return nil, err
 }
 
+// longestHeldBack is how long frames wait for their bundle to fill. A busy source must not seem to have stalled.
+const longestHeldBack = custodianStall / 6
+
 // sendStored sends what this peer holds of w, as self-contained frames.
 func (x *Exchange) sendStored(ctx context.Context, s *link.Stream, w fetch.Want) error {
 	out, send := bundleSender{to: s}, func(body []byte) error { return sendFrame(s, body) }
 	if x.bundles(s) {
 		send = out.send
 	}
-	pause := x.pacerFor(ctx, w)
+	pause, flushed := x.pacerFor(ctx, w), time.Now()
 	err := x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
-		pause()
+		if pause(); time.Since(flushed) > longestHeldBack {
+			if err := cmp.Or(out.flush(), s.Flush()); err != nil {
+				return chunk.Chunk{}, false, err
+			}
+			flushed = time.Now()
+		}
 		frame, c, err := x.Store.Frame(h)
 		if err = lacking(err); err != nil {
 			return c, false, err
