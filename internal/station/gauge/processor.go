@@ -64,6 +64,9 @@ func (p *processor) watch(ctx context.Context, until time.Time) uint32 {
 }
 
 // timeTask mixes some numbers, for about ten microseconds. It takes as long after a sleep, as it has no branch to learn.
+// The numbers are one goroutine's, and the race detector would make this many times as costly.
+//
+//go:norace
 func (p *processor) timeTask() time.Duration {
 	began := time.Now()
 	for round := range uint32(32) {
