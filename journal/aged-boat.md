@@ -26,6 +26,8 @@ Each figure is from one run, on a busy machine. `bench aged` was not run again.
   every writer in the end: at sea, a record that is only cached may show no author. Writers sort by day and then by
   chance, so the last 64 are only a sample of a day that has more.
 
+## The log of writers stays aboard
+
 ## What is left
 | Cost | Where | A way |
 |---|---|---|
