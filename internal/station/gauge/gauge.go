@@ -17,12 +17,14 @@ import (
 func Run(ctx context.Context, node *link.Node, store *chunk.Store, took func(epoch.Pulse)) {
 	var cpu processor
 	for last := time.Now(); ; {
-		speed := cpu.watch(ctx, last.Add(epoch.PulseInterval))
+		use, task := cpu.watch(ctx, last.Add(epoch.PulseInterval))
 		if ctx.Err() != nil {
 			return
 		}
-		pulse := pulseOf(node.LookAtDelivery(), time.Since(last))
-		pulse.Speed, pulse.Flush, last = speed, store.TakeFlushDelay(), time.Now()
+		delivery := node.LookAtDelivery()
+		use.carried(delivery.Sent + delivery.Received)
+		pulse := pulseOf(delivery, time.Since(last))
+		pulse.Speed, pulse.Flush, last = use.speed(task), store.TakeFlushDelay(), time.Now()
 		took(pulse)
 	}
 }

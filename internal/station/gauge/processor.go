@@ -10,7 +10,8 @@ import (
 
 // A processor is slow if its instructions are, or if the process is often kept from it. The first shows in the time of a
 // small fixed task. The second shows when a timer is late although the process has not been computing, so a station that
-// is only busy with its own work keeps its speed.
+// is only busy with its own work keeps its speed. That work includes what the kernel, and any tunnel or
+// hypervisor, does to carry its bytes.
 
 const (
 	// The timer runs for busyStep while the process computes or is kept waiting, and otherwise for idleStep.
@@ -20,6 +21,8 @@ const (
 	timerGrace = 3 * time.Millisecond
 	// A process that is kept waiting is taken to have had at least leastUse of the time, as an idle one doesn't show what it could get.
 	leastUse = 0.1
+	// byteTime is what a byte on a link may cost outside the process. Virtual machines behind a tunnel were seen to need that.
+	byteTime = 10 * time.Nanosecond
 )
 
 type processor struct {
@@ -39,15 +42,25 @@ func (u *usage) add(step, elapsed, used time.Duration) {
 	}
 }
 
+// carried counts the time that so many bytes on the link explain as used, rather than denied.
+func (u *usage) carried(bytes int64) {
+	own := min(time.Duration(bytes)*byteTime, u.denied)
+	u.used, u.denied = u.used+own, u.denied-own
+}
+
 // share is how much the process got of the time that it wanted.
 func (u usage) share() float64 {
 	got := max(float64(u.used), leastUse*float64(u.elapsed), 1)
 	return got / (got + float64(u.denied))
 }
 
-// watch returns how many of the fixed tasks a thread could have done each second, from now until some time.
-func (p *processor) watch(ctx context.Context, until time.Time) uint32 {
-	var u usage
+// speed is how many such tasks a thread could have done each second.
+func (u usage) speed(task time.Duration) uint32 {
+	return clamp(1 + u.share()/max(task, time.Microsecond).Seconds())
+}
+
+// watch returns how the process fares from now until some time, and how long the fixed task usually takes.
+func (p *processor) watch(ctx context.Context, until time.Time) (u usage, task time.Duration) {
 	var tasks []time.Duration
 	for len(tasks) == 0 || time.Until(until) > busyStep/2 && ctx.Err() == nil {
 		step := max(min(idleStep, time.Until(until)), busyStep)
@@ -60,7 +73,7 @@ func (p *processor) watch(ctx context.Context, until time.Time) uint32 {
 		p.busy, tasks = float64(u.used+u.denied) > leastUse*float64(u.elapsed), append(tasks, min(p.timeTask(), p.timeTask()))
 	}
 	slices.Sort(tasks)
-	return clamp(1 + u.share()/max(tasks[len(tasks)/2], time.Microsecond).Seconds())
+	return u, tasks[len(tasks)/2]
 }
 
 // timeTask mixes some numbers, for about ten microseconds. It takes as long after a sleep, as it has no branch to learn.

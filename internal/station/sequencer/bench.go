@@ -35,6 +35,9 @@ const (
 // seatsFor returns how many of so many stations may be benched at once: 2%, but two if that leaves a third of the fleet.
 func seatsFor(stations int) int { return max(stations/50, min(stations/3, 2)) }
 
+// mostAiling returns how many of so many stations may show a symptom before it is taken for the fleet's load.
+func mostAiling(stations int) int { return max(seatsFor(stations), stations/8) }
+
 // A bench is what the sequencer remembers of benching, apart from each station's seat.
 type bench struct {
 	usual norms
@@ -126,7 +129,7 @@ func (s *Sequencer) benchWorst(stations []*station) {
 			due = append(due, st)
 		}
 	}
-	if ailing > max(seatsFor(len(stations)), len(stations)/8) {
+	if ailing > mostAiling(len(stations)) {
 		return
 	}
 	slices.SortStableFunc(due, func(a, b *station) int { return cmp.Compare(b.ailing+b.quiet, a.ailing+a.quiet) })

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,8 +60,8 @@ type norms struct {
 	silence   time.Duration // the longest that is no symptom
 	flush     time.Duration // likewise
 	flushers  int           // how many have flushed lately
-	speed     uint32        // the median of the latest pulses
-	meanSpeed float64       // and that of their means
+	speed     uint32        // the least that is no symptom
+	meanSpeed float64       // the median of the stations' means
 }
 
 // nthLargest counts from 0. There must be more than n stations.
@@ -75,10 +76,13 @@ func nthLargest[T cmp.Ordered](stations []*station, n int, of func(*station) T) 
 
 func (s *Sequencer) normsOf(stations []*station) norms {
 	few, half := seatsFor(len(stations)), len(stations)/2
+	speed := func(st *station) uint32 { return st.pulse.Speed }
+	// The median station may be idle, and busy ones are slower. So a slow one must also stand out from the slowest eighth.
+	busy := nthLargest(stations, len(stations)-1-mostAiling(len(stations)), speed)
 	n := norms{
 		silence:   max(leastSilence, 2*nthLargest(stations, few, func(st *station) time.Duration { return st.gap })),
 		flush:     max(leastFlush, slowFactor*nthLargest(stations, few, func(st *station) time.Duration { return st.pulse.Flush })),
-		speed:     nthLargest(stations, half, func(st *station) uint32 { return st.pulse.Speed }),
+		speed:     min(nthLargest(stations, half, speed)/slowFactor, busy/2),
 		meanSpeed: nthLargest(stations, half, func(st *station) float64 { return st.speed }),
 	}
 	for _, st := range stations {
@@ -99,7 +103,7 @@ func (s *Sequencer) noteSymptoms(stations []*station) {
 		case st.quiet > s.usual.silence && st.id != s.self:
 			st.symptom = epoch.Silent
 			continue // the first pulse after a pause looks slow, and must not seem to have lasted
-		case st.pulse.Speed < s.usual.speed/slowFactor:
+		case st.pulse.Speed < s.usual.speed:
 			st.symptom = epoch.SlowProcessor
 		case st.pulse.Flush > s.usual.flush && s.usual.flushers > seatsFor(len(stations)):
 			st.symptom = epoch.SlowDisk
@@ -140,6 +144,11 @@ func (s *Sequencer) thinLinks(stations []*station) map[*station]bool {
 			in[b.to] += b.bytes
 			thin[b.to] = thin[b.to] || in[b.to] >= leastBacklog && b.to.pulse.Received < thinRate
 		}
+	}
+	// Among many links, some are always late through a lost packet or a slow start. A thin one holds up far more of its connections.
+	if len(stations) > member.SmallFleet {
+		usual := nthLargest(stations, mostAiling(len(stations)), func(st *station) int { return count[st] })
+		maps.DeleteFunc(thin, func(st *station, _ bool) bool { return count[st] <= 2*max(usual, 1) })
 	}
 	return thin
 }
