@@ -19,6 +19,8 @@ import (
 const (
 	// nodesAhead is how many top nodes a station fetches ahead of one broadcast.
 	nodesAhead = 128
+	// A query that lacks at most queryNodes fetches them whatever other readers have taken. It asks only once.
+	queryNodes = 16
 	// topSilence is how long a broadcast may bring nothing, beyond the fleet's slack, before it is given up.
 	topSilence = 3 * time.Second
 	// topsRemembered is more than can be on their way at once. News of one may come again after its end.
@@ -116,7 +118,8 @@ func (j *job) lessComingTops(ctx context.Context, todo []prolly.Subtree) []proll
 			nodes++
 		}
 	}
-	if nodes == 0 || j.x.TopSender().IsZero() || j.x.Tops.fetchAhead(nodes) {
+	narrow := j.want.Select.Range != 0 && nodes <= queryNodes
+	if nodes == 0 || narrow || j.x.TopSender().IsZero() || j.x.Tops.fetchAhead(nodes) {
 		return todo
 	}
 	j.x.awaitTops(ctx, j.advanced)
