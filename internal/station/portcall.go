@@ -226,7 +226,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if c.contentWith(ctx, head) {
 		return exchange.Result{Root: head}, nil
 	}
-	lot := s.merger.NewLot()
+	lot, began := s.merger.NewLot(), time.Now()
 	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= exchange.LargeUpload)
 	defer upload.Close()
 	release := lot.Rows.Close
@@ -236,6 +236,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if stop(); err != nil {
 		return result, err
 	}
+	uploaded := time.Now()
 	c.advising.Wait() // a boat must not be sent on once it has handed over
 	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
@@ -282,9 +283,15 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if !listed {
 		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
 	}
+	offered := time.Now()
 	answer, err := c.await(ctx, sub)
 	if err = cmp.Or(v.Stranded, err); err != nil {
 		return result, err
+	}
+	if req.Rows.Held() {
+		s.log.Info("answered", "boat", c.stream.Peer().ID, "root", answer.root.Hash.Short(), "edits", c.hello.Edits,
+			"taking", uploaded.Sub(began).Round(time.Millisecond), "securing", offered.Sub(uploaded).Round(time.Millisecond),
+			"settling", time.Since(offered).Round(time.Millisecond))
 	}
 	result.Root, result.Fresh = answer.root, answer.fresh
 	if answer.counted && len(runs) == len(c.hello.Runs) {
