@@ -17,13 +17,15 @@ const longestPause = 50 * time.Millisecond
 type Scheduler struct {
 	turns  chan struct{} // bounds the steps running for streams, of which there may be hundreds
 	urgent atomic.Int32
+	ahead  chan struct{} // bounds the steps of uploads likewise
 	calm   Bell
 	alone  bool // there is one processor
 }
 
 // NewScheduler returns a scheduler for all of this machine's processors.
 func NewScheduler() *Scheduler {
-	return &Scheduler{turns: make(chan struct{}, op.Workers()), alone: op.Workers() == 1}
+	return &Scheduler{turns: make(chan struct{}, op.Workers()), ahead: make(chan struct{}, op.Workers()),
+		alone: op.Workers() == 1}
 }
 
 // Hurry holds large work back until done is called. It is for work that doesn't wait for other peers.
@@ -38,11 +40,15 @@ func (r *Scheduler) Hurry() (done func()) {
 
 // Pause is called by large work between its steps.
 func (r *Scheduler) Pause(ctx context.Context) {
+	r.pauseWhile(ctx, func() bool { return r.urgent.Load() > 0 || len(r.ahead) == cap(r.ahead) })
+}
+
+func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 	if r.alone {
 		runtime.Gosched() // or each goroutine that a small request passes through would wait for a preemption
 	}
-	if r.urgent.Load() > 0 {
-		if calm := r.calm.Listen(); r.urgent.Load() > 0 {
+	if pressed() {
+		if calm := r.calm.Listen(); pressed() {
 			Await(ctx, longestPause, calm, nil)
 		}
 	}
@@ -60,5 +66,21 @@ func (r *Scheduler) Do(ctx context.Context, large bool, step func() error) error
 		return context.Cause(ctx)
 	}
 	r.Pause(ctx)
+	return step()
+}
+
+// DoFirst is Do for a step of an upload, which goes before other large work if there is no processor to spare.
+// An upload that falls behind its link misses an epoch, and then costs every station another.
+func (r *Scheduler) DoFirst(ctx context.Context, large bool, step func() error) error {
+	if !large {
+		return step()
+	}
+	select {
+	case r.ahead <- struct{}{}:
+		defer func() { <-r.ahead; r.calm.Ring() }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	r.pauseWhile(ctx, func() bool { return r.urgent.Load() > 0 })
 	return step()
 }
