@@ -31,6 +31,7 @@ type job struct {
 	began    time.Time
 	fetching time.Duration // how long it took to get the old segments
 	tried    bool          // to fetch them
+	fetched  chan struct{} // closed once it has them
 	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
 
 	pulled    *extsort.Set
@@ -41,6 +42,7 @@ type job struct {
 	local     map[epoch.Name]*extsort.Set // rows that this station holds itself, and so needn't pull
 	arrivals  inflow
 
+	arrival  sync.Once // of the old segments
 	building sync.Once
 	first    *epoch.Order // with which the building began
 	made     chan made
@@ -53,7 +55,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j.spans = sync.OnceValue(func() []byte { return packSpans(SpansOf(a.Order.Tasks)) })
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
 	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
-	j.local, j.made = map[epoch.Name]*extsort.Set{}, make(chan made, 1)
+	j.local, j.made, j.fetched = map[epoch.Name]*extsort.Set{}, make(chan made, 1), make(chan struct{})
 	holders := map[member.ID]bool{}
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {

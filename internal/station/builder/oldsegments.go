@@ -58,23 +58,26 @@ func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search
 func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	e := epoch.Fetched{Attempt: j.attempt}
 	j.x.Builders.Note(HintsOf(order.Locations))
-	lacking := func(old prolly.Subtree) bool { return !j.custody.HoldsWhole(old.Hash) }
-	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, lacking) })
+	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, j.mayLack) })
 	old, spans := settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
 	for _, seg := range old {
 		if e.Failure = j.hopeless(ctx, seg, spans, order.Down); e.Failure != nil {
 			return e
 		}
 	}
+	if order.Large { // most large jobs lack one or two of hundreds
+		j.begin(order)
+	}
 	// A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
 	j.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.custody.InCustody(seg.Anchor) }))
-	old = slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !lacking(seg) })
+	old = slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !j.mayLack(seg) })
 	if !j.tried { // a job whose segment is lost tries again and again, and must not seem to be getting anywhere
 		ctx, j.tried = op.WithAdvances(ctx, j.moved), true
 	}
 	err := j.fetchOld(ctx, j.x.Glancing(), old, spans)
 	if e.Failure = failureOf(err); err == nil {
 		j.fetching = time.Since(j.began)
+		j.arrival.Do(func() { close(j.fetched) })
 		j.begin(order)
 	} else if errors.Is(err, op.ErrUnreachable) {
 		if e.Failure.Kind = epoch.Late; !errors.Is(err, exchange.ErrLate) {
@@ -83,6 +86,24 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 		}
 	}
 	return e
+}
+
+func (b *Builder) mayLack(seg prolly.Subtree) bool { return !b.custody.HoldsWhole(seg.Hash) }
+
+// awaitOld returns once the station has what a task needs of its old segments.
+func (j *job) awaitOld(ctx context.Context, t prolly.Task) error {
+	select {
+	case <-j.fetched:
+		return nil
+	default:
+	}
+	if slices.ContainsFunc(t.Old, j.mayLack) {
+		select {
+		case <-j.fetched:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
 }
 
 func (b *Builder) lacks(ctx context.Context, seg prolly.Subtree, spans index.Selection) bool {

@@ -14,6 +14,9 @@ const framesPerPause = 8
 
 // buildSegment is a settle.Job's Build. If an old leaf proves to be a wrong copy, the job fails, and is given to another station.
 func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
+	if err := j.awaitOld(ctx, t); err != nil {
+		return prolly.Subtree{}, err
+	}
 	var written []chunk.Hash
 	sink := FrameSink{j.store, j.custody, func(f chunk.Frame) {
 		if written = append(written, f.Hash); len(written)%framesPerPause != 1 {
