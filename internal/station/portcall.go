@@ -42,7 +42,6 @@ type call struct {
 	logBytes int                 // sent
 
 	background sync.WaitGroup
-	advising   sync.WaitGroup // while it looks for a station to send the boat on to
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
@@ -67,17 +66,18 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	directory.NoteCall(s.store, stream.Peer())
 	defer s.heartbeat.BeginCall()()
 	defer c.background.Wait()
-	defer c.advising.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))
 	defer cancel()
 
 	head := s.Head()
 	held := c.held(ctx, head)
-	if c.hello.Edits >= leastSentOn {
+	if c.hello.Edits >= exchange.LeastSentOn {
 		load, end := s.large.begin(stream.Peer().ID)
 		defer end()
 		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
-			c.advising.Go(func() { c.sendOn(ctx, load) })
+			if other := c.placeElsewhere(ctx, load); other != nil {
+				return stream.Send(exchange.Notice{Elsewhere: other})
+			}
 		}
 	}
 	first := exchange.Notice{Held: &held}
@@ -237,7 +237,6 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	uploaded := time.Now()
-	c.advising.Wait() // a boat must not be sent on once it has handed over
 	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
 		held = append(held, head.Hash)

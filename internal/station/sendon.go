@@ -14,19 +14,17 @@ import (
 
 // Taking a large call keeps a core busy, and every stage of its epoch waits for the busiest station. So a station whose
 // cores all have such a call sends the next boat on. In a burst all boats come at once, and any news of who is free is
-// stale. The station therefore books a place for the boat, which moves only once. The upload goes on meanwhile, so it
-// loses nothing if no station has less to do.
+// stale. The station therefore books a place for the boat, which moves only once. It does that before it says what it
+// holds, and until then the boat sends only what its first round trip would carry anyway.
 
 var bookMethod = link.Method{Name: "book"}
 
 const (
 	// bookingLife is how long a place is kept. A boat needs five round trips to take it.
 	bookingLife = 5 * time.Second
-	// A station asks mostAsked others, one after another, and within searchTime. By then the boat has sent too much to move.
+	// A station asks mostAsked others, one after another, and within searchTime.
 	mostAsked  = 6
 	searchTime = time.Second
-	// leastSentOn is the edits for which a move, of about four round trips, is worth while.
-	leastSentOn = 2 * exchange.LargeUpload
 )
 
 // A booking asks a station for a place. It gets one if the station has fewer large calls for each core than Load.
@@ -92,33 +90,16 @@ func (s *Station) serveBook(_ context.Context, _ member.Member, b booking) (bool
 	return fit && s.large.book(b), nil
 }
 
-// sendOn tells the boat of a station that has less than load, and has a place for it, if one is found soon.
-func (c *call) sendOn(ctx context.Context, load int) {
+// placeElsewhere returns a station that has less than load, and has a place for the boat, or nil unless one is found soon.
+func (c *call) placeElsewhere(ctx context.Context, load int) *member.ID {
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
 	b := booking{c.stream.Peer().ID, load}
-	for _, id := range c.s.alternatives(b.Boat) {
+	unfit := func(id member.ID) bool { return id == c.s.Sequencer() || c.s.x.Health.Ailing(id) } // the sequencer has work enough
+	for _, id := range exchange.Alternatives(c.s.roster(), b.Boat, c.s.self, mostAsked, unfit) {
 		if booked, _ := link.Call[booking, bool](ctx, c.s.x.Node, link.Target{ID: id}, bookMethod, b); booked {
-			_ = c.stream.Send(exchange.Notice{Elsewhere: &id}) // if the stream has broken, the upload says so
-			return
+			return &id
 		}
 	}
-}
-
-// alternatives lists the stations to ask for a place. Those of this site come first, as they answer soonest and are
-// as near to the boat. The sequencer has work enough.
-func (s *Station) alternatives(boat member.ID) []member.ID {
-	roster, sequencer := s.roster(), s.Sequencer()
-	here, _ := roster.Station(s.self)
-	var near, far []member.ID
-	for _, id := range roster.Rank(boat[:]) {
-		switch entry, _ := roster.Station(id); {
-		case id == s.self || id == sequencer || s.x.Health.Ailing(id):
-		case entry.Site == here.Site:
-			near = append(near, id)
-		default:
-			far = append(far, id)
-		}
-	}
-	return append(near, far...)[:min(len(near)+len(far), mostAsked)]
+	return nil
 }

@@ -2,9 +2,11 @@ package boat
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
@@ -16,6 +18,9 @@ func (sentOn) Error() string { return "the station has sent the call on" }
 // attemptOrMove is attempt, and another at the station to which that sends the boat on. It returns the last station
 // tried. Only a call's first attempt can be sent on, so the boat never goes in circles.
 func (c *call) attemptOrMove(ctx context.Context, station member.ID, resuming bool, advanced func()) (member.ID, exchange.Result, error) {
+	if c.hello.Movable {
+		defer c.dialAhead(ctx, station)()
+	}
 	result, err := c.attempt(ctx, station, resuming, advanced)
 	c.hello.Movable = false
 	other, sent := err.(sentOn)
@@ -31,4 +36,19 @@ func (c *call) attemptOrMove(ctx context.Context, station member.ID, resuming bo
 	}
 	result, err = c.attempt(ctx, station, resuming, advanced)
 	return station, result, err
+}
+
+// dialledAhead is enough for nine moves in ten while up to half of the stations are busy. Each costs the boat about 3 KB.
+const dialledAhead = 3
+
+// dialAhead connects to the stations to which the call is likeliest to be sent on, until stop is called.
+func (c *call) dialAhead(ctx context.Context, station member.ID) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	roster := c.X.Rosters.Roster()
+	unfit := func(id member.ID) bool { return id == roster.Succession()[0] || c.X.Health.Down(id) }
+	var dialling sync.WaitGroup
+	for _, id := range exchange.Alternatives(roster, c.X.Self.ID(), station, dialledAhead, unfit) {
+		dialling.Go(func() { _, _ = c.X.Node.Connect(ctx, link.Target{ID: id}) }) // a move dials again
+	}
+	return func() { cancel(); dialling.Wait() }
 }

@@ -145,7 +145,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 
 // run makes attempts until one ends the call, and takes in the roster that comes with the result.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
-	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero()
+	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero() && c.hello.Edits >= exchange.LeastSentOn
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {

@@ -3,6 +3,7 @@ package boat
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 
 	"tidewater/internal/base/op"
@@ -18,9 +19,10 @@ var errStreamEnded = errors.New("the call's stream has ended")
 
 // An upload is the sending half of one attempt at a port call.
 type upload struct {
-	db     *atlas.DB
-	stream *link.Stream
-	parts  []history.Part
+	db      *atlas.DB
+	stream  *link.Stream
+	parts   []history.Part
+	venture int // bytes that may still be sent before the station is heard
 
 	held  atomic.Pointer[held] // nil until the station has said
 	heard chan struct{}        // closed once it has
@@ -70,6 +72,9 @@ func (u *upload) run(ctx context.Context, hello exchange.Hello, listenFirst bool
 	if err := sent(u.stream.Queue(hello)); err != nil {
 		return err
 	}
+	if u.venture = math.MaxInt; hello.Movable {
+		u.venture = exchange.VentureBytes
+	}
 	if listenFirst && len(u.parts) > 0 {
 		if err := u.awaitList(ctx); err != nil {
 			return err
@@ -116,7 +121,7 @@ func (u *upload) sendRun(ctx context.Context, p history.Part, before op.Progress
 		if !u.heldSoFar().chunks[c.Hash] {
 			piece.Data = c.Data
 		}
-		if err := sent(u.stream.Queue(piece)); err != nil {
+		if err := u.send(ctx, piece); err != nil {
 			return err
 		}
 		progress := before
@@ -124,4 +129,18 @@ func (u *upload) sendRun(ctx context.Context, p history.Part, before op.Progress
 		op.Report(ctx, progress)
 		return nil
 	})
+}
+
+func (u *upload) send(ctx context.Context, piece exchange.Piece) error {
+	if len(piece.Data) <= u.venture {
+		u.venture -= len(piece.Data)
+	} else if u.held.Load() == nil {
+		if err := sent(u.stream.Queue(exchange.Piece{Data: piece.Data[:u.venture], Begins: true})); err != nil {
+			return err
+		} else if err := u.awaitList(ctx); err != nil {
+			return err
+		}
+		piece.Data = piece.Data[u.venture:]
+	}
+	return sent(u.stream.Queue(piece))
 }

@@ -28,6 +28,30 @@ const LargeUpload = 16 << 10
 // the others fetch it once it has settled. One would do for the hand-over, but the call would then wait for a slow one.
 const RelayedTo = 2
 
+// LeastSentOn is the edits for which a move to another station is worth its round trips.
+const LeastSentOn = 2 * LargeUpload
+
+// VentureBytes is what a call that may be sent on uploads before it hears that it stays. A new connection carries about
+// half as much in its first round trip, so that costs it no time.
+const VentureBytes = 24 << 10
+
+// Alternatives lists the first few stations to which one may send a boat on. Those of its own site come first, as they
+// answer soonest and are as near to the boat.
+func Alternatives(roster *member.Roster, boat, station member.ID, most int, unfit func(member.ID) bool) []member.ID {
+	here, _ := roster.Station(station)
+	var near, far []member.ID
+	for _, id := range roster.Rank(boat[:]) {
+		switch entry, _ := roster.Station(id); {
+		case id == station || unfit(id):
+		case entry.Site == here.Site:
+			near = append(near, id)
+		default:
+			far = append(far, id)
+		}
+	}
+	return append(near, far...)[:min(len(near)+len(far), most)]
+}
+
 // Hello opens a port call.
 type Hello struct {
 	Bases   []chunk.Hash // settled roots that the result must contain
@@ -41,7 +65,7 @@ type Hello struct {
 	Prefetch bool `cbor:",omitempty"`
 	// Fetches is what it will fetch, if it knows. The new top nodes of that come before the Result, which saves a round trip.
 	Fetches *index.Selection `cbor:",omitempty"`
-	// Movable says that the user has named no station, so that the call may be sent on.
+	// Movable says that the call is large and the user has named no station, so that it may be sent on.
 	Movable bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
@@ -58,6 +82,7 @@ type Listed struct {
 type Piece struct {
 	Data    []byte `cbor:"1,keyasint,omitempty"` // empty if the station holds it
 	Settled bool   `cbor:"2,keyasint,omitempty"` // stands for a whole run that the station says is settled
+	Begins  bool   `cbor:"3,keyasint,omitempty"` // it has at most VentureBytes, and the next has the rest
 }
 
 // A Notice is something that the station has to say.
@@ -77,7 +102,7 @@ type Notice struct {
 	Slow       bool          `cbor:"19,keyasint,omitempty"` // the station is benched, so any other would serve the call sooner
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
-	// Elsewhere is a station that has less to do, and has a place for the call. This one carries on until the boat leaves.
+	// Elsewhere is, in place of Held, a station that has less to do and has a place for the call. It ends the attempt.
 	Elsewhere *member.ID `cbor:"15,keyasint,omitempty"`
 }
 

@@ -100,6 +100,13 @@ func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skippe
 	if err := u.stream.Recv(&p); err != nil || p.Settled {
 		return c, p.Settled, err
 	}
+	if p.Begins && len(p.Data) <= exchange.VentureBytes {
+		var rest exchange.Piece
+		if err := u.stream.Recv(&rest); err != nil {
+			return c, false, err
+		}
+		p.Data = append(p.Data, rest.Data...)
+	}
 	u.step(1)
 	u.Received.Add(int64(len(p.Data)))
 	if len(p.Data) == 0 {
@@ -252,7 +259,7 @@ func (u *Upload) readBlocks(ctx context.Context, first chunk.Hash, waiting <-cha
 		return 0, err
 	}
 	do := func(step func() error) error {
-		return ib.scheduler.Do(ctx, u.bulk, func() error {
+		return ib.scheduler.DoFirst(ctx, u.bulk, func() error {
 			if err := step(); err != nil {
 				return badEdits{err}
 			}
