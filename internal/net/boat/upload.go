@@ -69,7 +69,8 @@ func sent(err error) error {
 // hearing what the station holds; otherwise it starts at once, and skips what it
 // can when it hears.
 func (u *upload) run(ctx context.Context, hello exchange.Hello, listenFirst bool) error {
-	if err := sent(u.stream.Queue(hello)); err != nil {
+	// In a full frame, the hello could not be read until a new connection's second round trip.
+	if err := sent(u.stream.Send(hello)); err != nil {
 		return err
 	}
 	if u.venture = math.MaxInt; hello.Movable {
