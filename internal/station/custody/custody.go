@@ -98,6 +98,8 @@ type Host interface {
 	Working() bool
 	// Computing is Working, but leaves out the walks that it serves, as those may be upkeep.
 	Computing() bool
+	// Crunching reports whether an epoch or a large upload has used a processor in the last moment.
+	Crunching() bool
 	// Holds takes the heads of which this station holds its share.
 	Holds(heads []chunk.Hash)
 	// Replay has the shore make the lost segments of a root again, from an older root.
@@ -117,24 +119,26 @@ type Custodian struct {
 	homes  *homes.Keeper
 	names  history.NameIndex
 
-	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
-	copier    copier
-	replaying op.Lock
-	state     repairState
-	woken     chan struct{} // of capacity one: a repair pass is wanted
-	inventory inventoryState
-	collector collector
-	written   writtenLists
-	sealed    sealedBundles
-	arrivals  arrivals
-	vouched   vouched
-	auditors  chan struct{} // bounds the segments being verified
-	records   recordsLock
-	holders   atomic.Pointer[listedHolders]
-	unsaved   sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
-	summary   summary
-	counted   counted
-	metrics   metrics
+	serving            atomic.Pointer[time.Time] // since when; nil if it is only open
+	copier             copier
+	replaying          op.Lock
+	state              repairState
+	woken              chan struct{} // of capacity one: a repair pass is wanted
+	inventory          inventoryState
+	collector          collector
+	written            writtenLists
+	sealed             sealedBundles
+	sending, receiving window
+	throttle           throttle
+	arrivals           arrivals
+	vouched            vouched
+	auditors           chan struct{} // bounds the segments being verified
+	records            recordsLock
+	holders            atomic.Pointer[listedHolders]
+	unsaved            sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
+	summary            summary
+	counted            counted
+	metrics            metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.

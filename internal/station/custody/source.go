@@ -35,6 +35,8 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 	defer cu.db.Work()()
 	out := &copySender{Custodian: cu, stream: stream, queue: nodeQueue{withBases: req.Bases}}
 	out.until = time.Now().Add(min(req.GiveWay, longestGiveWay))
+	out.window.of = &cu.sending
+	defer out.window.close()
 	var last prolly.Subtree
 	for i, w := range req.Segments {
 		if !cu.HoldsWhole(w.Segment.Hash) {
@@ -56,6 +58,7 @@ type copySender struct {
 	*Custodian
 	stream *link.Stream
 	until  time.Time // it gives way to calls
+	window sendWindow
 	queue  nodeQueue
 	whole  []int // the positions of the segments that end in the queue
 	takers int   // the stations that will want these nodes
@@ -116,12 +119,25 @@ func (s *copySender) flush(ctx context.Context) (err error) {
 		} else if s.queue.len() == 0 {
 			m.Whole, s.whole = s.whole, nil
 		}
-		err = s.stream.Send(m)
+		err = s.send(ctx, m)
 	}
 	return err
 }
 
+func (s *copySender) send(ctx context.Context, m copied) error {
+	if s.window.last.Room > 0 { // no job is waiting for these
+		if err := s.throttle.charge(ctx, len(m.Frames), s.host.Crunching); err != nil {
+			return err
+		}
+	}
+	s.window.add(len(m.Frames))
+	return s.stream.Send(m)
+}
+
 func (s *copySender) nextBundle(ctx context.Context) ([]byte, error) {
+	if err := s.window.await(s.stream.Recv); err != nil {
+		return nil, err
+	}
 	if err := s.afterCalls(ctx, s.until); err != nil || s.queue.len() == 0 {
 		return nil, err
 	}

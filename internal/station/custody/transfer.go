@@ -34,7 +34,9 @@ const (
 	copyStall = 5 * time.Second
 	// hedgeAfter is how long a request may take beyond that time, before the other sources are tried. They may have their copies by then.
 	hedgeAfter = 10 * time.Second
-	// longestCopy bounds the second try, or a source that trickles would hold up all later copies. A repair pass takes over.
+	// That time starts again whenever whole segments of goodProgress bytes have come, as no other source would be quicker.
+	goodProgress = 2 << 20
+	// longestCopy bounds any try, or a source that trickles would hold up all later copies. A repair pass takes over.
 	longestCopy = 2 * time.Minute
 	// maxOrphanBytes bounds the deltas that wait in memory for their bases.
 	maxOrphanBytes = 2 << 20
@@ -184,14 +186,23 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	if err := cu.afterCalls(ctx, times.giveWay); err != nil {
 		return err
 	}
-	asking, cancel := context.WithTimeoutCause(ctx, max(time.Until(times.giveWay), 0)+times.limit, errSlowSource)
+	grace := func() time.Duration { return max(time.Until(times.giveWay), 0) }
+	asking, cancel := context.WithTimeoutCause(ctx, grace()+longestCopy, errSlowSource)
 	defer cancel()
+	asking, giveUp := context.WithCancelCause(asking)
+	defer giveUp(nil)
+	slow, bytes := time.AfterFunc(grace()+times.limit, func() { giveUp(errSlowSource) }), 0
+	defer slow.Stop()
 	asking, stop := cu.x.Health.UntilBenched(asking, source)
 	defer stop()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: times.giveWay}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans
 	err := r.ask(asking, copyRequest{Segments: wanted}, func(m copied) (err error) {
+		if bytes += len(m.Frames); bytes >= goodProgress && len(m.Whole) > 0 {
+			bytes = 0
+			slow.Reset(grace() + times.limit)
+		}
 		for _, i := range m.Whole {
 			if i < 0 || i >= len(wanted) || len(whole) == len(wanted) {
 				return wire.ErrMalformed
@@ -246,7 +257,12 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	moved := func() { op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: r.frames}) }
 	stream.Watch(epoch.MovedInterval, moved)
 	req.GiveWay = max(time.Until(r.deadline), 0)
-	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
+	send, window := stream.Flush, receiveWindow{windowUser: windowUser{of: &r.receiving}}
+	defer window.close()
+	if r.deadline.IsZero() {
+		send = stream.CloseSend
+	}
+	if err := errors.Join(stream.Queue(req), send()); err != nil {
 		return err
 	}
 	m := spareMessages.Get().(*copied)
@@ -271,7 +287,22 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
 			moved()
 		}
+		if err := r.acknowledge(ctx, stream, &window, len(m.Frames)); err != nil {
+			return err
+		}
 	}
+}
+
+// acknowledge lets the source send more, as soon as the station has time for it.
+func (r *copyReceiver) acknowledge(ctx context.Context, stream *link.Stream, window *receiveWindow, bytes int) error {
+	if r.deadline.IsZero() {
+		return nil
+	}
+	err := r.throttle.charge(ctx, bytes, r.host.Crunching)
+	if receipt, due := window.stored(bytes); due && err == nil {
+		_ = stream.Send(receipt) // the source may have finished, and Recv reports any other failure
+	}
+	return err
 }
 
 var unbundlers = sync.Pool{New: func() any { return new(chunk.Unbundler) }}

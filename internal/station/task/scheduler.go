@@ -19,11 +19,14 @@ type Scheduler struct {
 	urgent atomic.Int32
 	calm   Bell
 	alone  bool // there is one processor
+
+	born    time.Time
+	stepped atomic.Int64 // when large work last paused, as a time.Duration since born
 }
 
 // NewScheduler returns a scheduler for all of this machine's processors.
 func NewScheduler() *Scheduler {
-	return &Scheduler{turns: make(chan struct{}, op.Workers()), alone: op.Workers() == 1}
+	return &Scheduler{turns: make(chan struct{}, op.Workers()), alone: op.Workers() == 1, born: time.Now()}
 }
 
 // Hurry holds large work back until done is called. It is for work that doesn't wait for other peers.
@@ -38,6 +41,7 @@ func (r *Scheduler) Hurry() (done func()) {
 
 // Pause is called by large work between its steps.
 func (r *Scheduler) Pause(ctx context.Context) {
+	r.stepped.Store(int64(time.Since(r.born)))
 	if r.alone {
 		runtime.Gosched() // or each goroutine that a small request passes through would wait for a preemption
 	}
@@ -46,6 +50,12 @@ func (r *Scheduler) Pause(ctx context.Context) {
 			Await(ctx, longestPause, calm, nil)
 		}
 	}
+}
+
+// SteppedWithin reports whether large work has run in the last d. Work that only waits for other peers doesn't count.
+func (r *Scheduler) SteppedWithin(d time.Duration) bool {
+	at := time.Duration(r.stepped.Load())
+	return at > 0 && time.Since(r.born)-at < d
 }
 
 // Do runs one step of a stream's work, which must not wait for another peer.
