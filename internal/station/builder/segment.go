@@ -15,7 +15,7 @@ const framesPerPause = 8
 // buildSegment is a settle.Job's Build. If an old leaf proves to be a wrong copy, the job fails, and is given to another station.
 func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	var written []chunk.Hash
-	sink := FrameSink{j.store, j.custody, func(f chunk.Frame) {
+	frames := FrameSink{j.store, j.custody, func(f chunk.Frame) {
 		if written = append(written, f.Hash); len(written)%framesPerPause != 1 {
 			return
 		}
@@ -23,12 +23,21 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 			j.scheduler.Pause(ctx)
 		}
 	}}
+	var sink chunk.Sink = frames
+	if len(j.x.Rosters.Roster().Stations()) > 1 {
+		sink = shortcutSink{frames}
+	}
 	segment, err := prolly.TrySegment(ctx, j.merger.Source(t), sink, t.Span, t.Old, edits)
 	if err == nil {
 		j.custody.Built(segment, t.Old, written)
 	}
 	return segment, err
 }
+
+type shortcutSink struct{ FrameSink }
+
+// PutShortcut implements chunk.ShortcutSink.
+func (k shortcutSink) PutShortcut(f chunk.Frame) { k.Custody.KeepShortcut(f) }
 
 // A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
 type FrameSink struct {

@@ -64,7 +64,7 @@ const frameOverhead = 100
 
 // Entrust counts a frame towards Entrusted.
 func (cu *Custodian) Entrust(f chunk.Frame) {
-	cu.collector.entrusted.Add(int64(len(f.Body) + frameOverhead))
+	cu.collector.entrusted.Add(int64(f.StoredSize() + frameOverhead))
 }
 
 // editBytes is about what an edit takes in a run.

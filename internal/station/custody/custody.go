@@ -126,6 +126,7 @@ type Custodian struct {
 	woken              chan struct{} // of capacity one: a repair pass is wanted
 	inventory          inventoryState
 	collector          collector
+	shortcuts          shortcuts
 	written            writtenLists
 	sealed             sealedBundles
 	sending, receiving window

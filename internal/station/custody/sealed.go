@@ -60,14 +60,14 @@ func (q nodeQueue) sum() xxh3.Uint128 {
 var spareBundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
 
 // seal makes a bundle of the first n nodes.
-func (q nodeQueue) seal(store *chunk.Store) (data []byte, n int, err error) {
+func (q nodeQueue) seal(store *chunk.Store, short *shortcuts) (data []byte, n int, err error) {
 	b, left := spareBundles.Get().(*chunk.Bundle), q
 	defer spareBundles.Put(b)
 	defer b.Reset()
 	if left.withBases, err = store.Gather(b, q.withBases, true, bundleBytes); err != nil {
 		return nil, 0, err
 	}
-	if left.alone, err = store.Gather(b, q.alone, false, bundleBytes); err != nil {
+	if left.alone, err = store.Gather(shortBundle{b, short, store}, q.alone, false, bundleBytes); err != nil {
 		return nil, 0, err
 	}
 	return b.Seal(), q.len() - left.len(), nil

@@ -142,7 +142,7 @@ func (s *copySender) nextBundle(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	data, n, err := s.sealed.take(s.queue, s.takers, func() ([]byte, int, error) {
-		data, n, err := s.queue.seal(s.store)
+		data, n, err := s.queue.seal(s.store, &s.shortcuts)
 		s.metrics.sealed.Add(float64(len(data)))
 		return data, n, err
 	})

@@ -20,6 +20,9 @@ type Bundle struct {
 // maxBundledDeltas is how many bytes of a bundle's deltas are compressed. Callers seal long before, unless one delta is huge.
 const maxBundledDeltas = 4 << 20
 
+// stepShortcut stands in the steps for a delta that is a shortcut. Other frames have a codec there.
+const stepShortcut = 5
+
 // Stub returns as much of h as a store goes by when it looks for a base, and zeros for the rest.
 func (h Hash) Stub() (stub Hash) {
 	*(*key)(stub[:]) = keyOf(h)
@@ -34,7 +37,9 @@ func (b *Bundle) Add(f Frame) {
 	}
 	b.deltas = append(b.deltas, f.Hash[:]...)
 	if base != nil && hasDeltaHead(f.Body) && len(b.deltas)+len(f.Body) <= maxBundledDeltas {
-		s.Steps = append(s.Steps, codecDelta)
+		if s.Steps = append(s.Steps, codecDelta); f.shortcut {
+			s.Steps[len(s.Steps)-1] = stepShortcut
+		}
 		b.deltas = append(append(binary.AppendUvarint(b.deltas, uint64(len(base)+len(f.Body)-1)), base...), f.Body[1:]...)
 		return
 	}
@@ -147,7 +152,8 @@ func (u *Unbundler) next(in *bundleReader) (f Frame) {
 	in.deltas.frames++
 	copy(f.Hash[:], in.deltas.hash(0))
 	switch codec := in.steps.Byte(); codec {
-	case codecDelta:
+	case codecDelta, stepShortcut:
+		f.shortcut = codec == stepShortcut
 		in.deltas.bases.Fill(f.Base[:len(key{})])
 		u.bodies = in.deltas.appendNext(u.bodies)
 	case codecRows, codecColumns:

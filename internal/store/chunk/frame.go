@@ -36,6 +36,8 @@ type Frame struct {
 	Base Hash   // zero unless Body is a delta
 	Body []byte // starts with its codec byte
 
+	shortcut bool // see ShortcutSink
+
 	// A Rewriter sets these for its own store.
 	fingerprint fingerprint
 	baseSeen    sighting

@@ -8,9 +8,15 @@ import (
 // maxGap is how much that isn't wanted may lie between two records that are read together. A call costs as much as copying it.
 const maxGap = 4 << 10
 
+// A Gatherer is a Bundle, or stands before one.
+type Gatherer interface {
+	Add(Frame)
+	Len() int
+}
+
 // Gather adds the stored frames of some chunks to a bundle, in order, until that has full bytes. It returns the chunks that are left.
 // With bases, each delta follows those that it is read from. Only checksums are checked, as by Stored, and stubs will do for hashes.
-func (s *Store) Gather(b *Bundle, hashes []Hash, bases bool, full int) (left []Hash, err error) {
+func (s *Store) Gather(b Gatherer, hashes []Hash, bases bool, full int) (left []Hash, err error) {
 	buf := borrow()
 	defer buf.release()
 	var rows []row

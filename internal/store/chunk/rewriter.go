@@ -24,13 +24,14 @@ type FrameSink interface {
 // waits in the same queue. Chunks leave it in order: a parent follows its children, and nothing reaches the sink
 // before all that was read earlier has proved right.
 type Rewriter struct {
-	sink   Sink
-	frames FrameSink // nil if sink isn't one
-	ahead  lookahead
-	hasher multisha.Hasher
-	queue  []*queued
-	bytes  int // of the queue's data
-	free   []*queued
+	sink      Sink
+	frames    FrameSink    // nil if sink isn't one
+	shortcuts ShortcutSink // likewise
+	ahead     lookahead
+	hasher    multisha.Hasher
+	queue     []*queued
+	bytes     int // of the queue's data
+	free      []*queued
 }
 
 // A Draft is a new chunk, with what its maker knows of it.
@@ -55,6 +56,10 @@ type queued struct {
 	frame Frame
 	body  buffer // of that frame
 
+	shortcut     Frame
+	hasShortcut  bool
+	shortcutBody buffer
+
 	// A chunk with holes can't be packed yet, so it keeps a copy of its like. For an old chunk, like is itself.
 	holes   []Hole
 	splices []Splice
@@ -76,6 +81,7 @@ func NewRewriter(sink Sink) *Rewriter {
 	w := rewriters.Get().(*Rewriter)
 	w.sink = sink
 	w.frames, _ = sink.(FrameSink)
+	w.shortcuts, _ = sink.(ShortcutSink)
 	return w
 }
 
@@ -90,7 +96,7 @@ func (w *Rewriter) Close() (err error) {
 		w.recycle(q)
 	}
 	w.ahead.seen = sighting{}
-	w.sink, w.frames, w.queue = nil, nil, slices.Delete(w.queue, 0, len(w.queue))
+	w.sink, w.frames, w.shortcuts, w.queue = nil, nil, nil, slices.Delete(w.queue, 0, len(w.queue))
 	rewriters.Put(w)
 	return err
 }
@@ -131,7 +137,7 @@ func (w *Rewriter) Put(d Draft) (*Hash, error) {
 		q.holes, q.splices = append(q.holes, d.Holes...), append(q.splices[:0], d.Splices...)
 		q.like, q.Done = q.room.keep(d.Like), true
 	} else {
-		q.frame = q.body.packMade(Chunk{Data: d.Data}, d.Like, d.Splices...)
+		w.pack(q, d.Data, d.Like, d.Splices)
 		w.hasher.Add(&q.Message)
 	}
 	return hash, w.emit()
@@ -155,7 +161,7 @@ func (w *Rewriter) enqueue(data []byte, hash *Hash) *queued {
 
 func (w *Rewriter) recycle(q *queued) {
 	w.bytes -= len(q.Data)
-	if cap(q.Data)+cap(q.body.b)+q.room.size() <= maxReused {
+	if cap(q.Data)+cap(q.body.b)+cap(q.shortcutBody.b)+q.room.size() <= maxReused {
 		q.holes, q.like, q.frame = q.holes[:0], Chunk{}, Frame{}
 		w.free = append(w.free, q)
 	}
@@ -196,17 +202,29 @@ func (w *Rewriter) store(q *queued) error {
 		for _, hole := range q.holes {
 			copy(q.Data[hole.At:], hole.Hash[:])
 		}
-		q.Sum, q.frame = Sum(q.Data), q.body.packMade(Chunk{Data: q.Data}, q.like, q.splices...)
+		q.Sum = Sum(q.Data)
+		w.pack(q, q.Data, q.like, q.splices)
 	} else if q.frame.fingerprint != fingerprintOf(q.Data) {
 		return errChangedInMemory
 	}
 	*q.hash, q.frame.Hash = q.Sum, q.Sum
 	if q.frame.Base != q.frame.Hash { // they are equal if an edit has undone all of a chain's deltas
-		if err := w.frames.PutFrame(q.frame); !lacksBase(err) {
+		err := w.frames.PutFrame(q.frame)
+		if q.shortcut.Hash = q.Sum; err == nil && q.hasShortcut && q.shortcut.Base != q.Sum {
+			w.shortcuts.PutShortcut(q.shortcut)
+		}
+		if !lacksBase(err) {
 			return err
 		}
 	}
 	return w.frames.PutFrame(q.body.packMade(Chunk{Hash: q.Sum, Data: q.Data}, Chunk{}))
+}
+
+func (w *Rewriter) pack(q *queued, data []byte, like Chunk, splices []Splice) {
+	q.frame, q.hasShortcut = q.body.packMade(Chunk{Data: data}, like, splices...), false
+	if w.shortcuts != nil {
+		q.shortcut, q.hasShortcut = q.shortcutBody.shortcut(q.frame, data, like, splices)
+	}
 }
 
 // packMade is pack for a chunk that this process hashes itself.

@@ -150,7 +150,7 @@ func (s *Store) renew(k key) (held bool, err error) {
 
 // store appends a frame whose chunk was not held a moment ago.
 func (s *Store) store(f Frame) error {
-	if f.Base.IsZero() || f.baseSeen == s.sighting() && s.pinned == nil {
+	if f.Base.IsZero() || f.baseSeen == s.sighting() && s.pinned == nil && !f.shortcut {
 		return s.append(f, nil)
 	}
 	var scratch [maxDeltas + 1]row
@@ -158,7 +158,7 @@ func (s *Store) store(f Frame) error {
 	if err != nil {
 		return err
 	}
-	if len(bases) >= maxChain || inChain(f.Hash, bases) {
+	if f.shortcut || len(bases) >= maxChain || inChain(f.Hash, bases) {
 		return s.storeWhole(f, bases)
 	}
 	return s.append(f, bases)
@@ -180,7 +180,7 @@ func (s *Store) storeWhole(f Frame, bases []row) error {
 		data.b, err = applyDelta(data.b, base.Data, f.Body)
 	}
 	if err == nil && Sum(data.b) == f.Hash {
-		return s.append(buf.pack(Chunk{Hash: f.Hash, Data: data.b}, Chunk{}), nil)
+		return s.append(buf.packMade(Chunk{Hash: f.Hash, Data: data.b}, Chunk{}), nil)
 	}
 	if _, _, err := s.read(buf, f.Base, nil); err != nil { // which marks the base, if that is to blame
 		return err
