@@ -119,27 +119,27 @@ type Custodian struct {
 	homes  *homes.Keeper
 	names  history.NameIndex
 
-	serving            atomic.Pointer[time.Time] // since when; nil if it is only open
-	copier             copier
-	replaying          op.Lock
-	state              repairState
-	woken              chan struct{} // of capacity one: a repair pass is wanted
-	inventory          inventoryState
-	collector          collector
-	shortcuts          shortcuts
-	written            writtenLists
-	sealed             sealedBundles
-	sending, receiving window
-	throttle           throttle
-	arrivals           arrivals
-	vouched            vouched
-	auditors           chan struct{} // bounds the segments being verified
-	records            recordsLock
-	holders            atomic.Pointer[listedHolders]
-	unsaved            sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
-	summary            summary
-	counted            counted
-	metrics            metrics
+	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
+	copier    copier
+	replaying op.Lock
+	state     repairState
+	woken     chan struct{} // of capacity one: a repair pass is wanted
+	inventory inventoryState
+	collector collector
+	shortcuts shortcuts
+	written   writtenLists
+	sealed    sealedBundles
+	takers    atomic.Int64 // the streams that share copyWindow
+	throttle  throttle
+	arrivals  arrivals
+	vouched   vouched
+	auditors  chan struct{} // bounds the segments being verified
+	records   recordsLock
+	holders   atomic.Pointer[listedHolders]
+	unsaved   sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
+	summary   summary
+	counted   counted
+	metrics   metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.

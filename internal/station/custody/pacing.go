@@ -3,6 +3,7 @@ package custody
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -17,6 +18,9 @@ const (
 	upkeepTurn = 10 * time.Millisecond
 	// upkeepRest is how many times as long as a step of upkeep took is then left to calls, if there are any.
 	upkeepRest = 4
+	// overdueRate is the bytes a second, for each processor, that overdue copies move while large work is running.
+	// With what the system spends on them, that takes about a third of a small machine.
+	overdueRate = 6 << 20
 )
 
 // pacer returns a function for one goroutine of upkeep to call often, and under
@@ -60,6 +64,24 @@ func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// A throttle holds all of a station's copies together to overdueRate while the station is busy.
+type throttle struct {
+	mu   sync.Mutex
+	free time.Time // when the bytes so far have had their time
+}
+
+// charge waits for the time that some bytes take, or until the station isn't busy.
+func (t *throttle) charge(ctx context.Context, bytes int, busy func() bool) error {
+	t.mu.Lock()
+	if now := time.Now(); t.free.Before(now) || !busy() {
+		t.free = now
+	}
+	t.free = t.free.Add(time.Duration(bytes) * time.Second / time.Duration(op.Workers()*overdueRate))
+	wait := time.Until(t.free)
+	t.mu.Unlock()
+	return giveWayWhile(ctx, busy, wait)
 }
 
 // upkeepReader asks the likely holders, once. Both ends give way to calls.

@@ -42,6 +42,11 @@ type nodeQueue struct {
 
 func (q nodeQueue) len() int { return len(q.withBases) + len(q.alone) }
 
+func (q nodeQueue) first(n int) nodeQueue {
+	first := min(n, len(q.withBases))
+	return nodeQueue{q.withBases[:first], q.alone[:n-first]}
+}
+
 func (q nodeQueue) after(n int) nodeQueue {
 	first := min(n, len(q.withBases))
 	return nodeQueue{q.withBases[first:], q.alone[n-first:]}

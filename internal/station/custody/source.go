@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,8 +19,6 @@ const (
 	// ownBundles is the number of new nodes from which a segment shares no bundle with another. Its bundles are
 	// then the same for all its custodians, whatever else they ask for.
 	ownBundles = 48
-	// sharedNodes is how many nodes of smaller segments are gathered before they are sent.
-	sharedNodes = 2048
 	// maxOld is how many old segments a source compares a new one with.
 	maxOld = 64
 )
@@ -33,10 +32,13 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("a copy of more than %d segments or %d bases was asked for", copyBatch, maxBasesAsked)
 	}
 	defer cu.db.Work()()
-	out := &copySender{Custodian: cu, stream: stream, queue: nodeQueue{withBases: req.Bases}}
+	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay > 0}
+	if out.pieces = make([]piece, 1); req.Chains {
+		out.pieces[0].withBases = req.Bases
+	} else {
+		out.pieces[0].alone = req.Bases
+	}
 	out.until = time.Now().Add(min(req.GiveWay, longestGiveWay))
-	out.window.of = &cu.sending
-	defer out.window.close()
 	var last prolly.Subtree
 	for i, w := range req.Segments {
 		if !cu.HoldsWhole(w.Segment.Hash) {
@@ -45,7 +47,7 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 		if w.Old = w.Old[:min(len(w.Old), maxOld)]; !last.Hash.IsZero() && slices.Equal(last.Anchor, w.Segment.Anchor) {
 			w.Old = append(w.Old, last)
 		}
-		if err := out.sendSegment(ctx, w, i); err != nil {
+		if err := out.addSegment(ctx, w, i); err != nil {
 			return err
 		}
 		last = w.Segment
@@ -56,27 +58,30 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 // A copySender answers one request for copies.
 type copySender struct {
 	*Custodian
-	stream *link.Stream
-	until  time.Time // it gives way to calls
-	window sendWindow
-	queue  nodeQueue
-	whole  []int // the positions of the segments that end in the queue
-	takers int   // the stations that will want these nodes
+	stream     *link.Stream
+	background bool      // no job is waiting for these copies
+	until      time.Time // it gives way to calls
+	pieces     []piece   // that are yet to be sent
+	nodes      int       // in those
+	shared     bool      // the last may take more small segments
 }
 
-// sendSegment sends or queues the segment at a position of the request.
-func (s *copySender) sendSegment(ctx context.Context, w wantedSegment, position int) error {
+// addSegment queues the segment at a position of the request.
+func (s *copySender) addSegment(ctx context.Context, w wantedSegment, position int) error {
 	nodes, err := s.lacking(ctx, w)
-	large := nodes.len() >= ownBundles
-	if err == nil && large {
-		err = s.flush(ctx)
-	}
 	if err != nil {
 		return err
 	}
-	s.takers = len(without(s.roster().Custodians(w.Segment.Anchor), []member.ID{s.self}))
-	s.queue = nodeQueue{append(s.queue.withBases, nodes.withBases...), append(s.queue.alone, nodes.alone...)}
-	if s.whole = append(s.whole, position); large || s.queue.len() >= sharedNodes {
+	takers, small := len(without(s.roster().Custodians(w.Segment.Anchor), []member.ID{s.self})), nodes.len() < ownBundles
+	for s.nodes += nodes.len(); nodes.len() > pieceNodes; nodes = nodes.after(pieceNodes) {
+		s.pieces = append(s.pieces, piece{nodeQueue: nodes.first(pieceNodes), takers: takers})
+	}
+	if !small || !s.shared {
+		s.pieces = append(s.pieces, piece{takers: takers})
+	}
+	p := &s.pieces[len(s.pieces)-1]
+	p.withBases, p.alone, p.whole = append(p.withBases, nodes.withBases...), append(p.alone, nodes.alone...), append(p.whole, position)
+	if s.shared = small && p.len() < pieceNodes; s.nodes >= mostOffered || !s.background && !s.shared {
 		return s.flush(ctx)
 	}
 	return nil
@@ -111,42 +116,56 @@ func (s *copySender) lacking(ctx context.Context, w wantedSegment) (q nodeQueue,
 // leavesFirst is about the order in which nodes lie on the disk.
 func leavesFirst(a, b prolly.Subtree) int { return int(a.Kind) - int(b.Kind) }
 
-func (s *copySender) flush(ctx context.Context) (err error) {
-	for err == nil && s.queue.len()+len(s.whole) > 0 {
-		var m copied
-		if m.Frames, err = s.nextBundle(ctx); err != nil {
+// flush sends the pieces that are queued.
+func (s *copySender) flush(ctx context.Context) error {
+	pieces, offers := s.pieces, s.background && s.nodes >= leastOffered
+	if s.pieces, s.nodes, s.shared = nil, 0, false; offers {
+		if err := errors.Join(s.stream.Queue(copied{Whole: []int{offerFollows}}), s.stream.Send(offerOf(pieces))); err != nil {
 			return err
-		} else if s.queue.len() == 0 {
-			m.Whole, s.whole = s.whole, nil
 		}
-		err = s.send(ctx, m)
+	}
+	for _, p := range pieces {
+		if offers {
+			var held heldBits
+			if err := s.stream.Recv(&held); err != nil {
+				return err
+			}
+			p.nodeQueue = p.without(held)
+		}
+		if err := s.sendPiece(ctx, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *copySender) sendPiece(ctx context.Context, p piece) (err error) {
+	for err == nil && p.len()+len(p.whole) > 0 {
+		var m copied
+		if m.Frames, err = s.nextBundle(ctx, &p); err != nil {
+			return err
+		} else if p.len() == 0 {
+			m.Whole, p.whole = p.whole, nil
+		}
+		if err = s.stream.Send(m); err == nil && s.background {
+			err = s.throttle.charge(ctx, len(m.Frames), s.host.Crunching)
+		}
 	}
 	return err
 }
 
-func (s *copySender) send(ctx context.Context, m copied) error {
-	if s.window.last.Room > 0 { // no job is waiting for these
-		if err := s.throttle.charge(ctx, len(m.Frames), s.host.Crunching); err != nil {
-			return err
-		}
-	}
-	s.window.add(len(m.Frames))
-	return s.stream.Send(m)
-}
-
-func (s *copySender) nextBundle(ctx context.Context) ([]byte, error) {
-	if err := s.window.await(s.stream.Recv); err != nil {
+func (s *copySender) nextBundle(ctx context.Context, p *piece) ([]byte, error) {
+	if p.len() == 0 {
+		return nil, nil
+	} else if err := s.afterCalls(ctx, s.until); err != nil {
 		return nil, err
 	}
-	if err := s.afterCalls(ctx, s.until); err != nil || s.queue.len() == 0 {
-		return nil, err
-	}
-	data, n, err := s.sealed.take(s.queue, s.takers, func() ([]byte, int, error) {
-		data, n, err := s.queue.seal(s.store, &s.shortcuts)
+	data, n, err := s.sealed.take(p.nodeQueue, p.takers, func() ([]byte, int, error) {
+		data, n, err := p.seal(s.store, &s.shortcuts)
 		s.metrics.sealed.Add(float64(len(data)))
 		return data, n, err
 	})
-	s.queue = s.queue.after(n)
+	p.nodeQueue = p.after(n)
 	s.metrics.served.Add(float64(len(data)))
 	return data, err
 }

@@ -47,7 +47,8 @@ const (
 type copyRequest struct {
 	Segments []wantedSegment `cbor:"1,keyasint,omitempty"`
 	Bases    []chunk.Hash    `cbor:"2,keyasint,omitempty"` // stubs, of deltas that were sent before
-	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first
+	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first; 0 if a job is waiting
+	Chains   bool            `cbor:"4,keyasint,omitempty"` // the bases of Bases are wanted too
 }
 
 // A wantedSegment leaves out the spans that the source can do without. For a few edits, they would be a fifth of the bytes.
@@ -256,11 +257,10 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	defer stream.Close()
 	moved := func() { op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: r.frames}) }
 	stream.Watch(epoch.MovedInterval, moved)
-	req.GiveWay = max(time.Until(r.deadline), 0)
-	send, window := stream.Flush, receiveWindow{windowUser: windowUser{of: &r.receiving}}
-	defer window.close()
-	if r.deadline.IsZero() {
-		send = stream.CloseSend
+	send, in := stream.CloseSend, taker{streams: &r.takers, renew: r.store.Renew}
+	defer in.close()
+	if !r.deadline.IsZero() {
+		send, req.GiveWay = stream.Flush, max(time.Until(r.deadline), 1)
 	}
 	if err := errors.Join(stream.Queue(req), send()); err != nil {
 		return err
@@ -268,9 +268,8 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	m := spareMessages.Get().(*copied)
 	defer spareMessages.Put(m)
 	for {
-		*m = copied{Frames: m.Frames[:0]}
 		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall + r.x.Slack())
-		if err := stream.Recv(m); err == io.EOF {
+		if err := receive(stream, m, &in); err == io.EOF {
 			return nil
 		} else if stalled.Stop(); err != nil {
 			return err
@@ -278,30 +277,45 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if err := r.afterCalls(ctx, r.deadline); err != nil {
 			return err
 		}
+		before := r.frames
 		if err := r.unbundle(ctx, m.Frames); err != nil {
 			return err
 		}
+		in.arrived(r.frames-before, len(m.Frames))
 		if err := got(*m); err != nil {
 			return err
 		}
 		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
 			moved()
 		}
-		if err := r.acknowledge(ctx, stream, &window, len(m.Frames)); err != nil {
+		if err := r.takeMore(ctx, stream, &in, len(m.Frames)); err != nil {
 			return err
 		}
 	}
 }
 
-// acknowledge lets the source send more, as soon as the station has time for it.
-func (r *copyReceiver) acknowledge(ctx context.Context, stream *link.Stream, window *receiveWindow, bytes int) error {
+// receive reads the next message, and any offer that follows it.
+func receive(stream *link.Stream, m *copied, in *taker) error {
+	*m = copied{Frames: m.Frames[:0]}
+	if err := stream.Recv(m); err != nil || !slices.Equal(m.Whole, []int{offerFollows}) {
+		return err
+	}
+	var o offer
+	err := stream.Recv(&o)
+	in.offered(o)
+	m.Whole = nil
+	return err
+}
+
+// takeMore lets the source of a background copy go on, once the station has had time for the last bytes.
+func (r *copyReceiver) takeMore(ctx context.Context, stream *link.Stream, in *taker, bytes int) error {
 	if r.deadline.IsZero() {
 		return nil
+	} else if err := r.throttle.charge(ctx, bytes, r.host.Crunching); err != nil {
+		return err
 	}
-	err := r.throttle.charge(ctx, bytes, r.host.Crunching)
-	if receipt, due := window.stored(bytes); due && err == nil {
-		_ = stream.Send(receipt) // the source may have finished, and Recv reports any other failure
-	}
+	err := in.answer(func(held heldBits) { _ = stream.Queue(held) })
+	_ = stream.Flush() // the source may have finished, and Recv reports any other failure
 	return err
 }
 
@@ -342,21 +356,25 @@ func (r *copyReceiver) put(ctx context.Context, frames []chunk.Frame) error {
 var errNoBases = errors.New("it sent deltas without their bases")
 
 // adoptOrphans fetches the bases that the station lacks. It does if it has skipped a version, or got the old one in another form.
+// It nearly always has the bases of those, so it asks for whole chains only the second time.
 func (r *copyReceiver) adoptOrphans(ctx context.Context) error {
-	orphans, bases := r.orphans, map[chunk.Hash]bool{}
-	for _, f := range slices.Backward(orphans) {
-		bases[f.Base] = true
-		delete(bases, f.Hash.Stub()) // it is the base of a later one
-	}
-	if r.orphans, r.orphanBytes = nil, 0; len(bases) == 0 {
-		return nil
-	}
-	if err := r.ask(ctx, copyRequest{Bases: slices.Collect(maps.Keys(bases))}, func(copied) error { return nil }); err != nil {
-		return err
-	}
-	orphans, r.orphans, r.orphanBytes = append(orphans, r.orphans...), nil, 0
-	if err := r.put(ctx, orphans); err != nil || len(r.orphans) == 0 {
-		return err
+	for _, chains := range []bool{false, true} {
+		orphans, bases := r.orphans, map[chunk.Hash]bool{}
+		for _, f := range slices.Backward(orphans) {
+			bases[f.Base] = true
+			delete(bases, f.Hash.Stub()) // it is the base of a later one
+		}
+		if r.orphans, r.orphanBytes = nil, 0; len(bases) == 0 {
+			return nil
+		}
+		req := copyRequest{Bases: slices.Collect(maps.Keys(bases)), Chains: chains}
+		if err := r.ask(ctx, req, func(copied) error { return nil }); err != nil {
+			return err
+		}
+		orphans, r.orphans, r.orphanBytes = append(r.orphans, orphans...), nil, 0
+		if err := r.put(ctx, orphans); err != nil || len(r.orphans) == 0 {
+			return err
+		}
 	}
 	return errNoBases
 }

@@ -23,6 +23,9 @@ const maxBundledDeltas = 4 << 20
 // stepShortcut stands in the steps for a delta that is a shortcut. Other frames have a codec there.
 const stepShortcut = 5
 
+// StubSize is how many bytes of a hash its stub keeps.
+const StubSize = len(key{})
+
 // Stub returns as much of h as a store goes by when it looks for a base, and zeros for the rest.
 func (h Hash) Stub() (stub Hash) {
 	*(*key)(stub[:]) = keyOf(h)
