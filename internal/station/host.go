@@ -26,7 +26,7 @@ func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen()
 func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
-func (h host) Working() bool                 { return h.s.working() || h.s.scheduler.SteppedWithin(betweenSteps) }
+func (h host) Working() bool                 { return h.s.working() }
 func (h host) Crunching() bool               { return h.s.scheduler.SteppedWithin(oneStep) }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
@@ -84,12 +84,8 @@ func (h host) CopyRuns(ctx context.Context, runs []history.Info) {
 func (h host) Directory() *directory.Directory { return h.s.directory }
 func (h host) Custody() *custody.Custodian     { return h.s.custody }
 
-const (
-	// oneStep is longer than a step of large work takes.
-	oneStep = 50 * time.Millisecond
-	// betweenSteps bridges the waits for an upload's next block, and for the orders of an epoch's next stage.
-	betweenSteps = 750 * time.Millisecond
-)
+// oneStep is longer than a step of large work takes.
+const oneStep = 100 * time.Millisecond
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {

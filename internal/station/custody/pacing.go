@@ -18,9 +18,9 @@ const (
 	upkeepTurn = 10 * time.Millisecond
 	// upkeepRest is how many times as long as a step of upkeep took is then left to calls, if there are any.
 	upkeepRest = 4
-	// overdueRate is the bytes a second, for each processor, that overdue copies move while large work is running.
+	// busyRate is the bytes a second, for each processor, that copies move beside an upload, and overdue ones beside an epoch.
 	// With what the system spends on them, that takes about a third of a small machine.
-	overdueRate = 6 << 20
+	busyRate = 6 << 20
 )
 
 // pacer returns a function for one goroutine of upkeep to call often, and under
@@ -66,7 +66,7 @@ func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) err
 	return context.Cause(ctx)
 }
 
-// A throttle holds all of a station's copies together to overdueRate while the station is busy.
+// A throttle holds all of a station's copies together to busyRate while the station is busy.
 type throttle struct {
 	mu   sync.Mutex
 	free time.Time // when the bytes so far have had their time
@@ -78,7 +78,7 @@ func (t *throttle) charge(ctx context.Context, bytes int, busy func() bool) erro
 	if now := time.Now(); t.free.Before(now) || !busy() {
 		t.free = now
 	}
-	t.free = t.free.Add(time.Duration(bytes) * time.Second / time.Duration(op.Workers()*overdueRate))
+	t.free = t.free.Add(time.Duration(bytes) * time.Second / time.Duration(op.Workers()*busyRate))
 	wait := time.Until(t.free)
 	t.mu.Unlock()
 	return giveWayWhile(ctx, busy, wait)
