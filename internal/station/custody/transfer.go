@@ -34,7 +34,9 @@ const (
 	copyStall = 5 * time.Second
 	// hedgeAfter is how long a request may take beyond that time, before the other sources are tried. They may have their copies by then.
 	hedgeAfter = 10 * time.Second
-	// longestCopy bounds the second try, or a source that trickles would hold up all later copies. A repair pass takes over.
+	// That time starts again whenever whole segments of goodProgress bytes have come, as no other source would be quicker.
+	goodProgress = 2 << 20
+	// longestCopy bounds any try, or a source that trickles would hold up all later copies. A repair pass takes over.
 	longestCopy = 2 * time.Minute
 	// maxOrphanBytes bounds the deltas that wait in memory for their bases.
 	maxOrphanBytes = 2 << 20
@@ -45,7 +47,8 @@ const (
 type copyRequest struct {
 	Segments []wantedSegment `cbor:"1,keyasint,omitempty"`
 	Bases    []chunk.Hash    `cbor:"2,keyasint,omitempty"` // stubs, of deltas that were sent before
-	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first
+	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first; 0 if a job is waiting
+	Chains   bool            `cbor:"4,keyasint,omitempty"` // the bases of Bases are wanted too
 }
 
 // A wantedSegment leaves out the spans that the source can do without. For a few edits, they would be a fifth of the bytes.
@@ -184,14 +187,23 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	if err := cu.afterCalls(ctx, times.giveWay); err != nil {
 		return err
 	}
-	asking, cancel := context.WithTimeoutCause(ctx, max(time.Until(times.giveWay), 0)+times.limit, errSlowSource)
+	grace := func() time.Duration { return max(time.Until(times.giveWay), 0) }
+	asking, cancel := context.WithTimeoutCause(ctx, grace()+longestCopy, errSlowSource)
 	defer cancel()
+	asking, giveUp := context.WithCancelCause(asking)
+	defer giveUp(nil)
+	slow, bytes := time.AfterFunc(grace()+times.limit, func() { giveUp(errSlowSource) }), 0
+	defer slow.Stop()
 	asking, stop := cu.x.Health.UntilBenched(asking, source)
 	defer stop()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: times.giveWay}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans
 	err := r.ask(asking, copyRequest{Segments: wanted}, func(m copied) (err error) {
+		if bytes += len(m.Frames); bytes >= goodProgress && len(m.Whole) > 0 {
+			bytes = 0
+			slow.Reset(grace() + times.limit)
+		}
 		for _, i := range m.Whole {
 			if i < 0 || i >= len(wanted) || len(whole) == len(wanted) {
 				return wire.ErrMalformed
@@ -245,16 +257,19 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	defer stream.Close()
 	moved := func() { op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: r.frames}) }
 	stream.Watch(epoch.MovedInterval, moved)
-	req.GiveWay = max(time.Until(r.deadline), 0)
-	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
+	send, in := stream.CloseSend, taker{streams: &r.takers, renew: r.store.Renew}
+	defer in.close()
+	if !r.deadline.IsZero() {
+		send, req.GiveWay = stream.Flush, max(time.Until(r.deadline), 1)
+	}
+	if err := errors.Join(stream.Queue(req), send()); err != nil {
 		return err
 	}
 	m := spareMessages.Get().(*copied)
 	defer spareMessages.Put(m)
 	for {
-		*m = copied{Frames: m.Frames[:0]}
 		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall + r.x.Slack())
-		if err := stream.Recv(m); err == io.EOF {
+		if err := receive(stream, m, &in); err == io.EOF {
 			return nil
 		} else if stalled.Stop(); err != nil {
 			return err
@@ -262,16 +277,46 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if err := r.afterCalls(ctx, r.deadline); err != nil {
 			return err
 		}
+		before := r.frames
 		if err := r.unbundle(ctx, m.Frames); err != nil {
 			return err
 		}
+		in.arrived(r.frames-before, len(m.Frames))
 		if err := got(*m); err != nil {
 			return err
 		}
 		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
 			moved()
 		}
+		if err := r.takeMore(ctx, stream, &in, len(m.Frames)); err != nil {
+			return err
+		}
 	}
+}
+
+// receive reads the next message, and any offer that follows it.
+func receive(stream *link.Stream, m *copied, in *taker) error {
+	*m = copied{Frames: m.Frames[:0]}
+	if err := stream.Recv(m); err != nil || !slices.Equal(m.Whole, []int{offerFollows}) {
+		return err
+	}
+	var o offer
+	err := stream.Recv(&o)
+	in.offered(o)
+	m.Whole = nil
+	return err
+}
+
+// takeMore lets the source of a background copy go on, once the station has had time for the last bytes.
+func (r *copyReceiver) takeMore(ctx context.Context, stream *link.Stream, in *taker, bytes int) error {
+	if r.deadline.IsZero() {
+		return nil
+	} else if err := r.throttle.charge(ctx, bytes, r.host.Crunching); err != nil {
+		return err
+	}
+	err := in.answer(func(held heldBits) { _ = stream.Queue(held) })
+	_ = stream.Flush() // the source may have finished, and Recv reports any other failure
+	return err
 }
 
 var unbundlers = sync.Pool{New: func() any { return new(chunk.Unbundler) }}
@@ -311,21 +356,25 @@ func (r *copyReceiver) put(ctx context.Context, frames []chunk.Frame) error {
 var errNoBases = errors.New("it sent deltas without their bases")
 
 // adoptOrphans fetches the bases that the station lacks. It does if it has skipped a version, or got the old one in another form.
+// It nearly always has the bases of those, so it asks for whole chains only the second time.
 func (r *copyReceiver) adoptOrphans(ctx context.Context) error {
-	orphans, bases := r.orphans, map[chunk.Hash]bool{}
-	for _, f := range slices.Backward(orphans) {
-		bases[f.Base] = true
-		delete(bases, f.Hash.Stub()) // it is the base of a later one
-	}
-	if r.orphans, r.orphanBytes = nil, 0; len(bases) == 0 {
-		return nil
-	}
-	if err := r.ask(ctx, copyRequest{Bases: slices.Collect(maps.Keys(bases))}, func(copied) error { return nil }); err != nil {
-		return err
-	}
-	orphans, r.orphans, r.orphanBytes = append(orphans, r.orphans...), nil, 0
-	if err := r.put(ctx, orphans); err != nil || len(r.orphans) == 0 {
-		return err
+	for _, chains := range []bool{false, true} {
+		orphans, bases := r.orphans, map[chunk.Hash]bool{}
+		for _, f := range slices.Backward(orphans) {
+			bases[f.Base] = true
+			delete(bases, f.Hash.Stub()) // it is the base of a later one
+		}
+		if r.orphans, r.orphanBytes = nil, 0; len(bases) == 0 {
+			return nil
+		}
+		req := copyRequest{Bases: slices.Collect(maps.Keys(bases)), Chains: chains}
+		if err := r.ask(ctx, req, func(copied) error { return nil }); err != nil {
+			return err
+		}
+		orphans, r.orphans, r.orphanBytes = append(r.orphans, orphans...), nil, 0
+		if err := r.put(ctx, orphans); err != nil || len(r.orphans) == 0 {
+			return err
+		}
 	}
 	return errNoBases
 }
