@@ -98,6 +98,8 @@ type Host interface {
 	Working() bool
 	// Computing is Working, but leaves out the walks that it serves, as those may be upkeep.
 	Computing() bool
+	// Crunching reports whether an epoch or a large upload has used a processor in the last moment.
+	Crunching() bool
 	// Holds takes the heads of which this station holds its share.
 	Holds(heads []chunk.Hash)
 	// Replay has the shore make the lost segments of a root again, from an older root.
@@ -124,8 +126,11 @@ type Custodian struct {
 	woken     chan struct{} // of capacity one: a repair pass is wanted
 	inventory inventoryState
 	collector collector
+	shortcuts shortcuts
 	written   writtenLists
 	sealed    sealedBundles
+	takers    atomic.Int64 // the streams that share copyWindow
+	throttle  throttle
 	arrivals  arrivals
 	vouched   vouched
 	auditors  chan struct{} // bounds the segments being verified
