@@ -96,7 +96,10 @@ func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skippe
 			steps = n
 		}
 	}
-	u.stream.Watch(0, func() { reach(int(u.stream.Arrived() - before)) })
+	u.stream.Watch(0, func() {
+		u.Received.Store(u.stream.Arrived())
+		reach(int(u.stream.Arrived() - before))
+	})
 	if err := u.stream.Recv(&p); err != nil || p.Settled {
 		return c, p.Settled, err
 	}
@@ -108,7 +111,7 @@ func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skippe
 		p.Data = append(p.Data, rest.Data...)
 	}
 	u.step(1)
-	u.Received.Add(int64(len(p.Data)))
+	u.Received.Store(u.stream.Arrived())
 	if len(p.Data) == 0 {
 		c, err = chunk.GetOne(ctx, u.ib.store, h)
 	} else if c = chunk.New(p.Data); c.Hash != h || len(c.Data) > chunk.MaxSize {
