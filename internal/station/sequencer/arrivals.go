@@ -15,6 +15,9 @@ import (
 //
 // That wait is shorter than the epoch is likely to take, and counts from its oldest call. So a lone call doesn't
 // wait at all, nor does a queue that has built up behind another epoch. See journal/waiting-for-a-burst.md.
+//
+// The last uploads of a burst are worth more, as the epoch that takes them saves a whole other one. So an epoch that
+// would be cut waits once more, briefly, if no upload would then be left. Under a steady load some always would.
 
 const (
 	// An epoch may wait for leastWait, and stationWait more for each station, up to longestWait.
@@ -22,6 +25,8 @@ const (
 	leastWait   = time.Second
 	stationWait = 40 * time.Millisecond
 	longestWait = 12 * time.Second
+	// lastWait bounds the second wait.
+	lastWait = 3 * time.Second
 	// uploadSilence is how long an upload counts without news. It covers the time from its last byte to its offer.
 	uploadSilence = 3 * epoch.UploadInterval
 	// firstPace is about that of stations with one small core.
@@ -36,6 +41,7 @@ type arrivals struct {
 	uploads []upload
 	pace    time.Duration // of the last large epochs, for each edit that a station had; 0 before the first
 	waiting bool          // for some of the uploads
+	lastBy  epoch.Time    // when the wait for a burst's last ends; 0 until that has begun
 	lookAt  epoch.Time    // when to look again whether that is worth it
 }
 
@@ -87,10 +93,20 @@ func (s *Sequencer) awaitsUploads() bool {
 	}
 	longest := min(leastWait+time.Duration(s.Size())*stationWait, longestWait)
 	perStation := min(queued+s.editsDue(oldest.came+longest), s.largeEdits()) / uint64(max(s.Size(), 1))
-	until := oldest.came + min(longest, time.Duration(perStation)*cmp.Or(s.pace, firstPace)*2/3)
-	s.waiting = s.now < until && s.editsDue(until) > 0 && queued < s.largeEdits() && oldest.company == 0
-	s.lookAt = s.now + 2*epoch.TickInterval
+	worth := min(longest, time.Duration(perStation)*cmp.Or(s.pace, firstPace)*2/3)
+	until := oldest.came + worth
+	s.waiting = queued < s.largeEdits() && oldest.company == 0 && (s.now < until && s.editsDue(until) > 0 || s.awaitsLast(worth))
+	if s.lookAt = s.now + 2*epoch.TickInterval; !s.waiting {
+		s.lastBy = 0
+	}
 	return s.waiting
+}
+
+// awaitsLast reports whether the second wait would take some uploads, and leave none that ends soon after it.
+func (s *Sequencer) awaitsLast(worth time.Duration) bool {
+	s.lastBy = cmp.Or(s.lastBy, s.now+min(worth, lastWait))
+	due := s.editsDue(s.lastBy)
+	return s.now < s.lastBy && due > 0 && due == s.editsDue(s.lastBy+longestWait)
 }
 
 // editsDue adds up the uploads that should have ended by some time.
