@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/credit"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -30,7 +31,7 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		return Written{}, err
 	}
 	defer l.Close()
-	return l.commit(ctx, parent, false)
+	return l.commit(ctx, parent)
 }
 
 // Lines is the NDJSON edits and the message of a commit, which have been parsed, but not checked against any root.
@@ -39,6 +40,8 @@ type Lines struct {
 	message string
 	reads   atomic.Bool // a put reads nothing
 	release func()
+
+	collected bool // the parent's records are gone
 }
 
 // ReadLines parses the edits of a commit. The result must be closed.
@@ -82,17 +85,18 @@ func (l *Lines) Close() {
 func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
 	db := l.folder.db
 	if ref == "" {
-		return l.commit(ctx, nil, false)
+		return l.commit(ctx, nil)
 	}
 	named, parent, collected, err := db.ResolveParent(ctx, ref)
 	if err != nil {
 		return Written{}, err
 	}
-	w, err := l.commit(ctx, &parent, collected)
+	l.collected = collected
+	w, err := l.commit(ctx, &parent)
 	if err == nil {
 		db.NoteParent(named)
 	}
-	if err == nil && collected {
+	if err == nil && l.collected {
 		db.noteOnCollected(ctx, w.Root)
 	}
 	return w, err
@@ -100,16 +104,22 @@ func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
 
 // Fold checks the lines as a commit on parent would, and returns their edits, one for each id. collected is said of parent.
 func (l *Lines) Fold(ctx context.Context, parent history.Version, collected bool) (Edits, error) {
-	if err := l.prepare(ctx, &parent, collected); err != nil {
+	l.collected = collected
+	if err := l.prepare(ctx, &parent); err != nil {
 		return nil, err
 	}
 	return l.folder.in.each, l.folder.foldOn(ctx, parent)
 }
 
 // prepare readies the head for a commit on parent, and finds the version that the lines are to be checked against.
-func (l *Lines) prepare(ctx context.Context, parent *history.Version, collected bool) error {
+func (l *Lines) prepare(ctx context.Context, parent *history.Version) error {
 	f, db, reads := &l.folder, l.folder.db, l.reads.Load()
-	if collected || parent == nil && (reads || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+	if parent != nil && reads && !l.collected {
+		if err := l.findCollected(ctx, *parent); err != nil {
+			return err
+		}
+	}
+	if l.collected || parent == nil && (reads || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
 		if err := db.cfg.AwaitHead(ctx); err != nil {
 			return err
 		}
@@ -118,13 +128,13 @@ func (l *Lines) prepare(ctx context.Context, parent *history.Version, collected 
 		return nil
 	}
 	err := db.prepareParent(ctx, *parent, sync.OnceValue(func() error {
-		if collected {
+		if l.collected {
 			return nil // its edits are checked against the head
 		}
 		return f.try(ctx, *parent, reads)
 	}))
 	var trusted history.Version
-	if err == nil && collected {
+	if err == nil && l.collected {
 		trusted, l.release = db.HoldHead()
 		f.trusted, f.later, f.absent = &trusted, true, map[string]bool{}
 	} else if err == nil && !parent.IsSettled() && reads {
@@ -134,14 +144,29 @@ func (l *Lines) prepare(ctx context.Context, parent *history.Version, collected 
 	return err
 }
 
-func (l *Lines) commit(ctx context.Context, parent *history.Version, collected bool) (Written, error) {
-	if err := l.prepare(ctx, parent, collected); err != nil {
+// findCollected reads the lines' records at a settled root other than the head's. The stations may have collected it,
+// while a boat retains it and has none of those records.
+func (l *Lines) findCollected(ctx context.Context, parent history.Version) error {
+	f := &l.folder
+	if !parent.IsSettled() || slices.Contains(f.db.Head().Bases, parent.Bases[0]) {
+		return nil
+	}
+	defer f.db.Work()()
+	err := f.db.doubting(fetch.AsBestEffort(ctx, nil), func(ctx context.Context) error { return f.foldOn(ctx, parent) })
+	if f.folded, l.collected = false, errors.Is(err, ErrCollected); errors.Is(err, op.ErrUnreachable) {
+		return err
+	}
+	return nil // a bad line is refused later, once the root itself is checked
+}
+
+func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, error) {
+	if err := l.prepare(ctx, parent); err != nil {
 		return Written{}, err
 	}
 	f, db, message := &l.folder, l.folder.db, l.message
 	defer db.Work()()
 	w := Written{Lines: f.in.byID.Rows()}
-	if collected && l.reads.Load() { // even a search of commits that are all here may be too long to lock out puts
+	if l.collected && l.reads.Load() { // even a search of commits that are all here may be too long to lock out puts
 		if err := f.foldOn(ctx, *parent); err != nil {
 			return w, err
 		}

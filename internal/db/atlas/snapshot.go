@@ -49,8 +49,12 @@ func (s *Snapshot) Close() { s.view.close() }
 
 // States returns the states of the documents with the given keys, which must ascend: nil for one that was never
 // written. It fetches what the store lacks. Call it through [InPieces] or [EachKeys], as it refuses to hold too much.
-func (s *Snapshot) States(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
-	return s.view.states(ctx, keys)
+func (s *Snapshot) States(ctx context.Context, keys prolly.Keys) (states []record.State, err error) {
+	err = s.view.db.doubting(ctx, func(ctx context.Context) (err error) {
+		states, err = s.view.states(ctx, keys)
+		return err
+	})
+	return states, err
 }
 
 // HeldStates is States for a store that may lack some of the records. It fetches nothing, and says which it could read.

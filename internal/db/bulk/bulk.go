@@ -8,6 +8,7 @@ import (
 	"context"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -49,18 +50,19 @@ type correction struct {
 
 // run has plan work out a correction's edits, and commits them. It commits even none, so that a revert of the root
 // that it returns never undoes another command.
-func run(ctx context.Context, db *atlas.DB, o Options, plan func(*correction) error) (Result, error) {
+func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context, *correction) error) (Result, error) {
 	if err := db.MayWrite(o.Message); err != nil && !o.DryRun {
 		return Result{}, err
 	}
 	defer db.Work()()
-	root, release, err := db.ResolveToRead(ctx, o.Parent)
+	trees := fetch.AsBestEffort(ctx, nil)
+	root, release, err := db.ResolveToRead(trees, o.Parent)
 	defer release()
 	if err != nil {
 		return Result{}, err
 	}
 	c := &correction{Options: o, version: root.Version, result: Result{Root: root.Hash}}
-	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(c) }
+	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(trees, c) }
 	if o.DryRun {
 		err = edits(func(record.Edit) error { return nil })
 		return c.result, err
@@ -87,7 +89,7 @@ func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Resul
 
 func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 	edit func(*correction, []byte, record.State) error) (Result, error) {
-	return run(ctx, db, o, func(c *correction) error {
+	return run(ctx, db, o, func(ctx context.Context, c *correction) error {
 		_, err := db.Query(ctx, c.version, atlas.Query{Filter: f}, func(key []byte, state record.State) error {
 			c.result.Records++
 			return edit(c, index.ID(key), state)

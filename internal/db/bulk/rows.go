@@ -25,7 +25,7 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, untyped bool,
 	if err := in.Read(ctx, rows, parseRow); err != nil {
 		return Result{}, err
 	}
-	return run(ctx, db, o, func(c *correction) error {
+	return run(ctx, db, o, func(ctx context.Context, c *correction) error {
 		snapshot, err := db.Snapshot(ctx, c.version, atlas.SnapshotOptions{})
 		if err != nil {
 			return err

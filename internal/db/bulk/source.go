@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -65,6 +66,7 @@ func (p patches) checkAgainst(ctx context.Context, db *atlas.DB, source string, 
 }
 
 func statesAt(ctx context.Context, db *atlas.DB, name string, keys prolly.Keys) ([]record.State, error) {
+	ctx = fetch.AsBestEffort(ctx, nil)
 	root, release, err := db.ResolveToRead(ctx, name)
 	defer release()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -119,6 +120,9 @@ func (r *reader) readWhole(ctx context.Context, keys prolly.Keys, places []int, 
 	}
 	var states [roots][]record.State
 	for root, s := range r.snapshots {
+		if root == now { // that the earlier ones are collected says nothing of the head
+			ctx = fetch.AsBestEffort(ctx, nil)
+		}
 		var err error
 		if states[root], err = s.States(ctx, keysAt(keys, places)); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/credit"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -108,7 +109,8 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	defer r.reader.close()
 	defer r.edits.Close()
 	r.writer = r.edits.NewWriter()
-	if err := cmp.Or(r.undoAll(ctx), r.writer.Close()); err != nil {
+	trees := fetch.AsBestEffort(ctx, nil) // the root before the target may be collected
+	if err := cmp.Or(r.undoAll(trees), r.writer.Close()); err != nil {
 		return Result{}, err
 	}
 	if r.result.Records == 0 && r.result.OutOfReach > 0 {
@@ -117,7 +119,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	if err := atlas.Unconfirmed(r.deleted, 0); err != nil {
 		return Result{}, err
 	}
-	return r.commit(r.reader.context(ctx))
+	return r.commit(fetch.AsBestEffort(r.reader.context(ctx), nil)) // commits are never collected
 }
 
 // undoAll goes through the target's records, as many at a time as one lookup takes.
