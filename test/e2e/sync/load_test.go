@@ -1,8 +1,11 @@
 package sync_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	. "tidewater"
@@ -12,6 +15,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	. "tidewater/test/harness"
 )
 
@@ -37,6 +41,18 @@ func occupy(t *testing.T, f *Fleet, stations []*TestPeer) {
 	}
 }
 
+// beforeABusyStation returns a boat with pending edits, and the two stations besides the sequencer. It will call the first.
+func beforeABusyStation(t *testing.T, edits, busy int) (boat *TestPeer, others []*TestPeer) {
+	f := NewFleet(t, 3, 10)
+	sequencer := f.Stations[0].Core().WorkingStation().Sequencer()
+	others = slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return s.Core().Self.ID() == sequencer })
+	boat = f.Join("boat")
+	boat.MustCommit(marks(edits, 1, "1")...)
+	occupy(t, f, others[:busy])
+	Must(boat.Core().Node.Nearest(Patient, func(id member.ID) bool { return id != others[0].Core().Self.ID() }))
+	return boat, others
+}
+
 func TestABusyStationSendsALargeCallOn(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -50,13 +66,8 @@ func TestABusyStationSendsALargeCallOn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := NewFleet(t, 3, 10)
-			sequencer := f.Stations[0].Core().WorkingStation().Sequencer()
-			others := slices.DeleteFunc(slices.Clone(f.Stations), func(s *TestPeer) bool { return s.Core().Self.ID() == sequencer })
-			boat, want, with := f.Join("boat"), others[0].Core().Self.ID(), ""
-			boat.MustCommit(marks(c.edits, 1, "1")...)
-			occupy(t, f, others[:c.busy])
-			Must(boat.Core().Node.Nearest(Patient, func(id member.ID) bool { return id != want }))
+			boat, others := beforeABusyStation(t, c.edits, c.busy)
+			want, with := others[0].Core().Self.ID(), ""
 			if c.named {
 				with = others[0].Addr()
 			} else if c.moves {
@@ -64,6 +75,68 @@ func TestABusyStationSendsALargeCallOn(t *testing.T) {
 			}
 			if r := boat.SyncWith(with); r.Peer != want.String() || !r.Settled || r.Edits != int64(c.edits) {
 				t.Errorf("the sync should end at %s, and reports %+v", want, r)
+			}
+		})
+	}
+}
+
+func TestACallThatIsSentOnOutlivesItsBookedStation(t *testing.T) {
+	t.Parallel()
+	const edits = 33_000
+	for name, strike := range map[string]func(t *testing.T, booked *TestPeer, struck *atomic.Bool){
+		"silent_when_dialled": func(t *testing.T, booked *TestPeer, struck *atomic.Bool) {
+			link.HandleCall(booked.Core().Node, link.Method{Name: "book"}, func(context.Context, member.Member, any) (bool, error) {
+				if !struck.Swap(true) {
+					booked.Gate.Paused.Lock()
+					t.Cleanup(booked.Gate.Paused.Unlock)
+				}
+				return true, nil
+			})
+		},
+		"cut_off_once_called": func(_ *testing.T, booked *TestPeer, struck *atomic.Bool) {
+			booked.Core().Node.Handle(exchange.SyncMethod, func(context.Context, *link.Stream) error {
+				struck.Store(true)
+				booked.Gate.SetShut(true)
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			boat, others := beforeABusyStation(t, edits, 1)
+			var struck atomic.Bool
+			strike(t, others[1], &struck)
+			r := boat.MustSync()
+			if !struck.Load() || r.Peer == others[1].Core().Self.ID().String() || !r.Settled || r.Edits != edits || len(boat.All(r.Root)) != edits {
+				t.Errorf("the sync reports %+v (struck: %t)", r, struck.Load())
+			}
+		})
+	}
+}
+
+func TestABoatCountsTheConflictsThatItsStationFailsTo(t *testing.T) {
+	t.Parallel()
+	const conflicts = 300
+	for name, end := range map[string]func(context.Context) error{
+		"fails":        func(context.Context) error { return op.Unreachable("a custodian is down") },
+		"ends_early":   func(context.Context) error { return nil },
+		"falls_silent": func(ctx context.Context) error { <-ctx.Done(); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 7)
+			var asked atomic.Bool
+			f.Stations[0].Core().Node.Handle(link.Method{Name: "conflicts", Least: member.Boat}, func(ctx context.Context, s *link.Stream) error {
+				asked.Store(true)
+				return errors.Join(s.Recv(new(exchange.ConflictQuery)), s.Send(exchange.ConflictCount{Count: 7, IDs: []string{"r000000"}}), end(ctx))
+			})
+			boat, rival := f.Join("boat"), f.Join("boat")
+			boat.MustCommit(marks(conflicts, 1, "1")...)
+			rival.MustCommit(marks(conflicts, 1, "2")...)
+			rival.MustSync()
+			r := boat.MustSync()
+			if !asked.Load() || r.Conflicts != conflicts || len(r.ConflictIDs) != 100 || r.ConflictIDs[99] != "r000099" {
+				t.Errorf("the sync reports %+v (asked: %t)", r, asked.Load())
 			}
 		})
 	}
@@ -114,6 +187,11 @@ func TestACountOfConflictsIsWholeOrFails(t *testing.T) {
 	boat.Core().DB.Suspect(Patient, &all, parts)
 	q := exchange.ConflictQuery{Root: Must(boat.Core().Boat.Sync(Patient, member.ID{}, false)).Root, Since: all.Since, Select: all.Selection()}
 	f.AwaitCopies()
+	asStation := q
+	asStation.Segment = new(prolly.Subtree)
+	if _, _, err := boat.Core().Exchange.CountConflicts(Patient, f.Stations[0].Core().Self.ID(), asStation); !errors.Is(err, ErrBadInput) {
+		t.Errorf("a boat has named a segment of its own making: %v", err)
+	}
 	for down, station := range f.Stations[1:] {
 		Stop(station)
 		count, _, err := boat.Core().Exchange.CountConflicts(Patient, f.Stations[0].Core().Self.ID(), q)
