@@ -78,10 +78,14 @@ func FuzzDelta(f *testing.F) {
 	r := seeded(1)
 	leaf := testLeaf(r, 4)
 	next := edited(r, leaf)
-	f.Add(leaf.Data, next.Data)
-	f.Add(leaf.Data, Pack(next, leaf).Body)
-	f.Add(make([]byte, 40), make([]byte, 200))
-	f.Add([]byte{}, []byte{})
+	for i, seed := range [][2][]byte{
+		{leaf.Data, next.Data}, {leaf.Data, Pack(next, leaf).Body}, {make([]byte, 40), make([]byte, 200)}, {{}, {}},
+	} {
+		if _, ok := appendDelta(nil, seed[0], seed[1], math.MaxInt32/2); !ok {
+			f.Errorf("the search gives up on seed %d", i)
+		}
+		f.Add(seed[0], seed[1])
+	}
 	f.Fuzz(func(t *testing.T, base, target []byte) {
 		applyDelta(nil, base, target)
 		delta, ok := appendDelta(nil, base, target, math.MaxInt32/2)
