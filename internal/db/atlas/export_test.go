@@ -77,7 +77,8 @@ func (in Inside) CommitOnCollected(ctx context.Context, edits io.Reader, parent 
 		return Written{}, err
 	}
 	defer l.Close()
-	return l.commit(ctx, &parent, true)
+	l.collected = true
+	return l.commit(ctx, &parent)
 }
 
 // CommitOn is Commit on the root that ref stands for.
