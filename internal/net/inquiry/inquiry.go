@@ -87,9 +87,9 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 // only other boats are in reach, or if the station says that it can't.
 func (g *gathering) throughRelay(ctx context.Context, v *verdict, p patience) error {
 	req, furthest := Request{Question: g.question, Silence: p.silence}, int64(0)
-	return exchange.Retry(ctx, "ask the stations", func(ctx context.Context, advanced func()) (bool, error) {
+	err := exchange.Retry(ctx, "ask the stations", func(ctx context.Context, advanced func()) (bool, error) {
 		triedStation := false
-		return g.x.ViaStation(ctx, func(to link.Target, station bool) (bool, error) {
+		done, err := g.x.ViaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			if !station {
 				return !triedStation, nil
 			}
@@ -115,8 +115,19 @@ func (g *gathering) throughRelay(ctx context.Context, v *verdict, p patience) er
 			}
 			return err == errStandstill, err
 		})
+		if done && err == nil && !v.isWhole() {
+			err = errIncomplete
+		}
+		return done, err
 	})
+	if err == errIncomplete {
+		return nil
+	}
+	return err
 }
+
+// errIncomplete ends a wait for the relay so that the time since its last progress stays on the command's clock.
+var errIncomplete = errors.New("the relay has no more to say")
 
 var errUnconvincing = errors.New("the relay has passed on a statement that this peer can't take")
 
@@ -140,12 +151,11 @@ func (g *gathering) directly(ctx context.Context, v *verdict) error {
 	waiting, watchdog := op.Wait(ctx)
 	defer watchdog.End()
 	g.advanced, g.silence = watchdog.Advanced, g.silence+g.x.Slack()
-	before := len(v.answered)
 	g.gather(waiting, v.answered, func(o opened) { v.add(o.Content) })
 	if waiting.Err() != nil && !v.isWhole() {
 		return cmp.Or(context.Cause(ctx), op.Unreachable("could not ask the custodians in time"))
-	} else if len(v.answered) == before {
-		watchdog.GiveUp()
+	} else if len(v.answered) < len(g.segments) {
+		watchdog.GiveUp() // the time since the last answer is lost
 	}
 	return nil
 }
