@@ -4,6 +4,8 @@ import (
 	"math"
 	"reflect"
 	"testing"
+
+	"tidewater/test/knownbug"
 )
 
 func fleetOf26(segments int) config {
@@ -19,17 +21,30 @@ func playCleanly(t *testing.T, c config, s scenario, calls, seeds int) map[strin
 	return runs
 }
 
-// The figures are the means of the five runs in docs/scale.md. The costs were fitted to the run on 250 stations, and not to these.
-func TestTheModelIsNearWhatRealStationsDid(t *testing.T) {
-	t.Parallel()
+// expectNear plays a burst on 26 stations. The costs were fitted to the run on 250, and not to these.
+func expectNear(t *testing.T, figures map[string]float64) map[string][]float64 {
 	c := fleetOf26(4900)
 	c.bursts, c.costs, c.design = 1, fittedCosts, fittedDesign
 	runs := playCleanly(t, c, bursts, 10, 3)
-	for figure, real := range map[string]float64{"survey p50": 30.3, "p99": 44, "small p99": 4.8, "MB a burst": 195} {
+	for figure, real := range figures {
 		if got := mean(runs[figure]); math.Abs(got/real-1) > 0.25 {
 			t.Errorf("%s is %.1f, and was %.1f on real stations", figure, got, real)
 		}
 	}
+	return runs
+}
+
+func TestKnownBugTheModelOverstatesAStationsCPU(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `own CPU a burst is 1[6-9]\.`, func(t *testing.T) {
+		expectNear(t, map[string]float64{"own CPU a burst": 13}) // the mean of three runs at d110210
+	})
+}
+
+// The first three figures are the means of the five runs in docs/scale.md, and the others those of three at d110210.
+func TestTheModelIsNearWhatRealStationsDid(t *testing.T) {
+	t.Parallel()
+	runs := expectNear(t, map[string]float64{"survey p50": 30.3, "p99": 44, "small p99": 4.8, "small p50": 3.7, "MB a burst": 195})
 	if lag := mean(runs["longest lag"]); lag > 60 {
 		t.Errorf("a burst's copies are not made before the next: they lag by %.0f s", lag)
 	}
