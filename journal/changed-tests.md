@@ -401,3 +401,18 @@ That reader changed two, which another has yet to read.
 - `noteContest` wants an import that has the field, and that it or the put is old. It still doesn't say when a contest is due, or that it settles. The importer's tests do.
 - `TestRevertAtSea/twice`, `/import_twice` and the sequence `the_same_revert_at_sea_finds_nothing_left_of_what_it_withdrew` want the row
   [listed](bugs/corrections-and-files-tried-afresh.md), and still no edit and no count of records that wait for port.
+
+## A second reading of the last changes
+The reader wrote none of them.
+
+| Test | As strict as before? |
+|---|---|
+| `TestABoatCannotActAsAStation`, with `conflicts` open | Yes. The method is new, and only reads what a boat may fetch. But nothing tested that only a station may name a segment to it. `TestACountOfConflictsIsWholeOrFails` does |
+| `FuzzDelta` | **No.** The search had its budget before, so a fuzzer's input may rightly use it up. But the four seeds were excused too, and one of them gives up if the budget is 0. They must give a delta again, and the test fails with that budget |
+| The oracle's `noteContest` | Stricter than its first form, by two conditions. It still accepts any unreturned commit that only unsets such fields, as the model doesn't say when a contest is due |
+| `TestRevertAtSea/twice`, `/import_twice`, and their sequence | Yes. Lists and edits are compared exactly, and the count of records that wait for port must still be 0. [The API](../docs/http.md#undoing) says so |
+| `TestTheModelIsNearWhatRealStationsDid` | **No.** Its times are held to a build of the modelled design, which is better. But it dropped the median small call and a station's CPU. The first holds, and is back. The second fails, with 18.5 s for 13, and is `TestKnownBugTheModelOverstatesAStationsCPU`. The model was not fitted again |
+| The tests of covers and grids | Yes. Each malformed cover has its like in the new coding, and the bit masks name the same cells. Joined spans are merged before they are compared, as they come cell by cell. Each cover's cells are checked, where only their union was |
+| `TestALongPlanIsStoredInPiecesAndReadBack` | Stricter: the short plan is read back too, and its bytes are bounded |
+| The mutants `replay-nothing`, `early-hand-over` and "a replay doesn't trouble with one segment" | Yes. Each makes the same mistake in the line that replaced its own. So do `cut-answer-short` and `skip-copies`. They were read, and not run |
+| `bench portcall --fault`, for `--kill` | Yes. `kill`, `vanish` and `:sequencer` give the four old cases. A fault that comes after the calls is still an error, and so is a station that ends by itself. It strikes when half of the uploads have ended, and not at a computed time, so its figures don't compare with those of `--kill` |

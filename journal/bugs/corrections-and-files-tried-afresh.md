@@ -35,6 +35,16 @@ Of the oracle's seeds 5000 to 5299, 5172 and 5231 fail, and their shrunk histori
 so the ledger takes the revert of any old commit of its member for that of an import (`overtake`). A row that was only seen is then in doubt, and is written again.
 Trusting the old log to know every old import would mend it, but would leave a row out in silence where that log is lost.
 
+## A revert after a collection
 Of seeds 6000 to 6199, 6150 failed. After every peer had collected, the station's revert of a boat's commit waited out its whole timeout
-for a chunk, where it should succeed or say "collected". The cause was not found. The history fails by chance: in 7 of up to 30 replays, and in 1 of 30 at `d119d5db`.
+for a chunk, where it should succeed or say "collected". The history failed by chance: in 7 of up to 30 replays, and in 1 of 30 at `d119d5db`.
 `go test ./test/oracle -run Sequences -sequences testdata/seed-6150.txt -count 30` plays it.
+
+**Cause.** Four dumps of the stuck revert all had it fetching the records of a root. A collected root is still read while a boat in reach
+retains it, although that boat may have none of its records. A query then becomes a best-effort read, which ends once all have denied having more.
+No write but `resolve` did. So `update`, `delete FILTERS`, `import --update` and a patch waited too, when given such a `--root`.
+Why the history failed more often than before was not traced.
+
+**Fix.** They all read as a query does, and say "collected". A patch is checked against the head instead, as it is when no boat retains its parent.
+For that, a commit on an older settled root reads its records once more. The head and the commits are never read in that way, as the collection of another root
+says nothing of them. `TestAWriteThatReadsACollectedRootEndsOnceAllHaveDeniedItsRecords` fails without the fix.
