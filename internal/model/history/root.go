@@ -126,6 +126,21 @@ func (r Root) Tip(ctx context.Context, src chunk.Source, w record.Writer) (Tip, 
 	return decodeTip(w[:], value)
 }
 
+// Tips is Tip for many writers, and returns them in order.
+func (r Root) Tips(ctx context.Context, src chunk.Source, writers []record.Writer) ([]Tip, error) {
+	writers = slices.Compact(slices.SortedFunc(slices.Values(writers), compareWriters))
+	tips, keys := make([]Tip, len(writers)), make(prolly.Keys, len(writers))
+	for i := range writers {
+		tips[i].Writer, keys[i] = writers[i], writers[i][:]
+	}
+	return tips, prolly.Scan(ctx, src, Tree(r.Log), keys, func(key, value []byte) (err error) {
+		if i, wanted := slices.BinarySearchFunc(keys, key, bytes.Compare); wanted {
+			tips[i], err = decodeTip(key, value)
+		}
+		return err
+	})
+}
+
 // NewestWriters returns the tips of the last n writers in r's log, last first. A writer's name starts with its day.
 func (r Root) NewestWriters(ctx context.Context, src chunk.Source, n int) (tips []Tip, err error) {
 	_, readErr := prolly.Backward(ctx, src, prolly.Subtree{Hash: r.Log}, func(key, value []byte) bool {
@@ -146,6 +161,31 @@ func (r Root) CheckLog(ctx context.Context, src chunk.Source) error {
 		return err
 	}
 	return DiffChains(ctx, src, Root{}, r, func(_, _ Chain) error { return nil })
+}
+
+// mostChecked is the bytes of changed entries that CheckLogBeside holds: those of 20,000 writers.
+const mostChecked = 1 << 20
+
+// CheckLogBeside is CheckLog, but reads only what differs from a sound root's log if that is little. Editing
+// a log gives a log, so r's is one if those edits lead to it.
+func (r Root) CheckLogBeside(ctx context.Context, src chunk.Source, sound Root) error {
+	var changes []prolly.Change
+	size := 0
+	err := prolly.Diff(ctx, src, Tree(sound.Log), Tree(r.Log), nil, func(key, _, value []byte) error {
+		if size += len(key) + len(value); size > mostChecked {
+			return errStop
+		}
+		changes = append(changes, prolly.Change{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		return nil
+	})
+	if err != nil && err != errStop {
+		return err
+	} else if err == nil {
+		if log, err := sound.editLog(ctx, src, new(chunk.Memory), nil, changes); err == nil && log == r.Log {
+			return DiffChains(ctx, src, sound, r, func(_, _ Chain) error { return nil })
+		}
+	}
+	return r.CheckLog(ctx, src)
 }
 
 // DiffLogs calls f for each writer whose tips in a and b differ. It costs the
