@@ -92,6 +92,24 @@ func (p *process) among(n int) finder {
 	}
 }
 
+// shareOf lists the segments of a root that are in the process's custody.
+func (p *process) shareOf(root history.Root) []*item {
+	top := p.w.model.byHash[root.Hash]
+	if top.shares == nil {
+		top.shares = map[*roster]map[member.ID][]*item{}
+	}
+	if top.shares[p.roster] == nil {
+		shares := map[member.ID][]*item{}
+		for _, it := range p.w.segmentsOf(root) {
+			for _, id := range p.roster.custodiansOf(it) {
+				shares[id] = append(shares[id], it)
+			}
+		}
+		top.shares[p.roster] = shares
+	}
+	return top.shares[p.roster][p.id]
+}
+
 // lacking lists what the disk lacks of its share of some roots.
 func (p *process) lacking(roots ...history.Root) (items []*item) {
 	for _, root := range roots {
@@ -99,8 +117,8 @@ func (p *process) lacking(roots ...history.Root) (items []*item) {
 			continue
 		}
 		whole := true
-		for _, it := range p.w.segmentsOf(root) {
-			if slices.Contains(p.roster.custodiansOf(it), p.id) && !p.has(it) {
+		for _, it := range p.shareOf(root) {
+			if !p.has(it) {
 				if whole = false; !slices.Contains(items, it) {
 					items = append(items, it)
 				}

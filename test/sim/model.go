@@ -1,13 +1,13 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
 	"maps"
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -70,6 +70,8 @@ type item struct {
 
 	roster     *roster // by which its custodians were last worked out
 	custodians []member.ID
+
+	shares map[*roster]map[member.ID][]*item // of a root, once they have been asked for
 }
 
 type entry struct {
@@ -256,7 +258,7 @@ func compareEntries(a, b entry) int { return cmp.Compare(a.key, b.key) }
 // lookUp returns a key's value in a root, or 0.
 func (m *model) lookUp(root history.Root, key string) uint64 {
 	segments := m.tops[root.Top]
-	if seg := segments[spanAt(segments, key, func(s prolly.Subtree) prolly.Span { return s.Span })]; !seg.Hash.IsZero() {
+	if seg := segments[segmentAt(segments, key)]; !seg.Hash.IsZero() {
 		entries := m.byHash[seg.Hash].entries
 		if i, ok := slices.BinarySearchFunc(entries, entry{key: key}, compareEntries); ok {
 			return entries[i].value
@@ -266,18 +268,22 @@ func (m *model) lookUp(root history.Root, key string) uint64 {
 }
 
 // spanAt returns the place in a sorted list of the span that holds a key, or -1.
-func spanAt[T any](list []T, key string, span func(T) prolly.Span) int {
-	i, found := slices.BinarySearchFunc(list, []byte(key), func(x T, key []byte) int { return bytes.Compare(span(x).Lo, key) })
-	if found {
+func spanAt[T any](list []T, key string, span func(*T) *prolly.Span) int {
+	i := sort.Search(len(list), func(i int) bool { return string(span(&list[i]).Lo) >= key })
+	if i < len(list) && string(span(&list[i]).Lo) == key {
 		return i
-	} else if i > 0 && span(list[i-1]).Contains([]byte(key)) {
+	} else if i > 0 && span(&list[i-1]).Contains([]byte(key)) {
 		return i - 1
 	}
 	return -1
 }
 
 func taskAt(tasks []prolly.Task, key string) int {
-	return spanAt(tasks, key, func(t prolly.Task) prolly.Span { return t.Span })
+	return spanAt(tasks, key, func(t *prolly.Task) *prolly.Span { return &t.Span })
+}
+
+func segmentAt(segments []prolly.Subtree, key string) int {
+	return spanAt(segments, key, func(s *prolly.Subtree) *prolly.Span { return &s.Span })
 }
 
 // sort returns the edits of some runs in order, and the anchors among them.

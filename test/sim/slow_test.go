@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,10 +67,19 @@ func documentsOf(w *world, call, n int) (docs []int) {
 
 func everywhere(*station) bool { return true }
 
+// usualTimes has the slowest small and large calls of a rush with no fault, by the fleet's size and the site that doesn't count.
+var usualTimes sync.Map
+
 // checkCost strikes at five moments of a rush. A boat leaves a benched station, which the simulator's don't. So only the calls at other sites count.
 func checkCost(t *testing.T, stations, victim int, fault func(*world, *station) func(), mostSmall, mostLarge time.Duration) {
 	c, elsewhere := config{seed: 1, stations: stations}, func(st *station) bool { return st.number%sites != victim%sites }
-	_, usualSmall, usualLarge := rush(t, c, func(*world) {}, elsewhere)
+	key := [2]int{stations, victim % sites}
+	usual, known := usualTimes.Load(key)
+	if !known {
+		_, small, large := rush(t, c, func(*world) {}, elsewhere)
+		usual, _ = usualTimes.LoadOrStore(key, [2]time.Duration{small, large})
+	}
+	usualSmall, usualLarge := usual.([2]time.Duration)[0], usual.([2]time.Duration)[1]
 	var smalls, larges []time.Duration
 	for _, share := range []float64{0.05, 0.25, 0.45, 0.65, 0.85} {
 		strike := func(w *world) {

@@ -107,9 +107,7 @@ func (m *model) divide(a epoch.Divide) (d epoch.Divided, inline []row) {
 // tasks cuts the touched segments of a root at the anchors that come, and joins them at those that go.
 func (m *model) tasks(base history.Root, rows []row, added, removed [][]byte) (tasks []prolly.Task) {
 	segments := m.tops[base.Top]
-	at := func(key string) int {
-		return spanAt(segments, key, func(s prolly.Subtree) prolly.Span { return s.Span })
-	}
+	at := func(key string) int { return segmentAt(segments, key) }
 	touched, gone, cuts := make([]bool, len(segments)), make([]bool, len(segments)), map[int][][]byte{}
 	for _, r := range rows {
 		touched[at(r.key)] = true

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -76,7 +75,7 @@ func (w *world) station(id member.ID) *station { return w.fleet[numberOf(id)] }
 // after has something happen later. Things that are due together happen in the order in which they were posted.
 func (w *world) after(d time.Duration, f func()) {
 	w.posted++
-	heap.Push(&w.agenda, appointment{w.now + d, w.posted, f})
+	w.agenda.push(appointment{w.now + d, w.posted, f})
 }
 
 // runUntil goes on until a condition holds, which it tests ten times a second, and reports whether it did so in time.
@@ -92,7 +91,7 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 func (w *world) run(d time.Duration) {
 	end := w.now + d
 	for len(w.agenda) > 0 && w.agenda[0].at <= end {
-		next := heap.Pop(&w.agenda).(appointment)
+		next := w.agenda.pop()
 		w.now = next.at
 		next.do()
 	}
@@ -133,18 +132,36 @@ type appointment struct {
 	do    func()
 }
 
-type agenda []appointment
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(x any)   { *a = append(*a, x.(appointment)) }
-
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+func (a appointment) before(b appointment) bool {
+	return a.at < b.at || a.at == b.at && a.order < b.order
 }
 
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
+// An agenda is a binary heap. With container/heap, which allocates for each entry, it took a tenth of a run.
+type agenda []appointment
+
+func (a *agenda) push(x appointment) {
+	*a = append(*a, x)
+	a.raise(len(*a)-1, x)
+}
+
+// raise puts x in the free place i, or as far above that as it belongs.
+func (a agenda) raise(i int, x appointment) {
+	for ; i > 0 && x.before(a[(i-1)/2]); i = (i - 1) / 2 {
+		a[i] = a[(i-1)/2]
+	}
+	a[i] = x
+}
+
+func (a *agenda) pop() appointment {
+	h := *a
+	first, last, free := h[0], len(h)-1, 0
+	for child := 1; child < last; child = 2*free + 1 {
+		if child+1 < last && h[child+1].before(h[child]) {
+			child++
+		}
+		h[free], free = h[child], child
+	}
+	h.raise(free, h[last])
+	*a = h[:last]
+	return first
 }
