@@ -34,7 +34,7 @@ func checkMigrated(t *testing.T, r recordedImports, station, boat *peer) {
 
 func TestMigrationThatIsCutShortIsDoneAgain(t *testing.T) {
 	t.Parallel()
-	binary := compile(t)
+	binary := thisBuild(t)
 	for n := int64(1); !t.Failed(); n++ {
 		var r recordedImports
 		station, boat := pairIn(t, binary, unpack(t, importsArchive, &r))
@@ -55,7 +55,7 @@ func TestMigrationThatIsCutShortIsDoneAgain(t *testing.T) {
 func TestMigrationNeedsNoFreeBlock(t *testing.T) {
 	t.Parallel()
 	var r recordedImports
-	station, boat := pairIn(t, compile(t), unpack(t, importsArchive, &r))
+	station, boat := pairIn(t, thisBuild(t), unpack(t, importsArchive, &r))
 	full := &harness.BrimmingDisk{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
 		if o.Kind == errorfs.OpFileWrite || o.Kind == errorfs.OpFileWriteAt || o.Kind == errorfs.OpFilePreallocate {
 			return syscall.ENOSPC

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,12 +20,21 @@ import (
 	"tidewater"
 )
 
-// compile builds the command, with flags for go build.
-func compile(t *testing.T, flags ...string) string {
-	binary := filepath.Join(t.TempDir(), "tidewater")
+// buildCommand compiles the command, with flags for go build.
+func buildCommand(dir string, flags ...string) (string, error) {
+	binary := filepath.Join(dir, "tidewater")
 	if out, err := exec.Command("go", slices.Concat([]string{"build", "-o", binary}, flags, []string{"tidewater/cmd/tidewater"})...).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+		return "", fmt.Errorf("%w\n%s", err, out)
 	}
+	return binary, nil
+}
+
+var buildOnce = sync.OnceValues(func() (string, error) { return buildCommand(buildDir) })
+
+// thisBuild returns the command as it is in this source.
+func thisBuild(t *testing.T) string {
+	binary, err := buildOnce()
+	check(t, err)
 	return binary
 }
 

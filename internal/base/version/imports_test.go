@@ -140,7 +140,7 @@ func TestGoldenImports(t *testing.T) {
 	if *folder5 != "" {
 		writeImportFolders(t, *folder5)
 	}
-	binary := compile(t)
+	binary := thisBuild(t)
 	for name, test := range map[string]func(*testing.T, recordedImports, *peer, *peer){
 		"pending_commits": carriesOn, "rows_at_sea": remembersRows, "reverts": revertsOldImports,
 		"put_during_the_voyage": contestsRemovedField,

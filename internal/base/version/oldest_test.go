@@ -24,7 +24,7 @@ func TestEarlierProtocolsAreRefused(t *testing.T) {
 func TestOutdatedBoatKeepsItsCommits(t *testing.T) {
 	t.Parallel()
 	later := laterBuild(t, "Folder", "Protocol", "OldestProtocol", "Shore", "Socket")
-	station, boat := pairIn(t, compile(t), t.TempDir())
+	station, boat := pairIn(t, thisBuild(t), t.TempDir())
 	station.must("init")
 	station.serve()
 	boat.must("join", station.must("invite", "--role", "boat"), "--peer", station.addr)

@@ -80,7 +80,7 @@ func unpack(t *testing.T, name string, r any) (dir string) {
 // Every build must open the folders of every earlier version, and carry on with them.
 func TestGoldenFolders(t *testing.T) {
 	t.Parallel()
-	binary := compile(t)
+	binary := thisBuild(t)
 	if *writer != "" {
 		writeFolders(t, *writer, "testdata/folder-of-"+filepath.Base(*writer)+".zip")
 	} else if updating(t, "folder", version.Folder) {
@@ -173,13 +173,13 @@ func laterBuild(t *testing.T, versions ...string) string {
 	raised, overlay := filepath.Join(t.TempDir(), "version.go"), filepath.Join(t.TempDir(), "overlay.json")
 	check(t, os.WriteFile(raised, []byte(source), 0o600))
 	check(t, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{must(filepath.Abs("version.go")): raised}})), 0o600))
-	return compile(t, "-overlay", overlay)
+	return must(buildCommand(t.TempDir(), "-overlay", overlay))
 }
 
 // This follows "Upgrading" in docs/operations.md, and makes on the way the mistakes that it warns of.
 func TestUpgradingAFleet(t *testing.T) {
 	t.Parallel()
-	this, later := compile(t), laterBuild(t, "Folder", "Protocol", "Shore", "Socket")
+	this, later := thisBuild(t), laterBuild(t, "Folder", "Protocol", "Shore", "Socket")
 	f := fleetIn(t, this, t.TempDir())
 	f.setUp()
 	boat, written := f.boat, 0
