@@ -36,7 +36,7 @@ AT_ONCE = $(shell [ $$(getconf _NPROCESSORS_ONLN) -gt 18 ] && [ $$(nproc 2>/dev/
 # Go's limit is for each package, so those of E2E share that number, or else run in turn.
 E2E_AT_ONCE = $(if $(AT_ONCE),-p 3 -parallel 6,-p 1)
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
-TEST = go test -vet=off -timeout 30m
+TEST = go test -vet=off -timeout 1h
 # Compiles packages and their tests, and seldom stops to collect garbage.
 COMPILE = GOGC=off GOMEMLIMIT=700MiB go list -export -test -f '{{/* nothing */}}'
 # Large libraries in which the tests spend little time. Without inlining they compile a third faster.
