@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +17,7 @@ import (
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/harness"
 )
 
 // clone copies a peer that has just committed, as if with its memory: each of the
@@ -27,17 +27,16 @@ func (p *peer) clone() (twin *peer, remind func()) {
 		p.t.Skip("this system has no volatile storage, so no writer outlives its process")
 	}
 	last := must(p.Status(patient)).Root
-	notes := must(filepath.Glob(filepath.Join(atlas.VolatileDir(), "*-"+last)))
-	if len(notes) != 1 {
-		p.t.Fatalf("commit %s has the notes %q", last, notes)
-	}
+	tips := harness.CoreOf(p.Peer).DB.Head().Tips
+	note := atlas.NotePath(tips[slices.IndexFunc(tips, func(t history.Tip) bool { return t.Hash.String() == last })])
+	must(os.Stat(note))
 	check(p.t, p.Close())
 	twin = &peer{t: p.t, dir: p.t.TempDir()}
 	check(p.t, os.CopyFS(twin.dir, os.DirFS(p.dir)))
 	for _, q := range []*peer{p, twin} {
 		q.adopt(tidewater.Open(q.dir, tidewater.Options{}))
 	}
-	return twin, func() { check(p.t, os.WriteFile(notes[0], nil, 0o600)) }
+	return twin, func() { check(p.t, os.WriteFile(note, nil, 0o600)) }
 }
 
 // set commits a value of one field of the record "shared".

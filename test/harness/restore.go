@@ -38,6 +38,13 @@ func (p *TestPeer) MarkerPath() string {
 	return filepath.Join(atlas.VolatileDir(), "witness-"+p.Core().Self.ID().Hex())
 }
 
+// NoteOfLastCommit returns the file that lets a peer go on with the writer of its only pending tip.
+func (p *TestPeer) NoteOfLastCommit() string {
+	note := atlas.NotePath(p.Core().DB.Head().Tips[0])
+	Must(os.Stat(note))
+	return note
+}
+
 // Reboot stops stations as a loss of power would, as far as their restart markers go.
 func Reboot(stations ...*TestPeer) {
 	for _, s := range stations {

@@ -112,7 +112,7 @@ func (w *world) takeBackup(f *folder) {
 	b := &backup{was: *f}
 	w.reopen(f, func() { b.putBack = f.BackUp() })
 	for c, tip := range w.tips {
-		path := filepath.Join(atlas.VolatileDir(), tip.Writer.String()+"-"+tip.Hash.String())
+		path := atlas.NotePath(tip)
 		if _, err := os.Stat(path); err == nil && c.Member == f.Member {
 			b.notes = append(b.notes, path)
 		}

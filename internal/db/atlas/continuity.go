@@ -37,6 +37,9 @@ func (c *continuity) path(t history.Tip) string {
 	return filepath.Join(c.dir, t.Writer.String()+"-"+t.Hash.String())
 }
 
+// NotePath returns where a peer notes t, for as long as that is its writer's last commit.
+func NotePath(t history.Tip) string { return (&continuity{dir: VolatileDir()}).path(t) }
+
 // claim reports whether t is its writer's last commit anywhere. Until note is
 // called, no later claim succeeds.
 func (c *continuity) claim(t history.Tip) bool {

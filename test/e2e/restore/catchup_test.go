@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"tidewater/internal/peer"
 
 	. "tidewater"
-	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
@@ -168,12 +166,12 @@ func TestAStationWhoseWriterHasForkedCanSyncAfterCatchingUp(t *testing.T) {
 	s[2].MustCommit(Put(1))
 	Stop(s[2])
 	restore := s[2].BackUp()
-	notes := Must(filepath.Glob(filepath.Join(atlas.VolatileDir(), "*-"+s[2].Core().DB.Head().Tips[0].Hash.String())))
+	note := s[2].NoteOfLastCommit()
 	Start(s[2])
 	settleFresh(s[2], 2)
 	f.AwaitAllCopies()
 	restore()
-	Check(t, os.WriteFile(notes[0], nil, 0o600))
+	Check(t, os.WriteFile(note, nil, 0o600))
 	s[2].OpenAtRest()
 	s[2].MustCommit(Put(3))
 	Stop(s[2])

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -90,14 +88,14 @@ func mergedFork(t *testing.T) (f *Fleet, boat *TestPeer, merged string) {
 	boat = f.Join("boat")
 	boat.MustSync()
 	boat.MustCommit(Put(1000))
-	notes := Must(filepath.Glob(filepath.Join(atlas.VolatileDir(), "*-"+boat.Core().DB.Head().Tips[0].Hash.String())))
+	note := boat.NoteOfLastCommit()
 	Stop(boat)
 	restore := boat.BackUp()
 	Start(boat)
 	boat.MustCommit(Put(1001))
 	one := boat.MustSync().Root
 	restore()
-	Check(t, os.WriteFile(notes[0], nil, 0o600))
+	Check(t, os.WriteFile(note, nil, 0o600))
 	Start(boat)
 	return f, boat, Must(boat.Merge(Patient, []string{one, boat.MustCommit(Put(1002))}))
 }
