@@ -1,12 +1,11 @@
 package sift
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
-	"time"
 
-	"tidewater/internal/base/op"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -16,13 +15,27 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// sift answers for one segment, from memory if it can.
-func (r *run) sift(ctx context.Context, segment prolly.Subtree) (a Answer, err error) {
+// sift answers for one segment. It first takes the store to have a sound copy, which is the cheapest to read.
+func (r *run) sift(ctx context.Context, segment prolly.Subtree) (Answer, error) {
+	a, err := attempt{run: r}.sift(ctx, segment)
+	if _, lacked := errors.AsType[*chunk.MissingError](err); lacked {
+		return attempt{run: r, fetches: true}.sift(ctx, segment)
+	}
+	return a, err
+}
+
+// An attempt is one try at a segment. If a scan fails, nothing that it has read is remembered.
+type attempt struct {
+	*run
+	fetches bool // what the store lacks, or finds damaged
+}
+
+// sift answers from memory if it can.
+func (r attempt) sift(ctx context.Context, segment prolly.Subtree) (a Answer, err error) {
 	m := r.matcher
 	var within []string
 	if r.Classified && len(r.Select.Filter.Taxon) > 0 {
-		others := slices.DeleteFunc(m.Facets(), func(f index.Facet) bool { return f.Name == index.NamesFacet })
-		if r.rulesOut(segment, others) {
+		if r.rulesOut(segment, slices.DeleteFunc(m.Facets(), isOfNames)) {
 			return a, nil
 		}
 		if within, err = r.classify(ctx, segment); err != nil {
@@ -50,16 +63,19 @@ func (r *run) sift(ctx context.Context, segment prolly.Subtree) (a Answer, err e
 	return a, err
 }
 
+func isOfNames(f index.Facet) bool { return f.Name == index.NamesFacet }
+
 // classify returns, in order, names that lie in the filter's taxa: at least those on which a segment's answer depends.
-func (r *run) classify(ctx context.Context, segment prolly.Subtree) ([]string, error) {
+func (r attempt) classify(ctx context.Context, segment prolly.Subtree) ([]string, error) {
 	var names []string
 	if s, known := r.summary(segment, index.NamesFacet); known && !s.Various {
 		for _, name := range s.Values {
 			names = append(names, string(name))
 		}
 	} else {
-		met := taxa.Names{}
-		err := r.scan(ctx, segment, func(_ *prolly.Subtree, id []byte, s record.State) error {
+		met, facets := taxa.Names{}, r.matcher.Facets()
+		facets[slices.IndexFunc(facets, isOfNames)].MayHold = func([]byte) bool { return true }
+		err := r.scan(ctx, segment, facets, func(_ *prolly.Subtree, id []byte, s record.State) error {
 			if r.matcher.AwaitsClassification(id, s) {
 				met.Add(s)
 			}
@@ -72,9 +88,9 @@ func (r *run) classify(ctx context.Context, segment prolly.Subtree) ([]string, e
 	return taxa.Within(names, r.matcher.TaxonKeys(), func(keys prolly.Keys, f func(int, record.State)) error { return r.lookUp(ctx, keys, f) })
 }
 
-func (r *run) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
+func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
 	t, _ := tally.New(*r.Tally) // prepare has checked it
-	err := r.scan(ctx, segment, func(_ *prolly.Subtree, id []byte, s record.State) error {
+	err := r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
 		if !m.Match(id, s) || r.excepted(id) {
 			return nil
 		}
@@ -87,15 +103,16 @@ func (r *run) count(ctx context.Context, segment prolly.Subtree, m *index.Matche
 	return Answer{Sums: new(t.Sums(speciesOfASegment))}, err
 }
 
-func (r *run) locate(ctx context.Context, segment prolly.Subtree, m *index.Matcher, within []string) (a Answer, err error) {
+func (r attempt) locate(ctx context.Context, segment prolly.Subtree, m *index.Matcher, within []string) (a Answer, err error) {
 	var last chunk.Hash
 	met := taxa.Names{}
-	err = r.scan(ctx, segment, func(leaf *prolly.Subtree, id []byte, s record.State) error {
+	err = r.scan(ctx, segment, m.Facets(), func(leaf *prolly.Subtree, id []byte, s record.State) error {
 		if leaf.Hash == last && len(within) == 0 || !m.Match(id, s) {
 			return nil
 		}
 		if leaf.Hash != last {
-			last, a.Spans, a.Entries = leaf.Hash, a.Spans.Append(leaf.Span), a.Entries+leaf.Count
+			span := prolly.Span{Lo: bytes.Clone(leaf.Span.Lo), Hi: bytes.Clone(leaf.Span.Hi)}
+			last, a.Spans, a.Entries = leaf.Hash, a.Spans.Append(span), a.Entries+leaf.Count
 		}
 		if len(within) > 0 && !r.matcher.Match(id, s) {
 			met.Add(s)
@@ -104,45 +121,4 @@ func (r *run) locate(ctx context.Context, segment prolly.Subtree, m *index.Match
 	})
 	a.Names = slices.DeleteFunc(slices.Clone(within), func(name string) bool { _, ok := met[name]; return !ok })
 	return a, err
-}
-
-// While there is more urgent work, a scan rests after each stintLeaves, for restFactor times as long as those took.
-const (
-	stintLeaves = 32
-	restFactor  = 4
-	longestRest = 50 * time.Millisecond
-)
-
-// scan passes f the selected records of a segment. If that is all of them, it makes the summaries that are lacking.
-func (r *run) scan(ctx context.Context, segment prolly.Subtree, f func(leaf *prolly.Subtree, id []byte, s record.State) error) error {
-	facets := r.matcher.Facets()
-	if r.Select.Range == index.Documents { // it costs next to nothing, and saves the first search by taxon a scan
-		facets = append(facets, index.UnnamedFacet())
-	}
-	drafts := r.lackedSummaries(segment, facets)
-	var leaves, entries uint64
-	began := time.Now()
-	_, err := r.reader.Walk(ctx, fetch.Want{From: []prolly.Subtree{segment}, Select: r.Select}, func(leaf prolly.Subtree, n *prolly.Node) error {
-		if n.Kind() != prolly.Leaf {
-			return context.Cause(ctx)
-		}
-		if leaves, entries = leaves+1, entries+n.Count(); leaves%stintLeaves == 0 {
-			if r.busy != nil && r.busy() {
-				_ = op.Sleep(ctx, min(restFactor*time.Since(began), longestRest)) // the walk notices an end
-			}
-			began = time.Now()
-		}
-		return fetch.Entries(n, func(key, state []byte) error {
-			for _, d := range drafts {
-				d.add(state)
-			}
-			return f(&leaf, index.ID(key), state)
-		})
-	})
-	if err == nil && entries == segment.Count {
-		for _, d := range drafts {
-			r.summaries.put(cacheKey{segment.Hash, d.facet.Name}, d.encode())
-		}
-	}
-	return err
 }

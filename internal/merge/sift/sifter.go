@@ -42,6 +42,7 @@ type run struct {
 	*Sifter
 	Question
 	reader   fetch.Reader
+	selector prolly.Selector
 	matcher  *index.Matcher
 	excepted func(id []byte) bool
 	digest   chunk.Hash // of all that a segment's answer depends on, but for the classification
@@ -85,6 +86,9 @@ func (s *Sifter) Answer(ctx context.Context, reader fetch.Reader, q Question, se
 func (r *run) prepare(ctx context.Context) (err error) {
 	r.digest = chunk.Sum(history.Marshal(Question{Select: r.Select, Tally: r.Tally, Except: r.Except}))
 	if r.matcher, err = index.Compile(r.Select.Filter); err != nil {
+		return err
+	}
+	if r.selector, err = r.Select.Selector(); err != nil {
 		return err
 	}
 	if r.excepted, err = unpackIDs(r.Except, shortLists); err != nil {

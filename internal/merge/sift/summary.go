@@ -8,7 +8,6 @@ import (
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
-	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -36,7 +35,7 @@ func (s *Sifter) rulesOut(segment prolly.Subtree, facets []index.Facet) bool {
 	return slices.ContainsFunc(facets, func(f index.Facet) bool {
 		sum, known := s.summary(segment, f.Name)
 		if f.Bounds != nil {
-			return known && (sum.Hi < f.Lo || sum.Lo > f.Hi)
+			return known && !f.Overlaps(sum.Lo, sum.Hi)
 		}
 		return known && !sum.Various && !slices.ContainsFunc(sum.Values, f.MayHold)
 	})
@@ -45,30 +44,12 @@ func (s *Sifter) rulesOut(segment prolly.Subtree, facets []index.Facet) bool {
 // A draft is a summary that is being made.
 type draft struct {
 	summary
-	facet index.Facet
-	seen  map[string]struct{}
-	room  int          // that is left for values
-	note  func([]byte) // addValue, which is then allocated once
+	seen map[string]struct{}
+	room int // that is left for values
 }
 
-func (s *Sifter) lackedSummaries(segment prolly.Subtree, facets []index.Facet) (drafts []*draft) {
-	for _, f := range facets {
-		if _, known := s.summaries.get(cacheKey{segment.Hash, f.Name}); !known {
-			d := &draft{summary: summary{Lo: math.Inf(1), Hi: math.Inf(-1)}, facet: f, room: valueRoom(segment), seen: map[string]struct{}{}}
-			d.note, drafts = d.addValue, append(drafts, d)
-		}
-	}
-	return drafts
-}
-
-func (d *draft) add(s record.State) {
-	if d.facet.Bounds == nil {
-		if !d.Various {
-			d.facet.Values(s, d.note)
-		}
-	} else if lo, hi, ok := d.facet.Bounds(s); ok {
-		d.Lo, d.Hi = min(d.Lo, lo), max(d.Hi, hi)
-	}
+func newDraft(segment prolly.Subtree) *draft {
+	return &draft{summary{Lo: math.Inf(1), Hi: math.Inf(-1)}, map[string]struct{}{}, valueRoom(segment)}
 }
 
 func (d *draft) addValue(value []byte) {

@@ -50,10 +50,9 @@ func parseDerived(text string) (*derived, error) {
 }
 
 // IsNamed reports whether a live record is in the species index.
-func IsNamed(s record.State) bool {
-	name, _, _, _ := s.Indexed()
-	return name.Quoted
-}
+func IsNamed(s record.State) bool { return s.Lookup(nameField).Quoted }
+
+var nameField = record.NameOf("scientificName")
 
 func isPlaced(s record.State) bool {
 	_, longitude, latitude, _ := s.Indexed()

@@ -14,6 +14,8 @@ import (
 type Facet struct {
 	// Name is the same for all facets that read a record alike, whatever their conditions.
 	Name string
+	// Fields, unless it is nil, lists all that it reads of a record.
+	Fields []record.Name
 
 	Values  func(s record.State, f func(value []byte))
 	MayHold func(value []byte) bool // is true of some value of each matching record
@@ -21,6 +23,9 @@ type Facet struct {
 	Bounds func(s record.State) (lo, hi float64, ok bool)
 	Lo, Hi float64 // overlap the bounds of each matching record, ends included
 }
+
+// Overlaps reports whether a record may match if its bounds lie within these.
+func (f *Facet) Overlaps(lo, hi float64) bool { return hi >= f.Lo && lo <= f.Hi }
 
 // NamesFacet names the facet whose values are those of EachName.
 const NamesFacet = "names"
@@ -42,7 +47,7 @@ func (m *Matcher) Facets() (facets []Facet) {
 		facets = append(facets, m.depthFacet())
 	}
 	if len(m.taxa) > 0 {
-		facets = append(facets, Facet{Name: NamesFacet, Values: EachName, MayHold: m.isInTaxa})
+		facets = append(facets, Facet{Name: NamesFacet, Fields: taxonFields, Values: EachName, MayHold: m.isInTaxa})
 	}
 	return facets
 }
@@ -54,7 +59,7 @@ func (c membership) facet() Facet {
 		wanted[uint32(xxh3.HashString(name))] = true
 	}
 	return Facet{
-		Name: c.kind,
+		Name: c.kind, Fields: c.fields,
 		Values: func(s record.State, f func([]byte)) {
 			c.each(s, func(name []byte) { f(binary.BigEndian.AppendUint32(scratch, uint32(xxh3.Hash(name)))) })
 		},
@@ -64,7 +69,7 @@ func (c membership) facet() Facet {
 
 func (c *condition) facet() Facet {
 	return Facet{
-		Name: "field " + c.field.String(),
+		Name: "field " + c.field.String(), Fields: []record.Name{c.field},
 		Values: func(s record.State, f func([]byte)) {
 			if value := s.Lookup(c.field); !value.IsNull() {
 				f(textOf(value))
@@ -76,7 +81,7 @@ func (c *condition) facet() Facet {
 
 // depthFacet rounds to floats, which keeps the order of numbers but for making some equal.
 func (m *Matcher) depthFacet() Facet {
-	f := Facet{Name: "depth", Lo: math.Inf(-1), Hi: math.Inf(1)}
+	f := Facet{Name: "depth", Fields: m.depthFields[:], Lo: math.Inf(-1), Hi: math.Inf(1)}
 	f.Bounds = func(s record.State) (float64, float64, bool) {
 		top, bottom, ok := m.readDepths(s)
 		return top.float(), bottom.float(), ok
