@@ -50,6 +50,18 @@ The readers read more than they did, so an unchanged file can give other rows. T
 
 A later change to a reader needs the same again, with a mark in the header for the imports that came before it.
 
+## Reading only the notes that matter
+An import read every note, and so did the sync that settled it: about 10 ms for each thousand earlier imports. They were needed for three things.
+
+| What | How it is known without them |
+|---|---|
+| Whether the head holds an entry's commit | That one note is read by its number. The state counts the notes. If a sync numbers them anew meanwhile, the rows are decided again |
+| How far a writer has been indexed | A key for each writer. A list in the state would grow, as each revert has a writer of its own. Searching the notes backwards would read all for each such writer |
+| What a new commit has not seen | Nothing, if it has seen the last note and that had seen all. Otherwise, and once a writer has forked, every note is still read |
+
+A state of folder version 6 has no count. Its notes are read as before until the next save. A first version made the count a required field,
+so that every such ledger passed for damaged, and no import worked at sea. `TestLedgerThatDoesNotCountItsNotes` caught that.
+
 ## Adding one record
 `CommitOptions.Add` writes an import edit that lists no writer, in an ordinary commit. It removes nothing, so a revert can withdraw it at sea.
 It is not in the ledger, or the same record would be left out after a delete. Over a delete that it can see, it writes a put, as an import would conflict with that.

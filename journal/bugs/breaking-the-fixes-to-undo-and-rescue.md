@@ -30,6 +30,7 @@ as damage to the ledger's tree always was. At sea that import exits 3, and the n
 ## Still open
 - **An import reads every note,** to know which of them the head holds and which the new commit has seen. So does the sync that settles it. Reading notes by number would mend the first only. The second needs a stored
   summary for each writer, and a folder may have a writer for each import.
+  This has [since been fixed](../import-ledger.md#reading-only-the-notes-that-matter).
 - **A copy replays a damaged journal as it opens.** It takes damage at one place in both of the journal's files, and an original that has sent the lost commit. To wait, as `repair` does, the folder would have to open with the intact
   commits set aside, or not open at all. The first is the state that replay did away with, and the second would stop a boat at sea for good. The loss is reported, in either folder.
   This has [since been fixed](../journal-gaps.md): the folder replays at once, and its first sync takes the originals in place of the copies.

@@ -33,24 +33,18 @@ func (im *Importer) CatchUp(ctx context.Context, next history.Version) error {
 	defer im.db.Work()()
 	head := im.db.Head()
 	v := history.Version{Bases: next.Bases}.With(slices.Concat(head.Tips, next.Tips)...)
-	_, err := im.catchUpWith(withLookupTimeout(ctx), openLedger, v, false)
+	_, err := im.catchUp(withLookupTimeout(ctx), v, false)
 	return err
 }
 
 // catchUp returns the ledger once it has all of this member's imports in v. With rebuild, it starts from nothing.
 func (im *Importer) catchUp(ctx context.Context, v history.Version, rebuild bool) (*ledger, error) {
-	return im.catchUpWith(ctx, loadLedger, v, rebuild)
-}
-
-// catchUpWith is catchUp for a ledger that is read with open. Its notes are loaded if v may add to them.
-func (im *Importer) catchUpWith(ctx context.Context, open func(*chunk.Store) (*ledger, error), v history.Version,
-	rebuild bool) (*ledger, error) {
 	ctx, err := im.ledgerMu.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer im.ledgerMu.Unlock()
-	l, err := open(im.store)
+	l, err := openLedger(im.store)
 	if rebuild = rebuild || errors.Is(err, errDamaged); err != nil && !rebuild || im.db.Config().Signer == nil {
 		return l, err
 	}
@@ -75,7 +69,6 @@ func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) err
 	}
 	rows := im.db.Config().Space.NewSet()
 	defer rows.Close()
-	next := ledgerState{Until: until, Epoch: l.Epoch}
 	parts, err := im.findParts(ctx, lacking)
 	if err != nil {
 		return err
@@ -84,38 +77,35 @@ func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) err
 	if err != nil {
 		return err
 	}
-	notes, numbers, err := im.number(ctx, l, commits)
+	numbers, err := im.number(ctx, l, commits)
 	if err != nil {
 		return err
 	}
-	if next.Tree, err = l.treeWith(ctx, rows, numbers); err != nil {
+	if l.Tree, err = l.treeWith(ctx, rows, numbers); err != nil {
 		return err
 	}
+	l.Until = until
 	var b chunk.Batch
-	if l.save(&b, next, notes...); len(notes) == 0 {
+	if l.save(&b); len(l.added) == 0 {
 		_ = im.store.Apply(&b) // it only saves looking at those writers again
 		return nil
 	}
-	l.ledgerState, l.commits = next, append(l.commits, notes...)
 	return im.store.Save(&b)
 }
 
 // lacking returns the commits of v that l may lack, and the log up to which it has then caught up.
 func (im *Importer) lacking(ctx context.Context, l *ledger, v history.Version) ([]history.Stretch, chunk.Hash, error) {
 	ends, until, err := im.markedEnds(ctx, v, l.Until)
-	if err != nil || len(ends) == 0 {
+	if err != nil {
 		return nil, until, err
-	}
-	if err := l.loadNotes(); err != nil {
-		return nil, until, err
-	}
-	indexed := map[record.Writer]uint64{}
-	for _, c := range l.commits {
-		indexed[c.Writer] = max(indexed[c.Writer], c.Last)
 	}
 	var lacking []history.Stretch
 	for _, end := range ends {
-		if known := max(min(indexed[end.Writer], end.trunk), l.old.lastKnown(l.store, end.Writer)); known < end.Seq {
+		indexed, err := l.lastOf(end.Writer)
+		if err != nil {
+			return nil, until, err
+		}
+		if known := max(min(indexed, end.trunk), l.old.lastKnown(l.store, end.Writer)); known < end.Seq {
 			lacking = append(lacking, history.StretchTo(known, end.Tip))
 		}
 	}
@@ -224,31 +214,28 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 	})
 }
 
-// number returns the notes to add for some commits, and the number of each: -1 if the ledger has no use for its entries.
-func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logged) (notes []commitNote, numbers []int, err error) {
+// number adds notes of some commits, and returns the number of each: -1 if the ledger has no use for its entries.
+func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logged) ([]int, error) {
 	pasts, order, err := im.pastFirst(ctx, commits)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	firsts, has := l.firsts(), map[chunk.Hash]bool{}
-	for _, c := range l.commits {
-		has[c.Hash] = true
-	}
-	numbers = slices.Repeat([]int{-1}, len(commits))
+	numbers := slices.Repeat([]int{-1}, len(commits))
 	for _, i := range order {
 		c := noteOf(commits[i])
-		if has[c.Hash] {
+		if has, err := l.has(c); err != nil {
+			return nil, err
+		} else if has {
 			continue
 		}
-		if c.Behind = behind(firsts, pasts[i]); pasts[i].Err() != nil {
-			return nil, nil, pasts[i].Err()
-		}
 		if c.Kind != history.Edit {
-			numbers[i] = len(l.commits) + len(notes)
+			numbers[i] = l.count()
 		}
-		notes, has[c.Hash], firsts[c.Writer] = append(notes, c), true, max(firsts[c.Writer], c.First)
+		if err := l.add(c, pasts[i]); err != nil {
+			return nil, err
+		}
 	}
-	return notes, numbers, nil
+	return numbers, nil
 }
 
 // pastFirst returns the past of each commit, and their indexes in an order that has each after its past. Clocks may

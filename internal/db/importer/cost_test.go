@@ -6,7 +6,6 @@ import (
 
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/importer"
-	"tidewater/test/knownbug"
 )
 
 // checkFlat checks that boat a's earlier imports add nothing to some work. It counts allocations, of which reading a note
@@ -29,9 +28,14 @@ func TestCatchUp_WithNoNewImportReadsNoEarlierOne(t *testing.T) {
 	checkFlat(t, func(h *harbour) { Check(h, importer.New(h.a.DB).CatchUp(ctx, h.a.Head())) })
 }
 
-// See journal/bugs/breaking-the-fixes-to-undo-and-rescue.md.
-func TestKnownBugAnImportReadsANoteOfEachEarlierOne(t *testing.T) {
-	knownbug.Expect(t, "grows with earlier imports", func(t *testing.T) {
+func TestImport_ReadsNoNoteOfAnUnrelatedOne(t *testing.T) {
+	t.Run("dry_run", func(t *testing.T) {
 		checkFlat(t, func(h *harbour) { Must(h.now(h.a, options{DryRun: true}, one(`"n":0`)...)) })
+	})
+	t.Run("with_the_catching_up_after_it", func(t *testing.T) {
+		checkFlat(t, func(h *harbour) {
+			Must(h.now(h.a, plain, one(`"n":0`)...))
+			Check(h, importer.New(h.a.DB).CatchUp(ctx, h.a.Head()))
+		})
 	})
 }

@@ -99,7 +99,7 @@ func withLookupTimeout(ctx context.Context) context.Context {
 
 // planOnLedger decides the rows with a ledger that has all of head's imports. It rebuilds one that it finds damaged.
 func (im *Importer) planOnLedger(ctx context.Context, head history.Version, in atlas.Input, o Options) (*plan, error) {
-	for damaged := false; ; damaged = true {
+	for damaged := false; ; {
 		l, err := im.catchUp(ctx, head, damaged)
 		if errors.Is(err, op.ErrUnreachable) {
 			return nil, op.Unreachable("this folder must first read what its member has imported before, so nothing was "+
@@ -108,8 +108,15 @@ func (im *Importer) planOnLedger(ctx context.Context, head history.Version, in a
 			return nil, err
 		}
 		p, err := makePlan(ctx, im.db, l, head, in, o)
-		if damaged || !errors.Is(err, errDamaged) {
+		switch {
+		case l.wasEmptied(): // by a sync, while the plan read its notes
+			if err == nil {
+				p.close()
+			}
+		case damaged || !errors.Is(err, errDamaged):
 			return p, err
+		default:
+			damaged = true
 		}
 	}
 }
@@ -123,7 +130,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	}
 	defer im.ledgerMu.Unlock()
 	// If the ledger can't take the import now, it reads the commits when it next catches up.
-	l, err := loadLedger(im.store)
+	l, err := openLedger(im.store)
 	indexed := err == nil && l.Epoch == p.ledger.Epoch
 	var tree chunk.Hash
 	commits, err := im.db.Write(ctx, atlas.Command{
@@ -132,7 +139,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 		DraftOptions: atlas.DraftOptions{InParts: true, Count: p.edits},
 		Beside: func(ctx context.Context, _ *chunk.Batch, _ record.Dot) (err error) {
 			if indexed {
-				tree, err = l.treeWith(ctx, p.entries, []int{len(l.commits)})
+				tree, err = l.treeWith(ctx, p.entries, []int{l.count()})
 			}
 			if errors.Is(err, errDamaged) {
 				indexed, err = false, nil
@@ -143,18 +150,27 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
 			}
-			c := noteOf(commits[len(commits)-1])
-			c.First = commits[0].Dot.Seq
-			past := history.NewPast(ctx, im.db.Reader(), p.head)
-			c.Behind = behind(l.firsts(), past)
-			l.save(b, ledgerState{Tree: tree, Until: l.Until, Epoch: l.Epoch}, c)
-			return past.Err()
+			return im.saveNote(b, commits, history.NewPast(ctx, im.db.Reader(), p.head), tree)
 		},
 	})
 	if err != nil {
 		return chunk.Hash{}, err
 	}
 	return commits[len(commits)-1].Hash, nil
+}
+
+// saveNote has b store the note of an import's commits, and the tree that has their entries.
+func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash) error {
+	c := noteOf(commits[len(commits)-1])
+	c.First = commits[0].Dot.Seq
+	l, err := openLedger(im.store)
+	if err == nil {
+		err = l.add(c, past)
+	}
+	if l.Tree = tree; err == nil { // or else the next catching up reads the commits
+		l.save(b)
+	}
+	return past.Err()
 }
 
 // checkStillHeld refuses a parent of which a repair has meanwhile given up a commit.

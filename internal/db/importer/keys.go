@@ -6,6 +6,8 @@ const (
 	ledgerKey = "ledger/state"
 	// commitPrefix, and a number in hex, holds a commitNote.
 	commitPrefix = "ledger/commit/"
+	// writerPrefix holds, for each writer of those commits, the greatest number among its own.
+	writerPrefix = "ledger/writer/"
 	// strangerPrefix lists the writers that have this member's mark by chance, so that each is asked about once.
 	strangerPrefix = "ledger/stranger/"
 	// oldLogKey holds the oldLog.

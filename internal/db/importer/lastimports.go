@@ -214,15 +214,17 @@ func (words revertWords) undoneOutside() (undone []record.Dot) {
 // A ledgerReader reads the ledger as it counts at one head, from one goroutine.
 type ledgerReader struct {
 	tree, oldTree cursor
-	commits       []*heldCommit // nil for those that the head lacks
+	ledger        *ledger
+	head          *history.Past
+	commits       map[int]*heldCommit // as far as they have been read; nil for those that the head lacks
 	lastOld       func(record.Writer) uint64
 	signer        history.Signer
 	entries       []entry
 }
 
-func (l *ledger) at(head *history.Past, signer history.Signer) (*ledgerReader, error) {
+func (l *ledger) at(head *history.Past, signer history.Signer) *ledgerReader {
 	r := &ledgerReader{tree: cursor{store: l.store, root: l.Tree}, oldTree: cursor{store: l.store, root: l.old.Tree},
-		commits: make([]*heldCommit, len(l.commits)), signer: signer}
+		ledger: l, head: head, commits: map[int]*heldCommit{}, signer: signer}
 	known := map[record.Writer]uint64{}
 	r.lastOld = func(w record.Writer) uint64 {
 		if _, ok := known[w]; !ok {
@@ -230,13 +232,25 @@ func (l *ledger) at(head *history.Past, signer history.Signer) (*ledgerReader, e
 		}
 		return known[w]
 	}
-	for n, c := range l.commits {
-		if seq := head.Seq(c.Writer); seq >= c.First {
-			r.commits[n] = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last,
-				writer: []record.Writer{c.Command.Writer}}
-		}
+	return r
+}
+
+// held returns nil if the head lacks the commit with that number.
+func (r *ledgerReader) held(n int) (*heldCommit, error) {
+	held, known := r.commits[n]
+	if known {
+		return held, nil
 	}
-	return r, head.Err()
+	c, err := r.ledger.note(n)
+	if err != nil {
+		return nil, err
+	}
+	if seq := r.head.Seq(c.Writer); seq >= c.First {
+		held = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last,
+			writer: []record.Writer{c.Command.Writer}}
+	}
+	r.commits[n] = held
+	return held, r.head.Err()
 }
 
 func (r *ledgerReader) history(ctx context.Context, id []byte) (idHistory, error) {
@@ -247,10 +261,12 @@ func (r *ledgerReader) history(ctx context.Context, id []byte) (idHistory, error
 	r.entries = r.entries[:0]
 	for in := wire.NewReader(value); in.Len() > 0; {
 		n, o, print := readEntry(&in)
-		if in.Err() != nil || n < 0 || n >= len(r.commits) {
+		if in.Err() != nil {
 			return idHistory{}, errDamaged
-		} else if r.commits[n] != nil {
-			r.entries = append(r.entries, entry{r.commits[n], o, print})
+		} else if c, err := r.held(n); err != nil {
+			return idHistory{}, err
+		} else if c != nil {
+			r.entries = append(r.entries, entry{c, o, print})
 		}
 	}
 	// What is lost of the old log can't be read from the commits. Those rows count as new.

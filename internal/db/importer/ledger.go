@@ -34,6 +34,9 @@ type ledgerState struct {
 	Tree  chunk.Hash
 	Until chunk.Hash // the log of a settled root, all of whose commits have been looked at
 	Epoch uint64     // changes when the ledger is emptied
+	Notes int        `cbor:",omitempty"` // how many are saved
+	// Forked is set if two notes have the same number of one writer. Numbers then don't tell what a commit has seen.
+	Forked bool `cbor:",omitempty"`
 }
 
 // A commitNote describes a commit, or all those of an import that this folder made.
@@ -66,53 +69,37 @@ func noteOf(c atlas.Logged) commitNote {
 		Command: command, Target: c.Target, Table: c.Table}
 }
 
-// A ledger is what was stored at one moment.
+// A ledger is what was stored at one moment, and the notes that have been added to it.
 type ledger struct {
 	ledgerState
-	store   *chunk.Store
-	old     oldLog
-	commits []commitNote // once loaded is set
-	loaded  bool
+	store *chunk.Store
+	old   oldLog
+
+	added      []commitNote
+	addedLasts map[record.Writer]uint64
+	all        noteSurvey // zero until it is needed
 }
 
-// openLedger reads all but the notes, of which there is one for each import. It fails with errDamaged if that can't be
-// read. The caller holds ledgerMu.
+// openLedger fails with errDamaged if the state can't be read. The caller holds ledgerMu.
 func openLedger(store *chunk.Store) (l *ledger, err error) {
-	l = &ledger{store: store}
+	l = &ledger{store: store, addedLasts: map[record.Writer]uint64{}}
 	var found bool
 	if l.ledgerState, found, err = history.ReadMeta[ledgerState](store, ledgerKey); err == nil {
 		l.old, _, err = history.ReadMeta[oldLog](store, oldLogKey)
 	}
-	if err == nil && !found {
-		err = store.ScanMeta(commitPrefix, func(string, []byte) error { return errDamaged })
+	if err == nil && l.Notes == 0 {
+		err = l.adoptUncounted()
+	}
+	if err == nil && !found && l.count() > 0 {
+		err = errDamaged
 	}
 	return l, asDamage(err)
 }
 
-// loadLedger is openLedger with the notes.
-func loadLedger(store *chunk.Store) (*ledger, error) {
-	l, err := openLedger(store)
-	if err == nil {
-		err = l.loadNotes()
-	}
-	return l, err
-}
-
-// loadNotes fails with errDamaged if a note is missing or can't be read. The caller has held ledgerMu since openLedger.
-func (l *ledger) loadNotes() error {
-	if l.loaded {
-		return nil
-	}
-	l.commits = nil
-	err := history.ScanMeta(l.store, commitPrefix, func(key string, c commitNote) error {
-		if key != commitKey(len(l.commits)) {
-			return errDamaged
-		}
-		l.commits = append(l.commits, c)
-		return nil
-	})
-	l.loaded = err == nil
-	return asDamage(err)
+// wasEmptied reports whether the saved notes have been numbered anew since l was opened.
+func (l *ledger) wasEmptied() bool {
+	state, _, err := history.ReadMeta[ledgerState](l.store, ledgerKey)
+	return err == nil && state.Epoch != l.Epoch
 }
 
 func asDamage(err error) error {
@@ -122,29 +109,34 @@ func asDamage(err error) error {
 	return err
 }
 
-func commitKey(n int) string { return fmt.Sprintf("%s%08x", commitPrefix, n) }
-
-// save has b store the next state, and more commits.
-func (l *ledger) save(b *chunk.Batch, next ledgerState, more ...commitNote) {
+// save has b store the state, and the added notes.
+func (l *ledger) save(b *chunk.Batch) {
+	next := l.ledgerState
+	next.Notes = l.count()
 	b.Set(ledgerKey, history.Marshal(next))
-	for i, c := range more {
-		b.Set(commitKey(len(l.commits)+i), history.Marshal(c))
+	for i, c := range l.added {
+		b.Set(commitKey(l.Notes+i), history.Marshal(c))
+	}
+	for w, last := range l.addedLasts {
+		b.Set(writerPrefix+w.String(), history.Marshal(last))
 	}
 }
 
 // empty drops all entries, and the old log unless it is to be kept, so that catching up reads every commit.
 func (l *ledger) empty(keepOld bool) error {
 	var b chunk.Batch
-	err := l.store.ScanMeta(commitPrefix, func(key string, _ []byte) error { b.Delete(key); return nil })
-	if err != nil {
-		return err
+	for _, prefix := range []string{commitPrefix, writerPrefix} {
+		if err := l.store.ScanMeta(prefix, func(key string, _ []byte) error { b.Delete(key); return nil }); err != nil {
+			return err
+		}
 	}
 	if !keepOld || l.old.Tree.IsZero() {
 		b.Delete(oldLogKey)
 		l.old = oldLog{}
 	}
-	l.ledgerState, l.commits, l.loaded = ledgerState{Epoch: l.Epoch + 1}, nil, true
-	l.save(&b, l.ledgerState)
+	l.ledgerState, l.added, l.all = ledgerState{Epoch: l.Epoch + 1}, nil, noteSurvey{}
+	clear(l.addedLasts)
+	l.save(&b)
 	return l.store.Apply(&b)
 }
 
@@ -153,25 +145,6 @@ func Trees(store *chunk.Store) ([]chunk.Hash, error) {
 	state, _, err := history.ReadMeta[ledgerState](store, ledgerKey)
 	old, _, oldErr := history.ReadMeta[oldLog](store, oldLogKey)
 	return []chunk.Hash{state.Tree, old.Tree}, cmp.Or(history.SkipUnreadable(err), history.SkipUnreadable(oldErr))
-}
-
-// firsts returns, for each writer, the number at which its last note starts.
-func (l *ledger) firsts() map[record.Writer]uint64 {
-	firsts := map[record.Writer]uint64{}
-	for _, c := range l.commits {
-		firsts[c.Writer] = max(firsts[c.Writer], c.First)
-	}
-	return firsts
-}
-
-// behind returns the Behind of a commit with the given past, after the notes that have these firsts.
-func behind(firsts map[record.Writer]uint64, past *history.Past) (list []writerSeq) {
-	for w, first := range firsts {
-		if seq := past.Seq(w); seq < first {
-			list = append(list, writerSeq{Writer: w, Seq: seq})
-		}
-	}
-	return list
 }
 
 // appendEntry appends an entry, or a row for treeWith if n is an index.

@@ -207,6 +207,27 @@ func TestDamagedLedger(t *testing.T) {
 	inBothPlaces(t, stories)
 }
 
+func TestLedgerThatDoesNotCountItsNotes(t *testing.T) {
+	h := newHarbour(t)
+	h.atSea = true
+	h.bring(h.a, plain, Doc("h1", `"n":1`))
+	h.bring(h.a, plain, Doc("h2", `"n":1`))
+	h.correct(Patch("h1", `"n":2`), Patch("h2", `"n":2`))
+	h.call(h.a)
+	h.dropSettledCommits()
+	var b chunk.Batch
+	state, _, _ := history.ReadMeta[map[string]any](h.a.Cfg.Store, "ledger/state")
+	delete(state, "Notes")
+	b.Set("ledger/state", history.Marshal(state))
+	Check(h, h.a.Cfg.Store.ScanMeta("ledger/writer/", func(key string, _ []byte) error { b.Delete(key); return nil }))
+	Check(h, h.a.Cfg.Store.Save(&b))
+
+	file := rows(`"n":1`, `"n":1`, `"n":1`)
+	h.bring(h.a, plain, file...)
+	h.leavesOut(file...)
+	h.shows(rows(`"n":2`, `"n":2`, `"n":1`))
+}
+
 // Random commands on one record, with so few values that they often meet again. The checks go by the list of commands.
 func TestLedgerInRandomHistories(t *testing.T) {
 	for seed := range max(Sample(40), 2) {

@@ -57,9 +57,7 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 	space := db.Config().Space
 	p = &plan{Options: o, head: head, in: in, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
 	p.Table, p.comparisons = o.Table.bounded(), map[record.Dot]*comparison{}
-	if p.reader, err = l.at(history.NewPast(ctx, db.Reader(), head), db.Config().Signer); err != nil {
-		return nil, err
-	}
+	p.reader = l.at(history.NewPast(ctx, db.Reader(), head), db.Config().Signer)
 	p.records = openRecords(ctx, db, head, o.Message)
 	defer p.records.close()
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
