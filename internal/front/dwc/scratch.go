@@ -13,17 +13,15 @@ import (
 // defaultMemory is how much an import remembers before it spills to disk.
 const defaultMemory = 64 << 20
 
-// A scratch maps keys to values. It lives in memory until
-// it passes its budget, and from then on in a temporary Pebble store.
+// A scratch maps keys to values. The first few million keys are in a hashLog, and any others in a temporary Pebble store.
 //
 // Its first failure sticks and makes every key read as empty, so callers check
 // err once a row and not at every step.
 type scratch struct {
-	budget int
-	memory map[string][]byte
-	dir    string
-	disk   *pebble.DB
-	err    error
+	first *hashLog
+	dir   string
+	disk  *pebble.DB
+	err   error
 
 	// recent has the values that were last read from the disk or set there. Rows that follow each other mostly ask
 	// for the same keys.
@@ -32,15 +30,17 @@ type scratch struct {
 }
 
 func newScratch(budget int) *scratch {
-	return &scratch{budget: budget, memory: map[string][]byte{}}
+	return &scratch{first: newHashLog(budget)}
 }
 
 func (s *scratch) get(key string) string {
-	if s.disk == nil {
-		return string(s.memory[key])
+	value, known := s.first.get(key)
+	if s.fail(s.first.err); s.err != nil {
+		return ""
+	} else if known || s.disk == nil {
+		return value
 	}
-	value, known := s.recent[key]
-	if !known {
+	if value, known = s.recent[key]; !known {
 		value = s.read(key)
 		s.remember(key, value)
 	}
@@ -68,51 +68,41 @@ func (s *scratch) read(key string) string {
 }
 
 func (s *scratch) append(key, value string) {
-	if s.disk != nil {
+	if s.overflows(key, value, true) {
 		delete(s.recent, key)
 		s.fail(s.disk.Merge([]byte(key), []byte(value), pebble.NoSync)) // Pebble's default merge concatenates
-		return
 	}
-	s.memory[key] = append(s.memory[key], value...)
-	s.spend(len(key) + len(value))
 }
 
 func (s *scratch) set(key, value string) {
-	if s.disk != nil {
+	if s.overflows(key, value, false) {
 		s.remember(key, strings.Clone(value)) // which may be a part of a large text
 		s.fail(s.disk.Set([]byte(key), []byte(value), pebble.NoSync))
-		return
-	}
-	_, held := s.memory[key]
-	if s.memory[key] = []byte(value); !held {
-		s.spend(len(key) + len(value))
 	}
 }
 
 const entryOverhead = 96 // of Go's map, with its slack
 
-func (s *scratch) spend(size int) {
-	if s.budget -= size + entryOverhead; s.budget < 0 && s.err == nil {
-		s.fail(s.spill())
+// overflows puts a value in the hashLog, or else reports whether Pebble is ready for it.
+func (s *scratch) overflows(key, value string, appends bool) bool {
+	if s.err != nil || s.first.put(key, value, appends) {
+		s.fail(s.first.err)
+		return false
 	}
+	if s.disk == nil {
+		s.fail(s.openDisk())
+	}
+	return s.err == nil
 }
 
-func (s *scratch) spill() (err error) {
+func (s *scratch) openDisk() (err error) {
 	if s.dir, err = os.MkdirTemp("", "tidewater-import-"); err != nil {
 		return err
 	}
 	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 96 << 20, Logger: quietLogger{pebble.DefaultLogger}}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most lookups are of ids not seen before
-	if s.disk, err = pebble.Open(s.dir, o); err != nil {
-		return err
-	}
-	for key, value := range s.memory {
-		if err := s.disk.Set([]byte(key), value, pebble.NoSync); err != nil {
-			return err
-		}
-	}
-	s.memory = nil
-	return nil
+	s.disk, err = pebble.Open(s.dir, o)
+	return err
 }
 
 func (s *scratch) fail(err error) {

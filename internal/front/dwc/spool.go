@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -17,12 +18,14 @@ type Spool struct {
 	file *os.File
 	size int64
 	err  error // the first failure, which sticks
+
+	firstFlush int // if not 0, how much is held before there is a file
 }
 
 func (s *Spool) Write(p []byte) (int, error) {
 	s.tail = append(s.tail, p...)
 	s.size += int64(len(p))
-	if len(s.tail) >= spoolMemory {
+	if len(s.tail) >= cmp.Or(s.firstFlush, spoolMemory) {
 		s.flush()
 	}
 	if s.err != nil {
@@ -41,6 +44,9 @@ func (s *Spool) flush() {
 	}
 	if err == nil {
 		_, err = s.file.Write(s.tail)
+	}
+	if s.firstFlush > 0 {
+		s.tail, s.firstFlush = nil, 0
 	}
 	if s.tail = s.tail[:0]; err != nil && s.err == nil {
 		s.err = fmt.Errorf("holding data in %s (set TMPDIR to use another folder): %w", os.TempDir(), err)
