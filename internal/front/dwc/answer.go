@@ -13,6 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/datum"
 )
 
@@ -186,17 +187,27 @@ const (
 	hasDecimal
 	hasBool
 	hasString
-	hasOther // lists, objects, and numbers that no machine type holds
+	hasAddress // a string that starts with http
+	hasOther   // lists, objects, and numbers that no machine type holds
 )
 
 func shapeOf(value string) shape {
 	switch value[0] {
 	case '"':
+		if strings.HasPrefix(value, `"http`) {
+			return hasAddress
+		}
 		return hasString
 	case 't', 'f':
 		return hasBool
 	case '[', '{':
 		return hasOther
+	}
+	const surelyFits = 18 // digits
+	if whole, _, mark := spelling.Plain(value); whole != "" && len(value) <= surelyFits && mark == 0 {
+		return hasInteger
+	} else if whole != "" && len(value) <= surelyFits {
+		return hasDecimal
 	}
 	if strings.ContainsAny(value, ".eE") {
 		if _, err := strconv.ParseFloat(value, 64); err == nil {
@@ -211,20 +222,39 @@ func shapeOf(value string) shape {
 // A schema is the columns that some objects need.
 type schema map[string]shape
 
-func (s schema) add(o object) {
-	for _, f := range o {
-		if old, now := s[f.name], shapeOf(f.value); old|now != old {
-			s[strings.Clone(f.name)] = old | now
+func (s schema) merge(other schema) {
+	for name, shape := range other {
+		s[name] |= shape
+	}
+}
+
+// A columnSurvey makes a schema. An object mostly has the names of the one before, which spares it the map.
+type columnSurvey struct {
+	schema
+	names  []string // of the last fields in each place
+	shapes []shape  // that the schema has for those, at least
+}
+
+func (s *columnSurvey) add(o object) {
+	for i, f := range o {
+		if i == len(s.names) {
+			s.names, s.shapes = append(s.names, ""), append(s.shapes, 0)
+		}
+		if now := shapeOf(f.value); s.names[i] != f.name || s.shapes[i]&now == 0 {
+			old := s.schema[f.name]
+			if s.names[i], s.shapes[i] = f.name, old|now; old&now == 0 {
+				s.schema[strings.Clone(f.name)] = old | now
+			}
 		}
 	}
 }
 
 func schemaOf(lines string, _ bool) schema {
-	s := schema{}
+	s := columnSurvey{schema: schema{}}
 	for _, o := range recordsOf(lines) {
 		s.add(o)
 	}
-	return s
+	return s.schema
 }
 
 // leadingFields are those that people look for first.
@@ -259,12 +289,7 @@ func (s schema) ordered(lead []string) []string {
 // columns reads the answer through to find its columns.
 func (a *Answer) columns() ([]string, schema, error) {
 	s := schema{}
-	err := mapBlocks(a, schemaOf, func(part schema) error {
-		for name, shape := range part {
-			s[name] |= shape
-		}
-		return nil
-	})
+	err := mapBlocks(a, schemaOf, func(part schema) error { s.merge(part); return nil })
 	return s.columns(a.query.Fields), s, err
 }
 
@@ -298,24 +323,36 @@ func Columns(fields tidewater.FieldTypes) (names, types []string) {
 
 // A grid lays objects out under fixed columns.
 type grid struct {
-	index map[string]int
-	cells []string
+	columns []string
+	index   map[string]int
+	likely  []int // the column of the last field in each place
+	cells   []string
 }
 
 func newGrid(columns []string) *grid {
-	g := &grid{index: map[string]int{}, cells: make([]string, len(columns))}
+	g := &grid{columns: columns, index: map[string]int{}, cells: make([]string, len(columns))}
 	for i, name := range columns {
 		g.index[name] = i
 	}
 	return g
 }
 
+// another returns a grid of the same columns, for another goroutine.
+func (g *grid) another() *grid {
+	return &grid{columns: g.columns, index: g.index, cells: make([]string, len(g.columns))}
+}
+
 // values returns each column's JSON text, or "". It is valid until the next call.
 func (g *grid) values(o object) []string {
 	clear(g.cells)
-	for _, f := range o {
-		if i, ok := g.index[f.name]; ok {
+	for place, f := range o {
+		if place == len(g.likely) {
+			g.likely = append(g.likely, -1)
+		}
+		if i := g.likely[place]; i >= 0 && g.columns[i] == f.name {
 			g.cells[i] = f.value
+		} else if i, ok := g.index[f.name]; ok {
+			g.cells[i], g.likely[place] = f.value, i
 		}
 	}
 	return g.cells

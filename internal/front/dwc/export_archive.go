@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"archive/zip"
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"encoding/xml"
@@ -24,7 +25,7 @@ var (
 )
 
 // A rowFunc takes one row of one of an archive's tables. link is the id of its row of the core, as JSON.
-type rowFunc func(table *extensionType, link string, row object) error
+type rowFunc func(table *extensionType, link string, row object)
 
 // An itemList is the rows that a record has of one extension.
 type itemList struct {
@@ -36,74 +37,123 @@ type itemList struct {
 func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 	memory := newScratch(defaultMemory)
 	defer memory.close()
-	core, split, err := a.chooseCore(p.Core, memory)
+	l, err := a.chooseCore(p.Core, memory)
 	if err != nil {
 		return err
 	}
-	tables := map[*extensionType]*outTable{core: newOutTable(), occurrenceType: newOutTable()}
-	err = a.eachArchiveRow(split, func(x *extensionType, _ string, row object) error {
-		if tables[x] == nil {
-			tables[x] = newOutTable()
-		}
-		tables[x].survey(row)
-		return nil
-	})
 	m := meta{XMLName: xml.Name{Space: "http://rs.tdwg.org/dwc/text/", Local: "archive"}, Metadata: "eml.xml"}
 	var files []*outTable
 	for _, x := range append([]*extensionType{eventType, occurrenceType}, extensionTypes...) {
-		if t := tables[x]; t != nil {
+		if t := l.tables[x]; t != nil {
 			defer t.held.Close()
-			files, m.Extensions = append(files, t), append(m.Extensions, t.start(x, core))
+			files, m.Extensions = append(files, t), append(m.Extensions, t.start(x, l.core))
 		}
 	}
 	m.Core, m.Extensions = m.Extensions[0], m.Extensions[1:]
-	if err == nil {
-		err = a.eachArchiveRow(split, func(x *extensionType, link string, row object) error { return tables[x].write(link, row) })
-	}
-	if err != nil {
+	err = mapBlocks(a, l.rowsOf, func(parts map[*extensionType]*tablePart) (err error) {
+		for x, part := range parts {
+			part.out.Flush()
+			err = cmp.Or(err, writingTo(&l.tables[x].held)(part.text.Bytes()))
+		}
+		return err
+	})
+	if err = cmp.Or(err, memory.err); err != nil {
 		return err
 	}
 	return writeZip(w, files, m, a.eml(p))
 }
 
-// A splitFunc cuts a record, less its lists, and those lists into rows.
-type splitFunc func(record object, lists []itemList, emit rowFunc) error
+// A splitFunc cuts a record, less its lists, and those lists into rows. It is safe for concurrent use.
+type splitFunc func(record object, lists []itemList, emit rowFunc)
+
+// An archiveLayout says how an answer's records become the rows of tables.
+type archiveLayout struct {
+	core   *extensionType
+	split  splitFunc
+	tables outTables
+	traced bool // some record has what only a table of events leaves, which serves if its import has no mark
+}
 
 // chooseCore takes events for the core if that is wanted, or if some of the records are known to have come so.
-func (a *Answer) chooseCore(wanted string, memory *scratch) (*extensionType, splitFunc, error) {
-	if wanted == occurrenceCore || wanted == "" && a.Records == 0 {
-		return occurrenceType, splitOccurrence, nil
-	}
-	events := &eventSurvey{memory: memory}
-	err := a.objects(func(o object) error { return events.add(splitLists(o)) })
-	switch {
-	case events.obstacle != "" && wanted == eventCore:
-		return nil, nil, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",
-			events.obstacle)
-	case events.obstacle != "":
-		return occurrenceType, splitOccurrence, memory.err
-	case wanted == "" && !a.Credits.Events && !events.traced:
-		return occurrenceType, splitOccurrence, err
-	}
-	return eventType, events.split, err
-}
-
-func (a *Answer) eachArchiveRow(split splitFunc, emit rowFunc) error {
-	return a.objects(func(o object) error {
-		record, lists := splitLists(o)
-		return split(record, lists, emit)
-	})
-}
-
-func splitOccurrence(record object, lists []itemList, emit rowFunc) error {
-	id := record.get(idField)
-	err := emit(occurrenceType, id, record)
-	for _, l := range lists {
-		for i := 0; i < len(l.rows) && err == nil; i++ {
-			err = emit(l.table, id, l.rows[i].set(idField, id))
+func (a *Answer) chooseCore(wanted string, memory *scratch) (flat archiveLayout, err error) {
+	if wanted == occurrenceCore || wanted == "" && (a.Records == 0 || !a.Credits.Events) {
+		if flat, err = a.layOut(occurrenceType, splitOccurrence); err != nil || wanted != "" || !flat.traced {
+			return flat, err
 		}
 	}
-	return err
+	events := &eventSurvey{memory: memory}
+	err = a.objects(func(o object) error { return events.add(splitLists(o)) })
+	switch {
+	case events.obstacle != "" && wanted == eventCore:
+		return flat, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",
+			events.obstacle)
+	case events.obstacle != "" && flat.core == nil:
+		return a.layOut(occurrenceType, splitOccurrence)
+	case events.obstacle != "":
+		return flat, nil
+	case err != nil:
+		return flat, err
+	}
+	return a.layOut(eventType, events.split)
+}
+
+// layOut reads the answer through to find its tables and their columns.
+func (a *Answer) layOut(core *extensionType, split splitFunc) (archiveLayout, error) {
+	l := archiveLayout{core: core, split: split, tables: outTables{}}
+	l.tables.of(core)
+	l.tables.of(occurrenceType)
+	err := mapBlocks(a, func(lines string, _ bool) archiveLayout {
+		part := archiveLayout{tables: outTables{}}
+		for _, o := range recordsOf(lines) {
+			record, lists := splitLists(o)
+			part.traced = part.traced || core == occurrenceType && hasTraces(record, lists)
+			split(record, lists, func(x *extensionType, _ string, row object) { part.tables.of(x).columns.add(row) })
+		}
+		return part
+	}, func(part archiveLayout) error {
+		for x, t := range part.tables {
+			l.tables.of(x).columns.merge(t.columns.schema)
+		}
+		l.traced = l.traced || part.traced
+		return nil
+	})
+	return l, err
+}
+
+// A tablePart is the rows that one block of records gives a table.
+type tablePart struct {
+	text bytes.Buffer
+	out  *csv.Writer
+	grid *grid
+}
+
+func (l archiveLayout) rowsOf(lines string, _ bool) map[*extensionType]*tablePart {
+	parts := map[*extensionType]*tablePart{}
+	write := func(x *extensionType, link string, row object) {
+		part := parts[x]
+		if part == nil {
+			part = &tablePart{grid: l.tables[x].grid.another()}
+			part.out, parts[x] = csv.NewWriter(&part.text), part
+		}
+		cells := part.grid.text(row)
+		cells[0] = plain(link)
+		_ = part.out.Write(cells) // a Buffer can't fail
+	}
+	for _, o := range recordsOf(lines) {
+		record, lists := splitLists(o)
+		l.split(record, lists, write)
+	}
+	return parts
+}
+
+func splitOccurrence(record object, lists []itemList, emit rowFunc) {
+	id := record.get(idField)
+	emit(occurrenceType, id, record)
+	for _, l := range lists {
+		for _, row := range l.rows {
+			emit(l.table, id, row.set(idField, id))
+		}
+	}
 }
 
 // splitLists takes a record's extensions out. A field that is anything but a list of objects stays a column.
@@ -127,23 +177,20 @@ func splitLists(o object) (record object, lists []itemList) {
 
 // An outTable is one file of an archive. A zip takes its files one at a time, so each is held until all are whole.
 type outTable struct {
-	schema  schema
-	hasText map[string]bool // the columns with a value that is no address
+	columns columnSurvey
 	file    string
 	grid    *grid
 	held    Spool
-	out     *csv.Writer
 }
 
-func newOutTable() *outTable { return &outTable{schema: schema{}, hasText: map[string]bool{}} }
+type outTables map[*extensionType]*outTable
 
-func (t *outTable) survey(row object) {
-	t.schema.add(row)
-	for _, f := range row {
-		if !t.hasText[f.name] && !strings.HasPrefix(f.value, `"http`) {
-			t.hasText[strings.Clone(f.name)] = true
-		}
+// of adds the table if need be.
+func (tables outTables) of(x *extensionType) *outTable {
+	if tables[x] == nil {
+		tables[x] = &outTable{columns: columnSurvey{schema: schema{}}}
 	}
+	return tables[x]
 }
 
 // linkColumn heads the column that joins the tables, where that is no field of theirs. No field can have this name.
@@ -157,36 +204,29 @@ func (t *outTable) start(x, core *extensionType) metaTable {
 	} else if core == occurrenceType {
 		link = idField
 	}
-	t.schema[link] = hasString
-	columns := t.schema.ordered(slices.Concat([]string{link}, leadingFields(),
+	t.columns.schema[link] |= 0
+	columns := t.columns.schema.ordered(slices.Concat([]string{link}, leadingFields(),
 		[]string{"measurementType", "measurementValue", "measurementUnit"}))
-	t.file, t.grid, t.out = x.file+".txt", newGrid(columns), csv.NewWriter(&t.held)
+	t.file, t.grid = x.file+".txt", newGrid(columns)
 	m := metaTable{RowType: x.rowType, Encoding: "UTF-8", Delimiter: ",", Quote: new(`"`), HeaderLines: 1, Files: []string{t.file}}
 	if m.CoreID = (&metaField{Index: new(uint16)}); x == core {
 		m.ID, m.CoreID = m.CoreID, nil
 	}
 	for i, name := range columns {
 		if i > 0 || x == core || x == measurementsType && link == idField {
-			m.Fields = append(m.Fields, metaField{Index: new(uint16(i)), Term: x.termOf(name, t.hasText[name])})
+			m.Fields = append(m.Fields, metaField{Index: new(uint16(i)), Term: x.termOf(name, t.columns.schema[name]&^hasAddress != 0)})
 		}
 	}
-	_ = t.out.Write(columns) // its failure sticks
+	_ = csv.NewWriter(&t.held).WriteAll([][]string{columns}) // its failure sticks
 	return m
-}
-
-func (t *outTable) write(link string, row object) error {
-	cells := t.grid.text(row)
-	cells[0] = plain(link)
-	return t.out.Write(cells)
 }
 
 func writeZip(w io.Writer, tables []*outTable, m meta, eml string) error {
 	z := zip.NewWriter(w)
 	z.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.DefaultCompression) })
 	for _, t := range tables {
-		t.out.Flush()
 		content, err := t.held.Reader()
-		if err = cmp.Or(t.out.Error(), err); err == nil {
+		if err == nil {
 			err = addFile(z, t.file, content)
 		}
 		if err != nil {

@@ -15,11 +15,11 @@ import (
 // An import copies each event into its records. An eventSurvey finds the events again: one has the fields, and the
 // rows of extensions, on which all the records under it agree. The occurrences keep all their own fields even so.
 type eventSurvey struct {
+	mu       sync.Mutex // guards memory once all records are added
 	memory   *scratch
 	obstacle string // why the records can't be put under events
 
-	traced bool // some record has what only a table of events leaves, which serves if its import has no mark
-	mixed  bool // somewhere, records of one event differ in rows that name it. So such rows may be a record's own
+	mixed bool // somewhere, records of one event differ in rows that name it. So such rows may be a record's own
 }
 
 // The prefixes of keys in an eventSurvey's memory. An event's id follows, as JSON.
@@ -46,7 +46,11 @@ var eventTerms = sync.OnceValue(func() map[string]bool {
 
 // hasTraces reports whether a record is an event, names the events above its parent, or has rows that are copies of an
 // event's. A flat table may have any eventID and parentEventID, and an occurrence's own rows may all name its event.
-func hasTraces(record object, lists []itemList, lineage []string) bool {
+func hasTraces(record object, lists []itemList) bool {
+	lineage := lineageOf(record)
+	if len(lineage) == 0 {
+		return false
+	}
 	return isEventRecord(record) || len(lineage) > 2 || slices.ContainsFunc(lists, func(l itemList) bool {
 		return slices.ContainsFunc(l.rows, func(row object) bool {
 			event := row.text("eventID")
@@ -80,7 +84,6 @@ func (s *eventSurvey) add(record object, lists []itemList) error {
 		s.obstacle = fmt.Sprintf("record %q has no eventID", clip(record.text(idField), 80))
 		return errEnough
 	}
-	s.traced = s.traced || hasTraces(record, lists, lineage)
 	for i, event := range lineage {
 		first := s.memory.get(firstKey+event) == ""
 		if first {
@@ -167,47 +170,52 @@ func (s *eventSurvey) agreeOnItems(event string, lists []itemList, first, ancest
 func (s *eventSurvey) ownerOf(row object, table *extensionType, lineage []string) string {
 	event := row.get("eventID")
 	generation := slices.Index(lineage, event)
-	if generation < 0 || s.memory.get(itemsKey+event) == disputed {
+	if generation < 0 || s.get(itemsKey+event) == disputed {
 		return ""
 	}
-	if generation > 0 || s.memory.get(table.file+provenKey+event) != "" || !s.mixed && s.memory.get(severalKey+event) != "" {
+	if generation > 0 || s.get(table.file+provenKey+event) != "" || !s.mixed && s.get(severalKey+event) != "" {
 		return event
 	}
 	return ""
 }
 
-// split is the splitFunc of a core of events.
-func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) (err error) {
+// split is the splitFunc of a core of events. Its caller must check the memory's err in the end.
+func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 	id, lineage := record.get(idField), lineageOf(record)
-	writes := func(event string) bool { return s.memory.get(firstKey+event) == id }
+	writes := func(event string) bool { return s.get(firstKey+event) == id }
 	for _, event := range slices.Backward(lineage) {
 		if writes(event) {
-			err = cmp.Or(err, emit(eventType, event, s.rowOf(event)))
+			emit(eventType, event, s.rowOf(event))
 		}
 	}
-	isEvent := strings.HasPrefix(s.memory.get(recordKey+lineage[0]), id+"\x00")
+	isEvent := isEventRecord(record) && strings.HasPrefix(s.get(recordKey+lineage[0]), id+"\x00")
 	if !isEvent {
-		err = cmp.Or(err, emit(occurrenceType, lineage[0], record))
+		emit(occurrenceType, lineage[0], record)
 	}
 	for _, l := range lists {
 		for _, row := range l.rows {
 			switch event := s.ownerOf(row, l.table, lineage); {
 			case event == "" && isEvent:
-				err = cmp.Or(err, emit(l.table, lineage[0], row))
+				emit(l.table, lineage[0], row)
 			case event == "":
-				err = cmp.Or(err, emit(l.table, lineage[0], row.set(idField, id)))
+				emit(l.table, lineage[0], row.set(idField, id))
 			case writes(event):
-				err = cmp.Or(err, emit(l.table, event, row.without("eventID")))
+				emit(l.table, event, row.without("eventID"))
 			}
 		}
 	}
-	return cmp.Or(err, s.memory.err)
+}
+
+func (s *eventSurvey) get(key string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.memory.get(key)
 }
 
 func (s *eventSurvey) rowOf(event string) object {
-	_, own, _ := strings.Cut(s.memory.get(recordKey+event), "\x00")
-	row := parseObject(nil, cmp.Or(own, s.memory.get(agreedKey+event), "{}"))
-	if parent := s.memory.get(parentKey + event); parent != "" && parent != noParent {
+	_, own, _ := strings.Cut(s.get(recordKey+event), "\x00")
+	row := parseObject(nil, cmp.Or(own, s.get(agreedKey+event), "{}"))
+	if parent := s.get(parentKey + event); parent != "" && parent != noParent {
 		row = row.set("parentEventID", parent)
 	}
 	return row

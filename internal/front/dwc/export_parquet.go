@@ -38,24 +38,36 @@ func (a *Answer) writeGeoParquet(w io.Writer) error {
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // which every reader knows
 		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata(citationKey, a.citation()))
-	g, rows, held := newGrid(columns), make([]parquet.Row, 1), 0
-	err = a.objects(func(o object) error {
-		rows[0] = rows[0][:0]
-		for i, value := range g.values(o) {
-			rows[0] = appendCell(rows[0], parquetValue(value, types[i]))
-			held += len(value) + 1
-		}
-		rows[0] = appendCell(rows[0], pointValue(o))
-		if _, err := out.WriteRows(rows); err != nil || held < rowGroupBytes {
-			return err
-		}
-		held = 0
-		return out.Flush()
-	})
-	if err != nil {
+	if err := a.writeParquetRows(out, newGrid(columns), types); err != nil {
 		return err // without a footer, what was written is no Parquet file
 	}
 	return out.Close()
+}
+
+// writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
+func (a *Answer) writeParquetRows(out *parquet.Writer, g *grid, types []shape) error {
+	rows, n, held := make([]parquet.Row, 32), 0, 0
+	write := func() error {
+		_, err := out.WriteRows(rows[:n])
+		n = 0
+		return err
+	}
+	err := a.objects(func(o object) error {
+		row := rows[n][:0]
+		for i, value := range g.values(o) {
+			row = appendCell(row, parquetValue(value, types[i]))
+			held += len(value) + 1
+		}
+		rows[n] = appendCell(row, pointValue(o))
+		if n++; held >= rowGroupBytes {
+			held = 0
+			return cmp.Or(write(), out.Flush())
+		} else if n == len(rows) {
+			return write()
+		}
+		return nil
+	})
+	return cmp.Or(err, write())
 }
 
 // columnType picks the one type that holds all of a column's values.

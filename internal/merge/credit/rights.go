@@ -17,18 +17,22 @@ var (
 	licenceFields = []record.Name{
 		record.NameOf("license"), record.NameOf("licence"), record.NameOf("rights"), record.NameOf("accessRights"),
 	}
-	holderField = record.NameOf("rightsHolder")
+	holderField  = record.NameOf("rightsHolder")
+	rightsFields = record.NewProjection(append(slices.Clip(licenceFields), holderField)...)
 )
 
 // Rights counts records by the licence and the rights holder that they name themselves. The zero value is ready for use.
 type Rights struct {
 	records map[terms]int64
+	scratch record.State
 }
 
 type terms struct{ licence, holder string }
 
 // Add counts one record.
 func (r *Rights) Add(s record.State) {
+	r.scratch = rightsFields.Append(r.scratch[:0], s)
+	s = r.scratch
 	t := terms{holder: string(s.Lookup(holderField).Unescaped(nil))}
 	for _, name := range licenceFields {
 		if text := s.Lookup(name).Unescaped(nil); len(text) > 0 {
