@@ -8,6 +8,8 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/base/op"
 )
 
@@ -85,26 +87,55 @@ func recordsOf(lines string) iter.Seq2[string, object] {
 	}
 }
 
-// parseRecord is parseObject for a line of a query's answer, which is valid, and has no nulls and no space between
-// its fields. Most lines have no escapes and no lists either, and those are cut at their quotes.
+// parseRecord is parseObject for a line of a query's answer, which is valid, and has no space between its values.
+// Most lines have no escapes either, and those are cut at their quotes.
 func parseRecord(dst object, line string) object {
-	if dst = dst[:0]; strings.IndexByte(line, '\\') >= 0 {
+	if strings.IndexByte(line, '\\') >= 0 {
 		return parseObject(dst, line)
 	}
+	dst = dst[:0]
 	for rest := line; len(rest) > len(`{"":}`); {
 		name := rest[2:][:strings.IndexByte(rest[2:], '"')]
-		value, end := rest[len(`{"":`)+len(name):], 0
-		switch value[0] {
-		case '"':
-			end = strings.IndexByte(value[1:], '"') + 2
-		case '[', '{':
-			return parseObject(dst, line)
-		default:
-			for value[end] != ',' && value[end] != '}' {
-				end++
-			}
+		value := rest[len(`{"":`)+len(name):]
+		end := plainValueEnd(value)
+		if rest = value[end:]; value[0] != 'n' {
+			dst = append(dst, field{name, value[:end]})
 		}
-		dst, rest = append(dst, field{name, value[:end]}), value[end:]
 	}
 	return dst
+}
+
+// itemsOf yields the items of a list in such a line.
+func itemsOf(list string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if strings.IndexByte(list, '\\') >= 0 {
+			gjson.Parse(list).ForEach(func(_, item gjson.Result) bool { return yield(item.Raw) })
+			return
+		}
+		for end := 0; len(list) > len("[]"); list = list[end:] {
+			if end = 1 + plainValueEnd(list[1:]); !yield(list[1:end]) {
+				return
+			}
+		}
+	}
+}
+
+// plainValueEnd returns the length of the value that starts the rest of an object or a list without escapes.
+func plainValueEnd(text string) (end int) {
+	for depth := 0; ; end++ {
+		switch text[end] {
+		case '"':
+			end += 1 + strings.IndexByte(text[end+1:], '"')
+		case '[', '{':
+			depth++
+		case ']', '}':
+			if depth--; depth < 0 {
+				return end
+			}
+		case ',':
+			if depth == 0 {
+				return end
+			}
+		}
+	}
 }

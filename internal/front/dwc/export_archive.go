@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
 )
@@ -163,9 +162,12 @@ func splitLists(o object) (record object, lists []itemList) {
 			return false
 		}
 		var rows []object
-		for _, item := range gjson.Parse(f.value).Array() {
-			row := parseObject(nil, item.Raw)
-			if rows = append(rows, row); !item.IsObject() || len(row) == 0 || row.has(idField) {
+		for item := range itemsOf(f.value) {
+			if item[0] != '{' {
+				return false
+			}
+			row := parseRecord(make(object, 0, 8), item)
+			if rows = append(rows, row); len(row) == 0 || row.has(idField) {
 				return false
 			}
 		}
