@@ -37,12 +37,12 @@ type call struct {
 	inbox.Progress
 	earlier []*submission // that are having some of its runs settled
 
-	logMu    sync.Mutex
-	logSent  map[chunk.Hash]bool // nodes that the boat has
-	logBytes int                 // sent
+	logMu     sync.Mutex
+	logSent   *history.Root // whose log the boat has; nil until the first is sent
+	logFailed bool          // so the boat must ask for the nodes that it lacks
+	logBytes  int           // sent
 
 	background sync.WaitGroup
-	advising   sync.WaitGroup // while it looks for a station to send the boat on to
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
@@ -67,17 +67,18 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	directory.NoteCall(s.store, stream.Peer())
 	defer s.heartbeat.BeginCall()()
 	defer c.background.Wait()
-	defer c.advising.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))
 	defer cancel()
 
 	head := s.Head()
 	held := c.held(ctx, head)
-	if c.hello.Edits >= leastSentOn {
+	if c.hello.Edits >= exchange.LeastSentOn {
 		load, end := s.large.begin(stream.Peer().ID)
 		defer end()
 		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
-			c.advising.Go(func() { c.sendOn(ctx, load) })
+			if other := c.placeElsewhere(ctx, load); other != nil {
+				return stream.Send(exchange.Notice{Elsewhere: other})
+			}
 		}
 	}
 	first := exchange.Notice{Held: &held}
@@ -226,7 +227,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if c.contentWith(ctx, head) {
 		return exchange.Result{Root: head}, nil
 	}
-	lot := s.merger.NewLot()
+	lot, began := s.merger.NewLot(), time.Now()
 	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= exchange.LargeUpload)
 	defer upload.Close()
 	release := lot.Rows.Close
@@ -236,7 +237,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if stop(); err != nil {
 		return result, err
 	}
-	c.advising.Wait() // a boat must not be sent on once it has handed over
+	uploaded := time.Now()
 	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
 		held = append(held, head.Hash)
@@ -282,9 +283,15 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if !listed {
 		c.background.Go(func() { c.watchBases(ctx, taken, req.trusted) })
 	}
+	offered := time.Now()
 	answer, err := c.await(ctx, sub)
 	if err = cmp.Or(v.Stranded, err); err != nil {
 		return result, err
+	}
+	if req.Rows.Held() {
+		s.log.Info("answered", "boat", c.stream.Peer().ID, "root", answer.root.Hash.Short(), "edits", c.hello.Edits,
+			"taking", uploaded.Sub(began).Round(time.Millisecond), "securing", offered.Sub(uploaded).Round(time.Millisecond),
+			"settling", time.Since(offered).Round(time.Millisecond))
 	}
 	result.Root, result.Fresh = answer.root, answer.fresh
 	if answer.counted && len(runs) == len(c.hello.Runs) {

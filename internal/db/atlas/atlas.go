@@ -27,6 +27,7 @@ import (
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
 )
@@ -67,6 +68,8 @@ type Config struct {
 	HasAttestation func(chunk.Hash) bool
 	// OthersWrite, unless it is nil, reports whether another member may have made roots. Only a peer that is alone asks.
 	OthersWrite func() bool
+	// MetAuthor, unless it is nil, is told of each member that is found to be some writer's.
+	MetAuthor func(member.Member)
 	// Shared has the tags that all members know, or is nil.
 	Shared SharedTags
 	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.
@@ -87,6 +90,9 @@ type Config struct {
 
 // DB is safe for concurrent use.
 type DB struct {
+	// MostSearched is the most edits that a history reads in the place of roots that are gone. Tests lower it.
+	MostSearched atomic.Uint64
+
 	cfg      Config
 	store    *chunk.Store
 	reader   fetch.Reader
@@ -162,6 +168,9 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 		cfg.Network = unlessOffline{cfg.Network}
 	}
 	db := &DB{cfg: cfg, store: cfg.Store, continuity: &continuity{dir: cfg.NoteDir}}
+	if db.MostSearched.Store(MaxSearched); cfg.Ashore {
+		db.MostSearched.Store(maxSearchedAshore)
+	}
 	db.continuity.tidy(cfg.Now())
 	db.reader = fetch.Reader{Store: cfg.Store}
 	if cfg.Network != nil {

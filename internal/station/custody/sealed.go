@@ -42,6 +42,11 @@ type nodeQueue struct {
 
 func (q nodeQueue) len() int { return len(q.withBases) + len(q.alone) }
 
+func (q nodeQueue) first(n int) nodeQueue {
+	first := min(n, len(q.withBases))
+	return nodeQueue{q.withBases[:first], q.alone[:n-first]}
+}
+
 func (q nodeQueue) after(n int) nodeQueue {
 	first := min(n, len(q.withBases))
 	return nodeQueue{q.withBases[first:], q.alone[n-first:]}
@@ -60,14 +65,14 @@ func (q nodeQueue) sum() xxh3.Uint128 {
 var spareBundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
 
 // seal makes a bundle of the first n nodes.
-func (q nodeQueue) seal(store *chunk.Store) (data []byte, n int, err error) {
+func (q nodeQueue) seal(store *chunk.Store, short *shortcuts) (data []byte, n int, err error) {
 	b, left := spareBundles.Get().(*chunk.Bundle), q
 	defer spareBundles.Put(b)
 	defer b.Reset()
 	if left.withBases, err = store.Gather(b, q.withBases, true, bundleBytes); err != nil {
 		return nil, 0, err
 	}
-	if left.alone, err = store.Gather(b, q.alone, false, bundleBytes); err != nil {
+	if left.alone, err = store.Gather(shortBundle{b, short, store}, q.alone, false, bundleBytes); err != nil {
 		return nil, 0, err
 	}
 	return b.Seal(), q.len() - left.len(), nil
