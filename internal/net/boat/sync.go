@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -27,6 +28,8 @@ import (
 type Boat struct {
 	DB *atlas.DB
 	X  *exchange.Exchange
+	// Names, unless it is nil, has the names that go with swapped commits.
+	Names *directory.Directory
 	// Casual calls that bring no commits don't ask for a fresh root, and so spare the sequencer.
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
@@ -145,7 +148,7 @@ func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chun
 
 // run makes attempts until one ends the call, and takes in the roster that comes with the result.
 func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
-	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero()
+	c.endless, c.hello.Movable = op.Timeout(ctx) == 0, first.IsZero() && c.hello.Edits >= exchange.LeastSentOn
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -402,6 +405,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			}
 		})
 	}
+	log, logErr := history.LoadRoot(ctx, c.X.Store, hello.Bases[0])
 	for stuck, settling := 0, false; stuck < stuckNotices; {
 		var n exchange.Notice
 		long = time.Time{}
@@ -438,7 +442,10 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			c.handedOver = true
 			return exchange.Result{}, nil
 		}
-		for _, node := range n.Log {
+		if len(n.Log) > 0 && logErr == nil { // if that fails, the nodes are fetched
+			log.Log, logErr = history.PatchLog(ctx, c.X.Store, log.Log, n.Log)
+		}
+		for _, node := range n.Top {
 			if err := c.X.Store.PutInReserve(chunk.New(node)); err != nil {
 				return exchange.Result{}, err
 			}

@@ -21,12 +21,45 @@ var (
 	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
 )
 
+// NewsMethod takes a NewsRequest, and is answered once the caller has reason to sync.
+var NewsMethod = link.Method{Name: "news", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 20, Parked: true}
+
+// A NewsRequest says what a boat has.
+type NewsRequest struct {
+	Top, Roster chunk.Hash
+	Kept        []index.Selection `cbor:",omitempty"`
+}
+
 // LargeUpload is the edits from which an upload gives way to small ones.
 const LargeUpload = 16 << 10
 
 // RelayedTo is how many of a run's custodians get it during a large upload. They are the first in its order, and
 // the others fetch it once it has settled. One would do for the hand-over, but the call would then wait for a slow one.
 const RelayedTo = 2
+
+// LeastSentOn is the edits for which a move to another station is worth its round trips.
+const LeastSentOn = 2 * LargeUpload
+
+// VentureBytes is what a call that may be sent on uploads before it hears that it stays. A new connection carries about
+// half as much in its first round trip, so that costs it no time.
+const VentureBytes = 24 << 10
+
+// Alternatives lists the first few stations to which one may send a boat on. Those of its own site come first, as they
+// answer soonest and are as near to the boat.
+func Alternatives(roster *member.Roster, boat, station member.ID, most int, unfit func(member.ID) bool) []member.ID {
+	here, _ := roster.Station(station)
+	var near, far []member.ID
+	for _, id := range roster.Rank(boat[:]) {
+		switch entry, _ := roster.Station(id); {
+		case id == station || unfit(id):
+		case entry.Site == here.Site:
+			near = append(near, id)
+		default:
+			far = append(far, id)
+		}
+	}
+	return append(near, far...)[:min(len(near)+len(far), most)]
+}
 
 // Hello opens a port call.
 type Hello struct {
@@ -41,7 +74,7 @@ type Hello struct {
 	Prefetch bool `cbor:",omitempty"`
 	// Fetches is what it will fetch, if it knows. The new top nodes of that come before the Result, which saves a round trip.
 	Fetches *index.Selection `cbor:",omitempty"`
-	// Movable says that the user has named no station, so that the call may be sent on.
+	// Movable says that the call is large and the user has named no station, so that it may be sent on.
 	Movable bool `cbor:",omitempty"`
 	// Stations is how many stations the boat's roster has ever listed. A station that knows of fewer ends the call.
 	Stations int
@@ -58,12 +91,13 @@ type Listed struct {
 type Piece struct {
 	Data    []byte `cbor:"1,keyasint,omitempty"` // empty if the station holds it
 	Settled bool   `cbor:"2,keyasint,omitempty"` // stands for a whole run that the station says is settled
+	Begins  bool   `cbor:"3,keyasint,omitempty"` // it has at most VentureBytes, and the next has the rest
 }
 
 // A Notice is something that the station has to say.
 type Notice struct {
 	Held       *Held         `cbor:"1,keyasint,omitempty"`
-	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log or top tree that the boat lacks
+	Top        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest top tree that the boat lacks
 	HandedOver bool          `cbor:"3,keyasint,omitempty"` // the runs are on two stations
 	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
 	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what
@@ -75,9 +109,11 @@ type Notice struct {
 	Steps      int64         `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
 	Lost       bool          `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 	Slow       bool          `cbor:"19,keyasint,omitempty"` // the station is benched, so any other would serve the call sooner
+	// Log has changes to the log of the call's first base, after those of earlier notices. They lead to the newest log.
+	Log []byte `cbor:"20,keyasint,omitempty"`
 	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
 	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
-	// Elsewhere is a station that has less to do, and has a place for the call. This one carries on until the boat leaves.
+	// Elsewhere is, in place of Held, a station that has less to do and has a place for the call. It ends the attempt.
 	Elsewhere *member.ID `cbor:"15,keyasint,omitempty"`
 }
 
