@@ -169,16 +169,17 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	replays := cu.copyOrReplay(ctx, orphans)
 
 	deadline := roots[0].learned.Add(longestGiveWay)
-	copying, interrupt := context.WithCancel(ctx)
+	givingWay, interrupt := context.WithCancel(ctx)
 	defer interrupt()
 	go func() {
-		for op.Sleep(copying, 10*giveWayStep) == nil && time.Now().Before(deadline) {
+		for op.Sleep(givingWay, 10*giveWayStep) == nil && time.Now().Before(deadline) {
 			if cu.copier.hurried.Load() || slices.ContainsFunc(up, lost) {
 				interrupt()
 			}
 		}
 	}()
-	if cu.copySegments(copying, all, deadline, cu.sources); copying.Err() != nil {
+	c := copying{Custodian: cu, sources: cu.sources, deadline: deadline, before: cu.predecessorsIn(ctx, shares)}
+	if c.run(givingWay, all); givingWay.Err() != nil {
 		return false
 	}
 	if interrupt(); replays {
@@ -200,7 +201,7 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 		for _, sh := range shares[first:] {
 			segments = append(segments, sh.segments...)
 		}
-		cu.copySegments(ctx, segments, time.Time{}, cu.sources)
+		cu.copySegments(ctx, segments, cu.sources)
 	}
 	copyFrom(0)
 	for i, sh := range shares {

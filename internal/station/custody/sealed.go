@@ -36,8 +36,8 @@ type sealedBundle struct {
 
 // A nodeQueue is nodes to be sent.
 type nodeQueue struct {
-	withBases []chunk.Hash // sending a delta's bases too takes less time than making it whole
-	alone     []chunk.Hash
+	withBases []chunk.Hash // each delta's bases are among them, as sending those takes less time than making it whole
+	alone     []chunk.Hash // the receiver should have their bases, so shortcuts will do
 }
 
 func (q nodeQueue) len() int { return len(q.withBases) + len(q.alone) }
@@ -69,10 +69,10 @@ func (q nodeQueue) seal(store *chunk.Store, short *shortcuts) (data []byte, n in
 	b, left := spareBundles.Get().(*chunk.Bundle), q
 	defer spareBundles.Put(b)
 	defer b.Reset()
-	if left.withBases, err = store.Gather(b, q.withBases, true, bundleBytes); err != nil {
+	if left.withBases, err = store.Gather(b, q.withBases, bundleBytes); err != nil {
 		return nil, 0, err
 	}
-	if left.alone, err = store.Gather(shortBundle{b, short, store}, q.alone, false, bundleBytes); err != nil {
+	if left.alone, err = store.Gather(shortBundle{b, short, store}, q.alone, bundleBytes); err != nil {
 		return nil, 0, err
 	}
 	return b.Seal(), q.len() - left.len(), nil

@@ -34,17 +34,22 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 	defer cu.db.Work()()
 	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay > 0}
 	if out.pieces = make([]piece, 1); req.Chains {
-		out.pieces[0].withBases = req.Bases
+		var err error
+		if out.pieces[0].withBases, err = cu.store.WithBases(req.Bases); err != nil {
+			return err
+		}
 	} else {
 		out.pieces[0].alone = req.Bases
 	}
 	out.until = time.Now().Add(min(req.GiveWay, longestGiveWay))
-	var last prolly.Subtree
+	var last, skipped prolly.Subtree
 	for i, w := range req.Segments {
-		if !cu.HoldsWhole(w.Segment.Hash) {
+		follows := func(seg prolly.Subtree) bool { return !seg.Hash.IsZero() && slices.Equal(seg.Anchor, w.Segment.Anchor) }
+		if req.Own && (follows(skipped) || !cu.written.has(w.Segment.Hash)) || !cu.HoldsWhole(w.Segment.Hash) {
+			skipped = w.Segment
 			continue
 		}
-		if w.Old = w.Old[:min(len(w.Old), maxOld)]; !last.Hash.IsZero() && slices.Equal(last.Anchor, w.Segment.Anchor) {
+		if w.Old = w.Old[:min(len(w.Old), maxOld)]; follows(last) {
 			w.Old = append(w.Old, last)
 		}
 		if err := out.addSegment(ctx, w, i); err != nil {
@@ -108,6 +113,9 @@ func (s *copySender) lacking(ctx context.Context, w wantedSegment) (q nodeQueue,
 		} else {
 			q.withBases = append(q.withBases, n.Hash)
 		}
+	}
+	if err == nil {
+		q.withBases, err = s.store.WithBases(q.withBases)
 	}
 	s.auditIfMissing(w.Segment.Hash, err)
 	return q, err

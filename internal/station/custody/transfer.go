@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -49,6 +50,8 @@ type copyRequest struct {
 	Bases    []chunk.Hash    `cbor:"2,keyasint,omitempty"` // stubs, of deltas that were sent before
 	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first; 0 if a job is waiting
 	Chains   bool            `cbor:"4,keyasint,omitempty"` // the bases of Bases are wanted too
+	// Own asks only for the segments that the source has built, and under each anchor only until one that it hasn't.
+	Own bool `cbor:"5,keyasint,omitempty"`
 }
 
 // A wantedSegment leaves out the spans that the source can do without. For a few edits, they would be a fifth of the bytes.
@@ -78,89 +81,127 @@ var spareMessages = sync.Pool{New: func() any { return new(copied) }}
 
 // CopyNow fetches new segments from their builders, as far as that works. It is the cheap way for a job to catch up.
 func (cu *Custodian) CopyNow(ctx context.Context, segments []prolly.Subtree) {
-	cu.copySegments(ctx, segments, time.Time{}, cu.x.Builders.Of)
+	cu.copySegments(ctx, segments, cu.x.Builders.Of)
 }
 
-// copySegments asks each segment's sources in turn. Until the deadline, both ends give way to calls.
-// Several versions of a segment should come oldest first. Whether one has arrived shows in its mark.
-func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree, deadline time.Time, sources func(anchor []byte) []member.ID) {
-	defer cu.db.Work()()
-	wanted, failed := cu.withOld(ctx, segments), map[member.ID]bool{cu.self: true}
-	if slow := cu.askInTurn(ctx, slices.Clone(wanted), copyTimes{deadline, hedgeAfter}, sources, failed); len(slow) > 0 {
-		for _, id := range slow {
-			delete(failed, id)
+// copySegments fetches segments at once. Several versions of one should come oldest first. Whether one has arrived shows in its mark.
+func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree, sources func(anchor []byte) []member.ID) {
+	(&copying{Custodian: cu, sources: sources}).run(ctx, segments)
+}
+
+// A copying is one attempt to get some segments.
+type copying struct {
+	*Custodian
+	sources  func(anchor []byte) []member.ID
+	deadline time.Time    // until which both ends give way to calls; zero if a call is waiting
+	before   predecessors // nil unless the segments are of several roots
+
+	failed map[member.ID]bool
+	slow   []member.ID // those of them that were only slow
+}
+
+// run asks each segment's sources in turn.
+func (c *copying) run(ctx context.Context, segments []prolly.Subtree) {
+	defer c.db.Work()()
+	if c.failed = map[member.ID]bool{c.self: true}; c.before != nil {
+		segments = c.askBuilders(ctx, slices.Clone(segments))
+	}
+	wanted := c.withOld(ctx, segments)
+	if c.askInTurn(ctx, slices.Clone(wanted), hedgeAfter); len(c.slow) > 0 {
+		for _, id := range c.slow {
+			delete(c.failed, id)
 		}
-		cu.askInTurn(ctx, wanted, copyTimes{deadline, longestCopy}, sources, failed)
+		c.askInTurn(ctx, wanted, longestCopy)
 	}
 }
 
-// copyTimes says until when a request gives way to calls, and how much longer it may take.
-type copyTimes struct {
+// copyTerms says until when a request gives way to calls, and how much longer it may take.
+type copyTerms struct {
 	giveWay time.Time
 	limit   time.Duration
+	own     bool // see copyRequest
 }
 
 var errSlowSource = errors.New("it is taking too long")
 
-// askInTurn adds to the sources that have failed, and returns those of them that were only slow.
-func (cu *Custodian) askInTurn(ctx context.Context, wanted []wantedSegment, times copyTimes, sources func(anchor []byte) []member.ID,
-	failed map[member.ID]bool) (slow []member.ID) {
+func (c *copying) askInTurn(ctx context.Context, wanted []wantedSegment, limit time.Duration) {
 	for turn := 0; len(wanted) > 0 && ctx.Err() == nil; turn++ {
 		shares := map[member.ID][]wantedSegment{}
 		wanted = slices.DeleteFunc(wanted, func(w wantedSegment) bool {
-			ids := sources(w.Segment.Anchor)
-			if turn >= len(ids) || cu.HoldsWhole(w.Segment.Hash) {
+			ids := c.sources(w.Segment.Anchor)
+			if turn >= len(ids) || c.HoldsWhole(w.Segment.Hash) {
 				return true
-			} else if id := ids[turn]; !failed[id] && !cu.x.Health.OutOfReach(id) {
-				shares[id] = append(shares[id], w)
 			}
+			shares[ids[turn]] = append(shares[ids[turn]], w)
 			return false
 		})
-		var asking errgroup.Group
-		var mu sync.Mutex
-		asking.SetLimit(sourcesAtOnce)
-		for id, share := range shares {
-			asking.Go(func() error {
-				for batch := range slices.Chunk(share, copyBatch) {
-					if err := cu.copyFrom(ctx, id, batch, times); err != nil {
-						cu.log.Debug("a copy broke off", "peer", id, "error", err)
-						mu.Lock()
-						defer mu.Unlock()
-						if failed[id] = true; errors.Is(err, errSlowSource) {
-							slow = append(slow, id)
-						}
-						break
-					}
-				}
-				return nil
-			})
-		}
-		_ = asking.Wait()
+		c.askEach(ctx, shares, copyTerms{giveWay: c.deadline, limit: limit})
 	}
-	return slow
 }
 
-// withOld finds for each segment what this station holds of the same keys: in the last root that it has copied, and of its own making.
-func (cu *Custodian) withOld(ctx context.Context, segments []prolly.Subtree) (wanted []wantedSegment) {
-	segments = slices.SortedStableFunc(slices.Values(segments), byAnchor)
-	var before []prolly.Subtree
-	if last := cu.copier.last(); !last.Top.IsZero() && len(segments) > 0 {
-		before, _ = prolly.Segments(ctx, cu.store, last.Top, &prolly.Sweep{Spans: spansOf(segments)}) // without them, all is sent
+// askEach asks some stations for their shares, unless they have failed, and notes those that fail.
+func (c *copying) askEach(ctx context.Context, shares map[member.ID][]wantedSegment, terms copyTerms) {
+	maps.DeleteFunc(shares, func(id member.ID, _ []wantedSegment) bool { return c.failed[id] || c.x.Health.OutOfReach(id) })
+	var asking errgroup.Group
+	var mu sync.Mutex
+	asking.SetLimit(sourcesAtOnce)
+	for id, share := range shares {
+		asking.Go(func() error {
+			for batch := range slices.Chunk(share, copyBatch) {
+				if err := c.copyFrom(ctx, id, batch, terms); err != nil {
+					c.log.Debug("a copy broke off", "peer", id, "error", err)
+					mu.Lock()
+					defer mu.Unlock()
+					if c.failed[id] = true; errors.Is(err, errSlowSource) {
+						c.slow = append(c.slow, id)
+					}
+					break
+				}
+			}
+			return nil
+		})
 	}
-	for _, seg := range segments {
-		for len(before) > 0 && byAnchor(before[0], seg) < 0 && !before[0].Span.Overlaps(seg.Span) {
-			before = before[1:]
+	_ = asking.Wait()
+}
+
+// withOld finds for each segment what this station holds of the same keys: in the last root that
+// it has copied, in the root before the segment's, and of its own making.
+func (c *copying) withOld(ctx context.Context, segments []prolly.Subtree) (wanted []wantedSegment) {
+	for seg, known := range c.overlapping(ctx, c.copier.last().Top, slices.SortedStableFunc(slices.Values(segments), byAnchor)) {
+		if own, ok := c.written.latest(seg.Anchor); ok {
+			known = append(known, own)
 		}
 		var old []prolly.Subtree
-		for i := 0; i < len(before) && before[i].Span.Overlaps(seg.Span); i++ {
-			old = append(old, before[i])
+		for _, k := range append(known, c.before[seg.Hash]...) {
+			if !slices.ContainsFunc(old, func(o prolly.Subtree) bool { return o.Hash == k.Hash }) && c.HoldsWhole(k.Hash) {
+				old = append(old, k)
+			}
 		}
-		if own, ok := cu.written.latest(seg.Anchor); ok && (len(old) == 0 || own.Hash != old[0].Hash) {
-			old = append(old, own)
-		}
-		wanted = append(wanted, wantedWith(seg, slices.DeleteFunc(old, func(o prolly.Subtree) bool { return !cu.HoldsWhole(o.Hash) })))
+		wanted = append(wanted, wantedWith(seg, old))
 	}
 	return wanted
+}
+
+// overlapping yields some segments, which are in order, each with those of a top tree that overlap it. It yields none of those if it can't read the tree.
+func (cu *Custodian) overlapping(ctx context.Context, top chunk.Hash, segments []prolly.Subtree) iter.Seq2[prolly.Subtree, []prolly.Subtree] {
+	return func(yield func(prolly.Subtree, []prolly.Subtree) bool) {
+		var others []prolly.Subtree
+		if !top.IsZero() && len(segments) > 0 {
+			others, _ = prolly.Segments(ctx, cu.store, top, &prolly.Sweep{Spans: spansOf(segments)})
+		}
+		for _, seg := range segments {
+			for len(others) > 0 && byAnchor(others[0], seg) < 0 && !others[0].Span.Overlaps(seg.Span) {
+				others = others[1:]
+			}
+			n := 0
+			for n < len(others) && others[n].Span.Overlaps(seg.Span) {
+				n++
+			}
+			if !yield(seg, others[:n:n]) {
+				return
+			}
+		}
+	}
 }
 
 // spansOf returns the keys of some segments, which are in order but may overlap.
@@ -183,26 +224,30 @@ func wantedWith(seg prolly.Subtree, old []prolly.Subtree) wantedSegment {
 }
 
 // copyFrom asks one station for segments, and marks those that it has. So it does with those that came before the copy broke off.
-func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wantedSegment, times copyTimes) error {
-	if err := cu.afterCalls(ctx, times.giveWay); err != nil {
+func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wantedSegment, terms copyTerms) error {
+	if err := cu.afterCalls(ctx, terms.giveWay); err != nil {
 		return err
 	}
-	grace := func() time.Duration { return max(time.Until(times.giveWay), 0) }
+	// Jobs may have fetched some meanwhile.
+	if wanted = slices.DeleteFunc(slices.Clone(wanted), func(w wantedSegment) bool { return cu.HoldsWhole(w.Segment.Hash) }); len(wanted) == 0 {
+		return nil
+	}
+	grace := func() time.Duration { return max(time.Until(terms.giveWay), 0) }
 	asking, cancel := context.WithTimeoutCause(ctx, grace()+longestCopy, errSlowSource)
 	defer cancel()
 	asking, giveUp := context.WithCancelCause(asking)
 	defer giveUp(nil)
-	slow, bytes := time.AfterFunc(grace()+times.limit, func() { giveUp(errSlowSource) }), 0
+	slow, bytes := time.AfterFunc(grace()+terms.limit, func() { giveUp(errSlowSource) }), 0
 	defer slow.Stop()
 	asking, stop := cu.x.Health.UntilBenched(asking, source)
 	defer stop()
-	r := &copyReceiver{Custodian: cu, source: source, deadline: times.giveWay}
+	r := &copyReceiver{Custodian: cu, source: source, deadline: terms.giveWay}
 	var whole []prolly.Subtree
 	stored := 0 // so many of those have no orphans
-	err := r.ask(asking, copyRequest{Segments: wanted}, func(m copied) (err error) {
+	err := r.ask(asking, copyRequest{Segments: wanted, Own: terms.own}, func(m copied) (err error) {
 		if bytes += len(m.Frames); bytes >= goodProgress && len(m.Whole) > 0 {
 			bytes = 0
-			slow.Reset(grace() + times.limit)
+			slow.Reset(grace() + terms.limit)
 		}
 		for _, i := range m.Whole {
 			if i < 0 || i >= len(wanted) || len(whole) == len(wanted) {

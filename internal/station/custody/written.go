@@ -80,6 +80,12 @@ func (w *writtenLists) latest(anchor []byte) (_ prolly.Subtree, ok bool) {
 	return prolly.Subtree{}, false
 }
 
+func (w *writtenLists) has(segment chunk.Hash) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.byHash[segment] != nil
+}
+
 // beyond returns the nodes that make a segment whole beside some others, if the lists lead back to those
 // through versions that this station has kept.
 func (w *writtenLists) beyond(segment chunk.Hash, held, kept func(chunk.Hash) bool) (nodes []chunk.Hash, ok bool) {

@@ -27,8 +27,10 @@ const stepShortcut = 5
 const StubSize = len(key{})
 
 // Stub returns as much of h as a store goes by when it looks for a base, and zeros for the rest.
-func (h Hash) Stub() (stub Hash) {
-	*(*key)(stub[:]) = keyOf(h)
+func (h Hash) Stub() Hash { return keyOf(h).stub() }
+
+func (k key) stub() (stub Hash) {
+	*(*key)(stub[:]) = k
 	return stub
 }
 

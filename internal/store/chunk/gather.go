@@ -15,15 +15,15 @@ type Gatherer interface {
 }
 
 // Gather adds the stored frames of some chunks to a bundle, in order, until that has full bytes. It returns the chunks that are left.
-// With bases, each delta follows those that it is read from. Only checksums are checked, as by Stored, and stubs will do for hashes.
-func (s *Store) Gather(b Gatherer, hashes []Hash, bases bool, full int) (left []Hash, err error) {
+// Only checksums are checked, as by Stored, and stubs will do for hashes.
+func (s *Store) Gather(b Gatherer, hashes []Hash, full int) (left []Hash, err error) {
 	buf := borrow()
 	defer buf.release()
 	var rows []row
 	for len(hashes) > 0 && b.Len() < full && err == nil {
 		var n int
 		err = s.shared(func() (err error) {
-			if rows, n, err = s.locate(rows[:0], hashes, bases, full-b.Len()); err != nil {
+			if rows, n, err = s.locate(rows[:0], hashes, full-b.Len()); err != nil {
 				return err
 			}
 			return s.readTogether(buf, rows, b.Add)
@@ -36,20 +36,43 @@ func (s *Store) Gather(b Gatherer, hashes []Hash, bases bool, full int) (left []
 	return hashes, err
 }
 
+// WithBases returns the stubs of some chunks and of those that they are read from, each once, and each delta after its base.
+func (s *Store) WithBases(hashes []Hash) (stubs []Hash, err error) {
+	listed := make(map[key]bool, len(hashes))
+	for _, h := range hashes {
+		err := s.shared(func() error {
+			var scratch [maxDeltas + 1]row
+			chain, err := s.chain(scratch[:0], keyOf(h))
+			for _, r := range slices.Backward(chain) {
+				if !listed[r.key] {
+					listed[r.key], stubs = true, append(stubs, r.key.stub())
+				}
+			}
+			return err
+		})
+		if isMissing(err) {
+			return nil, &MissingError{Hashes: []Hash{h}, Damaged: err == errDamaged}
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return stubs, nil
+}
+
 // locate appends the rows of the first n chunks, which take about so many bytes at most.
-func (s *Store) locate(rows []row, hashes []Hash, bases bool, bytes int) (_ []row, n int, err error) {
+func (s *Store) locate(rows []row, hashes []Hash, bytes int) (_ []row, n int, err error) {
 	var scratch [maxDeltas + 1]row
 	found := make([]row, min(len(hashes), maxExpected), maxExpected)
 	for i := range found {
 		found[i].key = keyOf(hashes[i])
 	}
 	for err = s.index.getAll(found); err == nil && n < len(found) && bytes > 0; n++ {
-		r, chain := found[n], found[n:n+1]
-		if r.damaged || s.packs.get(r.pack) == nil || bases && r.isDelta() {
+		chain := found[n:]
+		if r := found[n]; r.damaged || s.packs.get(r.pack) == nil {
 			chain, err = s.chain(scratch[:0], r.key)
 		}
-		for _, r := range slices.Backward(chain) {
-			rows, bytes = append(rows, r), bytes-int(r.size)
+		if err == nil {
+			rows, bytes = append(rows, chain[0]), bytes-int(chain[0].size)
 		}
 	}
 	return rows, n, err

@@ -42,8 +42,13 @@ func TestGather(t *testing.T) {
 			}
 			var b Bundle
 			var err error
-			for left := hashes; len(left) > 0; {
-				if left, err = source.Gather(&b, left, c.bases, 8<<10); b.Len() > 20<<10 {
+			left := hashes
+			if c.bases {
+				left, err = source.WithBases(hashes)
+				check(t, err)
+			}
+			for len(left) > 0 {
+				if left, err = source.Gather(&b, left, 8<<10); b.Len() > 20<<10 {
 					t.Fatalf("a bundle has %d bytes", b.Len())
 				}
 				check(t, new(Unbundler).Each(b.Seal(), copy.PutFrame))

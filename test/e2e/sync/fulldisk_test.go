@@ -178,6 +178,7 @@ func TestCopiesStopGivingWayOnceAStationIsPassedOver(t *testing.T) {
 				Segments any           `cbor:"1,keyasint,omitempty"`
 				Bases    any           `cbor:"2,keyasint,omitempty"`
 				GiveWay  time.Duration `cbor:"3,keyasint,omitempty"`
+				Own      bool          `cbor:"5,keyasint,omitempty"`
 			}
 			if stream.Recv(&req) == nil && req.GiveWay > 0 {
 				waiting.Store(true)

@@ -1,0 +1,69 @@
+package custody
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tidewater/internal/net/member"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// When copies lag, a custodian lacks several versions of the same keys, made by different builders. Each is cheapest
+// from its own builder, who has its list and its shortcuts, and after the version before, on which its deltas rest.
+// Hints don't say who built which. So every builder is asked for those that are its own, in rounds.
+
+// maxRounds bounds those. What is left is taken from whoever has it.
+const maxRounds = 6
+
+// predecessors has, for a segment, those of the same keys in the root before its own.
+type predecessors map[chunk.Hash][]prolly.Subtree
+
+// predecessorsIn finds those of some shares' segments. It returns nil if there is only one root.
+func (cu *Custodian) predecessorsIn(ctx context.Context, shares []share) predecessors {
+	if len(shares) < 2 {
+		return nil
+	}
+	before := predecessors{}
+	for _, sh := range shares[1:] {
+		for seg, old := range cu.overlapping(ctx, sh.Base.Top, sh.segments) {
+			before[seg.Hash] = old
+		}
+	}
+	return before
+}
+
+// ready returns those of some lacking segments, oldest first, that wait for no other, unless that has the same anchor and is
+// ready too. A source sends the versions under one anchor in order.
+func (before predecessors) ready(lacking []prolly.Subtree) (ready []prolly.Subtree) {
+	isReady := make(map[chunk.Hash]bool, len(lacking))
+	for _, seg := range lacking {
+		waits := slices.ContainsFunc(before[seg.Hash], func(old prolly.Subtree) bool {
+			oldReady, lacks := isReady[old.Hash]
+			return lacks && !(oldReady && bytes.Equal(old.Anchor, seg.Anchor))
+		})
+		if isReady[seg.Hash] = !waits; !waits {
+			ready = append(ready, seg)
+		}
+	}
+	return ready
+}
+
+// askBuilders gets segments, oldest first, from their own builders. It returns those that are still lacking.
+func (c *copying) askBuilders(ctx context.Context, lacking []prolly.Subtree) []prolly.Subtree {
+	for range maxRounds {
+		shares, had := map[member.ID][]wantedSegment{}, len(lacking)
+		for _, w := range c.withOld(ctx, c.before.ready(lacking)) {
+			for _, id := range c.x.Builders.Of(w.Segment.Anchor) {
+				shares[id] = append(shares[id], w)
+			}
+		}
+		c.askEach(ctx, shares, copyTerms{giveWay: c.deadline, limit: hedgeAfter, own: true})
+		lacking = slices.DeleteFunc(lacking, func(seg prolly.Subtree) bool { return c.HoldsWhole(seg.Hash) })
+		if len(lacking) == 0 || len(lacking) == had {
+			break
+		}
+	}
+	return lacking
+}
