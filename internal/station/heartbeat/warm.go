@@ -21,6 +21,8 @@ const (
 	// warmBudget is what a station sends to warm all its bulk connections, once.
 	warmBudget = 16 << 20
 	mostWarm   = 1 << 20
+	// The roster is steady when it has not changed for steadyWait.
+	steadyWait, mostSteadyWaits = 3 * time.Second, 40
 )
 
 func warmMethod(bulk bool) link.Method {
@@ -51,6 +53,22 @@ func (m *Monitor) WarmLoop(ctx context.Context) {
 			}
 		}
 		if !task.Await(ctx, time.Duration(4+len(others)/2)*time.Second, rosterChanged, nil) {
+			return
+		}
+		m.awaitSteadyRoster(ctx, rosterChanged)
+	}
+}
+
+// awaitSteadyRoster waits while stations keep joining. Each would otherwise be sent its part of a small fleet's budget.
+func (m *Monitor) awaitSteadyRoster(ctx context.Context, changed <-chan struct{}) {
+	for range mostSteadyWaits {
+		select {
+		case <-changed:
+			changed = m.x.Rosters.Changed()
+		default:
+			return
+		}
+		if len(peers.Others(m.x))*mostWarm <= warmBudget || op.Sleep(ctx, steadyWait) != nil {
 			return
 		}
 	}
