@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -34,12 +33,13 @@ const (
 
 // A pace is what the sequencer knows of how fast a station is.
 type pace struct {
-	pulsing bool // it has sent a pulse on this stream
-	pulse   epoch.Pulse
-	flushed epoch.Time    // when it last told of a flush
-	speed   float64       // the mean of its latest pulses
-	quiet   time.Duration // since its last message; in ticks, so it leaves out any time in which the sequencer was late
-	gap     time.Duration // the longest such time that has ended lately
+	pulsing  bool // it has sent a pulse on this stream
+	pulse    epoch.Pulse
+	flushed  epoch.Time    // when it last told of a flush
+	speed    float64       // the mean of its latest pulses
+	quiet    time.Duration // since its last message; in ticks, so it leaves out any time in which the sequencer was late
+	gap      time.Duration // the longest such time that has ended lately
+	quickens bool          // its link has carried half as much again as in the pulse before
 
 	symptom epoch.Slowness // at the last tick
 	ailing  time.Duration  // for about how long it has had one
@@ -48,6 +48,7 @@ type pace struct {
 func (p *pace) noteHeard() { p.gap, p.quiet = max(p.gap, p.quiet), 0 }
 
 func (p *pace) notePulse(now epoch.Time, pulse epoch.Pulse) {
+	p.quickens = max(pulse.Sent, pulse.Received)/3 > max(p.pulse.Sent, p.pulse.Received)/2
 	if p.pulsing, p.pulse = true, pulse; pulse.Flush > 0 {
 		p.flushed = now
 	}
@@ -145,12 +146,23 @@ func (s *Sequencer) thinLinks(stations []*station) map[*station]bool {
 			thin[b.to] = thin[b.to] || in[b.to] >= leastBacklog && b.to.pulse.Received < thinRate
 		}
 	}
-	// Among many links, some are always late through a lost packet or a slow start. A thin one holds up far more of its connections.
 	if len(stations) > member.SmallFleet {
-		usual := nthLargest(stations, mostAiling(len(stations)), func(st *station) int { return count[st] })
-		maps.DeleteFunc(thin, func(st *station, _ bool) bool { return count[st] <= 2*max(usual, 1) })
+		excuseFewBacklogs(stations, count, thin)
 	}
 	return thin
+}
+
+// excuseFewBacklogs allows for a large fleet, where some connections are always late through a lost packet or a slow
+// start. A thin link holds up far more of them than is usual or, if it has only one or two at work, doesn't get faster.
+func excuseFewBacklogs(stations []*station, count map[*station]int, thin map[*station]bool) {
+	usual := nthLargest(stations, mostAiling(len(stations)), func(st *station) int { return count[st] })
+	for _, st := range stations {
+		if count[st] <= 2*usual {
+			delete(thin, st)
+		} else if thin[st] && count[st] <= 2 && st.quickens {
+			st.ailing = min(st.ailing, benchAfter-2*epoch.TickInterval)
+		}
+	}
 }
 
 // Speed is 1 for the median station, and for one that has not said.

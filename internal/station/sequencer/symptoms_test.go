@@ -33,7 +33,8 @@ func TestSymptoms_standOutFromBusyStations(t *testing.T) {
 		{"a tenth of the speed among idle ones", speeds(12), epoch.SlowProcessor},
 		{"a tenth of the speed among busy ones", speeds(12, 30, 30, 35, 40), epoch.SlowProcessor},
 		{"the slowest of the busy ones", speeds(20, 30, 30, 35, 40), 0},
-		{"one late connection", late(1), 0},
+		{"one late connection", late(1), epoch.ThinLink},
+		{"one that is getting faster", func(all []*station) { late(1)(all); all[0].notePulse(0, epoch.Pulse{Speed: 100, Received: 200_000}) }, 0},
 		{"as many late connections as others have", late(7, 5, 5, 5, 5), 0},
 		{"far more late connections", late(20, 5, 5, 5, 5), epoch.ThinLink},
 	} {
@@ -44,8 +45,14 @@ func TestSymptoms_standOutFromBusyStations(t *testing.T) {
 				st.attached, st.pulse.Speed = true, 100
 			}
 			c.strike(s.listed())
-			if s.noteSymptoms(s.listed()); s.listed()[0].symptom != c.want {
-				t.Errorf("%v, but want: %v", s.listed()[0].symptom, c.want)
+			for range benchAfter / epoch.TickInterval {
+				s.noteSymptoms(s.listed())
+				for _, st := range s.listed() {
+					st.noteHeard()
+				}
+			}
+			if s.benchWorst(s.listed()); s.listed()[0].benched != c.want {
+				t.Errorf("%v, but want: %v", s.listed()[0].benched, c.want)
 			}
 		})
 	}
