@@ -1,7 +1,9 @@
 package link
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"tidewater/internal/net/member"
 )
@@ -37,6 +39,23 @@ func (n *Node) LookAtDelivery() Delivery {
 		l.looked, d.Sent, d.Received = now, d.Sent+now.arrived-was.arrived, d.Received+now.received-was.received
 	}
 	return d
+}
+
+// LookAtLoss returns how many bytes have been sent to a member since the last such call, and how many of those were sent again.
+// Where the system doesn't say, none ever are.
+func (n *Node) LookAtLoss(id member.ID) (sent, resent int64) {
+	n.mu.Lock()
+	conns := slices.Clone(n.conns[id])
+	n.mu.Unlock()
+	for _, c := range conns {
+		var all, again int64
+		if c.line.tcp != nil {
+			all, again = bytesSent(c.line.tcp)
+		}
+		all = cmp.Or(all, c.line.sent.Load())
+		sent, resent = sent+all-c.line.lossSeen.sent.Swap(all), resent+again-c.line.lossSeen.resent.Swap(again)
+	}
+	return sent, resent
 }
 
 // cloggedBytes is more than pings and short messages leave on their way.

@@ -25,10 +25,11 @@ type meteredConn struct {
 	tcp   *net.TCPConn // nil unless Conn is one
 	total *traffic     // nil unless Conn is a socket
 	traffic
-	unsent int // the limit that pace last set
-	looked deliveryMark
-	born   time.Time
-	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
+	unsent   int // the limit that pace last set
+	looked   deliveryMark
+	lossSeen struct{ sent, resent atomic.Int64 } // as of the last LookAtLoss
+	born     time.Time
+	heard    atomic.Int64 // when bytes last came, as a time.Duration since born
 
 	shakingHands bool // the other end may still be a stranger
 

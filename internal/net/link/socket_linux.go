@@ -42,6 +42,12 @@ func bytesAcked(c *net.TCPConn) (acked int64, known bool) {
 	return acked, acked > 0
 }
 
+// bytesSent counts what the kernel has sent, and how much of that it had sent before. Both are 0 if unknown.
+func bytesSent(c *net.TCPConn) (sent, resent int64) {
+	info := tcpInfo(c)
+	return int64(info.Bytes_sent), int64(info.Bytes_retrans)
+}
+
 // tcpInfo is all zeros if the system doesn't say.
 func tcpInfo(c *net.TCPConn) (info unix.TCPInfo) {
 	withFD(c, func(fd int) error {

@@ -24,3 +24,5 @@ func restartBBR(*net.TCPConn) {}
 func restartIfDrained(*net.TCPConn) bool { return true }
 
 func bytesAcked(*net.TCPConn) (acked int64, known bool) { return 0, false }
+
+func bytesSent(*net.TCPConn) (sent, resent int64) { return 0, 0 }

@@ -130,6 +130,7 @@ type Custodian struct {
 	written   writtenLists
 	sealed    sealedBundles
 	takers    atomic.Int64 // the streams that share copyWindow
+	outflow   outflow
 	throttle  throttle
 	arrivals  arrivals
 	vouched   vouched

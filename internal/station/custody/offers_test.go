@@ -53,8 +53,8 @@ func TestThrottle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for busy, want := range map[bool]time.Duration{true: 10 * time.Second, false: 0} {
 			th, began := new(throttle), time.Now()
-			for range 100 {
-				_ = th.charge(t.Context(), op.Workers()*busyRate/10, func() bool { return busy })
+			for range 101 {
+				_ = th.whileBusy(t.Context(), op.Workers()*busyRate/10, func() bool { return busy })
 			}
 			if took := time.Since(began); (took - want).Abs() > giveWayStep {
 				t.Errorf("busy %v: the copies took %v, not %v", busy, took, want)

@@ -66,22 +66,27 @@ func giveWayWhile(ctx context.Context, busy func() bool, most time.Duration) err
 	return context.Cause(ctx)
 }
 
-// A throttle holds all of a station's copies together to busyRate while the station is busy.
+// A throttle holds several streams together to a rate.
 type throttle struct {
 	mu   sync.Mutex
 	free time.Time // when the bytes so far have had their time
 }
 
-// charge waits for the time that some bytes take, or until the station isn't busy.
-func (t *throttle) charge(ctx context.Context, bytes int, busy func() bool) error {
+// book returns how long some bytes must wait for their turn.
+func (t *throttle) book(bytes int, perSecond int64) time.Duration {
 	t.mu.Lock()
-	if now := time.Now(); t.free.Before(now) || !busy() {
-		t.free = now
+	defer t.mu.Unlock()
+	wait := max(time.Until(t.free), 0)
+	t.free = time.Now().Add(wait + time.Duration(bytes)*time.Second/time.Duration(perSecond))
+	return wait
+}
+
+// whileBusy holds copies to busyRate, for as long as the station is busy.
+func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) error {
+	if !busy() {
+		return nil
 	}
-	t.free = t.free.Add(time.Duration(bytes) * time.Second / time.Duration(op.Workers()*busyRate))
-	wait := time.Until(t.free)
-	t.mu.Unlock()
-	return giveWayWhile(ctx, busy, wait)
+	return giveWayWhile(ctx, busy, t.book(bytes, int64(op.Workers())*busyRate))
 }
 
 // upkeepReader asks the likely holders, once. Both ends give way to calls.

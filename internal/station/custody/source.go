@@ -155,11 +155,22 @@ func (s *copySender) sendPiece(ctx context.Context, p piece) (err error) {
 		} else if p.len() == 0 {
 			m.Whole, p.whole = p.whole, nil
 		}
-		if err = s.stream.Send(m); err == nil && s.background {
-			err = s.throttle.charge(ctx, len(m.Frames), s.host.Crunching)
+		if err = s.awaitTurn(ctx, len(m.Frames)); err == nil {
+			err = s.stream.Send(m)
 		}
 	}
 	return err
+}
+
+// awaitTurn waits until the station's processors and its link have time for some bytes of a background copy.
+func (s *copySender) awaitTurn(ctx context.Context, bytes int) error {
+	if !s.background {
+		return nil
+	} else if err := s.throttle.whileBusy(ctx, bytes, s.host.Crunching); err != nil {
+		return err
+	}
+	sent, resent := s.x.Node.LookAtLoss(s.stream.Peer().ID)
+	return op.Sleep(ctx, s.outflow.turn(bytes, sent, resent))
 }
 
 func (s *copySender) nextBundle(ctx context.Context, p *piece) ([]byte, error) {
