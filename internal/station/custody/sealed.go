@@ -69,10 +69,10 @@ func (q nodeQueue) seal(store *chunk.Store, short *shortcuts) (data []byte, n in
 	b, left := spareBundles.Get().(*chunk.Bundle), q
 	defer spareBundles.Put(b)
 	defer b.Reset()
-	if left.withBases, err = store.Gather(b, q.withBases, bundleBytes); err != nil {
+	if left.withBases, err = store.Gather(b, q.withBases, nil, bundleBytes); err != nil {
 		return nil, 0, err
 	}
-	if left.alone, err = store.Gather(shortBundle{b, short, store}, q.alone, bundleBytes); err != nil {
+	if left.alone, err = store.Gather(b, q.alone, short.usable(q.alone, store.Has), bundleBytes); err != nil {
 		return nil, 0, err
 	}
 	return b.Seal(), q.len() - left.len(), nil

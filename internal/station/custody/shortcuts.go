@@ -66,19 +66,13 @@ func (s *shortcuts) find(h chunk.Hash) *chunk.Frame {
 	return nil
 }
 
-// A shortBundle takes shortcuts in place of whole frames.
-type shortBundle struct {
-	*chunk.Bundle
-	shortcuts *shortcuts
-	store     *chunk.Store
-}
-
-// Add implements chunk.Gatherer. A receiver that lacks the base after all will ask for it, so the store must still have that.
-func (b shortBundle) Add(f chunk.Frame) {
-	if f.Base.IsZero() {
-		if short := b.shortcuts.find(f.Hash); short != nil && b.store.Has(short.Base) {
-			f = *short
+// usable returns the shortcuts of some nodes. A receiver that lacks a base after all will ask for it, so this station must still hold that.
+func (s *shortcuts) usable(nodes []chunk.Hash, held func(chunk.Hash) bool) map[chunk.Hash]*chunk.Frame {
+	found := map[chunk.Hash]*chunk.Frame{}
+	for _, h := range nodes {
+		if f := s.find(h); f != nil && held(f.Base) {
+			found[h] = f
 		}
 	}
-	b.Bundle.Add(f)
+	return found
 }

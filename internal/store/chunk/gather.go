@@ -8,17 +8,18 @@ import (
 // maxGap is how much that isn't wanted may lie between two records that are read together. A call costs as much as copying it.
 const maxGap = 4 << 10
 
-// A Gatherer is a Bundle, or stands before one.
-type Gatherer interface {
-	Add(Frame)
-	Len() int
-}
-
 // Gather adds the stored frames of some chunks to a bundle, in order, until that has full bytes. It returns the chunks that are left.
 // Only checksums are checked, as by Stored, and stubs will do for hashes.
-func (s *Store) Gather(b Gatherer, hashes []Hash, full int) (left []Hash, err error) {
+// A frame in instead takes the place of the stored one.
+func (s *Store) Gather(b *Bundle, hashes []Hash, instead map[Hash]*Frame, full int) (left []Hash, err error) {
 	buf := borrow()
 	defer buf.release()
+	add := func(f Frame) {
+		if other := instead[f.Hash]; other != nil {
+			f = *other
+		}
+		b.Add(f)
+	}
 	var rows []row
 	for len(hashes) > 0 && b.Len() < full && err == nil {
 		var n int
@@ -26,7 +27,7 @@ func (s *Store) Gather(b Gatherer, hashes []Hash, full int) (left []Hash, err er
 			if rows, n, err = s.locate(rows[:0], hashes, full-b.Len()); err != nil {
 				return err
 			}
-			return s.readTogether(buf, rows, b.Add)
+			return s.readTogether(buf, rows, add)
 		})
 		if isMissing(err) {
 			return nil, &MissingError{Hashes: hashes[:n], Damaged: err == errDamaged}

@@ -48,7 +48,7 @@ func TestGather(t *testing.T) {
 				check(t, err)
 			}
 			for len(left) > 0 {
-				if left, err = source.Gather(&b, left, 8<<10); b.Len() > 20<<10 {
+				if left, err = source.Gather(&b, left, nil, 8<<10); b.Len() > 20<<10 {
 					t.Fatalf("a bundle has %d bytes", b.Len())
 				}
 				check(t, new(Unbundler).Each(b.Seal(), copy.PutFrame))
