@@ -52,3 +52,40 @@ func TestSegmentsWaitForTheirRows(t *testing.T) {
 		t.Errorf("losing a source gives %v", err)
 	}
 }
+
+// Each key has two rows, of which the second comes only with the next key's first.
+func TestASegmentIsBuiltWhileItsRowsArrive(t *testing.T) {
+	const keys = 200
+	key, lost := func(i int) []byte { return []byte{'c', byte(i)} }, errors.New("the source is lost")
+	for name, failAt := range map[string]int{"to_the_end": -1, "until_they_fail": keys / 2} {
+		t.Run(name, func(t *testing.T) {
+			set := extsort.NewSpace(t.TempDir(), 1<<20).NewSet()
+			defer set.Close()
+			arrived, taken := 0, 0
+			await := func(context.Context, prolly.Span) (prolly.Span, error) {
+				if arrived == failAt {
+					return prolly.Span{}, lost
+				} else if taken != arrived {
+					t.Errorf("more rows are awaited when %d of %d are applied", taken, arrived)
+				}
+				w := set.NewWriter()
+				arrived++
+				return prolly.Span{Hi: key(arrived)}, errors.Join(w.Add(key(arrived-1), []byte{1}), w.Add(key(arrived), []byte{2}), w.Close())
+			}
+			rows := Job{Rows: []*extsort.Set{set}, Await: await}.newRows(t.Context())
+			defer rows.close()
+			if err := rows.seek(prolly.Span{Lo: key(0), Hi: key(keys)}); err != nil {
+				t.Fatal(err)
+			}
+			for _, ok := rows.groups.Peek(); ok; _, ok = rows.groups.Peek() {
+				if k, group := rows.groups.Take(); !bytes.Equal(k, key(taken)) || len(group) != 1+min(taken, 1) {
+					t.Fatalf("group %d has key %q and %d rows", taken, k, len(group))
+				}
+				taken++
+			}
+			if err := rows.failure(); failAt < 0 && (err != nil || taken != keys) || failAt >= 0 && !errors.Is(err, lost) {
+				t.Errorf("the rows end after %d keys with %v", taken, err)
+			}
+		})
+	}
+}

@@ -210,6 +210,7 @@ func (b *Batch) NewUpdater() Updater {
 // Groups reads sorted rows a key at a time.
 type Groups struct {
 	it      *extsort.Iter
+	refill  func() bool // unless it is nil, moves it on to rows that have come later, and reports false at their end
 	started bool
 	more    bool // it stands on the first row of the next group
 	key     []byte
@@ -222,7 +223,7 @@ func NewGroups(it *extsort.Iter) *Groups { return &Groups{it: it} }
 
 // Peek returns the key of the next group, valid until Take.
 func (g *Groups) Peek() ([]byte, bool) {
-	if !g.started {
+	for !g.started || !g.more && g.refill != nil && g.refill() {
 		g.started, g.more = true, g.it.Next()
 	}
 	if !g.more {

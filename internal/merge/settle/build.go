@@ -24,7 +24,7 @@ type Job struct {
 	// Partial says that Base has the right documents, but not yet the other ranges.
 	Partial bool
 	// Await is nil unless Rows are still arriving. It waits for all those in span, and
-	// returns keys that cover it, whose rows are all there. It is called concurrently.
+	// returns all the keys up to some end that covers it, whose rows are all there. It is called concurrently.
 	Await func(ctx context.Context, span prolly.Span) (prolly.Span, error)
 	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
 	Consume bool
@@ -156,18 +156,18 @@ func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups
 		if !ok {
 			return nil
 		}
-		rows := &jobRows{Job: j}
+		rows := j.newRows(ctx)
 		defer rows.close()
 		var current Sums
 		edits, finish := start(&rows.groups, &current)
 		defer func() { err = cmp.Or(err, finish()) }()
 		for ; ok; i, ok = next() {
-			if err := rows.seek(ctx, j.Tasks[i].Span); err != nil {
+			if err := rows.seek(j.Tasks[i].Span); err != nil {
 				return err
 			}
 			applied := &tally{Edits: edits}
 			segments[i], err = j.Build(ctx, j.Tasks[i], applied)
-			if err = cmp.Or(rows.groups.it.Err(), err); err != nil {
+			if err = cmp.Or(rows.failure(), err); err != nil {
 				return err
 			}
 			if err := applied.check(ctx, s.Source(j.Tasks[i]), j.Tasks[i], segments[i]); err != nil {
@@ -181,35 +181,6 @@ func (j Job) run(ctx context.Context, s Merger, stage string, start func(*Groups
 		return nil
 	})
 	return Outcome{Segments: segments, Sums: sums}, err
-}
-
-// jobRows reads a job's rows for one worker.
-type jobRows struct {
-	Job
-	groups Groups
-	held   prolly.Span // the keys whose rows had all arrived when groups began to read
-}
-
-// seek moves on to a later span.
-func (r *jobRows) seek(ctx context.Context, span prolly.Span) (err error) {
-	if r.groups.it != nil && r.held.Covers(span) {
-		r.groups.Seek(span)
-		return nil
-	}
-	if r.Await != nil {
-		if r.held, err = r.Await(ctx, span); err != nil {
-			return err
-		}
-	}
-	r.close()
-	r.groups = Groups{it: extsort.Merge(r.Rows, span.Lo, span.Hi)}
-	return nil
-}
-
-func (r *jobRows) close() {
-	if r.groups.it != nil {
-		r.groups.it.Close()
-	}
 }
 
 // discardEvery is how many segments are built between two discards of their rows.
