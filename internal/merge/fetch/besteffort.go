@@ -13,6 +13,7 @@ import (
 
 // Once the stations have collected a root, nobody makes its trees again. Boats may still have any part of them. So a read
 // of it is a best-effort read: its fetches don't wait for the timeout, but fail once all in reach have denied having the rest.
+// A rebuild whose repair has spent its timeout reads in the same way.
 
 type bestEffortKey struct{}
 

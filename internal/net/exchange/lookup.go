@@ -58,7 +58,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 			if len(late) > 0 {
 				return false, notAnswered(what, late)
 			}
-			return false, x.noneHas(what, want[0].Writer[:])
+			return x.isStation() && fetch.BestEffort(ctx) != nil, x.noneHas(what, want[0].Writer[:])
 		}
 		if x.isStation() {
 			return covered(x.findRuns(ctx, want, everyone))

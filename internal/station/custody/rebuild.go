@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -212,8 +213,12 @@ func (cu *Custodian) RoomToRebuild(ctx context.Context) error {
 	return err
 }
 
-// rebuildFor is rebuild for an operator's repair, which tries each root once.
+// rebuildFor is rebuild for an operator's repair, which tries each root once. If the searches have spent
+// the timeout, it doesn't wait again for what everyone in reach denies having.
 func (cu *Custodian) rebuildFor(ctx context.Context, g gap, a *attempts) error {
+	if a.timeout > 0 && op.Read(ctx).Lost >= a.timeout {
+		ctx = fetch.AsBestEffort(ctx, op.Unreachable("no peer in reach has all of them"))
+	}
 	err := cu.rebuild(ctx, g)
 	if err != nil {
 		a.failed[g.root] = true
