@@ -1376,3 +1376,39 @@ The guess is that the sequencer [called its list of suspects whole](conflicts-of
 | 39acaa6 | An only station that is moved, copied, or restored, serving and at rest | It stayed usable. **Two bugs**, both fixed: a copy's reads advised a `sync`, which changes nothing, and at rest it gave new shared names |
 | bdc6f5e | Five stations that join at once; all moved one at a time; a power cut that costs one disk | Fresh, with no word of the operator's |
 | bdc6f5e | Most witnesses of 3, 6 and 28 stations copied at once | Fresh once the loss was accepted at a witness that had kept its disk |
+
+## With the small vote, benching and corrections
+This check, of 2027-01-08, was made by someone who had written none of the code. The recorder gained `update`, `delete FILTERS`, `import --update`, counts, `summary`,
+`diff --stat`, `--where`, `--taxon`, files of commits (cut, and taken twice) and `copies`. The classification was imported once, before the faults. It also gained three faults, which
+often strike the sequencer: a tenth of the processor, 300 ms a flush, and 1 Mbit/s.
+
+Its new profile, `burst`, has 4 segment bits, and stations of one core. Two or three boats bring 33,600 edits each to one station, and may be deaf to all the others.
+Meanwhile a station is slow, or is killed as it begins to send late top nodes. The build had four more lines of log, to time that and to show which paths were taken.
+They show 59 votes with late top nodes, 11 replays of lost ones, two boats that moved, two that couldn't reach their booked station, and 252 counts of conflicts ashore, of which two failed.
+
+The judge catches all 24 falsified answers. It first missed a log without its oldest commit, and all runs were judged again once that was mended.
+It allows an exit 3 the promised 1.5 s, where it had allowed 2. Its two new allowances are exit 2 for a sheet with an unknown id (promise 112), and for a cut file (114).
+Between 16 and 48 answers of a run can't be judged. The load was 60 to 180 on 32 cores.
+
+| Commit | Profile and seed | Calls | Late exits | Verdict, apart from those |
+|---|---|---|---|---|
+| 2a30972a | mixed 9601, 9605; burst 9602, 9603 | 9,885 | 19 | Held |
+| | retention 9604 | 3,002 | 6 | **Failed** (74): an `update` at a paused peer exited 1, which is a known limit |
+| With the fix of `revert` | retention 9606; burst 9607 | 6,511 | 13 | Held |
+| ba6deb0b | burst 9611; mixed 9612; loss 9613 | 8,139 | 10 | Held |
+| 4f3d9550 | retention 9622 | 3,869 | 5 | Held |
+| | burst 9621 | 3,071 | 2 | **Failed** (17): see below |
+
+No answer was wrong, no stale root passed for fresh, and no saved commit went missing outside `loss`. The 34,477 calls include 1,260 corrections that were judged.
+Campaign seeds 96001 to 96006 passed at 2a30972a, and 96011 at ba6deb0b.
+
+**Late exits.** A record can't show progress, so 13 commands were also timed in five states that don't change: stations paused, killed or out of reach, and at or through one that is cut off.
+At that station a count took 5.1 s with a timeout of 3. An inquiry that had got any answer set the clock back as it ended, although it had since waited for silent custodians.
+That time stays on the clock, and the count takes 3.5 s (`TestWaitingForSilentCustodiansStaysOnTheClock`). Through that station a boat still takes 8 to 9 s.
+A trace has its last new statement at 2.8 s. The boat then asks the station to relay once more, and the steps of that renew the clock until 4.1 or 5.1 s.
+Those steps don't say which segments they are of, so the boat can't tell new ones from repeated ones. That is open. The other late exits were not traced. The longest took 45 s, with a timeout of 3.
+
+**Copies that came late.** In 9621, `copies 4` was given a minute before the faults ended, and three large calls then rewrote most of the 81,200 segments.
+After 90 s of calm the first station, the sequencer, was still checking its share. `verify --all-copies` passed 17 s later. It is not known when `all_copies` would have come true.
+
+**A bench that outlasted its cause.** In that run a station that was deaf to some peers for 5 s was benched for its link. It was still benched two minutes later, with no other fault of its own.
