@@ -1402,6 +1402,10 @@ Between 16 and 48 answers of a run can't be judged. The load was 60 to 180 on 32
 No answer was wrong, no stale root passed for fresh, and no saved commit went missing outside `loss`. The 34,477 calls include 1,260 corrections that were judged.
 Campaign seeds 96001 to 96006 passed at 2a30972a, and 96011 at ba6deb0b.
 
+**Seed 96012 failed there** (14): a station hung for good. Its stacks showed a copy being gathered under the store's read lock, and asking the store whether it
+had a shortcut's base, while a compaction waited for the write lock. 2248cc1f had meanwhile moved that question out of the lock. The run was stopped by hand after 17 minutes,
+so its answers were not judged, and it was not repeated.
+
 **Late exits.** A record can't show progress, so 13 commands were also timed in five states that don't change: stations paused, killed or out of reach, and at or through one that is cut off.
 At that station a count took 5.1 s with a timeout of 3. An inquiry that had got any answer set the clock back as it ended, although it had since waited for silent custodians.
 That time stays on the clock, and the count takes 3.5 s (`TestWaitingForSilentCustodiansStaysOnTheClock`). Through that station a boat still takes 8 to 9 s.
