@@ -1403,8 +1403,8 @@ No answer was wrong, no stale root passed for fresh, and no saved commit went mi
 Campaign seeds 96001 to 96006 passed at 2a30972a, and 96011 at ba6deb0b.
 
 **Seed 96012 failed there** (14): a station hung for good. Its stacks showed a copy being gathered under the store's read lock, and asking the store whether it
-had a shortcut's base, while a compaction waited for the write lock. 2248cc1f had meanwhile moved that question out of the lock. The run was stopped by hand after 17 minutes,
-so its answers were not judged, and it was not repeated.
+had a shortcut's base, while a compaction waited for the write lock. 2248cc1f had meanwhile moved that question out of the lock. The station was ended by hand for its stacks,
+so the run had no final root. It was not repeated.
 
 **Late exits.** A record can't show progress, so 13 commands were also timed in five states that don't change: stations paused, killed or out of reach, and at or through one that is cut off.
 At that station a count took 5.1 s with a timeout of 3. An inquiry that had got any answer set the clock back as it ended, although it had since waited for silent custodians.
