@@ -128,7 +128,7 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	in := newIntake(j.pulled, j.room)
 	var reached []byte
 	// The rows count only once their writer is closed, which sorts, and may spill. That
-	// leaves a sheet each time, so it is done after 1, 2, 4 ... blocks, and at the end.
+	// leaves a sheet each time, so it is done after 1, 2, 3, 5, 8 ... blocks, and at the end.
 	flush := func(done bool) error {
 		if err := errors.Join(j.scheduler.Do(ctx, true, in.close), in.close()); err != nil {
 			return err
@@ -153,7 +153,7 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 			if err := flush(false); err != nil {
 				return err
 			}
-			in, due = newIntake(j.pulled, j.room), 2*due
+			in, due = newIntake(j.pulled, j.room), due+(due+1)/2
 		}
 	}
 }

@@ -77,6 +77,7 @@ func (h *heldRows) find(names []epoch.Name) (sets []*extsort.Set, gone epoch.Nam
 type packer struct {
 	sets  []*extsort.Set
 	spans prolly.Spans // that are left; the first is being read, unless rows is nil
+	most  int          // unless it is 0, the bytes of rows at which a block ends early
 	rows  *extsort.Iter
 	block []byte
 	last  []byte // key that was packed
@@ -91,7 +92,7 @@ func (p *packer) next() ([]byte, error) {
 	d := newDraftBlock()
 	defer d.release()
 	for len(p.spans) > 0 {
-		if p.held = p.held || p.rows.Next(); p.held && d.full() {
+		if p.held = p.held || p.rows.Next(); p.held && (d.full() || p.most > 0 && d.size >= p.most) {
 			break
 		} else if p.held {
 			d.add(p.rows.Key(), p.rows.Value())
@@ -207,6 +208,21 @@ type rowsMessage struct {
 	Gone  epoch.Name `cbor:"2,keyasint,omitzero"`
 }
 
+// A job can apply nothing until every source has sent it a block, and a source serves its pullers in turn. If that took
+// one block each, the stage would begin only when the busiest source had ended. So it takes several, unless they would be small.
+const (
+	turnsPerPuller  = 5
+	leastBlockBytes = 256 << 10
+)
+
+func blockBytesFor(sets []*extsort.Set, pullers int) int {
+	var size int64
+	for _, set := range sets {
+		size += set.Bytes()
+	}
+	return int(min(max(size/int64(max(pullers, 1)*turnsPerPuller), leastBlockBytes), rowBlockBytes))
+}
+
 func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	var req rowsRequest
 	if err := stream.Recv(&req); err != nil {
@@ -220,7 +236,7 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
-	p := packer{sets: sets, spans: spans}
+	p := packer{sets: sets, spans: spans, most: blockBytesFor(sets, len(b.x.Rosters.Roster().Succession()))}
 	defer p.close()
 	b.held.pullers.Add(1)
 	defer b.held.pullers.Add(-1)
