@@ -110,6 +110,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, marke
 	names.SetCaughtUp(caughtUp)
 	x.CaughtUp.Store(&caughtUp)
 	x.Busy.Store(new(s.large.fillCores))
+	x.Pause.Store(new(s.scheduler.Pause))
 	s.driver.start()
 	x.Node.Guard(s.admitCaller)
 	x.Node.OnRefusal(s.noteRefused)

@@ -44,6 +44,8 @@ type Exchange struct {
 	CaughtUp atomic.Pointer[func() bool]
 	// Busy, which is nil likewise, reports whether large calls take all the station's cores.
 	Busy atomic.Pointer[func() bool]
+	// Pause is nil likewise. Large work for a boat calls it between steps, so that small calls and uploads go first.
+	Pause atomic.Pointer[func(context.Context)]
 	// Pacer is nil likewise. It returns a function that one walk of upkeep calls for each node, and that gives way to calls.
 	Pacer atomic.Pointer[func(context.Context) (pause func())]
 

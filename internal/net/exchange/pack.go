@@ -47,7 +47,7 @@ func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.S
 		return nil // whatever failed, a plain walk will meet it again and report it
 	}
 	return x.parcels.open(req.Label.key(), true, func(ctx context.Context, p *parcel) error {
-		k := packing{x.Store, req.Label.Segment, sel, p}
+		k := packing{x.Store, req.Label.Segment, sel, x.pause, p}
 		defer heartbeatUntilDone(p)()
 		return k.inTurn(ctx, x.packers, entries <= tinyParcel || req.Small && entries <= smallParcel)
 	})
@@ -73,13 +73,14 @@ type packing struct {
 	store   *chunk.Store
 	segment prolly.Subtree
 	sel     prolly.Selector
+	pause   func(context.Context)
 	*parcel
 }
 
 func (k packing) inTurn(ctx context.Context, lanes packers, small bool) error {
 	var stored, express chan struct{} // nil while the parcel may not use them
 	if small {
-		express = lanes.express
+		express, k.pause = lanes.express, func(context.Context) {}
 	}
 	for late := time.After(storedAfter); ; {
 		select {
@@ -126,6 +127,7 @@ func (k packing) inColumns(ctx context.Context) error {
 		if len(nodes) == 0 {
 			return nil
 		}
+		k.pause(ctx)
 		piece := append([]byte{pieceColumns}, encoder.Encode(nodes)...)
 		nodes, size, limit = nodes[:0], 0, min(2*limit, maxBatchBytes)
 		return k.add(piece)
@@ -211,4 +213,10 @@ func (k packing) storedIsNearlyAsSmall(ctx context.Context) (nearly bool) {
 		return c, nil
 	})
 	return nearly
+}
+
+func (x *Exchange) pause(ctx context.Context) {
+	if pause := x.Pause.Load(); pause != nil {
+		(*pause)(ctx)
+	}
 }

@@ -216,6 +216,9 @@ func (x *Exchange) writeRecipes(ctx context.Context, order recipe.Order, emit fu
 			first := true
 			return recipe.Write(ctx, x.reader(), order, seg, func(p recipe.Page, last bool) error {
 				defer func() { first = false }()
+				if !last {
+					defer x.pause(ctx)
+				}
 				return emit(numberedPage{Segment: uint64(i), First: first, Last: last, Page: p})
 			})
 		})

@@ -83,6 +83,7 @@ func (r *Scheduler) Do(ctx context.Context, large bool, step func() error) error
 // An upload that falls behind its link misses an epoch, and then costs every station another.
 func (r *Scheduler) DoFirst(ctx context.Context, large bool, step func() error) error {
 	if !large {
+		defer r.Hurry()()
 		return step()
 	}
 	select {
