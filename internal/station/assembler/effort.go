@@ -14,6 +14,8 @@ const (
 	entriesPerRow = 32
 	// rewrittenPerRow is how many entries can be rewritten for the cost of applying one row.
 	rewrittenPerRow = 4
+	// sentPerRow is how many rows can be packed and sent for that cost.
+	sentPerRow = 2
 	// effortStep is what the leaves' part is rounded down to.
 	effortStep = 64
 )
@@ -22,13 +24,18 @@ func (st *stage) estimateEfforts() {
 	unsampled := st.unsampledRows()
 	st.efforts = make([]int, st.tasks.Len())
 	for t := range st.efforts {
-		entries := 1.0
-		for _, old := range st.old(t) {
-			entries += float64(old.Count) / float64(1+st.pieces[old.Hash])
-		}
+		entries := 1 + st.entriesOf(t)
 		rewritten := entries * -math.Expm1(-float64(max(st.rowsOf(t), unsampled))*entriesPerRow/entries)
 		st.efforts[t] = st.weights[t] + int(rewritten/rewrittenPerRow/effortStep)*effortStep
 	}
+}
+
+// entriesOf is about how many old entries a task takes over.
+func (st *stage) entriesOf(t int) (entries float64) {
+	for _, old := range st.old(t) {
+		entries += float64(old.Count) / float64(1+st.pieces[old.Hash])
+	}
+	return entries
 }
 
 // unsampledRows is about how many rows a task has if none was sampled. By Good and Turing's estimate, those tasks
@@ -44,4 +51,16 @@ func (st *stage) unsampledRows() int {
 		}
 	}
 	return settle.SampleEvery * min(once, never) / never
+}
+
+// loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort.
+// In a large fleet, sending one call's edits is more work than a station's share of the documents.
+func (c *candidates) loadWithSending(st *stage) (total int) {
+	for _, in := range st.inputs {
+		if in.held > 0 {
+			c.of(in.owner).load += in.held / sentPerRow
+			total += in.held / sentPerRow
+		}
+	}
+	return total
 }

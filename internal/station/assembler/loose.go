@@ -1,0 +1,47 @@
+package assembler
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A burst's new records make a few large segments for each group of custodians, so some groups get twice the mean.
+// But such a task is loose: it takes over few old entries, and any station can build it for the price of one more
+// copy. Loose tasks are given out last, and level what the others have left uneven.
+const (
+	// leastLoose is the rows for which that is worth a look at every station.
+	leastLoose = 4096
+	// A loose task has looseRows for each old entry, at least.
+	looseRows = 2
+)
+
+// looseLast moves the loose tasks to the end, and returns how many others there are.
+func (st *stage) looseLast(tasks []int) (_ []int, bound int) {
+	var loose []int
+	tasks = slices.DeleteFunc(tasks, func(t int) bool {
+		isLoose := st.rowsOf(t) >= leastLoose && float64(st.rowsOf(t)) >= looseRows*st.entriesOf(t)
+		if isLoose {
+			loose = append(loose, t)
+		}
+		return isLoose
+	})
+	return append(tasks, loose...), len(tasks)
+}
+
+// withIdlest adds to a task's candidates the station that would end it first.
+func (c *candidates) withIdlest(able []*candidate, effort int) []*candidate {
+	if c.fit == nil {
+		c.fit = []*candidate{}
+		for id := range c.fleet.Order(c.Name[:]) {
+			if one := c.of(id); one.trusted && !one.spared {
+				c.fit = append(c.fit, one)
+			}
+		}
+	}
+	if len(c.fit) == 0 {
+		return able
+	}
+	return append(able, slices.MinFunc(c.fit, func(a, b *candidate) int {
+		return cmp.Compare(a.timeFor(a.load+effort), b.timeFor(b.load+effort))
+	}))
+}
