@@ -2,6 +2,7 @@ package sync_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,14 +68,20 @@ func TestABusyStationSendsALargeCallOn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			boat, others := beforeABusyStation(t, c.edits, c.busy)
+			noise := make([]byte, 4*exchange.VentureBytes)
+			Must(rand.Read(noise))
+			boat.MustCommit(marks(1, 1, fmt.Sprintf(`"%x"`, noise))...)
 			want, with := others[0].Core().Self.ID(), ""
 			if c.named {
 				with = others[0].Addr()
 			} else if c.moves {
 				want = others[1].Core().Self.ID()
 			}
-			if r := boat.SyncWith(with); r.Peer != want.String() || !r.Settled || r.Edits != int64(c.edits) {
+			if r := boat.SyncWith(with); r.Peer != want.String() || !r.Settled || r.Edits != int64(c.edits)+1 {
 				t.Errorf("the sync should end at %s, and reports %+v", want, r)
+			}
+			if vain := others[0].Core().Node.ReceivedFrom(boat.Core().Self.ID()); c.moves && vain > 2*exchange.VentureBytes {
+				t.Errorf("the boat has sent the busy station %d bytes", vain)
 			}
 		})
 	}
