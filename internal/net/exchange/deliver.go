@@ -102,10 +102,9 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	return err
 }
 
-// misleadsBoats reports whether a boat, which knows only a segment's custodians, might ask one that lacks it or is benched.
+// misleadsBoats reports whether a boat, which knows only a segment's custodians, might ask one that lacks it, or is slow or down.
 func (x *Exchange) misleadsBoats(segment prolly.Subtree) bool {
-	return x.Builders.uncopied(segment.Anchor) ||
-		x.Health.anyBenched() && slices.ContainsFunc(x.Rosters.Roster().Custodians(segment.Anchor), x.Health.Benched)
+	return x.Builders.uncopied(segment.Anchor) || slices.ContainsFunc(x.Rosters.Roster().Custodians(segment.Anchor), x.Health.doubtful)
 }
 
 // A delivery sends one query's segments in order.

@@ -20,6 +20,8 @@ type Health struct {
 	failed  map[member.ID]time.Time
 	stalled map[member.ID]time.Time
 	outages map[member.ID]outage
+	absent  []member.ID // from the sequencer
+	told    time.Time   // of those
 	bench
 }
 
@@ -35,11 +37,23 @@ func (h *Health) noteStall(id member.ID) {
 	h.stalled[id] = time.Now()
 }
 
-// doubtful reports whether id has failed or stalled lately, or is benched.
+// absenceLife is how long the sequencer's word of who is down counts. It outlasts an epoch and its queries.
+const absenceLife = time.Minute
+
+// SetAbsent takes the stations that the sequencer finds down. They are asked last. In a large
+// fleet few stations ping any one, and each of the others would find out by making a query wait.
+func (h *Health) SetAbsent(ids []member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.absent, h.told = ids, time.Now()
+}
+
+// doubtful reports whether id has failed or stalled lately, or is benched or absent.
 func (h *Health) doubtful(id member.ID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.benched[id] >= Slow || time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
+	return h.benched[id] >= Slow || time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion ||
+		slices.Contains(h.absent, id) && time.Since(h.told) < absenceLife
 }
 
 // Failed notes that id could not be reached, or answered wrongly.

@@ -331,3 +331,13 @@ func FuzzParcel(f *testing.F) {
 		}
 	})
 }
+
+func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
+	sh := newShore(t, 5, 2*manySegments, 50, 400)
+	station, absent := sh.strangers()[0], sh.packer()
+	station.traffic.novel = mostRelayed // so that it would refer the boat
+	station.Health.SetAbsent([]member.ID{absent.Self.ID()})
+	if sh.query(sh.boatAt(station)); sh.served([]*Exchange{absent}, parcelMethod) > 0 || sh.plainWalks() > 0 {
+		t.Errorf("it was asked %d times, and there were %d plain walks", sh.served([]*Exchange{absent}, parcelMethod), sh.plainWalks())
+	}
+}

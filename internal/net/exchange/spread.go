@@ -109,7 +109,7 @@ func (x *Exchange) packersOf(l label) []member.ID {
 	ranked, key := roster.Rank(l.Segment.Anchor), l.key()
 	if n := min(len(ranked), roster.Copies()); n > 0 {
 		first := int(key[0]) % n
-		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders(roster))])
+		ranked = slices.Concat(x.Health.UpFirst(slices.Concat(ranked[first:n], ranked[:first])), ranked[n:min(len(ranked), likelyHolders(roster))])
 	}
 	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Ailing(id) })
 }
@@ -140,6 +140,9 @@ func (x *Exchange) fetchParcel(ctx context.Context, req parcelRequest, p *parcel
 				in.advanced()
 			}
 		})
+		if err == errStalled && !req.Referred { // a relay may only be waiting for another
+			x.Health.noteStall(id)
+		}
 		return r
 	}
 	over := func() bool { return err == nil || begun || errors.Is(err, errTooLarge) || ctx.Err() != nil }

@@ -58,6 +58,7 @@ func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search
 func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	e := epoch.Fetched{Attempt: j.attempt}
 	j.x.Builders.Note(HintsOf(order.Locations))
+	j.x.Health.SetAbsent(order.Down)
 	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, j.mayLack) })
 	old, spans := settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
 	for _, seg := range old {
