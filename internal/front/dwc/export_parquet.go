@@ -44,8 +44,13 @@ func (a *Answer) writeGeoParquet(w io.Writer) error {
 	return out.Close()
 }
 
+type rowGroupWriter interface {
+	parquet.RowWriter
+	Flush() error
+}
+
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
-func (a *Answer) writeParquetRows(out *parquet.Writer, g *grid, types []shape) error {
+func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) error {
 	rows, n, held := make([]parquet.Row, 32), 0, 0
 	write := func() error {
 		_, err := out.WriteRows(rows[:n])
