@@ -37,6 +37,8 @@ AT_ONCE = $(shell [ $$(getconf _NPROCESSORS_ONLN) -gt 18 ] && [ $$(nproc 2>/dev/
 E2E_AT_ONCE = $(if $(AT_ONCE),-p 3 -parallel 6,-p 1)
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
 TEST = go test -vet=off -timeout 1h
+# Each collection of garbage stops all the peers of a test's process, and on a busy machine for long.
+FEW_COLLECTIONS = GOGC=400 GOMEMLIMIT=2GiB
 # Compiles packages and their tests, and seldom stops to collect garbage.
 COMPILE = GOGC=off GOMEMLIMIT=700MiB go list -export -test -f '{{/* nothing */}}'
 # Large libraries in which the tests spend little time. Without inlining they compile a third faster.
@@ -66,7 +68,7 @@ test-compile:
 test-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(E2E) $(RACED)
-	CGO_ENABLED=1 $(TEST) -race $(E2E_AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(E2E) & e2e=$$!; \
+	CGO_ENABLED=1 $(FEW_COLLECTIONS) $(TEST) -race $(E2E_AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(E2E) & e2e=$$!; \
 	CGO_ENABLED=1 $(TEST) -race $(AT_ONCE) -skip '$(TOO_LARGE_TO_RACE)' $(RACED); others=$$?; \
 	wait $$e2e && exit $$others
 	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/db/atlas
@@ -93,9 +95,9 @@ test-tools:
 lint:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && [ -z "$$unformatted" ] || \
 		{ echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
-	GOGC=400 GOMEMLIMIT=2GiB go vet ./...
+	$(FEW_COLLECTIONS) go vet ./...
 	go vet -tags purego ./internal/base/multisha ./internal/store/rowpack
-	GOGC=400 GOMEMLIMIT=2GiB go tool staticcheck ./...
+	$(FEW_COLLECTIONS) go tool staticcheck ./...
 
 # Writes the golden files of the versions that are dated today. See docs/versions.md.
 golden:
