@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/base/zstdpool"
@@ -25,22 +26,34 @@ const (
 // about a millisecond, saves enough bytes.
 const minTableRows = 16
 
-// Encode packs edits whose sizes add up to at most MaxRaw, keeping their
-// order. The block is never larger than zstd makes their canonical bytes.
+// Encode packs edits whose sizes add up to at most MaxRaw, keeping their order. The block is no larger than zstd makes
+// their canonical bytes. For a large block, a clear lead over a sample of those is taken as proof of that.
 func Encode(edits []record.Edit) []byte {
-	rows := squeeze(appendRows(edits))
+	rows := appendRows(edits)
+	squeezed := sync.OnceValue(func() []byte { return squeeze(rows) })
 	if len(edits) < minTableRows {
-		return rows
+		return squeezed()
 	}
 	block, ok := encodeTable(edits)
-	if !ok || len(block) >= len(rows) {
-		return rows
+	if !ok || !clearlySmaller(block, rows) && len(block) >= len(squeezed()) {
+		return squeezed()
 	}
 	// A block may be the only copy of a commit, so prove that it reads back.
 	if back, err := Decode(block); err != nil || !slices.EqualFunc(edits, back, equal) {
-		return rows
+		return squeezed()
 	}
 	return block
+}
+
+// clearlySmaller reports whether a block is under two thirds of what rows would squeeze to, going by their middle.
+// Columns usually take a fifth to a half. See journal/speed-of-files.md.
+func clearlySmaller(block, rows []byte) bool {
+	const middleBytes = 256 << 10
+	if len(rows) < 4*middleBytes {
+		return false
+	}
+	rate := float64(len(squeeze(rows[len(rows)/2:][:middleBytes]))) / middleBytes
+	return 1.5*float64(len(block)) < rate*float64(len(rows))
 }
 
 // EncodeFast is Encode in a fraction of the time and up to twice the bytes, for

@@ -68,6 +68,19 @@ func TestSmallBlocksAreNoLargerThanRows(t *testing.T) {
 	}
 }
 
+func TestLargeBlocksAreNoLargerThanRows(t *testing.T) {
+	var edits []record.Edit
+	for i, e := range slices.Repeat(parse(t, logbooks[0].write(3, 20)), 600) { // which zstd makes next to nothing of
+		edits = append(edits, record.Edit{Op: e.Op, ID: []byte{'a' + byte(i%20)}, Fields: e.Fields})
+	}
+	for _, edits := range [][]record.Edit{edits, parse(t, logbooks[0].write(3, 12_000))} {
+		block, rows := Encode(edits), appendRows(edits)
+		if checkDecodes(t, block, edits); len(rows) < 1<<20 || len(block) > len(squeeze(rows)) {
+			t.Errorf("%d bytes take %d, and as rows %d", len(rows), len(block), len(squeeze(rows)))
+		}
+	}
+}
+
 // pieces are what the tokenizer looks for, and near misses of those.
 var pieces = []string{
 	"", " ", "-", ".", ":", "/", "T", "Z", "\x00", "\x01", "\x06", "\xff", "é", `\n`, `\`, "word", "Word ", "0", "00", "1", "03", "3", "10", "007", "-0", "-0.0", "-0.50", "1e5",
