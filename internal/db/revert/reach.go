@@ -185,8 +185,11 @@ func (r *reader) readHeld(ctx context.Context, o atlas.SnapshotOptions, keys pro
 	return lacked, nil
 }
 
+// A cellRoom is memory for the cells of one record at a time.
+type cellRoom [roots][]cell
+
 // states takes a reading apart. If the record is crowded at any root, it is compared as a crowd at all three.
-func (r *reader) states(ctx context.Context, key []byte, read reading) (undoing, error) {
+func (r *reader) states(ctx context.Context, key []byte, read reading, room *cellRoom) (undoing, error) {
 	var states [roots]state
 	crowded := slices.ContainsFunc(read.stored[:], record.State.Crowded)
 	for root, stored := range read.stored {
@@ -199,7 +202,8 @@ func (r *reader) states(ctx context.Context, key []byte, read reading) (undoing,
 		case root == now && string(stored) == string(read.stored[after]):
 			states[now] = states[after]
 		default:
-			states[root], err = readState(stored)
+			states[root], err = readState(stored, room[root])
+			room[root] = states[root].cells
 		}
 		if err != nil {
 			return undoing{}, err

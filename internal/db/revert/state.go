@@ -61,14 +61,10 @@ type state struct {
 	cells  []cell         // in order, and distinct
 }
 
-// usualCells is room for most records.
-const usualCells = 32
-
-// readState takes apart a record that is not crowded.
-func readState(stored record.State) (state, error) {
+// readState takes apart a record that is not crowded. Its cells are put in room's memory.
+func readState(stored record.State, room []cell) (state, error) {
 	shares, err := stored.Shares()
-	s, stamps := state{stored: stored, shares: shares}, record.StampsOf(shares)
-	s.cells = make([]cell, 0, min(len(stored)/4, usualCells))
+	s, stamps := state{stored: stored, shares: shares, cells: room[:0]}, record.StampsOf(shares)
 	for _, share := range shares {
 		displaced := stamps.Displaces(share.Source)
 		for it := record.Iterate(share.Fields); it.Next(); {

@@ -41,8 +41,9 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 	g.SetLimit(min(op.Workers(), maxDeciders))
 	for first := 0; first < len(keys); first += decidedAtOnce {
 		g.Go(func() (err error) {
+			var room cellRoom
 			for i := first; i < min(first+decidedAtOnce, len(keys)) && err == nil; i++ {
-				verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i])
+				verdicts[i], err = r.decide(ctx, keys[i], edits[i], readings[i], &room)
 			}
 			return err
 		})
@@ -54,7 +55,7 @@ func (r *reverter) decideBatch(ctx context.Context, keys prolly.Keys, edits []ed
 	return verdicts, err
 }
 
-func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading) (verdict, error) {
+func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
 	id := index.ID(key)
 	switch {
 	case e.op == record.Seen && r.target.inLedger():
@@ -66,7 +67,7 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading)
 	case e.op == record.Seen:
 		return verdict{}, nil
 	case read.whole:
-		u, err := r.reader.states(ctx, key, read)
+		u, err := r.reader.states(ctx, key, read, room)
 		if err != nil {
 			return verdict{}, err
 		}

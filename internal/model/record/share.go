@@ -124,8 +124,16 @@ func (s State) Shares() ([]Share, error) {
 	for i := range t.sources {
 		shares[i].Source = t.sources[i].Source
 	}
+	sizes := append(make([]int, 0, fewDots), make([]int, len(shares))...)
 	for _, c := range t.cells {
-		shares[c.source].Fields = AppendField(shares[c.source].Fields, c.name, c.value)
+		sizes[c.source] += len(c.name) + binary.MaxVarintLen32 + len(c.value.Bytes)
+	}
+	for _, c := range t.cells {
+		fields := &shares[c.source].Fields
+		if *fields == nil {
+			*fields = make([]byte, 0, sizes[c.source])
+		}
+		*fields = AppendField(*fields, c.name, c.value)
 	}
 	return shares, nil
 }
