@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -142,6 +143,9 @@ func cutReadings(text []byte) (_ []byte, readings []gjson.Result) {
 	return text, readings
 }
 
+// readingParsers are apart from those of lines, whose last results are still in use.
+var readingParsers = sync.Pool{New: func() any { return new(record.Parser) }}
+
 // earlierReadings returns the digests that a row had in those readings, and its id in the oldest.
 func earlierReadings(put record.Edit, readings []gjson.Result) (digests, oldID []byte) {
 	for _, reading := range readings {
@@ -149,11 +153,12 @@ func earlierReadings(put record.Edit, readings []gjson.Result) (digests, oldID [
 			oldID = []byte(id.Str)
 			continue
 		}
-		patch, err := new(record.Parser).Edit([]byte(`{"op":"patch","id":"-","set":` + reading.Raw + `}`))
+		parser := readingParsers.Get().(*record.Parser)
+		patch, err := parser.Edit([]byte(`{"op":"patch","id":"-","set":` + reading.Raw + `}`))
 		if err == nil {
 			patch, err = record.Fold(put, patch)
 		}
-		if err == nil { // or else that build refused the row
+		if readingParsers.Put(parser); err == nil { // or else that build refused the row
 			digests = binary.BigEndian.AppendUint64(digests, xxh3.Hash(patch.Fields))
 		}
 	}

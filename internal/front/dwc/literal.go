@@ -65,6 +65,14 @@ func (r *row) literalDifferences() (differences object) {
 	if r.literal == nil {
 		return nil
 	}
+	if slices.EqualFunc(r.fields, r.literal.fields, func(a, b field) bool { return a.name == b.name && b.value != "" }) {
+		for i, f := range r.literal.fields { // as is usual, so no name need be sought
+			if f.value != r.fields[i].value {
+				differences = append(differences, f)
+			}
+		}
+		return differences
+	}
 	now, literal := r.fields.values(), r.literal.fields.values()
 	for _, f := range r.literal.fields {
 		if now(f.name) != f.value {

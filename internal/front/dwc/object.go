@@ -119,6 +119,9 @@ func plain(value string) string {
 
 // quoted returns valid UTF-8 as a JSON string.
 func quoted(s string) string {
+	if plainPrefix(s) == len(s) {
+		return `"` + s + `"`
+	}
 	var small [128]byte
 	return string(appendQuoted(small[:0], s))
 }
@@ -129,11 +132,8 @@ func appendQuoted(dst []byte, s string) []byte {
 	const hex = "0123456789abcdef"
 	dst = append(dst, '"')
 	start := 0
-	for i := 0; i < len(s); i++ {
+	for i := plainPrefix(s); i < len(s); i += 1 + plainPrefix(s[i+1:]) {
 		c := s[i]
-		if c >= ' ' && c != '"' && c != '\\' {
-			continue
-		}
 		dst = append(dst, s[start:i]...)
 		start = i + 1
 		if k := strings.IndexByte("\"\\\n\r\t", c); k >= 0 {
@@ -144,6 +144,23 @@ func appendQuoted(dst []byte, s string) []byte {
 	}
 	return append(append(dst, s[start:]...), '"')
 }
+
+// plainPrefix returns how many bytes at the start of s need no escape.
+func plainPrefix(s string) int {
+	for i := range len(s) {
+		if needsEscape[s[i]] {
+			return i
+		}
+	}
+	return len(s)
+}
+
+var needsEscape = func() (needs [256]bool) {
+	for c := range needs {
+		needs[c] = c < ' ' || c == '"' || c == '\\'
+	}
+	return needs
+}()
 
 // values returns o.get, for asking about many names: it doesn't go through a long object each time.
 func (o object) values() func(name string) string {

@@ -220,7 +220,7 @@ func Fold(first, then Edit) (Edit, error) {
 	}
 	folded := Edit{Op: first.Op, ID: first.ID, Fields: overlay(first.Fields, then.Fields)}
 	if first.Op != Patch {
-		folded.Fields = appendSet(nil, folded.Fields)
+		folded.Fields = appendSet(folded.Fields[:0], folded.Fields)
 	}
 	if err := folded.checkSize(); err != nil {
 		return Edit{}, err
