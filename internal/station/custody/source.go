@@ -34,17 +34,22 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 	defer cu.db.Work()()
 	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay > 0}
 	if out.pieces = make([]piece, 1); req.Chains {
-		out.pieces[0].withBases = req.Bases
+		var err error
+		if out.pieces[0].withBases, err = cu.store.WithBases(req.Bases); err != nil {
+			return err
+		}
 	} else {
 		out.pieces[0].alone = req.Bases
 	}
 	out.until = time.Now().Add(min(req.GiveWay, longestGiveWay))
-	var last prolly.Subtree
+	var last, skipped prolly.Subtree
 	for i, w := range req.Segments {
-		if !cu.HoldsWhole(w.Segment.Hash) {
+		follows := func(seg prolly.Subtree) bool { return !seg.Hash.IsZero() && slices.Equal(seg.Anchor, w.Segment.Anchor) }
+		if req.Own && (follows(skipped) || !cu.written.has(w.Segment.Hash)) || !cu.HoldsWhole(w.Segment.Hash) {
+			skipped = w.Segment
 			continue
 		}
-		if w.Old = w.Old[:min(len(w.Old), maxOld)]; !last.Hash.IsZero() && slices.Equal(last.Anchor, w.Segment.Anchor) {
+		if w.Old = w.Old[:min(len(w.Old), maxOld)]; follows(last) {
 			w.Old = append(w.Old, last)
 		}
 		if err := out.addSegment(ctx, w, i); err != nil {
@@ -109,6 +114,9 @@ func (s *copySender) lacking(ctx context.Context, w wantedSegment) (q nodeQueue,
 			q.withBases = append(q.withBases, n.Hash)
 		}
 	}
+	if err == nil {
+		q.withBases, err = s.store.WithBases(q.withBases)
+	}
 	s.auditIfMissing(w.Segment.Hash, err)
 	return q, err
 }
@@ -147,11 +155,22 @@ func (s *copySender) sendPiece(ctx context.Context, p piece) (err error) {
 		} else if p.len() == 0 {
 			m.Whole, p.whole = p.whole, nil
 		}
-		if err = s.stream.Send(m); err == nil && s.background {
-			err = s.throttle.charge(ctx, len(m.Frames), s.host.Crunching)
+		if err = s.awaitTurn(ctx, len(m.Frames)); err == nil {
+			err = s.stream.Send(m)
 		}
 	}
 	return err
+}
+
+// awaitTurn waits until the station's processors and its link have time for some bytes of a background copy.
+func (s *copySender) awaitTurn(ctx context.Context, bytes int) error {
+	if !s.background {
+		return nil
+	} else if err := s.throttle.whileBusy(ctx, bytes, s.host.Crunching); err != nil {
+		return err
+	}
+	sent, resent := s.x.Node.LookAtLoss(s.stream.Peer().ID)
+	return op.Sleep(ctx, s.outflow.turn(bytes, sent, resent))
 }
 
 func (s *copySender) nextBundle(ctx context.Context, p *piece) ([]byte, error) {
