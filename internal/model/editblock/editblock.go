@@ -45,14 +45,16 @@ func Encode(edits []record.Edit) []byte {
 	return block
 }
 
-// clearlySmaller reports whether a block is under two thirds of what rows would squeeze to, going by their middle.
-// Columns usually take a fifth to a half. See journal/speed-of-files.md.
+// clearlySmaller reports whether a block is under two thirds of what rows would squeeze to. Columns usually take a fifth to
+// a half. It goes by what a sample's second half adds, as the first also pays for all that is repeated later.
+// See journal/speed-of-files.md.
 func clearlySmaller(block, rows []byte) bool {
-	const middleBytes = 256 << 10
-	if len(rows) < 4*middleBytes {
+	const half = 128 << 10
+	if len(rows) < 8*half {
 		return false
 	}
-	rate := float64(len(squeeze(rows[len(rows)/2:][:middleBytes]))) / middleBytes
+	sample := rows[len(rows)/2:][:2*half]
+	rate := float64(len(squeeze(sample))-len(squeeze(sample[:half]))) / half
 	return 1.5*float64(len(block)) < rate*float64(len(rows))
 }
 
