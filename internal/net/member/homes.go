@@ -141,6 +141,14 @@ func (h *Homes) Pin(anchor KeyHash) {
 	h.put(entry{anchor, anchor})
 }
 
+// Pinned reports whether a change of an anchor's home would change [Roster.Placement].
+func (h *Homes) Pinned(anchor KeyHash) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	_, found := h.find(anchor)
+	return found
+}
+
 // Merge takes in encoded entries, and returns those that were news.
 func (h *Homes) Merge(encoded []byte) (news []byte, err error) {
 	if len(encoded)%entryBytes != 0 {

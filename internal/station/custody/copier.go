@@ -220,9 +220,15 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
 // isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
 func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, root history.Root) ([]prolly.Subtree, error) {
-	segments, err := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.mustCopy)
+	found := cu.state.diffs.begin(root.Top, other.Top)
+	segments, err := prolly.AddedSegments(ctx, from, root.Top, other.Top, func(anchor []byte) bool {
+		return !cu.homes.Pinned(member.HashKey(anchor)) || cu.mustCopy(anchor)
+	})
+	if err == nil {
+		found(segments)
+	}
 	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
-		return cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
+		return !cu.mustCopy(seg.Anchor) || cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
 	}), err
 }
 

@@ -78,7 +78,7 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 		history.Names{Store: store}.AddRoot(&b, root.Hash)
 	}
 	check(store.Apply(&b))
-	cu := &Custodian{x: exchange.New(self, rosters, node, store, log), db: db, store: store, log: log, self: self.ID()}
+	cu := &Custodian{x: exchange.New(self, rosters, node, store, log), db: db, store: store, log: log, self: self.ID(), metrics: newMetrics()}
 	cu.copier.held, cu.state.seen = []chunk.Hash{checkpoint.Hash}, new(hashSet)
 	return cu, head
 }

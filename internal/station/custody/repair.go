@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -27,7 +28,11 @@ import (
 )
 
 const (
-	repairBatch = 32
+	// A batch of segments costs two round trips and a flush of the disk, however little it holds. So it has repairBatch
+	// segments, and then more while it has under batchEntries entries, up to longestBatch.
+	repairBatch  = 32
+	batchEntries = 1 << 15
+	longestBatch = 2048
 	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
 	rootsAtOnce = 16
 	// maxVainSearches is how many searches may fail in one pass before it makes do with the likely holders.
@@ -95,7 +100,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 		c.runsRoster = chunk.Hash{}
 	}
 	if p.depth > quick || c.seen.len() > maxSeen {
-		c.seen = new(hashSet)
+		c.forgetSeen()
 	}
 	return p
 }
@@ -121,7 +126,7 @@ func (p *pass) run(ctx context.Context) error {
 			c.needs(thorough)
 			return err
 		}
-		c.seen = new(hashSet) // the heads are checked again, by the marks that are left
+		c.forgetSeen() // the heads are checked again, by the marks that are left
 	}
 	failure := p.repairHeads(ctx)
 	fetching := ctx
@@ -282,7 +287,7 @@ func (cu *Custodian) eachShoreRoot(f func(history.Named) error) error {
 type shortfall struct {
 	segments []prolly.Subtree
 	walked   []chunk.Hash
-	parents  map[chunk.Hash]chunk.Hash // of the walked nodes' children
+	parents  map[chunk.Hash]chunk.Hash // of those segments and nodes
 }
 
 // listLacking makes the store hold a root's chunk, log and top tree. It lists the segments to fetch.
@@ -291,6 +296,7 @@ func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash)
 	if err != nil {
 		return l, err
 	}
+	p.state.diffs.advance(p.state.seen, root.Top, p.lacksAdded)
 	trees := append(history.Tree(root.Log), history.Tree(root.Top)...)
 	l.parents = map[chunk.Hash]chunk.Hash{}
 	enter := func(sub prolly.Subtree) bool {
@@ -298,19 +304,20 @@ func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash)
 			return !p.state.seen.has(sub.Hash) && (sub.Kind != prolly.Leaf || !p.store.Has(sub.Hash))
 		}
 		if p.keepsSegment(sub.Anchor) && !p.HoldsWhole(sub.Hash) {
-			l.segments = append(l.segments, sub)
+			l.segments, l.parents[sub.Hash] = append(l.segments, sub), l.walked[len(l.walked)-1]
 		}
 		return false
 	}
 	err = prolly.Walk(ctx, from, trees, nil, enter, func(sub prolly.Subtree, node *prolly.Node) error {
 		l.walked = append(l.walked, sub.Hash)
-		if node.Kind() != prolly.Leaf {
+		if node.Kind() == prolly.Top && node.Level() > 1 {
 			for _, child := range node.Children(sub) {
 				l.parents[child.Hash] = sub.Hash
 			}
 		}
 		return nil
 	})
+	p.metrics.walked.Add(float64(len(l.walked)))
 	return l, err
 }
 
@@ -444,7 +451,7 @@ func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (
 	if !p.urgent {
 		from, pause = p.upkeepReader(), p.walkPacer(ctx) // most of an older version is here already, and is only walked
 	}
-	for batch := range slices.Chunk(segments, repairBatch) {
+	for batch := range inBatches(segments) {
 		pause()
 		left, err := p.fetchBatch(ctx, from, batch)
 		if lacking = append(lacking, left...); err != nil && !errors.Is(err, op.ErrUnreachable) {
@@ -455,7 +462,22 @@ func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (
 	return lacking, failure
 }
 
-// fetchBatch fetches and marks a few segments, and returns those that it could not get.
+func inBatches(segments []prolly.Subtree) iter.Seq[[]prolly.Subtree] {
+	return func(yield func([]prolly.Subtree) bool) {
+		first, entries := 0, uint64(0)
+		for i, seg := range segments {
+			entries += seg.Count
+			if n := i + 1 - first; n >= repairBatch && entries >= batchEntries || n == longestBatch || i+1 == len(segments) {
+				if !yield(segments[first : i+1]) {
+					return
+				}
+				first, entries = i+1, 0
+			}
+		}
+	}
+}
+
+// fetchBatch fetches and marks some segments, and returns those that it could not get.
 func (cu *Custodian) fetchBatch(ctx context.Context, from fetch.Reader, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
 	defer cu.db.RepairWork()()
 	segments = slices.SortedFunc(slices.Values(segments), byAnchor)

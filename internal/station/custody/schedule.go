@@ -37,6 +37,7 @@ const (
 // has changed since the last, and after a failure what has failed.
 type repairState struct {
 	repairs atomic.Int32 // under way, or waiting for their turn
+	diffs   topDiffs
 
 	running   op.Lock      // guards what follows
 	seen      *hashSet     // nodes of top trees and logs under which all of its share is held
@@ -60,6 +61,12 @@ type repairState struct {
 	queued       map[chunk.Hash]bool // roots to see to
 	oldLogs      oldLogs
 	listed       map[chunk.Hash]bool // if a collection has released something since the last pass began, the roots that it allowed for
+}
+
+// forgetSeen has top trees and logs walked again. The caller holds running.
+func (c *repairState) forgetSeen() {
+	c.seen = new(hashSet)
+	c.diffs.void()
 }
 
 // enqueue has a later pass see to a root.
@@ -116,10 +123,11 @@ func (cu *Custodian) InCustody(key []byte) bool {
 }
 
 // keepsSegment is InCustody for a caller that remembers the answer, which holds until the roster's Placement changes.
-func (cu *Custodian) keepsSegment(anchor []byte) bool {
-	key := member.HashKey(anchor)
-	cu.homes.Pin(key)
-	return cu.roster().Keeps(cu.self, key)
+func (cu *Custodian) keepsSegment(anchor []byte) bool { return cu.keepsAnchor(member.HashKey(anchor)) }
+
+func (cu *Custodian) keepsAnchor(anchor member.KeyHash) bool {
+	cu.homes.Pin(anchor)
+	return cu.roster().Keeps(cu.self, anchor)
 }
 
 // Whole reports whether this station holds its share of all that is retained.
@@ -273,7 +281,7 @@ func (cu *Custodian) queueUnlisted() {
 		return
 	}
 	roots, err := cu.shoreRoots()
-	if c.seen = new(hashSet); err != nil {
+	if c.forgetSeen(); err != nil {
 		c.needs(full)
 	}
 	for _, named := range roots {

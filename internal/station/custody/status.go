@@ -55,7 +55,9 @@ func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, kno
 	return segments, err
 }
 
-type metrics struct{ copied, compared, sealed, served, taken, checked, rebuilds prometheus.Counter }
+type metrics struct {
+	copied, compared, sealed, served, taken, walked, checked, rebuilds prometheus.Counter
+}
 
 func newMetrics() metrics {
 	counter := func(name, help string) prometheus.Counter {
@@ -67,6 +69,7 @@ func newMetrics() metrics {
 		sealed:   counter("custody_sealed_bytes", "Compressed bytes that this station has made for copies."),
 		served:   counter("custody_served_bytes", "Compressed bytes of copies that this station has served."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
+		walked:   counter("custody_walked_nodes", "Nodes of top trees and logs that this station's repair passes have read."),
 		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been checked."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
@@ -75,7 +78,7 @@ func newMetrics() metrics {
 // Metrics sends custody's counters.
 func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
 	m := cu.metrics
-	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.checked, m.rebuilds} {
+	for _, c := range []prometheus.Counter{m.copied, m.compared, m.sealed, m.served, m.taken, m.walked, m.checked, m.rebuilds} {
 		c.Collect(to)
 	}
 }

@@ -1,0 +1,50 @@
+package repair_test
+
+import (
+	"testing"
+
+	. "tidewater/test/harness"
+)
+
+func TestRepairPass(t *testing.T) {
+	t.Parallel()
+	t.Run("fetches_small_segments_in_few_requests", func(t *testing.T) {
+		t.Parallel()
+		f := NewFleet(t, 3, 2)
+		f.Load(8000)
+		f.AwaitAllCopies()
+		first := f.Stations
+		walks := func() (n int64) {
+			for _, s := range first {
+				n += s.Served("walk") + s.Served("walk.bulk")
+			}
+			return n
+		}
+		before := walks()
+		fetched := int64(addWholeStation(f).Metric(t, "tidewater_custody_fetched_segments_total"))
+		if requests := walks() - before; fetched < 4000 || requests > fetched/64 {
+			t.Errorf("%d segments took %d requests", fetched, requests)
+		}
+	})
+	t.Run("reads_no_top_node_that_the_copier_has_read", func(t *testing.T) {
+		t.Parallel()
+		if few, many := nodesWalkedForARewrite(t, 100), nodesWalkedForARewrite(t, 2000); many > few+10 {
+			t.Errorf("passes read %v nodes after a few segments had changed, and %v after many", few, many)
+		}
+	})
+}
+
+// nodesWalkedForARewrite returns the least of three, as a home that comes late makes a pass walk everything.
+func nodesWalkedForARewrite(t *testing.T, records int) float64 {
+	const walked = "tidewater_custody_walked_nodes_total"
+	f := NewFleet(t, 5, 2)
+	f.Load(records)
+	f.AwaitCheckpoint()
+	rewrite := func(generation int) float64 {
+		before := f.Total(walked)
+		f.Stations[0].Rewrite(records, generation)
+		f.AwaitCheckpoint()
+		return f.Total(walked) - before
+	}
+	return min(rewrite(1), rewrite(2), rewrite(3))
+}
