@@ -48,17 +48,17 @@ func (p *Peer) attend(manual bool) {
 // autoSync syncs after writes, when a link appears, and now and then.
 func (p *Peer) autoSync() {
 	for pause, synced := writeLull, false; ; {
-		wrote := p.awaitWrites(pause)
-		if p.Ctx.Err() != nil {
-			return
+		done := func() {}
+		if synced && !p.IsStation() {
+			done = p.idle(pause)
+		} else {
+			p.awaitWrites(pause)
 		}
 		pause = RefreshInterval/2 + rand.N(RefreshInterval/2) // boats that started together fall out of step
-		if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
+		if p.Ctx.Err() != nil {
+			return
+		} else if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
-		}
-		done := func() {}
-		if synced && !wrote && !p.IsStation() {
-			done = p.idle()
 		}
 		_, err := p.RunSync(p.Ctx, SyncOptions{}, true)
 		done()

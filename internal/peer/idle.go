@@ -22,26 +22,33 @@ type idling struct {
 	synced chan struct{}
 }
 
-// idle returns once a boat or reader that has synced has reason to sync again. The caller must call done after that sync.
-func (p *Peer) idle() (done func()) {
+// idle returns once a boat or reader that has synced has reason to sync again. Only a write ends it before the pause.
+// The caller must call done after that sync.
+func (p *Peer) idle(pause time.Duration) (done func()) {
 	ctx, end := context.WithTimeout(p.Ctx, longestIdle)
 	defer end()
-	current := &idling{end: end, synced: make(chan struct{})}
-	p.Syncer.idling.Store(current)
-	defer p.Syncer.idling.Store(nil)
 	p.Background.Go(func() {
 		defer end()
 		if err := p.awaitNews(ctx); err != nil && ctx.Err() == nil {
 			p.Log.Debug("no station says when to sync", "error", err)
 		}
 	})
-	select {
-	case <-ctx.Done():
-	case <-p.wrote:
-		p.Syncer.idling.Store(nil)
+	current := &idling{end: end, synced: make(chan struct{})}
+	if !p.awaitWrites(pause) && p.awaitReason(ctx, current) {
 		p.awaitWrites(writeLull)
 	}
 	return func() { close(current.synced) }
+}
+
+func (p *Peer) awaitReason(ctx context.Context, current *idling) (wrote bool) {
+	p.Syncer.idling.Store(current)
+	defer p.Syncer.idling.Store(nil)
+	select {
+	case <-ctx.Done():
+		return false
+	case <-p.wrote:
+		return true
+	}
 }
 
 func (p *Peer) awaitNews(ctx context.Context) error {
@@ -60,7 +67,7 @@ func (p *Peer) awaitNews(ctx context.Context) error {
 	if station == nil {
 		return op.Unreachable("no station is in reach")
 	}
-	q := exchange.NewsRequest{Top: base.Top, Roster: p.Rosters.Roster().Digest(), Kept: kept}
+	q := exchange.NewsRequest{Base: base, Roster: p.Rosters.Roster().Digest(), Kept: kept}
 	_, err = link.Call[exchange.NewsRequest, bool](ctx, p.Node, link.Target{ID: *station}, exchange.NewsMethod, q)
 	return err
 }

@@ -22,15 +22,21 @@ const (
 
 // serveNews answers once a boat has reason to sync: its kept records, the roster or the directory may have changed.
 func (s *Station) serveNews(ctx context.Context, _ member.Member, q exchange.NewsRequest) (bool, error) {
-	names := s.directory.Digest()
-	for seen := q.Top; s.roster().Digest() == q.Roster && s.directory.Digest() == names; {
-		top := s.Head().Top
-		if top != seen && s.mayDiffer(op.WithTimeout(ctx, newsInterval), q.Kept, history.Tree(seen), history.Tree(top)) {
-			break
-		} else if err := op.Sleep(ctx, newsInterval); err != nil {
+	names, seen, release := s.directory.Digest(), q.Base, s.db.Hold(q.Base.Hash)
+	defer func() { release() }()
+	for s.roster().Digest() == q.Roster && s.directory.Digest() == names {
+		if head := s.Head(); head != seen {
+			releaseSeen := release
+			release = s.db.Hold(head.Hash) // the next look compares with it
+			differs := s.mayDiffer(op.WithTimeout(ctx, newsInterval), q.Kept, history.Tree(seen.Top), history.Tree(head.Top))
+			if releaseSeen(); differs {
+				break
+			}
+			seen = head
+		}
+		if err := op.Sleep(ctx, newsInterval); err != nil {
 			return false, err
 		}
-		seen = top
 	}
 	return true, nil
 }

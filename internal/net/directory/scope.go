@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -115,7 +116,9 @@ func (d *Directory) scope() (s *scope, ifFew bool) {
 
 // Want has every later exchange bring the name of the member that an invite key admits.
 func (d *Directory) Want(invite member.ID) {
-	if key := namePrefix + invite.Hex(); !invite.IsZero() && d.get(key).Key == "" {
+	isStations := func(s member.Entry) bool { return s.Invite == invite }
+	inAnyScope := invite == d.x.Self.Member().Invite || slices.ContainsFunc(d.x.Rosters.Roster().Stations(), isStations)
+	if key := namePrefix + invite.Hex(); !invite.IsZero() && !inAnyScope && d.get(key).Key == "" {
 		d.changeInterest(func(i *interest) { i.Wanted.add(key) })
 	}
 }

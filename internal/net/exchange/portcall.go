@@ -26,8 +26,9 @@ var NewsMethod = link.Method{Name: "news", Least: member.Reader, MaxConcurrent: 
 
 // A NewsRequest says what a boat has.
 type NewsRequest struct {
-	Top, Roster chunk.Hash
-	Kept        []index.Selection `cbor:",omitempty"`
+	Base   history.Root
+	Roster chunk.Hash
+	Kept   []index.Selection `cbor:",omitempty"`
 }
 
 // LargeUpload is the edits from which an upload gives way to small ones.
