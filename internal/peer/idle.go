@@ -2,9 +2,11 @@ package peer
 
 import (
 	"context"
+	"reflect"
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -25,51 +27,54 @@ type idling struct {
 // idle returns once a boat or reader that has synced has reason to sync again. Only a write ends it before the pause.
 // The caller must call done after that sync.
 func (p *Peer) idle(pause time.Duration) (done func()) {
-	ctx, end := context.WithTimeout(p.Ctx, longestIdle)
+	limit := longestIdle
+	if refreshed := p.Syncer.refreshed.Load(); refreshed == nil || time.Since(*refreshed) > ProbeTimeout {
+		limit = directoryInterval // the station tells only of changes from now on
+	}
+	ctx, end := context.WithTimeout(p.Ctx, limit)
 	defer end()
+	q, ok := p.newsRequest(ctx)
 	p.Background.Go(func() {
 		defer end()
-		if err := p.awaitNews(ctx); err != nil && ctx.Err() == nil {
-			p.Log.Debug("no station says when to sync", "error", err)
+		if station := p.attended.Load(); ok && station != nil { // a failure is as good a reason as news
+			_, _ = link.Call[exchange.NewsRequest, bool](ctx, p.Node, link.Target{ID: *station}, exchange.NewsMethod, q)
 		}
 	})
 	current := &idling{end: end, synced: make(chan struct{})}
-	if !p.awaitWrites(pause) && p.awaitReason(ctx, current) {
+	if !p.awaitWrites(pause) && p.awaitReason(ctx, current, q) {
 		p.awaitWrites(writeLull)
 	}
 	return func() { close(current.synced) }
 }
 
-func (p *Peer) awaitReason(ctx context.Context, current *idling) (wrote bool) {
+func (p *Peer) awaitReason(ctx context.Context, current *idling, asked exchange.NewsRequest) (wrote bool) {
 	p.Syncer.idling.Store(current)
 	defer p.Syncer.idling.Store(nil)
-	select {
-	case <-ctx.Done():
-		return false
-	case <-p.wrote:
-		return true
+	for {
+		if q, ok := p.newsRequest(ctx); !ok || !reflect.DeepEqual(q, asked) { // as after a swap, or a keep
+			return false
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-p.wrote:
+			return true
+		case <-time.After(atSeaInterval):
+		}
 	}
 }
 
-func (p *Peer) awaitNews(ctx context.Context) error {
+// newsRequest says what this peer has. It reports false if that is reason enough to sync.
+func (p *Peer) newsRequest(ctx context.Context) (q exchange.NewsRequest, ok bool) {
 	holdings := p.DB.Holdings()
 	kept, err := p.DB.Kept()
-	if err != nil || len(holdings.Tips()) > 0 {
-		return err
+	if err != nil || !holdings.Head.IsSettled() || len(holdings.Carried) > 0 {
+		return q, false
 	} else if len(kept) > 0 {
 		kept = append(kept, index.Selection{Spans: prolly.Spans{index.TaxaSpan}})
 	}
-	base, err := p.DB.Base(ctx, holdings.Head)
-	if err != nil {
-		return err
-	}
-	station := p.attended.Load()
-	if station == nil {
-		return op.Unreachable("no station is in reach")
-	}
-	q := exchange.NewsRequest{Base: base, Roster: p.Rosters.Roster().Digest(), Kept: kept}
-	_, err = link.Call[exchange.NewsRequest, bool](ctx, p.Node, link.Target{ID: *station}, exchange.NewsMethod, q)
-	return err
+	base, err := history.LoadRoot(ctx, p.Store, holdings.Head.Bases[0])
+	return exchange.NewsRequest{Base: base, Roster: p.Rosters.Roster().Digest(), Kept: kept}, err == nil
 }
 
 // EndIdling has a peer that idles sync, and waits at most d for that to end.

@@ -22,6 +22,9 @@ const (
 
 // serveNews answers once a boat has reason to sync: its kept records, the roster or the directory may have changed.
 func (s *Station) serveNews(ctx context.Context, _ member.Member, q exchange.NewsRequest) (bool, error) {
+	if named, known, _ := (history.Names{Store: s.store}).Get(q.Base.Hash); !known || named.Collected || !q.Base.Valid() {
+		return true, nil
+	}
 	names, seen, release := s.directory.Digest(), q.Base, s.db.Hold(q.Base.Hash)
 	defer func() { release() }()
 	for s.roster().Digest() == q.Roster && s.directory.Digest() == names {

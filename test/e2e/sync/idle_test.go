@@ -24,7 +24,7 @@ func TestNewsIsOfKeptRecords(t *testing.T) {
 	station, boat := f.Stations[0], f.Join("boat")
 	Must(boat.Keep(Patient, idleArea))
 	db := boat.Core().DB
-	q := exchange.NewsRequest{Top: Must(db.Base(Patient, db.Head())).Top, Roster: boat.Core().Rosters.Roster().Digest(), Kept: Must(db.Kept())}
+	q := exchange.NewsRequest{Base: Must(db.Base(Patient, db.Head())), Roster: boat.Core().Rosters.Roster().Digest(), Kept: Must(db.Kept())}
 	hasNews := func(ctx context.Context, edit string) bool {
 		station.MustCommit(edit)
 		station.MustSync()
@@ -43,19 +43,27 @@ func TestNewsIsOfKeptRecords(t *testing.T) {
 
 func TestAnIdleBoatSyncs(t *testing.T) {
 	t.Parallel()
-	for name, act := range map[string]func(station, boat *TestPeer){
-		"for news": func(station, _ *TestPeer) { station.MustCommit(putAt("a", "5")); station.MustSync() },
-		"to write": func(_, boat *TestPeer) { boat.MustCommit(putAt("a", "50")) },
-		"to read":  func(station, boat *TestPeer) { station.MustCommit(putAt("a", "50")); station.MustSync(); boat.Has("a") },
+	for name, act := range map[string]func(station, boat, other *TestPeer){
+		"for news": func(station, _, _ *TestPeer) { station.MustCommit(putAt("a", "5")); station.MustSync() },
+		"to write": func(_, boat, _ *TestPeer) { boat.MustCommit(putAt("a", "50")) },
+		"to read": func(station, boat, _ *TestPeer) {
+			station.MustCommit(putAt("a", "50"))
+			station.MustSync()
+			boat.Has("a")
+		},
+		"after a swap": func(_, boat, other *TestPeer) {
+			other.MustCommit(putAt("a", "50"))
+			other.SyncWith(boat.Addr())
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := NewFleet(t, 1, 8)
-			boat := f.Join("boat")
+			boat, other := f.Join("boat"), f.Join("boat")
 			Must(boat.Keep(Patient, idleArea))
 			Eventually(t, "the boat was idle", boat.MustServe(ServeOptions{}).Core().IsIdle)
 			before := boat.Core().DB.Head()
-			act(f.Stations[0], boat)
+			act(f.Stations[0], boat, other)
 			Eventually(t, "the boat synced", func() bool { return boat.Core().DB.Head().Bases[0] != before.Bases[0] })
 		})
 	}
