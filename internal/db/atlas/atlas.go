@@ -92,6 +92,8 @@ type Config struct {
 type DB struct {
 	// MostSearched is the most edits that a history reads in the place of roots that are gone. Tests lower it.
 	MostSearched atomic.Uint64
+	// Searching is held by such a search, which has the descriptions of all runs in memory.
+	Searching op.Lock
 
 	cfg      Config
 	store    *chunk.Store

@@ -186,6 +186,11 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if slices.Contains(old.Bases, root.Hash) {
 		return nil
 	}
+	if old.Equal(history.Settled(db.Empty().Hash)) { // nothing can come twice, so one walk will do
+		if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Log)}); err != nil {
+			return err
+		}
+	}
 	if err := db.reader.Refresh(ctx, history.Tree(root.Log), nil, fetch.Leaves); err != nil {
 		return err
 	}

@@ -45,11 +45,24 @@ func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, i
 	return changes, false, nil
 }
 
+// mostRuns bounds the memory of a search to about 100 MB.
+const mostRuns = 250_000
+
 var errTooMany = errors.New("the edits are too many to search")
 
 // searchWithin reads all the commits of a version for the edits of one record, unless that would be more than mostEdits.
 func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
 	mostEdits uint64) (changes []Change, whole bool, err error) {
+	base, err := history.LoadRoot(ctx, db.Reader(), version.Bases[0])
+	if err != nil {
+		return nil, false, err
+	} else if entries, err := base.LogEntries(ctx, db.Reader()); err != nil || entries > mostRuns {
+		return nil, false, err
+	}
+	if ctx, err = db.Searching.Take(ctx); err != nil {
+		return nil, false, err
+	}
+	defer db.Searching.Unlock()
 	tips, err := db.LogTips(ctx, version)
 	if err != nil {
 		return nil, false, err
@@ -60,7 +73,7 @@ func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id
 		for _, run := range history.RunsOf(page) {
 			edits += min(run.Edits, mostEdits+1)
 		}
-		if parts = append(parts, page...); edits > mostEdits || len(parts) > atlas.MaxSearched {
+		if parts = append(parts, page...); edits > mostEdits || len(parts) > mostRuns {
 			return errTooMany
 		}
 		return nil

@@ -45,6 +45,9 @@ func TestALogsChangesCostTheirSize(t *testing.T) {
 				t.Errorf("at %d writers, patches of %d bytes lead to log %s: %v", writers, size, log.Short(), err)
 			}
 		}
+		if n := must(old.LogEntries(ctx, store)); n != uint64(writers) {
+			t.Errorf("a log of %d writers has %d entries", writers, n)
+		}
 		counter := &readCounter{Source: store}
 		if err := now.CheckLogBeside(ctx, counter, old); err != nil || counter.reads > 150 {
 			t.Errorf("at %d writers, a check reads %d nodes: %v", writers, counter.reads, err)

@@ -141,6 +141,15 @@ func (r Root) Tips(ctx context.Context, src chunk.Source, writers []record.Write
 	})
 }
 
+// LogEntries counts the writers in r's log, and the commits that it lists after forks.
+func (r Root) LogEntries(ctx context.Context, src chunk.Source) (entries uint64, err error) {
+	err = prolly.Walk(ctx, src, Tree(r.Log), nil, nil, func(_ prolly.Subtree, n *prolly.Node) error {
+		entries = n.Count()
+		return prolly.SkipChildren
+	})
+	return entries, err
+}
+
 // NewestWriters returns the tips of the last n writers in r's log, last first. A writer's name starts with its day.
 func (r Root) NewestWriters(ctx context.Context, src chunk.Source, n int) (tips []Tip, err error) {
 	_, readErr := prolly.Backward(ctx, src, prolly.Subtree{Hash: r.Log}, func(key, value []byte) bool {
