@@ -39,7 +39,7 @@ func (n *Node) newConn(over net.Conn, l *meteredConn, p peer, rtt time.Duration)
 		c.out.to, c.out.behind, c.out.heldCredit = gathered{over, l, &n.buffers}, shoreWriteBehind, shoreCredit
 		l.bursts.Store(newBursts(func() bool { return restartIfDrained(l.tcp) }))
 	} else if l.tcp != nil { // a boat may pay for each keep-alive
-		l.tcp.SetKeepAliveConfig(keepAlive(24 * time.Hour))
+		l.tcp.SetKeepAliveConfig(keepAlive(9 * time.Hour)) // about the longest that Linux takes
 	}
 	c.out.limit, c.out.room.L = c.out.behind, &c.out.mu
 	return c
