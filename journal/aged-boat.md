@@ -1,10 +1,10 @@
 # A boat in an old atlas
 
 ## The problem
-[The aged fleet](aged-fleet.md) showed that a boat pays for the atlas's age in six ways. Three costs of every sync are
-repaired here. The larger ones are [still open](#what-is-left).
+[The aged fleet](aged-fleet.md) showed that a boat pays for the atlas's age in six ways. Most are repaired here.
+[The log of writers](#the-log-of-writers-stays-aboard) is not, nor is [`history` at the real size](#what-is-left).
 
-## What each change gains
+## Three costs of every sync
 Each figure is from one run, on a busy machine. `bench aged` was not run again.
 
 | Change | Request | Before | After |
@@ -22,17 +22,87 @@ Each figure is from one run, on a busy machine. `bench aged` was not run again.
   with nothing to do hid that, and `TestEachKeptSince` showed it.
 - **Sums go in the first question.** That adds about 290 bytes to each sync once there are over 128 entries. Asking for
   them only after the digests differ would cost a round trip instead. That was not built.
-- **Authors of kept records are queued,** and looked up 64 at a sync. The price is that a boat doesn't come to know
-  every writer in the end: at sea, a record that is only cached may show no author. Writers sort by day and then by
-  chance, so the last 64 are only a sample of a day that has more.
+- **Authors of kept records are queued,** and looked up 64 at a sync. So are those of a query's answer: 64, and one more
+  for every 16 records, up to 1,024. A serving boat looks up the first 64 at once. Any other waits for its next sync,
+  as two more round trips would slow every cold query. We first took the log's last 64 writers instead. That cost each
+  call up to 64 lookups, of writers that the boat had no record of.
+
+## `log`, `history`, names and idling
+    bench aged --sizes 1 --stations 4 --names 4000 --writers 8000 --roots 600 --commits 150000 --segments 20000 --idle 120s
+
+Each figure is from one run, at a load average of 60 to 180, so times are rough.
+
+| Change | Request | Young, after | Aged, before | Aged, after |
+|---|---|---|---|---|
+| A station finds the commits | `log -n 20` | 13 kB | 7,070 kB | 21 kB |
+| The same | `history` | 9 kB | 12,916 kB | 12 kB |
+| Names come as they are shown | A join | 7 kB | 1,548 kB | 377 kB, nearly all the log |
+| That, and the log comes as entries | A small call after a week | 63 kB, 1.7 s | 422 kB, 3.2 s | 148 kB, 2.6 s |
+| | A small call after a year | 69 kB, 2.0 s | 1,768 kB, 4.2 s | 548 kB, 4.4 s |
+| | A large call after a week | 431 kB, 3.6 s | 695 kB, 3.2 s | 514 kB, 3.5 s |
+| | A large call after a year | 433 kB, 3.6 s | 2,042 kB, 3.6 s | 814 kB, 3.7 s |
+| Attending without pings | Idle, `--sync manual` | 0 | 31 to 62 kB an hour in [the first run](aged-fleet.md#figures) | 0 |
+| Waiting for news | Idle, `--sync auto` | 14 kB an hour | 3 to 36 MB an hour there | 14 kB an hour |
+
+The young fleet's large call took 2.7 s in other runs, so its ratio of 1.0 here is luck. A ping each 40 s comes to 21 kB
+an hour at most; the window held two. With names alone, a join takes 29 kB at 100 and 4 kB at 4,000, where it took 1.06 MB.
+
+### A short log needs no index
+We meant to list runs by time on every station, and then to keep the newest time under each node of the log. Both store
+more, and neither finds a commit with a slow clock that has seen all the others. But a commit is listed before all that
+it had seen, so only writers that differ from its parent's log can come before it. `blame.frontier` starts from the
+log's last writers, and adds that difference for each commit that it is about to list. A station so pays for what has
+happened since those commits' parents. That is a week as a rule, and a year if the newest commit's boat was away so long.
+
+### One edit of a large import
+We meant to fetch only the block that has the id. A block has 4 MB of edits before coding, and its hash is the smallest
+thing that the author signs, so no proof fits in 100 kB. The boat still checks the run's signature, which covers author,
+time and message. The edit rests on two stations, as a count does, or else the boat reads the run. The choice and order
+of commits rest on one station's word. Before, the boat worked them out from descriptions that it took on that word.
+
+### Names
+A list of the wanted names would grow with each one that is shown. A bitmap of 4,096 slots packs to a few bytes for
+each, and to 512 at most. A list of all names without their signatures might have fitted in 100 kB, but drops a check.
+
+### Idling
+- A boat with `--sync manual` could hang up. It attends without pings instead, so the shore can still ask it for a last
+  copy. The price is that it doesn't notice a link that breaks without a reset.
+- Then 8 kB an hour were left. Those were TCP's keep-alives: Linux had refused a wait of 24 hours, and takes 9.
+- At first the boat asked for news only after its usual pause. By then a short retention had collected its root, so
+  there always seemed to be news. It asks at once, and the station retains the root that it last compared with.
+- A swap or a `keep` had relied on the next periodic sync. The idle boat compares what it has with what it told the station.
+
+### Other lists
+| List | Now |
+|---|---|
+| The log of another boat's base, in a swap | Parts of about 1,000 writers that the receiver has are left out. A hand-over file still has all of it |
+| The check of that log, on a station too | Only the difference from the head's is read, up to 20,000 writers. Editing a sound log must lead to it |
+| `log` at sea | It looks up only the writers of the runs aboard |
+| Descriptions of all runs | They come in pages, so no answer is too large |
+| `DiffChains` | It remembers only forked writers |
+| `DB.Known`, a writer's runs, the queue of authors | `ScanMetaInPages` holds 256 at a time. `Known` still reads all of a peer's own runs for a commit's hash |
+| `Directory.fingerprints` | They are hashed once for each change, and not for each call |
+| Used tokens, 16 bytes each | Still whole at a join: 64 kB for 4,000. A swap checks the other boat against it |
+
+`TestAHistoryThatEndsAtCollectedRootsIsAPart` lowers the station's limit to its 250,000 edits, and asks a boat too.
 
 ## The log of writers stays aboard
+A join takes 47 bytes for each writer, so 47 MB for a million. A call takes as much for each that has written since the
+last: about 200 kB for a real week, and 9 MB for a year. Holding only some paths was not built, as it gives up three things.
+
+| What needs the log | Without it |
+|---|---|
+| The boat's check that a new root holds its old base | It would rest on stations' word. An attestation covers only eight lines of roots |
+| Reading another boat's commits at sea | The receiver needs its own base's entry for a writer that it couldn't foresee. It could only carry them |
+| Stations that were all restored from a backup | The boat has the only copy of its base's log, and its pending commits could never settle |
+
+A boat might hold just the writers of the last weeks, if every writer ended after a week. That keeps the second, and
+costs some hundreds of kB at any age. `bench aged` would show no gain, as all its writers have one day.
 
 ## What is left
 | Cost | Where | A way |
 |---|---|---|
-| A boat fetches and holds the whole log of writers, at a join and at each call | `AdvanceOnWord`, and the station's `sendLog` | Hold only some paths. The proof that a root holds the old base, and reads and swaps at sea, must then do without the rest |
-| `log` describes every run | `blame.Parts` | Stations list runs by time, in pages. An old writer may have the newest commit, so the log's order won't do |
-| `history` reads a whole run, and exits 3 once roots are collected and commits are many | `blame.History` | Read only the block that has the id |
-| A join fetches every name: 1.06 MB for 4,000 | `Directory.reconcile` | Fetch names as they are shown |
-| An idle boat | `Peer.attend`, `Peer.autoSync` | Attend only after a command, and have the station say when a kept area changes |
+| `history` exits 3 once roots are collected, beyond 5 million edits or 250,000 runs. Below that, a station reads them all: 4 to 6 s in the fleet above | `blame.searchWithin` | An index from ids to runs, sorted over each station's share. A filter for each run would have every station scan hundreds of MB for each question |
+| After a year, the small call waited 1.5 s for recipes. Its old root was collected, which we take for the cause | `DB.rebuild` | Let the station say at once that it can't write them |
+| The first call that meets a new author in a kept area takes three more round trips | `Peer.learnAuthors` | Send the credential and the name with the credit |
+| `log` without a limit, or with one over 10,000, describes all runs aboard | `blame.Log` | List it in pages |
