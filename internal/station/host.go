@@ -3,7 +3,6 @@ package station
 import (
 	"context"
 	"sync"
-	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
@@ -27,7 +26,7 @@ func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Working() bool                 { return h.s.working() }
-func (h host) Crunching() bool               { return h.s.scheduler.SteppedWithin(oneStep) }
+func (h host) Crunching() bool               { return h.s.scheduler.Wanted() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
@@ -83,9 +82,6 @@ func (h host) CopyRuns(ctx context.Context, runs []history.Info) {
 
 func (h host) Directory() *directory.Directory { return h.s.directory }
 func (h host) Custody() *custody.Custodian     { return h.s.custody }
-
-// oneStep is longer than a step of large work takes.
-const oneStep = 100 * time.Millisecond
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {

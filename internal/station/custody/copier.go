@@ -243,13 +243,6 @@ func (cu *Custodian) mustCopy(key []byte) bool {
 	return false
 }
 
-// afterCalls waits until the station has no work for calls in hand, or until a deadline.
-func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
-	for time.Now().Before(deadline) && cu.host.Working() && op.Sleep(ctx, 4*giveWayStep) == nil {
-	}
-	return context.Cause(ctx)
-}
-
 // noteHeld moves this station's checkpoint to some heads, which it had learned by the given time.
 func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
 	c := &cu.copier

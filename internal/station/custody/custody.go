@@ -98,7 +98,7 @@ type Host interface {
 	Working() bool
 	// Computing is Working, but leaves out the walks that it serves, as those may be upkeep.
 	Computing() bool
-	// Crunching reports whether an epoch or a large upload has used a processor in the last moment.
+	// Crunching reports whether an epoch or a large upload wants a processor at this moment.
 	Crunching() bool
 	// Holds takes the heads of which this station holds its share.
 	Holds(heads []chunk.Hash)

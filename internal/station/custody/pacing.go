@@ -18,7 +18,7 @@ const (
 	upkeepTurn = 10 * time.Millisecond
 	// upkeepRest is how many times as long as a step of upkeep took is then left to calls, if there are any.
 	upkeepRest = 4
-	// busyRate is the bytes a second, for each processor, that copies move beside an upload, and overdue ones beside an epoch.
+	// busyRate is the bytes a second, for each processor, that a station sends and receives of copies when they go slowly.
 	// With what the system spends on them, that takes about a third of a small machine.
 	busyRate = 6 << 20
 )
@@ -81,12 +81,28 @@ func (t *throttle) book(bytes int, perSecond int64) time.Duration {
 	return wait
 }
 
-// whileBusy holds copies to busyRate, for as long as the station is busy.
+// whileBusy holds copies to busyRate, for as long as the station is busy. What they move at other times isn't counted.
 func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) error {
+	err := giveWayWhile(ctx, busy, t.book(bytes, int64(op.Workers())*busyRate))
 	if !busy() {
-		return nil
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.free = time.Time{}
 	}
-	return giveWayWhile(ctx, busy, t.book(bytes, int64(op.Workers())*busyRate))
+	return err
+}
+
+// Until their deadline, copies stop while other work wants the processor, and go slowly while the station serves calls in any other way.
+// After it they go slowly in the first case, and freely in the second. A station that only waits for others must not waste that time.
+
+// afterCalls waits until no work for calls wants the processor, or until a deadline.
+func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
+	return giveWayWhile(ctx, cu.host.Crunching, time.Until(deadline))
+}
+
+// besideCalls waits until the station has time to send or receive some bytes of a copy.
+func (cu *Custodian) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
+	return cu.throttle.whileBusy(ctx, bytes, func() bool { return cu.host.Crunching() || time.Now().Before(deadline) && cu.host.Working() })
 }
 
 // upkeepReader asks the likely holders, once. Both ends give way to calls.

@@ -166,7 +166,7 @@ func (s *copySender) sendPiece(ctx context.Context, p piece) (err error) {
 func (s *copySender) awaitTurn(ctx context.Context, bytes int) error {
 	if !s.background {
 		return nil
-	} else if err := s.throttle.whileBusy(ctx, bytes, s.host.Crunching); err != nil {
+	} else if err := s.besideCalls(ctx, bytes, s.until); err != nil {
 		return err
 	}
 	sent, resent := s.x.Node.LookAtLoss(s.stream.Peer().ID)

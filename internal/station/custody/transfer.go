@@ -356,7 +356,7 @@ func receive(stream *link.Stream, m *copied, in *taker) error {
 func (r *copyReceiver) takeMore(ctx context.Context, stream *link.Stream, in *taker, bytes int) error {
 	if r.deadline.IsZero() {
 		return nil
-	} else if err := r.throttle.whileBusy(ctx, bytes, r.host.Crunching); err != nil {
+	} else if err := r.besideCalls(ctx, bytes, r.deadline); err != nil {
 		return err
 	}
 	err := in.answer(func(held heldBits) { _ = stream.Queue(held) })

@@ -21,8 +21,9 @@ type Scheduler struct {
 	calm   Bell
 	alone  bool // there is one processor
 
+	paused  atomic.Int32
 	born    time.Time
-	stepped atomic.Int64 // when large work last paused, as a time.Duration since born
+	stepped atomic.Int64 // when large work last went on, as a time.Duration since born
 }
 
 // NewScheduler returns a scheduler for all of this machine's processors.
@@ -47,7 +48,11 @@ func (r *Scheduler) Pause(ctx context.Context) {
 }
 
 func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
-	r.stepped.Store(int64(time.Since(r.born)))
+	r.paused.Add(1)
+	defer func() {
+		r.stepped.Store(int64(time.Since(r.born)))
+		r.paused.Add(-1)
+	}()
 	if r.alone {
 		runtime.Gosched() // or each goroutine that a small request passes through would wait for a preemption
 	}
@@ -58,10 +63,16 @@ func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 	}
 }
 
-// SteppedWithin reports whether large work has run in the last d. Work that only waits for other peers doesn't count.
-func (r *Scheduler) SteppedWithin(d time.Duration) bool {
+// oneStep is longer than a job runs between two pauses.
+const oneStep = 10 * time.Millisecond
+
+// Wanted reports whether some work is running or ready to run. Work that waits for other peers doesn't count.
+func (r *Scheduler) Wanted() bool {
+	if r.urgent.Load()+r.paused.Load() > 0 || len(r.turns)+len(r.ahead) > 0 {
+		return true
+	}
 	at := time.Duration(r.stepped.Load())
-	return at > 0 && time.Since(r.born)-at < d
+	return at > 0 && time.Since(r.born)-at < oneStep
 }
 
 // Do runs one step of a stream's work, which must not wait for another peer.
