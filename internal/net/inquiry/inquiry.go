@@ -50,8 +50,10 @@ func (sh *Shore) Ask(ctx context.Context, reader fetch.Reader, q sift.Question) 
 	g := &gathering{Shore: sh, question: q, digest: digestOf(q), forItself: true, silence: max(op.Share(ctx, usualSilence), leastSilence)}
 	relayIsSlow := false
 	if sh.sifter == nil {
-		// Only statements count as progress here, as nothing bounds what a relay may report.
-		err := g.throughRelay(ctx, &v, patience{silence: g.silence, standstill: max(op.Spare(ctx, standstill), heartbeatInterval)})
+		// Only statements count as progress here, as nothing bounds what a relay may report. So this must end in time
+		// to ask the custodians, also if no timeout is given.
+		spare := max(op.Spare(ctx, op.FirstContactTimeout/2), heartbeatInterval)
+		err := g.throughRelay(ctx, &v, patience{silence: g.silence, standstill: spare})
 		if relayIsSlow = err == errStandstill; err != nil && !relayIsSlow || v.isWhole() {
 			return sift.Outcome{Answers: v.answers, Segments: int(v.total)}, err
 		}

@@ -231,7 +231,10 @@ func TestAPausedStation(t *testing.T) {
 func TestARelayThatGetsNowhere(t *testing.T) {
 	t.Parallel()
 	const records = 500
-	for name, step := range map[string]int64{"fakes_progress": 1, "shows_only_life": 0} {
+	for name, c := range map[string]struct {
+		step    int64
+		timeout time.Duration
+	}{"fakes_progress": {1, 10 * time.Second}, "shows_only_life": {0, 10 * time.Second}, "with_no_timeout_given": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := NewFleet(t, 3, 6)
@@ -240,14 +243,14 @@ func TestARelayThatGetsNowhere(t *testing.T) {
 			var asked atomic.Bool
 			f.Stations[1].Core().Node.Handle(inquiry.RelayMethod, func(ctx context.Context, s *link.Stream) (err error) {
 				asked.Store(true)
-				for done := step; err == nil; done += step {
+				for done := c.step; err == nil; done += c.step {
 					err = errors.Join(s.Send(inquiry.Reply{Done: done}), op.Sleep(ctx, 50*time.Millisecond))
 				}
 				return err
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // or the search may never end
 			defer cancel()
-			res, err := callsOnly(f, f.Stations[1]).Query(WithTimeout(ctx, 10*time.Second), Query{Count: true}, io.Discard)
+			res, err := callsOnly(f, f.Stations[1]).Query(WithTimeout(ctx, c.timeout), Query{Count: true}, io.Discard)
 			if err != nil || res.Records != records || !asked.Load() {
 				t.Errorf("it counts %d records, with the error %v; the relay was asked: %v", res.Records, err, asked.Load())
 			}
