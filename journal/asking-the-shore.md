@@ -62,6 +62,36 @@ With five stations, a million records and a classification of 1.5 million names,
 - Event ids overflowed their summaries, so a second event scanned nearly all again (6 s). Four-byte hashes brought that
   to 1.5 s. The room for values then came to grow with the segment, which was not measured.
 
+## A cheaper first scan
+The records were 20 million, with their random text, on one station. [The benchmarks](../docs/benchmarks.md#filters-without-an-index) have the method.
+The machine's load was 85 to 240, so only CPU seconds are compared, and those wander by a fifth.
+
+**The floor.** The documents are about 3 GB on disk and 7 GB unpacked. At 5 GB/s from the page cache, 2 GB/s for unpacking and 50 ns to step through a record's fields,
+that is about 5 CPU seconds. To go lower, a scan would have to read one column of a packed leaf. No hash or fingerprint covers that, so it was not built.
+
+| CPU seconds | Data set | Event | Genus | Depth | One value of a field | By year |
+|---|---|---|---|---|---|---|
+| Before | 34.8 | 37.6 | 72.6 | 34.6 | 30.6 | 31.0 |
+| Reading as a builder does | 20.9 | 22.7 | | 20.9 | 15.3 | 16.4 |
+| And screens | 13.9 | 16.3 | 25.8 | 14.8 | 15.0 | 18.0 |
+
+Those runs began 2 s after a restart, and include 2 to 3 s of the station's own checks. The last row's load was twice the first's. Once those checks have ended, a data set takes 10 s.
+
+- **Reading as a builder does** (`prolly.TryLeaves`) reuses one leaf's memory, looks leaves up in batches, and trusts a fingerprint of what the station built.
+  Other leaves are hashed side by side, and a little late. With the fingerprints switched off, as for copies from another station, a data set took 15.6 s in place of 9.9.
+- **A screen** copies a condition's few fields out of a record, and compares them with the last record's. Only if they differ does it read the values, once for
+  both the summary and the verdict. It gains nothing where each record has its own value.
+- **Only the first condition's summary is made, if it rules the segment out.** A genus also seeks the nameless records among the documents, and used to list all their names on the way.
+  This was not measured apart from the screens.
+
+A first version returned no records at all, as the spans of its answer pointed into the reused memory. The benchmark's checksums showed that.
+
+What is left is unpacking (35%), reading packs and the chunk index (about 28%) and the screens (20%). A genus still takes two scans.
+Summaries made in idle time would take the first scan away. But every port call's segments would be read once more, whether or not anyone asks.
+
+**A first scan of more than 15 s exited 3,** unless `--timeout` was given. The boat waited up to 30 s for a relay's first statement before it asked the custodians, whose progress counts,
+and a command with no timeout gives up after 15. A station of one core showed it. The wait is 7.5 s at most (`TestARelayThatGetsNowhere/with_no_timeout_given`).
+
 ## Wrong guesses
 - I first narrowed every kept filter to its matches. A test kept a few ids with a condition, and read the others at sea,
   as the manual allowed. So a small scope stays whole, and so does whatever was kept before.
@@ -69,7 +99,7 @@ With five stations, a million records and a classification of 1.5 million names,
   not leave a liar as the only voice.
 
 ## What is left
-- Summaries are lost at a restart, and each custodian makes its own. A station of one core reads about 600,000 records a second.
+- Summaries are lost at a restart, and each custodian makes its own. A station of one core reads 1 to 2 million records a second.
 - A checklist costs its names once for each group of custodians, as each statement is signed by itself.
 - A relay that sent false progress for ever held a boat beyond its timeout. That, and what `keep` holds, were
   [changed after a trial](bugs/asking-the-shore-tried-afresh.md).

@@ -41,3 +41,53 @@ With several cores, the one goroutine that reads the table sets the pace. Leavin
 
 That gains nothing on one core, where an import is still at about 33,000 records a second. Cutting cells on a third core
 was not tried: a doubtful cell makes the reader survey the table again, through state that is not safe to share.
+
+## A second pass
+All figures are CPU seconds, of one or two runs side by side at a load of 60 to 200. Differences under a tenth are within the noise.
+On three published files and on generated ones, the records, the CSV files and the archives' tables kept their bytes.
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| A hashed log before Pebble | Import of 500,000 occurrences with random ids, 51,000 events and 1.05 million measurements | 69.7, and **714 MiB** | 27.6, and 585 MiB |
+| Seeking events only if some record has a trace of them; blocks on several cores | An archive of a million scattered records | 53 | 11 |
+| The same | An archive of 300,000 survey records | 5.2 | 2.8 |
+| Lists are cut at their quotes; 32 MiB of the log's pages are cached | An archive of those 500,000, with a core of events | 22.8 | 12.3 |
+| A field's column is guessed from the record before; licences are sought in one pass | CSV of 300,000 | 1.9 to 2.6 | 1.8 |
+| And 32 rows for each call of the writer | GeoParquet of 300,000 | 4.8 | 3.4 |
+| A large block's columns are compared with a sample of its rows | A boat's `commit` of 417,000; its `import` | 7.1; 7.0 | 5.7; 6.5 |
+| One parser for older readings; differences by position; a table of escapes | 300,000 rows with day-first dates | 10.5, 9.8 | 9.4, 9.3 |
+| The same | With ISO dates | 9.0, 8.8 | 8.1, 8.4 |
+| A revert reuses its cells, and sizes its shares | `revert` of 300,000 patches | 7.6 | 6.4 |
+
+**The scratch.** A join asks its scratch about ten times for each record, and Pebble takes 3 to 5 µs each time, to keep an order that nobody needs.
+The log takes 8 bytes of memory for a key, so beyond 6 million keys the rest still go to Pebble. That size was tested only with a small budget.
+With 8 MiB of pages the export with a core of events gained nothing, as it read at random from the file what had fitted in memory.
+
+**The sample.** A first version multiplied the sample's whole size. A test with 20 records over and over showed the mistake: the cost of their first
+appearance was multiplied too, and columns won with four times the bytes. It goes by what the sample's second half adds. Rows that only
+repeat at a distance of over 128 KiB, and in a way that columns miss, can still get the larger form.
+
+**Day-first dates** still take a tenth to a quarter longer than at `5e6d719c` (8.5 and 7.5 s). That build left them as text, so it neither read them nor said how an older build had.
+
+**An import on one core does about 37,000 rows of CSV a second, so the floor of 110,000 is missed.** That floor allows 9 µs a record, and the first profile had 27:
+
+| Reading the CSV, and its checks | Parsing JSON, and sorting ids | Blocks, and the station's check of them | The ledger | Building four trees | The rest |
+|---|---|---|---|---|---|
+| 22% | 9% | 18% | 3% | 39% | 9% |
+
+The trees alone take more than the floor allows. Handing fields from the reader to the database with no JSON between would save perhaps a tenth, and not over a socket.
+On a boat, coding columns and proving that they read back is half of an import. That buys half the bytes on its link. A boat on a fast link would gain
+by a station's quick blocks, but it can't know its next link when it commits.
+
+### Every interface
+[The benchmarks](../docs/benchmarks.md#a-data-managers-day) have the command line and HTTP. These are seconds for the same million records, with four cores
+at a load of 150 to 275. The page was a boat's, in Chromium, and its update was still pending when it was compared and undone.
+The Go program opened an atlas's only station, so its steps include some settling. It set no limit on memory.
+
+| | Import | Update | `diff --stat` | Revert | Delete | To a file | Archive | Taxa | Peak MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| Go | 32 | 24 | 15 | 23 | 37 | | | | 593 |
+| The page | 12 for the preview, 15, and 17 for the map | 8 for the preview, and 13 | 30 | 84 | | 1.5 | 32 | 23 | 578 |
+| The page, with North Sea benthos and 1,000 taxa | 1.5 and 1.4 | 0.3 and 0.9 | 1.1 | 0.9 | | 0.2 | 1.2 | 0.2 | 500 |
+
+A revert is the dearest step, at 22 to 28 µs a record. It reads three roots in turn, and takes two states of each record apart.
