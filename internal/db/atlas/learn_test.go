@@ -9,11 +9,11 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-func TestLearnTakesNewestAndWanted(t *testing.T) {
-	for _, writers := range []int{70, 280} {
+func TestLearnTakesAllOfFewWritersAndOfManyTheWanted(t *testing.T) {
+	for _, c := range []struct{ writers, unasked, withWanted int }{{64, 64, 64}, {70, 0, 1}, {280, 0, 1}} {
 		sea := NewSea(t, 4)
 		station, boat := sea.Add(), sea.Add()
-		for range writers {
+		for range c.writers {
 			Must(station.Write(ctx, atlas.Command{Parent: station.Head(), Writer: atlas.NewWriter}))
 		}
 		Check(t, boat.Advance(ctx, station.Settle()))
@@ -22,15 +22,15 @@ func TestLearnTakesNewestAndWanted(t *testing.T) {
 			atlas.NewAuthors(boat.DB).Learn(ctx)
 			n := 0
 			if Check(t, boat.Store().ScanMeta("author/", func(string, []byte) error { n++; return nil })); n != want {
-				t.Errorf("the boat knows %d of %d writers, want %d", n, writers, want)
+				t.Errorf("the boat knows %d of %d writers, want %d", n, c.writers, want)
 			}
 		}
-		knowsAfterLearning(64)
-		knowsAfterLearning(64)
+		knowsAfterLearning(c.unasked)
+		knowsAfterLearning(c.unasked)
 		var b chunk.Batch
 		oldest := Must(boat.LogTips(ctx, boat.Head()))[0]
 		atlas.NewAuthors(boat.DB).Want(&b, record.Dot{Writer: oldest.Writer, Seq: oldest.Seq})
 		Check(t, boat.Store().Apply(&b))
-		knowsAfterLearning(65)
+		knowsAfterLearning(c.withWanted)
 	}
 }
