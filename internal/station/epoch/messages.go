@@ -89,16 +89,19 @@ type Batch struct {
 	Carried []Offer `cbor:",omitempty"` // that the other lane has settled already
 }
 
-// Uncopied is a large epoch, or its rebase, that has been published. A standby keeps it until it is released. If segments
+// Uncopied is an epoch that has been published. A standby keeps it until it is released. If segments
 // of it are lost along with the sequencer, the next one finds its other jobs by name, and need not replay it in full.
 type Uncopied struct {
 	Name   Name
 	Base   history.Root
 	Offers []Offer
 	Large  bool `cbor:",omitempty"`
+	// Minor says that it is neither large nor a rebase, so that a replay of it costs only round trips.
+	Minor    bool        `cbor:",omitempty"`
+	Builders []member.ID `cbor:",omitempty"`
 }
 
-// MaxUncopied is how many of them a standby keeps. Older ones are replayed if need be.
+// MaxUncopied is how many of them a standby keeps. It drops minor ones first, and then the oldest. Those are replayed if need be.
 const MaxUncopied = 16
 
 // Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.

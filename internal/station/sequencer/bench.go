@@ -50,6 +50,7 @@ type seat struct {
 	benchedAt epoch.Time
 	seatedTo  epoch.Time // until when it takes up a seat, even if it has returned
 	withSite  bool       // it takes up none, as its whole site is silent
+	absent    bool       // it has not attached since the term began
 	remade    bool       // its segments of published epochs have been given to others
 	rest      time.Duration
 	ailedAt   epoch.Time // when it last showed a symptom on the bench
@@ -108,14 +109,36 @@ func (s *Sequencer) benchSilentSites(stations []*station) {
 	}
 }
 
+// benchAbsent is for a large fleet that has lost its sequencer. The stations' links take much longer to give up on
+// that one, or on a site that was lost with it, and nobody should wait for those meanwhile.
+func (s *Sequencer) benchAbsent() {
+	rank, heard := slices.Index(s.succession, s.self), map[string]bool{}
+	if s.Size() <= member.SmallFleet || rank <= 0 || 2*s.attached <= s.Size() {
+		return
+	}
+	for _, st := range s.listed() {
+		site := s.roster.SiteOf(st.id)
+		heard[site] = heard[site] || st.up
+	}
+	for i, id := range s.succession {
+		if !s.Up(id) && s.Benched(id) == 0 && (i < rank || !heard[s.roster.SiteOf(id)]) {
+			s.station(id).seat = seat{benched: epoch.Silent, absent: true, ailedAt: s.now, rest: member.Slack(s.Size()) + 2*briefRest}
+		}
+	}
+	s.showBench()
+}
+
 // benchWorst gives the free seats to those that have ailed longest.
 func (s *Sequencer) benchWorst(stations []*station) {
 	var due []*station
-	free, ailing := seatsFor(len(stations)), 0
+	free, ailing, thin := seatsFor(len(stations)), 0, 0
 	deaf := s.station(s.self).ailing > 0 // so others' silence may be its own doing
 	for _, st := range stations {
 		if st.benched != 0 && !st.withSite || s.now < st.seatedTo {
 			free--
+		}
+		if st.benched == epoch.ThinLink {
+			thin++
 		}
 		// Stations that fall silent together reach the limit up to a pulse apart.
 		quiet := st.quiet > s.usual.silence-epoch.PulseInterval && st.id != s.self
@@ -134,7 +157,9 @@ func (s *Sequencer) benchWorst(stations []*station) {
 	}
 	slices.SortStableFunc(due, func(a, b *station) int { return cmp.Compare(b.ailing+b.quiet, a.ailing+a.quiet) })
 	for _, st := range due {
-		if s.now >= st.seatedTo {
+		// The sequencer's thin link may have filled the seats with stations that only seemed silent.
+		excused := st.id == s.self && st.symptom == epoch.ThinLink && thin < seatsFor(len(stations))
+		if s.now >= st.seatedTo && !excused {
 			if free--; free < 0 {
 				continue
 			}
@@ -183,12 +208,10 @@ func (s *Sequencer) reviewSeat(st *station) {
 	// Published epochs may be minutes of work, so a large fleet first waits for the symptom to last.
 	lasts := st.benched == epoch.ThinLink || st.benched == epoch.Silent && st.symptom == epoch.Silent
 	if lasts && s.started && !st.remade && s.now-st.benchedAt >= member.Slack(s.Size())/10 {
-		if st.remade = true; st.benched == epoch.ThinLink {
-			s.revive() // it may have been the last sequencer
-		}
+		st.remade = true
 		s.tellAll(func(a *assembler.Assembler) { a.Benched(s.now, st.id, st.benched) })
 	}
-	if s.now-st.ailedAt >= st.rest || st.benched == epoch.Silent && !st.up {
+	if s.now-st.ailedAt >= st.rest || st.benched == epoch.Silent && !st.up && !st.absent {
 		st.benched = 0
 	}
 }
@@ -213,10 +236,16 @@ func (s *Sequencer) showBench() {
 }
 
 // attachToBench takes a station's hello. Those that an earlier sequencer has found slow stay benched, on their own word or this station's.
+// Anyone's word does for one that has given up the lead and is yet to attach, as this station may not have heard why.
 func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	st.pulsing, st.quiet, st.ailing = false, 0, 0
+	if st.absent {
+		st.seat = seat{}
+	}
+	above := s.succession[:max(slices.Index(s.succession, s.self), 0)]
 	for _, b := range hello.Bench {
-		if (b.Station == st.id || st.id == s.self) && b.Why != epoch.Silent && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
+		believed := b.Station == st.id || st.id == s.self || !s.Up(b.Station) && slices.Contains(above, b.Station)
+		if believed && b.Why != epoch.Silent && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
 			s.seatStation(s.station(b.Station), b.Why)
 		}
 	}

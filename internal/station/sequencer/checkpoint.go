@@ -106,7 +106,7 @@ func (s *Sequencer) checkRepairing() {
 			s.inquire(f)
 			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
 			s.endPublished(f)
-		} else if f.adopted && !f.large && !f.remaking() {
+		} else if f.adopted != nil && !f.large && !f.remaking() {
 			s.remadeRoot = f.root().Hash
 		}
 	}

@@ -193,10 +193,12 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 // Those of higher rank are not waited for, as this one leads only because they don't answer.
 func (s *Sequencer) start() bool {
 	below := s.succession[max(slices.Index(s.succession, s.self), 0):]
-	if s.now-s.began < attachTimeout && slices.ContainsFunc(below, func(id member.ID) bool { return !s.Up(id) }) {
+	awaited := func(id member.ID) bool { return !s.Up(id) && !slices.Contains(s.unreached, id) }
+	if s.now-s.began < attachTimeout && slices.ContainsFunc(below, awaited) {
 		return false
 	}
 	s.started, s.tip, s.down = true, s.heads[0], nil
+	s.benchAbsent()
 	s.resume()
 	scripted := s.live(nil) // the backup may be a moment older
 	s.notePublished(s.tip, slices.DeleteFunc(s.dormant, func(f *flight) bool { return slices.Contains(scripted, f.name) })...)

@@ -14,12 +14,15 @@ import (
 // station and at a standby. Whoever has one passes it on with its next hello, and every
 // station lists its jobs there. Small epochs take a few round trips, and are simply done again.
 //
-// The standby is also told of each large epoch and rebase that is published, and keeps it until it is copied. The next
-// sequencer leaves those dormant, unless their segments turn out to be lost. It then revives them, in place of a replay in full.
+// The standby is also told of each epoch that is published, and keeps it until it is copied. The next
+// sequencer leaves those dormant, unless one of their builders is lost. It then revives them all at once, in place of one replay after another.
 
 // backupTime is how long a backup may take to reach the standby. Until then that may list epochs which
 // have been published, so their jobs stay, or the next sequencer would do them again.
 const backupTime = time.Second
+
+// minorBytes bounds the rows of a minor epoch that go to the standby, as its next hello has them all.
+const minorBytes = 256 << 10
 
 // handBackTime is how long a station of higher rank must have followed before it gets the lead back.
 // That is time enough for the pings between the two to bring any root that it settled while it was away.
@@ -88,20 +91,46 @@ func (s *Sequencer) pickStandby() {
 	}
 }
 
-// backUpPublished tells the standby of an epoch that has been published, unless that is cheap to replay.
+// backUpPublished tells the standby of an epoch that has been published, unless that is minor and its rows are many.
 func (s *Sequencer) backUpPublished(f *flight) {
-	if !f.large && f.onto == nil && !f.adopted {
+	u := f.adopted
+	if u == nil {
+		u = &epoch.Uncopied{Name: f.name, Base: f.base, Offers: slices.Concat(f.carried, f.taken),
+			Large: f.large, Minor: !f.large && f.onto == nil, Builders: f.assembler.Owners()}
+	}
+	bytes := 0
+	for _, o := range u.Offers {
+		bytes += o.Rows.InlineBytes()
+	}
+	if u.Minor && (bytes > minorBytes || len(u.Builders) == 0) {
 		return
 	}
 	s.pickStandby()
-	s.send(s.standby, epoch.Down{Uncopied: &epoch.Uncopied{Name: f.name, Base: f.base, Offers: slices.Concat(f.carried, f.taken), Large: f.large}})
+	s.send(s.standby, epoch.Down{Uncopied: u})
 	s.found[f.name] = append(s.found[f.name], assembler.Found{Owner: s.standby}) // so that it hears of the release
 }
 
+// reviveLost plans the dormant epochs that have lost a builder.
+func (s *Sequencer) reviveLost() {
+	s.reviveIf(func(u *epoch.Uncopied) bool { return slices.ContainsFunc(u.Builders, s.isLost) })
+}
+
+// isLost reports whether a station's segments must be made again. In a large fleet, one may only be late to attach.
+func (s *Sequencer) isLost(id member.ID) bool {
+	if why := s.Benched(id); why != 0 {
+		return why == epoch.ThinLink || why == epoch.Silent && !s.Up(id)
+	}
+	return !s.Up(id) && (s.Size() <= member.SmallFleet || slices.Contains(s.unreached, id))
+}
+
 // revive plans the dormant epochs, and reports whether there were any.
-func (s *Sequencer) revive() (revived bool) {
+func (s *Sequencer) revive() bool { return s.reviveIf(func(*epoch.Uncopied) bool { return true }) }
+
+func (s *Sequencer) reviveIf(due func(*epoch.Uncopied) bool) (revived bool) {
 	for _, f := range s.uncopied {
-		if f.number == 0 {
+		if f.adopted == nil {
+			break // those come first
+		} else if f.number == 0 && due(f.adopted) {
 			s.flights++
 			f.number, s.repairing, revived = s.flights, append(s.repairing, f), true
 			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.carried, Thorough: true})
@@ -118,7 +147,7 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 	}
 	for _, u := range hello.Uncopied {
 		if !s.started && !slices.ContainsFunc(s.dormant, func(f *flight) bool { return f.name == u.Name }) {
-			s.dormant = append(s.dormant, &flight{name: u.Name, large: u.Large, base: u.Base, carried: u.Offers, adopted: true})
+			s.dormant = append(s.dormant, &flight{name: u.Name, large: u.Large, base: u.Base, carried: u.Offers, adopted: &u})
 		}
 		s.found[u.Name] = append(s.found[u.Name], assembler.Found{Owner: from})
 	}

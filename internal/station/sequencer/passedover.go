@@ -120,7 +120,7 @@ func (s *Sequencer) countMisses() map[member.ID]int {
 // hidden lists the stations that are passed over because they can't be reached, or are benched for their links.
 func (s *Sequencer) hidden() (ids []member.ID) {
 	for _, st := range s.listed() {
-		if st.unreached > reachTimeout || st.benched == epoch.ThinLink {
+		if st.unreached > reachTimeout || st.benched == epoch.ThinLink || st.absent && st.benched != 0 {
 			ids = append(ids, st.id)
 		}
 	}

@@ -54,7 +54,7 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
 		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, asked: s.now})
-		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return !f.adopted && f.published.root == asked.Root.Hash }) {
+		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.adopted == nil && f.published.root == asked.Root.Hash }) {
 			s.replays[i].due = s.now + replayDelay
 		}
 	}
@@ -75,7 +75,7 @@ func (s *Sequencer) yields(r *replay) bool {
 // holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
 // A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
 func (s *Sequencer) holdsBack(r *replay) bool {
-	return slices.ContainsFunc(s.repairing, func(f *flight) bool { return r.large || !f.adopted }) || r.large && !s.hasTurn(r)
+	return slices.ContainsFunc(s.repairing, func(f *flight) bool { return r.large || f.adopted == nil }) || r.large && !s.hasTurn(r)
 }
 
 // hasTurn reports whether no large replay is running, or is waiting ahead of this one. Without that order, those that

@@ -264,7 +264,8 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	if s.now = now; s.term == nil {
 		return
 	}
-	if s.noteLosses(); len(s.repairing) > 0 {
+	s.noteLosses()
+	if s.reviveLost(); len(s.repairing) > 0 {
 		s.repairedBy = now + repairedTimeout
 	}
 	s.mends = now < s.repairedBy

@@ -149,7 +149,22 @@ func (s *Sequencer) thinLinks(stations []*station) map[*station]bool {
 	if len(stations) > member.SmallFleet {
 		excuseFewBacklogs(stations, count, thin)
 	}
+	if self := s.stations[s.self]; self != nil && s.isChoked(self.pulse) {
+		thin[self] = true
+	}
 	return thin
+}
+
+// isChoked reports whether the sequencer's link moves, but slowly, and is late to most stations. Their pulses may not get
+// through to say so. It needs no count of bytes, as even a station that is paused has them acknowledged.
+func (s *Sequencer) isChoked(own epoch.Pulse) bool {
+	late := 0
+	for _, b := range own.Backlogs {
+		if s.Up(b.To) {
+			late++
+		}
+	}
+	return 2*late > s.Size() && max(own.Sent, own.Received) < thinRate && own.Sent+own.Received > thinRate/10
 }
 
 // excuseFewBacklogs allows for a large fleet, where some connections are always late through a lost packet or a slow

@@ -258,9 +258,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.owner.Release(*e.Release)
 		m.forget(*e.Release)
 	case e.Uncopied != nil:
-		m.forget(e.Uncopied.Name)
-		m.uncopied = append(m.uncopied, *e.Uncopied)
-		m.uncopied = slices.Delete(m.uncopied, 0, max(len(m.uncopied)-epoch.MaxUncopied, 0))
+		m.remember(*e.Uncopied)
 	case e.Bench != nil:
 		m.setBench(*e.Bench)
 	case e.Lag != nil:
@@ -272,6 +270,14 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		if m.backup = e.Backup; len(e.Backup.Epochs) > 0 {
 			m.out.Do(epoch.Keep{Root: e.Backup.Base, From: e.From})
 		}
+	}
+}
+
+func (m *Machine) remember(u epoch.Uncopied) {
+	m.forget(u.Name)
+	if m.uncopied = append(m.uncopied, u); len(m.uncopied) > epoch.MaxUncopied {
+		i := max(slices.IndexFunc(m.uncopied, func(u epoch.Uncopied) bool { return u.Minor }), 0)
+		m.uncopied = slices.Delete(m.uncopied, i, i+1)
 	}
 }
 
