@@ -111,17 +111,9 @@ func (s *Sequencer) benchSilentSites(stations []*station) {
 
 // benchAbsent is for a large fleet that has lost its sequencer. The stations' links take much longer to give up on
 // that one, or on a site that was lost with it, and nobody should wait for those meanwhile.
-func (s *Sequencer) benchAbsent() {
-	rank, heard := slices.Index(s.succession, s.self), map[string]bool{}
-	if s.Size() <= member.SmallFleet || rank <= 0 || 2*s.attached <= s.Size() {
-		return
-	}
-	for _, st := range s.listed() {
-		site := s.roster.SiteOf(st.id)
-		heard[site] = heard[site] || st.up
-	}
-	for i, id := range s.succession {
-		if !s.Up(id) && s.Benched(id) == 0 && (i < rank || !heard[s.roster.SiteOf(id)]) {
+func (s *Sequencer) benchAbsent(ids []member.ID) {
+	for _, id := range ids {
+		if s.Size() > member.SmallFleet && s.Benched(id) == 0 {
 			s.station(id).seat = seat{benched: epoch.Silent, absent: true, ailedAt: s.now, rest: member.Slack(s.Size()) + 2*briefRest}
 		}
 	}
@@ -242,9 +234,8 @@ func (s *Sequencer) attachToBench(st *station, hello epoch.Hello) {
 	if st.absent {
 		st.seat = seat{}
 	}
-	above := s.succession[:max(slices.Index(s.succession, s.self), 0)]
 	for _, b := range hello.Bench {
-		believed := b.Station == st.id || st.id == s.self || !s.Up(b.Station) && slices.Contains(above, b.Station)
+		believed := b.Station == st.id || st.id == s.self || !s.Up(b.Station) && slices.Contains(s.above(), b.Station)
 		if believed && b.Why != epoch.Silent && s.Benched(b.Station) == 0 && s.now-s.began < seatTime {
 			s.seatStation(s.station(b.Station), b.Why)
 		}

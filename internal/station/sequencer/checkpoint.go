@@ -63,7 +63,9 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
 		s.names[f.name]++
-		s.backUpPublished(f)
+		if !f.minor() {
+			s.backUpPublished(f)
+		}
 	}
 	s.noteRepairing(flights)
 	for _, st := range s.listed() {

@@ -14,6 +14,8 @@ import (
 const (
 	// attachTimeout is how long a new sequencer waits for the stations before it cuts an epoch without them.
 	attachTimeout = 1500 * time.Millisecond
+	// siteTimeout takes its place for a site of which none has come, when the last sequencer has been lost.
+	siteTimeout = time.Second
 	// A station whose stream has broken keeps its jobs for reattachTimeout. If most
 	// streams have, the trouble is more likely here, and they keep them for crowdTimeout.
 	reattachTimeout = time.Second
@@ -192,13 +194,15 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 // start reports whether the term's work can begin, as the stations have had time to attach.
 // Those of higher rank are not waited for, as this one leads only because they don't answer.
 func (s *Sequencer) start() bool {
-	below := s.succession[max(slices.Index(s.succession, s.self), 0):]
-	awaited := func(id member.ID) bool { return !s.Up(id) && !slices.Contains(s.unreached, id) }
+	below, absent := s.succession[len(s.above()):], s.absent()
+	awaited := func(id member.ID) bool {
+		return !s.Up(id) && !slices.Contains(s.unreached, id) && (s.now-s.began < siteTimeout || !slices.Contains(absent, id))
+	}
 	if s.now-s.began < attachTimeout && slices.ContainsFunc(below, awaited) {
 		return false
 	}
 	s.started, s.tip, s.down = true, s.heads[0], nil
-	s.benchAbsent()
+	s.benchAbsent(absent)
 	s.resume()
 	scripted := s.live(nil) // the backup may be a moment older
 	s.notePublished(s.tip, slices.DeleteFunc(s.dormant, func(f *flight) bool { return slices.Contains(scripted, f.name) })...)
@@ -209,6 +213,29 @@ func (s *Sequencer) start() bool {
 		}
 	}
 	return true
+}
+
+// above lists the stations of higher rank.
+func (s *Sequencer) above() []member.ID {
+	return s.succession[:max(slices.Index(s.succession, s.self), 0)]
+}
+
+// absent lists those whose loss seems to be why this one leads, once most follow it: any of higher rank, and whole sites.
+func (s *Sequencer) absent() (ids []member.ID) {
+	rank, heard := len(s.above()), map[string]bool{}
+	if rank == 0 || 2*s.attached <= s.Size() {
+		return nil
+	}
+	for _, st := range s.listed() {
+		site := s.roster.SiteOf(st.id)
+		heard[site] = heard[site] || st.up
+	}
+	for i, id := range s.succession {
+		if !s.Up(id) && (i < rank || !heard[s.roster.SiteOf(id)]) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // noteLosses tells the assemblers of the stations that have not come back.

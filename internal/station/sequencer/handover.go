@@ -91,12 +91,15 @@ func (s *Sequencer) pickStandby() {
 	}
 }
 
-// backUpPublished tells the standby of an epoch that has been published, unless that is minor and its rows are many.
+// minor reports whether it is this sequencer's own small epoch, and no rebase.
+func (f *flight) minor() bool { return !f.large && f.onto == nil && f.adopted == nil }
+
+// backUpPublished tells the standby of an epoch that is published, unless that is minor and its rows are many.
 func (s *Sequencer) backUpPublished(f *flight) {
 	u := f.adopted
 	if u == nil {
 		u = &epoch.Uncopied{Name: f.name, Base: f.base, Offers: slices.Concat(f.carried, f.taken),
-			Large: f.large, Minor: !f.large && f.onto == nil, Builders: f.assembler.Owners()}
+			Large: f.large, Minor: f.minor(), Builders: f.assembler.Owners()}
 	}
 	bytes := 0
 	for _, o := range u.Offers {
