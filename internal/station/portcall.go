@@ -247,7 +247,11 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			return result, fmt.Errorf("find root %s, which the call builds on: %w", h.Short(), err)
 		}
 	}
-	v, err := upload.Judge(ctx, head, held, c.hello.Carried)
+	var earlier []history.Info
+	for _, sub := range c.earlier {
+		earlier = append(earlier, sub.runs...)
+	}
+	v, err := upload.Judge(ctx, head, held, c.hello.Carried, earlier)
 	if err != nil {
 		return result, err
 	}

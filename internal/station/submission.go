@@ -27,6 +27,7 @@ type submission struct {
 	err      error
 
 	// For those that queue behind it:
+	runs      []history.Info
 	inLane    bool // it was offered at once, in the lane of large calls
 	advances  atomic.Int64
 	lastTold  atomic.Pointer[epoch.Tell]
@@ -49,6 +50,7 @@ func (all *submissions) of(run chunk.Hash) *submission {
 func (s *Station) startSubmission(call context.Context, req request, earlier []*submission, release func()) *submission {
 	ctx, cancel := context.WithCancel(s.ctx)
 	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), advanced: make(chan struct{}, 1), ended: make(chan struct{})}
+	sub.runs = req.Runs
 	sub.lastTold.Store(new(epoch.Tell))
 	sub.inLane = req.Rows.Held() && !slices.ContainsFunc(earlier, func(other *submission) bool { return !other.inLane })
 	for _, other := range earlier {

@@ -39,7 +39,8 @@ type Verdict struct {
 }
 
 // Judge decides which runs are taken over. held is the roots that the call's result must hold.
-func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []chunk.Hash) (v Verdict, err error) {
+// It must also hold the earlier runs, which the station has taken already and is having settled.
+func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []chunk.Hash, earlier []history.Info) (v Verdict, err error) {
 	described := 0
 	for _, r := range u.runs {
 		described += len(history.Marshal(r.info))
@@ -58,7 +59,8 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 		return v, cmp.Or(err, v.Stranded)
 	}
 	// A boat has proved that its head holds the past of its pending commits. If it lies, only its own call waits.
-	stranded, why, err := u.ib.stranded(ctx, head, held, v.Accepted, func(r history.Info) bool { return isCarried[r.Hash] })
+	runs := history.Distinct(slices.Concat(earlier, v.Accepted))
+	stranded, why, err := u.ib.stranded(ctx, head, held, runs, func(r history.Info) bool { return isCarried[r.Hash] })
 	if err != nil {
 		return v, err
 	}

@@ -227,7 +227,7 @@ func TestARunThatIsBeingSettledIsNotTakenAgain(t *testing.T) {
 		if boat.MustCommit(Put(i)); i == 0 { // a large call, and then small ones
 			boat.MustCommit(marks(large, 1, "3")[1:]...)
 		}
-		if r := Must(boat.Sync(Patient, hasty)); !r.HandedOver {
+		if r := Must(boat.Sync(Patient, hasty)); !r.HandedOver || r.Peer != station.Core().Self.ID().String() {
 			t.Errorf("call %d reports %+v", i, r)
 		}
 	}
