@@ -150,6 +150,7 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 	}
 	for _, u := range hello.Uncopied {
 		if !s.started && !slices.ContainsFunc(s.dormant, func(f *flight) bool { return f.name == u.Name }) {
+			u.Builders = u.Builders[:min(len(u.Builders), 2*s.Size())] // each tick looks through them
 			s.dormant = append(s.dormant, &flight{name: u.Name, large: u.Large, base: u.Base, carried: u.Offers, adopted: &u})
 		}
 		s.found[u.Name] = append(s.found[u.Name], assembler.Found{Owner: from})

@@ -55,7 +55,7 @@
 // A head that the tip lacks is adopted if it is far ahead, or if it holds the tip and no large
 // epoch is in flight. Otherwise its commits are gathered into an ordinary call. A standby holds
 // a backup of the large lane, and hands it to the next sequencer, which makes the same epochs.
-// It also hands on the large epochs that are published and not yet copied.
+// It also hands on the epochs that are published and not yet copied.
 //
 // # Cost
 //

@@ -39,11 +39,7 @@ func TestSymptoms_standOutFromBusyStations(t *testing.T) {
 		{"far more late connections", late(20, 5, 5, 5, 5), epoch.ThinLink},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s := &Sequencer{fleet: fleet{stations: map[member.ID]*station{}}}
-			for i := range byte(26) {
-				st := s.station(member.ID{i + 1})
-				st.attached, st.pulse.Speed = true, 100
-			}
+			s := pulsingFleet(26)
 			c.strike(s.listed())
 			for range benchAfter / epoch.TickInterval {
 				s.noteSymptoms(s.listed())
@@ -56,4 +52,38 @@ func TestSymptoms_standOutFromBusyStations(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its link is so full of short messages that the others seem silent, and two of them have taken the seats.
+func TestSymptoms_chokedSequencer(t *testing.T) {
+	for name, c := range map[string]struct {
+		sent uint32
+		want epoch.Slowness
+	}{"thin": {100_000, epoch.ThinLink}, "cut off": {0, 0}, "fast": {10_000_000, 0}} {
+		t.Run(name, func(t *testing.T) {
+			s := pulsingFleet(7)
+			self, others := s.listed()[0], s.listed()[1:]
+			s.self, self.pulse.Sent = self.id, c.sent
+			others[0].benched, others[1].benched = epoch.Silent, epoch.Silent
+			for _, st := range others {
+				st.quiet, self.pulse.Backlogs = 2*leastSilence, append(self.pulse.Backlogs, epoch.Backlog{To: st.id, Bytes: 500})
+			}
+			for range abdicateAfter / epoch.TickInterval {
+				s.noteSymptoms(s.listed())
+			}
+			if s.benchWorst(s.listed()); self.benched != c.want {
+				t.Errorf("%v, but want: %v", self.benched, c.want)
+			}
+		})
+	}
+}
+
+func pulsingFleet(stations byte) *Sequencer {
+	s := New(member.ID{}, nil)
+	for i := range stations {
+		st := s.station(member.ID{i + 1})
+		st.attached, st.up, st.ready, st.pulse.Speed = true, true, true, 100
+		s.succession = append(s.succession, st.id)
+	}
+	return s
 }
