@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater/internal/station/epoch"
-	"tidewater/test/knownbug"
 )
 
 func slowBy(factor int) func(*world, *station) func() {
@@ -106,15 +105,9 @@ func TestSlowStation_costs(t *testing.T) {
 			try("owner/"+name, min(stations-1, 8), fault, 3*time.Second, 5*time.Second)
 			try("sequencer/"+name, 0, fault, 10*time.Second, 10*time.Second)
 		}
-		if try("site/other", 2, cutOffItsSite, 10*time.Second, 10*time.Second); stations < 250 { // the next test has that
-			try("site/sequencer", 0, cutOffItsSite, 10*time.Second, 10*time.Second)
-		}
+		try("site/other", 2, cutOffItsSite, 10*time.Second, 10*time.Second)
+		try("site/sequencer", 0, cutOffItsSite, 10*time.Second, 10*time.Second)
 	}
-}
-
-func TestKnownBugTheSequencersSiteCostsALargeFleetOverTenSeconds(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "that is too long", func(t *testing.T) { checkCost(t, 250, 0, cutOffItsSite, 10*time.Second, 10*time.Second) })
 }
 
 // overload has every station stall for up to some time, again and again, and change its speed in between.
