@@ -10,6 +10,8 @@ import (
 const (
 	tick      = 240 * time.Millisecond
 	pingTicks = int(time.Second / tick)
+	// Stations of a large fleet wait longer, or each would ping the sequencer just before its heartbeat came.
+	slackPingTicks = 3 * pingTicks
 
 	// How long total silence may last, the second before the first ping included.
 	shoreTimeout = 4500 * time.Millisecond
@@ -131,7 +133,8 @@ func (w *watch) check() bool {
 	}
 	// A receiver that has nothing to say pings too: the sender's own pings may be
 	// stuck behind its data.
-	if w.silent > 0 && w.silent%pingTicks == 0 || w.mute >= pingTicks {
+	due := func(ticks int) bool { return w.silent > 0 && w.silent%ticks == 0 || w.mute >= ticks }
+	if due(pingTicks) && (due(slackPingTicks) || w.slack() == 0) {
 		w.ping()
 	}
 	w.timer.Reset(tick)

@@ -37,6 +37,8 @@ const (
 	smallFleet = member.SmallFleet
 	// In a larger one, a station that seems to be up is pinged once in restfulTurns.
 	restfulTurns = 4
+	// Hundreds ping their sequencer only once in followerTurns, as its own pings bring the same news both ways.
+	followerTurns = 4 * restfulTurns
 )
 
 // A Ping is both question and answer.
@@ -166,7 +168,7 @@ func (m *Monitor) down() (ids []member.ID) {
 
 // Loop pings until ctx ends.
 func (m *Monitor) Loop(ctx context.Context) {
-	for turn := rand.N(restfulTurns); ; turn++ {
+	for turn := rand.N(followerTurns); ; turn++ {
 		m.tasks.Spawn(m.measureDisk)
 		sequencer, targets := m.host.Sequencer(), peers.Others(m.x)
 		large := m.InLargeFleet()
@@ -182,7 +184,11 @@ func (m *Monitor) Loop(ctx context.Context) {
 			rosterChanged = nil // when hundreds join, the sequencer would ping them all ten times a second
 		}
 		for _, id := range targets {
-			if large && (turn+int(id[0]))%restfulTurns != 0 && !m.x.Health.Down(id) {
+			turns := restfulTurns
+			if id == sequencer && m.x.Slack() > 0 {
+				turns = followerTurns
+			}
+			if large && (turn+int(id[0]))%turns != 0 && !m.x.Health.Down(id) {
 				continue
 			}
 			if release := m.claim(&m.pinging, id); release != nil {

@@ -132,7 +132,9 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		}
 		m.tell(epoch.Up{Holds: m.holds, HoldsBy: m.holdsBy})
 	case epoch.Pulse:
-		m.tell(epoch.Up{Pulse: &e})
+		if m.tell(epoch.Up{Pulse: &e}); m.sequencer.Size() >= member.LargeFleet {
+			m.owner.Pulsed(now) // such a fleet's sequencer spends more on packets than on what they say
+		}
 	case epoch.Copying:
 		m.tell(epoch.Up{Copying: true})
 	case epoch.Upload:
