@@ -27,6 +27,7 @@ type driver struct {
 	sequencer  atomic.Pointer[member.ID] // that the station follows
 	copying    atomic.Bool               // custody has fetched something since watchFitness last looked
 	stalled    atomic.Bool
+	inDemand   atomic.Bool                        // it sequences an epoch of a large fleet, so that every station waits for this one
 	passedOver atomic.Pointer[[]epoch.PassedOver] // by this station, as sequencer
 	bench      atomic.Pointer[epoch.Bench]
 	disk       diskWatch
@@ -106,6 +107,9 @@ func (d *driver) stepLocked(e epoch.Event) {
 		d.perform(action)
 	}
 	d.stalled.Store(d.machine.Stalled())
+	if _, tick := e.(epoch.Tick); tick {
+		d.inDemand.Store(d.machine.Sequencing() && len(d.roster().Stations()) > member.SmallFleet)
+	}
 	if id, known := d.machine.Sequencer(), d.sequencer.Load(); known == nil || *known != id {
 		d.sequencer.Store(&id)
 	}

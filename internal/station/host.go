@@ -26,7 +26,7 @@ func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Working() bool                 { return h.s.working() }
-func (h host) Crunching() bool               { return h.s.scheduler.Wanted() }
+func (h host) Crunching() bool               { return h.s.scheduler.Wanted() || h.s.driver.inDemand.Load() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
@@ -94,7 +94,7 @@ func (s *Station) working() bool {
 }
 
 func (s *Station) computing() bool {
-	return s.tasks.Busy() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
 }
 
 // Busy reports whether port calls want this station's processors.

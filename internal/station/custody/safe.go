@@ -35,6 +35,7 @@ type keepsRequest struct {
 	Records Records      // the asker's
 	Take    []listedRoot // to be retained from now on
 	Roots   []chunk.Hash
+	Tops    bool            // asks which of Roots it has with their logs and top trees, for which it may walk those
 	Commits *history.Root   // asks after the station's share of this root's commits
 	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
 	// LogsUnder asks how many logs of collected roots the station has yet to look for under this roster.
@@ -43,7 +44,7 @@ type keepsRequest struct {
 
 type keepsAnswer struct {
 	Records   Records
-	Roots     []int // the positions of those that it retains, with their logs and top trees
+	Roots     []int // with Tops, the positions of those that it retains, with their logs and top trees
 	Collected []int // and of those that it has collected
 	Unknown   []int // and of those that it has not heard of
 	Commits   bool
@@ -88,7 +89,7 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 			a.Unknown = append(a.Unknown, i)
 		case named.Collected:
 			a.Collected = append(a.Collected, i)
-		case cu.collector.mayDropRetained():
+		case !req.Tops || cu.collector.mayDropRetained():
 		case cu.hasSeenTo(h) || cu.holdsTopBeside(ctx, h, whole):
 			a.Roots = append(a.Roots, i)
 		}
@@ -177,7 +178,7 @@ func (cu *Custodian) awaitSafe(ctx context.Context, root history.Root) error {
 }
 
 func (cu *Custodian) whyNotSafeAt(ctx context.Context, id member.ID, root history.Root) error {
-	switch a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{Roots: []chunk.Hash{root.Hash}, Commits: &root})[id]; {
+	switch a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{Roots: []chunk.Hash{root.Hash}, Tops: true, Commits: &root})[id]; {
 	case !answered:
 		return fmt.Errorf("station %s does not answer", id)
 	case len(a.Roots) == 0:
@@ -418,7 +419,7 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 	differs := map[member.ID]bool{} // and whether it has answered
 	for start := 0; start == 0 || start < len(roots); start += holdsBatch {
 		batch := roots[start:min(start+holdsBatch, len(roots))]
-		answers := cu.askKeeps(ctx, keepers, keepsRequest{Roots: hashesOf(batch)})
+		answers := cu.askKeeps(ctx, keepers, keepsRequest{Roots: hashesOf(batch), Tops: true})
 		for _, id := range keepers {
 			if a, answered := answers[id]; !answered || !cu.Compare(id, a.Records) {
 				differs[id] = answered

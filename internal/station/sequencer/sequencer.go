@@ -162,6 +162,9 @@ func (s *Sequencer) Roots() (roots []history.Root) {
 	return roots
 }
 
+// InFlight reports whether the sequencer is working on an epoch.
+func (s *Sequencer) InFlight() bool { return s.term != nil && len(s.allFlights()) > 0 }
+
 // SetRoster takes the roster.
 func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
 	s.beginRebalance()

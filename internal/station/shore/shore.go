@@ -96,6 +96,9 @@ func (m *Machine) Roots() []history.Root {
 	return roots
 }
 
+// Sequencing reports whether this station leads, and has an epoch in flight.
+func (m *Machine) Sequencing() bool { return m.sequencer.InFlight() }
+
 // Step takes an event, and returns what must be done, in order. Time must not go back.
 func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	if m.stepSequencer(now, event) || m.stepOwner(now, event) {
