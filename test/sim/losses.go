@@ -227,8 +227,24 @@ func (w *world) resumeOne(st *station) (end func()) {
 		if st.process != nil && !st.retired && w.canLose(st) && !fewer {
 			w.counts["snapshot resumed"]++
 			resume()
+			w.repeatRosterChange(st)
 		}
 	}
+}
+
+// repeatRosterChange is the operator whose command was cut off by a snapshot before it had told any other station.
+// Such a command has failed, as Peer.SpreadRoster has it, and is run again. One that has told another is not.
+func (w *world) repeatRosterChange(at *station) {
+	if slices.ContainsFunc(w.stationsOf(w.roster().ids), func(st *station) bool { return st.roster == w.roster() }) {
+		return
+	}
+	w.after(5*time.Second, func() {
+		if at.process.running() {
+			w.counts["change of roster repeated"]++
+			at.process.takeRoster(w.roster())
+		}
+		w.repeatRosterChange(at)
+	})
 }
 
 // reseat gives the fleet five witnesses in place of six, or the reverse, as a change of its sites can.

@@ -63,3 +63,19 @@ func TestANewCustodianIsGivenNoSmallJobThatAnotherHasTheSegmentFor(t *testing.T)
 		t.Errorf("%d of %d segments were built where they had to be fetched", fetched, built)
 	}
 }
+
+// Most witnesses have rebooted, so they must hear every station that has not retired.
+func TestRetirement_isRepeatedIfASnapshotUndoesItUntold(t *testing.T) {
+	w := loaded(1, 9, 400)
+	play(t, w, func() {
+		resume := w.resumeOne(w.fleet[8])
+		w.run(time.Minute)
+		w.giveUp(w.fleet[8], false, w.fleet[0])
+		resume()
+		w.takeDown(true, slices.Clone(w.fleet[1:5])...)()
+		w.checkEnd()
+	})
+	if w.counts["change of roster repeated"] != 1 {
+		t.Error("the snapshot did not undo the retirement")
+	}
+}
