@@ -18,6 +18,8 @@ const (
 	copyTimeout = 30 * time.Second
 	// repairInterval is the time between two repair passes.
 	repairInterval = 5 * time.Second
+	// surveyTimeout is how long a station of a small fleet may take to say which segments it has, or to answer a ping.
+	surveyTimeout = 5 * time.Second
 	// lagLife is how long the sequencer's word for the lag counts.
 	lagLife = 15 * time.Second
 	// likelyHolders is how many stations of a key's order a job asks for an old segment.
@@ -392,14 +394,35 @@ func (p *process) replayLacking(roots []history.Root, then func()) {
 	})
 }
 
-// planReplay asks all stations what they hold. It waits for a silent one that has a stream to it.
-func (p *process) planReplay(a epoch.Plan) {
-	f, wait := p.flights[a.Flight], p.w.costs.mostRoundTrip
-	if slices.ContainsFunc(p.roster.ids, func(id member.ID) bool { return p.attached[id] && p.seemsDown(id) }) {
-		wait = stallTimeout
+// survey finds the stations that say what they hold, apart from hidden ones.
+// Like Custodian.survey, it waits some time for a silent one, if that has a stream to it or can't yet have missed a ping.
+func (p *process) survey(hidden []member.ID, then func(heard []*station)) {
+	var heard []*station
+	silent := slices.DeleteFunc(slices.Clone(p.w.fleet), func(st *station) bool { return slices.Contains(hidden, st.id) })
+	timeout := surveyTimeout + member.Slack(len(p.roster.ids))
+	end := p.w.now + timeout
+	var listen func()
+	listen = func() {
+		silent = slices.DeleteFunc(silent, func(st *station) bool {
+			if p.inReach(st) && !st.hung {
+				heard = append(heard, st)
+			}
+			stalls := st.process != nil && st.process.paused && p.w.now-st.process.pausedAt < timeout
+			return p.inReach(st) || !p.attached[st.id] && !stalls
+		})
+		if len(silent) > 0 && p.w.now < end {
+			p.after(epoch.TickInterval, listen)
+		} else {
+			then(heard)
+		}
 	}
+	p.after(p.w.costs.mostRoundTrip, listen)
+}
+
+func (p *process) planReplay(a epoch.Plan) {
+	f := p.flights[a.Flight]
 	f.replays = *a.Replay
-	p.after(wait, func() {
+	p.survey(a.Hidden, func(heard []*station) {
 		if f.ended {
 			return
 		}
@@ -407,27 +430,27 @@ func (p *process) planReplay(a epoch.Plan) {
 			if err != "" {
 				return epoch.Planned{Flight: a.Flight, Err: err}
 			}
-			planned := p.findLost(a)
+			planned := p.findLost(a, heard)
 			f.lost, f.plannedAt = planned.Lost, p.w.now
 			return planned
 		})
 	})
 }
 
-// lostBeyond lists the segments of a root that another lacks and no station in reach has, apart from hidden ones.
-func (p *process) lostBeyond(base, root history.Root, hidden []member.ID) []prolly.Subtree {
+// lostBeyond lists the segments of a root that another lacks and none of some stations has.
+func (p *process) lostBeyond(base, root history.Root, heard []*station) []prolly.Subtree {
 	m := p.w.model
 	old := map[chunk.Hash]bool{{}: true}
 	for _, seg := range m.tops[base.Top] {
 		old[seg.Hash] = true
 	}
 	return slices.DeleteFunc(slices.Clone(m.tops[root.Top]), func(seg prolly.Subtree) bool {
-		return old[seg.Hash] || slices.ContainsFunc(p.w.fleet, func(st *station) bool { return p.canGet(m.byHash[seg.Hash], st) && !slices.Contains(hidden, st.id) })
+		return old[seg.Hash] || slices.ContainsFunc(heard, func(st *station) bool { return st.has(m.byHash[seg.Hash]) })
 	})
 }
 
 // wholeBefore returns base if it has lost no segments since the checkpoints, or else the newest of those that hasn't.
-func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, hidden []member.ID) history.Root {
+func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, heard []*station) history.Root {
 	var roots []history.Root
 	for _, pub := range p.w.published {
 		if pub.root != base && slices.Contains(checkpoints, pub.root.Hash) && p.lists(pub.root) && p.w.model.contains(base, pub.root) {
@@ -436,7 +459,7 @@ func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, hidde
 	}
 	roots = append(roots, base)
 	for _, root := range slices.Backward(roots[1:]) {
-		if len(p.lostBeyond(roots[0], root, hidden)) == 0 {
+		if len(p.lostBeyond(roots[0], root, heard)) == 0 {
 			return root
 		}
 	}
@@ -444,15 +467,15 @@ func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, hidde
 }
 
 // findLost plans the lost segments of a root: from the empty root if it has been recomputed since the base, and else from one that is whole.
-func (p *process) findLost(a epoch.Plan) epoch.Planned {
-	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay, a.Hidden)
+func (p *process) findLost(a epoch.Plan, heard []*station) epoch.Planned {
+	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay, heard)
 	if len(lost) == 0 {
 		return epoch.Planned{Flight: a.Flight}
 	}
 	a.Holding = a.Replay
 	planned := m.plan(a)
-	if whole := p.wholeBefore(a.Base, a.Checkpoints, a.Hidden); planned.From == nil && whole != a.Base {
-		a.Base, lost = whole, p.lostBeyond(whole, *a.Replay, a.Hidden)
+	if whole := p.wholeBefore(a.Base, a.Checkpoints, heard); planned.From == nil && whole != a.Base {
+		a.Base, lost = whole, p.lostBeyond(whole, *a.Replay, heard)
 		planned = m.plan(a)
 		planned.From = cmp.Or(planned.From, &whole)
 		p.w.counts["replay planned from an older root"]++

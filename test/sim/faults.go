@@ -92,7 +92,7 @@ func (w *world) pause(st *station) (end func()) {
 	if !st.process.running() {
 		return nil
 	}
-	st.process.paused = true
+	st.process.paused, st.process.pausedAt = true, w.now
 	return st.process.resume
 }
 

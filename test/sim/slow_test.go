@@ -141,18 +141,20 @@ func TestSlowStation_falseSuspicionsDoNotSpread(t *testing.T) {
 		t.Run(fmt.Sprint(stations), func(t *testing.T) {
 			t.Parallel()
 			var with, without time.Duration
+			var replays, usualReplays int
 			for seed := range uint64(max(1, 100/stations)) {
-				_, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
+				calm, _, usual := rush(t, config{seed: seed, stations: stations, noPulses: true}, func(w *world) { overload(w, stall) }, everywhere)
 				w, _, large := rush(t, config{seed: seed, stations: stations}, func(w *world) { overload(w, stall) }, everywhere)
 				with, without = with+large, without+usual
 				most := max(2, stations/50) * int(1+w.now/(30*time.Second))
 				if n := w.counts[benched]; n == 0 || n > most || w.counts[benchedReplayed] > 0 {
 					t.Errorf("seed %d: %d stations were benched in %v, with %d replays", seed, n, w.now, w.counts[benchedReplayed])
 				}
+				replays, usualReplays = replays+w.counts["replay planned"], usualReplays+calm.counts["replay planned"]
 			}
-			t.Logf("the slowest calls took %v in all, and %v with no benching", with, without)
-			if with > without*5/4 {
-				t.Error("that is too long")
+			t.Logf("the slowest calls took %v in all, with %d replays; with no benching, %v and %d", with, replays, without, usualReplays)
+			if with > without*5/4 || replays > usualReplays*5/4 {
+				t.Error("that is too long, or too many")
 			}
 		})
 	}

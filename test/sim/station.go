@@ -53,6 +53,7 @@ type process struct {
 	started  time.Duration
 	dead     bool
 	paused   bool
+	pausedAt time.Duration
 	deferred []func() // until it is resumed
 	stuck    []func() // until its disk works again
 	core     core

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"flag"
 	"strings"
 	"testing"
 	"time"
@@ -49,18 +48,16 @@ func TestKnownBugALossCostsMoreThanItsTargets(t *testing.T) {
 func TestCheckpoint_outlastsAChangeOfRoster(t *testing.T) {
 	t.Parallel()
 	var out strings.Builder
-	if report(&out, runSeeds(config{seed: 8}, 384)); strings.Contains(out.String(), "early checkpoint") {
+	if !report(&out, runSeeds(config{seed: 8}, 384)) {
 		t.Fatal(&out)
 	}
 }
-
-var lossSeeds = flag.Int("loss-seeds", 1, "how many seeds TestLostBuilder_failsNoEpoch tries for each station and moment")
 
 func TestLostBuilder_failsNoEpoch(t *testing.T) {
 	for at := 24 * time.Second; at > 0; at -= time.Second / 2 {
 		t.Run(at.String(), func(t *testing.T) {
 			t.Parallel()
-			for i := range 9 * *lossSeeds {
+			for i := range 9 * 8 { // a bug that one loss in 170 shows needs no luck among the 3,456 of all moments
 				victim, w := i%9, loaded(uint64(at)+uint64(i/9), 9, 400)
 				play(t, w, func() {
 					if l := loseOne(w, w.fleet[victim], losses["stopped"], at); len(l.lacked) > 0 {
