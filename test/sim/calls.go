@@ -144,7 +144,7 @@ func (b *boat) callAt(p *process, runs set) *call {
 	}
 	b.call, w.calls = c, append(w.calls, c)
 	items := w.model.itemsOf(w.model.runsOf(runs))
-	p.onDisk(func() {
+	p.upload(c, func() {
 		p.store(items...)
 		p.copyOut(items, slices.DeleteFunc(p.roster.Succession(), func(id member.ID) bool { return !p.seemsDown(id) }), func(ok bool) {
 			if ok {

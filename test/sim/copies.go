@@ -107,11 +107,11 @@ func (p *process) hasPassed(id member.ID, root history.Root) bool {
 	})
 }
 
-// checkReplayed demands that a replay which is said to have ended well has put each lost segment on a disk.
+// checkReplayed demands that a replay which is said to have ended well has put each lost segment, or the lost top nodes, on a disk.
 func (p *process) checkReplayed(f *flight) {
-	for _, seg := range f.lost {
-		if p.w.model.byHash[seg.Hash].storedAt < f.plannedAt {
-			p.w.violate("false replay: station %d said that root %s was replayed, but segment %s was not made", p.number, f.replays.Hash.Short(), seg.Hash.Short())
+	for _, it := range f.lost {
+		if it.storedAt < f.plannedAt {
+			p.w.violate("false replay: station %d said that root %s was replayed, but %s was not made", p.number, f.replays.Hash.Short(), it.hash.Short())
 		}
 	}
 	if len(f.lost) > 0 {
@@ -133,7 +133,7 @@ func (w *world) read(root history.Root, at *station) {
 	if slices.ContainsFunc(w.readers, func(r *reader) bool { return r.root == root }) {
 		return
 	}
-	r := &reader{root: root, at: at, began: w.now, wanted: slices.Clone(w.segmentsOf(root))}
+	r := &reader{root: root, at: at, began: w.now, wanted: slices.Concat(w.segmentsOf(root), w.lateNodesOf(root))}
 	w.readers = append(w.readers, r)
 	var try func()
 	try = func() {

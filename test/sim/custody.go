@@ -89,6 +89,9 @@ func (p *process) hear(locations []epoch.Location) {
 // among finds an item only at the builders that the process has heard of, or at the first n stations in its order.
 func (p *process) among(n int) finder {
 	return func(it *item) *station {
+		if it.key == nil { // top nodes are everywhere
+			return p.holderOf(it)
+		}
 		ids := slices.DeleteFunc(slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil)), p.isChoked)
 		return p.firstHolder(it, len(ids), func(k int) *station { return p.w.station(ids[k]) })
 	}
@@ -119,7 +122,7 @@ func (p *process) lacking(roots ...history.Root) (items []*item) {
 			continue
 		}
 		whole := true
-		for _, it := range p.shareOf(root) {
+		for _, it := range append(slices.Clip(p.shareOf(root)), p.w.lateNodesOf(root)...) {
 			if !p.has(it) {
 				if whole = false; !slices.Contains(items, it) {
 					items = append(items, it)
@@ -430,11 +433,19 @@ func (p *process) planReplay(a epoch.Plan) {
 			if err != "" {
 				return epoch.Planned{Flight: a.Flight, Err: err}
 			}
-			planned := p.findLost(a, heard)
-			f.lost, f.plannedAt = planned.Lost, p.w.now
+			f.lost = slices.DeleteFunc(p.w.lateNodesBeyond(a.Base, *a.Replay), func(it *item) bool { return anyHas(heard, it) })
+			planned := p.findLost(a, heard, len(f.lost) > 0)
+			for _, seg := range planned.Lost {
+				f.lost = append(f.lost, p.w.model.byHash[seg.Hash])
+			}
+			f.plannedAt = p.w.now
 			return planned
 		})
 	})
+}
+
+func anyHas(stations []*station, it *item) bool {
+	return slices.ContainsFunc(stations, func(st *station) bool { return st.has(it) })
 }
 
 // lostBeyond lists the segments of a root that another lacks and none of some stations has.
@@ -445,7 +456,7 @@ func (p *process) lostBeyond(base, root history.Root, heard []*station) []prolly
 		old[seg.Hash] = true
 	}
 	return slices.DeleteFunc(slices.Clone(m.tops[root.Top]), func(seg prolly.Subtree) bool {
-		return old[seg.Hash] || slices.ContainsFunc(heard, func(st *station) bool { return st.has(m.byHash[seg.Hash]) })
+		return old[seg.Hash] || anyHas(heard, m.byHash[seg.Hash])
 	})
 }
 
@@ -467,9 +478,10 @@ func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, heard
 }
 
 // findLost plans the lost segments of a root: from the empty root if it has been recomputed since the base, and else from one that is whole.
-func (p *process) findLost(a epoch.Plan, heard []*station) epoch.Planned {
+// If top nodes are lost, it plans all of the root.
+func (p *process) findLost(a epoch.Plan, heard []*station, topLost bool) epoch.Planned {
 	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay, heard)
-	if len(lost) == 0 {
+	if len(lost) == 0 && !topLost {
 		return epoch.Planned{Flight: a.Flight}
 	}
 	a.Holding = a.Replay
@@ -480,7 +492,11 @@ func (p *process) findLost(a epoch.Plan, heard []*station) epoch.Planned {
 		planned.From = cmp.Or(planned.From, &whole)
 		p.w.counts["replay planned from an older root"]++
 	}
-	planned.Lost = lost
+	if planned.TopLost = topLost; topLost {
+		p.w.counts["replay planned for top nodes"]++
+	} else {
+		planned.Lost = lost
+	}
 	p.w.counts["replay planned"]++
 	if slices.ContainsFunc(lost, func(seg prolly.Subtree) bool { return p.bench.Of(idOf(m.byHash[seg.Hash].builder)) != 0 }) {
 		p.w.counts[benchedReplayed]++

@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/station/epoch"
-	"tidewater/internal/store/prolly"
 )
 
 // A flight is what the I/O layer keeps for an epoch, from Plan to End.
@@ -21,7 +20,7 @@ type flight struct {
 
 	// Of a replay: its root, and what its plan found to be lost.
 	replays   history.Root
-	lost      []prolly.Subtree
+	lost      []*item
 	plannedAt time.Duration
 }
 
@@ -62,6 +61,7 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 		}
 		p.w.checkRoot(a.Root)
 		p.checkTip(a.Root)
+		p.holdBackTop(a.Root)
 		p.w.publish(a.Root)
 		p.w.spring(p.station, a)
 		p.vote(a, frames)
@@ -102,7 +102,11 @@ func (p *process) flight(number epoch.Flight) *flight {
 // onRoot does some of a flight's work, which reads a root. Some answers are dropped once the flight has ended, and some still come.
 func (p *process) onRoot(number epoch.Flight, root history.Root, cost time.Duration, answer func(err string) epoch.Event) {
 	f := p.flight(number)
-	p.fetch([]*item{p.w.model.byHash[root.Hash]}, func() {}, func(missing *item) {
+	top := []*item{p.w.model.byHash[root.Hash]}
+	if p.w.checker.right[root] { // any other is of this sequencer's making
+		top = append(top, p.w.lateNodesOf(root)...)
+	}
+	p.fetch(top, func() {}, func(missing *item) {
 		p.compute(&work{left: cost, done: func() {
 			switch {
 			case f.ended && p.w.chance(0.5):
@@ -131,6 +135,7 @@ func (p *process) assemble(a epoch.Assemble, err string) epoch.Assembled {
 	}
 	root := m.assemble(a.From, a.Built.All(), slices.Collect(a.Built.Segments()), a.Log)
 	if p.store(m.byHash[root.Hash]); a.Check != nil && p.flights[a.Flight] != nil {
+		p.store(p.w.lateNodesBeyond(a.Check.Base, root)...)
 		p.flights[a.Flight].frames = []*item{m.byHash[root.Hash]}
 	}
 	return epoch.Assembled{Flight: a.Flight, Root: root}

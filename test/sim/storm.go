@@ -47,6 +47,7 @@ func newStorm(c config) *storm {
 	for range 2 + dice.IntN(9) {
 		s.addBoat()
 	}
+	s.longestUpload, s.longestTopDelay = pick(dice, 0, 0, 0, 4*time.Second), pick(dice, 0, 0, 0, 4*time.Second)
 	return s
 }
 
@@ -97,6 +98,9 @@ func (s *storm) hamperSequencer() {
 
 // demandProgress makes some calls at these stations, each of which must get a fresh root.
 func (s *storm) demandProgress(fault string, at []member.ID) {
+	if s.longestUpload > 0 {
+		defer s.station(at[0]).process.trickle()()
+	}
 	var calls []*call
 	for range 8 {
 		edits := pick[uint64](s.dice, 5, 900, 5_000, 50_000)

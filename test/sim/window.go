@@ -60,10 +60,11 @@ func (w *world) spring(sequencer *station, v epoch.Vote) {
 	})
 }
 
-// onlyHolders lists the stations that alone have some segment of a root.
+// onlyHolders lists the stations that alone have some segment of a root, or its late top nodes.
 func (w *world) onlyHolders(root history.Root) []*station {
+	items := slices.Concat(w.segmentsOf(root), w.lateNodesOf(root))
 	return slices.DeleteFunc(slices.Clone(w.fleet), func(st *station) bool {
-		return !slices.ContainsFunc(w.segmentsOf(root), func(it *item) bool { return it.copies == 1 && st.has(it) })
+		return !slices.ContainsFunc(items, func(it *item) bool { return it.copies == 1 && st.has(it) })
 	})
 }
 

@@ -44,7 +44,11 @@ type world struct {
 	checker  checker
 	observer func(*process, epoch.Action) // may be nil
 
+	longestUpload   time.Duration // of a large call; if 0, none is announced
+	longestTopDelay time.Duration // from a large root's vote to its lowest top nodes; if 0, they go with the vote
+
 	published []publication // oldest first
+	late      []lateNodes
 	readers   []*reader
 	pulling   time.Duration // for how long any long pull of rows has been moving; those side by side count once
 	pulled    time.Duration // when one last moved
