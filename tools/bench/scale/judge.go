@@ -68,10 +68,15 @@ func (r *record) judge() (*verdict, error) {
 	for _, row := range r.roots {
 		made = made.with(row)
 	}
+	for _, call := range r.calls { // the roots alone would excuse a voyage that they all lack
+		if call.Commit != "" {
+			made = made.with(rootRow{Holds: append(make([]byte, call.Voyage/8), 1<<(call.Voyage%8))})
+		}
+	}
 	if j.model, err = newModel(c, r.calls, made); err != nil {
 		return nil, err
 	}
-	if j.probes, err = r.loadProbes(); err != nil {
+	if j.probes, err = loadProbes(r.histories); err != nil {
 		return nil, err
 	}
 	for _, row := range r.roots {
@@ -89,7 +94,15 @@ func (r *record) judge() (*verdict, error) {
 			j.checkEnd(takeOf(step))
 		}
 	}
-	j.checkProbes()
+	for i, h := range r.histories {
+		if !slices.ContainsFunc(r.histories[i+1:], func(later probeHistory) bool { return later.step == h.step }) {
+			probes, err := loadProbes(r.histories[:i+1])
+			if err != nil {
+				return nil, err
+			}
+			j.checkProbes(probes, h.step)
+		}
+	}
 	return &j.verdict, nil
 }
 
@@ -163,6 +176,7 @@ func (j *judge) checkEnd(take string) {
 		j.fail("take %s: verify counted %d records, but there must be %d", take, e.Verified, want)
 	}
 	j.checkLogged(&e, audits[auditLog].Tips)
+	j.checkProbesLogged(take, audits[auditLog].Tips)
 	j.Ends = append(j.Ends, e)
 }
 
@@ -193,15 +207,43 @@ func (j *judge) checkLogged(e *ending, tips []string) {
 	}
 }
 
+// checkProbesLogged looks for the probes' commits in the log of a last root, as other phases may have followed their last reads.
+func (j *judge) checkProbesLogged(take string, tips []string) {
+	ended := j.barriers[take+"/verify/begin"].At
+	loggedTo := map[string]time.Time{} // by boat: when it began the latest commit that is a tip, or may be
+	note := func(boat string, at time.Time) {
+		if at.After(loggedTo[boat]) && at.Before(ended) {
+			loggedTo[boat] = at
+		}
+	}
+	for _, c := range j.calls {
+		if slices.Contains(tips, c.Commit) {
+			note(c.Boat, j.barriers[c.Step+"/begin"].At)
+		}
+	}
+	commits := slices.DeleteFunc(slices.Clone(j.probes.Calls), func(c *history.Call) bool { return c.Args[0] != "commit" })
+	for _, c := range commits {
+		if c.Exit != 0 || slices.Contains(tips, c.Report().Root) {
+			note(c.Disk, c.Start)
+		}
+	}
+	for _, c := range commits {
+		if c.Start.After(loggedTo[c.Disk]) && c.Start.Before(ended) {
+			j.fail("take %s: the last root's log lacks the probe's commit %s of %s", take, c.Report().Root, c.Disk)
+			return
+		}
+	}
+}
+
 // loadProbes reads the probes' histories as one.
-func (r *record) loadProbes() (*history.History, error) {
+func loadProbes(histories []probeHistory) (*history.History, error) {
 	dir, err := os.MkdirTemp("", "scale")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	var paths []string
-	for i, h := range r.histories {
+	for i, h := range histories {
 		paths = append(paths, filepath.Join(dir, strconv.Itoa(i)))
 		if err := os.WriteFile(paths[i], []byte(h.text), 0o644); err != nil {
 			return nil, err
@@ -210,14 +252,10 @@ func (r *record) loadProbes() (*history.History, error) {
 	return history.Load(paths...)
 }
 
-// checkProbes hands the probes' history to the promise checker's judge.
-func (j *judge) checkProbes() {
-	if len(j.histories) == 0 {
-		return
-	}
-	h := j.probes
+// checkProbes hands the probes' history, up to the end of a step, to the promise checker's judge.
+func (j *judge) checkProbes(h *history.History, step string) {
 	// The records of earlier steps are still there, but those steps' roots were not the last.
-	last := j.barriers[j.histories[len(j.histories)-1].step+"/begin"].At
+	last := j.barriers[step+"/begin"].At
 	for _, c := range h.Calls {
 		c.Final = c.Final && c.Start.After(last)
 	}
@@ -228,7 +266,9 @@ func (j *judge) checkProbes() {
 	}
 	v := promises.Check(h, clockSlack)
 	for _, violation := range v.Violations {
-		j.fail("promise %d: %s", violation.Promise, violation.Text)
+		if text := fmt.Sprintf("promise %d: %s", violation.Promise, violation.Text); !slices.Contains(j.Violations, text) {
+			j.fail("%s", text)
+		}
 	}
 	j.Probes = &v.Totals
 }

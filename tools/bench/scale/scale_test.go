@@ -81,9 +81,27 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 		{"8 of 9 peers", func(r *record) { r.ends[0].Root = "another" }},
 		{"or its log lacks", func(r *record) {
 			boat := find(r, "power", kindSurvey).Boat
-			for _, c := range r.calls {
+			for _, c := range slices.Backward(r.calls) { // its earlier ones are not named in the log
 				if c.Boat == boat && c.Commit != "" {
 					c.Commit = "lost"
+					break
+				}
+			}
+		}},
+		{"without the same boat's earlier voyage", func(r *record) { // at every root
+			for _, row := range r.roots {
+				if voyage := find(r, "burst", kindSurvey).Voyage; row.has(voyage) {
+					row.Holds[voyage/8] &^= 1 << (voyage % 8)
+				}
+			}
+		}},
+		{"lacks the probe's commit", func(r *record) {
+			r.audits[slices.IndexFunc(r.audits, func(a audit) bool { return a.Check == auditLog })].Tips = nil
+		}},
+		{"has no final root", func(r *record) { // after the first fault, although it has after the last
+			for i, h := range r.histories {
+				if h.step == r.histories[0].step {
+					r.histories[i].text = strings.ReplaceAll(h.text, `"final":true`, `"final":false`)
 				}
 			}
 		}},
@@ -92,7 +110,7 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 		}},
 		{"promise 2", func(r *record) { // two settled roots with the same commits
 			last, probe := "", &r.histories[len(r.histories)-1]
-			probes, _ := r.loadProbes()
+			probes, _ := loadProbes(r.histories)
 			for _, c := range probes.Calls {
 				if c.Final {
 					last = c.Report().Root
