@@ -29,7 +29,7 @@ type voters struct {
 
 func anyRoster(*roster) bool  { return true }
 func hasSix(r *roster) bool   { return len(r.witnesses()) == member.MaxWitnesses }
-func hasSpare(r *roster) bool { return !hasSix(r) && len(r.ids) >= member.MaxWitnesses }
+func hasSpare(r *roster) bool { return len(r.ids) >= member.MaxWitnesses }
 
 const lateSixth = "snapshot from before the sixth witness"
 
@@ -83,6 +83,11 @@ var rootLosses = []rootLoss{
 // loseRoot checks that no root is called fresh after a loss, and that one is once the loss is accepted or undone.
 func (s *storm) loseRoot() {
 	l := pick(s.dice, slices.DeleteFunc(slices.Clone(rootLosses), func(l rootLoss) bool { return !l.fits(s.roster()) })...)
+	if l.name == lateSixth && hasSix(s.roster()) {
+		s.seats = member.MaxWitnesses - 1
+		s.changeRoster(s.station(s.roster().ids[0]))
+		s.run(time.Minute)
+	}
 	var v voters
 	witnesses := s.stationsOf(s.roster().witnesses())
 	s.dice.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
