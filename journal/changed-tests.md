@@ -416,3 +416,43 @@ The reader wrote none of them.
 | `TestALongPlanIsStoredInPiecesAndReadBack` | Stricter: the short plan is read back too, and its bytes are bounded |
 | The mutants `replay-nothing`, `early-hand-over` and "a replay doesn't trouble with one segment" | Yes. Each makes the same mistake in the line that replaced its own. So do `cut-answer-short` and `skip-copies`. They were read, and not run |
 | `bench portcall --fault`, for `--kill` | Yes. `kill`, `vanish` and `:sequencer` give the four old cases. A fault that comes after the calls is still an error, and so is a station that ends by itself. It strikes when half of the uploads have ended, and not at a computed time, so its figures don't compare with those of `--kill` |
+
+## The tests of benching, by a second reader
+The first three had been loosened after they failed, or without need.
+
+| Test | Verdict |
+|---|---|
+| `TestCheckpoint_outlastsAChangeOfRoster` | **Was weaker:** it let any violation pass but an early checkpoint, as [seed 225](bugs/a-retirement-that-nobody-heard-of.md) had one. Every violation fails it again |
+| `TestLostBuilder_failsNoEpoch` | **Was weaker:** it played 432 of the known bug's 3,456 losses, which would miss a bug of one in 170 about one time in twelve. It plays all again, and passes. That takes about 400 s of processor time on a busy machine |
+| `TestSlowStation_falseSuspicionsDoNotSpread` | **Was weaker:** its limit of a quarter more replays than without benching was dropped, when 250 stations had 4 against 3. The limit is back, beside the checks that had replaced it. See below |
+| `TestSlowStation_costs`, for the sequencer's site among 250 | It became a known bug's test, with the same limits, and is listed as one |
+| The check for an early checkpoint | Stricter. It goes by the sequencer's roster, where it had passed over all roots from before a change |
+| The simulator's copier finds a silent station that is back | Right: `Custodian.Locate` leaves out only those on thin links |
+
+**The replays.** Twelve seeds of 250 stations had 48 with benching and 40 without, and single ones from 1 against 3 to 8 against 4. They came from the simulator's survey, which waited 4 s and then took
+whoever was paused at that instant for lost. The real one gives each station 5 s to answer, or 20 s in a large fleet. The simulator's does so too, and the test has no replay at all, with or without benching. So its limit is 0.
+A first try left one replay, as it waited only for stations that had attached, and the term had just begun. The real survey asks all that haven't failed a request. The simulator takes only a missed ping for such a failure.
+
+That short wait had hidden a real cost: a replay waited 20 s for a silent sequencer that had been deserted, and `TestSlowStation_costs` failed with 20.7 s more among 250 stations.
+
+## The scale scenario's judge, by that reader
+| Change | Verdict |
+|---|---|
+| The lie "or its log lacks" renames all of a boat's commits | The old lie was wrong for boats that return: the log names only a writer's last commit. But one is enough, so it renames only the last. A lost marker is a lie of its own |
+| The lie "promise 2" | As strict. The probes' last root is not the run's last any more, so it takes theirs, and tells the same lie |
+| Voyages that correct their own records again | The model is right if a root holds a boat's voyages in order, which is checked. But it took from the roots alone which voyages were made, so one that all roots lacked was missed until the end phase. Acknowledged commits count too |
+| Probes in two phases | **Was weaker.** Only the last phase's final reads were judged, so none after the power cut. Each phase's are |
+| Phases that write after the probes | **Was weaker.** Nothing looked for the probes' commits in the last root. Its log must have them |
+| No query has the hot position, or a period with new records | The latter was so before. Only `verify` looks at those entries of the indexes |
+
+Each of the three new checks has a lie in `TestTheScenarioPassesAndItsJudgeCatchesLies`.
+
+## What that reader changed in the simulator
+Another has yet to read these.
+
+| Change | Why |
+|---|---|
+| `repeatRosterChange` and `survey` | See above |
+| After sums that disagreed, any one sequencer will do | A suspect isn't given the lead back for half an hour. Such a run still fails, for its sums |
+| The snapshot from before a sixth witness is played in any fleet of six or more | With other dice, none of 300 seeds caught its mutant |
+| Announced uploads, with one that never ends, and late top nodes | Five new mutants are caught. 3,000 new seeds, with 22,053 uploads and 265 replays of top nodes, had no violation |
