@@ -425,7 +425,7 @@ The first three had been loosened after they failed, or without need.
 | `TestCheckpoint_outlastsAChangeOfRoster` | **Was weaker:** it let any violation pass but an early checkpoint, as [seed 225](bugs/a-retirement-that-nobody-heard-of.md) had one. Every violation fails it again |
 | `TestLostBuilder_failsNoEpoch` | **Was weaker:** it played 432 of the known bug's 3,456 losses, which would miss a bug of one in 170 about one time in twelve. It plays all again, and passes. That takes about 400 s of processor time on a busy machine |
 | `TestSlowStation_falseSuspicionsDoNotSpread` | **Was weaker:** its limit of a quarter more replays than without benching was dropped, when 250 stations had 4 against 3. The limit is back, beside the checks that had replaced it. See below |
-| `TestSlowStation_costs`, for the sequencer's site among 250 | It became a known bug's test, with the same limits, and is listed as one |
+| `TestSlowStation_costs`, for the sequencer's site among 250 | It became a known bug's test, and an ordinary one again with the fix, always with the same limits |
 | The check for an early checkpoint | Stricter. It goes by the sequencer's roster, where it had passed over all roots from before a change |
 | The simulator's copier finds a silent station that is back | Right: `Custodian.Locate` leaves out only those on thin links |
 
@@ -434,6 +434,7 @@ whoever was paused at that instant for lost. The real one gives each station 5 s
 A first try left one replay, as it waited only for stations that had attached, and the term had just begun. The real survey asks all that haven't failed a request. The simulator takes only a missed ping for such a failure.
 
 That short wait had hidden a real cost: a replay waited 20 s for a silent sequencer that had been deserted, and `TestSlowStation_costs` failed with 20.7 s more among 250 stations.
+`benchAbsent` ends that wait. A survey still waits as long for any other silent station. And no segment of a benched station is surveyed in the test of false suspicions: with all benched ones hidden, it passes too.
 
 ## The scale scenario's judge, by that reader
 | Change | Verdict |
@@ -454,5 +455,6 @@ Another has yet to read these.
 |---|---|
 | `repeatRosterChange` and `survey` | See above |
 | After sums that disagreed, any one sequencer will do | A suspect isn't given the lead back for half an hour. Such a run still fails, for its sums |
+| An epoch that made a segment again wrongly is a `wrong replay` | It could be called an early checkpoint first. That check, and that of the sums, also follow a seed's last phase |
 | The snapshot from before a sixth witness is played in any fleet of six or more | With other dice, none of 300 seeds caught its mutant |
 | Announced uploads, with one that never ends, and late top nodes | Five new mutants are caught. 3,000 new seeds, with 22,053 uploads and 265 replays of top nodes, had no violation |

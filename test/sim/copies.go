@@ -46,7 +46,8 @@ func (p *process) watch(event epoch.Event, actions []epoch.Action) {
 		case epoch.Warn:
 			if strings.Contains(a.Why, "did not give segment") || strings.Contains(a.Why, "where another built") {
 				p.w.checker.remade = a.Why
-			} else if strings.HasPrefix(a.Text, "a published epoch") {
+			}
+			if strings.HasPrefix(a.Text, "a published epoch") {
 				failed++
 			}
 		case epoch.End:

@@ -70,6 +70,7 @@ func (s *storm) blow() {
 		s.flawOne(pick(s.dice, flaws...), s.victim())
 	}
 	s.loseRoot()
+	s.checkResults()
 }
 
 // hamperSequencer checks that work goes on while the sequencer's disk stays hung, or one station can't reach it.
