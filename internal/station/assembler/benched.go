@@ -5,6 +5,10 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
+// fewRows is the most that a share may apply for even a slow processor to send what it derives within about a second.
+// Doing it again takes longer, as the old segments may have to be fetched from the very same station.
+const fewRows = 4096
+
 // Benched says that a station is not to be waited for. Its unfinished shares go to others. What it has finished is made
 // again as far as it would be slow to hand that over: all if it is out of reach, and its rows if its processor is slow.
 func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
@@ -15,7 +19,7 @@ func (a *Assembler) Benched(now epoch.Time, id member.ID, why epoch.Slowness) {
 			case sh.open() || why.OutOfReach():
 				sh.away = sh.away || stored
 				sh.lose(why.String())
-			case !sendsRows(why):
+			case !sendsRows(why) && (st.kind == epoch.Sort || sh.weight > fewRows):
 				sh.lose(why.String())
 				sh.stored = stored
 			}

@@ -43,6 +43,7 @@ import (
 //	down ab, up ab, spare ab  lose stations, give them new streams, and mark them as better left alone
 //	restart ab                gives them new streams, on which they list no jobs
 //	distrust ab               marks them as having held up an earlier epoch
+//	slow a                    benches a station for its processor
 //	still                     shows whether it only waits for old segments
 //	locations                 shows where readers would be told to look
 func TestScenarios(t *testing.T) {
@@ -121,6 +122,8 @@ func (w *world) Do(c scenario.Command) bool {
 	case "uncopied":
 		anchor, builder, _ := strings.Cut(c[1], "@")
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
+	case "slow":
+		w.assembler.Benched(w.Now, c.Station(1), epoch.SlowProcessor)
 	case "busy":
 		w.busy = scenario.IDs(c[1])
 	case "remaking":
