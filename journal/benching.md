@@ -16,6 +16,7 @@ Each figure is one run, on a machine that others kept 79 to 97% busy, so compare
 The targets are 5 s more for a large call and 3 s for a small one, or 10 s if the sequencer or a site is struck. The disk and the sequencer's link miss them.
 A later run, on a machine 31% busy, added these to a calm wave of 14.9; 2.4: the disk 3.2; 1.2, a site 8.6; 4.4, **a paused sequencer 15.0; 9.1, and its link 17.4; 12.6.**
 On 26 stations, with a calm wave of 16.7; 2.3, a pause added 3.5; 1.4, a thin link 0.7; 0.5, and a slow processor 2.1; 0.6.
+[Later work](faults-on-real-machines.md) cut the cost of the sequencer.
 
 ## Who is slow
 | Option | Verdict |

@@ -64,7 +64,7 @@ relayed and offered them again, and the work grew with the square of the backlog
 | **The same, but large offers don't wait** | 64; 94 | 18 | 13 | 586 |
 
 The last row has other gains too, and a quieter machine, so it doesn't show that its change helps. **A flood still runs at
-0.7 to 0.85 of the steady rate,** and its slowest hand-over is slower. Neither was profiled. Calls with carried runs are
+0.7 to 0.85 of the steady rate,** and its slowest hand-over is slower. [A bug](faults-on-real-machines.md#a-flood-went-round-the-stations) was found later. Calls with carried runs are
 still taken whole, as those are judged along with their past.
 
 ## A lone call's clock

@@ -21,7 +21,7 @@ const (
 	timerGrace = 3 * time.Millisecond
 	// A process that is kept waiting is taken to have had at least leastUse of the time, as an idle one doesn't show what it could get.
 	leastUse = 0.1
-	// byteTime is what a byte on a link may cost outside the process. Virtual machines behind a tunnel were seen to need that.
+	// byteTime is what a byte on a link may cost outside the process. It is a guess for a small virtual machine behind a tunnel.
 	byteTime = 10 * time.Nanosecond
 )
 
