@@ -14,7 +14,7 @@ core. A station counted that as time denied to it, and was compared with a media
 | **Demand also half the speed of the slowest eighth** | Chosen. Among hundreds there is always a tail |
 
 The two were not tried apart. The next trial on 26 machines benched no sound station, and one at a tenth of its speed after 2 s.
-On 250, five were benched for their processors during a load and a burst, and the logs can't say which were really slow. One of those cost
+On 250, stations were benched for their processors 11 times, from the joins through a load and a burst, and the logs can't say which were really slow. One of those cost
 an epoch about 6 s, as its finished share of 734 rows was done again by stations that fetched for up to 9 s. Such small shares stay.
 
 Reading the code showed a second risk: at 300 ms, one connection in slow start looks like a thin link to an idle receiver.
