@@ -2,6 +2,8 @@ package repair_test
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -108,5 +110,30 @@ func TestCopiesAreListedAndCompressedOnce(t *testing.T) {
 	f.AwaitAllCopies()
 	if nowCompared, nowSealed, nowServed := totals(); nowCompared != compared || nowServed == served || nowServed-served != 2*(nowSealed-sealed) {
 		t.Errorf("%v segments were walked, and %v bytes compressed to serve %v", nowCompared-compared, nowSealed-sealed, nowServed-served)
+	}
+}
+
+// Each round rewrites a third of every leaf, so the builders store most leaves whole in one round of three or four.
+func TestCopiesCostOnlyTheirEdits(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 12)
+	rewrite := func(step int) (served float64) {
+		before := f.Total("tidewater_custody_served_bytes_total")
+		var edits []string
+		for id := 0; id < 6000; id += step {
+			edits = append(edits, Patch(id, fmt.Sprintf(`"remarks":"%s"`, rand.Text()+rand.Text()+rand.Text()+rand.Text()+rand.Text()+rand.Text())))
+		}
+		f.Stations[0].MustCommit(edits...)
+		f.Stations[0].MustSync()
+		f.AwaitAllCopies()
+		return f.Total("tidewater_custody_served_bytes_total") - before
+	}
+	f.Load(6000)
+	rewrite(1)
+	first := rewrite(3)
+	for round := range 4 {
+		if served := rewrite(3); served > 1.5*first {
+			t.Errorf("round %d was copied in %.0f bytes, and the first in %.0f", round+2, served, first)
+		}
 	}
 }
