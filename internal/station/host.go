@@ -25,8 +25,8 @@ func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen()
 func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
-func (h host) Working() bool                 { return h.s.working() }
-func (h host) Crunching() bool               { return h.s.scheduler.Wanted() || h.s.driver.inDemand.Load() }
+func (h host) Answering() bool               { return peers.Serving(h.s.x, "deliver", "parcel", "recipes", "walk") }
+func (h host) Crunching() bool               { return h.s.crunching() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
@@ -95,6 +95,11 @@ func (s *Station) working() bool {
 
 func (s *Station) computing() bool {
 	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
+}
+
+// crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.
+func (s *Station) crunching() bool {
+	return s.scheduler.Wanted() || s.builder.ServesRows() || s.driver.inDemand.Load()
 }
 
 // Busy reports whether port calls want this station's processors.

@@ -57,6 +57,9 @@ func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *extsort.Se
 	}, nil
 }
 
+// ServesRows reports whether any job is pulling rows from this station.
+func (b *Builder) ServesRows() bool { return b.held.pullers.Load() > 0 }
+
 // find returns the sets with the given names, or the first name that has none.
 func (h *heldRows) find(names []epoch.Name) (sets []*extsort.Set, gone epoch.Name) {
 	h.mu.Lock()

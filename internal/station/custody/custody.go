@@ -94,11 +94,11 @@ type Host interface {
 
 	// ServingCalls reports whether the station is doing something that a boat waits for.
 	ServingCalls() bool
-	// Working reports whether it is computing or sending for one, rather than just waiting with it.
-	Working() bool
-	// Computing is Working, but leaves out the walks that it serves, as those may be upkeep.
+	// Answering reports whether it is sending what some peer's query or job has asked for.
+	Answering() bool
+	// Computing reports whether it is computing or sending for a boat, rather than just waiting with it. Walks don't count, as they may be upkeep.
 	Computing() bool
-	// Crunching reports whether an epoch or a large upload wants a processor at this moment.
+	// Crunching reports whether an epoch or a large upload wants a processor or the link at this moment.
 	Crunching() bool
 	// Holds takes the heads of which this station holds its share.
 	Holds(heads []chunk.Hash)

@@ -19,8 +19,10 @@ const (
 	// upkeepRest is how many times as long as a step of upkeep took is then left to calls, if there are any.
 	upkeepRest = 4
 	// busyRate is the bytes a second, for each processor, that a station sends and receives of copies when they go slowly.
-	// With what the system spends on them, that takes about a third of a small machine.
-	busyRate = 6 << 20
+	// With what the system spends on them, that takes about a third of a small machine. They crawl at a quarter of it.
+	busyRate, crawlFactor = 4 << 20, 4
+	// longestTurn bounds one message's wait for that, so that the other end doesn't take the stream for stalled.
+	longestTurn = copyStall / 2
 )
 
 // pacer returns a function for one goroutine of upkeep to call often, and under
@@ -76,7 +78,7 @@ type throttle struct {
 func (t *throttle) book(bytes int, perSecond int64) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	wait := max(time.Until(t.free), 0)
+	wait := min(max(time.Until(t.free), 0), longestTurn)
 	t.free = time.Now().Add(wait + time.Duration(bytes)*time.Second/time.Duration(perSecond))
 	return wait
 }
@@ -92,8 +94,12 @@ func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) e
 	return err
 }
 
-// Until their deadline, copies stop while other work wants the processor, and go slowly while the station serves calls in any other way.
-// After it they go slowly in the first case, and freely in the second. A station that only waits for others must not waste that time.
+// Every job of an epoch waits for the slowest holder of rows, so copies leave a station to its epochs even when they are overdue.
+// But a station that only waits for others must not waste that time.
+//
+//	                     crunching   answering   otherwise
+//	until the deadline   stop        crawl       free
+//	after it             crawl       go slowly   free
 
 // afterCalls waits until no work for calls wants the processor, or until a deadline.
 func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
@@ -102,7 +108,10 @@ func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
 
 // besideCalls waits until the station has time to send or receive some bytes of a copy.
 func (cu *Custodian) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
-	return cu.throttle.whileBusy(ctx, bytes, func() bool { return cu.host.Crunching() || time.Now().Before(deadline) && cu.host.Working() })
+	if cu.host.Crunching() || time.Now().Before(deadline) {
+		bytes *= crawlFactor
+	}
+	return cu.throttle.whileBusy(ctx, bytes, func() bool { return cu.host.Crunching() || cu.host.Answering() })
 }
 
 // upkeepReader asks the likely holders, once. Both ends give way to calls.

@@ -122,6 +122,14 @@ type copyTerms struct {
 	own     bool // see copyRequest
 }
 
+// grace is how long a request may yet spend on giving way. Even an overdue one crawls through a stage of an epoch.
+func (t copyTerms) grace() time.Duration {
+	if t.giveWay.IsZero() {
+		return 0
+	}
+	return max(time.Until(t.giveWay), longestGiveWay/2)
+}
+
 var errSlowSource = errors.New("it is taking too long")
 
 func (c *copying) askInTurn(ctx context.Context, wanted []wantedSegment, limit time.Duration) {
@@ -232,12 +240,11 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	if wanted = slices.DeleteFunc(slices.Clone(wanted), func(w wantedSegment) bool { return cu.HoldsWhole(w.Segment.Hash) }); len(wanted) == 0 {
 		return nil
 	}
-	grace := func() time.Duration { return max(time.Until(terms.giveWay), 0) }
-	asking, cancel := context.WithTimeoutCause(ctx, grace()+longestCopy, errSlowSource)
+	asking, cancel := context.WithTimeoutCause(ctx, terms.grace()+longestCopy, errSlowSource)
 	defer cancel()
 	asking, giveUp := context.WithCancelCause(asking)
 	defer giveUp(nil)
-	slow, bytes := time.AfterFunc(grace()+terms.limit, func() { giveUp(errSlowSource) }), 0
+	slow, bytes := time.AfterFunc(terms.grace()+terms.limit, func() { giveUp(errSlowSource) }), 0
 	defer slow.Stop()
 	asking, stop := cu.x.Health.UntilBenched(asking, source)
 	defer stop()
@@ -247,7 +254,7 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	err := r.ask(asking, copyRequest{Segments: wanted, Own: terms.own}, func(m copied) (err error) {
 		if bytes += len(m.Frames); bytes >= goodProgress && len(m.Whole) > 0 {
 			bytes = 0
-			slow.Reset(grace() + terms.limit)
+			slow.Reset(terms.grace() + terms.limit)
 		}
 		for _, i := range m.Whole {
 			if i < 0 || i >= len(wanted) || len(whole) == len(wanted) {
