@@ -250,18 +250,31 @@ func (j *job) holders(anchor []byte) []member.ID {
 	} else {
 		ids = append(ids, j.x.Builders.Of(anchor)...)
 	}
-	most := len(ids) + likelyHolders(roster)
+	hints := len(ids)
 	for id := range roster.Order(anchor) {
-		if ids = append(ids, id); len(ids) == most {
+		if ids = append(ids, id); len(ids) == hints+likelyHolders(roster) {
 			break
 		}
 	}
+	sequencerLast(roster, ids[hints:min(hints+roster.Copies(), len(ids))])
 	seen, node := map[member.ID]bool{self: true}, j.x.Node
 	return j.x.Health.UpFirst(slices.DeleteFunc(ids, func(id member.ID) bool {
 		skip := seen[id] || j.x.Health.Down(id) && (!node.Connected(id) || node.Silence(id) > custodianStall)
 		seen[id] = true
 		return skip
 	}))
+}
+
+// sequencerLast moves a large fleet's usual sequencer to the end of some custodians. Every call waits for that one.
+func sequencerLast(roster *member.Roster, custodians []member.ID) {
+	if len(roster.Stations()) <= member.SmallFleet {
+		return
+	}
+	sequencer := roster.Witnesses()[0]
+	if i := slices.Index(custodians, sequencer); i >= 0 {
+		copy(custodians[i:], custodians[i+1:])
+		custodians[len(custodians)-1] = sequencer
+	}
 }
 
 // topHolders adds to some hints the likely holders of top trees and logs. Nearly every station has those, and the

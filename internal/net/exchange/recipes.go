@@ -142,6 +142,7 @@ func (r *relay) ask(ctx context.Context, numbers []uint64, turn int) {
 func (r *relay) writers(anchor []byte) []member.ID {
 	ranked, self := r.x.Rosters.Roster().Rank(anchor), r.x.Self.ID()
 	custodians := ranked[:min(len(ranked), r.x.Rosters.Roster().Copies())]
+	sequencerLast(r.x.Rosters.Roster(), custodians)
 	if r.x.Builders.uncopied(anchor) {
 		custodians = r.x.Builders.Before(anchor, custodians)
 	} else if slices.Contains(custodians, self) {

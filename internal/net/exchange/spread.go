@@ -110,6 +110,7 @@ func (x *Exchange) packersOf(l label) []member.ID {
 	if n := min(len(ranked), roster.Copies()); n > 0 {
 		first := int(key[0]) % n
 		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders(roster))])
+		sequencerLast(roster, ranked[:n])
 	}
 	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Ailing(id) })
 }
