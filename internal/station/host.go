@@ -3,7 +3,6 @@ package station
 import (
 	"context"
 	"sync"
-	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
@@ -26,8 +25,8 @@ func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen()
 func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
-func (h host) Working() bool                 { return h.s.working() }
-func (h host) Crunching() bool               { return h.s.scheduler.SteppedWithin(oneStep) }
+func (h host) Answering() bool               { return peers.Serving(h.s.x, "deliver", "parcel", "recipes", "walk") }
+func (h host) Crunching() bool               { return h.s.crunching() }
 func (h host) Computing() bool               { return h.s.computing() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
 func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
@@ -84,9 +83,6 @@ func (h host) CopyRuns(ctx context.Context, runs []history.Info) {
 func (h host) Directory() *directory.Directory { return h.s.directory }
 func (h host) Custody() *custody.Custodian     { return h.s.custody }
 
-// oneStep is longer than a step of large work takes.
-const oneStep = 100 * time.Millisecond
-
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {
 	return s.working() || peers.Serving(s.x, "sync", "relay", "vote", "copy")
@@ -98,7 +94,12 @@ func (s *Station) working() bool {
 }
 
 func (s *Station) computing() bool {
-	return s.tasks.Busy() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.driver.inDemand.Load() || peers.Serving(s.x, "rows", "deliver", "parcel", "recipes")
+}
+
+// crunching reports whether an epoch or an upload is held up by this station now. A job that waits for others' rows doesn't count.
+func (s *Station) crunching() bool {
+	return s.scheduler.Wanted() || s.builder.ServesRows() || s.driver.inDemand.Load()
 }
 
 // Busy reports whether port calls want this station's processors.

@@ -29,7 +29,7 @@ type voters struct {
 
 func anyRoster(*roster) bool  { return true }
 func hasSix(r *roster) bool   { return len(r.witnesses()) == member.MaxWitnesses }
-func hasSpare(r *roster) bool { return !hasSix(r) && len(r.ids) >= member.MaxWitnesses }
+func hasSpare(r *roster) bool { return len(r.ids) >= member.MaxWitnesses }
 
 const lateSixth = "snapshot from before the sixth witness"
 
@@ -83,6 +83,11 @@ var rootLosses = []rootLoss{
 // loseRoot checks that no root is called fresh after a loss, and that one is once the loss is accepted or undone.
 func (s *storm) loseRoot() {
 	l := pick(s.dice, slices.DeleteFunc(slices.Clone(rootLosses), func(l rootLoss) bool { return !l.fits(s.roster()) })...)
+	if l.name == lateSixth && hasSix(s.roster()) {
+		s.seats = member.MaxWitnesses - 1
+		s.changeRoster(s.station(s.roster().ids[0]))
+		s.run(time.Minute)
+	}
 	var v voters
 	witnesses := s.stationsOf(s.roster().witnesses())
 	s.dice.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
@@ -227,8 +232,24 @@ func (w *world) resumeOne(st *station) (end func()) {
 		if st.process != nil && !st.retired && w.canLose(st) && !fewer {
 			w.counts["snapshot resumed"]++
 			resume()
+			w.repeatRosterChange(st)
 		}
 	}
+}
+
+// repeatRosterChange is the operator whose command was cut off by a snapshot before it had told any other station.
+// Such a command has failed, as Peer.SpreadRoster has it, and is run again. One that has told another is not.
+func (w *world) repeatRosterChange(at *station) {
+	if slices.ContainsFunc(w.stationsOf(w.roster().ids), func(st *station) bool { return st.roster == w.roster() }) {
+		return
+	}
+	w.after(5*time.Second, func() {
+		if at.process.running() {
+			w.counts["change of roster repeated"]++
+			at.process.takeRoster(w.roster())
+		}
+		w.repeatRosterChange(at)
+	})
 }
 
 // reseat gives the fleet five witnesses in place of six, or the reverse, as a change of its sites can.

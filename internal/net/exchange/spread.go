@@ -109,7 +109,9 @@ func (x *Exchange) packersOf(l label) []member.ID {
 	ranked, key := roster.Rank(l.Segment.Anchor), l.key()
 	if n := min(len(ranked), roster.Copies()); n > 0 {
 		first := int(key[0]) % n
-		ranked = slices.Concat(x.Health.UpFirst(slices.Concat(ranked[first:n], ranked[:first])), ranked[n:min(len(ranked), likelyHolders(roster))])
+		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders(roster))])
+		sequencerLast(roster, ranked[:n])
+		copy(ranked, x.Health.UpFirst(ranked[:n]))
 	}
 	return slices.DeleteFunc(x.Builders.Before(l.Segment.Anchor, ranked), func(id member.ID) bool { return id == x.Self.ID() || x.Health.Ailing(id) })
 }

@@ -220,9 +220,15 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
 // isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
 func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, root history.Root) ([]prolly.Subtree, error) {
-	segments, err := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.mustCopy)
+	found := cu.state.diffs.begin(root.Top, other.Top)
+	segments, err := prolly.AddedSegments(ctx, from, root.Top, other.Top, func(anchor []byte) bool {
+		return !cu.homes.Pinned(member.HashKey(anchor)) || cu.mustCopy(anchor)
+	})
+	if err == nil {
+		found(segments)
+	}
 	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
-		return cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
+		return !cu.mustCopy(seg.Anchor) || cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
 	}), err
 }
 
@@ -241,13 +247,6 @@ func (cu *Custodian) mustCopy(key []byte) bool {
 		}
 	}
 	return false
-}
-
-// afterCalls waits until the station has no work for calls in hand, or until a deadline.
-func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
-	for time.Now().Before(deadline) && cu.host.Working() && op.Sleep(ctx, 4*giveWayStep) == nil {
-	}
-	return context.Cause(ctx)
 }
 
 // noteHeld moves this station's checkpoint to some heads, which it had learned by the given time.

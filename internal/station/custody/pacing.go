@@ -18,9 +18,11 @@ const (
 	upkeepTurn = 10 * time.Millisecond
 	// upkeepRest is how many times as long as a step of upkeep took is then left to calls, if there are any.
 	upkeepRest = 4
-	// busyRate is the bytes a second, for each processor, that copies move beside an upload, and overdue ones beside an epoch.
-	// With what the system spends on them, that takes about a third of a small machine.
-	busyRate = 6 << 20
+	// busyRate is the bytes a second, for each processor, that a station sends and receives of copies when they go slowly.
+	// With what the system spends on them, that takes about a third of a small machine. They crawl at a quarter of it.
+	busyRate, crawlFactor = 4 << 20, 4
+	// longestTurn bounds one message's wait for that, so that the other end doesn't take the stream for stalled.
+	longestTurn = copyStall / 2
 )
 
 // pacer returns a function for one goroutine of upkeep to call often, and under
@@ -76,17 +78,40 @@ type throttle struct {
 func (t *throttle) book(bytes int, perSecond int64) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	wait := max(time.Until(t.free), 0)
+	wait := min(max(time.Until(t.free), 0), longestTurn)
 	t.free = time.Now().Add(wait + time.Duration(bytes)*time.Second/time.Duration(perSecond))
 	return wait
 }
 
-// whileBusy holds copies to busyRate, for as long as the station is busy.
+// whileBusy holds copies to busyRate, for as long as the station is busy. What they move at other times isn't counted.
 func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) error {
+	err := giveWayWhile(ctx, busy, t.book(bytes, int64(op.Workers())*busyRate))
 	if !busy() {
-		return nil
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.free = time.Time{}
 	}
-	return giveWayWhile(ctx, busy, t.book(bytes, int64(op.Workers())*busyRate))
+	return err
+}
+
+// Every job of an epoch waits for the slowest holder of rows, so copies leave a station to its epochs even when they are overdue.
+// But a station that only waits for others must not waste that time.
+//
+//	                     crunching   answering   otherwise
+//	until the deadline   stop        crawl       free
+//	after it             crawl       go slowly   free
+
+// afterCalls waits until no work for calls wants the processor, or until a deadline.
+func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
+	return giveWayWhile(ctx, cu.host.Crunching, time.Until(deadline))
+}
+
+// besideCalls waits until the station has time to send or receive some bytes of a copy.
+func (cu *Custodian) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
+	if cu.host.Crunching() || time.Now().Before(deadline) {
+		bytes *= crawlFactor
+	}
+	return cu.throttle.whileBusy(ctx, bytes, func() bool { return cu.host.Crunching() || cu.host.Answering() })
 }
 
 // upkeepReader asks the likely holders, once. Both ends give way to calls.
