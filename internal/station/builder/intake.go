@@ -41,15 +41,15 @@ func newIntake(set *extsort.Set, room int) intake {
 	return intake{room, set.NewBlockWriter(newOrderedReader), set.NewWriter()}
 }
 
-// add returns the block's last key, which is a part of it.
-func (in intake) add(block []byte) (last []byte, err error) {
+// add returns the block's summary, whose keys are parts of it.
+func (in intake) add(block []byte) (extsort.Block, error) {
 	b, err := parseBlock(block)
 	if err != nil {
-		return nil, err
+		return b.Block, err
 	} else if b.room+len(block) > in.room || in.packed.Full() {
-		return b.Last, eachRow(block, in.plain.Add)
+		return b.Block, eachRow(block, in.plain.Add)
 	}
-	return b.Last, in.packed.Add(b.Block)
+	return b.Block, in.packed.Add(b.Block)
 }
 
 // close makes the rows count. It may be called again.

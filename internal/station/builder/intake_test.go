@@ -27,8 +27,8 @@ func takeIn(t *testing.T, set *extsort.Set, room, n int, r *rand.Rand) (rows []s
 		for left := 1 + r.IntN(1<<r.IntN(14)); left > 0 && len(rest) > 0; left, rest = left-1, rest[1:] {
 			d.add([]byte(rest[0][:4]), []byte(rest[0][4:]))
 		}
-		if last, err := in.add(d.seal(nil)); err != nil || string(last) != string(d.last) {
-			t.Fatalf("a block that ends in %q is said to end in %q: %v", d.last, last, err)
+		if added, err := in.add(d.seal(nil)); err != nil || string(added.Last) != string(d.last) {
+			t.Fatalf("a block that ends in %q is said to end in %q: %v", d.last, added.Last, err)
 		}
 		d.release()
 	}

@@ -144,12 +144,15 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
 			return errors.Join(err, flush(false))
 		}
-		var last []byte
-		if err := j.scheduler.Do(ctx, true, func() (err error) { last, err = in.add(m.Block); return err }); err != nil {
+		var added extsort.Block
+		if err := j.scheduler.Do(ctx, true, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()
-		if reached = append(reached[:0], last...); blocks == due {
+		if added.Bytes < leastBlockBytes/2 {
+			continue // only the last is so short, and its rows count once the end has come
+		}
+		if reached = append(reached[:0], added.Last...); blocks >= due {
 			if err := flush(false); err != nil {
 				return err
 			}

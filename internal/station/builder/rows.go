@@ -252,6 +252,9 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 		if block == nil {
 			return err
 		}
+		if len(p.spans) == 0 { // the end goes with the last block, and not after every other puller's turn
+			return stream.Queue(rowsMessage{Block: block})
+		}
 		if b.held.pullers.Load() > fewPullers {
 			p.rest()
 		}
