@@ -54,7 +54,7 @@ func (st *stage) unsampledRows() int {
 }
 
 // loadWithSending counts against each station the rows that a stage will pull from it, and returns all that effort.
-// In a large fleet, sending one call's edits is more work than a station's share of the documents.
+// It is not for the documents. They must be even whatever else a station does, as the next stage waits for the one that derives most.
 func (c *candidates) loadWithSending(st *stage) (total int) {
 	for _, in := range st.inputs {
 		if in.held > 0 {
