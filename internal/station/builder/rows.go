@@ -239,7 +239,8 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 		if b.held.pullers.Load() > fewPullers {
 			p.rest()
 		}
-		if err := stream.Send(rowsMessage{Block: block}); err != nil {
+		// The end doesn't wait for another turn, behind every other job's rows.
+		if err := stream.Send(rowsMessage{Block: block}); err != nil || len(p.spans) == 0 {
 			return err
 		}
 	}
