@@ -85,6 +85,7 @@ Those runs began 2 s after a restart, and include 2 to 3 s of the station's own 
   This was not measured apart from the screens.
 
 A first version returned no records at all, as the spans of its answer pointed into the reused memory. The benchmark's checksums showed that.
+The second row is of that version, which did the same scans. Once mended, it took 17.7 s for a data set, beside 9.9 with screens.
 
 What is left is unpacking (35%), reading packs and the chunk index (about 28%) and the screens (20%). A genus still takes two scans.
 Summaries made in idle time would take the first scan away. But every port call's segments would be read once more, whether or not anyone asks.
