@@ -76,7 +76,7 @@ const (
 
 var rewriters = sync.Pool{New: func() any { return new(Rewriter) }}
 
-// NewRewriter returns a Rewriter that writes to sink. It should be closed.
+// NewRewriter returns a Rewriter that writes to sink, or only reads if that is nil. It should be closed.
 func NewRewriter(sink Sink) *Rewriter {
 	w := rewriters.Get().(*Rewriter)
 	w.sink = sink
@@ -111,7 +111,7 @@ func (w *Rewriter) Read(ctx context.Context, src Source, h Hash, room *Room, lat
 	if !ok {
 		return GetOne(ctx, src, h)
 	}
-	room.how = reading{ahead: &w.ahead, late: late && w.frames != nil && multisha.Parallel()}
+	room.how = reading{ahead: &w.ahead, late: late && (w.frames != nil || w.sink == nil) && multisha.Parallel()}
 	c, err := lender.Lend(ctx, h, room)
 	if room.how = (reading{}); err != nil || !c.unchecked {
 		return c, err

@@ -14,7 +14,7 @@ func TryLeaves(ctx context.Context, src chunk.Source, segment Subtree, sel Selec
 	if segment.Hash.IsZero() || !selects(sel, segment.Span) {
 		return nil
 	}
-	w := leafWalker{ctx: ctx, src: src, sel: sel, visit: visit, chunks: chunk.NewRewriter(discard{})}
+	w := leafWalker{ctx: ctx, src: src, sel: sel, visit: visit, chunks: chunk.NewRewriter(nil)}
 	defer func() {
 		for _, st := range w.path {
 			st.release()
