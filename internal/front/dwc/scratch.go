@@ -99,7 +99,7 @@ func (s *scratch) openDisk() (err error) {
 	if s.dir, err = os.MkdirTemp("", "tidewater-import-"); err != nil {
 		return err
 	}
-	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 96 << 20, Logger: quietLogger{pebble.DefaultLogger}}
+	o := &pebble.Options{DisableWAL: true, MemTableSize: 8 << 20, CacheSize: 48 << 20, Logger: quietLogger{pebble.DefaultLogger}}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most lookups are of ids not seen before
 	s.disk, err = pebble.Open(s.dir, o)
 	return err
