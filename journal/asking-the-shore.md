@@ -21,6 +21,8 @@ leaves by an ordinary walk, and checks them against the root. [protocol.md](../d
 The alternatives were reasoned about, and not built.
 
 ## Numbers
+These are of the first build. [A cheaper scan](#a-cheaper-first-scan) came later.
+
 18 million generated records without their random text, on one station, and a new boat for each command with a round trip
 of 100 ms. The machine's 32 cores were shared, at a load of 90 to 140, so the station got about five of them. Its CPU
 seconds are the steadier figure. *First* is the first use of that kind of filter since the station started.
@@ -78,7 +80,8 @@ that is about 5 CPU seconds. To go lower, a scan would have to read one column o
 Those runs began 2 s after a restart, and include 2 to 3 s of the station's own checks. The last row's load was twice the first's. Once those checks have ended, a data set takes 10 s.
 
 - **Reading as a builder does** (`prolly.TryLeaves`) reuses one leaf's memory, looks leaves up in batches, and trusts a fingerprint of what the station built.
-  Other leaves are hashed side by side, and a little late. With the fingerprints switched off, as for copies from another station, a data set took 15.6 s in place of 9.9.
+  Other leaves are hashed side by side, and a little late. With the fingerprints switched off, as for copies from another station, a data set took 12.1 s in place of 10.1.
+  At first it took 15.6, as the late check was never used. Removing its guard, and seeing no test fail, showed that.
 - **A screen** copies a condition's few fields out of a record, and compares them with the last record's. Only if they differ does it read the values, once for
   both the summary and the verdict. It gains nothing where each record has its own value.
 - **Only the first condition's summary is made, if it rules the segment out.** A genus also seeks the nameless records among the documents, and used to list all their names on the way.

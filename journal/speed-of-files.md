@@ -60,7 +60,9 @@ On three published files and on generated ones, the records, the CSV files and t
 | A revert reuses its cells, and sizes its shares | `revert` of 300,000 patches | 7.6 | 6.4 |
 
 **The scratch.** A join asks its scratch about ten times for each record, and Pebble takes 3 to 5 µs each time, to keep an order that nobody needs.
-The log takes 8 bytes of memory for a key, so beyond 6 million keys the rest still go to Pebble. That size was tested only with a small budget.
+The log takes 8 bytes of memory for a key, so beyond 6 million keys the rest still go to Pebble.
+1.6 million occurrences with a measurement each pass that size, and took 112 s and 576 MiB. All other figures here are of builds with cgo, in which Pebble's memory lies
+outside Go's limit. Such a build took 702 MiB for that file, and 692 once Pebble's cache was halved.
 With 8 MiB of pages the export with a core of events gained nothing, as it read at random from the file what had fitted in memory.
 
 **The sample.** A first version multiplied the sample's whole size. A test with 20 records over and over showed the mistake: the cost of their first
