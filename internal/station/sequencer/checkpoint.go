@@ -63,7 +63,9 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
 		s.names[f.name]++
-		s.backUpPublished(f)
+		if !f.minor() {
+			s.backUpPublished(f)
+		}
 	}
 	s.noteRepairing(flights)
 	for _, st := range s.listed() {
@@ -106,7 +108,7 @@ func (s *Sequencer) checkRepairing() {
 			s.inquire(f)
 			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
 			s.endPublished(f)
-		} else if f.adopted && !f.large && !f.remaking() {
+		} else if f.adopted != nil && !f.large && !f.remaking() {
 			s.remadeRoot = f.root().Hash
 		}
 	}
