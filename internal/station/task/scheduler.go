@@ -23,6 +23,7 @@ type Scheduler struct {
 
 	paused  atomic.Int32
 	born    time.Time
+	yieldAt atomic.Int64 // when large work next lets others run, as a time.Duration since born
 	stepped atomic.Int64 // when large work last went on, as a time.Duration since born
 }
 
@@ -54,7 +55,7 @@ func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 		r.paused.Add(-1)
 	}()
 	if r.alone {
-		runtime.Gosched() // or each goroutine that a small request passes through would wait for a preemption
+		r.yield()
 	}
 	if pressed() {
 		if calm := r.calm.Listen(); pressed() {
@@ -105,4 +106,18 @@ func (r *Scheduler) DoFirst(ctx context.Context, large bool, step func() error) 
 	}
 	r.pauseWhile(ctx, func() bool { return r.urgent.Load() > 0 })
 	return step()
+}
+
+// Large work runs for between leastTurn and mostTurn before it yields. The latter is Go's own time slice.
+const leastTurn, mostTurn = time.Millisecond, 10 * time.Millisecond
+
+// yield lets others run now and then, or each goroutine that a small request passes through would wait for a preemption.
+// But upkeep that never yields takes a whole time slice each time. So large work then runs for as long as it has
+// waited. If it yielded at every step, it would get a fiftieth of the processor, and the fleet would wait for it.
+func (r *Scheduler) yield() {
+	if began := time.Since(r.born); int64(began) >= r.yieldAt.Load() {
+		runtime.Gosched()
+		now := time.Since(r.born)
+		r.yieldAt.Store(int64(now + min(max(now-began, leastTurn), mostTurn)))
+	}
 }

@@ -1,6 +1,8 @@
 package task
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,5 +31,24 @@ func TestScheduler_UploadsGoFirst(t *testing.T) {
 				time.Sleep(c.takes)
 			})
 		})
+	}
+}
+
+func TestScheduler_ShortStepsShareATurn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const steps = 10_000
+	r := NewScheduler()
+	r.alone = true
+	var othersTurns atomic.Int64
+	go func() {
+		for ; t.Context().Err() == nil; runtime.Gosched() {
+			othersTurns.Add(1)
+		}
+	}()
+	for range steps {
+		r.Pause(t.Context())
+	}
+	if n := othersTurns.Load(); n > steps/10 {
+		t.Errorf("other work had %d turns during %d empty steps", n, steps)
 	}
 }
