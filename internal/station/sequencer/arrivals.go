@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// In a large fleet, an epoch takes much the same time whether it has half of a burst or all: every job pulls from every
+// In a large fleet, an epoch takes several seconds however few calls it has: every job pulls from every
 // station, and waits for the slowest. So a call that just misses one waits for all of it, and then for as much again.
 // Stations therefore tell of the uploads that they are taking, and an epoch waits for those that will end soon.
 //
@@ -21,12 +21,14 @@ import (
 
 const (
 	// An epoch may wait for leastWait, and stationWait more for each station, up to longestWait.
-	// In a small fleet, several epochs that overlap are quicker than one that waits long.
+	// That is about what an epoch takes however small it is. Two that overlap are quicker than one that waits longer.
 	leastWait   = time.Second
 	stationWait = 40 * time.Millisecond
-	longestWait = 12 * time.Second
+	longestWait = 5 * time.Second
 	// lastWait bounds the second wait.
 	lastWait = 3 * time.Second
+	// An upload that ends over burstGap after all the others is no part of their burst.
+	burstGap = 12 * time.Second
 	// uploadSilence is how long an upload counts without news. It covers the time from its last byte to its offer.
 	uploadSilence = 3 * epoch.UploadInterval
 	// firstPace is about that of stations with one small core.
@@ -106,7 +108,7 @@ func (s *Sequencer) awaitsUploads() bool {
 func (s *Sequencer) awaitsLast(worth time.Duration) bool {
 	s.lastBy = cmp.Or(s.lastBy, s.now+min(worth, lastWait))
 	due := s.editsDue(s.lastBy)
-	return s.now < s.lastBy && due > 0 && due == s.editsDue(s.lastBy+longestWait)
+	return s.now < s.lastBy && due > 0 && due == s.editsDue(s.lastBy+burstGap)
 }
 
 // editsDue adds up the uploads that should have ended by some time.
