@@ -73,6 +73,7 @@ func (s *Station) startSubmission(call context.Context, req request, earlier []*
 			s.submitted.byRun.CompareAndDelete(r.Hash, sub)
 		}
 		if close(sub.ended); sub.err == nil && req.Rows.Held() {
+			time.AfterFunc(epoch.SpreadTime, s.inbox.Begin(req.Runs)) // a holder that has yet to learn the root would sort them again
 			_ = op.Sleep(s.ctx, epoch.RowsLinger)
 		}
 	}

@@ -69,6 +69,8 @@ type relayed struct {
 	Run   *history.Info `cbor:"2,keyasint,omitempty"`
 	// Caller is the member that is handing the runs over. The receiver may know of its revocation where the sender doesn't.
 	Caller *member.Member `cbor:"3,keyasint,omitempty"`
+	// Taker is, with Run, the station to ask whether that is in hand, unless it is the sender. It is seldom a custodian.
+	Taker member.ID `cbor:"4,keyasint,omitzero"`
 }
 
 // A sighting is when the inbox first found a run, and since when it has left that to others without a word.
@@ -110,7 +112,7 @@ type Inbox struct {
 
 	mu       sync.Mutex
 	seen     map[chunk.Hash]sighting
-	senders  map[chunk.Hash]member.ID // who relayed it
+	takers   map[chunk.Hash]member.ID // who took it over, as far as this station was told
 	settling map[record.Writer]int    // requests under way from this station
 	waiting  map[record.Writer]string // and why they get nowhere
 }
@@ -143,6 +145,7 @@ func (ib *Inbox) admit(runs []history.Info) error {
 func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 	defer ib.db.Work()()
 	var runs []history.Info
+	takers := map[chunk.Hash]member.ID{}
 	heardHeartbeat := time.Now()
 	heartbeat := func() {
 		if time.Since(heardHeartbeat) >= epoch.MovedInterval {
@@ -163,7 +166,7 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 		if m.Run != nil && !m.Run.WellFormed() {
 			return op.BadInput("a relayed run is malformed")
 		} else if m.Run != nil {
-			runs = append(runs, *m.Run)
+			runs, takers[m.Run.Hash] = append(runs, *m.Run), cmp.Or(m.Taker, stream.Peer().ID)
 		} else if m.Caller == nil {
 			if err := ib.store.PutFrame(chunk.Raw(chunk.New(m.Chunk))); err != nil {
 				return err
@@ -182,7 +185,7 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 	if err := ib.host.HoldBasesOf(ctx, runs, stream.Peer().ID); err != nil {
 		return err
 	}
-	defer ib.noteSender(runs, stream.Peer().ID)
+	defer ib.noteTakers(takers)
 	return ib.admit(runs)
 }
 
@@ -337,7 +340,7 @@ func (ib *Inbox) overdue(now time.Time, runs []history.Info, age func(history.In
 		}
 		byWriter[r.Writer] = append(byWriter[r.Writer], r)
 	}
-	maps.DeleteFunc(ib.senders, func(h chunk.Hash, _ member.ID) bool { return seen[h].first.IsZero() })
+	maps.DeleteFunc(ib.takers, func(h chunk.Hash, _ member.ID) bool { return seen[h].first.IsZero() })
 	ib.seen = seen
 	for w, group := range byWriter { // in random order, so that stuck ones can't keep all the slots
 		if ib.settling[w] == 0 && now.Sub(seen[group[0].Hash].since) >= age(group[0]) {
@@ -391,7 +394,7 @@ func (ib *Inbox) notInHand(ctx context.Context, groups [][]history.Info) [][]his
 	questions := map[member.ID][]record.Writer{}
 	for _, runs := range groups {
 		w := runs[0].Writer
-		for _, id := range append(ib.roster().Custodians(runs[0].Key()), ib.senderOf(runs)) {
+		for _, id := range append(ib.roster().Custodians(runs[0].Key()), ib.takerOf(runs)) {
 			if id != ib.self && !id.IsZero() && !ib.x.Health.Down(id) {
 				questions[id] = append(questions[id], w)
 			}
@@ -435,22 +438,23 @@ func (ib *Inbox) serveInHand(_ context.Context, _ member.Member, writers []recor
 	return slices.DeleteFunc(writers, func(w record.Writer) bool { return ib.settling[w] == 0 || ib.waiting[w] != "" }), nil
 }
 
-// senderOf returns the station that relayed the last of a writer's runs here, if that is remembered.
-func (ib *Inbox) senderOf(runs []history.Info) member.ID {
+// takerOf returns the station that took over the last of a writer's runs, if that is remembered and this one has no request for them.
+func (ib *Inbox) takerOf(runs []history.Info) member.ID {
 	ib.mu.Lock()
 	defer ib.mu.Unlock()
-	return ib.senders[runs[len(runs)-1].Hash]
+	if ib.settling[runs[0].Writer] > 0 {
+		return member.ID{}
+	}
+	return ib.takers[runs[len(runs)-1].Hash]
 }
 
-func (ib *Inbox) noteSender(runs []history.Info, from member.ID) {
+func (ib *Inbox) noteTakers(takers map[chunk.Hash]member.ID) {
 	ib.mu.Lock()
 	defer ib.mu.Unlock()
-	if ib.senders == nil {
-		ib.senders = map[chunk.Hash]member.ID{}
+	if ib.takers == nil {
+		ib.takers = map[chunk.Hash]member.ID{}
 	}
-	for _, r := range runs {
-		ib.senders[r.Hash] = from
-	}
+	maps.Copy(ib.takers, takers)
 }
 
 // holdsBases reports whether the head is known, from what is at hand, to hold the roots that the runs build on.
