@@ -14,7 +14,7 @@ build: web
 web:
 	@web/fetch-libraries
 
-# make test aims at ten minutes on two cores, much of which goes on compiling. So all but
+# On a few cores, make test is bound by their time, and mostly by the race detector. All but
 # the race detector share one build of everything, and work that only computes runs at a low
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
 E2E      = ./test/e2e/...

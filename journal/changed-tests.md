@@ -416,3 +416,19 @@ The reader wrote none of them.
 | `TestALongPlanIsStoredInPiecesAndReadBack` | Stricter: the short plan is read back too, and its bytes are bounded |
 | The mutants `replay-nothing`, `early-hand-over` and "a replay doesn't trouble with one segment" | Yes. Each makes the same mistake in the line that replaced its own. So do `cut-answer-short` and `skip-copies`. They were read, and not run |
 | `bench portcall --fault`, for `--kill` | Yes. `kill`, `vanish` and `:sequencer` give the four old cases. A fault that comes after the calls is still an error, and so is a station that ends by itself. It strikes when half of the uploads have ended, and not at a computed time, so its figures don't compare with those of `--kill` |
+
+## For a cheaper `make test`
+These await a second reader. [The reasons](make-test.md#fifteen-minutes-is-out-of-reach).
+
+| Test | Change |
+|---|---|
+| `TestTopNodes` | Its code is the same. It is raced with the large tests, two at a time, and also runs without the detector |
+| The other raced tests of `test/e2e` | They run with `GOGC=400` |
+| Every package | It counts as hung after an hour, and not 30 minutes |
+| `TestAStationsRepairOfWhatIsLostForGoodEndsInTime` | It has a second case, with a timeout of 3 s |
+| Users of `clone` in `test/attack` and of `mergedFork`; `TestAStationWhoseWriterHasForkedCanSyncAfterCatchingUp` | They name the note that they had searched for, and it must still exist |
+| `TestSlowStation_costs`, and the other user of `checkCost` | Cases share the run without a fault |
+| `TestSeededBugsAreCaught` | It searches the same 300 seeds, from other starts |
+| The simulator | Another heap, and cached shares. The traces of 20 seeds are the same |
+| The tests of `internal/base/version` | They share one binary |
+| `TestLearnTakesAllOfFewWritersAndOfManyTheWanted` | It replaces a test of learning the newest 64 writers, which `62b5385d` had ended. Its counts are exact too |

@@ -3,7 +3,7 @@
 Two cores give 1,200 CPU-seconds, and with empty caches half of what is needed goes on compiling. All figures are from a
 shared machine, whose load inflates them. The modules and the system's packages were already there.
 
-**The budget was met once, and is now missed.** `make test` passes on two cores in 12 minutes, or in 16 with empty caches.
+**The budget was met once, and is now missed.** `make test` would take [50 to 60 minutes](#fifteen-minutes-is-out-of-reach) on two cores.
 
 ## Where the time went
 At `f5fb799`, one step after another with empty caches, in CPU-seconds: the binary 234, building staticcheck 47, vet 76,
@@ -64,3 +64,62 @@ runs. They execute 16,996 statements, and the package's other tests, which are s
 The two cores are busy 94% of the time, so only less work would help. Ten minutes needs about 250 CPU-seconds less, or 700 with empty caches. The next seven tests of the
 root package take about 200 under the race detector. They stay there, as four of them lose a builder or a sequencer, or collect while copies are outstanding, where a race is most likely.
 With empty caches, the next savings are staticcheck, which analyses every library, and compiling Parquet for the race detector, which `cmd` and `api` need.
+
+## Fifteen minutes is out of reach
+By `5e6d719c` the suite took 33 minutes on two cores, and the aim became 15, which is 1,800 CPU-seconds. At `84880ec3` each of
+about 1,730 tests was run in a process of its own, with `GOMAXPROCS=2`, under `perf`. The machine's 32 cores had a load of 85 to 185.
+
+| Part | CPU-seconds |
+|---|---|
+| Raced: `test/e2e` | 2,610 |
+| Raced: `test/attack`, `cmd/tidewater` and the others | 294, 164 and about 240 |
+| The simulator | 650 |
+| The tools, versions and installing, with the builds that they make | 750 |
+| `atlas`, and all other packages | 225 and about 400 |
+| In all, without the page, lint, compiling the tests, and the tests that are never raced | 5,300 |
+
+**The race detector bounds it, and not waiting.** `test/e2e/sync` takes 35 CPU-seconds without it and 222 with it, and that cost is
+spread over all the code. Simulated time saves only waiting, and peers that use real sockets can't run in a `synctest` bubble.
+Even with no race detector, about 2,500 would be left of the table. So 15 minutes needs fewer checks, and none was given up.
+
+One run on two cores, at `ef1ee432` with a warm cache and a load of 65 to 275, has no verdict: files were removed from the build cache
+under it. It had taken **25.5 minutes and 2,481 CPU-seconds** without seven of the eight packages of `test/e2e`, the large tests, or `test-rest`'s tests.
+By the table, all of it would take 50 to 60 minutes. The page's 144 tests took 949 s beside the other lanes. No run had a cold cache.
+
+| What was changed | What it had cost |
+|---|---|
+| The store remembers what it has read of saved metadata | Raced, `TestTopNodes/follow_the_vote` fell from 218 CPU-seconds to 90. A mutex profile was a tenth of the first figure |
+| The gauge's fixed task is not instrumented | 3% of the raced tests |
+| Tests name a commit's note, and don't search a folder of 300,000 | 4 s each, and 32 in all |
+| The simulator has its own heap, and works out each root's shares once | Seeds 1 to 20 fell from 6.6 s to 5.7, with the same traces |
+| It plays each rush without a fault once, and its mutants' hints are current | Up to a sixth of `TestSlowStation_costs`, which took 256 |
+| The tests of versions share one binary | Five links |
+
+| Tried on `test/e2e/sync`, raced, one run each | CPU-seconds |
+|---|---|
+| As it is | 222 |
+| `GOGC=400` | 217 |
+| Stacks that never shrink, and `MADV_FREE` | 220 |
+| The compressors and Ed25519 not instrumented. Not taken: races on their callers' buffers would go unseen | 193 |
+
+## Why raced tests failed on a busy machine
+**`TestTopNodes` never saw its checkpoint reach the head.** The first guess was a copier that had stopped. But the test takes 9 s
+without the detector. In race builds Pebble calls `debug.Stack` for each table that a read opens, and the runtime prints stacks under
+one lock for the whole process. That was 41% of the CPU while the copiers read the marks of thousands of tiny segments, each several times.
+With the store's memo it is 6% of the whole test. It then passed at a load of 70 and still failed at over 200, so it runs with the other large tests, two at a time.
+Scans still pay for those stacks, which are a fifth of `TestCollectedRoots`.
+
+**A repair of what is lost for good ended late,** for three reasons.
+
+| Cause | Change | Effect |
+|---|---|---|
+| The others' answers to an inventory set the clock back | `op.Aside` | With a timeout of 3 s it had taken 5.1 |
+| The rebuild waited again for commits that all had just denied | Once the timeout is spent, it takes their word | From 1.95 s to 1.2 at best, with a timeout of 1 |
+| Collections of garbage stalled the whole raced process | `GOGC=400` for `test/e2e` | The worst of 30 fell from 2.7 s to 1.5, at a load of 170. `GOMAXPROCS=8` made it 4.3 |
+
+**Leaves between stations came twice.** A source sent nothing until it had 256 KB. One that was slowed on purpose was taken for stalled, was
+asked three times, and caused a search of the fleet. It sends what it has every 250 ms, and is asked once.
+
+**Still open.** At a load of over 200, two cases of `TestCollectedRoots` ran out of their two minutes, beside `TestTopNodes`. In
+`TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` a station was benched as silent, and the large epoch
+was made again under another name. Its root was right. One raced run of `test/e2e/sync` in ten failed, and its output was not kept.
