@@ -96,6 +96,9 @@ func (m *Machine) Roots() []history.Root {
 	return roots
 }
 
+// Sequencing reports whether this station leads, and has an epoch in flight.
+func (m *Machine) Sequencing() bool { return m.sequencer.InFlight() }
+
 // Step takes an event, and returns what must be done, in order. Time must not go back.
 func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	if m.stepSequencer(now, event) || m.stepOwner(now, event) {
@@ -132,7 +135,9 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		}
 		m.tell(epoch.Up{Holds: m.holds, HoldsBy: m.holdsBy})
 	case epoch.Pulse:
-		m.tell(epoch.Up{Pulse: &e})
+		if m.tell(epoch.Up{Pulse: &e}); m.sequencer.Size() >= member.LargeFleet {
+			m.owner.Pulsed(now) // such a fleet's sequencer spends more on packets than on what they say
+		}
 	case epoch.Copying:
 		m.tell(epoch.Up{Copying: true})
 	case epoch.Upload:
@@ -258,9 +263,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.owner.Release(*e.Release)
 		m.forget(*e.Release)
 	case e.Uncopied != nil:
-		m.forget(e.Uncopied.Name)
-		m.uncopied = append(m.uncopied, *e.Uncopied)
-		m.uncopied = slices.Delete(m.uncopied, 0, max(len(m.uncopied)-epoch.MaxUncopied, 0))
+		m.remember(*e.Uncopied)
 	case e.Bench != nil:
 		m.setBench(*e.Bench)
 	case e.Lag != nil:
@@ -272,6 +275,14 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		if m.backup = e.Backup; len(e.Backup.Epochs) > 0 {
 			m.out.Do(epoch.Keep{Root: e.Backup.Base, From: e.From})
 		}
+	}
+}
+
+func (m *Machine) remember(u epoch.Uncopied) {
+	m.forget(u.Name)
+	if m.uncopied = append(m.uncopied, u); len(m.uncopied) > epoch.MaxUncopied {
+		i := max(slices.IndexFunc(m.uncopied, func(u epoch.Uncopied) bool { return u.Minor }), 0)
+		m.uncopied = slices.Delete(m.uncopied, i, i+1)
 	}
 }
 
