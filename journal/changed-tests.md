@@ -425,7 +425,7 @@ These await a second reader. [The reasons](make-test.md#fifteen-minutes-is-out-o
 | `TestTopNodes` | Its code is the same. It is raced with the large tests, two at a time, and also runs without the detector |
 | The other raced tests of `test/e2e` | They run with `GOGC=400` |
 | Every package | It counts as hung after an hour, and not 30 minutes |
-| `TestAStationsRepairOfWhatIsLostForGoodEndsInTime` | It has a second case, with a timeout of 3 s |
+| `TestAStationsRepairOfWhatIsLostForGoodEndsInTime` | It has a second case, with a timeout of 3 s. **It runs before the other tests of its process, and not beside them.** Its limit is the same |
 | Users of `clone` in `test/attack` and of `mergedFork`; `TestAStationWhoseWriterHasForkedCanSyncAfterCatchingUp` | They name the note that they had searched for, and it must still exist |
 | `TestSlowStation_costs`, and the other user of `checkCost` | Cases share the run without a fault |
 | `TestSeededBugsAreCaught` | It searches the same 300 seeds, from other starts |

@@ -117,9 +117,13 @@ Scans still pay for those stacks, which are a fifth of `TestCollectedRoots`.
 | The rebuild waited again for commits that all had just denied | Once the timeout is spent, it takes their word | From 1.95 s to 1.2 at best, with a timeout of 1 |
 | Collections of garbage stalled the whole raced process | `GOGC=400` for `test/e2e` | The worst of 30 fell from 2.7 s to 1.5, at a load of 170. `GOMAXPROCS=8` made it 4.3 |
 
+Even so it ended over 2 s after its timeout in the next raced run of its package, at a load of about 170. With no other tests in the
+process, 16 raced repairs took 1.10 to 1.17 s at a load of 110. So what is left seems to be those tests' stalls, and it runs before them.
+
 **Leaves between stations came twice.** A source sent nothing until it had 256 KB. One that was slowed on purpose was taken for stalled, was
 asked three times, and caused a search of the fleet. It sends what it has every 250 ms, and is asked once.
 
 **Still open.** At a load of over 200, two cases of `TestCollectedRoots` ran out of their two minutes, beside `TestTopNodes`. In
 `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` a station was benched as silent, and the large epoch
-was made again under another name. Its root was right. One raced run of `test/e2e/sync` in ten failed, and its output was not kept.
+was made again under another name. Its root was right. `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` once heard too few witnesses,
+probably as its one try was stalled. One raced run of `test/e2e/sync` in ten failed, and its output was not kept.

@@ -348,8 +348,8 @@ func TestOneWitnessCannotSayThatARootIsCollected(t *testing.T) {
 	Eventually(t, "three were enough", func() bool { return f.Stations[0].Core().Exchange.MostHaveCollected(Patient, root) })
 }
 
+// It runs before the parallel tests. Their peers share its process, and under the race detector stall all of that for seconds.
 func TestAStationsRepairOfWhatIsLostForGoodEndsInTime(t *testing.T) {
-	t.Parallel()
 	for _, timeout := range []time.Duration{time.Second, 3 * time.Second} {
 		t.Run(timeout.String(), func(t *testing.T) {
 			t.Parallel()
