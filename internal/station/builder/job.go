@@ -128,7 +128,7 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	in := newIntake(j.pulled, j.room)
 	var reached []byte
 	// The rows count only once their writer is closed, which sorts, and may spill. That
-	// leaves a sheet each time, so it is done after 1, 4, 16 ... blocks, and at the end.
+	// leaves a sheet each time, so it is done after 1, 2, 3, 5, 8 ... blocks, and at the end.
 	flush := func(done bool) error {
 		if err := errors.Join(j.scheduler.Do(ctx, true, in.close), in.close()); err != nil {
 			return err
@@ -144,16 +144,19 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
 			return errors.Join(err, flush(false))
 		}
-		var last []byte
-		if err := j.scheduler.Do(ctx, true, func() (err error) { last, err = in.add(m.Block); return err }); err != nil {
+		var added extsort.Block
+		if err := j.scheduler.Do(ctx, true, func() (err error) { added, err = in.add(m.Block); return err }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()
-		if reached = append(reached[:0], last...); blocks == due {
+		if added.Bytes < leastBlockBytes/2 {
+			continue // only the last is so short, and its rows count once the end has come
+		}
+		if reached = append(reached[:0], added.Last...); blocks >= due {
 			if err := flush(false); err != nil {
 				return err
 			}
-			in, due = newIntake(j.pulled, j.room), 4*due
+			in, due = newIntake(j.pulled, j.room), due+(due+1)/2
 		}
 	}
 }
