@@ -51,10 +51,19 @@ const (
 type layer struct {
 	chunks    rowMap
 	meta      map[string][]byte // nil for a deleted key
+	names     *nameOrder        // of meta
 	metaBytes int
 }
 
-func newLayer() layer { return layer{meta: map[string][]byte{}} }
+func newLayer() layer { return layer{meta: map[string][]byte{}, names: new(nameOrder)} }
+
+func (l *layer) setMeta(name string, value []byte) {
+	had := len(l.meta)
+	if l.meta[name] = value; len(l.meta) > had {
+		l.names.add(name)
+	}
+	l.metaBytes += len(name) + len(value)
+}
 
 // The index finds chunks and holds the current metadata. Changes gather in
 // memory, and reach the disk only once the records behind them are durable.
@@ -189,11 +198,12 @@ func (x *index) metaUnder(prefix, least string, most int) (found map[string][]by
 		found[string(k[1:])] = append([]byte{}, value...)
 		return true, nil
 	})
-	for _, meta := range []map[string][]byte{x.frozen.meta, x.recent.meta} {
-		for name, value := range meta {
-			if value == nil {
+	within := func(name string) bool { return strings.HasPrefix(name, prefix) && (rest == "" || name < rest) }
+	for _, l := range []*layer{&x.frozen, &x.recent} {
+		for _, name := range l.names.from(max(prefix, least), within) {
+			if value := l.meta[name]; value == nil {
 				delete(found, name)
-			} else if strings.HasPrefix(name, prefix) && name >= least && (rest == "" || name < rest) {
+			} else {
 				found[name] = bytes.Clone(value)
 			}
 		}
@@ -206,8 +216,7 @@ func (x *index) apply(changes []change) {
 	x.metaMu.Lock()
 	defer x.metaMu.Unlock()
 	for _, c := range changes {
-		x.recent.meta[c.name] = c.value
-		x.recent.metaBytes += len(c.name) + len(c.value)
+		x.recent.setMeta(c.name, c.value)
 	}
 	x.weighMeta()
 }
@@ -217,7 +226,7 @@ func (x *index) backlog() int { return int(x.chunksBehind.Load() + x.metaBehind.
 
 // weighMeta updates the metadata's part of the backlog. The caller holds metaMu.
 func (x *index) weighMeta() {
-	const entryBytes, metaWeight = 64, 8 // ScanMeta visits every name in memory, so keep them few
+	const entryBytes, metaWeight = 64, 8 // a name is also kept in order, so keep them few
 	x.metaBehind.Store(int64(metaWeight*(len(x.recent.meta)+len(x.frozen.meta)) + (x.recent.metaBytes+x.frozen.metaBytes)/entryBytes))
 }
 
@@ -241,8 +250,9 @@ func (x *index) freeze() {
 			for _, r := range x.recent.chunks.rows {
 				x.frozen.chunks.set(r.key, r.entry)
 			}
-			maps.Copy(x.frozen.meta, x.recent.meta)
-			x.frozen.metaBytes += x.recent.metaBytes
+			for name, value := range x.recent.meta {
+				x.frozen.setMeta(name, value)
+			}
 		}
 		x.recent = newLayer()
 	})
