@@ -17,12 +17,24 @@ func (db *DB) RunChunks(ctx context.Context, src chunk.Source, info history.Info
 	return runChunks(ctx, src, info, history.DecodeRun)
 }
 
+type runDecoder func(chunk.Chunk) (*history.Run, error)
+
 // ShelvedChunks is RunChunks for a run whose signature was checked when it was shelved here.
 func (db *DB) ShelvedChunks(ctx context.Context, info history.Info) ([]chunk.Hash, error) {
 	return runChunks(ctx, db.store, info, history.ParseRun)
 }
 
-func runChunks(ctx context.Context, src chunk.Source, info history.Info, decode func(chunk.Chunk) (*history.Run, error)) ([]chunk.Hash, error) {
+// HoldsShelved reports whether the store holds all of a shelved run's chunks.
+func (db *DB) HoldsShelved(ctx context.Context, info history.Info) bool {
+	chunks, err := db.ShelvedChunks(ctx, info)
+	return err == nil && db.holdsChunks(chunks)
+}
+
+func (db *DB) holdsChunks(chunks []chunk.Hash) bool {
+	return !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) })
+}
+
+func runChunks(ctx context.Context, src chunk.Source, info history.Info, decode runDecoder) ([]chunk.Hash, error) {
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return nil, err
@@ -36,8 +48,17 @@ func runChunks(ctx context.Context, src chunk.Source, info history.Info, decode 
 
 // SecureRun makes the store hold all of a run, and saves it from a collection under way.
 func (db *DB) SecureRun(ctx context.Context, info history.Info) error {
+	return db.secureRun(ctx, info, history.DecodeRun)
+}
+
+// secureChecked is SecureRun for a run whose signature has just been checked.
+func (db *DB) secureChecked(ctx context.Context, info history.Info) error {
+	return db.secureRun(ctx, info, history.ParseRun)
+}
+
+func (db *DB) secureRun(ctx context.Context, info history.Info, decode runDecoder) error {
 	src := db.reader.Source(info.Key())
-	chunks, err := db.RunChunks(ctx, src, info)
+	chunks, err := runChunks(ctx, src, info, decode)
 	for _, h := range chunks {
 		for held := false; err == nil && !held; {
 			if held, err = db.store.Renew(h); err == nil && !held {
@@ -52,7 +73,7 @@ func (db *DB) SecureRun(ctx context.Context, info history.Info) error {
 func (db *DB) RepairRuns(ctx context.Context) error {
 	failure := db.UseSpares(ctx, false)
 	err := db.runIndex.EachInParts(func(info history.Info) error {
-		if db.holdsRun(ctx, info) {
+		if db.HoldsShelved(ctx, info) {
 			return nil
 		}
 		if err := db.SecureRun(ctx, info); err != nil {

@@ -128,7 +128,7 @@ func (db *DB) runsFrom(w record.Writer, from uint64) ([]history.Info, error) {
 func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 	defer db.Work()()
 	for _, instalment := range history.Instalments(runs, history.InstalmentBytes) {
-		checked, err := db.checkRuns(fetch.ForKeeping(ctx), instalment, db.SecureRun)
+		checked, err := db.checkRuns(fetch.ForKeeping(ctx), instalment, db.secureChecked)
 		if err == nil {
 			err = db.ShelveChecked(new(chunk.Batch), checked)
 		}

@@ -126,7 +126,7 @@ func (db *DB) KeepSpares(ctx context.Context) error {
 // holdsRun reports whether the store has a run's chunk and blocks, as far as it knows without reading the blocks.
 func (db *DB) holdsRun(ctx context.Context, run history.Info) bool {
 	chunks, err := db.RunChunks(ctx, db.store, run)
-	return err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) })
+	return err == nil && db.holdsChunks(chunks)
 }
 
 // adopt lists runs that are in the store, and takes them on as a swap does, unless the head holds them.

@@ -59,7 +59,7 @@ func collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, e
 	defer unlock()
 	var spent []chunk.Hash
 	for _, info := range p.Unshelved {
-		chunks, _ := db.RunChunks(ctx, db.Store(), info) // those that can't be listed go when their grace ends
+		chunks, _ := db.ShelvedChunks(ctx, info) // those that can't be listed go when their grace ends
 		spent = append(spent, chunks...)
 	}
 	// Work that ended before now has written its notes, and mark will read them.

@@ -61,9 +61,14 @@ func Verify(atlas ID, credential []byte) (Member, error) {
 	if !ok {
 		return Member{}, fmt.Errorf("unreadable credential: %w", ErrStranger)
 	}
+	c := issued{atlas, string(credential)}
+	if verified.has(c) {
+		return m, nil
+	}
 	if !forGrant.verify(atlas, credential[:termsSize], credential[termsSize:grantSize]) ||
 		!forMember.verify(m.Invite, credential[:certifiedSize], credential[certifiedSize:]) {
 		return Member{}, fmt.Errorf("peer %s is %w (%s)", m.ID, ErrStranger, atlas)
 	}
+	verified.add(c)
 	return m, nil
 }
