@@ -130,9 +130,12 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		pause = func() {} // a full disk would cost calls more
 	}
 	c := &cu.collector
-	if placement := cu.roster().Placement(); c.times == nil || c.placement != placement {
-		c.times, c.placement = new(chunk.Expiries), placement
-		c.logs = keptLogs{partial: map[chunk.Hash]bool{}}
+	if c.times == nil {
+		c.times, c.logs = new(chunk.Expiries), keptLogs{partial: map[chunk.Hash]bool{}}
+	}
+	if placement := cu.roster().Placement(); c.placement != placement {
+		c.times.Forget(forGood) // a whole log is kept whoever its custodians are
+		c.placement, c.logs.sums = placement, nil
 	}
 	r, err := cu.release(ctx, inv, grace, inv.busySince.Add(-retention).Unix(), pause)
 	if err != nil {

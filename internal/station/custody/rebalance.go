@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,13 +61,7 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
 		return a, nil
 	}
-	vouches := cu.voucher(ctx, time.Now().Add(vouchTime))
-	for i, h := range req.Segments {
-		isOwn := i >= len(req.Anchors) || cu.roster().Keeps(cu.self, req.Anchors[i])
-		if isOwn && cu.HoldsWhole(h) && cu.canRead(ctx, h) && (i >= len(req.Read) || !req.Read[i] || vouches(h)) {
-			a.Segments = append(a.Segments, i)
-		}
-	}
+	a.Segments = cu.heldSegments(ctx, req)
 	a.Root = !req.Root.IsZero() && cu.holdsTop(ctx, req.Root)
 	inInbox := map[history.Tip]bool{}
 	if req.InInbox {
@@ -83,7 +78,7 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 	if err != nil {
 		return a, err
 	}
-	lacks := func(p history.Part) bool { return !cu.HoldsRun(ctx, p.Info) }
+	lacks := func(p history.Part) bool { return !cu.db.HoldsShelved(ctx, p.Info) }
 	for i, c := range req.Runs {
 		if req.InInbox && !inInbox[c.Tip] {
 			continue
@@ -93,6 +88,25 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		}
 	}
 	return a, cu.store.Sync() // a mark is visible before it is durable
+}
+
+// heldSegments returns the positions of those of a request's segments that count.
+func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest) (held []int) {
+	anchors, positions := make([]member.KeyHash, len(req.Segments)), make([]int, len(req.Segments))
+	copy(anchors, req.Anchors)
+	for i := range positions {
+		positions[i] = i
+	}
+	slices.SortFunc(positions, func(a, b int) int { return cmp.Compare(anchors[a], anchors[b]) })
+	vouches := cu.voucher(ctx, time.Now().Add(vouchTime))
+	for _, i := range positions {
+		h, isOwn := req.Segments[i], i >= len(req.Anchors) || cu.roster().Keeps(cu.self, anchors[i])
+		if isOwn && cu.HoldsWhole(h) && cu.canRead(ctx, h) && (i >= len(req.Read) || !req.Read[i] || vouches(h, anchors[i])) {
+			held = append(held, i)
+		}
+	}
+	slices.Sort(held)
+	return held
 }
 
 // writerRuns is some runs of one writer, in the order of their last commits.

@@ -1,10 +1,15 @@
 package custody
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -15,7 +20,8 @@ import (
 const (
 	// vouchTime is how long one request has segments read. The rest are read afterwards, for the next request.
 	vouchTime = holdsTimeout / 4
-	// maxReadNodes bounds the inner nodes that are remembered as read. The versions of a segment share most of them.
+	// maxReadNodes bounds the nodes that are remembered as read. The versions of a segment share most of theirs, and
+	// so are read one after another.
 	maxReadNodes = 1 << 16
 )
 
@@ -24,25 +30,25 @@ type vouched struct {
 	segments hashSet
 
 	mu   sync.Mutex
-	rest map[chunk.Hash]bool // that requests had no time for
+	rest map[chunk.Hash]member.KeyHash // that requests had no time for, with their anchors
 }
 
 // voucher returns a function that reports whether all of a marked segment has been read, and was right. Until the deadline it reads it if need be.
-func (cu *Custodian) voucher(ctx context.Context, deadline time.Time) func(segment chunk.Hash) bool {
+func (cu *Custodian) voucher(ctx context.Context, deadline time.Time) func(segment chunk.Hash, anchor member.KeyHash) bool {
 	v, pause, read := &cu.vouched, cu.pacer(ctx), map[chunk.Hash]bool{}
-	return func(segment chunk.Hash) bool {
+	return func(segment chunk.Hash, anchor member.KeyHash) bool {
 		if v.segments.has(segment) {
 			return true
 		} else if time.Now().After(deadline) {
-			v.putOff(segment)
+			v.putOff(segment, anchor)
 			signal(cu.arrivals.woken)
 			return false
 		}
 		unread := func(sub prolly.Subtree) bool { return !read[sub.Hash] }
 		err := prolly.Walk(ctx, cu.store, []prolly.Subtree{{Hash: segment}}, nil, unread, func(sub prolly.Subtree, _ *prolly.Node) error {
-			if pause(); sub.Kind != prolly.Leaf {
-				read[sub.Hash] = true
-			}
+			runtime.Gosched() // see walkPacer
+			pause()
+			read[sub.Hash] = true
 			return nil
 		})
 		if err != nil || len(read) > maxReadNodes {
@@ -55,13 +61,13 @@ func (cu *Custodian) voucher(ctx context.Context, deadline time.Time) func(segme
 	}
 }
 
-func (v *vouched) putOff(segment chunk.Hash) {
+func (v *vouched) putOff(segment chunk.Hash, anchor member.KeyHash) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.rest == nil {
-		v.rest = map[chunk.Hash]bool{}
+		v.rest = map[chunk.Hash]member.KeyHash{}
 	}
-	v.rest[segment] = true
+	v.rest[segment] = anchor
 }
 
 func (cu *Custodian) vouchForRest(ctx context.Context) {
@@ -71,9 +77,9 @@ func (cu *Custodian) vouchForRest(ctx context.Context) {
 	v.rest = nil
 	v.mu.Unlock()
 	vouch := cu.voucher(ctx, time.Now().Add(fullInterval))
-	for segment := range rest {
+	for _, segment := range slices.SortedFunc(maps.Keys(rest), func(a, b chunk.Hash) int { return cmp.Compare(rest[a], rest[b]) }) {
 		if cu.checkSuspects(ctx); ctx.Err() == nil && cu.HoldsWhole(segment) {
-			vouch(segment)
+			vouch(segment, rest[segment])
 		}
 	}
 }
