@@ -96,6 +96,9 @@ func (m *Machine) Roots() []history.Root {
 	return roots
 }
 
+// Sequencing reports whether this station leads, and has an epoch in flight.
+func (m *Machine) Sequencing() bool { return m.sequencer.InFlight() }
+
 // Step takes an event, and returns what must be done, in order. Time must not go back.
 func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	if m.stepSequencer(now, event) || m.stepOwner(now, event) {
@@ -132,7 +135,9 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		}
 		m.tell(epoch.Up{Holds: m.holds, HoldsBy: m.holdsBy})
 	case epoch.Pulse:
-		m.tell(epoch.Up{Pulse: &e})
+		if m.tell(epoch.Up{Pulse: &e}); m.sequencer.Size() >= member.LargeFleet {
+			m.owner.Pulsed(now) // such a fleet's sequencer spends more on packets than on what they say
+		}
 	case epoch.Copying:
 		m.tell(epoch.Up{Copying: true})
 	case epoch.Upload:
