@@ -90,7 +90,7 @@ func (s *Station) servingCalls() bool {
 
 // working leaves out calls that are uploading or waiting, which take little of the station.
 func (s *Station) working() bool {
-	return s.computing() || peers.Serving(s.x, "walk")
+	return s.computing() || s.x.ServesAwaitedWalk()
 }
 
 func (s *Station) computing() bool {

@@ -71,7 +71,7 @@ func mutants() []mutant {
 		{"skip-copies", []edit{{"tidewater/internal/station/custody/copier.go",
 			"roots []newRoot) (done bool) {", "roots []newRoot) (done bool) { if true { return true };",
 		}, {"tidewater/internal/station/custody/repair.go",
-			"if p.keepsSegment(sub.Anchor) && !p.HoldsWhole(sub.Hash) {", "if false {",
+			"if p.keepsSegment(sub.Anchor) && !p.foundWhole(sub.Hash) {", "if false {",
 		}}, "window-full", []judge.Promise{judge.Available}},
 		{"skip-signature", []edit{{"tidewater/internal/model/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",

@@ -47,6 +47,8 @@ type Exchange struct {
 	// Pacer is nil likewise. It returns a function that one walk of upkeep calls for each node, and that gives way to calls.
 	Pacer atomic.Pointer[func(context.Context) (pause func())]
 
+	awaitedWalks atomic.Int64 // see ServesAwaitedWalk
+
 	library   Library
 	parcels   parcelCache
 	packers   packers

@@ -351,6 +351,10 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if err := s.Recv(&req); err != nil {
 		return err
 	}
+	if !req.Upkeep {
+		x.awaitedWalks.Add(1)
+		defer x.awaitedWalks.Add(-1)
+	}
 	var out *batchSender
 	if req.Batched {
 		out = newBatchSender(ctx, s)
@@ -376,6 +380,10 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	}
 	return failure
 }
+
+// ServesAwaitedWalk reports whether this peer is serving a walk that is not another station's upkeep.
+// Stations that refill from each other must not all give way to each other.
+func (x *Exchange) ServesAwaitedWalk() bool { return x.awaitedWalks.Load() > 0 }
 
 // servePiece sends through out, unless that is nil. lacks says why chunks that were to be gathered are marked as lacking.
 func (x *Exchange) servePiece(ctx context.Context, s *link.Stream, out *batchSender, req walkRequest) (lacks, err error) {

@@ -153,10 +153,10 @@ func TestVoucher(t *testing.T) {
 		t.Fatal(err)
 	}
 	late := cu.voucher(t.Context(), time.Time{})
-	if late(whole.Hash) || late(part.Hash) {
+	if late(whole.Hash, 0) || late(part.Hash, 0) {
 		t.Error("a request that had no time left vouched for an unread segment")
 	}
-	if cu.vouchForRest(t.Context()); !late(whole.Hash) || late(part.Hash) || cu.state.due != thorough {
+	if cu.vouchForRest(t.Context()); !late(whole.Hash, 0) || late(part.Hash, 0) || cu.state.due != thorough {
 		t.Error("the segments were not read for the next request, or the incomplete one passed")
 	}
 }

@@ -27,6 +27,12 @@ func (s *hashSet) remove(h chunk.Hash) {
 	delete(s.hashes, h)
 }
 
+func (s *hashSet) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hashes = nil
+}
+
 func (s *hashSet) has(h chunk.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -55,6 +55,7 @@ type pass struct {
 	placement member.Placement
 	vain      atomic.Int32 // searches that have failed
 	sawTo     func()       // unless it is nil, hears of each root that leaves the queue
+	marked    hashSet      // see foundWhole
 
 	attemptsMu sync.Mutex // for roots that are seen to side by side
 	attempts   *attempts  // of the repair that it is part of
@@ -127,6 +128,7 @@ func (p *pass) run(ctx context.Context) error {
 			return err
 		}
 		c.forgetSeen() // the heads are checked again, by the marks that are left
+		p.marked.clear()
 	}
 	failure := p.repairHeads(ctx)
 	fetching := ctx
@@ -303,7 +305,7 @@ func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash)
 		if sub.Anchor == nil {
 			return !p.state.seen.has(sub.Hash) && (sub.Kind != prolly.Leaf || !p.store.Has(sub.Hash))
 		}
-		if p.keepsSegment(sub.Anchor) && !p.HoldsWhole(sub.Hash) {
+		if p.keepsSegment(sub.Anchor) && !p.foundWhole(sub.Hash) {
 			l.segments, l.parents[sub.Hash] = append(l.segments, sub), l.walked[len(l.walked)-1]
 		}
 		return false
@@ -319,6 +321,21 @@ func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash)
 	})
 	p.metrics.walked.Add(float64(len(l.walked)))
 	return l, err
+}
+
+// foundWhole is HoldsWhole, but remembers a mark for the rest of the pass, as seen does for the nodes above it.
+// The versions of a top node list mostly the same segments, and each look-up may read the disk.
+func (p *pass) foundWhole(segment chunk.Hash) bool {
+	if p.marked.has(segment) {
+		return true
+	} else if !p.HoldsWhole(segment) {
+		return false
+	}
+	if p.marked.len() >= maxSeen {
+		p.marked.clear()
+	}
+	p.marked.add(segment)
+	return true
 }
 
 // noteWhole adds to seen the nodes of a finished walk that are above none of the segments which are still lacking.
@@ -391,7 +408,7 @@ func (p *pass) fetchOnce(ctx context.Context, root chunk.Hash, segments []prolly
 		p.mu.Unlock()
 	}
 	for i, seg := range segments {
-		if <-tries[i].ended; !p.HoldsWhole(seg.Hash) {
+		if <-tries[i].ended; !p.foundWhole(seg.Hash) {
 			lacking, failure = append(lacking, seg), cmp.Or(failure, tries[i].failure, errUnmarked)
 		}
 	}
