@@ -160,3 +160,25 @@ func TestVoucher(t *testing.T) {
 		t.Error("the segments were not read for the next request, or the incomplete one passed")
 	}
 }
+
+func TestVoucherReadsWhatVersionsShareOnce(t *testing.T) {
+	const leaves = 20
+	cu := custodianWithStore(t)
+	put := func(c chunk.Chunk) chunk.Hash {
+		if err := cu.store.Put(c, chunk.Chunk{}); err != nil {
+			t.Fatal(err)
+		}
+		return c.Hash
+	}
+	vouch, refs := cu.voucher(t.Context(), time.Now().Add(time.Hour)), []prolly.Ref{}
+	for i := range leaves { // each version has one more leaf
+		key := []byte{'x', byte(i)}
+		refs = append(refs, prolly.Ref{Key: key, Hash: put(prolly.EncodeLeaf([][]byte{key}, [][]byte{{0}})), Count: 1})
+		if i > 0 && !vouch(put(prolly.EncodeInner(1, refs)), 0) {
+			t.Fatalf("version %d was not vouched for", i)
+		}
+	}
+	if read := cu.store.Stats().ChunksRead; read != 2*leaves-1 {
+		t.Errorf("%d reads of %d nodes", read, 2*leaves-1)
+	}
+}

@@ -44,9 +44,9 @@ func (cu *Custodian) unixMilli(t time.Time) int64 {
 	return cu.opened.UnixMilli() + t.Sub(cu.opened).Milliseconds()
 }
 
-// eachWhole calls f with every marked segment, and when it was last marked.
+// eachWhole calls f with every marked segment, and when it was last marked. It may miss one that is marked meanwhile.
 func (cu *Custodian) eachWhole(f func(segment chunk.Hash, unixMilli int64) error) error {
-	return cu.store.ScanMeta(wholePrefix, func(key string, value []byte) error {
+	return cu.store.ScanMetaInPages(wholePrefix, "", func(key string, value []byte) error {
 		h, err := chunk.ParseHash(strings.TrimPrefix(key, wholePrefix))
 		if err != nil {
 			return err

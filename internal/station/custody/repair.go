@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -42,6 +43,8 @@ const (
 	olderTurn = 2 * time.Second
 	// maxSeen bounds the memory of passes. Forgetting costs one more walk of a top tree.
 	maxSeen = 1 << 18
+	// maxMarked bounds the marks that one pass remembers, to about 35 MB.
+	maxMarked = 1 << 19
 )
 
 // A pass is one repair pass over this station's share.
@@ -129,6 +132,9 @@ func (p *pass) run(ctx context.Context) error {
 		}
 		c.forgetSeen() // the heads are checked again, by the marks that are left
 		p.marked.clear()
+	}
+	if p.depth > quick {
+		p.readMarks()
 	}
 	failure := p.repairHeads(ctx)
 	fetching := ctx
@@ -328,14 +334,24 @@ func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash)
 func (p *pass) foundWhole(segment chunk.Hash) bool {
 	if p.marked.has(segment) {
 		return true
-	} else if !p.HoldsWhole(segment) {
+	} else if !p.store.Has(segment) || !p.HoldsWhole(segment) {
 		return false
 	}
-	if p.marked.len() >= maxSeen {
+	if p.marked.len() >= maxMarked {
 		p.marked.clear()
 	}
 	p.marked.add(segment)
 	return true
+}
+
+// readMarks tells foundWhole of as many marks as it has room for. Reading them in order costs a fraction of looking them up.
+func (p *pass) readMarks() {
+	_ = p.eachWhole(func(segment chunk.Hash, _ int64) error { // the rest are looked up
+		if p.marked.add(segment); p.marked.len() >= maxMarked/2 {
+			return io.EOF
+		}
+		return nil
+	})
 }
 
 // noteWhole adds to seen the nodes of a finished walk that are above none of the segments which are still lacking.
