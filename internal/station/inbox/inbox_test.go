@@ -64,3 +64,15 @@ func TestARunIsInHandOnlyWhileItsRequestGetsSomewhere(t *testing.T) {
 	second()
 	want("with none")
 }
+
+func TestARelayNamesTheTakerUnlessItsSenderHasTheRunInHand(t *testing.T) {
+	var ib Inbox
+	runs, taker := []history.Info{runOf(1)}, member.ID{7}
+	if ib.noteTakers(map[chunk.Hash]member.ID{runs[0].Hash: taker}); ib.takerOf(runs) != taker {
+		t.Errorf("a holder names %s", ib.takerOf(runs))
+	}
+	defer ib.Begin(runs)()
+	if got := ib.takerOf(runs); !got.IsZero() {
+		t.Errorf("a holder that has taken the run over names %s", got)
+	}
+}

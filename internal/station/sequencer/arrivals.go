@@ -97,7 +97,7 @@ func (s *Sequencer) awaitsUploads() bool {
 	perStation := min(queued+s.editsDue(oldest.came+longest), s.largeEdits()) / uint64(max(s.Size(), 1))
 	worth := min(longest, time.Duration(perStation)*cmp.Or(s.pace, firstPace)*2/3)
 	until := oldest.came + worth
-	s.waiting = queued < s.largeEdits() && oldest.company == 0 && (s.now < until && s.editsDue(until) > 0 || s.awaitsLast(worth))
+	s.waiting = queued < s.largeEdits() && oldest.company == 0 && (s.now < until && s.editsDue(until) > 0 || s.awaitsLast(until, worth))
 	if s.lookAt = s.now + 2*epoch.TickInterval; !s.waiting {
 		s.lastBy = 0
 	}
@@ -105,8 +105,12 @@ func (s *Sequencer) awaitsUploads() bool {
 }
 
 // awaitsLast reports whether the second wait would take some uploads, and leave none that ends soon after it.
-func (s *Sequencer) awaitsLast(worth time.Duration) bool {
-	s.lastBy = cmp.Or(s.lastBy, s.now+min(worth, lastWait))
+// A first wait that has begun is counted in full.
+func (s *Sequencer) awaitsLast(firstBy epoch.Time, worth time.Duration) bool {
+	if !s.waiting || firstBy < s.now {
+		firstBy = s.now
+	}
+	s.lastBy = cmp.Or(s.lastBy, firstBy+min(worth, lastWait))
 	due := s.editsDue(s.lastBy)
 	return s.now < s.lastBy && due > 0 && due == s.editsDue(s.lastBy+burstGap)
 }
