@@ -266,15 +266,37 @@ func (r *rogue) relayChunks(run signed) { r.relayWith(run.chunks, nil) }
 
 func (r *rogue) relayWith(chunks []chunk.Chunk, run *history.Info) {
 	for _, at := range r.f.stations {
-		s := must(r.Node.Open(patient, at.target(), link.Method{Name: "relay"}))
-		for _, c := range chunks {
-			check(r.f.t, s.Queue(map[int]any{1: c.Data}))
-		}
-		if run != nil {
-			check(r.f.t, s.Queue(map[int]any{2: run}))
-		}
-		check(r.f.t, errors.Join(s.CloseSend(), swallow(patient, s), s.Close()))
+		r.relayTo(at.target(), chunks, run)
 	}
+}
+
+func (r *rogue) relayTo(to link.Target, chunks []chunk.Chunk, run *history.Info) {
+	s := must(r.Node.Open(patient, to, link.Method{Name: "relay"}))
+	for _, c := range chunks {
+		check(r.f.t, s.Queue(map[int]any{1: c.Data}))
+	}
+	if run != nil {
+		check(r.f.t, s.Queue(map[int]any{2: run}))
+	}
+	check(r.f.t, errors.Join(s.CloseSend(), swallow(patient, s), s.Close()))
+}
+
+func TestACustodianThatGotARunFromAnotherHolderAsksItsTaker(t *testing.T) {
+	f := newFleet(t, 5)
+	taker := f.enlist()
+	run := taker.start(taker.empty, "waiting")
+	custodians := func() []member.ID { return taker.Rosters.Roster().Custodians(run.Key()) }
+	for slices.Contains(custodians(), taker.Self.ID()) {
+		run = taker.start(taker.empty, "waiting")
+	}
+	first := custodians()[0]
+	var asked atomic.Bool
+	link.HandleCall(taker.Node, link.Method{Name: "in-hand"}, func(_ context.Context, from member.Member, w []record.Writer) ([]record.Writer, error) {
+		asked.CompareAndSwap(false, from.ID != first)
+		return w, nil
+	})
+	taker.relayTo(link.Target{ID: first}, run.chunks, &run.Info)
+	eventually(t, "another custodian asked the taker", asked.Load)
 }
 
 // heldOffer offers a run whose sorted edits the rogue says that it holds.

@@ -44,6 +44,7 @@ import (
 //	restart ab                gives them new streams, on which they list no jobs
 //	distrust ab               marks them as having held up an earlier epoch
 //	slow a                    benches a station for its processor
+//	bench a                   has it on the bench when work is given out
 //	still                     shows whether it only waits for old segments
 //	locations                 shows where readers would be told to look
 func TestScenarios(t *testing.T) {
@@ -53,7 +54,7 @@ func TestScenarios(t *testing.T) {
 type world struct {
 	*scenario.Script
 	scenario.Roster
-	down, spared, suspected, stalled []member.ID
+	down, spared, suspected, stalled, benched []member.ID
 
 	builders  map[chunk.Hash]assembler.Builder
 	remade    epoch.Time
@@ -70,7 +71,6 @@ type world struct {
 
 func (w *world) Up(id member.ID) bool                { return !slices.Contains(w.down, id) }
 func (w *world) Spared(id member.ID) bool            { return slices.Contains(w.spared, id) }
-func (w *world) Benched(member.ID) epoch.Slowness    { return 0 }
 func (w *world) Speed(member.ID) float64             { return 1 }
 func (w *world) Suspected(id member.ID) bool         { return slices.Contains(w.suspected, id) }
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
@@ -81,6 +81,13 @@ func (w *world) Size() int                 { return len(w.Roster) }
 func (w *world) Stalled(id member.ID)      { w.stalled = append(w.stalled, id) }
 func (w *world) Repairing() bool           { return w.repairing }
 func (w *world) Remade(bool) epoch.Time    { return w.remade }
+
+func (w *world) Benched(id member.ID) epoch.Slowness {
+	if slices.Contains(w.benched, id) {
+		return epoch.SlowProcessor
+	}
+	return 0
+}
 
 func (w *world) Moved(id member.ID) epoch.Time {
 	if slices.Contains(w.busy, id) {
@@ -122,6 +129,8 @@ func (w *world) Do(c scenario.Command) bool {
 	case "uncopied":
 		anchor, builder, _ := strings.Cut(c[1], "@")
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
+	case "bench":
+		w.benched = scenario.IDs(c[1])
 	case "slow":
 		w.assembler.Benched(w.Now, c.Station(1), epoch.SlowProcessor)
 	case "busy":
@@ -252,7 +261,7 @@ func (w *world) divided(words []string) epoch.Divided {
 			tasks[0].Old = []prolly.Subtree{segment(old, "old")}
 		}
 		e.Tasks.Add(tasks[0])
-		e.Weights = append(e.Weights, usualRows*int(cmp.Or(scenario.Number(weight), 1)))
+		e.Weights = append(e.Weights, usualRows*int(scenario.Number(cmp.Or(weight, "1"))))
 		for i, in := range w.divide.Inputs {
 			if in.Rows.Held() && strings.HasPrefix(w.labels[in.Rows.Name], needs) {
 				e.Touches[i].Set(t)
