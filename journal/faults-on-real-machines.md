@@ -16,6 +16,10 @@ core. A station counted that as time denied to it, and was compared with a media
 The two were not tried apart. The next trial on 26 machines benched no sound station, and one at a tenth of its speed after 2 s.
 On 250, stations were benched for their processors 11 times, from the joins through a load and a burst, and the logs can't say which were really slow. One of those cost
 an epoch about 6 s, as its finished share of 734 rows was done again by stations that fetched for up to 9 s. Such small shares stay.
+In the next burst four were benched within 21 s, and the indexes took 45 s in place of 29. So among hundreds a slow processor must last 3.1 s, not 1.1.
+A real one then adds 4.0 simulated seconds, not 1.7. That has not been tried on those machines.
+
+One of them deadlocked in its store, and was not benched for three minutes, as its pulses went on. A station whose store keeps a lookup waiting for 8 s sends none.
 
 Reading the code showed a second risk: at 300 ms, one connection in slow start looks like a thin link to an idle receiver.
 

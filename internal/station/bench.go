@@ -9,9 +9,13 @@ import (
 	"tidewater/internal/station/gauge"
 )
 
-// sendPulses keeps the machine told of how fast this station is.
+// sendPulses keeps the machine told of how fast this station is. One whose store hangs sends none, and so is benched as silent.
 func (d *driver) sendPulses(ctx context.Context) {
-	gauge.Run(ctx, d.x.Node, d.store, func(p epoch.Pulse) { d.step(p) })
+	gauge.Run(ctx, d.x.Node, d.store, func(p epoch.Pulse) {
+		if !d.disk.stuck() {
+			d.step(p)
+		}
+	})
 }
 
 // setBench has all parts of the station turn to the benched ones last.

@@ -30,9 +30,16 @@ var errMisreads = errors.New("its disk fails reads, so what it wrote might not b
 // A diskWatch finds out whether a store takes writes, and can read them. Only a write can show that
 // a disk gives errors, so it makes one, but only after something has failed.
 type diskWatch struct {
-	doubted  atomic.Bool
-	probing  atomic.Bool
-	probedAt atomic.Pointer[time.Time]
+	doubted    atomic.Bool
+	probing    atomic.Bool
+	probedAt   atomic.Pointer[time.Time]
+	checkBegan atomic.Pointer[time.Time] // nil between checks
+}
+
+// stuck reports whether the store has long kept a check waiting.
+func (w *diskWatch) stuck() bool {
+	began := w.checkBegan.Load()
+	return began != nil && time.Since(*began) > hungAfter
 }
 
 // probe syncs the store in the background, unless that is under way or was done a moment ago.
@@ -57,6 +64,9 @@ func (w *diskWatch) hangs(slack time.Duration) bool {
 func (w *diskWatch) doubt() { w.doubted.Store(true) }
 
 func (w *diskWatch) check(store *chunk.Store) error {
+	w.checkBegan.Store(new(time.Now()))
+	defer w.checkBegan.Store(nil)
+	store.Has(chunk.Hash{}) // which waits whenever every read and write would
 	if store.Misreads() {
 		return errMisreads
 	}

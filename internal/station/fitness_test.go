@@ -5,16 +5,18 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/store/chunk"
 )
 
-// A failingDisk can be made to have no room, or to give errors when a file is synced.
+// A failingDisk can be made to have no room, or to hang or give errors when a file is synced.
 type failingDisk struct {
 	vfs.FS
-	full, broken atomic.Bool
+	full, broken, hung atomic.Bool
 }
 
 func (d *failingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -42,6 +44,9 @@ type failingFile struct {
 func (f failingFile) Sync() error { return f.SyncData() }
 
 func (f failingFile) SyncData() error {
+	for f.disk.hung.Load() {
+		time.Sleep(time.Second)
+	}
 	if f.disk.broken.Load() {
 		return syscall.EIO
 	}
@@ -74,4 +79,25 @@ func TestAStationFindsOutThatItCannotWriteAndThatItCanAgain(t *testing.T) {
 	expect(syscall.EIO)
 	disk.broken.Store(false)
 	expect(nil)
+}
+
+func TestDiskWatch_stuckWhileTheStoreHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &failingDisk{FS: vfs.NewMem()}
+		store, err := chunk.Open("store", chunk.Options{FS: disk})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		var w diskWatch
+		disk.hung.Store(true)
+		w.doubt()
+		go w.check(store)
+		for i, want := range []bool{false, true, false} {
+			disk.hung.Store(i < 2)
+			if time.Sleep(hungAfter * 2 / 3); w.stuck() != want {
+				t.Errorf("at look %d, stuck is not %v", i, want)
+			}
+		}
+	})
 }

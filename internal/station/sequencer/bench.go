@@ -23,6 +23,9 @@ const (
 	benchAfter = 2*epoch.PulseInterval + epoch.TickInterval
 	// abdicateAfter is the same for the sequencer itself, which costs more to replace.
 	abdicateAfter = benchAfter + 2*epoch.PulseInterval
+	// A slow processor must last processorAfter in a large fleet. Among hundreds, some are always starved for a moment,
+	// and doing one's work again holds up an epoch for longer than this.
+	processorAfter = benchAfter + 4*epoch.PulseInterval
 	// seatTime is about as long as a large epoch takes.
 	seatTime = 30 * time.Second
 	// A station that was silent returns after briefRest without a symptom. A slow one may show none while it is idle,
@@ -162,7 +165,9 @@ func (s *Sequencer) benchWorst(stations []*station) {
 }
 
 func (s *Sequencer) isDue(st *station) bool {
-	if st.id != s.self {
+	if st.symptom == epoch.SlowProcessor && s.Size() >= member.LargeFleet && st.starved < processorAfter {
+		return false
+	} else if st.id != s.self {
 		return st.symptom == epoch.Silent || st.symptom != 0 && st.ailing >= benchAfter
 	}
 	couldLead := func(other *station) bool {

@@ -43,6 +43,7 @@ type pace struct {
 
 	symptom epoch.Slowness // at the last tick
 	ailing  time.Duration  // for about how long it has had one
+	starved time.Duration  // and a slow processor
 }
 
 func (p *pace) noteHeard() { p.gap, p.quiet = max(p.gap, p.quiet), 0 }
@@ -100,6 +101,11 @@ func (s *Sequencer) noteSymptoms(stations []*station) {
 	thin := s.thinLinks(stations)
 	for _, st := range stations {
 		st.quiet, st.gap = st.quiet+epoch.TickInterval, max(st.gap-epoch.TickInterval/gapMemory, 0)
+		if st.pulse.Speed < s.usual.speed {
+			st.starved = min(st.starved+epoch.TickInterval, processorAfter)
+		} else {
+			st.starved = max(st.starved-epoch.TickInterval, 0)
+		}
 		switch {
 		case st.quiet > s.usual.silence && st.id != s.self:
 			st.symptom = epoch.Silent

@@ -87,3 +87,19 @@ func pulsingFleet(stations byte) *Sequencer {
 	}
 	return s
 }
+
+func TestSymptoms_slowProcessorMustLastAmongHundreds(t *testing.T) {
+	s := pulsingFleet(member.LargeFleet)
+	slow := s.listed()[0]
+	slow.pulse.Speed = 10
+	for ; slow.benched == 0 && s.now < seatTime; s.now += epoch.TickInterval {
+		s.noteSymptoms(s.listed())
+		s.benchWorst(s.listed())
+		for _, st := range s.listed() {
+			st.noteHeard()
+		}
+	}
+	if s.now != processorAfter {
+		t.Errorf("it was benched after %v", s.now)
+	}
+}
