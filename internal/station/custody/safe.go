@@ -35,7 +35,7 @@ type keepsRequest struct {
 	Records Records      // the asker's
 	Take    []listedRoot // to be retained from now on
 	Roots   []chunk.Hash
-	Tops    bool            // asks which of Roots it has with their logs and top trees, for which it may walk those
+	Tops    bool            `cbor:",omitempty"` // asks which of Roots it has with their logs and top trees, for which it may walk those
 	Commits *history.Root   // asks after the station's share of this root's commits
 	Aliases []history.Alias `cbor:",omitempty"` // to be kept for a station that retires
 	// LogsUnder asks how many logs of collected roots the station has yet to look for under this roster.
