@@ -48,7 +48,7 @@ A lone survey call took 19.0 s in place of 26.5.
 
 ## Thirty minutes of calls
 The runs above have two bursts. With 30, on 26 such stations at `ae81499`, **the backlog and the lag both grew**: from no call without a root at a minute's end to 30,
-and from a lag of 49 s to 118. All 348 answers were right. [docs/scale.md](../docs/scale.md#ten-calls-a-minute-for-30-minutes) has the figures. It is one run, and no profile of the CPU was taken, so the cause is not proved.
+and from a lag of 49 s to 118. All 348 answers were right. [Another page](earlier-figures.md#ten-calls-a-minute-for-30-minutes) has the figures. It is one run, and no profile of the CPU was taken, so the cause is not proved.
 
 - **There was little slack to begin with.** The machines were idle for 35% of the first five minutes, and 22 to 30% after that. A station's CPU stayed at 19 to 22 s a minute, and it sent 180 to 210 MB.
 - **Work was also put off past the end.** The mean station used 664 s of CPU during the calls, and 220 s in the six minutes after them. Most of that came after the copies were made, and is probably their checks.

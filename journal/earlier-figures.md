@@ -323,9 +323,93 @@ of 2. Scattered edits cost more with size until each has leaves of its own: at 1
   push 5% larger (`scattered`), so there is none.
 - Against Hyperbee2, at `39a7b3c` and a load of 10 to 24, the ratios were 6.8 to 8.6, and Tidewater received 0.9 MB less than at `5443211`.
 
+## Many machines, with copies in the background
+These runs had three copies, [the same machines](../docs/scale.md#the-machines), and the scenario's earlier phases and targets.
+
+### One burst on 26 stations
+Ten large calls in ten seconds, on 20 million records. The five runs are of successive builds [that make copies in the background](background-copies.md#measurements), so they are not repeats. The first is `bb1ca55`, and the others' commits were not noted.
+
+| | Result | Target |
+|---|---|---|
+| Survey calls, s (F is about 15.5) | 34.3 / 41.6, 30.8 / 43.3, 29.9 / 42.3, 30.3 / 45.6, 26.3 / 34.7 | 1.5 F + 10: **missed** |
+| Scattered calls, s | about 37 / 41 to 47 | |
+| The worst small call, s | 3.2 to 6.5 | 3: **missed** |
+| A lone call, s | 19.0 | |
+| Loading, records/s | 66,000 | 100,000: **missed** |
+
+The machines were 55 to 64% busy, and no station passed 580 MiB. The stations' CPU bounds a call, and moving bytes takes most of that.
+
+### The run that took 83 s
+This is one run of `edc8032`, with 300 boats, 60 to a machine of eight cores. Half of the records have random ids, and scattered corrections fall among all of those.
+
+    bench scale run --phases up,load,calls,end --records 200000000 --boats 60 --load-over 120s --calls 200 --burst 100 --small 40 --ageing 300 --shape ...
+    bench scale run --take 2 --phases faults,end --fault-calls 100 ...
+    bench scale run --take 3 --phases calls --calls 100 --small 20 --ageing 20 ...
+
+| Phase | Result | Target |
+|---|---|---|
+| Load | 711 s, or 281,000 records/s, and 37 s more for the copies. No epoch failed. The fullest station holds 1.31 times the mean. The checkpoint lagged by up to 173 s | It ends, and 1.5: met |
+| **One burst** of 80 survey and 20 scattered calls (take 3) | **60 / 83 s** for survey calls, 60 s over 1.5 F. Scattered calls took 63 / 81 s | 10 and 15 s over: **missed** |
+| 20 small calls among them | 3.9 / 8.2 s | 3: **missed** |
+| **Two bursts,** a minute apart (take 1): the first | 60 / 117 s. The calls that miss the burst's main epoch share the next with the second burst | **missed** |
+| The second, with `sync FILTERS` | 110 / 119 s. The query itself takes 0.6 s, in place of 6.2 | **missed** |
+| 40 small calls among them | 4.6 / 29.0 s | 3: **missed** |
+| The large calls' bytes | Up 0.41 and down 0.54 of the bounds, at most | met |
+| A large call's cost ashore | 67 to 74 s of CPU, 560 to 580 MB between stations, 1.0 to 1.1 GB written. The stations' machines were 56% busy, and the busiest 88% | |
+| A burst of 100, in which 25 stations are killed from its 30th second on, and started again at its 123rd | 209 / 225 s. **A whole group of custodians was among them,** so 99 calls were still waiting when they came back. No call failed, and all were fresh | Every call ends: met |
+| The end, before and after those faults | All 550 peers at one root; `verify --ashore --all-copies` passes in 62 and 67 s, on 226 and 239 million records; all 940 acknowledged commits of the large and small calls are in the log | met |
+
+The judge checked 460 answers with 78 million records, and the promise checker 633 commits and 1,990 queries of the boats that edit the same records during the faults.
+No station passed 649 MiB. Raw: [the report](../docs/scale/250-stations-background-copies.txt). [The journal](large-fleet.md) has the design that this size needs.
+
+- **These 250 stations can't take 100 calls a minute.** Two bursts took three minutes, and their copies most of another.
+- The stations' folders were not on the disks that lose unsynced writes, so the kills did not test `fsync`.
+- The herd, the idle phase, the lone calls and a site cut were not run. No reading of CPU or memory was taken from outside the machines.
+- The test network is said to delay the first packets between two machines once it has more than 256. Takes 1 and 2 had 256, and take 3 had 257. Whether that switched the delay on was not checked.
+
+### Ten calls a minute for 30 minutes
+The target is that neither the backlog nor the checkpoint lag grows. **It is missed.** 26 small stations kept up for ten minutes, and then fell
+behind, until calls took four minutes. No call failed, and no answer was wrong. The calls grew the atlas from 20 to 69 million records.
+
+This is one run of `ae81499`, with 26 stations, and 352 boats, 16 to a machine. The retention was the default, so no old root was collected.
+
+    bench scale run --phases up,load,calls,end --records 20000000 --boats 16 --calls 300 --burst 10 --small 48 --small-site b \
+        --ageing 40 --chore-limit 6m --boat-env GOMEMLIMIT=450MiB --shape ...
+
+| Minutes | 1-5 | 6-10 | 11-15 | 16-20 | 21-25 | 26-30 |
+|---|---|---|---|---|---|---|
+| Large calls without a root at a minute's end, at most | 0 | 0 | 10 | 20 | 20 | **30** |
+| Checkpoint lag of any station, at most, s | 49 | 59 | 62 | 81 | 110 | **118** |
+| Runs in any station's inbox, at most | 5 | 5 | 5 | 7 | 10 | **13** |
+| Large calls, median / worst, s | 34 / 40 | 41 / 48 | 67 / 104 | 136 / 197 | 148 / 172 | 189 / 248 |
+| The same with `sync FILTERS` | 32 / 41 | 36 / 54 | 58 / 84 | 114 / 142 | 108 / 217 | 199 / 247 |
+| Small calls, median / worst, s | 3.0 / 4.4 | 3.6 / 5.9 | 4.4 / 7.4 | 5.4 / 14.9 | 8.7 / 23.3 | 6.5 / 28.0 |
+
+| Over the whole run | Result | Target |
+|---|---|---|
+| 120 survey calls, p50 / p99 | 74 / 244 s; the p99 of time - 1.5 F is 217 s (F is 16.6) | 10: **missed** |
+| 120 with `sync FILTERS` | 103 / 242 s; 215 s over 1.5 F | 1.25 F + 5 s: **missed** |
+| 30 scattered calls, and 30 with `FILTERS` | 93 / 205 and 99 / 238 s; 183 and 212 s over 1.5 F | 15: **missed** |
+| 48 small calls | 4.4 / 28.0 s | 3: **missed** |
+| The large calls' bytes | Up 0.50 of the bound at most. Down, one call with `FILTERS` took 1.16 of it, and the others were within it | **missed** once |
+| A large call's cost ashore | 77 s of CPU, 553 MB between stations, 1.1 GB written | |
+| A station | 21 s of CPU a minute, on a machine that was 71% busy. At most 575 MiB, and 618 afterwards. The mean disk went from 2.8 to 13.2 GB, and the fullest to 14.0 | |
+| After the last call | The copies took 92 s more. **Four stations were not quiet after six minutes,** which the report counts as failures; the cost above leaves out the rest of their work | |
+| The load | 348 s, 57,000 records/s, and 61 s more for the copies | 100,000: **missed** |
+| The end | All 378 peers at one root; `verify --ashore --all-copies` passes in 198 s; all 740 acknowledged commits are in the log | met |
+
+The judge checked 348 answers with 51 million records. Raw: [the report](../docs/scale/30-minutes.txt), which has every minute, and [its summary](../docs/scale/30-minutes.json).
+
+- **The later calls are not the standard ones.** No two calls may correct the same record, so from the tenth minute survey calls had none left, and 165 only added records.
+  The backlog began at about that time. This run can't tell that cause from the growth of the atlas.
+- **Boats that shared a core did not set these figures.** No two calls of a burst were on one machine, and the boats' machines were 13% busy. Nearly all of a slow call is in `sync`.
+- Alternate bursts have `FILTERS`, and a call's time depends mostly on the epoch that it caught. So the two rows don't measure what `FILTERS` gains.
+
+[The journal](background-copies.md#thirty-minutes-of-calls) says what the stations' logs show.
+
 ## 250 stations, with copies on the boat's path
 This is the build before [copies went into the background](background-copies.md). It gave only a tenth of the records random ids (`--random-ids 10`), and so did the run on 100 machines below.
-That makes its load and its scattered calls much cheaper than those in [docs/scale.md](../docs/scale.md#250-stations). [The journal](epochs.md#measurements) says where its time went.
+That makes its load and its scattered calls much cheaper than those of [the run that took 83 s](#the-run-that-took-83-s). [The journal](epochs.md#measurements) says where its time went.
 
 250 stations, each alone on a virtual machine of one core and 4 GiB, at 200 Mbit/s; 370 boats, five to such a machine, at 50/10 Mbit/s. Four sites, round trips
 of 50 to 300 ms, 0.5% loss, 1,500-byte packets. Each row is one run, on one fleet that was restarted with newer builds. Pairs are the median and the worst.

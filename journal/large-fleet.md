@@ -62,7 +62,7 @@ searched all stations and boats for each. Two changes that were right apart had 
 
 ## The rehearsal that passed
 With all of that, a new fleet at `edc8032` loaded its 200 million records in 711 s, took 400 large calls, and lost and regained 25 stations, without any help.
-[docs/scale.md](../docs/scale.md#250-stations) has the figures. In the first eight minutes of the load the sequencer served no walk and no search. It was never replaced.
+[Another page](earlier-figures.md#the-run-that-took-83-s) has the figures. In the first eight minutes of the load the sequencer served no walk and no search. It was never replaced.
 
 | One burst of 100 calls, median / worst | s |
 |---|---|

@@ -8,7 +8,7 @@ One machine has fast cores, and a network that costs it next to nothing. It coul
 2. **The rehearsal, on 250:** does the new shore meet its targets on the network of the run that took 83 s, and is a slow station set aside without a collapse?
 
 ## 26 stations
-One fleet at `1602e607`, with three copies, 20 million records, and 48 boats on four machines. It took 9 core-hours. All 53 answers were right, and `verify` passed. [The report](../docs/scale/26-stations.txt) has every step.
+One fleet at `1602e607`, with three copies, 20 million records, and 48 boats on four machines. It took 9 core-hours. All 53 answers were right, and `verify` passed. [The report](../docs/scale/26-stations-first.txt) has every step.
 
 | | Before, in [five runs](background-copies.md#measurements) | `1602e607` |
 |---|---|---|
@@ -19,9 +19,56 @@ One fleet at `1602e607`, with three copies, 20 million records, and 48 boats on 
 | The worst small call | 3.2 to 6.5 | 4.5 and 4.4 |
 | Loading, records a second | 66,000 | 68,000 |
 
-**A shore that uses half the CPU was hardly faster.** The machines showed four things that one machine had not.
+**A shore that uses much less CPU was hardly faster.** The machines showed four things that one machine had not.
 
 - **Healthy stations were benched 18 times,** as "far slower than the others", once while they were only joining. Several lost shares that were then done again.
 - **The stations waited for the network.** In 15 s of the load, Tidewater had about 14% of a core, the tunnel 21%, and the host took 9%. Half was idle, while a job pulled 400,000 rows for 12 to 21 s.
 - **About 8% of segments were sent again** in those seconds, on a network that loses 0.5%.
 - **Copies ran at full rate during epochs.** They give way to work that the station can see, and it can't see the tunnel's.
+
+A second fleet, at `d6473f84`, had first fixes for these, and also tried the scenario's new phases. It took 11 core-hours. Nobody was benched falsely, a call moved 338 MB in place of 445 to 507,
+and the slowest of ten took 27.5 s ([the figures](../docs/scale.md#26-stations)). We took that as a sign that 250 would do well too. It was none.
+
+## 250 stations: the rehearsal failed
+It took 44 minutes of 298 cores, or 219 core-hours. [docs/scale.md](../docs/scale.md#250-stations) has the figures. No answer was wrong. To the two questions:
+
+- **The targets are not met.** The slowest of 100 calls took 90 and 88 s, where the old shore took 83 and the target is 35. `make capacity` had said 61.
+- **Slow stations were set aside without a collapse.** A thin link and a slow processor were both benched within 2 s of their faults. They cost the slowest call 9 s, with no replay or election.
+
+The new runs had four copies in place of three, and their median answer was 7% larger. Neither was separated from the rest.
+
+### Where the time goes
+Seconds from the start of a burst, from the logs and each machine's own counters.
+
+| | `2c564f2e` | `e7727294` | What the machines did, in the second |
+|---|---|---|---|
+| The last upload ends, and the epoch is cut | 19 | 20 | Stations are two thirds idle |
+| Its orders have gone out | about 20 | 24 | The sequencer's core is full |
+| The documents are built | 27 | 34 | Two shares are done again, for stations that were only busy |
+| The indexes' pulls begin | 31 | 36 | Stations wait for the sequencer |
+| They end | 45 | 46 | All cores are full for six seconds, 60% of it in the kernel, the tunnel and the host |
+| The indexes are built | 52 | 57 | The median job ends at 50 |
+| The root is published, after a rebase on the small calls | 68 | 61 | Stations are three quarters idle |
+| The queries end, median / last | 72 / 90 from each call's start | 69 / 88 | **Copies fill nearly every core.** A query takes 12 s, and 4 on 26 stations |
+
+So the work that was made cheaper, rewriting leaves and packing copies, is not what a boat waits for. Until the root, stations are busy for about 15 s of 61.
+
+### What it found
+| Seen | Cause | Change |
+|---|---|---|
+| A third of the sequencer's CPU went in `answerKeeps` | Every station asks the witnesses which recent roots they know. Each answer also walked those roots' top trees, which the asker ignored | Only those who need the trees ask after them (bd61caeb) |
+| The sequencer took copies and checked them in mid-epoch | Between two steps it counted as idle | It counts as busy while an epoch is in flight (bd61caeb) |
+| 8,000 TCP segments a second at an idle sequencer | Pulses, heartbeats, pings and reports each had packets of their own | Some share one (be222502). The count did not fall |
+| In the load, all jobs ended their pulls in the same second, after 47 to 92 s | They waited for one holder of rows, probably starved by overdue copies | Copies crawl while a station serves rows (6e373b9e). The load was not run again |
+| One station hung for good, and was neither benched nor taken for down | A copy took the store's lock twice while a collection waited for it. The station's pulses went on | 2248cc1f, which was written two minutes before the run began. A station whose store hangs sends no pulses |
+| A healthy sequencer stepped down during the loss of power | It took its own disk for slow | See [the known issues](../docs/known-issues.md) |
+
+With the first two, the sequencer's profile fell from 31.7 to 17.8 s a burst, and the time from the last job to the root from 16 s to 4. **The slowest call gained one second,** as the documents and the queries were slower.
+That burst came 90 s after a restart of all stations, with cold caches and a larger atlas, and 15 stations had not finished their copies. One run can't tell those causes apart.
+
+### Our mistakes
+- **We tuned on 6 to 26 stations, where the sequencer is idle.** Nothing there could show a cost that every station puts on one.
+- **We built the rehearsal from code that was minutes old,** and had not been through a campaign. Its deadlock spoilt the burst with the loss of power, and perhaps the one before.
+- **We planned seven minutes for the load, and it took thirteen.** That cost us the steady load, the silent sequencer, the site cut and the herd.
+- **The loss of a witness's machine during `verify --all-copies` is unexplained.** Its station had 554 MiB a few seconds before. A machine is lost if it is taken back or runs out of memory, and its files go with it.
+  The station that ran the check was meanwhile so busy that it was benched as silent.
