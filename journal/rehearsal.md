@@ -35,7 +35,7 @@ It took 44 minutes of 298 cores, or 219 core-hours. [docs/scale.md](../docs/scal
 - **The targets are not met.** The slowest of 100 calls took 90 and 88 s, where the old shore took 83 and the target is 35. `make capacity` had said 61.
 - **Slow stations were set aside without a collapse.** A thin link and a slow processor were both benched within 2 s of their faults. They cost the slowest call 9 s, with no replay or election.
 
-The new runs had four copies in place of three, and their median answer was 7% larger. Neither was separated from the rest.
+The new runs had four copies in place of three, and their median answer was 7 to 13% larger. Neither was separated from the rest.
 
 ### Where the time goes
 Seconds from the start of a burst, from the logs and each machine's own counters.
@@ -51,7 +51,7 @@ Seconds from the start of a burst, from the logs and each machine's own counters
 | The root is published, after a rebase on the small calls | 68 | 61 | Stations are three quarters idle |
 | The queries end, median / last | 72 / 90 from each call's start | 69 / 88 | **Copies fill nearly every core.** A query takes 12 s, and 4 on 26 stations |
 
-So the work that was made cheaper, rewriting leaves and packing copies, is not what a boat waits for. Until the root, stations are busy for about 15 s of 61.
+So the work that was made cheaper, rewriting leaves and packing copies, is not what a boat waits for. Most cores are full for about six of the 61 s until the root.
 
 ### What it found
 | Seen | Cause | Change |
