@@ -239,6 +239,9 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 		if !up.WellFormed() {
 			return op.BadInput("a message to the sequencer is malformed")
 		}
+		if up.Upload != nil {
+			d.flights.Foresee(d.Head())
+		}
 		sortedAgain := up.Offer != nil && len(up.Offer.Runs) > 0 && d.passesOver(up.Offer.SentBy(from).Station)
 		if up.Offer == nil || !sortedAgain && !slices.ContainsFunc(history.BasesOf(up.Offer.Runs), d.isUnknownRoot) {
 			d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})

@@ -3,6 +3,7 @@ package flight
 import (
 	"context"
 	"sync"
+	"time"
 
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -18,7 +19,8 @@ const topCacheBytes = 48 << 20
 type topCache struct {
 	mu         sync.Mutex
 	young, old map[chunk.Hash]chunk.Chunk
-	bytes      int // in young
+	bytes      int       // in young
+	filled     time.Time // when a whole tree was last read
 }
 
 func (c *topCache) get(h chunk.Hash) (chunk.Chunk, bool) {
@@ -45,7 +47,28 @@ func (c *topCache) put(node chunk.Chunk) {
 func (c *topCache) turn() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.young, c.old, c.bytes = map[chunk.Hash]chunk.Chunk{}, c.young, 0
+	c.young, c.old, c.bytes, c.filled = map[chunk.Hash]chunk.Chunk{}, c.young, 0, time.Now()
+}
+
+// refillAfter bounds how often a tree is read for an epoch that may not come.
+const refillAfter = time.Minute
+
+// claimRefill reports whether the caller is to fill the cache.
+func (c *topCache) claimRefill() (due bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if due = time.Since(c.filled) > refillAfter; due {
+		c.filled = time.Now()
+	}
+	return due
+}
+
+// Foresee says that a large epoch will probably be cut from a root like head. Reading its top tree
+// is half the work of listing the tasks, and needn't wait for the uploads. It is safe for concurrent use.
+func (r *Runner) Foresee(head history.Root) {
+	if r.tops.claimRefill() {
+		r.tasks.Spawn(func(ctx context.Context) { r.readAhead(ctx, head.Top) })
+	}
 }
 
 // cachedSource reads through a topCache.
