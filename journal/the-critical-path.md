@@ -48,6 +48,11 @@ came 12 s later. A usual station was busy for about 12 s of that epoch. These ca
 4. **The stations stood idle for 11 s,** waiting for the whole burst, and two calls missed it all the same. The usual job of their epoch took 2 s a stage.
    With so small a fixed part, the wait is 5 s at most. That is reasoned; [the model](waiting-for-a-burst.md) had preferred the long wait by 3 s.
 
+A second burst on those machines took 69 and 88 s. Its build had **none of these four changes, so none is measured at that size.** It showed two more costs, whose
+cures are not measured either. Half of the sequencer's second for listing tasks went in reading the top tree, which it now does during the uploads. And the fleet's
+packets doubled around the cut, probably as runs that had waited 5 to 10 s were relayed to their other custodians. A large run is now left for 15 s more.
+The sequencer took 4 s from the cut to its orders, and 2.5 s between the stages. Its own steps are under 2 s of its profile for the whole burst, but system time and the host took two thirds of its core.
+
 ## What failed
 - **Cutting the next epoch as soon as the last has its documents,** if no upload is coming ([patch](trials/early-cut.patch)). In the model of 26 stations,
   the slowest call had its root 1.6 s later.

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
@@ -62,7 +64,7 @@ func (ib *Inbox) IsCopied() bool {
 // CopyLoop sees to the runs that stay in the inbox. During epochs it seldom
 // does: most are then about to settle, and their third copies may be on the way.
 func (ib *Inbox) CopyLoop(ctx context.Context) {
-	var before map[chunk.Hash]bool
+	var before map[chunk.Hash]time.Time // when each run was first found
 	for last := time.Now(); op.Sleep(ctx, inboxAge) == nil; {
 		if (ib.tasks.Busy() || peers.Serving(ib.x, "relay", "rows")) && time.Since(last) < StuckTimeout {
 			continue
@@ -72,8 +74,11 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 		if history.SkipUnreadable(err) != nil {
 			continue // Loop says so
 		}
-		now := map[chunk.Hash]bool{}
-		runs = slices.DeleteFunc(runs, func(r history.Info) bool { now[r.Hash] = true; return !before[r.Hash] })
+		now := map[chunk.Hash]time.Time{}
+		runs = slices.DeleteFunc(runs, func(r history.Info) bool {
+			now[r.Hash] = cmp.Or(before[r.Hash], last)
+			return maySettleSoon(r, last.Sub(now[r.Hash]))
+		})
 		before = now
 		asked, roster := time.Now(), ib.roster().Digest()
 		copied, err := ib.CopyRuns(ctx, runs)
@@ -85,6 +90,13 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 		c.runs, c.asked, c.roster = copied, asked, roster
 		c.mu.Unlock()
 	}
+}
+
+// largeRunAge covers a large run's wait for its epoch. Its upload was relayed to two stations, and its taker's link is about to be needed for its rows.
+const largeRunAge = 3 * inboxAge
+
+func maySettleSoon(run history.Info, age time.Duration) bool {
+	return age == 0 || run.Edits >= exchange.LargeUpload && age < largeRunAge
 }
 
 // CopyRuns relays runs to those of their custodians that lack them, and returns
