@@ -70,7 +70,7 @@ func mutants() []mutant {
 		// Stations say that all has its copies, but each segment stays with its builder.
 		{"skip-copies", []edit{{"tidewater/internal/station/custody/copier.go",
 			"roots []newRoot) (done bool) {", "roots []newRoot) (done bool) { if true { return true };",
-		}, {"tidewater/internal/station/custody/repair.go",
+		}, {"tidewater/internal/station/custody/shortfall.go",
 			"if p.keepsSegment(sub.Anchor) && !p.foundWhole(sub.Hash) {", "if false {",
 		}}, "window-full", []judge.Promise{judge.Available}},
 		{"skip-signature", []edit{{"tidewater/internal/model/history/run.go",

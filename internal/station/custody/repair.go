@@ -6,9 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,6 +34,8 @@ const (
 	repairBatch  = 32
 	batchEntries = 1 << 15
 	longestBatch = 2048
+	// listedAtOnce bounds the memory for each root's lacking segments, to about 4 MB.
+	listedAtOnce = 4 * longestBatch
 	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
 	rootsAtOnce = 16
 	// maxVainSearches is how many searches may fail in one pass before it makes do with the likely holders.
@@ -291,103 +293,19 @@ func (cu *Custodian) eachShoreRoot(f func(history.Named) error) error {
 	})
 }
 
-// A shortfall is what a walk of top trees and logs found to be lacking of this station's share.
-type shortfall struct {
-	segments []prolly.Subtree
-	walked   []chunk.Hash
-	parents  map[chunk.Hash]chunk.Hash // of those segments and nodes
-}
-
-// listLacking makes the store hold a root's chunk, log and top tree. It lists the segments to fetch.
-func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash) (l shortfall, err error) {
-	root, err := history.LoadRoot(ctx, from, h)
-	if err != nil {
-		return l, err
-	}
-	p.state.diffs.advance(p.state.seen, root.Top, p.lacksAdded)
-	trees := append(history.Tree(root.Log), history.Tree(root.Top)...)
-	l.parents = map[chunk.Hash]chunk.Hash{}
-	enter := func(sub prolly.Subtree) bool {
-		if sub.Anchor == nil {
-			return !p.state.seen.has(sub.Hash) && (sub.Kind != prolly.Leaf || !p.store.Has(sub.Hash))
-		}
-		if p.keepsSegment(sub.Anchor) && !p.foundWhole(sub.Hash) {
-			l.segments, l.parents[sub.Hash] = append(l.segments, sub), l.walked[len(l.walked)-1]
-		}
-		return false
-	}
-	err = prolly.Walk(ctx, from, trees, nil, enter, func(sub prolly.Subtree, node *prolly.Node) error {
-		l.walked = append(l.walked, sub.Hash)
-		if node.Kind() == prolly.Top && node.Level() > 1 {
-			for _, child := range node.Children(sub) {
-				l.parents[child.Hash] = sub.Hash
-			}
-		}
-		return nil
-	})
-	p.metrics.walked.Add(float64(len(l.walked)))
-	return l, err
-}
-
-// foundWhole is HoldsWhole, but remembers a mark for the rest of the pass, as seen does for the nodes above it.
-// The versions of a top node list mostly the same segments, and each look-up may read the disk.
-func (p *pass) foundWhole(segment chunk.Hash) bool {
-	if p.marked.has(segment) {
-		return true
-	} else if !p.store.Has(segment) || !p.HoldsWhole(segment) {
-		return false
-	}
-	if p.marked.len() >= maxMarked {
-		p.marked.clear()
-	}
-	p.marked.add(segment)
-	return true
-}
-
-// readMarks tells foundWhole of as many marks as it has room for. Reading them in order costs a fraction of looking them up.
-func (p *pass) readMarks() {
-	_ = p.eachWhole(func(segment chunk.Hash, _ int64) error { // the rest are looked up
-		if p.marked.add(segment); p.marked.len() >= maxMarked/2 {
-			return io.EOF
-		}
-		return nil
-	})
-}
-
-// noteWhole adds to seen the nodes of a finished walk that are above none of the segments which are still lacking.
-func (l shortfall) noteWhole(seen *hashSet, lacking []prolly.Subtree) {
-	above := map[chunk.Hash]bool{}
-	for _, seg := range lacking {
-		for h, ok := l.parents[seg.Hash]; ok && !above[h]; h, ok = l.parents[h] {
-			above[h] = true
-		}
-	}
-	for _, h := range l.walked {
-		if !above[h] {
-			seen.add(h)
-		}
-	}
-}
-
 // fetchShare makes the store hold this station's share of a root.
-func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
+func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) error {
 	if !p.urgent {
 		p.copier.await(ctx, p.x, h, p.inTheWay) // fetching here costs both ends several times as much
 	}
-	l, failure := p.listLacking(ctx, p.x.Glancing(), h)
-	failure = p.searchAfter(ctx, failure, h, func() (err error) {
-		p.replayTop(ctx, h)
-		l, err = p.listLacking(ctx, p.reader, h)
-		return err
-	})
-	if len(l.segments) > 0 && h == p.head.Hash {
-		p.state.wantInventory(soon) // it has been out of touch, and may have missed whole roots
+	lacking, more, failure := p.fetchPart(ctx, h, listedAtOnce)
+	for more && failure == nil {
+		lacking, more, failure = p.fetchPart(ctx, h, listedAtOnce)
 	}
-	lacking, err := p.fetchOnce(ctx, h, l.segments)
+	if more { // what is lost must not keep the rest from being fetched
+		lacking, _, failure = p.fetchPart(ctx, h, math.MaxInt)
+	}
 	if failure == nil {
-		l.noteWhole(p.state.seen, lacking)
-	}
-	if failure = cmp.Or(failure, err); failure == nil {
 		return nil
 	}
 	if errors.Is(failure, op.ErrUnreachable) {
@@ -396,6 +314,25 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 		p.gaps = append(p.gaps, gap{h, lacking})
 	}
 	return fmt.Errorf("root %s: %w", h.Short(), failure)
+}
+
+// fetchPart fetches the first segments that are lacking of a root, up to about most. It reports whether there may be more.
+func (p *pass) fetchPart(ctx context.Context, h chunk.Hash, most int) (lacking []prolly.Subtree, more bool, failure error) {
+	l, failure := p.listLacking(ctx, p.x.Glancing(), h, most)
+	failure = p.searchAfter(ctx, failure, h, func() (err error) {
+		p.replayTop(ctx, h)
+		l, err = p.listLacking(ctx, p.reader, h, most)
+		return err
+	})
+	if len(l.segments) > 0 && h == p.head.Hash {
+		p.state.wantInventory(soon) // it has been out of touch, and may have missed whole roots
+	}
+	lacking, err := p.fetchOnce(ctx, h, l.segments)
+	if failure != nil {
+		return lacking, false, failure
+	}
+	l.noteWhole(p.state.seen, lacking)
+	return lacking, len(l.putOff) > 0, err
 }
 
 // fetchOnce fetches those of a root's segments that this pass has not tried for another root, and

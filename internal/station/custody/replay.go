@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -202,7 +203,7 @@ func (p *pass) replayFrom(ctx context.Context, base, root history.Root) bool {
 // hasLostPartOf reports whether some of this station's share of a root is on no station in reach. The versions of a segment
 // share most of their nodes, so damage to the head is mostly damage to the checkpoint too. A replay from that would wait for it in vain.
 func (p *pass) hasLostPartOf(ctx context.Context, root history.Root) bool {
-	l, err := p.listLacking(ctx, fetch.Reader{Store: p.store}, root.Hash)
+	l, err := p.listLacking(ctx, fetch.Reader{Store: p.store}, root.Hash, math.MaxInt)
 	return err == nil && len(p.Locate(ctx, l.segments)) > 0
 }
 

@@ -11,7 +11,7 @@ func TestRepairPass(t *testing.T) {
 	t.Run("fetches_small_segments_in_few_requests", func(t *testing.T) {
 		t.Parallel()
 		f := NewFleet(t, 3, 2)
-		f.Load(8000)
+		f.Load(14_000) // more segments than a pass lists at once
 		f.AwaitAllCopies()
 		first := f.Stations
 		walks := func() (n int64) {
@@ -21,9 +21,10 @@ func TestRepairPass(t *testing.T) {
 			return n
 		}
 		before := walks()
-		fetched := int64(addWholeStation(f).Metric(t, "tidewater_custody_fetched_segments_total"))
-		if requests := walks() - before; fetched < 4000 || requests > fetched/64 {
-			t.Errorf("%d segments took %d requests", fetched, requests)
+		joined := addWholeStation(f)
+		fetched, share := int64(joined.Metric(t, "tidewater_custody_fetched_segments_total")), Must(joined.Status(Patient)).Segments
+		if requests := walks() - before; share < 9000 || fetched < share || requests > fetched/64 {
+			t.Errorf("%d segments of %d took %d requests", fetched, share, requests)
 		}
 	})
 	t.Run("reads_no_top_node_that_the_copier_has_read", func(t *testing.T) {
