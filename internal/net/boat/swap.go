@@ -124,7 +124,7 @@ func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error)
 // greet tells the other boat what not to send, and returns what it holds.
 func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
 	var theirs swapHello
-	if err := stream.Send(b.hello(ours)); err != nil {
+	if err := stream.Send(b.hello(ours)); err != nil && !errors.Is(err, link.ErrEnded) { // its answer says more
 		return theirs.Holdings, err
 	}
 	if err := stream.Recv(&theirs); err != nil {
