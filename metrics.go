@@ -30,7 +30,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	c.disk(m)
 	ctx, cancel := context.WithTimeout(op.WithTimeout(c.core.Ctx, time.Second), 5*time.Second)
 	defer cancel()
-	st, err := c.Status(ctx)
+	st, err := c.status(ctx)
 	if m.flag("status_ok", "Whether the peer could work out its status.", err == nil); err != nil {
 		return
 	}

@@ -16,7 +16,13 @@ import (
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
-	p.core.EndIdling(ctx, 0)
+	p.core.EndIdling(ctx)
+	p.core.CheckLink()
+	return p.status(ctx)
+}
+
+// status is Status without any use of a boat's link.
+func (p *Peer) status(ctx context.Context) (Status, error) {
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
 	head, err := p.core.DB.Name(fetch.ForReading(ctx), holdings.Head)
 	if err != nil {

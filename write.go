@@ -16,6 +16,9 @@ import (
 // Commit implements DB.
 func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error) {
 	ctx = op.Begin(ctx)
+	if o.Parent == "" { // a put reads nothing, but it conflicts with what the head lacks
+		p.core.EndIdling(ctx)
+	}
 	var w rescue.Result
 	var err error
 	bases := p.core.DB.Head().Bases

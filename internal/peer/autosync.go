@@ -28,6 +28,7 @@ func (p *Peer) attend(manual bool) {
 	attend := p.Node.Attend
 	if manual {
 		attend = p.Node.AttendSilently
+		p.Background.Go(p.stayInReach)
 	}
 	for {
 		ctx, cancel := context.WithTimeout(p.Ctx, attendTimeout)
@@ -45,12 +46,29 @@ func (p *Peer) attend(manual bool) {
 	}
 }
 
+// CheckLink has a boat that attends without pings find out soon whether its link has broken. It then makes another.
+func (p *Peer) CheckLink() {
+	if station := p.attended.Load(); station != nil {
+		p.Node.PingIfQuiet(*station)
+	}
+}
+
+// stayInReach checks that link for as long as the boat has commits that the shore may lack.
+func (p *Peer) stayInReach() {
+	for op.Sleep(p.Ctx, attendInterval) == nil {
+		if len(p.DB.Holdings().Tips()) > 0 {
+			p.CheckLink()
+		}
+	}
+}
+
 // autoSync syncs after writes, when a link appears, and now and then.
 func (p *Peer) autoSync() {
+	var took time.Duration
 	for pause, synced := writeLull, false; ; {
 		done := func() {}
 		if synced && !p.IsStation() {
-			done = p.idle(pause)
+			done = p.idle(pause, took)
 		} else {
 			p.awaitWrites(pause)
 		}
@@ -60,7 +78,9 @@ func (p *Peer) autoSync() {
 		} else if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}
+		began := time.Now()
 		_, err := p.RunSync(p.Ctx, SyncOptions{}, true)
+		took = time.Since(began)
 		done()
 		if synced = err == nil || errors.Is(err, context.Canceled); err == nil || p.Ctx.Err() != nil {
 			continue

@@ -18,15 +18,19 @@ import (
 // longestIdle bounds that, in case the station is wrong.
 const longestIdle = 3 * time.Hour
 
+// longestWaking bounds the time for which the sync after it holds up those who use the head.
+const longestWaking = 10 * time.Second
+
 // An idling is one such wait, and the sync that follows it.
 type idling struct {
-	end    context.CancelFunc
-	synced chan struct{}
+	end     context.CancelFunc
+	waiting context.Context // for a reason to sync
+	syncing context.Context // ends with that sync, or once it has held others up for long enough
 }
 
 // idle returns once a boat or reader that has synced has reason to sync again. Only a write ends it before the pause.
-// The caller must call done after that sync.
-func (p *Peer) idle(pause time.Duration) (done func()) {
+// The caller must call done after that sync. The time that the last one took shows how slow the link is.
+func (p *Peer) idle(pause, lastTook time.Duration) (done func()) {
 	limit := longestIdle
 	if refreshed := p.Syncer.refreshed.Load(); refreshed == nil || time.Since(*refreshed) > ProbeTimeout {
 		limit = directoryInterval // the station tells only of changes from now on
@@ -40,25 +44,26 @@ func (p *Peer) idle(pause time.Duration) (done func()) {
 			_, _ = link.Call[exchange.NewsRequest, bool](ctx, p.Node, link.Target{ID: *station}, exchange.NewsMethod, q)
 		}
 	})
-	current := &idling{end: end, synced: make(chan struct{})}
-	if !p.awaitWrites(pause) && p.awaitReason(ctx, current, q) {
-		p.awaitWrites(writeLull)
+	if p.awaitWrites(pause) {
+		return func() {}
 	}
-	return func() { close(current.synced) }
+	syncing, done := context.WithCancel(p.Ctx)
+	p.Syncer.idling.Store(&idling{end: end, waiting: ctx, syncing: syncing})
+	p.awaitReason(ctx, q)
+	time.AfterFunc(min(ProbeTimeout+2*lastTook, longestWaking), done)
+	return done
 }
 
-func (p *Peer) awaitReason(ctx context.Context, current *idling, asked exchange.NewsRequest) (wrote bool) {
-	p.Syncer.idling.Store(current)
-	defer p.Syncer.idling.Store(nil)
+func (p *Peer) awaitReason(ctx context.Context, asked exchange.NewsRequest) {
 	for {
 		if q, ok := p.newsRequest(ctx); !ok || !reflect.DeepEqual(q, asked) { // as after a swap, or a keep
-			return false
+			return
 		}
 		select {
 		case <-ctx.Done():
-			return false
+			return
 		case <-p.wrote:
-			return true
+			return
 		case <-time.After(atSeaInterval):
 		}
 	}
@@ -77,20 +82,25 @@ func (p *Peer) newsRequest(ctx context.Context) (q exchange.NewsRequest, ok bool
 	return exchange.NewsRequest{Base: base, Roster: p.Rosters.Roster().Digest(), Kept: kept}, err == nil
 }
 
-// EndIdling has a peer that idles sync, and waits at most d for that to end.
-func (p *Peer) EndIdling(ctx context.Context, d time.Duration) {
+// EndIdling has a peer that idles sync. If its head is older than that of a peer in use, it gives that sync a moment to end.
+func (p *Peer) EndIdling(ctx context.Context) {
 	current := p.Syncer.idling.Load()
-	if current == nil {
+	if current == nil || current.syncing.Err() != nil {
 		return
 	}
-	current.end()
+	if current.end(); time.Since(p.LastSynced()).Abs() < RefreshInterval {
+		return
+	}
 	defer op.Spend(ctx)()
 	select {
-	case <-current.synced:
+	case <-current.syncing.Done():
 	case <-ctx.Done():
-	case <-time.After(op.Share(ctx, d)):
+	case <-time.After(op.Spare(ctx, longestWaking)):
 	}
 }
 
 // IsIdle reports whether an automatic sync waits for a reason.
-func (p *Peer) IsIdle() bool { return p.Syncer.idling.Load() != nil }
+func (p *Peer) IsIdle() bool {
+	current := p.Syncer.idling.Load()
+	return current != nil && current.waiting.Err() == nil
+}

@@ -109,7 +109,7 @@ func (p *Peer) startStation() (err error) {
 // A boat that has been idle gets a moment to sync.
 func (p *Peer) AwaitHead(ctx context.Context) error {
 	if !p.IsStation() {
-		p.EndIdling(ctx, ProbeTimeout)
+		p.EndIdling(ctx)
 		return nil
 	}
 	if s := p.WorkingStation(); s != nil {

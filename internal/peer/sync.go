@@ -57,7 +57,7 @@ type Syncer struct {
 	Progress  atomic.Pointer[op.Progress]
 	broken    atomic.Bool               // the last sync failed or didn't wait, so a station may hold part of the upload
 	Periodic  atomic.Bool               // the peer syncs by itself
-	idling    atomic.Pointer[idling]    // nil unless it waits for a reason to
+	idling    atomic.Pointer[idling]    // its latest wait for a reason to
 	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
 
 	mu       sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,7 +38,7 @@ func (g *Gate) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &gatedConn{conn, g}
+		c := &gatedConn{Conn: conn, gate: g}
 		g.mu.Lock()
 		shut := g.shut
 		g.conns[c] = true
@@ -54,6 +55,15 @@ func (g *Gate) SetShut(shut bool) {
 	defer g.mu.Unlock()
 	if g.shut = shut; shut {
 		g.cut()
+	}
+}
+
+// Forget breaks the open connections without a reset, as a NAT does. New ones work.
+func (g *Gate) Forget() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for c := range g.conns {
+		c.forgotten.Store(true)
 	}
 }
 
@@ -95,7 +105,15 @@ func (g *Gate) passed(inward bool, n int) {
 
 type gatedConn struct {
 	net.Conn
-	gate *Gate
+	gate      *Gate
+	forgotten atomic.Bool
+}
+
+func (c *gatedConn) Close() error {
+	if c.forgotten.Load() { // the other end must not hear of it
+		return c.SetReadDeadline(time.Now())
+	}
+	return c.Conn.Close()
 }
 
 // gateStep is the most that passes between two looks at the trap.
@@ -103,6 +121,11 @@ const gateStep = 4 << 10
 
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), gateStep)])
+	for ; c.forgotten.Load(); _, err = c.Conn.Read(p) {
+		if err != nil {
+			return 0, err
+		}
+	}
 	c.gate.Paused.RLock()
 	defer c.gate.Paused.RUnlock()
 	c.gate.passed(true, n)
@@ -110,6 +133,9 @@ func (c *gatedConn) Read(p []byte) (int, error) {
 }
 
 func (c *gatedConn) Write(p []byte) (written int, err error) {
+	if c.forgotten.Load() {
+		return len(p), nil
+	}
 	for step := range slices.Chunk(p, gateStep) {
 		n, err := c.Conn.Write(step)
 		if written += n; err != nil {

@@ -27,9 +27,16 @@ func (n *Node) Attend(ctx context.Context, station member.ID) error {
 	return n.attend(ctx, station, attendMethod())
 }
 
-// AttendSilently is Attend without a byte while nothing is asked. Only the next request finds out that the link has broken.
+// AttendSilently is Attend without a byte while nothing is asked. Only a request or a ping finds out that the link has broken.
 func (n *Node) AttendSilently(ctx context.Context, station member.ID) error {
 	return n.attend(ctx, station, silentAttendMethod())
+}
+
+// PingIfQuiet checks the connection to a station, unless it has been heard from as lately as Attend would see to.
+func (n *Node) PingIfQuiet(station member.ID) {
+	if c := n.pooled(Target{ID: station}, false); c != nil && c.line.quiet() >= parkedPing && c.watch.waited() == 0 {
+		c.watch.probe()
+	}
 }
 
 func (n *Node) attend(ctx context.Context, station member.ID, m Method) error {

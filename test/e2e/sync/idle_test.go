@@ -2,12 +2,15 @@ package sync_test
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	. "tidewater"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
+	"tidewater/internal/peer"
 	. "tidewater/test/harness"
 )
 
@@ -66,5 +69,58 @@ func TestAnIdleBoatSyncs(t *testing.T) {
 			act(f.Stations[0], boat, other)
 			Eventually(t, "the boat synced", func() bool { return boat.Core().DB.Head().Bases[0] != before.Bases[0] })
 		})
+	}
+}
+
+func TestEveryUseOfAnIdleBoatWaitsForItsSync(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	station, boat := f.Stations[0], f.Join("boat")
+	Eventually(t, "the boat was idle", boat.MustServe(ServeOptions{}).Core().IsIdle)
+	boat.Core().Note("synced", time.Now().Add(-time.Hour).UnixMilli())
+	station.MustCommit(putAt("a", "50"))
+	newest := station.MustSync().Root
+	station.Gate.Paused.Lock() // so that the uses come while the sync is under way
+	time.AfterFunc(peer.ProbeTimeout/4, station.Gate.Paused.Unlock)
+	var uses sync.WaitGroup
+	defer uses.Wait()
+	woken := time.Now()
+	for name, use := range map[string]func(){
+		"status":      func() { Must(boat.Status(Patient)) },
+		"a put":       func() { boat.MustCommit(putAt("b", "50")) },
+		"a later get": func() { time.Sleep(peer.ProbeTimeout / 8); boat.Has("a") },
+	} {
+		uses.Go(func() {
+			if use(); boat.Core().DB.Head().Bases[0].String() != newest && time.Since(woken) < peer.ProbeTimeout {
+				t.Errorf("%s has used a head of an hour ago, without waiting for the next", name)
+			}
+		})
+	}
+}
+
+func TestAManualBoatOutlivesASilentBreak(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	station, manual := f.Stations[0], ServeOptions{ManualSync: true}
+	writer, asked, idle := f.Join("boat").MustServe(manual), f.Join("boat").MustServe(manual), f.Join("boat").MustServe(manual)
+	pending := writer.MustCommit(putAt("a", "50"))
+	Eventually(t, "the boats attended", func() bool { return len(station.Core().Node.Attending()) == 3 })
+	Eventually(t, "their links were quiet", func() bool {
+		return !slices.ContainsFunc([]*TestPeer{writer, asked, idle}, func(boat *TestPeer) bool {
+			return boat.Core().Node.ShoreHeardSince(time.Now().Add(-5 * time.Second))
+		})
+	})
+	station.Gate.Forget()
+	broken := time.Now()
+	Eventually(t, "status mended the link", func() bool {
+		idle.Metric(t, "tidewater_online")
+		return Must(asked.Status(Patient)).Online && asked.Core().Node.ShoreHeardSince(broken)
+	})
+	Eventually(t, "the station found the pending commit", func() bool {
+		_, err := station.Get(AWhile, "a", pending)
+		return err == nil
+	})
+	if idle.Core().Node.ShoreHeardSince(broken) {
+		t.Error("a boat with nothing to hand over has used its link, though only its metrics were read")
 	}
 }
