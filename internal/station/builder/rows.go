@@ -57,6 +57,9 @@ func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *extsort.Se
 	}, nil
 }
 
+// ServesRows reports whether any job is pulling rows from this station.
+func (b *Builder) ServesRows() bool { return b.held.pullers.Load() > 0 }
+
 // find returns the sets with the given names, or the first name that has none.
 func (h *heldRows) find(names []epoch.Name) (sets []*extsort.Set, gone epoch.Name) {
 	h.mu.Lock()
@@ -236,7 +239,8 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 		if b.held.pullers.Load() > fewPullers {
 			p.rest()
 		}
-		if err := stream.Send(rowsMessage{Block: block}); err != nil {
+		// The end doesn't wait for another turn, behind every other job's rows.
+		if err := stream.Send(rowsMessage{Block: block}); err != nil || len(p.spans) == 0 {
 			return err
 		}
 	}
