@@ -51,14 +51,33 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	mark := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
 	ctx, finder := p.CreditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
 	var b chunk.Batch
-	authors := atlas.NewAuthors(p.DB)
-	for w, commits := range tally {
-		authors.Want(&b, record.Dot{Writer: w, Seq: slices.Max(slices.Collect(maps.Keys(commits)))})
-	}
+	p.wantAuthors(&b, tally)
 	if err := finder.Note(ctx, tally); err == nil && mark != since {
 		b.Set(creditedKey, history.Marshal(mark))
 	} else if err != nil && !automatic {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
 	}
 	_ = p.Store.Apply(&b) // without the mark, the records are read again
+}
+
+func (p *Peer) wantAuthors(b *chunk.Batch, tally credit.Tally) {
+	authors := atlas.NewAuthors(p.DB)
+	for w, commits := range tally {
+		authors.Want(b, record.Dot{Writer: w, Seq: slices.Max(slices.Collect(maps.Keys(commits)))})
+	}
+}
+
+// LearnKeptAuthors finds out who wrote some records that have just been kept, as the boat may sail without another sync.
+// It does without those that are out of reach.
+func (p *Peer) LearnKeptAuthors(ctx context.Context, tally credit.Tally) {
+	if p.IsStation() || !p.Directory.HasNames() {
+		return
+	}
+	var b chunk.Batch
+	if p.wantAuthors(&b, tally); p.Store.Apply(&b) != nil || !p.Online() {
+		return
+	}
+	for authors := atlas.NewAuthors(p.DB); authors.Learn(ctx); {
+	}
+	p.Directory.FetchWanted(ctx)
 }

@@ -128,8 +128,8 @@ func (a *Authors) WantSample(s Sample) (unknown bool) {
 }
 
 // Learn looks up some writers whose members this peer doesn't know yet: all of the head's while they are few, and the wanted ones.
-// What fails is left for the next time.
-func (a *Authors) Learn(ctx context.Context) {
+// What fails is left for the next time. It reports whether more are wanted, and another call would get on with them.
+func (a *Authors) Learn(ctx context.Context) (more bool) {
 	unknown := map[record.Writer]uint64{}
 	if base, err := a.db.Base(ctx, a.db.Head()); err == nil {
 		newest, _ := base.NewestWriters(ctx, a.db.reader, learnedAtOnce+1)
@@ -140,7 +140,7 @@ func (a *Authors) Learn(ctx context.Context) {
 		}
 	}
 	var met chunk.Batch
-	_ = history.ScanMetaInPages(a.db.store, wantedAuthorPrefix, func(_ string, d record.Dot) error {
+	err := history.ScanMetaInPages(a.db.store, wantedAuthorPrefix, func(_ string, d record.Dot) error {
 		if a.isNoted(d.Writer) {
 			met.Delete(wantedAuthorPrefix + d.Writer.String())
 		} else if len(unknown) >= learnedAtOnce {
@@ -156,6 +156,12 @@ func (a *Authors) Learn(ctx context.Context) {
 		wg.Go(func() { a.Of(ctx, record.Dot{Writer: w, Seq: seq}) })
 	}
 	wg.Wait()
+	for w := range unknown {
+		if !a.isNoted(w) {
+			return false
+		}
+	}
+	return errors.Is(err, errEnoughAuthors)
 }
 
 var errEnoughAuthors = errors.New("enough authors for one call")

@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
+
 	. "tidewater"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
@@ -46,8 +49,17 @@ func TestManyNames(t *testing.T) {
 	if members := Must(f.Join("reader").Members(Patient)); members[len(members)-1].Name != "Tern" {
 		t.Errorf("the members are %v", members)
 	}
+	keeps := f.Join("boat")
+	keeps.MustSync()
+	Must(keeps.Keep(Patient, Filter{}))
 
 	f.CutOff(true)
+	for _, doc := range keeps.All("") {
+		id := gjson.Get(doc, "occurrenceID").Str
+		if h, _ := keeps.History(atlas.Offline(Patient), id, ""); h.Changes[0].Peer == "" || id == IDOf(1) && h.Changes[0].Name != "Great Skua" {
+			t.Fatalf("at sea, the history of a kept record is %+v", h)
+		}
+	}
 	if name := reads.Core().Directory.Name(skua.Core().Self.Member().Invite); name != "Great Skua" {
 		t.Errorf("a name that was shown is %q after its change", name)
 	}
