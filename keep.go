@@ -33,11 +33,11 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err != nil {
 		return KeepResult{}, err
 	}
+	p.core.LearnKeptAuthors(ctx, tally) // before Note uses the tally up
 	noting, finder := p.core.CreditFinder(ctx, version)
 	if err := finder.Note(noting, tally); err != nil {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
-	p.core.LearnKeptAuthors(ctx, tally)
 	named, err := p.core.DB.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }

@@ -64,11 +64,10 @@ func (p *Peer) stayInReach() {
 
 // autoSync syncs after writes, when a link appears, and now and then.
 func (p *Peer) autoSync() {
-	var took time.Duration
 	for pause, synced := writeLull, false; ; {
 		done := func() {}
 		if synced && !p.IsStation() {
-			done = p.idle(pause, took)
+			done = p.idle(pause)
 		} else {
 			p.awaitWrites(pause)
 		}
@@ -78,9 +77,7 @@ func (p *Peer) autoSync() {
 		} else if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}
-		began := time.Now()
 		_, err := p.RunSync(p.Ctx, SyncOptions{}, true)
-		took = time.Since(began)
 		done()
 		if synced = err == nil || errors.Is(err, context.Canceled); err == nil || p.Ctx.Err() != nil {
 			continue

@@ -29,8 +29,8 @@ type idling struct {
 }
 
 // idle returns once a boat or reader that has synced has reason to sync again. Only a write ends it before the pause.
-// The caller must call done after that sync. The time that the last one took shows how slow the link is.
-func (p *Peer) idle(pause, lastTook time.Duration) (done func()) {
+// The caller must call done after that sync.
+func (p *Peer) idle(pause time.Duration) (done func()) {
 	limit := longestIdle
 	if refreshed := p.Syncer.refreshed.Load(); refreshed == nil || time.Since(*refreshed) > ProbeTimeout {
 		limit = directoryInterval // the station tells only of changes from now on
@@ -50,7 +50,8 @@ func (p *Peer) idle(pause, lastTook time.Duration) (done func()) {
 	syncing, done := context.WithCancel(p.Ctx)
 	p.Syncer.idling.Store(&idling{end: end, waiting: ctx, syncing: syncing})
 	p.awaitReason(ctx, q)
-	time.AfterFunc(min(ProbeTimeout+2*lastTook, longestWaking), done)
+	lastCall := time.Duration(p.Syncer.lastCall.Load()) // a satellite link's proxy may hide its delay from TCP
+	time.AfterFunc(min(ProbeTimeout+2*lastCall, longestWaking), done)
 	return done
 }
 

@@ -59,6 +59,7 @@ type Syncer struct {
 	Periodic  atomic.Bool               // the peer syncs by itself
 	idling    atomic.Pointer[idling]    // its latest wait for a reason to
 	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
+	lastCall  atomic.Int64              // the Duration of the last call that got a root
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way
@@ -306,6 +307,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
 	p.noteSynced(began)
+	p.Syncer.lastCall.Store(int64(time.Since(began)))
 	return SyncResult{
 		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,
