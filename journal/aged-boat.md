@@ -67,6 +67,7 @@ each, and to 512 at most. A list of all names without their signatures might hav
 ### Idling
 - A boat with `--sync manual` could hang up. It attends without pings instead, so the shore can still ask it for a last
   copy. The price is that it doesn't notice a link that breaks without a reset.
+  It has [since been made to ping](bugs/breaking-the-aged-boat.md) while it has commits to hand over.
 - Then 8 kB an hour were left. Those were TCP's keep-alives: Linux had refused a wait of 24 hours, and takes 9.
 - At first the boat asked for news only after its usual pause. By then a short retention had collected its root, so
   there always seemed to be news. It asks at once, and the station retains the root that it last compared with.

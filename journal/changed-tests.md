@@ -474,3 +474,12 @@ Another has yet to read these.
 | An epoch that made a segment again wrongly is a `wrong replay` | It could be called an early checkpoint first. That check, and that of the sums, also follow a seed's last phase |
 | The snapshot from before a sixth witness is played in any fleet of six or more | With other dice, none of 300 seeds caught its mutant |
 | Announced uploads, with one that never ends, and late top nodes | Five new mutants are caught. 3,000 new seeds, with 22,053 uploads and 265 replays of top nodes, had no violation |
+
+## A second reading of the aged boat's tests
+The reader wrote none of them.
+
+| Test | As strict as before? |
+|---|---|
+| `TestAHistoryThatEndsAtCollectedRootsIsAPart` | Yes. The same data must give the same truncated part, from the station and also from a boat, and a whole answer under the larger limit. The limit is set by the test, so nothing pins its default of 5 million edits |
+| `TestABoatCannotActAsAStation`, with `commits`, `news` and `link.attend.silently` open | Yes. The first two only read what a reader may fetch, two at a time, and take only roots that the station knows. `news` retains an old root only for its first look. The third has the handler and limits of `link.attend`. `commits.check`, which signs, must still be denied. But a member can keep a station's one search of old commits busy |
+| `TestLearnTakesAllOfFewWritersAndOfManyTheWanted`, for `TestLearnTakesNewestAndWanted` | As exact, with the boundary added. But its rule lost something that neither test looked at: a boat that kept an area after its last sync [showed no authors at sea](bugs/breaking-the-aged-boat.md). `TestManyNames` demands them |

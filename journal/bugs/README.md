@@ -278,6 +278,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 
 ## Tests
 - [Trying to break packed columns, sampled copies and homes](breaking-the-store.md)
+- [Trying to break idle boats, old roots and screened searches](breaking-the-aged-boat.md)
 - [The changed fault tests, checked apart](../changed-tests.md), and [what became of the limits that had been admitted](admitted-limits.md)
 - [Five tests failed on a busy machine](tests-fail-on-a-busy-machine.md)
 - [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
