@@ -76,11 +76,4 @@ profile of one custodian, 29% went on hashing its segments for `holds`, and noth
 doesn't yield at each node, as a refill does. It is what to try next.
 
 ## What still follows age
-- Every station has every root's name and chunk. A start reads the names once, and a new station is sent them by each witness.
-- The first collection after a start or a change of placement walks every log that the station has.
-- Each collection goes through all the station's runs and chunks, and all retained roots. The pass after it walks the head's
-  whole top tree and log, as does each pass of `retire`, for the top trees.
-- A start checks the signature of each of the station's runs, in the background.
-- A new station walks the head's whole log. The pages of homes are never joined.
-- Claims and used tokens are read and sent whole, and the marks of segments are held whole in a collection.
-- An older version of a segment is fetched by walking all of it.
+[The entry on repair passes](repair-passes.md#what-still-follows-age-or-size) has the list, and what became of the misses here.

@@ -1413,6 +1413,6 @@ A trace has its last new statement at 2.8 s. The boat then asks the station to r
 Those steps don't say which segments they are of, so the boat can't tell new ones from repeated ones. That is open. The other late exits were not traced. The longest took 45 s, with a timeout of 3.
 
 **Copies that came late.** In 9621, `copies 4` was given a minute before the faults ended, and three large calls then rewrote most of the 81,200 segments.
-After 90 s of calm the first station, the sequencer, was still checking its share. `verify --all-copies` passed 17 s later. It is not known when `all_copies` would have come true.
+After 90 s of calm the first station, the sequencer, was still checking its share. `verify --all-copies` passed 17 s later. It is not known when `all_copies` would have come true. [The causes](repair-passes.md#copies-that-came-late) were found and removed later.
 
 **A bench that outlasted its cause.** In that run a station that was deaf to some peers for 5 s was benched for its link. It was still benched two minutes later, with no other fault of its own.
