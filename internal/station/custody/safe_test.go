@@ -1,12 +1,17 @@
 package custody
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/directory"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 func TestHandingOnManyRunsIsProgressButAskingAgainIsNot(t *testing.T) {
@@ -84,5 +89,40 @@ func TestARetiringStationComparesRecordsAgainJustAfterFetchingThem(t *testing.T)
 	})
 	if left != 2 || tries != 2 {
 		t.Errorf("%d stations differ, after %d tries at one that agreed at the second", left, tries)
+	}
+}
+
+type directoryHost struct {
+	bareHost
+	directory *directory.Directory
+	names     *sync.Mutex
+}
+
+func (h directoryHost) Directory() *directory.Directory { return h.directory }
+func (h directoryHost) NamesLock() sync.Locker          { return h.names }
+
+func TestAnswerKeeps_ReadsTreesOnlyIfAskedAfterThem(t *testing.T) {
+	cu, treeless := withLostHead(t)
+	cu.host = directoryHost{directory: directory.New(cu.x), names: new(sync.Mutex)}
+	var entries []prolly.Change
+	for i := range 5000 {
+		entries = append(entries, prolly.Change{Key: fmt.Appendf(nil, "%05d", i), Value: make([]byte, 40)})
+	}
+	tree, err := prolly.Edit(t.Context(), cu.store, cu.store, chunk.Hash{}, prolly.Changes(entries))
+	whole := history.NewRoot(4, tree.Hash, chunk.Hash{})
+	var b chunk.Batch
+	history.Names{Store: cu.store}.AddRoot(&b, whole.Hash)
+	if err := errors.Join(err, cu.store.Put(whole.Chunk(), chunk.Chunk{}), cu.store.Apply(&b)); err != nil {
+		t.Fatal(err)
+	}
+	for tops, held := range map[bool][]int{false: nil, true: {1}} {
+		before := cu.store.Stats().ChunksRead
+		a, err := cu.answerKeeps(t.Context(), keepsRequest{Roots: []chunk.Hash{treeless.Hash, whole.Hash, {9}}, Tops: tops})
+		if err != nil || !slices.Equal(a.Roots, held) || !slices.Equal(a.Unknown, []int{2}) {
+			t.Errorf("with Tops %t, it holds %v and doesn't know %v: %v", tops, a.Roots, a.Unknown, err)
+		}
+		if read := cu.store.Stats().ChunksRead - before; (read > 0) != tops {
+			t.Errorf("with Tops %t, it read %d chunks", tops, read)
+		}
 	}
 }
