@@ -163,7 +163,8 @@ func (s *Sequencer) Roots() (roots []history.Root) {
 }
 
 // InFlight reports whether the sequencer is working on an epoch.
-func (s *Sequencer) InFlight() bool { return s.term != nil && len(s.allFlights()) > 0 }
+// One that only waits for its copies does not count, as they give way to such work.
+func (s *Sequencer) InFlight() bool { return s.term != nil && len(s.atWork()) > 0 }
 
 // SetRoster takes the roster.
 func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
