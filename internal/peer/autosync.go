@@ -28,6 +28,7 @@ func (p *Peer) attend(manual bool) {
 	attend := p.Node.Attend
 	if manual {
 		attend = p.Node.AttendSilently
+		p.Background.Go(p.stayInReach)
 	}
 	for {
 		ctx, cancel := context.WithTimeout(p.Ctx, attendTimeout)
@@ -41,6 +42,22 @@ func (p *Peer) attend(manual bool) {
 		}
 		if op.Sleep(p.Ctx, attendInterval/2+rand.N(attendInterval/2)) != nil {
 			return
+		}
+	}
+}
+
+// CheckLink has a boat that attends without pings find out soon whether its link has broken. It then makes another.
+func (p *Peer) CheckLink() {
+	if station := p.attended.Load(); station != nil {
+		p.Node.PingIfQuiet(*station)
+	}
+}
+
+// stayInReach checks that link for as long as the boat has commits that the shore may lack.
+func (p *Peer) stayInReach() {
+	for op.Sleep(p.Ctx, attendInterval) == nil {
+		if len(p.DB.Holdings().Tips()) > 0 {
+			p.CheckLink()
 		}
 	}
 }
