@@ -258,8 +258,7 @@ func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 		if b.held.pullers.Load() > fewPullers {
 			p.rest()
 		}
-		// The end doesn't wait for another turn, behind every other job's rows.
-		if err := stream.Send(rowsMessage{Block: block}); err != nil || len(p.spans) == 0 {
+		if err := stream.Send(rowsMessage{Block: block}); err != nil {
 			return err
 		}
 	}

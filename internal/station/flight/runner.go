@@ -37,7 +37,7 @@ type Host interface {
 	RunsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error)
 }
 
-// A Runner runs one station's flights. Calls of its methods must not overlap, except those of Metrics.
+// A Runner runs one station's flights. Calls of its methods must not overlap, except those of Metrics and Foresee.
 type Runner struct {
 	host      Host
 	x         *exchange.Exchange
