@@ -17,7 +17,8 @@ The two were not tried apart. The next trial on 26 machines benched no sound sta
 On 250, stations were benched for their processors 11 times, from the joins through a load and a burst, and the logs can't say which were really slow. One of those cost
 an epoch about 6 s, as its finished share of 734 rows was done again by stations that fetched for up to 9 s. Such small shares stay.
 In the next burst four were benched within 21 s, and the indexes took 45 s in place of 29. So among hundreds a slow processor must last 3.1 s, not 1.1.
-A real one then adds 4.0 simulated seconds, not 1.7. That has not been tried on those machines.
+A real one then adds 4.0 simulated seconds, not 1.7. That has not been tried on those machines. In a later burst, three of the four that were
+benched were losing over half their time to steal, and so were slow indeed. The fourth was only busy, for four seconds.
 
 One of them deadlocked in its store, and was not benched for three minutes, as its pulses went on. A station whose store keeps a lookup waiting for 8 s sends none.
 
@@ -68,4 +69,5 @@ second station, and so passed. The slowest hand-over went from 16.6 s to 4.8, at
 ## Packets at the sequencer
 Among 250, an idle sequencer's core was half full, mostly in the kernel. So in such a fleet reports on jobs share the packets of pulses, links ping
 every third second, and followers seldom ping a sequencer that pings them. By counting, that is a third fewer packets when idle and half in an
-epoch. **It was not measured.** Fewer pulses would save more, but would delay benching by about 1.5 s.
+epoch. **A second run showed no clear gain:** it had 4,000 to 10,000 segments a second each way before the burst, against 6,000 to 10,000, and still 30% of the core
+in the kernel. Neither run was wholly idle then. Fewer pulses would delay benching by about 1.5 s. Gathering them at one station of each site was not built.
