@@ -20,13 +20,14 @@ the same segments. A segment that had split was compared only with a version fro
 We first listed a fix for each. An offer covers them all, as the receiver looks in its store at the last moment. It costs 16 bytes a node, and a round trip for copies of 256 nodes or more.
 
 ## When a station is busy
-This took three tries, and the last was not measured by itself.
+This took four tries.
 
 | Rule | What the machines showed |
 |---|---|
 | Stop while any job or query is open. When overdue, 6 MB/s if large work has run in the last 100 ms | At 15 calls a minute on 26 stations, copies lagged by 58 s while the machines were idle for 45% of the time. A load took 249 s in place of 296, but its copies 69 more in place of 17 |
 | The same, on 250 stations | One stage of a load's indexes had all its rows in 11 s. In nine others, nearly all jobs ended their pulls together, after 28 to 92 s: they waited for one holder. Slow machines that we sampled had no idle time for 25 s, and moved far more than their rows. We infer that copies starved the rows, and that a starved job looked idle |
-| Go by whether work is **ready to run**, or rows are being pulled. Then stop, or crawl at 1 MB/s when overdue. Run freely while jobs only wait | Taken. `custody/pacing.go` has the table |
+| Go by whether work is **ready to run**, or rows are being pulled. Then stop, or crawl at 1 MB/s when overdue. Run freely while jobs only wait | Taken: `custody/pacing.go` has the table. In a burst of 100, with other changes, the median job of indexes had its rows after 9.6 s in place of 15. Part of that is only that a pull ends with its last block. **No load was run with it.** But queries took 12 s in the median, where 4 is usual, while copies saturated up to 160 machines |
+| A large copy also waits until the station has had no part in a query for 2 s, up to 15 s after its root. In a large fleet it waits 8 s in any case | Taken, and **not measured on many machines**. A station served about 18 parcels of a second each, and between them its windows filled again |
 
 ## The link's rate
 Background copies leave a station at one rate. It falls by a fifth when TCP sends over 3% again, and otherwise creeps up. Rows are left alone, as a wrong guess there would hold up boats.

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"sync"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/directory"
@@ -34,6 +35,10 @@ func (h host) Withholds() bool               { return h.s.loss().Any() }
 func (h host) PeerWithholds()                { h.s.inquire() }
 func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
+
+func (h host) QueriedWithin(d time.Duration) bool {
+	return peers.ServedWithin(h.s.x, d, "deliver", "parcel", "recipes")
+}
 
 func (h host) Replay(ctx context.Context, base, root history.Root) error {
 	return h.s.driver.replay(ctx, epoch.Replay{Base: base, Root: root})

@@ -55,6 +55,7 @@ type handler struct {
 	run func(ctx context.Context, s *Stream) error
 
 	calls, failures, running, nanos atomic.Int64
+	ended                           atomic.Int64 // when the last request did, in Unix nanoseconds
 }
 
 // Handle serves a method, in place of any earlier handler. ctx ends when the

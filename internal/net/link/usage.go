@@ -12,13 +12,15 @@ type Usage struct {
 	Method                   string
 	Calls, Failures, Running int64
 	Time                     time.Duration // of those that have ended
+	Ended                    time.Time     // when the last one did
 }
 
 // Usage returns the counts of every method that has a handler.
 func (n *Node) Usage() (all []Usage) {
 	n.handlers.Range(func(_, v any) bool {
 		h := v.(*handler)
-		all = append(all, Usage{h.Name, h.calls.Load(), h.failures.Load(), h.running.Load(), time.Duration(h.nanos.Load())})
+		all = append(all, Usage{h.Name, h.calls.Load(), h.failures.Load(), h.running.Load(), time.Duration(h.nanos.Load()),
+			time.Unix(0, h.ended.Load())})
 		return true
 	})
 	return all
@@ -64,6 +66,7 @@ func (h *handler) count(f func() error) error {
 	failed := true
 	defer func() {
 		h.calls.Add(1)
+		h.ended.Store(time.Now().UnixNano())
 		h.nanos.Add(int64(time.Since(began)))
 		if failed {
 			h.failures.Add(1)

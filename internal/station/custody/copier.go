@@ -117,7 +117,7 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 			return
 		}
 		c.mu.Lock()
-		roots, before := slices.Clone(c.queue), c.done
+		roots, before := slices.Clone(nextBatch(c.queue)), c.done
 		c.mu.Unlock()
 		if len(roots) == 0 {
 			continue
@@ -128,8 +128,21 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 		}
 		c.mu.Lock()
 		c.queue, c.done = c.queue[len(roots):], roots[len(roots)-1].Root
+		if len(c.queue) > 0 {
+			signal(c.woken)
+		}
 		c.mu.Unlock()
 	}
+}
+
+// nextBatch returns the roots to copy together. They share the deadline of the first, so a far later one whose boats may be querying must wait.
+func nextBatch(queue []newRoot) []newRoot {
+	for i, root := range queue {
+		if time.Since(root.learned) < queryTime && root.learned.Sub(queue[0].learned) > queryTime/3 {
+			return queue[:i]
+		}
+	}
+	return queue
 }
 
 // A share is what this station must copy of one root.

@@ -106,6 +106,23 @@ func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
 	return giveWayWhile(ctx, cu.host.Crunching, time.Until(deadline))
 }
 
+const (
+	// queryTime is how long after a root its boats may be making their queries.
+	// A station of a large fleet waits for firstQueries even if it has not been asked yet.
+	queryTime, firstQueries = 15 * time.Second, 8 * time.Second
+	// betweenQueries is how long a station must have had no part in a query, before it takes them to be over.
+	betweenQueries = 2 * time.Second
+)
+
+// afterQueries holds a large copy back while the boats that waited for its root make their queries. Each asks dozens of
+// stations for a moment, and one that gave way only then would still have megabytes of copies on their way.
+func (cu *Custodian) afterQueries(ctx context.Context, deadline time.Time) error {
+	learned := deadline.Add(-longestGiveWay)
+	return giveWayWhile(ctx, func() bool {
+		return cu.host.QueriedWithin(betweenQueries) || time.Since(learned) < firstQueries && cu.x.Slack() > 0
+	}, queryTime-time.Since(learned))
+}
+
 // besideCalls waits until the station has time to send or receive some bytes of a copy.
 func (cu *Custodian) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
 	if cu.host.Crunching() || time.Now().Before(deadline) {

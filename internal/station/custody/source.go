@@ -138,6 +138,9 @@ func (s *copySender) flush(ctx context.Context) error {
 			if err := s.stream.Recv(&held); err != nil {
 				return err
 			}
+			if err := s.afterQueries(ctx, s.until); err != nil {
+				return err
+			}
 			p.nodeQueue = p.without(held)
 		}
 		if err := s.sendPiece(ctx, p); err != nil {

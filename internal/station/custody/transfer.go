@@ -366,6 +366,11 @@ func (r *copyReceiver) takeMore(ctx context.Context, stream *link.Stream, in *ta
 	} else if err := r.besideCalls(ctx, bytes, r.deadline); err != nil {
 		return err
 	}
+	if len(in.unanswered) > 0 {
+		if err := r.afterQueries(ctx, r.deadline); err != nil {
+			return err
+		}
+	}
 	err := in.answer(func(held heldBits) { _ = stream.Queue(held) })
 	_ = stream.Flush() // the source may have finished, and Recv reports any other failure
 	return err

@@ -96,10 +96,13 @@ func AskEachFor[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []m
 }
 
 // Serving reports whether a request is under way of one of these methods, or of their variants.
-func Serving(x *exchange.Exchange, methods ...string) bool {
+func Serving(x *exchange.Exchange, methods ...string) bool { return ServedWithin(x, 0, methods...) }
+
+// ServedWithin is Serving, but also counts the requests that have ended in the last d.
+func ServedWithin(x *exchange.Exchange, d time.Duration, methods ...string) bool {
 	return slices.ContainsFunc(x.Node.Usage(), func(u link.Usage) bool {
 		family, _, _ := strings.Cut(u.Method, ".")
-		return u.Running > 0 && slices.Contains(methods, family)
+		return slices.Contains(methods, family) && (u.Running > 0 || time.Since(u.Ended).Abs() < d)
 	})
 }
 
