@@ -29,6 +29,8 @@ This took four tries.
 | Go by whether work is **ready to run**, or rows are being pulled. Then stop, or crawl at 1 MB/s when overdue. Run freely while jobs only wait | Taken: `custody/pacing.go` has the table. In a burst of 100, with other changes, the median job of indexes had its rows after 9.6 s in place of 15. Part of that is only that a pull ends with its last block. **No load was run with it.** But queries took 12 s in the median, where 4 is usual, while copies saturated up to 160 machines |
 | A large copy also waits until the station has had no part in a query for 2 s, up to 15 s after its root. In a large fleet it waits 8 s in any case | Taken, and **not measured on many machines**. A station served about 18 parcels of a second each, and between them its windows filled again |
 
+Copies that are 130 s old give way to nothing. Without that, the sequencer of a fleet that never rests would fall ever further behind.
+
 ## The link's rate
 Background copies leave a station at one rate. It falls by a fifth when TCP sends over 3% again, and otherwise creeps up. Rows are left alone, as a wrong guess there would hold up boats.
 

@@ -100,6 +100,11 @@ func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) e
 //	                     crunching   answering   otherwise
 //	until the deadline   stop        crawl       free
 //	after it             crawl       go slowly   free
+//	after longestCrawl   free        free        free
+
+// longestCrawl bounds the lag of a station that is never free, such as the sequencer of a busy fleet. Its copies must
+// come before their builders drop their lists, and their epochs end.
+const longestCrawl = 100 * time.Second
 
 // afterCalls waits until no work for calls wants the processor, or until a deadline.
 func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
@@ -125,7 +130,9 @@ func (cu *Custodian) afterQueries(ctx context.Context, deadline time.Time) error
 
 // besideCalls waits until the station has time to send or receive some bytes of a copy.
 func (cu *Custodian) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
-	if cu.host.Crunching() || time.Now().Before(deadline) {
+	if overdue := time.Since(deadline); overdue > longestCrawl {
+		return nil
+	} else if overdue < 0 || cu.host.Crunching() {
 		bytes *= crawlFactor
 	}
 	return cu.throttle.whileBusy(ctx, bytes, func() bool { return cu.host.Crunching() || cu.host.Answering() })

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater/internal/base/op"
 )
 
 type queriedHost struct {
@@ -27,6 +29,22 @@ func TestAfterQueries(t *testing.T) {
 			}
 		})
 	}
+}
+
+type crunchingHost struct{ Host }
+
+func (crunchingHost) Crunching() bool { return true }
+
+func TestBesideCalls_BoundsTheLagOfABusyStation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cu, deadline := &Custodian{host: crunchingHost{}}, time.Now()
+		for range 1000 { // each takes a second at a crawl
+			_ = cu.besideCalls(t.Context(), op.Workers()*busyRate/crawlFactor, deadline)
+		}
+		if took := time.Since(deadline); took < longestCrawl || took > longestCrawl+longestTurn {
+			t.Errorf("the copies were held back for %v, not %v", took, longestCrawl)
+		}
+	})
 }
 
 func TestNextBatch(t *testing.T) {

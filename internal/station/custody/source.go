@@ -32,7 +32,7 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("a copy of more than %d segments or %d bases was asked for", copyBatch, maxBasesAsked)
 	}
 	defer cu.db.Work()()
-	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay > 0}
+	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay != 0}
 	if out.pieces = make([]piece, 1); req.Chains {
 		var err error
 		if out.pieces[0].withBases, err = cu.store.WithBases(req.Bases); err != nil {

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -48,7 +49,7 @@ const (
 type copyRequest struct {
 	Segments []wantedSegment `cbor:"1,keyasint,omitempty"`
 	Bases    []chunk.Hash    `cbor:"2,keyasint,omitempty"` // stubs, of deltas that were sent before
-	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // how long the source may put calls first; 0 if a job is waiting
+	GiveWay  time.Duration   `cbor:"3,keyasint,omitempty"` // until the deadline, which may have passed; 0 if a job is waiting
 	Chains   bool            `cbor:"4,keyasint,omitempty"` // the bases of Bases are wanted too
 	// Own asks only for the segments that the source has built, and under each anchor only until one that it hasn't.
 	Own bool `cbor:"5,keyasint,omitempty"`
@@ -312,7 +313,7 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	send, in := stream.CloseSend, taker{streams: &r.takers, renew: r.store.Renew}
 	defer in.close()
 	if !r.deadline.IsZero() {
-		send, req.GiveWay = stream.Flush, max(time.Until(r.deadline), 1)
+		send, req.GiveWay = stream.Flush, cmp.Or(time.Until(r.deadline), 1)
 	}
 	if err := errors.Join(stream.Queue(req), send()); err != nil {
 		return err
