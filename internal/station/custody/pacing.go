@@ -100,15 +100,39 @@ func (t *throttle) whileBusy(ctx context.Context, bytes int, busy func() bool) e
 //	                     crunching   answering   otherwise
 //	until the deadline   stop        crawl       free
 //	after it             crawl       go slowly   free
+//	after longestCrawl   free        free        free
+
+// longestCrawl bounds the lag of a station that is never free, such as the sequencer of a busy fleet. Its copies must
+// come before their builders drop their lists, and their epochs end.
+const longestCrawl = 100 * time.Second
 
 // afterCalls waits until no work for calls wants the processor, or until a deadline.
 func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
 	return giveWayWhile(ctx, cu.host.Crunching, time.Until(deadline))
 }
 
+const (
+	// queryTime is how long after a root its boats may be making their queries.
+	// A station of a large fleet waits for firstQueries even if it has not been asked yet.
+	queryTime, firstQueries = 15 * time.Second, 8 * time.Second
+	// betweenQueries is how long a station must have had no part in a query, before it takes them to be over.
+	betweenQueries = 2 * time.Second
+)
+
+// afterQueries holds a large copy back while the boats that waited for its root make their queries. Each asks dozens of
+// stations for a moment, and one that gave way only then would still have megabytes of copies on their way.
+func (cu *Custodian) afterQueries(ctx context.Context, deadline time.Time) error {
+	learned := deadline.Add(-longestGiveWay)
+	return giveWayWhile(ctx, func() bool {
+		return cu.host.QueriedWithin(betweenQueries) || time.Since(learned) < firstQueries && cu.x.Slack() > 0
+	}, queryTime-time.Since(learned))
+}
+
 // besideCalls waits until the station has time to send or receive some bytes of a copy.
 func (cu *Custodian) besideCalls(ctx context.Context, bytes int, deadline time.Time) error {
-	if cu.host.Crunching() || time.Now().Before(deadline) {
+	if overdue := time.Since(deadline); overdue > longestCrawl {
+		return nil
+	} else if overdue < 0 || cu.host.Crunching() {
 		bytes *= crawlFactor
 	}
 	return cu.throttle.whileBusy(ctx, bytes, func() bool { return cu.host.Crunching() || cu.host.Answering() })

@@ -32,7 +32,7 @@ func (cu *Custodian) serveCopy(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("a copy of more than %d segments or %d bases was asked for", copyBatch, maxBasesAsked)
 	}
 	defer cu.db.Work()()
-	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay > 0}
+	out := &copySender{Custodian: cu, stream: stream, background: req.GiveWay != 0}
 	if out.pieces = make([]piece, 1); req.Chains {
 		var err error
 		if out.pieces[0].withBases, err = cu.store.WithBases(req.Bases); err != nil {
@@ -136,6 +136,9 @@ func (s *copySender) flush(ctx context.Context) error {
 		if offers {
 			var held heldBits
 			if err := s.stream.Recv(&held); err != nil {
+				return err
+			}
+			if err := s.afterQueries(ctx, s.until); err != nil {
 				return err
 			}
 			p.nodeQueue = p.without(held)
