@@ -398,7 +398,7 @@ func (p *process) replayLacking(roots []history.Root, then func()) {
 }
 
 // survey finds the stations that say what they hold, apart from hidden ones.
-// Like Custodian.survey, it waits some time for a silent one, if that has a stream to it or can't yet have missed a ping.
+// Like custody.Survey, it waits some time for a silent one, if that has a stream to it or can't yet have missed a ping.
 func (p *process) survey(hidden []member.ID, then func(heard []*station)) {
 	var heard []*station
 	silent := slices.DeleteFunc(slices.Clone(p.w.fleet), func(st *station) bool { return slices.Contains(hidden, st.id) })

@@ -3,16 +3,12 @@ package custody
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/exchange"
-	"tidewater/internal/net/member"
-	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -22,10 +18,6 @@ import (
 // sequencer shares out the work like any epoch's. The result counts only if it has the published hash.
 
 const (
-	// surveyTimeout is how long a station may take to say which segments it has, before they count as lost.
-	surveyTimeout = 5 * time.Second
-	// startSpread is how long a station that has just started waits for others that are starting too, before their segments count as lost.
-	startSpread = 3 * time.Second
 	// shortReplay is the most history that is replayed as soon as a segment is missed. More needs the evidence that a rebuild does.
 	shortReplay = 15 * time.Minute
 	// basesTried bounds the older roots that are tried as a replay's base.
@@ -43,109 +35,6 @@ func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error 
 		cu.log.Warn("segments of a root can't be found, and replaying its commits failed", "root", root.Hash.Short(), "error", err)
 	}
 	return err
-}
-
-// Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has, apart from hidden ones.
-func (cu *Custodian) Lost(ctx context.Context, base, root history.Root, hidden ...member.ID) ([]prolly.Subtree, error) {
-	added, err := prolly.AddedSegments(ctx, cu.reader, root.Top, base.Top, func([]byte) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	lost, _ := cu.surveyUp(ctx, added, hidden)
-	return lost, context.Cause(ctx)
-}
-
-// surveyUp asks the stations that seem to be up, the likely holders first. It returns the segments that none has, and the stations that it has not heard.
-func (cu *Custodian) surveyUp(ctx context.Context, segments []prolly.Subtree, hidden []member.ID) (lost []prolly.Subtree, unheard []member.ID) {
-	lost = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
-	others := without(peers.Others(cu.x), hidden)
-	lost, asked := cu.survey(ctx, lost, peers.Up(cu.x, others), cu.sources) // a silent station would cost each of a series of replays seconds
-	lost, heard := cu.survey(ctx, lost, asked, func([]byte) []member.ID { return asked })
-	return lost, without(others, heard)
-}
-
-// Locate asks which stations have some segments, and returns those that none in reach has. As a replay or a search would follow, it also asks
-// those that may be down no longer. An unlikely one that has a segment is noted as its builder, so that readers and copiers go there. That is how
-// a station finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
-func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
-	choked := slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return !cu.x.Health.Choked(id) })
-	lost, unheard := cu.surveyUp(ctx, segments, choked)
-	askForAll := func(ctx context.Context, ids []member.ID) {
-		lost, ids = cu.survey(ctx, lost, ids, func([]byte) []member.ID { return ids })
-		unheard = without(unheard, ids)
-	}
-	if since := cu.serving.Load(); since != nil {
-		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
-		defer cancel()
-		for len(lost) > 0 && len(unheard) > 0 && op.Sleep(starting, startSpread/20) == nil {
-			askForAll(starting, unheard)
-		}
-	}
-	askForAll(ctx, slices.DeleteFunc(slices.Clone(unheard), func(id member.ID) bool { return !cu.isTalking(id) }))
-	return lost
-}
-
-// isTalking reports whether a station has just been heard from, and is not behind with an answer. It may have failed lately all the same.
-func (cu *Custodian) isTalking(id member.ID) bool {
-	return cu.x.Node.HeardSince(id, time.Now().Add(-peers.PingTimeout)) && cu.x.Node.Silence(id) < peers.PingTimeout/3
-}
-
-func without(ids, others []member.ID) []member.ID {
-	return slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return slices.Contains(others, id) })
-}
-
-// survey asks each of some stations about the segments that it may hold. It returns those that none does, and who answered.
-func (cu *Custodian) survey(ctx context.Context, segments []prolly.Subtree, ask []member.ID, holders func(anchor []byte) []member.ID) (_ []prolly.Subtree, answered []member.ID) {
-	places := map[member.ID][]int{}
-	for i, seg := range segments {
-		for _, id := range holders(seg.Anchor) {
-			places[id] = append(places[id], i)
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+cu.x.Slack())
-	defer cancel()
-	unasked := slices.DeleteFunc(slices.Clone(ask), func(id member.ID) bool { return places[id] != nil })
-	ask = slices.DeleteFunc(slices.Clone(ask), func(id member.ID) bool { return places[id] == nil })
-	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, ask, holdsMethod, func(id member.ID) (req holdsRequest) {
-		for _, i := range places[id] {
-			req.Segments = append(req.Segments, segments[i].Hash)
-		}
-		return req
-	})
-	held := map[chunk.Hash]bool{}
-	for id, a := range answers {
-		var unexpected [][]byte
-		for _, at := range a.Segments {
-			if at < 0 || at >= len(places[id]) {
-				continue
-			}
-			seg := segments[places[id][at]]
-			if held[seg.Hash] = true; !slices.Contains(cu.sources(seg.Anchor), id) {
-				unexpected = append(unexpected, seg.Anchor)
-			}
-		}
-		cu.x.Builders.Note([]exchange.Built{exchange.NewBuilt(id, unexpected)})
-	}
-	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return held[seg.Hash] }), slices.AppendSeq(unasked, maps.Keys(answers))
-}
-
-// WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.
-// The station that asks for a replay knows only that its own share of the base is whole.
-func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash, hidden ...member.ID) history.Root {
-	named, _, _ := history.Names{Store: cu.store}.Get(base.Hash)
-	var older []history.Named
-	for _, h := range checkpoints {
-		if n, ok, _ := (history.Names{Store: cu.store}).Get(h); ok && !n.Collected && h != base.Hash && isShort(n, named) {
-			older = append(older, n)
-		}
-	}
-	roots := append(cu.containedIn(ctx, base, older), base)
-	for _, root := range slices.Backward(roots[1:]) {
-		if lost, err := cu.Lost(ctx, roots[0], root, hidden...); err == nil && len(lost) == 0 {
-			return root
-		}
-	}
-	return roots[0]
 }
 
 func isShort(base, root history.Named) bool {

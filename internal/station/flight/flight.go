@@ -231,14 +231,15 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if err := cmp.Or(f.host.HoldTop(ctx, a.Base, f.self), f.host.HoldLog(ctx, root)); err != nil {
 		return p, err
 	}
+	survey := f.custody.NewSurvey(a.Hidden)
 	if p.TopLost = f.custody.TopLost(ctx, a.Base, root); !p.TopLost {
-		if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden...); err != nil || len(p.Lost) == 0 {
+		if p.Lost, err = survey.Lost(ctx, a.Base, root); err != nil || len(p.Lost) == 0 {
 			return p, err
 		}
 	}
-	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints, a.Hidden...); whole != a.Base {
+	if whole := survey.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
 		if a.Base, p.From = whole, &whole; !p.TopLost {
-			if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden...); err != nil {
+			if p.Lost, err = survey.Lost(ctx, whole, root); err != nil {
 				return p, err
 			}
 		}

@@ -1,0 +1,172 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+const (
+	// surveyTimeout is how long a station may take to say which segments it has, before they count as lost.
+	surveyTimeout = 5 * time.Second
+	// startSpread is how long a station that has just started waits for others that are starting too, before their segments count as lost.
+	startSpread = 3 * time.Second
+)
+
+// A Survey asks the stations which segments they have, as often as one piece of work needs to know. It waits for
+// a silent station only once, and only while some segment is not found. It is not safe for concurrent use.
+type Survey struct {
+	cu       *Custodian
+	stations []member.ID // that it still asks
+	ask      func(context.Context, member.ID, holdsRequest) (holdsAnswer, error)
+}
+
+// NewSurvey returns a survey of the stations that seem to be up, apart from hidden ones.
+func (cu *Custodian) NewSurvey(hidden []member.ID) *Survey {
+	ask := func(ctx context.Context, id member.ID, req holdsRequest) (holdsAnswer, error) {
+		return link.Call[holdsRequest, holdsAnswer](ctx, cu.x.Node, link.Target{ID: id}, holdsMethod, req)
+	}
+	return &Survey{cu, without(peers.Others(cu.x), hidden), ask}
+}
+
+// Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
+func (sv *Survey) Lost(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
+	added, err := prolly.AddedSegments(ctx, sv.cu.reader, root.Top, base.Top, func([]byte) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	return sv.askUp(ctx, added), context.Cause(ctx)
+}
+
+// askUp asks the likely holders of some segments, and then all stations. It returns those that none has.
+func (sv *Survey) askUp(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
+	lost := slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return sv.cu.HoldsWhole(seg.Hash) })
+	sv.stations = peers.Up(sv.cu.x, sv.stations) // a silent station would cost each of a series of replays seconds
+	lost, _ = sv.round(ctx, lost, sv.stations, sv.cu.sources)
+	lost, _ = sv.askForAll(ctx, lost, sv.stations)
+	return lost
+}
+
+func (sv *Survey) askForAll(ctx context.Context, segments []prolly.Subtree, ids []member.ID) (lost []prolly.Subtree, answered []member.ID) {
+	return sv.round(ctx, segments, ids, func([]byte) []member.ID { return ids })
+}
+
+// Locate asks which stations have some segments, and returns those that none in reach has. As a replay or a search would follow, it also asks
+// those that may be down no longer. An unlikely one that has a segment is noted as its builder, so that readers and copiers go there. That is how
+// a station finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
+func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
+	choked := slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return !cu.x.Health.Choked(id) })
+	sv := cu.NewSurvey(choked)
+	lost := sv.askUp(ctx, segments)
+	unheard := without(peers.Others(cu.x), append(choked, sv.stations...))
+	askForAll := func(ctx context.Context, ids []member.ID) {
+		lost, ids = sv.askForAll(ctx, lost, ids)
+		unheard = without(unheard, ids)
+	}
+	if since := cu.serving.Load(); since != nil {
+		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
+		defer cancel()
+		for len(lost) > 0 && len(unheard) > 0 && op.Sleep(starting, startSpread/20) == nil {
+			askForAll(starting, unheard)
+		}
+	}
+	askForAll(ctx, slices.DeleteFunc(slices.Clone(unheard), func(id member.ID) bool { return !cu.isTalking(id) }))
+	return lost
+}
+
+// isTalking reports whether a station has just been heard from, and is not behind with an answer. It may have failed lately all the same.
+func (cu *Custodian) isTalking(id member.ID) bool {
+	return cu.x.Node.HeardSince(id, time.Now().Add(-peers.PingTimeout)) && cu.x.Node.Silence(id) < peers.PingTimeout/3
+}
+
+func without(ids, others []member.ID) []member.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return slices.Contains(others, id) })
+}
+
+// round asks each of some stations about the segments that it may hold, until all are found. It returns the rest, and who answered.
+func (sv *Survey) round(ctx context.Context, segments []prolly.Subtree, ids []member.ID, holders func(anchor []byte) []member.ID) (_ []prolly.Subtree, answered []member.ID) {
+	places, sought := map[member.ID][]*prolly.Subtree{}, map[chunk.Hash]bool{}
+	for i, seg := range segments {
+		sought[seg.Hash] = true
+		for _, id := range holders(seg.Anchor) {
+			places[id] = append(places[id], &segments[i])
+		}
+	}
+	defer op.Waiting(ctx)()
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+sv.cu.x.Slack())
+	defer cancel()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, id := range slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return places[id] == nil }) {
+		wg.Go(func() {
+			held, err := sv.heldBy(ctx, id, places[id])
+			mu.Lock()
+			defer mu.Unlock()
+			for _, h := range held {
+				delete(sought, h)
+			}
+			if len(sought) == 0 {
+				cancel()
+			} else if err != nil {
+				sv.stations = without(sv.stations, []member.ID{id})
+			} else {
+				answered = append(answered, id)
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return !sought[seg.Hash] }), answered
+}
+
+// heldBy returns those of some segments that a station has, and notes it as their builder if it is no likely holder.
+func (sv *Survey) heldBy(ctx context.Context, id member.ID, segments []*prolly.Subtree) (held []chunk.Hash, _ error) {
+	var req holdsRequest
+	for _, seg := range segments {
+		req.Segments = append(req.Segments, seg.Hash)
+	}
+	answer, err := sv.ask(ctx, id, req)
+	if err != nil {
+		return nil, err
+	}
+	var unexpected [][]byte
+	for _, at := range answer.Segments {
+		if at < 0 || at >= len(segments) {
+			continue
+		}
+		if held = append(held, segments[at].Hash); !slices.Contains(sv.cu.sources(segments[at].Anchor), id) {
+			unexpected = append(unexpected, segments[at].Anchor)
+		}
+	}
+	sv.cu.x.Builders.Note([]exchange.Built{exchange.NewBuilt(id, unexpected)})
+	return held, nil
+}
+
+// WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.
+// The station that asks for a replay knows only that its own share of the base is whole.
+func (sv *Survey) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash) history.Root {
+	cu := sv.cu
+	named, _, _ := history.Names{Store: cu.store}.Get(base.Hash)
+	var older []history.Named
+	for _, h := range checkpoints {
+		if n, ok, _ := (history.Names{Store: cu.store}).Get(h); ok && !n.Collected && h != base.Hash && isShort(n, named) {
+			older = append(older, n)
+		}
+	}
+	roots := append(cu.containedIn(ctx, base, older), base)
+	for _, root := range slices.Backward(roots[1:]) {
+		if lost, err := sv.Lost(ctx, roots[0], root); err == nil && len(lost) == 0 {
+			return root
+		}
+	}
+	return roots[0]
+}
