@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ func Run(ctx context.Context, node *link.Node, store *chunk.Store, took func(epo
 		delivery := node.LookAtDelivery()
 		use.carried(delivery.Sent + delivery.Received)
 		pulse := pulseOf(delivery, time.Since(last))
-		pulse.Speed, pulse.Flush, last = use.speed(task), store.TakeFlushDelay(), time.Now()
+		pulse.Speed, pulse.Flush, last = use.speed(task), use.diskDelay(store.TakeFlushDelay(), runtime.GOMAXPROCS(0)), time.Now()
 		took(pulse)
 	}
 }

@@ -31,11 +31,14 @@ type processor struct {
 }
 
 // A usage is how a process has fared over some time.
-type usage struct{ elapsed, used, denied time.Duration }
+type usage struct {
+	elapsed, used, denied time.Duration
+	computed              time.Duration // like used, but on all cores together
+}
 
 // add takes one run of a timer, and the processor time that was used meanwhile.
 func (u *usage) add(step, elapsed, used time.Duration) {
-	used = min(used, elapsed)
+	u.computed, used = u.computed+used, min(used, elapsed)
 	u.elapsed, u.used = u.elapsed+elapsed, u.used+used
 	if late := elapsed - step - timerGrace; late > 0 {
 		u.denied += time.Duration(float64(late) * float64(elapsed-used) / float64(elapsed))
