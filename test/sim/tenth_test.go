@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,4 +35,25 @@ func TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies(t *testing.T) {
 		s := &storm{world: loaded(1, 40, 2000)}
 		play(t, s.world, func() { s.callEverything(s.groupOf(s.fleet[10])) })
 	})
+}
+
+// No group of custodians is wholly among them. A loss of power breaks no connection, so they only fall silent.
+func TestATenthOfALargeFleet_costs(t *testing.T) {
+	t.Parallel()
+	const outage, most = 46 * time.Second, 10 * time.Second
+	c, survives := config{seed: 1, stations: 250}, func(st *station) bool { return st.number%10 != 9 }
+	_, usualSmall, usualLarge := rush(t, c, func(*world) {}, survives)
+	for name, power := range map[string]bool{"killed": false, "power": true} {
+		for _, at := range []time.Duration{time.Second, 7 * time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", at), func(t *testing.T) {
+				t.Parallel()
+				_, small, large := rush(t, c, func(w *world) {
+					w.after(at, func() { w.after(outage, w.takeDown(power, slices.DeleteFunc(slices.Clone(w.fleet), survives)...)) })
+				}, survives)
+				if small-usualSmall > most || large-usualLarge > most {
+					t.Errorf("the slowest calls took %v and %v, against %v and %v", small, large, usualSmall, usualLarge)
+				}
+			})
+		}
+	}
 }

@@ -52,7 +52,7 @@ type seat struct {
 	benched   epoch.Slowness
 	benchedAt epoch.Time
 	seatedTo  epoch.Time // until when it takes up a seat, even if it has returned
-	withSite  bool       // it takes up none, as its whole site is silent
+	withMany  bool       // it takes up none, as it fell silent with its site, or with a crowd
 	absent    bool       // it has not attached since the term began
 	remade    bool       // its segments of published epochs have been given to others
 	rest      time.Duration
@@ -80,6 +80,7 @@ func (s *Sequencer) reviewBench() {
 	if s.usual = (norms{}); len(judged) > member.MinCopies {
 		s.noteSymptoms(judged)
 		s.benchSilentSites(judged)
+		s.benchSilentCrowd(judged)
 		s.benchWorst(judged)
 	}
 	for _, st := range s.listed() {
@@ -107,7 +108,7 @@ func (s *Sequencer) benchSilentSites(stations []*station) {
 	for _, st := range silent {
 		if 2*len(silent) < len(stations) && st.benched == 0 {
 			s.seatStation(st, epoch.Silent)
-			st.withSite = true
+			st.withMany = true
 		}
 	}
 }
@@ -129,7 +130,7 @@ func (s *Sequencer) benchWorst(stations []*station) {
 	free, ailing, thin := seatsFor(len(stations)), 0, 0
 	deaf := s.station(s.self).ailing > 0 // so others' silence may be its own doing
 	for _, st := range stations {
-		if st.benched != 0 && !st.withSite || s.now < st.seatedTo {
+		if st.benched != 0 && !st.withMany || s.now < st.seatedTo {
 			free--
 		}
 		if st.benched == epoch.ThinLink {
