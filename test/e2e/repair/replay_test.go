@@ -271,7 +271,7 @@ func TestASurveyForLostSegmentsAsksNoStationThatIsDown(t *testing.T) {
 		for _, s := range others {
 			asker.Core().Exchange.Health.Failed(s.Core().Self.ID())
 		}
-		lost = Must(asker.Core().WorkingStation().Custody().Lost(Patient, asker.Core().DB.Empty(), asker.Core().WorkingStation().Head()))
+		lost = Must(asker.Core().WorkingStation().Custody().NewSurvey(nil).Lost(Patient, asker.Core().DB.Empty(), asker.Core().WorkingStation().Head()))
 		return !slices.ContainsFunc(others, func(s *TestPeer) bool { return !asker.Core().Exchange.Health.Down(s.Core().Self.ID()) })
 	})
 	if len(lost) == 0 {
