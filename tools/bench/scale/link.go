@@ -128,6 +128,19 @@ func (l link) timeUpload(f func() error) (seconds float64, err error) {
 		}
 		sent, times = append(sent, payload()-before), append(times, time.Since(began).Seconds())
 	}
-	most := slices.Max(sent) * 97 / 100
-	return times[slices.IndexFunc(sent, func(n int64) bool { return n >= most })], err
+	return times[endOfUpload(sent)], err
+}
+
+// endOfUpload takes running totals of bytes, and returns the first that has 97% of all. It leaves out the steps that are
+// only pings, or a small call's long wait would pass for its upload.
+func endOfUpload(sent []int64) int {
+	const pingBytes = 256
+	totals := make([]int64, len(sent))
+	for i := 1; i < len(sent); i++ {
+		if totals[i] = totals[i-1]; sent[i]-sent[i-1] > pingBytes {
+			totals[i] += sent[i] - sent[i-1]
+		}
+	}
+	most := slices.Max(totals) * 97 / 100
+	return slices.IndexFunc(totals, func(n int64) bool { return n >= most })
 }
