@@ -111,7 +111,9 @@ func (d *driver) stepLocked(e epoch.Event) {
 		d.inDemand.Store(d.machine.Sequencing() && len(d.roster().Stations()) > member.SmallFleet)
 	}
 	if id, known := d.machine.Sequencer(), d.sequencer.Load(); known == nil || *known != id {
-		d.sequencer.Store(&id)
+		if d.sequencer.Store(&id); known != nil && (id == d.self || *known == d.self) && d.x.Slack() > 0 {
+			d.log.Info("the sequencer has changed", "from", *known, "to", id)
+		}
 	}
 }
 
