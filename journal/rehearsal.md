@@ -61,7 +61,7 @@ So the work that was made cheaper, rewriting leaves and packing copies, is not w
 | 8,000 TCP segments a second at an idle sequencer | Pulses, heartbeats, pings and reports each had packets of their own | Some share one (be222502). The count did not fall |
 | In the load, all jobs ended their pulls in the same second, after 47 to 92 s | They waited for one holder of rows, probably starved by overdue copies | Copies crawl while a station serves rows (6e373b9e). The load was not run again |
 | One station hung for good, and was neither benched nor taken for down | A copy took the store's lock twice while a collection waited for it. The station's pulses went on | 2248cc1f, which was written two minutes before the run began. A station whose store hangs sends no pulses |
-| A healthy sequencer stepped down during the loss of power | It took its own disk for slow | See [the known issues](../docs/known-issues.md) |
+| A healthy sequencer stepped down during the loss of power | It took its own disk for slow | See [that burst's account](a-tenth-loses-power.md) |
 
 With the first two, the sequencer's profile fell from 31.7 to 17.8 s a burst, and the time from the last job to the root from 16 s to 4. **The slowest call gained one second,** as the documents and the queries were slower.
 That burst came 90 s after a restart of all stations, with cold caches and a larger atlas, and 15 stations had not finished their copies. One run can't tell those causes apart.

@@ -1,0 +1,59 @@
+# A tenth of 250 stations loses power
+
+**Problem.** In [the rehearsal](rehearsal.md), 25 stations lost power from 12 to 23 s into a burst of 100 calls, and were back at 61 s. Nothing was lost.
+But large calls took 151 s (the median) to 206, against 72 and 90 without the fault, and small ones 56. That is one run, of `2c564f2e`.
+**None of the changes below has run on 250 real machines,** so what they would save there is not known.
+
+## The timeline
+It comes from the stations' logs, and from CPU counters that only 32 machines kept before 118 s. There is no profile of this burst.
+
+| Seconds | What happened |
+|---|---|
+| 5 to 35 | The sequencer's core is full, **from before the fault.** One small epoch's indexes take 6.5 s, and the next two never end |
+| 13 to 19 | The dead stations' small shares are given away. Their machines still refuse connections, so each is found out at once |
+| 19 | The sequencer benches itself for its disk, and the second in line takes over |
+| 23 to 64 | One small epoch takes 13 small calls. Its documents take 18 s, and its indexes 22 |
+| 35 to 42 | Most documents of all 99 large calls are built. One station is benched for its processor in the moment that it finishes 77 segments |
+| 40 to 71 | About 50 stations build those again, one or two each. Their fetches of old segments take 4 to 30 s, and the benched station's core is full throughout |
+| 71 | One of them is timed out, still waiting for the benched station, while others are being served. **The epoch fails,** and is cut in halves |
+| 82 to 131 | The first half. At about 101 s the first sequencer has the lead again. Nearly all jobs of indexes wait 13 s for rows, until the same moment |
+| 120 to 153 | The second half |
+| 143 to 209 | Queries, while copies keep up to 150 machines full. The one that took 54 s was of a call that received 54 MB, three times the median |
+
+So the loss itself cost little. The time went to what the fleet did about stations that were only busy.
+
+## Wrong guesses
+- **Small calls were not slow to hand over.** The report gave them uploads of 25 to 41 s. But the epoch that was cut at 23.5 s had the edits of all 13 that had begun by then and were not settled.
+  The benchmark took an upload to end with 97% of the bytes that the boat sent, and a minute of pings is over 3% of a small call. It leaves such a trickle out since.
+- **No replay was seen to run.** The two before the burst built their last jobs 124 and 73 s before it.
+- **The 19 warnings that a station did not take its copy** all name dead stations. Those calls were secured on others.
+- **A former sequencer can't take the lead back alone.** All stations keep streams to it, so it always counts as called by most. But cut off from its successor in the simulator, it drew nobody.
+
+## What was changed
+| Cause | Change | Evidence |
+|---|---|---|
+| A job's second failure to get an old segment was taken to show that nobody has it. That cost the work from 35 to 82 s, and 22 s for the second half | A large epoch doesn't fail while other jobs that lacked segments have got them in the last 10 s. Each job counts once, so the wait ends | The assembler's scenario `busy-holder`, which fails without it |
+| A flush's time includes its goroutine's wait for a core | A process that uses 60% of its cores reports no late flush. One that its disk holds up is idle, and does | On one core, flushes took at most 5 ms when idle, and up to 202 ms beside ten busy goroutines. A delay of a second was not reproduced. The sequencer's machine showed no wait for its disk. `TestDiskDelay` |
+| A survey waited 20 s for any silent station, even with all found, and again for each checkpoint | It ends once all is found, and one replay's plan asks a silent station once | Found by reading, and not seen in this run. `TestSurvey_withASilentStation` |
+| Machines that really lose power refuse nothing. Only five of 25 could be benched, and the rest took 20 s to be down | A silent crowd is benched without seats | The simulator, below. This run was spared it |
+
+`TestATenthOfALargeFleet_costs` takes every tenth of 250 stations down for 46 s. This is the most that the slowest call took longer, over five moments, in simulated seconds:
+
+| The stations | Large | Small |
+|---|---|---|
+| Are killed | 3.9 | 2.2 |
+| Fall silent | 22.7 | 20.9 |
+| Fall silent, and are benched as a crowd | 6.7 | 4.5 |
+
+A crowd is more stations than there are seats, and at most an eighth of a fleet of 100 or more. Each must be silent for 4 s, and for four times as long as sound stations lately were.
+A crowd that comes back raises that measure, so a mistake is not soon repeated. `TestSlowStation_falseSuspicionsDoNotSpread` passes with its limits as they were.
+
+The first try in the simulator took 25 neighbours, which there are whole groups. Calls then waited for their return, which is [a known issue](bugs/a-tenth-down-stops-work.md).
+
+## Not explained
+- **What filled the sequencer's core from 5 s on.** The witnesses then wasted a third of their time on answering `keeps`, and a station had restarted 7 s before the burst. Neither is shown to be the cause.
+- **Why 50 fetches waited for one benched station,** which is asked last. Perhaps no other had the old segment. Doing its share again was far slower than leaving it there.
+  A slow processor must since last 2 s longer among hundreds, but nothing weighs what doing its share again will cost.
+- **Why the lead went back in mid-epoch.** In the simulator a stall of 4.5 s does just that, and the second sequencer was then about to list 40,000 tasks. Its machine kept no counters, and a change of sequencer was not logged. It is since.
+  Followers can't tell a sequencer that is too busy to speak from one that has stopped. A sign of life that doesn't wait for the disk might help, but would hide a disk that hangs, so it was not built on a guess.
+- **Whose rows the indexes waited 13 s for,** and why the first small epoch of the second sequencer took 40 s.
