@@ -96,7 +96,12 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	}
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
 	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
-	cfg.Shore = inquiry.New(p.Exchange, func() bool { return p.WorkingStation().Busy() })
+	busy := func() bool { return p.WorkingStation().Busy() }
+	shore := inquiry.New(p.Exchange, busy)
+	if cfg.Shore = shore; p.IsStation() {
+		p.ids = blame.NewIDIndex(filepath.Join(dir, "scratch"), busy)
+		cfg.FindEdits = shore.Lookups(p.ids).FindEdits
+	}
 	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
 	cfg.BeforeHeadMoves = p.indexImports
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
@@ -122,6 +127,8 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
 			return p.Exchange.CheckHolder(caller)
 		})
+	} else {
+		shore.Lookups(p.ids).Serve(p.DB)
 	}
 	p.Exchange.Serve(p.DB)
 	p.Blame = inquiry.Commits(p.Exchange, p.DB)
@@ -155,6 +162,9 @@ func (p *Peer) Close() (err error) {
 			err = p.Node.Close()
 		}
 		p.Background.Wait()
+		if p.ids != nil {
+			p.ids.Close()
+		}
 		if p.DB != nil {
 			err = errors.Join(err, p.DB.Close())
 		}

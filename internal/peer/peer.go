@@ -58,6 +58,7 @@ type Peer struct {
 	Exchange   *exchange.Exchange
 	DB         *atlas.DB
 	Blame      blame.Shore
+	ids        *blame.IDIndex // of a station
 	Importer   *importer.Importer
 	Boat       boat.Boat
 	Directory  *directory.Directory

@@ -84,6 +84,9 @@ type Config struct {
 	// AbsentFrom returns those ids that had no live record in a version that has been collected. It searches about
 	// atOnce edits at a time. A peer that commits on such a version needs it; package blame has it.
 	AbsentFrom func(ctx context.Context, db *DB, v history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error)
+	// FindEdits, unless it is nil, returns the numbers of all the commits of a settled root that edit a record. It may
+	// return others too, also of commits that don't exist.
+	FindEdits func(ctx context.Context, db *DB, root chunk.Hash, id string) ([]history.Stretch, error)
 	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
 	Now func() time.Time
 }

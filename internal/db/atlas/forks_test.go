@@ -364,6 +364,24 @@ func (s *saga) play() {
 		s.fail("the log of %b lists %d commits", set, len(log))
 	}
 	p.CheckSound(history.Settled(s.roots[all].Hash))
+	s.lookUp()
+}
+
+// lookUp has one index of ids follow some roots that need not hold one another. It must name all the commits of each.
+func (s *saga) lookUp() {
+	p := s.peers[1]
+	p.IndexIDs(s.t.TempDir())
+	for range 4 {
+		set, id := Pick(s.rng, s.sets), Pick(s.rng, s.ids)
+		found := Must(p.Cfg.FindEdits(ctx, p.DB, s.roots[set].Hash, id))
+		for _, n := range s.each(set) {
+			c := s.commits[n]
+			e, edits := c.edits[id]
+			if edits && e.Op != record.Seen && !slices.Contains(found, history.Stretch{Writer: c.Writer, From: c.Seq, To: c.Seq}) {
+				s.fail("the index of %b lacks commit %d", set, n)
+			}
+		}
+	}
 }
 
 func TestRandomForks(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 const LongTrail = longTrail
 
-var HistoryWithin, Trace, Search = historyWithin, trace, search
+var HistoryWithin, Trace, Search, SearchWithin = historyWithin, trace, search, searchWithin
 
 // LastEdits searches for the last edits of some records, a run at a time.
 func LastEdits(ctx context.Context, db *atlas.DB, parts []history.Part, ids map[string]bool) (map[string][]Change, error) {

@@ -26,8 +26,8 @@ type Change struct {
 }
 
 // History returns the edits of one record that a version holds, newest first.
-// Once old roots are collected, only a search of every commit finds them all. If
-// that would be too much it returns those that it could trace, and whole is false.
+// Once old roots are collected, only an index or a search of every commit finds them all.
+// If neither can be had it returns those that it could trace, and whole is false.
 func History(ctx context.Context, db *atlas.DB, version history.Version, id string) (changes []Change, whole bool, err error) {
 	return historyWithin(op.Begin(ctx), db, version, id, db.MostSearched.Load())
 }
@@ -48,11 +48,52 @@ func historyWithin(ctx context.Context, db *atlas.DB, version history.Version, i
 // mostRuns bounds the memory of a search to about 100 MB.
 const mostRuns = 250_000
 
+// So few edits and runs are searched in a moment, which needs no other station's word.
+const fewEdits, fewRuns = 100_000, 1000
+
 var errTooMany = errors.New("the edits are too many to search")
 
-// searchWithin reads all the commits of a version for the edits of one record, unless that would be more than mostEdits.
+// searchWithin finds the edits of one record in the commits of a version. Without an index it reads at most mostEdits.
 func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id string,
 	mostEdits uint64) (changes []Change, whole bool, err error) {
+	if db.Config().FindEdits != nil {
+		if changes, whole, err = searchAll(ctx, db, version, id, min(mostEdits, fewEdits), fewRuns); whole || err != nil {
+			return changes, whole, err
+		}
+		if parts, err := lookUp(ctx, db, version, id); err == nil {
+			changes, err = search(ctx, db, parts, []byte(id))
+			return changes, err == nil, err
+		}
+	}
+	return searchAll(ctx, db, version, id, mostEdits, mostRuns)
+}
+
+// lookUp describes the pending commits of a version, and the settled ones that the stations' indexes name for a record.
+func lookUp(ctx context.Context, db *atlas.DB, version history.Version, id string) ([]history.Part, error) {
+	parts, err := pendingParts(ctx, db, version)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.Reader(), h)
+		if err != nil {
+			return nil, err
+		}
+		named, err := db.Config().FindEdits(ctx, db, h, id)
+		if err != nil {
+			return nil, err
+		}
+		some, err := partsWith(ctx, db, base, named)
+		if parts = append(parts, some...); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
+}
+
+// searchAll reads all the commits of a version for the edits of one record, unless they have too many edits or runs.
+func searchAll(ctx context.Context, db *atlas.DB, version history.Version, id string,
+	mostEdits, mostRuns uint64) (changes []Change, whole bool, err error) {
 	base, err := history.LoadRoot(ctx, db.Reader(), version.Bases[0])
 	if err != nil {
 		return nil, false, err
@@ -73,7 +114,7 @@ func searchWithin(ctx context.Context, db *atlas.DB, version history.Version, id
 		for _, run := range history.RunsOf(page) {
 			edits += min(run.Edits, mostEdits+1)
 		}
-		if parts = append(parts, page...); edits > mostEdits || len(parts) > mostRuns {
+		if parts = append(parts, page...); edits > mostEdits || uint64(len(parts)) > mostRuns {
 			return errTooMany
 		}
 		return nil

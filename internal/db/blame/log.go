@@ -1,7 +1,7 @@
 // Package blame says who changed what, and when: the log of a version, and the edits of one record.
 //
-// Nothing lists commits by record. A state names the commits whose values it holds, and their parents' states name
-// those before. Where a parent has been collected, only a search of the commits is left.
+// No root lists commits by record. A state names the commits whose values it holds, and their parents' states name
+// those before. Where a parent has been collected, the commits are searched, or looked up in the stations' [IDIndex].
 package blame
 
 import (

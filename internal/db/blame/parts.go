@@ -66,6 +66,34 @@ func endsOf(ctx context.Context, db *atlas.DB, root history.Root, writers []reco
 	return ends, nil
 }
 
+// partsWith describes the parts of a root that have some commit with one of the given numbers. It follows each writer
+// back from the log, so it takes no commit that the root lacks.
+func partsWith(ctx context.Context, db *atlas.DB, root history.Root, numbers []history.Stretch) (parts []history.Part, _ error) {
+	byWriter := map[record.Writer][]history.Stretch{}
+	for _, own := range history.JoinByWriter(numbers) {
+		byWriter[own[0].Writer] = own
+	}
+	ends, err := endsOf(ctx, db, root, slices.Collect(maps.Keys(byWriter)))
+	if err != nil {
+		return nil, err
+	}
+	var want []history.Stretch
+	for _, end := range ends {
+		if first := max(byWriter[end.Writer][0].From, 1); first <= end.Seq {
+			want = append(want, history.StretchTo(first-1, end))
+		}
+	}
+	err = eachPage(ctx, db, want, func(page []history.Part) error {
+		for _, p := range page {
+			if slices.ContainsFunc(byWriter[p.Writer], func(s history.Stretch) bool { return s.From <= p.To && p.From <= s.To }) {
+				parts = append(parts, p)
+			}
+		}
+		return nil
+	})
+	return parts, err
+}
+
 // FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
 func FindCommitsAshore(ctx context.Context, db *atlas.DB, root chunk.Hash) error {
 	tips, err := db.LogTips(ctx, history.Settled(root))

@@ -16,7 +16,7 @@ import (
 )
 
 // A backSearch looks for the last edits of some records, where no root is left that has their effect.
-// Nothing lists commits by record, so it may have to read them all. It never gives up, as its callers would have to guess.
+// No root lists commits by record, so it may have to read them all. It never gives up, as its callers would have to guess.
 type backSearch struct {
 	forks   forks // of the version that is searched
 	ids     map[string]bool

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/sift"
+	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
@@ -29,11 +30,15 @@ type Request struct {
 	Silence  time.Duration `cbor:",omitempty"` // after which a relay takes a custodian for down
 }
 
-// A Reply is a sign of life, or a statement.
+// A Reply is a sign of life, a statement, or the answer to a lookup.
 type Reply struct {
 	Done      int64      `cbor:",omitempty"` // segments so far
 	Statement *Statement `cbor:",omitempty"`
+	Found     *Found     `cbor:",omitempty"`
 }
+
+// Found lists the commits that may edit a record.
+type Found struct{ Commits []history.Stretch }
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
@@ -67,7 +72,7 @@ type patience struct {
 }
 
 // call passes f each reply that says something new.
-func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Request, p patience, f func(Reply) error) error {
+func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req any, p patience, f func(Reply) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silent := time.AfterFunc(p.silence, func() { cancel(errSilent) })
@@ -93,7 +98,7 @@ func (sh *Shore) call(ctx context.Context, to link.Target, m link.Method, req Re
 			return err
 		}
 		r.Done = min(r.Done, int64(p.steps))
-		if silent.Stop(); r.Done > done || r.Statement != nil {
+		if silent.Stop(); r.Done > done || r.Statement != nil || r.Found != nil {
 			if err := f(r); err != nil {
 				return err
 			}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	. "tidewater"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
@@ -454,9 +456,12 @@ func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 	}
 	station.MustCommit(edits...)
 	station.MustSync()
-	f.Reopen(Options{Retention: Brief})
+	disk := &BrimmingDisk{FS: vfs.Default}
+	f.Reopen(OnDisk(Options{Retention: Brief}, disk))
 	f.AwaitCollected(old)
 	boat := f.Join("boat")
+	boat.MustSync()
+	disk.Full.Store(true) // so that there is no index of ids
 	if h := Must(boat.History(Patient, IDOf(0), "")); len(h.Changes) != 3 {
 		t.Errorf("a station's search has found %d of 3 edits", len(h.Changes))
 	}
@@ -465,5 +470,9 @@ func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 		if h, err := p.History(Patient, IDOf(0), ""); !errors.Is(err, ErrPartial) || !h.Truncated || len(h.Changes) == 0 {
 			t.Errorf("%d of 3 edits came with %v; truncated: %v", len(h.Changes), err, h.Truncated)
 		}
+	}
+	disk.Full.Store(false)
+	if h := Must(boat.History(Patient, IDOf(0), "")); len(h.Changes) != 3 {
+		t.Errorf("the index has found %d of 3 edits", len(h.Changes))
 	}
 }
