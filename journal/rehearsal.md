@@ -72,3 +72,9 @@ That burst came 90 s after a restart of all stations, with cold caches and a lar
 - **We planned seven minutes for the load, and it took thirteen.** That cost us the steady load, the silent sequencer, the site cut and the herd.
 - **The loss of a witness's machine during `verify --all-copies` is unexplained.** Its station had 554 MiB a few seconds before. A machine is lost if it is taken back or runs out of memory, and its files go with it.
   The station that ran the check was meanwhile so busy that it was benched as silent.
+
+## The rehearsal again
+The full size waits for a rehearsal that passes. These questions are left, and each needs about 250 machines, as 26 showed none of the faults above.
+
+1. What do the changes to [the critical path](the-critical-path.md), to [copies](copies-under-load.md) and for [the loss of power](a-tenth-loses-power.md) gain there?
+2. Does the fleet carry 200 calls a minute, and what do a silent sequencer, a site cut and the herd cost? None of those has been run.
