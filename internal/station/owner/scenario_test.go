@@ -9,12 +9,14 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/owner"
 	"tidewater/internal/station/scenario"
+	"tidewater/internal/store/prolly"
 )
 
 // TestScenarios runs the files in testdata on the owner of station m, which follows
 // sequencer s. Job E1 is of epoch E, and x@b is the rows named x that station b holds.
 //
 //	order E1 x@b y=p@c+q@d   gives a job its inputs, of which y is in two pieces; "hold" has it keep its rows
+//	order E1 key=k urgent    has it make the lost segment at key k again
 //	fetched E1               answers its Fetch; "built" its Build; either may add "fails", and the first "late"
 //	pulled E1 b              ends a pull well; "at=k" breaks it at key k, and "gone=x" for want of rows x
 //	moved E1                 says that its work has got somewhere
@@ -84,8 +86,11 @@ func (w *world) Do(c scenario.Command) bool {
 }
 
 func orderOf(c scenario.Command) *epoch.Order {
-	order := &epoch.Order{Epoch: scenario.Name(c[1][:1]), Name: scenario.Name(c[1]), Hold: c.Has("hold")}
-	for _, word := range slices.DeleteFunc(slices.Clone(c[2:]), func(word string) bool { return word == "hold" }) {
+	order := &epoch.Order{Epoch: scenario.Name(c[1][:1]), Name: scenario.Name(c[1]), Hold: c.Has("hold"), Urgent: c.Has("urgent")}
+	if key := c.Value("key"); key != "" {
+		order.Tasks = []prolly.Task{{Span: prolly.Span{Lo: []byte(key)}}}
+	}
+	for _, word := range slices.DeleteFunc(slices.Clone(c[2:]), func(word string) bool { return !strings.Contains(word, "@") }) {
 		input := epoch.Input{Name: scenario.Name(word[:1])}
 		for source := range strings.SplitSeq(word[strings.Index(word, "=")+1:], "+") {
 			name, holder, _ := strings.Cut(source, "@")

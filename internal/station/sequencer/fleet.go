@@ -16,6 +16,9 @@ const (
 	attachTimeout = 1500 * time.Millisecond
 	// siteTimeout takes its place for a site of which none has come, when the last sequencer has been lost.
 	siteTimeout = time.Second
+	// In a large fleet, stations call the next sequencer before it leads, and say hello a round trip later. So a site
+	// from which there is not even a stream gets only callTimeout.
+	callTimeout = siteTimeout / 2
 	// A station whose stream has broken keeps its jobs for reattachTimeout. If most
 	// streams have, the trouble is more likely here, and they keep them for crowdTimeout.
 	reattachTimeout = time.Second
@@ -195,8 +198,12 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 // Those of higher rank are not waited for, as this one leads only because they don't answer.
 func (s *Sequencer) start() bool {
 	below, absent := s.succession[len(s.above()):], s.absent()
+	timeout, calls := siteTimeout, func(id member.ID) bool { return s.stations[id] != nil && s.stations[id].open }
+	if s.Size() >= member.LargeFleet && !slices.ContainsFunc(absent, calls) {
+		timeout = callTimeout
+	}
 	awaited := func(id member.ID) bool {
-		return !s.Up(id) && !slices.Contains(s.unreached, id) && (s.now-s.began < siteTimeout || !slices.Contains(absent, id))
+		return !s.Up(id) && !slices.Contains(s.unreached, id) && (s.now-s.began < timeout || !slices.Contains(absent, id))
 	}
 	if s.now-s.began < attachTimeout && slices.ContainsFunc(below, awaited) {
 		return false

@@ -307,6 +307,7 @@ func (s *Sequencer) advance(now epoch.Time) {
 	if s.now = now; s.term == nil || !s.started && !s.start() {
 		return
 	}
+	s.overtake()
 	for s.land(&s.large) || s.land(&s.small) {
 	}
 	s.examineHeads()
