@@ -483,3 +483,11 @@ The reader wrote none of them.
 | `TestAHistoryThatEndsAtCollectedRootsIsAPart` | Yes. The same data must give the same truncated part, from the station and also from a boat, and a whole answer under the larger limit. The limit is set by the test, so nothing pins its default of 5 million edits |
 | `TestABoatCannotActAsAStation`, with `commits`, `news` and `link.attend.silently` open | Yes. The first two only read what a reader may fetch, two at a time, and take only roots that the station knows. `news` retains an old root only for its first look. The third has the handler and limits of `link.attend`. `commits.check`, which signs, must still be denied. But a member can keep a station's one search of old commits busy |
 | `TestLearnTakesAllOfFewWritersAndOfManyTheWanted`, for `TestLearnTakesNewestAndWanted` | As exact, with the boundary added. But its rule lost something that neither test looked at: a boat that kept an area after its last sync [showed no authors at sea](bugs/breaking-the-aged-boat.md). `TestManyNames` demands them |
+
+## Two tests that failed when nothing was wrong
+Another has yet to read these.
+
+| Test | What was wrong with it | What it demands |
+|---|---|---|
+| `TestGroupDown_largeCallsAreHeldTogether` | Every call had to be told what it waits for. With other dice, one that needs nothing of the group was settled at once | The same, of every call but one that is answered and, by the model, needs none of the group's segments |
+| `TestSampleFrames/faulty_source` | A random sample had to find a wrong frame, which it fails to 1.8% of the time | The same, with the first dice that were tried. `TestSampleFrames_seldomMissAFaultySource` holds the product's own dice to 3.5% of 2,000 copies |

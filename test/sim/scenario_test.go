@@ -313,12 +313,15 @@ func TestGroupDown_largeCallsAreHeldTogether(t *testing.T) {
 		for i := range calls {
 			w.newCall(w.fleet[i%6], w.someDocuments(200), 20_000)
 		}
+		before := w.fleet[0].heads[0]
 		w.run(90 * time.Second)
 		if t.Logf("%d epochs failed", failed); failed > calls/2 {
 			t.Error("that is too many")
 		}
-		if i := slices.IndexFunc(w.calls, func(c *call) bool { return c.told.Waiting == "" }); i >= 0 {
-			t.Errorf("call %d is not told what it waits for", i)
+		for i, c := range w.calls {
+			if gotThrough := c.answer != nil && !needsLostData(w, c, before); !gotThrough && c.told.Waiting == "" {
+				t.Errorf("call %d is not told what it waits for", i)
+			}
 		}
 		end()
 		w.checkEnd()

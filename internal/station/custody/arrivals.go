@@ -39,6 +39,7 @@ type arrivals struct {
 	woken chan struct{} // of capacity one: CheckLoop has work
 
 	mu               sync.Mutex
+	dice             *rand.Rand // nil until the first draw
 	frames, segments allowance
 	waryUntil        time.Time
 	backlog          backlog      // for the next idle spell
@@ -59,7 +60,10 @@ func (a *arrivals) due(saved *allowance, cost float64, now time.Time) bool {
 		saved.checks -= cost
 		return true
 	}
-	return now.Before(a.waryUntil) || rand.N(sampleOneIn) == 0
+	if a.dice == nil {
+		a.dice = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	}
+	return now.Before(a.waryUntil) || a.dice.IntN(sampleOneIn) == 0
 }
 
 // pickFrames returns the frames to read, and remembers the others.

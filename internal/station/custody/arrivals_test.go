@@ -64,8 +64,31 @@ type idleHost struct{ Host }
 
 func (idleHost) ServingCalls() bool { return false }
 
+const largeCopy = 32 * maxSavedChecks
+
+// isOfFaultySource picks 511 frames amid a large copy. A sample of one in 128 misses them all 1.8% of the time.
+func isOfFaultySource(i int) bool { return i > largeCopy/4 && i < largeCopy/2 && i%2 == 0 }
+
+func TestSampleFrames_seldomMissAFaultySource(t *testing.T) {
+	const copies = 2000
+	frames, wrong, missed := make([]chunk.Frame, largeCopy), chunk.Hash{1}, 0
+	for i := range frames {
+		if isOfFaultySource(i) {
+			frames[i].Hash = wrong
+		}
+	}
+	for range copies {
+		if !slices.Contains(new(arrivals).pickFrames(frames), wrong) {
+			missed++
+		}
+	}
+	if missed > 70 { // 36 are expected, give or take 6
+		t.Errorf("%d samples of %d had no wrong frame", missed, copies)
+	}
+}
+
 func TestSampleFrames(t *testing.T) {
-	const n = 32 * maxSavedChecks
+	const n = largeCopy
 	for name, c := range map[string]struct {
 		frames  int
 		wrong   func(i int) bool
@@ -73,12 +96,13 @@ func TestSampleFrames(t *testing.T) {
 	}{
 		"none_wrong":                 {n, func(int) bool { return false }, 1},
 		"last_of_a_small_epoch":      {maxSavedChecks, func(i int) bool { return i == maxSavedChecks-1 }, 1},
-		"faulty_source":              {n, func(i int) bool { return i > n/4 && i < n/2 && i%2 == 0 }, 1},
+		"faulty_source":              {n, isOfFaultySource, 1},
 		"one_long_after_a_wrong_one": {n, func(i int) bool { return i == 0 || i > n-5 }, 1},
 		"a_query_meets_one":          {n, func(i int) bool { return i == n/2 || i > n-4 }, n / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cu, base := custodianWithStore(t), chunk.New(make([]byte, 1<<10))
+			cu.arrivals.dice = rand.New(rand.NewPCG(1, 1))
 			frames, wrong := []chunk.Frame{chunk.Raw(base)}, int64(0)
 			var hashes []chunk.Hash
 			for i := range c.frames {
