@@ -123,7 +123,11 @@ process, 16 raced repairs took 1.10 to 1.17 s at a load of 110. So what is left 
 **Leaves between stations came twice.** A source sent nothing until it had 256 KB. One that was slowed on purpose was taken for stalled, was
 asked three times, and caused a search of the fleet. It sends what it has every 250 ms, and is asked once.
 
-**Still open.** At a load of over 200, two cases of `TestCollectedRoots` ran out of their two minutes, beside `TestTopNodes`. In
-`TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` a station was benched as silent, and the large epoch
-was made again under another name. Its root was right. `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` once heard too few witnesses,
-probably as its one try was stalled. One raced run of `test/e2e/sync` in ten failed, and its output was not kept.
+**`TestRepairPass` and `TestCollectedRoots` ran out of their two minutes** at a load of over 200. Raced alone they pass, in 51 and 55 s, and Pebble's stacks are a quarter of
+the CPU of each. Those hold the one lock for over half of the first test's time, and stall every other test in the process. Both run with the large tests, two at a time.
+
+**Two tests need answers within the product's own timeouts,** and run before the parallel ones. Neither failure was reproduced, so these causes come from reading.
+`TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` had a station benched as silent, and its large epoch made again under another name, with the right root.
+A backup that comes over 1.5 s after the election does that. `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` once heard too few witnesses in its one try of 3 s. It passed 500 times on a quiet machine.
+
+**Still open.** One raced run of `test/e2e/sync` in ten failed, and its output was not kept.

@@ -178,7 +178,7 @@ func (l *buildLog) holds() bool {
 }
 
 func TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime(t *testing.T) {
-	t.Parallel()
+	// It runs alone. A new sequencer waits only briefly for a standby that other tests starve, and then cuts the epoch anew.
 	const loaded, large = 4000, 20_000
 	f := NewFleet(t, 4, 8)
 	f.Load(loaded)
