@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 )
 
 // A boat orders recipes from its station. Each is written by a custodian of the
@@ -206,16 +207,25 @@ func (x *Exchange) servePages(ctx context.Context, s *link.Stream) error {
 }
 
 // writeRecipes stops at the first segment that fails, as the rest are likely to fail as slowly.
+// Nothing of a collected root is waited or searched for: the boat may have the only copy, and a walk costs it less.
 func (x *Exchange) writeRecipes(ctx context.Context, order recipe.Order, emit func(numberedPage) error) error {
 	g, ctx := errgroup.WithContext(op.WithTimeout(ctx, oldRootTimeout))
 	g.SetLimit(recipeWriters)
+	reader := x.reader()
+	base, _, _ := history.Names{Store: x.Store}.Get(order.Known.Bases[0])
+	if base.Collected {
+		reader = x.Glancing()
+	}
 	for i, seg := range order.Segments {
+		if base.Collected && slices.ContainsFunc(seg.Old, x.lacksOwn) {
+			continue
+		}
 		g.Go(func() error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
 			first := true
-			return recipe.Write(ctx, x.reader(), order, seg, func(p recipe.Page, last bool) error {
+			return recipe.Write(ctx, reader, order, seg, func(p recipe.Page, last bool) error {
 				defer func() { first = false }()
 				if !last {
 					defer x.pause(ctx)
@@ -225,4 +235,9 @@ func (x *Exchange) writeRecipes(ctx context.Context, order recipe.Order, emit fu
 		})
 	}
 	return g.Wait()
+}
+
+// lacksOwn reports whether this station is a custodian of a segment that it doesn't hold.
+func (x *Exchange) lacksOwn(segment prolly.Subtree) bool {
+	return !x.Store.Has(segment.Hash) && x.Rosters.Roster().Keeps(x.Self.ID(), member.HashKey(segment.Anchor))
 }

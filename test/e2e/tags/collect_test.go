@@ -476,3 +476,36 @@ func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
 		t.Errorf("the index has found %d of 3 edits", len(h.Changes))
 	}
 }
+
+func TestABoatOnACollectedRootStartsNoSearchForItsOldLeaves(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 6)
+	f.Load(2000)
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, West))
+	db := boat.Core().DB
+	kept := Must(Must(db.Kept())[0].Selector())
+	old := Must(prolly.Segments(Patient, db.Store(), Must(db.Base(Patient, db.Head())).Top, kept))[0]
+	f.Stations[0].Rewrite(2000, 1)
+	f.AwaitAllCopies()
+	f.Reopen(Options{Retention: Brief})
+	f.AwaitCollected(f.Loaded)
+	for _, s := range f.Stations {
+		Eventually(t, "an old segment was gone", func() bool { s.MustCollect(); return !s.Core().Store.Has(old.Hash) })
+	}
+	f.AwaitAllCopies()
+	served := func(method string) (n int64) {
+		for _, s := range f.Stations {
+			n += s.Served(method)
+		}
+		return n
+	}
+	searches := served("seek")
+	root := boat.MustSync().Root
+	if searches = served("seek") - searches; searches > 0 || served("recipes") == 0 {
+		t.Errorf("%d orders for recipes have led to %d searches", served("recipes"), searches)
+	}
+	f.CutOff(true)
+	boat.Answers(Query{Filter: West}, f.Stations[0], root)
+}
