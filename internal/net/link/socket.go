@@ -44,6 +44,7 @@ func (l *meteredConn) Read(p []byte) (int, error) {
 	if l.shakingHands && l.received.Load() > maxHandshake {
 		return 0, errLongHandshake
 	}
+	l.spareAcks()
 	n, err := l.Conn.Read(p)
 	if n > 0 {
 		if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {
@@ -71,12 +72,21 @@ func (l *meteredConn) write(p []byte) (int, error) {
 	if b := l.bursts.Load(); b != nil && len(p) >= burstBytes {
 		b.write()
 	}
+	l.spareAcks()
 	n, err := l.Conn.Write(p)
 	l.sent.Add(int64(n))
 	if l.total != nil {
 		l.total.sent.Add(int64(n))
 	}
 	return n, err
+}
+
+// spareAcks saves packets between stations. After a pause, Linux acknowledges each packet by itself for a while, and that
+// is all that two stations of a large fleet send each other in a stage. See journal/stages-among-hundreds.md.
+func (l *meteredConn) spareAcks() {
+	if l.bursts.Load() != nil {
+		delayAcks(l.tcp)
+	}
 }
 
 // gathered makes one write on a line of all the TLS records of one Write. Each would be a system

@@ -33,6 +33,11 @@ func setUnsentLimit(c *net.TCPConn, bytes int) {
 	withFD(c, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
+// delayAcks has the kernel acknowledge every second packet. It lasts until an acknowledgement has waited in vain for data to go with.
+func delayAcks(c *net.TCPConn) {
+	withFD(c, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+}
+
 // bytesArrived counts what the kernel has received, read or not. It is 0 if unknown.
 func bytesArrived(c *net.TCPConn) uint64 { return tcpInfo(c).Bytes_received }
 

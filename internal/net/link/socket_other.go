@@ -13,6 +13,8 @@ func useBBR(*net.TCPConn) error { return errors.New("only Linux offers it per so
 
 func setUnsentLimit(*net.TCPConn, int) {}
 
+func delayAcks(*net.TCPConn) {}
+
 func bytesArrived(*net.TCPConn) uint64 { return 0 }
 
 func betterSendBuffer() int { return 0 }

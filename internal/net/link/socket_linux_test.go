@@ -1,0 +1,28 @@
+package link
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/internal/net/member"
+)
+
+func TestAcks_areDelayedOnlyBetweenStations(t *testing.T) {
+	n, l := newFleet(t).node(member.Station), listen()
+	defer l.Close()
+	for role, want := range map[member.Role]int{member.Station: 0, member.Boat: 1} {
+		line := n.newSocket(must(net.Dial("tcp", l.Addr().String())))
+		defer line.Close()
+		n.newConn(line, line, peer{Member: member.Member{Role: role}}, 0)
+		must(line.Write([]byte{0}))
+		check(t, withFD(line.tcp, func(fd int) error {
+			quick, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK)
+			if quick != want {
+				t.Errorf("TCP_QUICKACK is %d towards a %s", quick, role)
+			}
+			return err
+		}))
+	}
+}
