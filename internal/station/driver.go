@@ -133,7 +133,7 @@ func (d *driver) perform(action epoch.Action) {
 		if a.Report != nil && a.Report.Failure != nil {
 			d.disk.doubt()
 		}
-		d.dialled[a.To].post(func() (any, error) { return a.Up, nil })
+		d.dialled[a.To].add(func() (any, error) { return a.Up, nil }, a.Routine() && d.x.Slack() > 0)
 	case epoch.SendDown:
 		d.sendDown(a)
 	case epoch.CheckDisk:

@@ -2,12 +2,10 @@ package station
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -17,89 +15,14 @@ import (
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
-	"tidewater/internal/station/task"
 )
 
 // A station's one stream to its sequencer carries all its calls and all its jobs. The link
 // breaks it after a few seconds of silence, which is how either end learns that the other is gone.
 var followMethod = link.Method{Name: "follow", MaxConcurrent: 8, MaxBytes: math.MaxInt64, Idle: link.Forever}
 
-const (
-	// maxLetters bounds the messages that wait for a station that doesn't read.
-	maxLetters = 1 << 15
-	// maxVetted bounds one station's offers whose bases or runs are being fetched.
-	maxVetted = 256
-)
-
-// A letter makes a message just before it is sent, which for an order may take some work.
-type letter func() (any, error)
-
-// A mailbox is the messages that wait for one stream. One that is nil drops them.
-type mailbox struct {
-	cancel context.CancelFunc
-	posted task.Bell
-
-	mu      sync.Mutex
-	letters []letter
-}
-
-func (m *mailbox) close() {
-	if m != nil {
-		m.cancel()
-	}
-}
-
-func (m *mailbox) post(l letter) {
-	if m == nil {
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.letters = append(m.letters, l); len(m.letters) > maxLetters {
-		m.cancel()
-	}
-	m.posted.Ring()
-}
-
-// A sender is the writing half of a link.Stream.
-type sender interface {
-	Queue(message any) error
-	Flush() error
-}
-
-// deliver sends the letters until the stream fails or ctx ends. For one that is too large, it sends what instead returns, unless that is nil.
-func (m *mailbox) deliver(ctx context.Context, stream sender, instead func(message any, err error) any) error {
-	for {
-		posted := m.posted.Listen()
-		m.mu.Lock()
-		letters := m.letters
-		m.letters = nil
-		m.mu.Unlock()
-		for _, l := range letters {
-			// A new stream wouldn't help a message that can't be made or sent. A letter that fails has told whoever waits for it.
-			message, err := l()
-			if err != nil {
-				continue
-			}
-			for err = stream.Queue(message); errors.Is(err, link.ErrTooLarge); {
-				if message, err = instead(message, err), nil; message != nil {
-					err = stream.Queue(message)
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := stream.Flush(); err != nil {
-			return err
-		}
-		select {
-		case <-posted:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
+// maxVetted bounds one station's offers whose bases or runs are being fetched.
+const maxVetted = 256
 
 // tooLarge returns what to do about a message that no stream can carry. A hello goes without its jobs and
 // backup, which only save time. An offer comes back as if the sequencer had returned it, so that its call is told.
@@ -239,7 +162,9 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 		if !up.WellFormed() {
 			return op.BadInput("a message to the sequencer is malformed")
 		}
-		if up.Upload != nil {
+		if up.Pulse != nil {
+			m.release()
+		} else if up.Upload != nil {
 			d.flights.Foresee(d.Head())
 		}
 		sortedAgain := up.Offer != nil && len(up.Offer.Runs) > 0 && d.passesOver(up.Offer.SentBy(from).Station)
@@ -271,12 +196,12 @@ func (d *driver) sendDown(a epoch.SendDown) {
 	if a.Redoes != "" {
 		d.log.Info("a share is done again", "epoch", a.Order.Epoch, "stage", a.Order.Stage, "why", a.Redoes)
 	}
+	m := d.callers[a.To]
 	if a.Order == nil || d.flights.Inline(a.Flight, a.Order.Stage).Rows() == 0 {
-		d.callers[a.To].post(func() (any, error) { return a.Down, nil })
+		m.add(func() (any, error) { return a.Down, nil }, m.isRoutine(a.Down) && d.machine.Leading() && d.x.Slack() > 0)
 		return
 	}
 	order, rows := *a.Order, d.flights.Inline(a.Flight, a.Order.Stage)
-	m := d.callers[a.To]
 	m.post(func() (_ any, err error) {
 		if order.Inline, err = builder.InlineRows(rows, builder.SpansOf(order.Tasks)); err != nil {
 			d.failOrder(a.To, m)(&order, err)

@@ -30,6 +30,9 @@ type Up struct {
 	Upload    *Upload      `cbor:"12,keyasint,omitempty"`
 }
 
+// Routine reports whether the message may wait for the next pulse.
+func (u Up) Routine() bool { return u.Copying || u.Holds != nil || u.Upload != nil }
+
 // An Upload is a large call that its station is still taking. It is also the event that has the sequencer told.
 // That is done every UploadInterval for as long as it gets on, and never after its offer.
 type Upload struct {
@@ -121,6 +124,11 @@ type Down struct {
 	Bench     *Bench     `cbor:"19,keyasint,omitempty"` // in place of the last
 	// For is the station to pass the message on to, if it is about an offer that was relayed.
 	For member.ID `cbor:"20,keyasint,omitzero"`
+}
+
+// Routine reports whether the message may wait until its receiver's next pulse has come.
+func (d Down) Routine() bool {
+	return d.Moved != nil || d.Release != nil || d.Lag != nil || d.Queue != nil
 }
 
 // A Heartbeat comes first, whenever it changes, and every HeartbeatInterval while the sender's disk works.
