@@ -75,6 +75,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if c.hello.Edits >= exchange.LeastSentOn {
 		load, end := s.large.begin(stream.Peer().ID)
 		defer end()
+		if s.Sequencer() == s.self && s.heartbeat.InLargeFleet() {
+			load++ // every station would wait while it sorted the call and served its rows
+		}
 		if load > 0 && c.hello.Movable && len(held.Chunks)+len(held.Settled) == 0 {
 			if other := c.placeElsewhere(ctx, load); other != nil {
 				return stream.Send(exchange.Notice{Elsewhere: other})

@@ -87,6 +87,17 @@ func TestABusyStationSendsALargeCallOn(t *testing.T) {
 	}
 }
 
+func TestSequencer_ofALargeFleetSendsALargeCallOn(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, member.SmallFleet+1, 10)
+	sequencer, boat := f.Stations[0].Core().WorkingStation().Sequencer(), f.Join("boat")
+	boat.MustCommit(marks(33_000, 1, "1")...)
+	Must(boat.Core().Node.Nearest(Patient, func(id member.ID) bool { return id != sequencer }))
+	if r := boat.MustSync(); r.Peer == sequencer.String() || !r.Settled || r.Edits != 33_000 {
+		t.Errorf("the sync should not end at %s, and reports %+v", sequencer, r)
+	}
+}
+
 func TestACallThatIsSentOnOutlivesItsBookedStation(t *testing.T) {
 	t.Parallel()
 	const edits = 33_000
