@@ -198,8 +198,9 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
 	}
 	if order.Large {
+		m.result.Took = time.Since(pulled)
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
-			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", time.Since(pulled).Round(time.Millisecond))
+			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", m.result.Took.Round(time.Millisecond))
 	}
 	j.pulled.Close()
 	return epoch.Built{Attempt: j.attempt, Result: m.result}

@@ -277,6 +277,8 @@ type Result struct {
 	Anchors        []settle.Anchor    `cbor:",omitempty"` // among sorted edits
 	Added, Removed [][]byte           `cbor:",omitempty"` // anchors of the indexes
 	Conflicts      []settle.Conflicts `cbor:",omitempty"`
+	// Took is how long a large job went on after its last input. It only guides the sharing of later work.
+	Took time.Duration `cbor:",omitempty"`
 }
 
 // A Failure is why a job, or a whole epoch, can't be done.
