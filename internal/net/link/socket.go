@@ -173,7 +173,16 @@ func (l *meteredConn) pace(sent int64) {
 // adds a quarter every eight. A few unlucky losses look like no gain, and leave
 // a download at a tenth of the link's rate for ten seconds. So a start-up is
 // believed only if it overflowed a queue, or if another one finds no more.
-type startupCheck struct{ last cruise }
+//
+// BBR also forgets its rate in a pause (see bursts), so a connection that was fast may begin its next
+// transfer at a crawl. A rate that has fallen by a third is doubted too, unless the path is congested.
+type startupCheck struct {
+	last cruise // when the rate was last judged
+	seen cruise // at the last look
+}
+
+// hostDelay is what busy machines may add to a round trip that has no queue.
+const hostDelay = 50 * time.Millisecond
 
 type cruise struct {
 	rate          uint64 // BBR's estimate, in bytes a second
@@ -188,12 +197,16 @@ func (s *startupCheck) review(c *net.TCPConn) {
 }
 
 func (s *startupCheck) doubts(now cruise) bool {
-	last := s.last
-	if now.rate <= last.rate+last.rate/5 {
-		return false
+	last, seen := s.last, s.seen
+	switch s.seen = now; {
+	case now.rate > last.rate+last.rate/5:
+		s.last = now
+		return !now.overflowedSince(last)
+	case now.rate < last.rate-last.rate/3 && now.rtt <= 2*now.leastRTT+hostDelay:
+		s.last = now
+		return !now.overflowedSince(seen)
 	}
-	s.last = now
-	return !now.overflowedSince(last)
+	return false
 }
 
 // A headroomCheck does the same between stations, where what a connection can

@@ -19,6 +19,13 @@ func TestAStartUpIsRepeatedUntilItFindsNoMore(t *testing.T) {
 		{cruise{rate: 6100, sent: 20000, resent: 950}, false},
 		{cruise{rate: 7600, sent: 30000, resent: 990}, true}, // the link has got faster
 		{cruise{rate: 7700, sent: 40000, resent: 999}, false},
+		{cruise{rate: 7000, sent: 50000, resent: 3000}, false},
+		{cruise{rate: 100, sent: 50100, resent: 3000}, true}, // forgotten in a pause
+		{cruise{rate: 110, sent: 50200, resent: 3000}, false},
+		{cruise{rate: 7000, sent: 60000, resent: 4000}, false},
+		{cruise{rate: 3000, sent: 61000, resent: 4200}, false},                   // shared, and the queue overflows
+		{cruise{rate: 1000, sent: 62000, resent: 4200, rtt: time.Second}, false}, // or is long
+		{cruise{rate: 1000, sent: 63000, resent: 4200}, true},                    // but has gone
 	} {
 		if s.doubts(step.now) != step.restart {
 			t.Errorf("step %d", i)

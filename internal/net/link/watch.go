@@ -184,7 +184,7 @@ func (w *watch) count() {
 	}
 	if l.tcp != nil {
 		l.pace(sent - w.sent)
-		if w.timeout == seaTimeout && sent != w.sent {
+		if w.timeout == seaTimeout { // on a connection that crawls, writers are blocked for seconds
 			w.startup.review(l.tcp)
 		} else if w.timeout == shoreTimeout && sent != w.sent {
 			w.headroom.review(l.tcp)
