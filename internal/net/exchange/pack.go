@@ -22,8 +22,9 @@ import (
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	// storedAfter is the wait for a core after which a parcel may go as stored.
-	storedAfter               = time.Second
+	// storedAfter is the wait for a core after which a parcel may go as stored. It is about what a large query
+	// takes on its boat's link. Until then the link has other parcels to carry, and more bytes would only hold it up.
+	storedAfter               = 4 * time.Second
 	storedLanes, expressLanes = 16, 8
 	// storedPieceBytes is about what a batch of maxBatchBytes comes to.
 	storedPieceBytes = 64 << 10

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
@@ -339,5 +341,29 @@ func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
 	station.Health.SetAbsent([]member.ID{absent.Self.ID()})
 	if sh.query(sh.boatAt(station)); sh.served([]*Exchange{absent}, parcelMethod) > 0 || sh.plainWalks() > 0 {
 		t.Errorf("it was asked %d times, and there were %d plain walks", sh.served([]*Exchange{absent}, parcelMethod), sh.plainWalks())
+	}
+}
+
+func TestPacking(t *testing.T) {
+	sh := newShore(t, 1, 1, 4*tinyParcel, 1000)
+	for name, c := range map[string]struct {
+		busy time.Duration
+		kind byte
+	}{"coded_after_a_short_wait": {2 * time.Second, pieceColumns}, "stored_after_a_long_wait": {time.Minute, pieceStored}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				lanes := newPackers()
+				defer time.AfterFunc(c.busy, occupy(lanes.columns)).Stop()
+				p := new(parcelCache).open(chunk.Hash{}, true, func(ctx context.Context, p *parcel) error {
+					return packing{sh.stations[0].Store, sh.segments[0], nil, func(context.Context) {}, p}.inTurn(ctx, lanes, false)
+				})
+				defer p.release()
+				var kinds []byte
+				err := p.read(t.Context(), func(piece []byte) error { kinds = append(kinds, piece[0]); return nil })
+				if kinds = slices.Compact(kinds); err != nil || !slices.Equal(kinds, []byte{c.kind, endWhole}) {
+					t.Errorf("its pieces were of kinds %v: %v", kinds, err)
+				}
+			})
+		})
 	}
 }
