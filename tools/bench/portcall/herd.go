@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/tools/internal/fleet"
-	"tidewater/tools/internal/netem"
 	"tidewater/tools/internal/oracle"
 	"tidewater/tools/internal/survey"
 )
@@ -75,7 +74,7 @@ func (b *bench) runOneHerd(ctx context.Context, number int, name string) (err er
 func (b *bench) musterHerd(ctx context.Context, afloat *group, number int) ([]*boat, error) {
 	boats := make([]*boat, b.Herd)
 	for i := range boats {
-		link := netem.Link{RTT: b.RTT.spread(i, b.Herd), Down: b.Down, Up: b.Up, Loss: b.Loss, NAT: true}
+		link := b.boatLink(b.RTT.spread(i, b.Herd))
 		if err := b.add(afloat, b.scratch, fleet.Boat, number*b.Herd+i, link); err != nil {
 			return nil, err
 		}

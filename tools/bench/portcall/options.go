@@ -57,6 +57,7 @@ type options struct {
 	Down        float64  `json:"down_mbit"`
 	Up          float64  `json:"up_mbit"`
 	Loss        float64  `json:"loss_percent"`
+	Queue       float64  `json:"queue_ms"`
 	RTT         interval `json:"rtt"`
 	StationRTT  interval `json:"station_rtt"`
 	StationRate float64  `json:"station_mbit"`
@@ -141,6 +142,7 @@ func parseOptions(args []string) (*options, error) {
 
 	fs.Float64Var(&o.Down, "down", 50, "Mbit/s to each boat")
 	fs.Float64Var(&o.Up, "up", 10, "Mbit/s from each boat")
+	fs.Float64Var(&o.Queue, "queue", 0, "`milliseconds` that a boat's link can queue, each way (default: its round trip)")
 	fs.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
 	fs.Var(&o.RTT, "rtt", "boats' round trips: one `duration`, or a range to spread them evenly over")
 	fs.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")

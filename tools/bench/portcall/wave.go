@@ -92,14 +92,18 @@ func (b *bench) launch(afloat *group, wave *oracle.Wave, number int) ([]*boat, e
 	return boats, nil
 }
 
+func (b *bench) boatLink(rtt time.Duration) netem.Link {
+	trips := b.Queue / float64(max(rtt.Milliseconds(), 1))
+	return netem.Link{RTT: rtt, Down: b.Down, Up: b.Up, Loss: b.Loss, Queue: trips, NAT: true}
+}
+
 // launchBoat adds a boat to a group. No two boats of a run may have the same serial number.
 func (b *bench) launchBoat(afloat *group, c *call, script *oracle.Script, serial int, rtt time.Duration) (*boat, error) {
 	if b.KeepAll && !c.Small {
 		script.Keep = []survey.Filter{{}}
 	}
 	i := len(afloat.Fleet)
-	link := netem.Link{RTT: rtt, Down: b.Down, Up: b.Up, Loss: b.Loss, NAT: true}
-	if err := b.add(afloat, b.scratch, fleet.Boat, serial, link); err != nil {
+	if err := b.add(afloat, b.scratch, fleet.Boat, serial, b.boatLink(rtt)); err != nil {
 		return nil, err
 	}
 	c.Boat, c.RTTSeconds, c.Edits = afloat.Fleet[i].Name(), rtt.Seconds(), len(script.Edits)
