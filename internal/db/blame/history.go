@@ -110,11 +110,11 @@ func searchAll(ctx context.Context, db *atlas.DB, version history.Version, id st
 	}
 	var parts []history.Part
 	var edits uint64
-	err = eachPage(ctx, db, lastCommits(tips, math.MaxUint64), func(page []history.Part) error {
+	err = eachPageOrLess(ctx, db, lastCommits(tips, math.MaxUint64), func(page []history.Part, failed bool) error {
 		for _, run := range history.RunsOf(page) {
 			edits += min(run.Edits, mostEdits+1)
 		}
-		if parts = append(parts, page...); edits > mostEdits || uint64(len(parts)) > mostRuns {
+		if parts = append(parts, page...); !failed && (edits > mostEdits || uint64(len(parts)) > mostRuns) {
 			return errTooMany
 		}
 		return nil

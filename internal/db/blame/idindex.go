@@ -244,7 +244,10 @@ func (u *indexUpdate) addGrowths(ctx context.Context, growths []growth) error {
 			had[g.end.Writer] = g.had
 		}
 	}
-	err := eachPage(ctx, u.db, want, func(parts []history.Part) error {
+	err := eachPageOrLess(ctx, u.db, want, func(parts []history.Part, failed bool) error {
+		if failed {
+			return nil // to read those runs would earn the lookup another timeout
+		}
 		for _, p := range parts {
 			if last := had[p.Writer]; p.From == last.Seq+1 && p.First > 1 && p.PrevTip() != last {
 				earlier = append(earlier, growth{end: p.PrevTip()})

@@ -65,6 +65,20 @@ func TestIDIndex(t *testing.T) {
 			t.Errorf("a lookup reads %d chunks, and %d with nine times the writers", reads[0], reads[1])
 		}
 	})
+	t.Run("gives_no_answer_without_every_commit", func(t *testing.T) {
+		sea := NewSea(t, 6)
+		p, other := sea.Add(), sea.Add()
+		p.IndexIDs(t.TempDir())
+		other.CommitLines(Put("a", `"n":1`))
+		Check(t, p.Advance(ctx, other.Settle()))
+		p.CommitLines(Put("a", `"n":2`))
+		p.Settle()
+		other.Offline.Store(true)
+		alone := lookedUp(p, "a")
+		if other.Offline.Store(false); alone != -1 || lookedUp(p, "a") != 2 {
+			t.Errorf("lookups give %d, and then %d", alone, lookedUp(p, "a"))
+		}
+	})
 	t.Run("is_made_again_after_damage", func(t *testing.T) {
 		p, scratch := NewSea(t, 12).Add(), t.TempDir()
 		p.IndexIDs(scratch)

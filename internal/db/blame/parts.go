@@ -139,7 +139,13 @@ func describe(ctx context.Context, db *atlas.DB, want []history.Stretch) (parts 
 }
 
 // eachPage is describe for a caller that takes a page at a time. At sea it goes on past the commits that are not aboard.
-func eachPage(ctx context.Context, db *atlas.DB, want []history.Stretch, f func([]history.Part) error) (missed error) {
+func eachPage(ctx context.Context, db *atlas.DB, want []history.Stretch, f func([]history.Part) error) error {
+	return eachPageOrLess(ctx, db, want, func(parts []history.Part, _ bool) error { return f(parts) })
+}
+
+// eachPageOrLess also tells f whether a page's search has failed, which makes that page the last.
+func eachPageOrLess(ctx context.Context, db *atlas.DB, want []history.Stretch,
+	f func(parts []history.Part, failed bool) error) (missed error) {
 	for len(want) > 0 {
 		var page []history.Stretch
 		for room := uint64(pageCommits); room > 0 && len(page) < min(len(want), pageWriters); {
@@ -161,7 +167,7 @@ func eachPage(ctx context.Context, db *atlas.DB, want []history.Stretch, f func(
 		if want = want[len(page):]; atlas.NotAboard(ctx, err) {
 			missed, err = err, nil
 		}
-		if err := cmp.Or(f(parts), err); err != nil {
+		if err := cmp.Or(f(parts, err != nil), err); err != nil {
 			return err
 		}
 	}

@@ -121,6 +121,7 @@ type asking struct {
 	lookup   blame.Lookup
 	patience patience
 	furthest op.Furthest[struct{}]
+	inTouch  atomic.Bool // another station has said something
 	advanced func()
 }
 
@@ -139,9 +140,9 @@ func (a *asking) fromTwo(ctx context.Context, unasked []member.ID) (found []hist
 	answers, awaited, began, self := make(chan answer, len(unasked)), 0, time.Now(), a.shore.x.Self.ID()
 	askNext := func() {
 		if len(unasked) > 0 && ctx.Err() == nil {
-			id := unasked[0]
+			id, standsIn := unasked[0], len(unasked) <= cap(answers)-2
 			unasked, awaited = unasked[1:], awaited+1
-			calls.Go(func() { found, err := a.from(ctx, id); answers <- answer{id, found, err} })
+			calls.Go(func() { found, err := a.from(ctx, id, standsIn); answers <- answer{id, found, err} })
 		}
 	}
 	askNext()
@@ -165,10 +166,11 @@ func (a *asking) fromTwo(ctx context.Context, unasked []member.ID) (found []hist
 	return nil, op.Unreachable("too few stations have looked the record up: %v", cmp.Or(context.Cause(ctx), err))
 }
 
-// from asks one station. Only its getting further than the others counts as progress.
-func (a *asking) from(ctx context.Context, id member.ID) ([]history.Stretch, error) {
+// from asks one station. Only its getting further than the others counts as progress. This station's own work as a
+// stand-in counts only once another has answered, as it is of no use to one that is cut off.
+func (a *asking) from(ctx context.Context, id member.ID, standsIn bool) ([]history.Stretch, error) {
 	reached := func(done int64) {
-		if a.furthest.Passes(struct{}{}, done) {
+		if ctx.Err() == nil && (!standsIn || a.inTouch.Load()) && a.furthest.Passes(struct{}{}, done) {
 			a.advanced()
 		}
 	}
@@ -178,6 +180,7 @@ func (a *asking) from(ctx context.Context, id member.ID) ([]history.Stretch, err
 	}
 	var found *Found
 	err := a.shore.call(ctx, link.Target{ID: id}, LookupMethod, a.lookup, a.patience, func(r Reply) error {
+		a.inTouch.Store(true)
 		reached(r.Done)
 		found = cmp.Or(found, r.Found)
 		return nil
