@@ -50,6 +50,18 @@ A crowd that comes back raises that measure, so a mistake is not soon repeated. 
 
 The first try in the simulator took 25 neighbours, which there are whole groups. Calls then waited for their return, which is [a known issue](bugs/a-tenth-down-stops-work.md).
 
+## Whether to do a busy station's share again
+The benched station had finished, and had its rows. Yet the epoch failed for want of a second copy of them.
+
+| Option | Verdict |
+|---|---|
+| Among hundreds, leave a finished share with a slow processor | Built ([patch](trials/leave-finished-shares.patch), on `a2f200e9`), and not taken. With one of 120 simulated stations slow for 4.5 s, it saved the second build at 5 of 12 moments, and no time at any. The simulator charges nothing for sending rows. By estimate, a station that stays ten times slower would need 20 s for them |
+| Leave a share whose old segments only that station has | Not built. That they were only there is a guess |
+| **Let the two race** | Chosen. Stand-ins that lack old segments don't fail a large epoch while the first owner has the result, until the share has been lost six times. A job is built once either has sent it all the rows. It had waited for the stand-ins' even with the first owner's in hand |
+
+The scenarios named `racing`, of the assembler and of the owner, show both rules. The same twelve simulated bursts take as long as before, so **no gain in time is shown.**
+The stand-ins' fetches and pulls still load the fleet (`TestKnownBugABusyStationAmongHundredsIsReplaced`).
+
 ## Not explained
 - **What filled the sequencer's core from 5 s on.** The witnesses then wasted a third of their time on answering `keeps`, and a station had restarted 7 s before the burst. Neither is shown to be the cause.
 - **Why 50 fetches waited for one benched station,** which is asked last. Perhaps no other had the old segment. Doing its share again was far slower than leaving it there.
