@@ -115,21 +115,20 @@ func (t Table) bounded() Table {
 	return t
 }
 
-// A label is the table in an import's header, where it is JSON, or empty if it has nothing to say.
+// A label is the table in an import's header, where it is JSON. Folder version 6 left out one with nothing to say.
 type label struct {
 	Table
 	// Numbered is set if an id such as "a#2" may be one that only numbers like rows.
 	Numbered bool `json:"numbered,omitempty"`
+	// Lineage is set by every build that gives rows their higher events. A row that then lacks them had none in its file.
+	Lineage bool `json:"lineage,omitempty"`
 }
 
 func (l label) encode() string {
-	if l == (label{}) {
-		return ""
-	}
 	var text strings.Builder
 	e := json.NewEncoder(&text)
 	e.SetEscapeHTML(false)
-	_ = e.Encode(l) // it has only strings and a flag
+	_ = e.Encode(l) // it has only strings and flags
 	return strings.TrimSpace(text.String())
 }
 

@@ -133,9 +133,10 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	l, err := openLedger(im.store)
 	indexed := err == nil && l.Epoch == p.ledger.Epoch
 	var tree chunk.Hash
+	table := label{Table: p.Table, Numbered: p.numbered, Lineage: true}.encode()
 	commits, err := im.db.Write(ctx, atlas.Command{
 		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit,
-		Header:       history.Header{Kind: history.Import, Table: label{Table: p.Table, Numbered: p.numbered}.encode()},
+		Header:       history.Header{Kind: history.Import, Table: table},
 		DraftOptions: atlas.DraftOptions{InParts: true, Count: p.edits},
 		Beside: func(ctx context.Context, _ *chunk.Batch, _ record.Dot) (err error) {
 			if indexed {

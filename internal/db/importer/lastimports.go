@@ -50,6 +50,8 @@ type idHistory struct {
 	numbered bool // it may be an id that only numbers like rows
 	// restsOnOld is set if an older build made the last import that wrote the row, or may have.
 	restsOnOld bool
+	// beforeLineage is set if the row may be as a build read it that gave no row its higher events.
+	beforeLineage bool
 	// mayBeBehind is set if the last import is one whose writer has no mark, as in folders of versions 1 to 3. If the
 	// folder is a backup, the ledger can't find the imports that such a build made later, so only the record tells.
 	mayBeBehind bool
@@ -84,6 +86,7 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 		if !v.on {
 			continue
 		}
+		h.beforeLineage = h.beforeLineage || !written && !e.label.Lineage
 		if h.first = e.Command; !written && e.op != record.Seen {
 			written, h.restsOnOld = true, e.Kind == history.Old
 		}

@@ -193,6 +193,25 @@ func TestOldLog(t *testing.T) {
 			h.Errorf("it reports %+v", w)
 		}
 	}
+	stories["higher_events"] = func(h *harbour) {
+		imported := parsed(Put("h", v1))
+		imported.Op = record.Import
+		Must(h.a.DB.Write(ctx, atlas.Command{ // as folder version 6 wrote it
+			Parent: h.a.DB.Head(), Writer: atlas.ImportWriter, Header: history.Header{Kind: history.Import},
+			Edits: func(f func(record.Edit) error) error { return f(imported) },
+		}))
+		under := func(id string) string {
+			return importer.WasPrefix + `{"higherEventIDs":null},` + Doc(id, v1+`,"higherEventIDs":["cruise"]`)[1:]
+		}
+		h.call(h.a)
+		h.edit(Remove("h"))
+		h.leavesOut(under("h"))
+		// Another option corrects that row, and a new event above it corrects one that this build imported.
+		h.bring(h.a, plain, Doc("h9", v1))
+		if w := h.bring(h.a, plain, importer.WasPrefix+`{"n":1},`+Doc("h", v2)[1:], under("h9")); w.Unchanged != 0 {
+			h.Errorf("it reports %+v", w)
+		}
+	}
 	stories["oldest_id"] = func(h *harbour) {
 		row := func(id string) string {
 			return importer.WasPrefix + `{"occurrenceID":"` + id + `"},` + Doc("h2", v1)[1:]

@@ -31,9 +31,14 @@ const (
 
 // The marks of a row.
 const (
-	markMade  = 1 << iota
-	markLarge // it is more than one edit may write
+	markMade    = 1 << iota
+	markLarge   // it is more than one edit may write
+	markLineage // its first earlier reading is withoutLineage
 )
+
+// withoutLineage is the only earlier reading that builds of folder version 6 had. A row that they imported in another was
+// read so by an option, which a later import may be correcting.
+const withoutLineage = `{"` + index.HigherEventsField + `":null}`
 
 // A row is one record of an import, without its fields.
 type row struct {
@@ -60,7 +65,8 @@ func (r *row) isLastOf(h *idHistory) bool {
 	if h.digest == 0 || h.digest == r.print.digest() {
 		return h.digest != 0
 	}
-	return h.restsOnOld && slices.Contains(r.earlierDigests(), h.digest)
+	return h.restsOnOld && slices.Contains(r.earlierDigests(), h.digest) ||
+		h.beforeLineage && r.marks&markLineage != 0 && slices.Index(r.earlierDigests(), h.digest) == 0
 }
 
 func (r *row) earlierDigests() (digests []uint64) {
@@ -84,6 +90,9 @@ func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	}
 	if made {
 		marks |= markMade
+	}
+	if len(readings) > 0 && readings[0].Raw == withoutLineage {
+		marks |= markLineage
 	}
 	if len(text) > record.MaxSize && e.TooLarge() != nil {
 		marks |= markLarge
