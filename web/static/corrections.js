@@ -5,6 +5,7 @@ import { $, busy, count, el, notify, table } from './dom.js';
 import { Exact, isNumeral, plain, stringify } from './exact.js';
 import { labelOf, labels, valueOf } from './fields.js';
 import { describeFilter } from './filter.js';
+import { newFlaws } from './warnings.js';
 
 export class Corrections {
   onCorrected = () => {};
@@ -46,10 +47,12 @@ export class Corrections {
     if (how === 'unset') body.unset = [name];
     if (how === 'set') body.set = { [name]: await this.#typed(name, value.trim()) };
     const { root, records, changed, sample } = await api.post(path, { ...body, dry_run: true });
+    const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];
     if (request !== this.#previewed) return; // the form has changed meanwhile
     request.push(path, { ...body, parent: root, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` });
     $('#correction').replaceChildren(
       el('h3', {}, `${count(records, 'record')} found, of which this changes ${changed.toLocaleString('en')}.`),
+      ...flaws.map(flaw => el('p', { className: 'error', role: 'alert' }, flaw)),
       changesTable(sample),
     );
     this.#go.textContent = `${how === 'delete' ? 'Delete' : 'Change'} ${count(changed, 'record')}`;

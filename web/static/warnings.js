@@ -31,19 +31,23 @@ export function replaced(draft) {
   return [...overtaken(draft), ...ended.map(conflict => `${describeConflict(conflict)} To save ends that conflict.`)];
 }
 
-/** What the record would lack, and the flaws that it would gain. It is checked whole, as a position or a date may be in several fields. */
-export async function shortcomings(draft) {
-  const { doc, result } = draft;
+/** The flaws that a record would gain. It is checked whole, as a position or a date may be in several fields. */
+export async function newFlaws(doc, result) {
   const flawsOf = async doc =>
     (await api.post('check', { edits: [{ op: 'put', doc }] })).flaws.map(
       ({ field, value, problem }) => `${labelOf(field)} “${value}” ${problem}.`,
     );
   const [before, after] = await Promise.all([doc, result].map(flawsOf));
+  return after.filter(flaw => !before.includes(flaw));
+}
+
+/** What the record would lack, and the flaws that it would gain. */
+export async function shortcomings({ doc, result }) {
   const missing = coordinates.filter(name => result[name] === undefined);
   return [
     !result.scientificName && 'This record has no species, so no search by name will find it.',
     missing.length &&
       `This record has no ${missing.length > 1 ? 'position' : labelOf(missing[0]).toLowerCase()}, so it will not be on the map or in any area.`,
-    ...after.filter(flaw => !before.includes(flaw)),
+    ...(await newFlaws(doc, result)),
   ].filter(Boolean);
 }

@@ -19,6 +19,15 @@ test('Correct all', { skip }, async t => {
   const page = await open(`${station.url}#species=Gadus+morhua`, laptop);
   const counts = () => station.run(['query', '--scan']).split('\n').map(line => JSON.parse(line).individualCount);
 
+  await t.test("points out a value that can't be right", async () => {
+    await press(page, 'Correct all');
+    await page.getByLabel('Which field').fill('decimalLatitude');
+    await page.getByLabel('Set it to').fill('555');
+    await press(page, 'Preview');
+    await shows(page, '#correction .error', 'Latitude “555”');
+    await page.keyboard.press('Escape');
+  });
+
   await t.test('changes the records that it previewed, and no later one', async () => {
     await press(page, 'Correct all');
     await page.getByLabel('Which field').fill('individualCount');
