@@ -8,11 +8,13 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
 )
 
@@ -33,7 +35,7 @@ func (a *app) updateCommand() *cobra.Command {
 		Args: noEmptyArgs(cobra.ArbitraryArgs),
 		RunE: func(_ *cobra.Command, args []string) error {
 			e, err := patchEdit("each record", args, u.Unset)
-			if err != nil {
+			if err = cmp.Or(err, checkNoConditions(args)); err != nil {
 				return err
 			}
 			u.Set = e.Set
@@ -51,6 +53,18 @@ func (a *app) updateCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&u.Unset, "unset", nil, "remove `FIELD`; may be repeated")
 	addSelectionFlags(cmd, &u.Selection)
 	return cmd
+}
+
+// checkNoConditions refuses a condition that lacks its --where. It would set a field such as "depth>" in too
+// many records.
+func checkNoConditions(assignments []string) error {
+	for _, arg := range assignments {
+		if field, _, _ := strings.Cut(arg, "="); field != strings.TrimRight(field, "!<> ") {
+			return op.BadInput("%q looks like a condition, so nothing was changed; give it as --where, "+
+				"or write FIELD=VALUE with no space before the sign", arg)
+		}
+	}
+	return nil
 }
 
 func addSelectionFlags(cmd *cobra.Command, s *tidewater.Selection) {

@@ -87,6 +87,10 @@ func Doubts(f Filter) (doubts []string) {
 	if m.from != nil && m.to != nil && m.from.compare(*m.to) == 0 {
 		doubts = append(doubts, "from and to are the same instant, and to is left out; for a whole day or year, give the next one as to")
 	}
+	if f.Event != "" {
+		doubts = append(doubts, "a record is found by an event above its parent only if it has "+HigherEventsField+
+			", which it lacks if an earlier version imported it, or its import had no table of events")
+	}
 	for _, c := range m.conditions {
 		if !c.ofID && !record.IsTerm(c.field.String()) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.field))
