@@ -130,4 +130,7 @@ the CPU of each. Those hold the one lock for over half of the first test's time,
 `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` had a station benched as silent, and its large epoch made again under another name, with the right root.
 A backup that comes over 1.5 s after the election does that. `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` once heard too few witnesses in its one try of 3 s. It passed 500 times on a quiet machine.
 
+**`TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned` had no segment to lose** in 2 of 36 raced set-ups. Its 11,000 edits make a small epoch, which goes to the
+nearest custodians. Its victim was the first station that had built anything, and could be one of the farthest. It is the one that has built most.
+
 **Still open.** One raced run of `test/e2e/sync` in ten failed, and its output was not kept.

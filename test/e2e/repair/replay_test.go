@@ -48,20 +48,27 @@ func holdsAlone(f *Fleet, holder *TestPeer, roots ...string) (segments []prolly.
 	return segments
 }
 
-// placeBuilder moves to a place in the list the first station from there on that has built part of the head since load.
+// placeBuilder moves to a place in the list the station from there on that has built most of the head since load.
 // Small epochs go to the custodians that are nearest to the sequencer. That is measured in the
-// handshakes, which a busy machine slows unevenly, and two stations of five may then never build anything.
+// handshakes, which a busy machine slows unevenly, and two stations of five may then build next to nothing.
 func placeBuilder(f *Fleet, place int) {
 	sequencer := f.Stations[0]
 	loaded := Must(history.LoadRoot(Patient, sequencer.Core().Store, Must(chunk.ParseHash(f.Loaded))))
 	built := Must(prolly.AddedSegments(Patient, sequencer.Core().Store, sequencer.Core().WorkingStation().Head().Top, loaded.Top, func([]byte) bool { return true }))
 	rest := f.Stations[place:]
-	at := slices.IndexFunc(rest, func(s *TestPeer) bool {
-		return slices.ContainsFunc(built, func(seg prolly.Subtree) bool {
-			return slices.Index(sequencer.Core().Exchange.Builders.Of(seg.Anchor), s.Core().Self.ID()) == 0
-		})
-	})
-	if at < 0 || place == 0 && at > 0 {
+	counts := make([]int, len(rest))
+	for _, seg := range built {
+		for i, s := range rest {
+			if slices.Index(sequencer.Core().Exchange.Builders.Of(seg.Anchor), s.Core().Self.ID()) == 0 {
+				counts[i]++
+			}
+		}
+	}
+	if place == 0 { // the sequencer keeps its place
+		counts = counts[:1]
+	}
+	at := slices.Index(counts, slices.Max(counts))
+	if counts[at] == 0 {
 		f.T.Fatalf("no station that could be number %d has built anything", place)
 	}
 	rest[0], rest[at] = rest[at], rest[0]
