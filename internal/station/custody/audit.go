@@ -6,10 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/audit"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -20,13 +22,37 @@ var auditMethod = link.Method{Name: "audit", MaxBytes: 64 << 20}
 // An auditRequest is answered by one audited for each segment, in any order.
 type auditRequest struct {
 	Order      audit.Order
-	HashesOnly bool // another copy has been through the rest, and equal hashes mean equal bytes
+	HashesOnly bool          // another copy has been through the rest, and equal hashes mean equal bytes
+	Gather     time.Duration // for how long answers may be gathered into one message
 }
 
 type audited struct {
 	Finding audit.Finding `cbor:"1,keyasint"`
 	Lacking bool          `cbor:"2,keyasint,omitempty"`
 	Damage  string        `cbor:"3,keyasint,omitempty"` // to this copy
+}
+
+// auditStall is how long a custodian may answer for no segment before its share goes to others.
+const auditStall = 30 * time.Second
+
+// askToAudit passes answered as many answers as the request has segments, or fails.
+func (cu *Custodian) askToAudit(ctx context.Context, id member.ID, req auditRequest, answered func(audited) error) error {
+	ctx, timeout := op.Wait(op.WithTimeout(ctx, auditStall))
+	defer timeout.End()
+	stream, err := cu.x.Node.Open(ctx, link.Target{ID: id}, auditMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	err = stream.Send(req)
+	for i := 0; i < len(req.Order.Segments) && err == nil; i++ {
+		var answer audited
+		if err = stream.Recv(&answer); err == nil {
+			timeout.Advanced()
+			err = answered(answer)
+		}
+	}
+	return err
 }
 
 func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error {
@@ -42,6 +68,7 @@ func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error 
 		}
 	}
 	var sending sync.Mutex
+	var sent time.Time
 	return settle.Each(ctx, len(req.Order.Segments), func(ctx context.Context, i int) error {
 		var answer audited
 		err := cu.inAuditTurn(ctx, func() (err error) {
@@ -57,6 +84,10 @@ func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error 
 		answer.Finding.Segment = i
 		sending.Lock()
 		defer sending.Unlock()
+		if time.Since(sent) < req.Gather {
+			return stream.Queue(answer)
+		}
+		sent = time.Now()
 		return stream.Send(answer)
 	})
 }

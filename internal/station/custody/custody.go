@@ -38,7 +38,7 @@
 //     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
 //
 // Damage is found by reads, by the check of what was copied (arrivals.go), and by a member's request to
-// verify a root (verify.go, audit.go). It makes the next pass check every mark. All of this work gives way
+// verify a root (verify.go, verifier.go, audit.go). It makes the next pass check every mark. All of this work gives way
 // to boats' calls (pacing.go).
 package custody
 

@@ -11,24 +11,36 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
+// rosterOf returns a roster of n stations, and the youngest of them.
+func rosterOf(t *testing.T, n int) (roster *member.Roster, youngest *member.Identity) {
+	founder, err := member.Create(t.TempDir(), 4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	roster = member.NewRoster(founder.Atlas())
+	for i := range n {
+		token, err := founder.Invite(member.Station)
+		if err == nil {
+			youngest, err = member.Redeem(token)
+		}
+		if err == nil {
+			roster, err = roster.WithStation(youngest, "", "", time.Unix(int64(i), 0))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return roster, youngest
+}
+
 func TestAStationOfALargeFleetAsksOneWitnessForNewTokens(t *testing.T) {
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	founder, err := member.Create(t.TempDir(), 4)
-	check(err)
-	roster, self := member.NewRoster(founder.Atlas()), founder
-	for i := range member.SmallFleet + 2 {
-		token, err := founder.Invite(member.Station)
-		check(err)
-		self, err = member.Redeem(token)
-		check(err)
-		roster, err = roster.WithStation(self, "", "", time.Unix(int64(i), 0))
-		check(err)
-	}
-	rosters, err := member.OpenRosterStore(t.TempDir(), founder.Atlas())
+	roster, self := rosterOf(t, member.SmallFleet+2)
+	rosters, err := member.OpenRosterStore(t.TempDir(), self.Atlas())
 	check(err)
 	_, err = rosters.Merge(roster)
 	check(err)
