@@ -145,17 +145,10 @@ func nextBatch(queue []newRoot) []newRoot {
 	return queue
 }
 
-// A share is what this station must copy of one root.
-type share struct {
-	epoch.Replay // that would make it again
-	segments     []prolly.Subtree
-}
-
 // copyRoots copies what some roots add to the one before. It reports false if it left off because it was hurried, or a station went
 // down. That may have been the only holder of segments for which calls are waiting, so those are seen to first.
 func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) (done bool) {
-	var all []prolly.Subtree
-	var shares, orphans []share
+	var all, shares, orphans []share // all has those of unpublished roots too
 	lost := func(id member.ID) bool { return cu.x.Health.Down(id) || cu.x.Health.Choked(id) }
 	up := slices.DeleteFunc(peers.Others(cu.x), lost)
 	builderUp := func(seg prolly.Subtree) bool {
@@ -170,11 +163,11 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 		for _, base := range root.bases {
 			if cu.store.Has(base.Hash) {
 				segments, _ := cu.newShare(ctx, cu.x.Glancing(), root.Root, base) // it may be nowhere, and no search must hold up the copies
-				all = append(all, segments...)
+				all = append(all, share{segments: segments})
 			}
 		}
-		all, shares, before = append(all, sh.segments...), append(shares, sh), root.Root
-		orphans = append(orphans, share{sh.Replay, slices.DeleteFunc(slices.Clone(sh.segments), builderUp)})
+		all, shares, before = append(all, sh), append(shares, sh), root.Root
+		orphans = append(orphans, sh.without(builderUp))
 	}
 	if cu.copier.hurried.Swap(false) {
 		orphans = shares
@@ -191,9 +184,11 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 			}
 		}
 	}()
-	c := copying{Custodian: cu, sources: cu.sources, deadline: deadline, before: cu.predecessorsIn(ctx, shares)}
-	if c.run(givingWay, all); givingWay.Err() != nil {
-		return false
+	for _, keys := range pagesOf(all, copiedAtOnce) {
+		c := copying{Custodian: cu, sources: cu.sources, deadline: deadline, before: cu.predecessorsIn(ctx, within(shares, keys))}
+		if c.run(givingWay, segmentsOf(within(all, keys))); givingWay.Err() != nil {
+			return false
+		}
 	}
 	if interrupt(); replays {
 		cu.copyOrReplay(ctx, shares)
@@ -210,11 +205,9 @@ func (cu *Custodian) sources(anchor []byte) []member.ID {
 func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 	lacks := func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) }
 	copyFrom := func(first int) {
-		var segments []prolly.Subtree
-		for _, sh := range shares[first:] {
-			segments = append(segments, sh.segments...)
+		for _, keys := range pagesOf(shares[first:], copiedAtOnce) {
+			cu.copySegments(ctx, segmentsOf(within(shares[first:], keys)), cu.sources)
 		}
-		cu.copySegments(ctx, segments, cu.sources)
 	}
 	copyFrom(0)
 	for i, sh := range shares {
