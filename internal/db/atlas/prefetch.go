@@ -56,7 +56,7 @@ func (p *Prefetch) Fetch(ctx context.Context, root history.Root) error {
 		return nil
 	}
 	err := p.fetchAnew(ctx, root)
-	if err == nil {
+	if err == nil && p.selection.Range != 0 { // with no range it has fetched nothing, and must look again at the new head
 		p.whole = root.Hash
 	}
 	return err
@@ -99,7 +99,7 @@ func (p *Prefetch) fetchRecords(ctx context.Context, root history.Root) error {
 }
 
 // plan picks the range that a query of root would read. It picks none if the head has the
-// data in a range with a kept area, as the refresh of that area will bring what changed.
+// data in a range with a kept area, as the refresh of that area may bring what changed.
 func (p *Prefetch) plan(ctx context.Context, root history.Root) error {
 	db := p.db
 	s, _ := db.snapshot()

@@ -106,6 +106,18 @@ func TestASyncDoesNotFetchWhatIsKeptAgain(t *testing.T) {
 	answersOffline(f, boat, narrower, result.Root)
 }
 
+func TestASyncFetchesACachedAreaBesideAKeptOne(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	f.Load(2000)
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, West))
+	Must(boat.Ask(Patient, Query{Filter: East}))
+	f.Stations[0].MustCommit(Patch(15, `"count":2`))
+	f.Stations[0].MustSync()
+	answersOffline(f, boat, East, Must(boat.Sync(Patient, SyncOptions{Filter: &East})).Root)
+}
+
 func TestAPrefetchOutlivesACutLink(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 8)
