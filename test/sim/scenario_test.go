@@ -318,10 +318,16 @@ func TestGroupDown_largeCallsAreHeldTogether(t *testing.T) {
 		if t.Logf("%d epochs failed", failed); failed > calls/2 {
 			t.Error("that is too many")
 		}
+		gotThrough := 0
 		for i, c := range w.calls {
-			if gotThrough := c.answer != nil && !needsLostData(w, c, before); !gotThrough && c.told.Waiting == "" {
+			if c.answer != nil && !needsLostData(w, c, before) {
+				gotThrough++
+			} else if c.told.Waiting == "" {
 				t.Errorf("call %d is not told what it waits for", i)
 			}
+		}
+		if t.Logf("%d calls needed nothing of the group", gotThrough); gotThrough > calls/10 {
+			t.Error("too few were held to show anything")
 		}
 		end()
 		w.checkEnd()
