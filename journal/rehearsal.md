@@ -71,7 +71,7 @@ That burst came 90 s after a restart of all stations, with cold caches and a lar
 - **We built the rehearsal from code that was minutes old,** and had not been through a campaign. Its deadlock spoilt the burst with the loss of power, and perhaps the one before.
 - **We planned seven minutes for the load, and it took thirteen.** That cost us the steady load, the silent sequencer, the site cut and the herd.
 - **The loss of a witness's machine during `verify --all-copies` is unexplained.** Its station had 554 MiB a few seconds before. A machine is lost if it is taken back or runs out of memory, and its files go with it.
-  The station that ran the check was meanwhile so busy that it was benched as silent.
+  The station that ran the check was meanwhile so busy that it was benched as silent. [What was found since](many-segments.md) explains only that.
 
 ## The rehearsal again
 The full size waits for a rehearsal that passes. These questions are left, and each needs about 250 machines, as 26 showed none of the faults above.

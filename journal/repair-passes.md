@@ -103,7 +103,7 @@ within four minutes, before and after the changes here.
 ## What still follows age or size
 - **Six stations with a retention of 10 s passed 700 MiB at about 450,000 segments,** of which each kept over half in several versions.
   Three that we looked at had peaked at 800 to 860 MiB. Collections took 2 to 5 minutes, and calls of 100,000 records up to 217 s. That was
-  before the changes here, and was neither profiled nor repeated. In the fleet of the first table a collection holds 75 MB, a third of it in maps of marked and listed segments.
+  before the changes here, and has [an account of its own](many-segments.md#under-large-calls). In the fleet of the first table a collection holds 75 MB, a third of it in maps of marked and listed segments.
 - Every station has every root's name and chunk. A start reads the names once, and a new station is sent them by each witness.
 - The first collection after a start walks every log that the station has.
 - Each collection goes through all the station's runs, marks and chunks, and all retained roots. The pass after it walks the head's
