@@ -31,13 +31,13 @@ two seconds into the check. It kept a task for each copy of each segment, and ma
 The leader still lists the root's segments, at about 170 bytes each. That is 125 MB for 730,000.
 
 ## Under large calls
-[Six stations with a retention of 10 s had passed 700 MiB](repair-passes.md#what-still-follows-age-or-size). We had suspected the collections. They were a fifth of a heap.
+[Six stations with a retention of 10 s had passed 700 MiB](repair-passes.md#what-still-follows-age-or-size). We had suspected the collections. They were a quarter of a heap, or less.
 
-At 300,000 segments the largest part was the copier's, at over 100 MB of 335. It made half a dozen lists of its whole backlog. It takes that 16,384 segments at a time, by keys, so that a
-segment's versions stay together. At 475,000 segments it then held about half as much. No share of a fleet of 250 stations comes near a page.
+At 300,000 segments the largest part was the copier's, at 120 MB of 335. It made half a dozen lists of its whole backlog. It takes that 16,384 segments at a time, by keys, so that a
+segment's versions stay together. At 475,000 segments it then held 97 MB of 366. The old code was not run at that size. No share of a fleet of 250 stations comes near a page.
 
 **That did not close the issue.** From 400,000 to 575,000 segments, stations that were not the sequencer stayed under 625 MiB, as they had before up to 350,000.
-The sequencer reached 815 to 871 MiB in three of eight calls. In each of those, published epochs were being done again. One such heap had 609 MB:
+The sequencer reached 815 to 871 MiB in three of eight calls. In each of those it was doing earlier work again, or looking for lost segments. One such heap had 609 MB:
 
 | Held by | MB |
 |---|---|
