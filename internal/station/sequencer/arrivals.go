@@ -21,11 +21,11 @@ import (
 
 const (
 	// An epoch may wait for leastWait, and stationWait more for each station, up to longestWait.
-	// That is about what an epoch takes however small it is. Two that overlap are quicker than one that waits longer.
+	// In a small fleet, two epochs that overlap are quicker than one that waits long. Among hundreds they are far slower.
 	leastWait   = time.Second
 	stationWait = 40 * time.Millisecond
-	longestWait = 5 * time.Second
-	// lastWait bounds the second wait.
+	longestWait = 12 * time.Second
+	// lastWait bounds the second wait, unless two thirds of the first are more.
 	lastWait = 3 * time.Second
 	// An upload that ends over burstGap after all the others is no part of their burst.
 	burstGap = 12 * time.Second
@@ -110,7 +110,7 @@ func (s *Sequencer) awaitsLast(firstBy epoch.Time, worth time.Duration) bool {
 	if !s.waiting || firstBy < s.now {
 		firstBy = s.now
 	}
-	s.lastBy = cmp.Or(s.lastBy, firstBy+min(worth, lastWait))
+	s.lastBy = cmp.Or(s.lastBy, firstBy+min(worth, max(lastWait, worth*2/3)))
 	due := s.editsDue(s.lastBy)
 	return s.now < s.lastBy && due > 0 && due == s.editsDue(s.lastBy+burstGap)
 }
