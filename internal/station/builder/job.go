@@ -183,6 +183,8 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	j.pulls.Wait()
 	if order.Urgent {
 		defer j.scheduler.Hurry()()
+	} else if order.Large {
+		defer j.scheduler.Want()()
 	}
 	pulled := time.Now()
 	var err error

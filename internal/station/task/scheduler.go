@@ -21,7 +21,7 @@ type Scheduler struct {
 	calm   Bell
 	alone  bool // there is one processor
 
-	paused  atomic.Int32
+	wants   atomic.Int32 // of work that pauses, or has said so
 	born    time.Time
 	yieldAt atomic.Int64 // when large work next lets others run, as a time.Duration since born
 	stepped atomic.Int64 // when large work last went on, as a time.Duration since born
@@ -49,10 +49,10 @@ func (r *Scheduler) Pause(ctx context.Context) {
 }
 
 func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
-	r.paused.Add(1)
+	r.wants.Add(1)
 	defer func() {
 		r.stepped.Store(int64(time.Since(r.born)))
-		r.paused.Add(-1)
+		r.wants.Add(-1)
 	}()
 	if r.alone {
 		r.yield()
@@ -64,12 +64,19 @@ func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 	}
 }
 
+// Want makes the processors count as wanted until done is called. It is for large work that has all its inputs. Its
+// pauses alone would not do: work that is kept from the processor makes none, and so would never be given way to.
+func (r *Scheduler) Want() (done func()) {
+	r.wants.Add(1)
+	return func() { r.wants.Add(-1) }
+}
+
 // oneStep is longer than a job runs between two pauses.
 const oneStep = 10 * time.Millisecond
 
 // Wanted reports whether some work is running or ready to run. Work that waits for other peers doesn't count.
 func (r *Scheduler) Wanted() bool {
-	if r.urgent.Load()+r.paused.Load() > 0 || len(r.turns)+len(r.ahead) > 0 {
+	if r.urgent.Load()+r.wants.Load() > 0 || len(r.turns)+len(r.ahead) > 0 {
 		return true
 	}
 	at := time.Duration(r.stepped.Load())

@@ -21,6 +21,9 @@ func TestScheduler_IsWantedOnlyWhileWorkCanRun(t *testing.T) {
 		done := r.Hurry()
 		_ = expect("during small work", true)
 		done()
+		done = r.Want()
+		_ = expect("while a job is kept from the processor", true)
+		done()
 		_ = expect("while streams wait for their peers", false)
 	})
 }
