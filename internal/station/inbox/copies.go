@@ -77,7 +77,7 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 		now := map[chunk.Hash]time.Time{}
 		runs = slices.DeleteFunc(runs, func(r history.Info) bool {
 			now[r.Hash] = cmp.Or(before[r.Hash], last)
-			return maySettleSoon(r, last.Sub(now[r.Hash]))
+			return maySettleSoon(r, last.Sub(now[r.Hash]), ib.slackFor(r))
 		})
 		before = now
 		asked, roster := time.Now(), ib.roster().Digest()
@@ -95,8 +95,18 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 // largeRunAge covers a large run's wait for its epoch. Its upload was relayed to two stations, and its taker's link is about to be needed for its rows.
 const largeRunAge = 3 * inboxAge
 
-func maySettleSoon(run history.Info, age time.Duration) bool {
-	return age == 0 || run.Edits >= exchange.LargeUpload && age < largeRunAge
+// maySettleSoon allows for the whole epoch in a fleet that has slack. All of a run's holders
+// would otherwise relay it at once between two stages, and the next would wait for the busiest.
+func maySettleSoon(run history.Info, age, slack time.Duration) bool {
+	return age == 0 || run.Edits >= exchange.LargeUpload && age < largeRunAge+3*slack
+}
+
+// slackFor returns the fleet's slack, or none if a station that should have the run is ailing.
+func (ib *Inbox) slackFor(run history.Info) time.Duration {
+	if ailing := ib.x.Health.Ailing; ailing(ib.takerOf([]history.Info{run})) || slices.ContainsFunc(ib.roster().Custodians(run.Key()), ailing) {
+		return 0
+	}
+	return ib.x.Slack()
 }
 
 // CopyRuns relays runs to those of their custodians that lack them, and returns
