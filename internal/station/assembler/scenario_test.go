@@ -98,6 +98,8 @@ func (w *world) Moved(id member.ID) epoch.Time {
 
 func (w *world) Built(segment chunk.Hash, by assembler.Builder) { w.builders[segment] = by }
 
+func (w *world) Took(member.ID, float64) {}
+
 func (w *world) Holders([]byte) []member.ID { return nil }
 
 func (w *world) Builder(segment chunk.Hash) (assembler.Builder, bool) {

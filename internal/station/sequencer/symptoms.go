@@ -37,6 +37,7 @@ type pace struct {
 	pulse    epoch.Pulse
 	flushed  epoch.Time    // when it last told of a flush
 	speed    float64       // the mean of its latest pulses
+	drag     float64       // see laggards.go; under 1 counts as 1
 	quiet    time.Duration // since its last message; in ticks, so it leaves out any time in which the sequencer was late
 	gap      time.Duration // the longest such time that has ended lately
 	quickens bool          // its link has carried half as much again as in the pulse before
@@ -186,8 +187,8 @@ func excuseFewBacklogs(stations []*station, count map[*station]int, thin map[*st
 	}
 }
 
-// Speed is 1 for the median station, and for one that has not said.
-func (f *fleet) Speed(id member.ID) float64 {
+// speedByPulse is 1 for the median station, and for one that has not said.
+func (f *fleet) speedByPulse(id member.ID) float64 {
 	speed := f.stations[id].speed
 	if speed == 0 || f.usual.meanSpeed == 0 {
 		return 1
@@ -195,5 +196,5 @@ func (f *fleet) Speed(id member.ID) float64 {
 	if speed /= f.usual.meanSpeed; speed < evenSpeeds && speed > 1/evenSpeeds {
 		return 1
 	}
-	return min(max(speed, 1.0/slowFactor), slowFactor/2) // no station's word gets it all the work
+	return min(speed, slowFactor/2) // no station's word gets it all the work
 }
