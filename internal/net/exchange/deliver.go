@@ -35,6 +35,8 @@ const (
 	// mostDeliveries is how many it passes on at once, those that repeat each other included,
 	// before it turns boats away. They pick stations at random, and the unluckiest would get twice the mean.
 	mostDeliveries = 16
+	// fewDeliveries fill a usual station's link. With so many, it turns away a boat that has many others to choose from.
+	fewDeliveries = 4
 )
 
 type deliverRequest struct {
@@ -43,6 +45,7 @@ type deliverRequest struct {
 	Timeout time.Duration    `cbor:"3,keyasint"` // for top nodes that the station lacks
 	NoRefer bool             `cbor:"4,keyasint,omitempty"`
 	Stay    bool             `cbor:"5,keyasint,omitempty"` // the boat will try no other station
+	Choosy  bool             `cbor:"6,keyasint,omitempty"` // it is likely to find a station that is not busy
 }
 
 func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
@@ -195,7 +198,7 @@ func (t *traffic) admit(keys []chunk.Hash, req deliverRequest, busy bool) (inste
 	switch {
 	case novel && !req.NoRefer && (busy || t.novel >= mostRelayed):
 		return endReferred, func() {}
-	case !req.Stay && t.all >= mostDeliveries:
+	case !req.Stay && (t.all >= mostDeliveries || req.Choosy && t.all >= fewDeliveries):
 		return endCrowded, func() {}
 	}
 	count := func(step int) {

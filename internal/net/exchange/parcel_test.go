@@ -3,6 +3,7 @@ package exchange
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -252,6 +253,32 @@ func TestACrowdedStationSendsBoatsOnUnlessAllAre(t *testing.T) {
 	if sh.query(sh.boatAt(crowded)); sh.plainWalks() > 0 {
 		t.Errorf("there were %d plain walks", sh.plainWalks())
 	}
+}
+
+func TestHerd(t *testing.T) {
+	sh := newShore(t, member.SmallFleet+1, manySegments, 50, 400)
+	t.Run("relays_serve_two", func(t *testing.T) {
+		var ahead []member.ID
+		served := map[member.ID]int{}
+		for _, x := range sh.stations {
+			if r := x.refer(ahead); r.To != nil {
+				served[*r.To]++
+			}
+			ahead = append(ahead, x.Self.ID())
+		}
+		if most := slices.Max(slices.Collect(maps.Values(served))); most != 2 {
+			t.Errorf("the busiest relay serves %d stations", most)
+		}
+	})
+	t.Run("boats_try_three_busy_stations", func(t *testing.T) {
+		for _, x := range sh.stations {
+			x.traffic.all = fewDeliveries
+		}
+		sh.query(sh.boatAt(sh.stations[1]))
+		if asked := sh.served(sh.stations, deliverMethod); asked != 3 || sh.plainWalks() > 0 {
+			t.Errorf("the boat asked %d times, and there were %d plain walks", asked, sh.plainWalks())
+		}
+	})
 }
 
 func TestAnEstimateCountsInASampleOfManySegments(t *testing.T) {

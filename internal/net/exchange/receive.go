@@ -106,12 +106,14 @@ func (r *reception) note(segment prolly.Subtree, end byte) {
 }
 
 // mostMoves is how often a boat that is turned away tries another station.
-const mostMoves = 3
+// Unless the fleet is small, it is choosy at the first choosyTries stations.
+const mostMoves, choosyTries = 3, 2
 
 // deliverAnywhere is deliver, at another station if the first is crowded. It returns the last that it asked.
 func (r *reception) deliverAnywhere(ctx context.Context, to link.Target, from []prolly.Subtree) (link.Target, error) {
 	var crowded []member.ID
 	for req := (deliverRequest{From: from}); ; {
+		req.Choosy = len(crowded) < choosyTries && len(r.x.Rosters.Roster().Stations()) > member.SmallFleet
 		err := r.deliver(ctx, to, req)
 		if req.Stay || err != ending(endCrowded) {
 			return to, err

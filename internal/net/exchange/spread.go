@@ -22,7 +22,8 @@ import (
 var parcelMethod = link.Method{Name: "parcel", Least: member.Reader, MaxConcurrent: 256, MaxBytes: 1 << 20, Bulk: true}
 
 const (
-	fanOut = 4
+	// A packer serves fanOut stations. A relay serves fewer, as the stations that ask first relay all of a query's parcels.
+	fanOut, relayFanOut = 4, 2
 	// mostTakers is the size of crowd from which boats must go through their stations.
 	mostTakers = 16
 
@@ -95,8 +96,9 @@ func (x *Exchange) refer(ahead []member.ID) (r referral) {
 	if len(ahead) < fanOut {
 		return r
 	}
-	r.To = &ahead[len(ahead)/fanOut-1]
-	for n := len(ahead); n >= fanOut; n = n/fanOut - 1 {
+	relayOf := func(n int) int { return (n - fanOut) / relayFanOut }
+	r.To = &ahead[relayOf(len(ahead))]
+	for n := len(ahead); n >= fanOut; n = relayOf(n) {
 		r.Steps++
 	}
 	return r
