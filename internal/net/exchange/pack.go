@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/merge/fetch"
@@ -22,10 +23,12 @@ import (
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	// storedAfter is the wait for a core after which a parcel may go as stored. It is about what a large query
-	// takes on its boat's link. Until then the link has other parcels to carry, and more bytes would only hold it up.
-	storedAfter               = 4 * time.Second
-	storedLanes, expressLanes = 16, 8
+	// A parcel may go as stored after a wait of storedAfter, if longQueue entries are to be packed for each core: two large
+	// queries. A shorter queue is done while the boats' links carry other parcels, so more bytes would only hold them up.
+	// After longestForCore it may go so in any case.
+	storedAfter, longestForCore = time.Second, 4 * time.Second
+	longQueue                   = 400_000
+	storedLanes, expressLanes   = 16, 8
 	// storedPieceBytes is about what a batch of maxBatchBytes comes to.
 	storedPieceBytes = 64 << 10
 	// A small query's parcels may use the express lane, up to this many entries each.
@@ -35,11 +38,17 @@ const (
 )
 
 // packers bounds the parcels that are being packed. Each channel has an element for each.
-type packers struct{ columns, express, stored chan struct{} }
+type packers struct {
+	columns, express, stored chan struct{}
+	entries                  *atomic.Int64 // of those parcels, and of those that wait
+}
 
 func newPackers() packers {
-	return packers{make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, expressLanes), make(chan struct{}, storedLanes)}
+	return packers{make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, expressLanes), make(chan struct{}, storedLanes),
+		new(atomic.Int64)}
 }
+
+func (ps packers) haveLongQueue() bool { return ps.entries.Load() >= longQueue*int64(cap(ps.columns)) }
 
 // packHeld starts to pack a parcel, or returns nil if the store lacks any of it.
 func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.Selector) *parcel {
@@ -50,6 +59,8 @@ func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.S
 	return x.parcels.open(req.Label.key(), true, func(ctx context.Context, p *parcel) error {
 		k := packing{x.Store, req.Label.Segment, sel, x.pause, p}
 		defer heartbeatUntilDone(p)()
+		x.packers.entries.Add(int64(entries))
+		defer x.packers.entries.Add(-int64(entries))
 		return k.inTurn(ctx, x.packers, entries <= tinyParcel || req.Small && entries <= smallParcel)
 	})
 }
@@ -83,13 +94,17 @@ func (k packing) inTurn(ctx context.Context, lanes packers, small bool) error {
 	if small {
 		express, k.pause = lanes.express, func(context.Context) {}
 	}
-	for late := time.After(storedAfter); ; {
+	for began, late := time.Now(), time.After(storedAfter); ; {
 		select {
 		case lanes.columns <- struct{}{}:
 			defer func() { <-lanes.columns }()
 			return k.inColumns(ctx)
 		case <-late:
-			stored = lanes.stored
+			if lanes.haveLongQueue() || time.Since(began) >= longestForCore {
+				stored = lanes.stored
+			} else {
+				late = time.After(storedAfter)
+			}
 		case <-k.popular:
 			express, late, stored = lanes.express, nil, nil
 		case express <- struct{}{}:

@@ -374,12 +374,18 @@ func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
 func TestPacking(t *testing.T) {
 	sh := newShore(t, 1, 1, 4*tinyParcel, 1000)
 	for name, c := range map[string]struct {
-		busy time.Duration
-		kind byte
-	}{"coded_after_a_short_wait": {2 * time.Second, pieceColumns}, "stored_after_a_long_wait": {time.Minute, pieceStored}} {
+		busy   time.Duration
+		queued int64
+		kind   byte
+	}{
+		"coded_after_a_short_wait":   {2 * time.Second, 100_000, pieceColumns},
+		"stored_after_a_long_wait":   {time.Minute, 100_000, pieceStored},
+		"stored_behind_a_long_queue": {2 * time.Second, 1 << 40, pieceStored},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				lanes := newPackers()
+				lanes.entries.Store(c.queued)
 				defer time.AfterFunc(c.busy, occupy(lanes.columns)).Stop()
 				p := new(parcelCache).open(chunk.Hash{}, true, func(ctx context.Context, p *parcel) error {
 					return packing{sh.stations[0].Store, sh.segments[0], nil, func(context.Context) {}, p}.inTurn(ctx, lanes, false)
