@@ -122,6 +122,9 @@ func itemsOf(list string) iter.Seq[string] {
 
 // plainValueEnd returns the length of the value that starts the rest of an object or a list without escapes.
 func plainValueEnd(text string) (end int) {
+	if text[0] == '"' {
+		return len(`""`) + strings.IndexByte(text[1:], '"')
+	}
 	for depth := 0; ; end++ {
 		switch text[end] {
 		case '"':

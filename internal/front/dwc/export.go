@@ -2,12 +2,9 @@ package dwc
 
 import (
 	"bufio"
-	"bytes"
-	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"io"
-	"strings"
 
 	"tidewater"
 )
@@ -41,42 +38,6 @@ func (a *Answer) citation() string {
 	}
 	text, _ := json.Marshal(c) // plain data can't fail
 	return string(text)
-}
-
-func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
-	columns, _, err := a.columns()
-	if err != nil {
-		return err
-	}
-	credits := strings.Join(a.Credits.Lines(), creditsSeparator)
-	if withRoot && credits != "" {
-		columns = append(columns, creditsColumn)
-	}
-	if withRoot {
-		columns = append(columns, rootColumn)
-	}
-	if err := csv.NewWriter(w).WriteAll([][]string{columns}); err != nil {
-		return err
-	}
-	return mapBlocks(a, func(lines string, first bool) []byte {
-		text := bytes.NewBuffer(make([]byte, 0, len(lines)))
-		out, g := csv.NewWriter(text), newGrid(columns)
-		for _, o := range recordsOf(lines) {
-			row := g.text(o)
-			if withRoot {
-				if row[len(row)-1] = a.Root; credits != "" && first { // once is enough
-					row[len(row)-2], first = credits, false
-				}
-			}
-			if len(row) == 1 && row[0] == "" { // readers skip a blank line
-				out.Flush()
-				text.WriteString(`""`)
-			}
-			_ = out.Write(row) // a Buffer can't fail
-		}
-		out.Flush()
-		return text.Bytes()
-	}, writingTo(w))
 }
 
 func (a *Answer) writeGeoJSON(w *bufio.Writer) error {

@@ -2,7 +2,6 @@ package dwc
 
 import (
 	"archive/zip"
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"encoding/xml"
@@ -51,8 +50,7 @@ func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 	m.Core, m.Extensions = m.Extensions[0], m.Extensions[1:]
 	err = mapBlocks(a, l.rowsOf, func(parts map[*extensionType]*tablePart) (err error) {
 		for x, part := range parts {
-			part.out.Flush()
-			err = cmp.Or(err, writingTo(&l.tables[x].held)(part.text.Bytes()))
+			err = cmp.Or(err, writingTo(&l.tables[x].held)(part.text))
 		}
 		return err
 	})
@@ -121,8 +119,7 @@ func (a *Answer) layOut(core *extensionType, split splitFunc) (archiveLayout, er
 
 // A tablePart is the rows that one block of records gives a table.
 type tablePart struct {
-	text bytes.Buffer
-	out  *csv.Writer
+	text []byte
 	grid *grid
 }
 
@@ -132,11 +129,11 @@ func (l archiveLayout) rowsOf(lines string, _ bool) map[*extensionType]*tablePar
 		part := parts[x]
 		if part == nil {
 			part = &tablePart{grid: l.tables[x].grid.another()}
-			part.out, parts[x] = csv.NewWriter(&part.text), part
+			parts[x] = part
 		}
-		cells := part.grid.text(row)
-		cells[0] = plain(link)
-		_ = part.out.Write(cells) // a Buffer can't fail
+		values := part.grid.values(row)
+		values[0] = link
+		part.text = appendCSVRow(part.text, values)
 	}
 	for _, o := range recordsOf(lines) {
 		record, lists := splitLists(o)
