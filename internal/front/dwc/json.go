@@ -50,32 +50,22 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 		return op.BadInput("%s is neither a JSON array of records nor a GeoJSON FeatureCollection: %w", t.file, err)
 	}
 	r := row{at: place{file: t.file, unit: "record"}}
-	for ; d.More(); limited.N = maxRow {
+	emit := func(item string) error {
 		r.at.n++
-		var raw json.RawMessage
-		if err := d.Decode(&raw); err != nil {
-			return op.BadInput("%v: %w", r.at, err)
-		}
-		text := compact(string(raw))
-		properties := text
-		if features {
-			if gjson.Get(text, "type").Str != "Feature" && !gjson.Get(text, "properties").Exists() {
-				return op.BadInput("%v: not a GeoJSON feature, which has its fields in \"properties\"", r.at)
-			}
-			if strings.Contains(text, `"crs"`) {
-				if err := cmp.Or(checkCRS(gjson.Get(text, "crs")), checkCRS(gjson.Get(text, "geometry.crs"))); err != nil {
-					return op.BadInput("%v: %w", r.at, err)
-				}
-			}
-			properties = strings.TrimPrefix(gjson.Get(text, "properties").Raw, "null")
-		}
-		if err := t.parse(&r, cmp.Or(properties, "{}")); err != nil {
+		if err := t.parseItem(&r, compact(item), features); err != nil {
 			return err
 		}
-		if features {
-			r.addFeature(text)
-		}
-		if err := f(r); err != nil {
+		return f(r)
+	}
+	if d, err = cutItems(d, limited, features, emit); err != nil {
+		return err
+	}
+	for ; d.More(); limited.N = maxRow {
+		var raw json.RawMessage
+		if err := d.Decode(&raw); err != nil {
+			r.at.n++
+			return op.BadInput("%v: %w", r.at, err)
+		} else if err := emit(string(raw)); err != nil {
 			return err
 		}
 	}
@@ -93,6 +83,27 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 	if _, end := d.Token(); err != nil || end != io.EOF {
 		return op.BadInput("%s, after record %d: the JSON is cut short, or more follows its end", t.file, r.at.n)
 	}
+	return nil
+}
+
+// parseItem reads a record, or a feature.
+func (t jsonTable) parseItem(r *row, text string, feature bool) error {
+	if !feature {
+		return t.parse(r, text)
+	}
+	properties := gjson.Get(text, "properties")
+	if !properties.Exists() && gjson.Get(text, "type").Str != "Feature" {
+		return op.BadInput("%v: not a GeoJSON feature, which has its fields in \"properties\"", r.at)
+	}
+	if strings.Contains(text, `"crs"`) {
+		if err := cmp.Or(checkCRS(gjson.Get(text, "crs")), checkCRS(gjson.Get(text, "geometry.crs"))); err != nil {
+			return op.BadInput("%v: %w", r.at, err)
+		}
+	}
+	if err := t.parse(r, cmp.Or(strings.TrimPrefix(properties.Raw, "null"), "{}")); err != nil {
+		return err
+	}
+	r.addFeature(text)
 	return nil
 }
 

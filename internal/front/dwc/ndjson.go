@@ -143,7 +143,10 @@ func (t ndjsonTable) parse(r *row, line string) error {
 			return err
 		}
 	}
-	seen := make(map[string]bool, len(all))
+	var seen map[string]bool // a short record is searched instead
+	if len(all) > 64 {
+		seen = make(map[string]bool, len(all))
+	}
 	for _, f := range all {
 		if to, ok := t.rename.lookup(f.name); ok {
 			if f.name = to; to == "" {
@@ -156,10 +159,12 @@ func (t ndjsonTable) parse(r *row, line string) error {
 		if lostCharacter(f.name, line) || f.name == idField && lostCharacter(plain(f.value), f.value) {
 			return op.BadInput("%v: the id or a name holds half a surrogate pair, which is no character", r.at)
 		}
-		if seen[f.name] {
+		if seen[f.name] || seen == nil && r.fields.has(f.name) {
 			return op.BadInput("%v: the field %q comes twice", r.at, f.name)
 		}
-		r.fields, seen[f.name] = append(r.fields, f), true
+		if r.fields = append(r.fields, f); seen != nil {
+			seen[f.name] = true
+		}
 	}
 	return nil
 }
