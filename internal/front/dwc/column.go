@@ -116,7 +116,10 @@ func (c column) add(r *row, text string, decimalComma bool, sum *Summary) error 
 	if c.kind.mayRespell(text) {
 		r.cells = append(r.cells, cell{len(r.fields), text, c.kind})
 	}
-	value := c.kind.literal(text, decimalComma)
+	value := c.kind.typed(text, decimalComma)
+	if value == "" {
+		value = r.slab.quoted(text)
+	}
 	r.fields = append(r.fields, field{c.name, value})
 	// A file can use one text in any number of cells, so its own size is no bound.
 	if r.size += len(c.name) + len(value); r.size > maxRow {

@@ -44,8 +44,9 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 		return tidewater.QueryResult{}, err
 	}
 	defer a.Close()
+	var in inspector
 	return a.QueryResult, a.objects(func(o object) error {
-		for _, flaw := range o.flaws() {
+		for _, flaw := range in.flaws(o) {
 			if err := f(flaw); err != nil {
 				return err
 			}
@@ -55,15 +56,31 @@ func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, roo
 }
 
 // flaws doesn't count a missing field as one, so it serves for a patch too.
-func (o object) flaws() (flaws []Flaw) {
-	for _, f := range o {
+func (o object) flaws() []Flaw { return new(inspector).flaws(o) }
+
+// An inspector finds the flaws of many objects. Those mostly have the same names in the same places, and few names have a rule.
+type inspector struct {
+	exempt []string // for each place, the last name there that had none
+}
+
+func (in *inspector) flaws(o object) (flaws []Flaw) {
+	if len(in.exempt) < len(o) {
+		in.exempt = make([]string, len(o))
+	}
+	for i, f := range o {
+		if f.name == in.exempt[i] {
+			continue
+		}
 		if kind, problem := o.problem(f); problem != "" {
 			flaws = append(flaws, Flaw{o.text(idField), f.name, plain(f.value), kind, problem})
+		} else if kind == "" {
+			in.exempt[i] = strings.Clone(f.name)
 		}
 	}
 	return flaws
 }
 
+// problem says what is wrong with a field, if anything. It returns no kind only if no value could be wrong under that name.
 func (o object) problem(f field) (kind, problem string) {
 	within := func(least, most float64, whole bool) bool {
 		n, ok := o.number(f.name)
@@ -71,7 +88,7 @@ func (o object) problem(f field) (kind, problem string) {
 	}
 	unless := func(ok bool, kind, problem string) (string, string) {
 		if ok {
-			return "", ""
+			return kind, ""
 		}
 		return kind, problem
 	}
@@ -105,8 +122,7 @@ func (o object) problem(f field) (kind, problem string) {
 		return unless(!datum.IsOther(plain(f.value)), datumFlaw,
 			"is not known to agree with WGS 84, so searches by area may be off by hundreds of metres")
 	case "minimumDepthInMeters", "maximumDepthInMeters", "depth":
-		problem := o.depthProblem(f.name)
-		return unless(problem == "", "depth", problem)
+		return "depth", o.depthProblem(f.name)
 	case "scientificName":
 		name := plain(f.value)
 		return unless(spelling.Name(name) == name, "name", "has odd spaces or loose accents, so a search for the plain name misses it")
@@ -147,8 +163,10 @@ func (o object) depthProblem(name string) string {
 		return "is not a number from 0 to 11,000"
 	case math.Trunc(depth) == 9999:
 		return "usually means that the depth is missing"
+	case name != "minimumDepthInMeters":
+		return ""
 	}
-	if most, ok := o.number("maximumDepthInMeters"); ok && name == "minimumDepthInMeters" && depth > most && most >= 0 {
+	if most, ok := o.number("maximumDepthInMeters"); ok && depth > most && most >= 0 {
 		return "is more than maximumDepthInMeters"
 	}
 	return ""

@@ -26,7 +26,14 @@ func (k kind) isAbsent(text string) bool {
 
 // literal returns a cell's literal reading as JSON.
 func (k kind) literal(text string, decimalComma bool) string {
-	value := ""
+	if value := k.typed(text, decimalComma); value != "" {
+		return value
+	}
+	return quoted(text)
+}
+
+// typed returns a cell's literal reading if that is a number or a list, or else "".
+func (k kind) typed(text string, decimalComma bool) (value string) {
 	switch k {
 	case latitude, longitude: // none reaches a thousand, so a comma in one never separates thousands
 		if value = spelling.Decimal(text, true); value == "" {
@@ -42,9 +49,6 @@ func (k kind) literal(text string, decimalComma bool) string {
 		if text[0] == '[' && gjson.Valid(text) {
 			value = compact(text)
 		}
-	}
-	if value == "" {
-		return quoted(text)
 	}
 	return value
 }

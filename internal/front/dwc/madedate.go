@@ -19,8 +19,11 @@ func (o *Options) madeDate(fields object, format string, read func(string) (int,
 
 // dateFromParts spells year, month and day as a date, as far as they go, if there is no eventDate.
 func dateFromParts(o object, read func(string) (int, error)) string {
+	if o.has("eventDate") || !o.has("year") {
+		return ""
+	}
 	year, err := read(o.text("year"))
-	if err != nil || year < 1000 || o.has("eventDate") { // "98" is no year of the first century
+	if err != nil || year < 1000 { // "98" is no year of the first century
 		return ""
 	}
 	date := strconv.Itoa(year)

@@ -147,20 +147,33 @@ func appendQuoted(dst []byte, s string) []byte {
 
 // plainPrefix returns how many bytes at the start of s need no escape.
 func plainPrefix(s string) int {
-	for i := range len(s) {
-		if needsEscape[s[i]] {
-			return i
-		}
+	n := record.SkipPlain([]byte(s), 0)
+	for n < len(s) && s[n] >= ' ' && s[n] != '"' && s[n] != '\\' { // as that stops at what is not ASCII
+		n++
 	}
-	return len(s)
+	return n
 }
 
-var needsEscape = func() (needs [256]bool) {
-	for c := range needs {
-		needs[c] = c < ' ' || c == '"' || c == '\\'
+// A slab holds the JSON strings of many cells, which spares each an allocation. A nil one spares none.
+type slab struct{ text strings.Builder }
+
+const slabBytes = 16 << 10
+
+// quoted is like the function of that name.
+func (b *slab) quoted(s string) string {
+	if b == nil || len(s) > slabBytes/8 || plainPrefix(s) < len(s) {
+		return quoted(s)
 	}
-	return needs
-}()
+	if b.text.Cap()-b.text.Len() < len(s)+len(`""`) {
+		b.text.Reset() // which leaves the strings that were cut from it as they are
+		b.text.Grow(slabBytes)
+	}
+	start := b.text.Len()
+	b.text.WriteByte('"')
+	b.text.WriteString(s)
+	b.text.WriteByte('"')
+	return b.text.String()[start:]
+}
 
 // values returns o.get, for asking about many names: it doesn't go through a long object each time.
 func (o object) values() func(name string) string {

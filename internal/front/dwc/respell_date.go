@@ -20,28 +20,42 @@ type dateReader struct {
 	given spelling.DateFormat
 
 	known map[string]spelling.Date // as a table has the same days over and over
+	last  parsedDate               // as each cell is observed, and then read
 
 	serials int64 // eventDates that look like a spreadsheet's numbers of days
 	serial  *quote
 }
 
+type parsedDate struct {
+	text   string
+	format spelling.DateFormat
+	date   spelling.Date
+}
+
 // parse returns a cell's readings, and the format that applies to it. A date that is valid as it is has none.
 func (d *dateReader) parse(r *row, c cell) (spelling.Date, spelling.DateFormat) {
 	format := cmp.Or(d.given, r.header.dates)
-	runTogether := len(c.text) >= len("020106") && spelling.Digits(c.text) && format.Order&dayOrMonth != 0
-	if !runTogether && index.IsDate(record.Text{Bytes: []byte(c.text), Quoted: true}) &&
-		(format.Century == 0 || len(c.text) != len("020106")) {
-		return spelling.Date{}, format
+	if c.text != d.last.text || format != d.last.format {
+		d.last = parsedDate{c.text, format, d.readings(c.text, format)}
 	}
-	date, ok := d.known[c.text]
-	if !ok && len(c.text) < 100 {
+	return d.last.date, format
+}
+
+func (d *dateReader) readings(text string, format spelling.DateFormat) spelling.Date {
+	runTogether := len(text) >= len("020106") && spelling.Digits(text) && format.Order&dayOrMonth != 0
+	if !runTogether && index.IsDate(record.Text{Bytes: []byte(text), Quoted: true}) &&
+		(format.Century == 0 || len(text) != len("020106")) {
+		return spelling.Date{}
+	}
+	date, ok := d.known[text]
+	if !ok && len(text) < 100 {
 		if d.known == nil || len(d.known) == maxKnownDates {
 			d.known = map[string]spelling.Date{}
 		}
-		date = spelling.ReadDate(c.text, format.Century)
-		d.known[strings.Clone(c.text)] = date
+		date = spelling.ReadDate(text, format.Century)
+		d.known[strings.Clone(text)] = date
 	}
-	return date, format
+	return date
 }
 
 func (s *respeller) observeDate(r *row, c cell) error {

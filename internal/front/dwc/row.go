@@ -23,6 +23,7 @@ type row struct {
 	link   string // an archive's <id> or <coreid>, which joins its tables
 	fields object
 	size   int // of the fields that its cells have made
+	slab   *slab
 
 	// What a table hands on for respelling.
 	header  *header
@@ -39,7 +40,10 @@ type row struct {
 
 // next starts the row at a place, and reuses the memory of the one before.
 func (r *row) next(at place, h *header) {
-	*r = row{at: at, header: h, fields: r.fields[:0], cells: r.cells[:0]}
+	if r.slab == nil {
+		r.slab = new(slab)
+	}
+	*r = row{at: at, header: h, fields: r.fields[:0], cells: r.cells[:0], slab: r.slab}
 }
 
 // A cell is the text behind one of a row's fields.

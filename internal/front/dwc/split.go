@@ -113,6 +113,9 @@ func (s *splitter) next() ([]string, place, error) {
 	}
 	start := s.at
 	s.cells, s.unclosed = s.cells[:0], false
+	if len(s.delimiter) == 1 && len(rest) < maxFields && (s.quote == "" || !strings.Contains(rest, s.quote)) {
+		return s.plainCells(rest), start, nil
+	}
 	for more, size := true, 0; more; {
 		var cell string
 		if s.startsQuoted(rest) {
@@ -135,8 +138,23 @@ func (s *splitter) next() ([]string, place, error) {
 	return s.cells, start, nil
 }
 
+// plainCells cuts a line that has no quotes, and is too short to pass a limit.
+func (s *splitter) plainCells(line string) []string {
+	for delimiter := s.delimiter[0]; line != ""; {
+		end := 0
+		if line[0] != delimiter { // most cells of a wide table are empty
+			if end = strings.IndexByte(line, delimiter); end < 0 {
+				break
+			}
+		}
+		s.cells, line = append(s.cells, line[:end]), line[end+1:]
+	}
+	s.cells = append(s.cells, strings.TrimRight(line, "\r\n"))
+	return s.cells
+}
+
 func (s *splitter) startsQuoted(text string) bool {
-	if s.quote == "" || !strings.HasPrefix(text, s.quote) {
+	if s.quote == "" || text == "" || text[0] != s.quote[0] || !strings.HasPrefix(text, s.quote) {
 		return false
 	}
 	if !s.lax {
@@ -183,6 +201,9 @@ func (s *splitter) quotedCell(text string) (cell, rest string, err error) {
 	}
 	if rest = text[end+len(s.quote):]; !s.endsCell(rest) {
 		return "", "", op.BadInput("%v: text follows a closing quote; a quote inside a quoted cell must be doubled", start)
+	}
+	if earlier.Len() == 0 && strings.IndexByte(text[:end], s.quote[0]) < 0 {
+		return text[:end], rest, nil
 	}
 	return strings.ReplaceAll(earlier.String()+text[:end], s.quote+s.quote, s.quote), rest, nil
 }

@@ -29,6 +29,8 @@ type Summary struct {
 
 	parts bool     // the rows are to update records, so what they lack is no oddity
 	names []string // of the fields of the first records
+
+	inspector inspector
 }
 
 // A Note counts one kind of oddity.
@@ -169,13 +171,16 @@ func (s *Summary) noteRead(o oddity, at place, name, text, value string) {
 // check counts a record, and notes what would hide it from a search.
 func (s *Summary) check(o object, at place) {
 	s.Checked++
-	if _, _, ok := o.position(); !ok {
-		s.noteAt(noPlace, at, "position", strings.Trim(o.text("decimalLatitude")+", "+o.text("decimalLongitude"), ", "))
+	flaws := s.inspector.flaws(o)
+	if len(flaws) > 0 || !o.has("decimalLatitude") || !o.has("decimalLongitude") { // one that is of no use is a flaw
+		if _, _, ok := o.position(); !ok {
+			s.noteAt(noPlace, at, "position", strings.Trim(o.text("decimalLatitude")+", "+o.text("decimalLongitude"), ", "))
+		}
 	}
-	if !usableDate(o.get("eventDate")) {
+	if date := o.get("eventDate"); (len(flaws) > 0 || date == "") && !usableDate(date) {
 		s.noteAt(noDate, at, "eventDate", o.text("eventDate"))
 	}
-	for _, flaw := range o.flaws() {
+	for _, flaw := range flaws {
 		if flaw.Kind == datumFlaw {
 			s.noteAt(otherDatum, at, flaw.Field, flaw.Value)
 		} else if n := s.count(flawed); n != nil {

@@ -54,7 +54,7 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 		}
 		r.next(at, h)
 		for i, cell := range cells {
-			if i > 0 || !numbered || !spelling.Digits(cell) {
+			if cell != "" && (i > 0 || !numbered || !spelling.Digits(cell)) {
 				if err := h.cols[i].add(&r, cell, split.delimiter == ";", sum); err != nil {
 					return err
 				}

@@ -87,6 +87,10 @@ func (a Axis) Read(text string) Angle {
 	text = fold(text)
 	angle := Angle{Degrees: Decimal(text, true)}
 	text = strings.ToUpper(text)
+	if strings.Contains(text, "°") && !strings.Contains(text[1:], "-") { // none of the patterns below can match
+		angle.Degrees = a.Chart(angleMarks.Replace(text))
+		return angle
+	}
 	m := oneNumber.FindStringSubmatch(text)
 	if m == nil && wholeRange.MatchString(text) { // 55-56 is more likely from 55 to 56 than 55°56'
 		return angle

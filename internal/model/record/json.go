@@ -71,7 +71,7 @@ func (s *scanner) string() (inside []byte, ok bool) {
 // or the end of b. If the content is invalid it returns where, and false.
 func scanString(b []byte, i int) (end int, ok bool) {
 	for {
-		if i = skipPlain(b, i); i == len(b) || b[i] == '"' {
+		if i = SkipPlain(b, i); i == len(b) || b[i] == '"' {
 			return i, true
 		}
 		n := 0
@@ -87,11 +87,11 @@ func scanString(b []byte, i int) (end int, ok bool) {
 	}
 }
 
-// skipPlain returns the position of the first quote, backslash, control or
+// SkipPlain returns the position of the first quote, backslash, control or
 // non-ASCII byte from b[i]. It tests eight bytes at a time: subtracting sets
 // the high bit of each byte that was too small, and a borrow can only disturb
 // bytes after the first such one.
-func skipPlain(b []byte, i int) int {
+func SkipPlain(b []byte, i int) int {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	for ; i+8 <= len(b); i += 8 {
 		w := binary.LittleEndian.Uint64(b[i:])
@@ -160,7 +160,7 @@ func unescape(dst, inside []byte) (_ []byte, exact bool) {
 // appendQuoted appends content as the shortest JSON string that holds it.
 func appendQuoted(dst, content []byte) []byte {
 	const hex = "0123456789abcdef"
-	plain := skipPlain(content, 0)
+	plain := SkipPlain(content, 0)
 	dst = append(append(dst, '"'), content[:plain]...)
 	for _, c := range content[plain:] {
 		if c >= ' ' && c != '"' && c != '\\' {
@@ -175,7 +175,7 @@ func appendQuoted(dst, content []byte) []byte {
 }
 
 func quotedSize(content []byte) int {
-	if skipPlain(content, 0) == len(content) {
+	if SkipPlain(content, 0) == len(content) {
 		return len(content) + 2
 	}
 	var buf [128]byte
