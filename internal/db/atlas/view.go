@@ -2,10 +2,14 @@ package atlas
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
@@ -62,24 +66,49 @@ func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err e
 	if v.holding, err = v.batch.Holding(v.base.Hash); err != nil {
 		return nil, err
 	}
+	var runs []history.Info
 	for _, p := range v.parts {
 		if p.Hash.IsZero() {
 			v.open = open
-			continue
+		} else {
+			runs = append(runs, p.Info)
 		}
-		set, release, err := db.overlays.acquire(p.Hash, func() (*extsort.Set, error) {
-			lot, err := db.merger.Stage(ctx, []history.Info{p.Info})
+	}
+	if err := v.sortRuns(ctx, runs); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// Runs of largeRun edits or more, such as the parts of an import, are sorted up to maxSorters at a time.
+const largeRun, maxSorters = 1 << 12, 4
+
+// sortRuns fills in the sealed edits.
+func (v *view) sortRuns(ctx context.Context, runs []history.Info) (err error) {
+	v.sealed = make([]*extsort.Set, len(runs))
+	releases := make([]func(), len(runs))
+	sort := func(i int) (err error) {
+		v.sealed[i], releases[i], err = v.db.overlays.acquire(runs[i].Hash, func() (*extsort.Set, error) {
+			lot, err := v.db.merger.Stage(ctx, runs[i:i+1])
 			if err != nil {
 				return nil, err
 			}
 			return lot.Rows, nil
 		})
-		if err != nil {
-			return nil, err
-		}
-		v.sealed, v.releases = append(v.sealed, set), append(v.releases, release)
+		return err
 	}
-	return v, nil
+	sorters, going := errgroup.WithContext(context.Background()) // until one fails
+	sorters.SetLimit(min(op.Workers(), maxSorters))
+	for i := 0; i < len(runs) && err == nil && going.Err() == nil; i++ {
+		if runs[i].Edits >= largeRun {
+			sorters.Go(func() error { return sort(i) })
+		} else {
+			err = sort(i)
+		}
+	}
+	err = cmp.Or(sorters.Wait(), err)
+	v.releases = append(v.releases, slices.DeleteFunc(releases, func(release func()) bool { return release == nil })...)
+	return err
 }
 
 func (v *view) close() {
