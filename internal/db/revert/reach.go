@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
@@ -52,6 +54,7 @@ type reader struct {
 	probed context.Context                       // what it returned
 
 	snapshots [roots]*atlas.Snapshot // at sea, before and after may be nil
+	inTurn    bool                   // reading them side by side has failed
 }
 
 func (r *reader) close() {
@@ -119,19 +122,37 @@ func (r *reader) readWhole(ctx context.Context, keys prolly.Keys, places []int, 
 		return err
 	}
 	var states [roots][]record.State
-	for root, s := range r.snapshots {
+	err := r.eachRoot(ctx, func(ctx context.Context, root int) (err error) {
 		if root == now { // that the earlier ones are collected says nothing of the head
 			ctx = fetch.AsBestEffort(ctx, nil)
 		}
-		var err error
-		if states[root], err = s.States(ctx, keysAt(keys, places)); err != nil {
-			return err
-		}
+		states[root], err = r.snapshots[root].States(ctx, keysAt(keys, places))
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	for n, i := range places {
 		readings[i] = reading{stored: [roots]record.State{states[before][n], states[after][n], states[now][n]}, whole: true}
 	}
 	return nil
+}
+
+// eachRoot reads the roots side by side, for as long as the store alone can answer. Reads that fetch take turns, as they
+// mostly lack the same leaves.
+func (r *reader) eachRoot(ctx context.Context, read func(ctx context.Context, root int) error) (err error) {
+	if !r.inTurn {
+		var g errgroup.Group
+		aboard := atlas.Offline(fetch.AsBestEffort(ctx, nil)) // so that a failure leaves no trace in ctx
+		for root := range roots {
+			g.Go(func() error { return read(aboard, root) })
+		}
+		r.inTurn = g.Wait() != nil
+	}
+	for root := 0; root < roots && r.inTurn && err == nil; root++ {
+		err = read(ctx, root)
+	}
+	return err
 }
 
 // readAboard is readWhole at sea, where each record is read as far as it can be.

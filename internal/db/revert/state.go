@@ -44,6 +44,12 @@ func compareCells(a, b cell) int {
 	return cmp.Or(compareValues(a, b), a.origin.Compare(b.origin))
 }
 
+// same is compareCells(a, b) == 0, and quicker.
+func same(a, b *cell) bool {
+	return a.origin == b.origin && a.displaced == b.displaced && a.value.Quoted == b.value.Quoted &&
+		bytes.Equal(a.field, b.field) && bytes.Equal(a.value.Bytes, b.value.Bytes)
+}
+
 func compareBools(a, b bool) int {
 	switch {
 	case a == b:
@@ -130,8 +136,15 @@ func (s *state) addMark(source record.Source) {
 }
 
 func (s *state) sort() {
+	inOrder := 1
+	for inOrder < len(s.cells) && s.cells[inOrder-1].field.Compare(s.cells[inOrder].field) < 0 {
+		inOrder++
+	}
+	if inOrder >= len(s.cells) { // as in a record that was written once
+		return
+	}
 	slices.SortFunc(s.cells, compareCells)
-	s.cells = slices.CompactFunc(s.cells, func(a, b cell) bool { return compareCells(a, b) == 0 })
+	s.cells = slices.CompactFunc(s.cells, func(a, b cell) bool { return same(&a, &b) })
 }
 
 func (s state) live() bool { return s.stored.Live() }
@@ -182,7 +195,7 @@ func unite(sets ...names) names {
 func disagreeing(a, b state) (fields names) {
 	for x, y := a.cells, b.cells; len(x) > 0 || len(y) > 0; {
 		var lone cell
-		if len(x) > 0 && len(y) > 0 && compareCells(x[0], y[0]) == 0 {
+		if len(x) > 0 && len(y) > 0 && same(&x[0], &y[0]) {
 			x, y = x[1:], y[1:]
 			continue
 		} else if len(y) == 0 || len(x) > 0 && compareCells(x[0], y[0]) < 0 {

@@ -46,6 +46,9 @@ func (u undoing) undo() outcome {
 
 // writtenSince returns the fields in which the record is not as the target left it.
 func (u undoing) writtenSince() names {
+	if len(u.now.cells) > 0 && len(u.now.cells) == len(u.after.cells) && &u.now.cells[0] == &u.after.cells[0] {
+		return nil // they were read as one
+	}
 	since := disagreeing(u.after, u.now)
 	if len(since) == 0 || len(u.now.cellsOf(stampField)) > 0 || len(u.now.cellsOf(crowdField)) > 0 {
 		return since

@@ -113,8 +113,13 @@ func (r *reverter) isOthers(ctx context.Context, s record.State) (is bool) {
 func (u undoing) restoredDots(r *record.Restoration) (dots []record.Dot) {
 	has := map[record.Dot]bool{}
 	for _, s := range u.now.shares {
-		kept := s.Only(func(name record.Name) bool { return !names(r.Names).has(name) })
-		has[s.Dot] = has[s.Dot] || len(kept.Fields) > 0 || s.Stamp != 0 && !r.Stamps
+		keeps := s.Stamp != 0 && !r.Stamps
+		for it := record.Iterate(s.Fields); !keeps && it.Next(); {
+			keeps = !names(r.Names).has(it.Name)
+		}
+		if keeps {
+			has[s.Dot] = true
+		}
 	}
 	for _, s := range r.Shares {
 		if hasValues(s) && !has[s.Dot] {
