@@ -44,6 +44,7 @@ func (l *meteredConn) Read(p []byte) (int, error) {
 	if l.shakingHands && l.received.Load() > maxHandshake {
 		return 0, errLongHandshake
 	}
+	l.spareAcks()
 	n, err := l.Conn.Read(p)
 	if n > 0 {
 		if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {
@@ -71,12 +72,21 @@ func (l *meteredConn) write(p []byte) (int, error) {
 	if b := l.bursts.Load(); b != nil && len(p) >= burstBytes {
 		b.write()
 	}
+	l.spareAcks()
 	n, err := l.Conn.Write(p)
 	l.sent.Add(int64(n))
 	if l.total != nil {
 		l.total.sent.Add(int64(n))
 	}
 	return n, err
+}
+
+// spareAcks saves packets between stations. After a pause, Linux acknowledges each packet by itself for a while, and that
+// is all that two stations of a large fleet send each other in a stage. See journal/stages-among-hundreds.md.
+func (l *meteredConn) spareAcks() {
+	if l.bursts.Load() != nil {
+		delayAcks(l.tcp)
+	}
 }
 
 // gathered makes one write on a line of all the TLS records of one Write. Each would be a system
@@ -173,7 +183,16 @@ func (l *meteredConn) pace(sent int64) {
 // adds a quarter every eight. A few unlucky losses look like no gain, and leave
 // a download at a tenth of the link's rate for ten seconds. So a start-up is
 // believed only if it overflowed a queue, or if another one finds no more.
-type startupCheck struct{ last cruise }
+//
+// BBR also forgets its rate in a pause (see bursts), so a connection that was fast may begin its next
+// transfer at a crawl. A rate that has fallen by a third is doubted too, unless the path is congested.
+type startupCheck struct {
+	last cruise // when the rate was last judged
+	seen cruise // at the last look
+}
+
+// hostDelay is what busy machines may add to a round trip that has no queue.
+const hostDelay = 50 * time.Millisecond
 
 type cruise struct {
 	rate          uint64 // BBR's estimate, in bytes a second
@@ -188,12 +207,16 @@ func (s *startupCheck) review(c *net.TCPConn) {
 }
 
 func (s *startupCheck) doubts(now cruise) bool {
-	last := s.last
-	if now.rate <= last.rate+last.rate/5 {
-		return false
+	last, seen := s.last, s.seen
+	switch s.seen = now; {
+	case now.rate > last.rate+last.rate/5:
+		s.last = now
+		return !now.overflowedSince(last)
+	case now.rate < last.rate-last.rate/3 && now.rtt <= 2*now.leastRTT+hostDelay:
+		s.last = now
+		return !now.overflowedSince(seen)
 	}
-	s.last = now
-	return !now.overflowedSince(last)
+	return false
 }
 
 // A headroomCheck does the same between stations, where what a connection can
