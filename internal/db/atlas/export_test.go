@@ -14,6 +14,7 @@ import (
 const (
 	SmallCommitBytes = smallCommitBytes
 	PartBytes        = partBlocks * blockBytes
+	LargeRun         = largeRun
 	StartsAtOnce     = startsAtOnce
 	LookupKeys       = lookupKeys
 
