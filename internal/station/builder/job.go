@@ -69,7 +69,9 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	}
 	j.room = roomPerHolder(len(holders), min(op.Workers(), len(a.Order.Tasks)))
 	j.pullCtx, j.stopPulls = context.WithCancel(j.Ctx)
-	b.jobs[a.Attempt] = j
+	if b.jobs[a.Attempt] = j; a.Order.Large {
+		b.custody.NoteLargeJob()
+	}
 	return j
 }
 
@@ -198,6 +200,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
 	}
 	if order.Large {
+		j.custody.NoteLargeJob()
 		m.result.Took = time.Since(pulled)
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
 			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", m.result.Took.Round(time.Millisecond))

@@ -29,8 +29,9 @@ const (
 // The copier fetches this station's share of each new root from the stations that built it, when calls leave
 // time for that. It promises nothing. A repair pass follows it, finds what is still missing, and moves the checkpoint.
 type copier struct {
-	woken   chan struct{} // of capacity one
-	hurried atomic.Bool   // a job waits for a segment that is not where it should be
+	woken    chan struct{}             // of capacity one
+	hurried  atomic.Bool               // a job waits for a segment that is not where it should be
+	largeJob atomic.Pointer[time.Time] // when one last began or ended
 
 	mu      sync.Mutex
 	running bool
@@ -174,12 +175,18 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	}
 	replays := cu.copyOrReplay(ctx, orphans)
 
+	alarmed := func() bool { return cu.copier.hurried.Load() || slices.ContainsFunc(up, lost) }
 	deadline := roots[0].learned.Add(longestGiveWay)
+	if cu.x.Slack() > 0 && countSegments(all) >= leastHeld {
+		if deadline = cu.copier.awaitLull(ctx, roots, alarmed).Add(longestGiveWay); alarmed() && time.Now().Before(deadline) {
+			return false
+		}
+	}
 	givingWay, interrupt := context.WithCancel(ctx)
 	defer interrupt()
 	go func() {
 		for op.Sleep(givingWay, 10*giveWayStep) == nil && time.Now().Before(deadline) {
-			if cu.copier.hurried.Load() || slices.ContainsFunc(up, lost) {
+			if alarmed() {
 				interrupt()
 			}
 		}

@@ -113,8 +113,7 @@ func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
 
 const (
 	// queryTime is how long after a root its boats may be making their queries.
-	// A station of a large fleet waits for firstQueries even if it has not been asked yet.
-	queryTime, firstQueries = 15 * time.Second, 8 * time.Second
+	queryTime = 15 * time.Second
 	// betweenQueries is how long a station must have had no part in a query, before it takes them to be over.
 	betweenQueries = 2 * time.Second
 )
@@ -123,9 +122,35 @@ const (
 // stations for a moment, and one that gave way only then would still have megabytes of copies on their way.
 func (cu *Custodian) afterQueries(ctx context.Context, deadline time.Time) error {
 	learned := deadline.Add(-longestGiveWay)
-	return giveWayWhile(ctx, func() bool {
-		return cu.host.QueriedWithin(betweenQueries) || time.Since(learned) < firstQueries && cu.x.Slack() > 0
-	}, queryTime-time.Since(learned))
+	return giveWayWhile(ctx, func() bool { return cu.host.QueriedWithin(betweenQueries) }, queryTime-time.Since(learned))
+}
+
+const (
+	// leastHeld is the fewest segments of a share that waits for a lull. Small calls bring far fewer.
+	leastHeld = 256
+	// afterLargeJob is how long the rest of a job's epoch may take, and the queries at its root.
+	afterLargeJob = 2 * queryTime
+	// longestHold is how long after a root its copies may wait for a lull. A fleet that never rests must copy too,
+	// and soon enough that the sequencer doesn't hold large calls back, which it does at a lag of a minute.
+	longestHold = 30 * time.Second
+)
+
+// NoteLargeJob says that a job of a large epoch has begun or ended here.
+func (cu *Custodian) NoteLargeJob() { cu.copier.largeJob.Store(new(time.Now())) }
+
+// awaitLull holds back a large fleet's copies of some roots while a large epoch is likely to be in flight, or queries to be due.
+// That this station is idle says little: its copies come from dozens of others, and every boat waits for the slowest.
+// It returns the time from which the copies' age counts.
+func (c *copier) awaitLull(ctx context.Context, roots []newRoot, alarmed func() bool) (due time.Time) {
+	first, last := roots[0].learned, roots[len(roots)-1].learned
+	busy := func() bool {
+		job := c.largeJob.Load()
+		return time.Since(last) < queryTime || job != nil && time.Since(*job) < afterLargeJob
+	}
+	for due = first; time.Since(first) < longestHold && busy() && !alarmed() && op.Sleep(ctx, 10*giveWayStep) == nil; {
+		due = time.Now()
+	}
+	return due
 }
 
 // besideCalls waits until the station has time to send or receive some bytes of a copy.

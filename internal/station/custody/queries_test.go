@@ -31,6 +31,32 @@ func TestAfterQueries(t *testing.T) {
 	}
 }
 
+func TestAwaitLull(t *testing.T) {
+	const s, never = time.Second, time.Hour
+	for name, c := range map[string]struct{ rootAge, job, alarm, want time.Duration }{
+		"queries":      {s, never, never, 14 * s},
+		"next_epoch":   {s, 5 * s, never, 29 * s},
+		"endless_jobs": {s, 0, never, 29 * s},
+		"station_lost": {s, 0, 3 * s, 3 * s},
+		"lagging":      {time.Minute, 0, never, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cu, began := &Custodian{}, time.Now()
+			defer time.AfterFunc(c.job, cu.NoteLargeJob).Stop()
+			synctest.Wait()
+			due := cu.copier.awaitLull(t.Context(), []newRoot{{learned: began.Add(-c.rootAge)}}, func() bool {
+				if c.job == 0 {
+					cu.NoteLargeJob()
+				}
+				return time.Since(began) >= c.alarm
+			})
+			if waited := time.Since(began); waited != c.want || due.Before(began) != (waited == 0) {
+				t.Errorf("%s: the copies waited %v, not %v, and count as %v old", name, waited, c.want, time.Since(due))
+			}
+		})
+	}
+}
+
 type crunchingHost struct{ Host }
 
 func (crunchingHost) Crunching() bool { return true }

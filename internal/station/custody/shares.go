@@ -56,6 +56,13 @@ func within(shares []share, keys prolly.Span) []share {
 	return parts
 }
 
+func countSegments(shares []share) (n int) {
+	for _, sh := range shares {
+		n += len(sh.segments)
+	}
+	return n
+}
+
 func segmentsOf(shares []share) (segments []prolly.Subtree) {
 	for _, sh := range shares {
 		segments = append(segments, sh.segments...)
