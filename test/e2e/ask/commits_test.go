@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func rootsOf(log []CommitInfo) (roots []string) {
@@ -88,4 +89,19 @@ func TestAStationThatMiscites(t *testing.T) {
 			t.Errorf("with a false %s, the history is %v", name, got)
 		}
 	}
+}
+
+func TestKnownBugAJoinFetchesEveryWriter(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a join takes", func(t *testing.T) {
+		f := NewFleet(t, 1, 9)
+		var received [2]int64
+		for i, writers := range []int{10, 300} {
+			f.AddWriters(writers)
+			_, received[i] = f.Join("boat").Core().Node.Traffic()
+		}
+		if received[1] > 2*received[0] {
+			t.Errorf("a join takes %d bytes, and %d after 300 more writers", received[0], received[1])
+		}
+	})
 }

@@ -45,7 +45,11 @@ func (t *trial) noteRead(request string, c cost) {
 
 // history asks for a record of a large import, which nothing has changed since.
 func (t *trial) history(ctx context.Context) error {
-	i := len(t.model[bulkArea]) / 2
+	records := len(t.model[bulkArea])
+	return errors.Join(t.historyOf(ctx, "history", records/2), t.historyOf(ctx, "a second history", records/3))
+}
+
+func (t *trial) historyOf(ctx context.Context, request string, i int) error {
 	var c cost
 	var answer struct {
 		Changes []struct{ Edit struct{ Doc json.RawMessage } }
@@ -56,7 +60,8 @@ func (t *trial) history(ctx context.Context) error {
 	if len(answer.Changes) != 1 || oracle.TallyOf(answer.Changes[0].Edit.Doc) != oracle.TallyOf(t.model.doc(bulkArea, i)) {
 		return fmt.Errorf("WRONG ANSWER: the history of %s is %s", bulkArea.id(i), answer.Changes)
 	}
-	t.noteRead("history", c)
+	t.noteRead(request, c)
+	t.note(request, "s", c.seconds, 0)
 	return nil
 }
 
@@ -100,6 +105,7 @@ func (t *trial) portCalls(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		synced := c
 		answer, err := t.run(ctx, &c, p, append([]string{"query"}, coldArea.filter().Args()...)...)
 		if err != nil {
 			return err
@@ -110,6 +116,8 @@ func (t *trial) portCalls(ctx context.Context) error {
 		}
 		t.Figures = append(t.Figures, figure{Request: caller.name, Unit: "s", Value: c.seconds, mostRatio: 1.2})
 		t.note(caller.name, "kB", c.kB(), 0)
+		t.note(caller.name, "its sync's s", synced.seconds, 0)
+		t.note(caller.name, "its sync's kB", synced.kB(), 0)
 		t.note(caller.name, "boat's CPU s", c.cpu, 0)
 		t.note(caller.name, "stations' CPU s", ashore, 0)
 	}
