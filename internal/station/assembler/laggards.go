@@ -7,8 +7,12 @@ import (
 	"tidewater/internal/net/member"
 )
 
-// chanceTime is added to the time of every job that is compared, as short ones say little.
-const chanceTime = 200 * time.Millisecond
+// A time that is short, or short for its stage, says little. So leastChance is added to
+// each that is compared, or one chancePart of the stage's longest job if that is more.
+const (
+	leastChance = 200 * time.Millisecond
+	chancePart  = 16
+)
 
 // compareTimes tells the fleet how long each station took over a stage that most of a large fleet have built.
 func (a *Assembler) compareTimes(st *stage) {
@@ -18,7 +22,7 @@ func (a *Assembler) compareTimes(st *stage) {
 	built := slices.DeleteFunc(slices.Clone(st.first), func(sh *share) bool { return sh.result == nil })
 	times := make([]float64, len(built))
 	for i, sh := range built {
-		times[i] = max(sh.result.Took, 0).Seconds() + chanceTime.Seconds()
+		times[i] = max(sh.result.Took, 0).Seconds() + max(leastChance, st.longest/chancePart).Seconds()
 	}
 	median := slices.Sorted(slices.Values(times))[len(times)/2]
 	for i, sh := range built {
