@@ -46,7 +46,7 @@ came 12 s later. A usual station was busy for about 12 s of that epoch. These ca
    station had taken it. Nobody whom they asked had it in hand, so they sorted and offered it again, without yielding. A relay now names the taker.
 3. **The rebase waited 8 s,** just after a station was benched, while other jobs logged fetches as long. A benched builder now keeps the tasks that have far fewer rows than it would have to send.
 4. **The stations stood idle for 11 s,** waiting for the whole burst, and two calls missed it all the same. The usual job of their epoch took 2 s a stage.
-   With so small a fixed part, the wait is 5 s at most. That is reasoned; [the model](waiting-for-a-burst.md) had preferred the long wait by 3 s.
+   With so small a fixed part, the wait is 5 s at most. That is reasoned; [the model](waiting-for-a-burst.md) had preferred the long wait by 3 s. [The model was right.](stages-among-hundreds.md)
 
 A second burst on those machines took 69 and 88 s. Its build had **none of these four changes, so none is measured at that size.** It showed two more costs, whose
 cures are not measured either. Half of the sequencer's second for listing tasks went in reading the top tree, which it now does during the uploads. And the fleet's
