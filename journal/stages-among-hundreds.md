@@ -35,7 +35,7 @@ into two epochs, and had its last root at 82 s. These findings are from those ru
 | Routine messages go with pulses, or answer them | The sequencer's separate messages in ten seconds of the model's burst, with pulses added and sharing computed | 14,200 | 10,900 |
 | The sequencer sends large calls on | Not measured | | |
 
-One run of each on 100 stations of one overloaded machine had the last three changes. It showed right answers, and no gain: the slowest call took 12.5 s against 12.0.
+One run of each on 100 stations of one overloaded machine had the last three changes, and the drag's first form. It showed right answers, and no gain: the slowest call took 12.5 s against 12.0.
 
 ## How much to believe a job's time
 The first form used only the documents' time, for the same epoch's indexes. Replayed on the first run's figures, it cut the most work of any station from 20.2 s to 17.2.
