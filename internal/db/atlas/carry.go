@@ -392,8 +392,7 @@ func (a *admission) candidates(ctx context.Context, carried, offered []history.T
 		isCarried[t] = true
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
-	unsettled, _ := db.ancestry.Lacks(ctx, base, slices.Concat(carried, offered)) // if in doubt, they are carried
-	for _, tip := range history.DistinctTips(unsettled) {
+	for _, tip := range history.DistinctTips(db.mayLack(ctx, base, slices.Concat(carried, offered))) {
 		if db.inHead(a.head, tip) {
 			continue
 		}
@@ -410,6 +409,19 @@ func (a *admission) candidates(ctx context.Context, carried, offered []history.T
 		}
 	}
 	return lasts, context.Cause(ctx)
+}
+
+// mayLack returns the tips that base is not proved to hold. A writer whose runs are out of reach casts no doubt on others.
+func (db *DB) mayLack(ctx context.Context, base history.Root, tips []history.Tip) (left []history.Tip) {
+	doubted, err := db.ancestry.Lacks(ctx, base, tips)
+	if err == nil {
+		return doubted
+	}
+	for _, ofWriter := range byWriter(doubted) {
+		lacking, _ := db.ancestry.Lacks(Offline(ctx), base, ofWriter)
+		left = append(left, lacking...)
+	}
+	return left
 }
 
 // withPastAboard leaves out the parts whose parents name a commit that this peer has not got, going by numbers.

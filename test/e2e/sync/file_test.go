@@ -103,3 +103,26 @@ func TestSyncByFile(t *testing.T) {
 		refuses(t, f.Stations[0], handOverFile(far, 2))
 	})
 }
+
+// At sea the boat can't tell the other's old commit from a fork. It has the runs that prove its own to be settled.
+func TestPending_leavesOutSettledCommitsThatComeBack(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	boat, other := f.Join("boat"), f.Join("boat")
+	boat.MustCommit(Put(1))
+	Must(other.SyncFromFile(Patient, bytes.NewReader(handOverFile(boat, 1))))
+	other.MustCommit(Put(2))
+	file := handOverFile(other, 2)
+	for n, p := range []*TestPeer{other, boat} {
+		p.MustCommit(Put(3 + n))
+		p.MustCommit(Put(5 + n))
+		p.MustSync()
+	}
+	boat.Restart()
+	f.CutOff(true)
+	Must(boat.SyncFromFile(Patient, bytes.NewReader(file)))
+	var listed bytes.Buffer
+	if Check(t, boat.Pending(Patient, Filter{}, &listed)); listed.Len() > 0 {
+		t.Errorf("it lists %s", &listed)
+	}
+}
