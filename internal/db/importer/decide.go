@@ -38,7 +38,8 @@ func (p *plan) refusal(r *row) error {
 	}
 	if why := p.otherDataset(r); why != "" && !p.Corrects {
 		return op.BadInput("you have imported a record %q of another data set (%s), so nothing was imported; "+
-			"if they are different records, give --id-prefix; if this one corrects it, give --corrects", r.id(), why)
+			"if they are different records, give --id-prefix; to change only these columns, give --update; "+
+			"if this one replaces it whole, give --corrects", r.id(), why)
 	}
 	switch large := r.marks&markLarge != 0; {
 	case r.surplus:

@@ -225,7 +225,10 @@ func (c *comparison) addValues(was, is observation) {
 
 // compare counts a row against its id's last imports. The caller holds mu.
 func (p *plan) compare(r *row) {
-	if p.Replace || p.Corrects || r.surplus || !r.past.known {
+	if p.Replace || p.Corrects {
+		return
+	}
+	if p.columns.add(r); r.surplus || !r.past.known {
 		return
 	}
 	var d difference

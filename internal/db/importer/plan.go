@@ -49,7 +49,8 @@ type plan struct {
 	numbered                             bool // one of them is of a repeat
 
 	comparisons map[record.Dot]*comparison // by the command that first imported the ids
-	withinInput comparison                 // of lines with one id
+	columns     columns
+	withinInput comparison // of lines with one id
 }
 
 // makePlan amends the input to the edits to commit on head, and gathers their entries for the ledger.
@@ -72,7 +73,7 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
-	err = cmp.Or(err, p.checkComparisons())
+	err = cmp.Or(err, p.columns.check(), p.checkComparisons())
 	p.result.TakenAsCorrected = p.takenAsCorrected()
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()

@@ -24,6 +24,7 @@ type found struct {
 	oldFinds  *oldFinds   // if its id's history rests on an old import
 	withdraws *record.Dot // the pending import that is all there is aboard of a surplus copy out of reach
 	unchecked bool        // it is out of reach
+	aspects   difference  // of the values that the row would replace
 	live      bool
 	same      bool // it shows the row
 	pending   bool // and that may be the work of commits that are yet to settle
@@ -191,6 +192,7 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 // noteShare notes whether a share would be left under a row, and whose it is.
 func (rs *records) noteShare(ctx context.Context, r *row, s record.Share) {
 	if r.past.replaces(s.Source) || s.Mark == record.MarkWithdrawn {
+		r.aspects |= aspectsIn(s.Fields)
 		return
 	}
 	r.contested = r.contested || len(s.Fields) > 0 || s.Stamp != 0 || s.Mark == record.MarkDeleted

@@ -34,6 +34,8 @@ const (
 	markMade    = 1 << iota
 	markLarge   // it is more than one edit may write
 	markLineage // its first earlier reading is withoutLineage
+
+	markAspectsShift = iota // the bits from there on are those of aspectsIn
 )
 
 // withoutLineage is the only earlier reading that builds of folder version 6 had. A row that they imported in another was
@@ -80,7 +82,6 @@ func (r *row) earlierDigests() (digests []uint64) {
 //
 //	line (64 bits), size (32 bits), marks, bytes(fingerprint), bytes(was), bytes(oldID), the rest of its id
 func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
-	var marks byte
 	text, repeat := cutPrefix(text, RepeatPrefix)
 	text, made := cutPrefix(text, MadePrefix)
 	text, readings := cutReadings(text)
@@ -88,6 +89,7 @@ func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if err != nil {
 		return e, s, err
 	}
+	marks := byte(aspectsIn(e.Fields)) << markAspectsShift
 	if made {
 		marks |= markMade
 	}
