@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
 - [Older folders and programs met regressions with folder 6](upgrading-to-folder-6.md)
+- [An upgrade to folder 7 imported an archive again, and sheets stripped records](upgrading-to-folder-7.md)
 - [An I/O error on the input passed for bad input](an-io-error-on-the-input-exits-2.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
 - [Two `init`s at once spoilt their folder](two-inits-at-once.md)
