@@ -18,4 +18,7 @@ This is how much longer the slowest small and large calls took, in simulated sec
 | Overtaking | 4.3; 6.5 | 10.0; 9.4 | 7.2; 9.6 | 8.1; 10.4 | 7.2; 10.7 |
 | The pause | 4.3; 6.5 | 10.0; 9.4 | 7.2; 9.0 | 8.1; 9.7 | 7.2; 9.9 |
 
+So the test passes with no margin. Four other seeds, which were not looked at before the changes, took at most 8.4 and 9.7 s longer at three moments each.
+After a cut during a vote, the replay still repeats the work of the inherited epoch beside it.
+
 Four of those seconds are the followers' wait before they doubt. Calling the next in line sooner would save most of one more. It was not built, as a sequencer that is only busy would be replaced sooner too.

@@ -18,6 +18,8 @@ A later run, on a machine 31% busy, added these to a calm wave of 14.9; 2.4: the
 On 26 stations, with a calm wave of 16.7; 2.3, a pause added 3.5; 1.4, a thin link 0.7; 0.5, and a slow processor 2.1; 0.6.
 [Later work](faults-on-real-machines.md) cut the cost of the sequencer.
 
+At `a2f200e9`, six calls of 80,000 edits on six stations took 2.8 to 4.7 s in nine bursts with an idle station's link at 1 Mbit/s, and 3.3 to 4.0 in three with it killed.
+
 ## Who is slow
 | Option | Verdict |
 |---|---|
