@@ -3,6 +3,7 @@ package exchange
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -254,6 +255,32 @@ func TestACrowdedStationSendsBoatsOnUnlessAllAre(t *testing.T) {
 	}
 }
 
+func TestHerd(t *testing.T) {
+	sh := newShore(t, member.SmallFleet+1, manySegments, 50, 400)
+	t.Run("relays_serve_two", func(t *testing.T) {
+		var ahead []member.ID
+		served := map[member.ID]int{}
+		for _, x := range sh.stations {
+			if r := x.refer(ahead); r.To != nil {
+				served[*r.To]++
+			}
+			ahead = append(ahead, x.Self.ID())
+		}
+		if most := slices.Max(slices.Collect(maps.Values(served))); most != 2 {
+			t.Errorf("the busiest relay serves %d stations", most)
+		}
+	})
+	t.Run("boats_try_three_busy_stations", func(t *testing.T) {
+		for _, x := range sh.stations {
+			x.traffic.all = fewDeliveries
+		}
+		sh.query(sh.boatAt(sh.stations[1]))
+		if asked := sh.served(sh.stations, deliverMethod); asked != 3 || sh.plainWalks() > 0 {
+			t.Errorf("the boat asked %d times, and there were %d plain walks", asked, sh.plainWalks())
+		}
+	})
+}
+
 func TestAnEstimateCountsInASampleOfManySegments(t *testing.T) {
 	segments := make([]prolly.Subtree, 1000)
 	for i := range segments {
@@ -347,12 +374,18 @@ func TestACustodianThatTheSequencerMissesIsAskedLast(t *testing.T) {
 func TestPacking(t *testing.T) {
 	sh := newShore(t, 1, 1, 4*tinyParcel, 1000)
 	for name, c := range map[string]struct {
-		busy time.Duration
-		kind byte
-	}{"coded_after_a_short_wait": {2 * time.Second, pieceColumns}, "stored_after_a_long_wait": {time.Minute, pieceStored}} {
+		busy   time.Duration
+		queued int64
+		kind   byte
+	}{
+		"coded_after_a_short_wait":   {2 * time.Second, 100_000, pieceColumns},
+		"stored_after_a_long_wait":   {time.Minute, 100_000, pieceStored},
+		"stored_behind_a_long_queue": {2 * time.Second, 1 << 40, pieceStored},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				lanes := newPackers()
+				lanes.entries.Store(c.queued)
 				defer time.AfterFunc(c.busy, occupy(lanes.columns)).Stop()
 				p := new(parcelCache).open(chunk.Hash{}, true, func(ctx context.Context, p *parcel) error {
 					return packing{sh.stations[0].Store, sh.segments[0], nil, func(context.Context) {}, p}.inTurn(ctx, lanes, false)
