@@ -23,7 +23,7 @@ func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edit
 			return
 		}
 		if j.moved(); j.first.Large && !j.first.Urgent {
-			j.scheduler.Pause(ctx)
+			j.scheduler.PauseJob(ctx)
 		}
 	}}
 	var sink chunk.Sink = frames

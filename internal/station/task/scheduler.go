@@ -25,6 +25,7 @@ type Scheduler struct {
 	born    time.Time
 	yieldAt atomic.Int64 // when large work next lets others run, as a time.Duration since born
 	stepped atomic.Int64 // when large work last went on, as a time.Duration since born
+	built   atomic.Int64 // and when a large job did
 }
 
 // NewScheduler returns a scheduler for all of this machine's processors.
@@ -48,6 +49,12 @@ func (r *Scheduler) Pause(ctx context.Context) {
 	r.pauseWhile(ctx, func() bool { return r.urgent.Load() > 0 || len(r.ahead) == cap(r.ahead) })
 }
 
+// PauseJob is Pause for a job that builds segments.
+func (r *Scheduler) PauseJob(ctx context.Context) {
+	r.Pause(ctx)
+	r.built.Store(int64(time.Since(r.born)))
+}
+
 func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 	r.paused.Add(1)
 	defer func() {
@@ -64,16 +71,21 @@ func (r *Scheduler) pauseWhile(ctx context.Context, pressed func() bool) {
 	}
 }
 
-// oneStep is longer than a job runs between two pauses.
-const oneStep = 10 * time.Millisecond
+const (
+	// oneStep is longer than large work runs between two pauses.
+	oneStep = 10 * time.Millisecond
+	// starvedStep is longer than a job's step lasts on a saturated machine. Copies get to ask just when the job has lost the
+	// processor in mid-step. If they took that for its end, they would keep the machine saturated (journal/load-rate.md).
+	starvedStep = 500 * time.Millisecond
+)
 
 // Wanted reports whether some work is running or ready to run. Work that waits for other peers doesn't count.
 func (r *Scheduler) Wanted() bool {
 	if r.urgent.Load()+r.paused.Load() > 0 || len(r.turns)+len(r.ahead) > 0 {
 		return true
 	}
-	at := time.Duration(r.stepped.Load())
-	return at > 0 && time.Since(r.born)-at < oneStep
+	within := func(at int64, d time.Duration) bool { return at > 0 && time.Since(r.born)-time.Duration(at) < d }
+	return within(r.stepped.Load(), oneStep) || within(r.built.Load(), starvedStep)
 }
 
 // Do runs one step of a stream's work, which must not wait for another peer.

@@ -24,3 +24,17 @@ func TestScheduler_IsWantedOnlyWhileWorkCanRun(t *testing.T) {
 		_ = expect("while streams wait for their peers", false)
 	})
 }
+
+func TestScheduler_IsWantedByAJobThatLosesTheProcessorInMidStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewScheduler()
+		time.Sleep(time.Second)
+		r.PauseJob(t.Context())
+		if time.Sleep(20 * oneStep); !r.Wanted() {
+			t.Error("the job is taken to have ended")
+		}
+		if time.Sleep(starvedStep); r.Wanted() {
+			t.Error("a job that waits for rows keeps copies back")
+		}
+	})
+}
