@@ -18,10 +18,10 @@ end well after the load, and less work for slow machines.
 ## The critical path
 | Suspect | Finding |
 |---|---|
-| The generator, and the boats that load at once | They limit the first minute. After it, four of six epochs of the second run had the 32.6 million edits that one may take |
+| The generator, and the boats that load at once | They limit the first minute. Of the second run's last seven epochs, three had the 32.6 million edits that one may take, and none under 16 million |
 | The sequencer | A root followed its last job within about two seconds |
 | One epoch at a time | An epoch's documents are built beside the indexes of the one before. Its indexes wait for that root, and so begin together with that root's copies |
-| **The last few jobs** | In the second run's last five epochs, the last job of the indexes ended 25 to 67 s after the median one: 220 s in all. Most machines were idle meanwhile |
+| **The last few jobs** | In the second run's last five epochs, the last job of the indexes ended 25 to 67 s after the median one: 220 s in all. By then most machines were idle |
 
 Those jobs had their rows, and went on building for up to 59 s. Their machines were full, and sent 10,000 packets a second, as copies make them do. But copies are meant to stop or crawl while a job wants the processor.
 
