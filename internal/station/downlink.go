@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
+	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
@@ -38,6 +39,19 @@ func (c *call) pad(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// headsToPrefetch says when a boat is told of the head, and so starts to fetch its query: at once, or at the hand-over.
+// A download holds up the upload's acknowledgements. In a large fleet the root takes longer than the download in any case,
+// and an upload that misses its epoch costs every station another. journal/from-root-to-answer.md has the figures.
+func headsToPrefetch(hello exchange.Hello, stations int, head *history.Root) (atOnce, later *history.Root) {
+	switch {
+	case !hello.Prefetch:
+		return nil, nil
+	case hello.Edits >= exchange.LargeUpload && stations >= member.LargeFleet:
+		return nil, head
+	}
+	return head, nil
 }
 
 // sendLog sends the entries in which a root's log differs from the boat's. Their leaves would be thirty times as large.

@@ -35,7 +35,8 @@ type call struct {
 	stream *link.Stream
 	hello  exchange.Hello
 	inbox.Progress
-	earlier []*submission // that are having some of its runs settled
+	earlier   []*submission // that are having some of its runs settled
+	laterHead *history.Root // to be named at the hand-over
 
 	logMu     sync.Mutex
 	logSent   *history.Root // whose log the boat has; nil until the first is sent
@@ -85,9 +86,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		}
 	}
 	first := exchange.Notice{Held: &held}
-	if c.hello.Prefetch {
-		first.Head = &head
-	}
+	first.Head, c.laterHead = headsToPrefetch(c.hello, len(s.roster().Stations()), &head)
 	if err := stream.Send(first); err != nil {
 		return err
 	}
@@ -284,7 +283,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
 	taken, listed := v.Stranded == nil && len(v.Refused) == 0 && !v.Undecided, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
-	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true}); err != nil {
+	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true, Head: c.laterHead}); err != nil {
 		return result, err
 	}
 	if !listed {
