@@ -31,6 +31,8 @@ This took four tries.
 
 Copies that are 130 s old give way to nothing. Without that, the sequencer of a fleet that never rests would fall ever further behind.
 
+Those 8 s proved too short, and [a wait for a lull](from-root-to-answer.md#copies-wait-for-a-lull) took their place.
+
 ## The link's rate
 Background copies leave a station at one rate. It falls by a fifth when TCP sends over 3% again, and otherwise creeps up. Rows are left alone, as a wrong guess there would hold up boats.
 

@@ -12,8 +12,8 @@ After the root it did its work: most answers came 2 to 6 s later, where they oth
 
 | Uploads of 100 that took over 12 s, where 8 is usual | First burst | With `sync FILTERS` | A later burst, with a fault |
 |---|---|---|---|
-| The rehearsal | 0 | 14 | 8 |
-| The second run | 3 | 17 | 0 |
+| The rehearsal | 0 | 14 | 8 with slow stations, and about 20 with a loss of power |
+| The second run | 3 | 17 | 0 with a silent sequencer |
 
 Two stations with such an upload were more than half idle, and took it at a crawl for ten seconds. From the first row we guessed that only the age of the connection mattered. The second row says otherwise.
 One machine did not show the effect, with a queue of 200 ms or with a token bucket like the cluster's. There the boats' machines were three quarters busy with the downloads. **So the cause is not proved.**
@@ -50,7 +50,7 @@ for a core, and so [went as stored](herd.md). That saves nothing where the netwo
 | After 4 s | 6.7, 6.8 | 10.3, 10.8 |
 | **After 1 s behind two large queries' worth of entries, or else after 4 s** | 7.5, 7.7 | 8.7, 9.9 |
 
-A burst of 100 gives a mean station a fifth of that queue. Such a herd pays a second or two for it.
+A burst of 100 gives a mean station a fifth of that queue. Such a herd pays a second or two for it. A first pair of runs, at a load of 180, took 15.9 s with 1 s and 22.9 with 4.
 
 ## Copies wait for a lull
 In the second run, one epoch's copies began 8 s after its root, and filled 150 cores while the next epoch was building. In another burst they filled 230 while the last queries ran, which took up to 42 s.
@@ -67,10 +67,11 @@ The stations that ask first relay every parcel, and each served four others besi
 | A model of 541 boats, placed as in the rehearsal | 4.1 | 3.4 | 3.0 | 2.3 |
 | 56 boats at 26 stations | 2.8 to 3.1 | | | 2.0 to 2.2 |
 
-The worst call took 5.5 to 6.1 s before, and 5.6 to 7.7 after. With fewer boats than stations the mean is about one answer, and a relay with a boat already sends three.
+The worst call took 5.5 to 6.1 s before, and 5.6 to 7.7 after; at a load of 180, 12.5 and 17.0. With fewer boats than stations the mean is about one answer, and a relay with a boat already sends three.
 
 ## What is left
 - **The boats' machines bound a query.** Twenty queries cost one of eight cores about 65 core-seconds, over half of it in the kernel and the host. That is 8 s, and would be 35 for a herd of 90.
 - **The aims for `sync FILTERS` on one machine are missed.** A lone call took its upload and 4.4 s, not 2.5: 2.6 s is the epoch and 0.7 the query from the boat's disk.
   The slowest of eight took 18.6 s, and 19.9 with `5e6d719c` and filters, in one run each. Its upload and the two epochs take 15 s of that.
+  Its largest download was 13.2 MB against 12.7, which we have not explained.
 - The sequencer's own copies still lag by minutes after a burst.
