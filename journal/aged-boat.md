@@ -2,7 +2,7 @@
 
 ## The problem
 [The aged fleet](aged-fleet.md) showed that a boat pays for the atlas's age in six ways. Most are repaired here.
-[The log of writers](#the-log-of-writers-stays-aboard) is not, nor is [`history` at the real size](#what-is-left).
+[The log of writers](#the-log-of-writers-stays-aboard) is not. [`history` at the real size](history-by-index.md) has an entry of its own.
 
 ## Three costs of every sync
 Each figure is from one run, on a busy machine. `bench aged` was not run again.
@@ -100,10 +100,23 @@ last: about 200 kB for a real week, and 9 MB for a year. Holding only some paths
 A boat might hold just the writers of the last weeks, if every writer ended after a week. That keeps the second, and
 costs some hundreds of kB at any age. `bench aged` would show no gain, as all its writers have one day.
 
+## Where a call's time goes
+We logged each request of the boats of `bench aged`, at 8,005 writers and 184,403 segments. A small call took 1.6 s in the young fleet, 2.4 s after a week, and 4.9 s after a year.
+
+| Added | Seconds | Cause | Done |
+|---|---|---|---|
+| To every call | 0.65 | **Not age.** The query's box ends at 99° E, in a cell of the index that reaches to 101°. The imports that fill the segments start at 100°, so the query took 540 kB and not 27 | Nothing. The benchmark also gives the sync by itself |
+| After a year | 0.7 | The log, 380 kB | Nothing |
+| | 1.15 | A custodian searched the fleet for a collected leaf, to write a recipe. The wait ended only once the boat attended, 2 s into its call | It doesn't search if the boat's root is collected. That step fell from 1.36 s to 0.37, with the walk that follows |
+| | 0.3 | Two round trips for one run, which a join makes too. We take it for the ledger's look at one writer in 16,384 | Nothing |
+| | 0.5 | The first name of an author in the kept area | Nothing |
+
+We had guessed that the top tree was the week's 550 kB. In one trial with the box 0.1° further west, whose answer was not checked, the small call after a week took
+127 kB and 1.21 times the young one's time. We left the benchmark's box where it was: a sparse area beside a dense one does cost that.
+`TestABoatOnACollectedRootStartsNoSearchForItsOldLeaves` counted 48 searches before the change.
+
 ## What is left
 | Cost | Where | A way |
 |---|---|---|
-| `history` exits 3 once roots are collected, beyond 5 million edits or 250,000 runs. Below that, a station reads them all: 4 to 6 s in the fleet above | `blame.searchWithin` | An index from ids to runs, sorted over each station's share. A filter for each run would have every station scan hundreds of MB for each question |
-| After a year, the small call waited 1.5 s for recipes. Its old root was collected, which we take for the cause | `DB.rebuild` | Let the station say at once that it can't write them |
 | The first call that meets a new author in a kept area takes three more round trips | `Peer.learnAuthors` | Send the credential and the name with the credit |
 | `log` without a limit, or with one over 10,000, describes all runs aboard | `blame.Log` | List it in pages |
