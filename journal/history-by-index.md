@@ -52,4 +52,4 @@ With 6 million edits, the answer was whole with one station paused, and with one
 | A station makes its index again after each start, and only while a question waits. A boat waits two minutes at most, so at the real size it may have to ask again | Save the files and the covered roots. Or go on after the asker has left |
 | The asker has a writer's runs described from its last back to the edit. One member that imported everything would have 30,000 | Have the indexers name the commit's hash too |
 | Each question goes to every station | Sort the index by id over the whole fleet |
-| `revert`, a conflict's `before` and a commit on a collected root still search backwards | Look up many ids at once |
+| A commit on a collected root still searches backwards for its records | Look up many ids at once |
