@@ -26,3 +26,24 @@ func TestAWalkOfUpkeepIsNotAwaited(t *testing.T) {
 		t.Errorf("the source took it for a call's: %v", err)
 	}
 }
+
+func TestOnlyAWalkOfUpkeepGivesWayAndAtBothEnds(t *testing.T) {
+	for name, upkeep := range map[string]bool{"call": false, "upkeep": true} {
+		t.Run(name, func(t *testing.T) {
+			sh := newShore(t, 4, 1, 200, 100)
+			asker := sh.strangers()[0]
+			var here, there atomic.Bool
+			for _, x := range sh.stations {
+				paused := &there
+				if x == asker {
+					paused = &here
+				}
+				x.Pacer.Store(new(func(context.Context) func() { return func() { paused.Store(true) } }))
+			}
+			err := asker.reader().Ensure(patient, fetch.Want{From: sh.segments, Upkeep: upkeep})
+			if err != nil || here.Load() != upkeep || there.Load() != upkeep {
+				t.Errorf("the asker gave way: %t; the source did: %t; %v", here.Load(), there.Load(), err)
+			}
+		})
+	}
+}
