@@ -109,3 +109,8 @@ and a command with no timeout gives up after 15. A station of one core showed it
   [changed after a trial](bugs/asking-the-shore-tried-afresh.md).
 - A kept filter is asked about again in full at each sync. Custodians remember their answers for unchanged segments.
 - A scan rests for four fifths of the time while port calls are served. What it still costs them was not measured.
+
+## A late custodian was taken for down
+`TestALyingStation/no_third_is_up` once counted 31 records of 37, raced, at a load of 150. So the liar's word had counted alone for some segments, while the honest station contradicted it for others.
+192 more such questions didn't repeat that. By reading, one request that was silent for 3 s made its custodian count as down. A custodian from which anything has come
+since the asking began counts as up, and the boat reads those segments itself (`TestALyingStation_besideOneThatIsOnlyLate`). One that is wholly silent for those 3 s still counts as down.

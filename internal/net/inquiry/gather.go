@@ -24,6 +24,7 @@ type gathering struct {
 	// forItself is set if this peer is the asker. A station needs nobody to confirm its own word.
 	forItself bool
 	advanced  func()
+	began     time.Time // to ask the custodians
 }
 
 // A share is the segments that have the same custodians, in the order in which those are asked.
@@ -62,6 +63,7 @@ func (g *gathering) shares(answered map[uint32]bool) map[string]*share {
 func (g *gathering) gather(ctx context.Context, answered map[uint32]bool, f func(opened)) {
 	var wg sync.WaitGroup
 	var mu sync.Mutex
+	g.began = time.Now()
 	for _, s := range g.shares(answered) {
 		wg.Go(func() {
 			if o, ok := g.agree(ctx, s); ok {
@@ -159,7 +161,8 @@ func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint
 		})
 	}
 	_, said := errors.AsType[*link.RemoteError](err)
-	up := err == nil || said || err == errStandstill
+	// One that is only late with this request must not leave another's word to count alone.
+	up := err == nil || said || err == errStandstill || g.x.Node.HeardSince(id, g.began)
 	var o opened
 	if err == nil {
 		o, err = statement.open(g.x.Rosters.Roster(), g.digest)

@@ -209,6 +209,21 @@ func TestALyingStation(t *testing.T) {
 	})
 }
 
+func TestALyingStation_besideOneThatIsOnlyLate(t *testing.T) {
+	t.Parallel()
+	const records = 500
+	f := NewFleet(t, 3, 6)
+	f.Load(records)
+	f.AwaitAllCopies()
+	boat := callsOnly(f, f.Stations[1])
+	f.Stations[0].Core().Node.Handle(inquiry.SiftMethod, func(ctx context.Context, _ *link.Stream) error { return op.Sleep(ctx, time.Hour) })
+	lie(f.Stations[1], new(atomic.Int64), func(*inquiry.Statement) {})
+	Stop(f.Stations[2])
+	if count := Must(boat.Query(Patient, Query{Count: true}, io.Discard)).Records; count != records {
+		t.Errorf("it counts %d records", count)
+	}
+}
+
 func TestAPausedStation(t *testing.T) {
 	t.Parallel()
 	const records = 5000
