@@ -47,6 +47,10 @@ So the sequencer keeps the drag from epoch to epoch. It is forgotten with the se
 In a load, most jobs end within seconds of their last rows, and a few seconds more mean nothing. Replayed on those times, without the relief that a smaller share brings,
 about 40 stations had their speeds halved. With a sixteenth of the stage's longest job added to each time, about 12 did.
 
+## Not explained
+Under the second run's steady load, a few stations built for up to 27 s while their cores were full. Two of them sent far more than they received, and one had been idle just before,
+so those were probably no overdue copies. They may have been serving boats, or old segments to other jobs. Later, pulls took up to 195 s and calls were sorted again. Neither was traced.
+
 ## Not built
 - **Fewer pulls at once,** so that a slow station sends before it receives. The usual station would wait 2 s less. But the last ones were never idle, so the stage would hardly be shorter.
 - **Shorter bounds in a pull's request.** They are 7 to 10% of its bytes. Cutting them safely needs the neighbouring segments' keys.
