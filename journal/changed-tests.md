@@ -465,7 +465,7 @@ That short wait had hidden a real cost: a replay waited 20 s for a silent sequen
 Each of the three new checks has a lie in `TestTheScenarioPassesAndItsJudgeCatchesLies`.
 
 ## What that reader changed in the simulator
-Another has yet to read these.
+[Another has read these.](#the-last-second-reading)
 
 | Change | Why |
 |---|---|
@@ -485,9 +485,30 @@ The reader wrote none of them.
 | `TestLearnTakesAllOfFewWritersAndOfManyTheWanted`, for `TestLearnTakesNewestAndWanted` | As exact, with the boundary added. But its rule lost something that neither test looked at: a boat that kept an area after its last sync [showed no authors at sea](bugs/breaking-the-aged-boat.md). `TestManyNames` demands them |
 
 ## Two tests that failed when nothing was wrong
-Another has yet to read these.
+[Another has read these.](#the-last-second-reading)
 
 | Test | What was wrong with it | What it demands |
 |---|---|---|
 | `TestGroupDown_largeCallsAreHeldTogether` | Every call had to be told what it waits for. With other dice, one that needs nothing of the group was settled at once | The same, of every call but one that is answered and, by the model, needs none of the group's segments |
 | `TestSampleFrames/faulty_source` | A random sample had to find a wrong frame, which it fails to 1.8% of the time | The same, with the first dice that were tried. `TestSampleFrames_seldomMissAFaultySource` holds the product's own dice to 3.5% of 2,000 copies |
+
+## The last second reading
+It covers each change since 4f3d9550 to an existing test in `test`, `tools/checker`, `tools/bench/scale`, `internal/station`, `internal/net` and `internal/store`, and to the Makefile. The reader wrote none of them.
+
+| Change | As strict as before? |
+|---|---|
+| `TestOnlyAWalkOfUpkeepGivesWayAndAtBothEnds` | **No: it was gone.** A new test had been written over its file. It is back, unchanged, and passes |
+| `TestGroupDown_largeCallsAreHeldTogether` | **Not quite.** It would have passed if no call needed the group. At most a quarter may get through, and 4 of 40 do |
+| Three tests run alone: `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestANewSequencerFinishesALargeEpoch…` and `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` | Their data, faults and limits are the same, but **they were given a quieter process after they had failed.** That was left: the load was other tests', under one lock of the race detector. The second failure showed a real cost, so a starved standby is listed as an exception to promise 55 |
+| `TestTopNodes`, `TestRepairPass` and `TestCollectedRoots` are raced afterwards, and raced tests have `GOGC=400` | Yes. All still run, with the detector and with the same limits |
+| `TestSampleFrames/faulty_source` has fixed dice | Yes, with the new test. The old one was wrong, as it demanded a certainty of a sample. A sample half as dense would have failed it one time in seven, and fails the new one nearly always |
+| `placeBuilder` strikes the station that has built most, and not the first that has built anything | Stricter: more is lost. It still fails if nothing is held alone |
+| `TestAHistoryThatEndsAtCollectedRootsIsAPart` fills the disk | Yes. The index of ids would otherwise make the answer whole. The same part is demanded without it, and the whole with it |
+| The simulator's `repeatRosterChange` | Yes. It acts only if no station has the change, and the real command then fails |
+| Its `survey` waits 5 s, or 20 s, where it waited 4 | Yes: those are the product's times. It knows more than the product of who is paused |
+| Any one sequencer will do after sums disagreed; `wrong replay` | Yes. `checkResults` still fails such a run, and also after the last phase |
+| The snapshot from before a sixth witness; uploads; late top nodes; `lastCaught` | Stricter, or the same. New dice change what each seed plays, but the same 300 are searched |
+| The scale judge: voyages, each phase's probes, the probes in the last log | Stricter, each with a lie. A probe's commit that failed counts as perhaps logged, which excuses that boat's earlier ones in that check |
+| `endOfUpload` leaves out steps of up to 256 bytes | It judges nothing. But times of uploads before and after it can't be compared |
+| The mutant `skip-copies` | The same bug, in the file to which its line has moved |
+| The rest | They add cases or checks, or follow a new signature |
