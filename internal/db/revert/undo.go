@@ -88,7 +88,10 @@ func (u undoing) restoring(fields names) *record.Restoration {
 
 // stillShows reports whether the target changed a field's values, and they are not back as they were.
 func (u undoing) stillShows(name record.Name) bool {
-	return isField(name) && !looksAlike(u.before, u.after, name) && !looksAlike(u.before, u.now, name)
+	asBefore := func(s state) bool { // a conflict may have the same values, and show another
+		return looksAlike(u.before, s, name) && u.before.stored.Lookup(name).Equal(s.stored.Lookup(name))
+	}
+	return isField(name) && !asBefore(u.after) && !asBefore(u.now)
 }
 
 // leaveWhole writes nothing, and says what keeps the record from being as it was. One that is as it was already,
