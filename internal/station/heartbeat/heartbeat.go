@@ -4,6 +4,7 @@
 // sequencer pings everyone. The others ping it, whoever would outrank it, any that only they
 // can't reach, and one more at random; so idle traffic grows with the fleet, not with its square.
 //
+// The roots that pings name are taken in from one station at a time (hearing.go).
 // Stations also keep their connections to each other ready for an epoch (warm.go).
 package heartbeat
 
@@ -99,6 +100,7 @@ type Monitor struct {
 	measuring sync.Mutex
 
 	unreached sync.Map // member.ID → whether its last ping got no answer, not even an error
+	queue     hearingQueue
 
 	mu      sync.Mutex
 	pinging map[member.ID]bool
@@ -298,16 +300,22 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 			m.x.Health.Failed(id)
 		}
 	}
+	m.hearInTurn(from, p)
+}
+
+// hearInTurn takes in a ping's heads in the background, unless an earlier ping of that station is still being heard.
+func (m *Monitor) hearInTurn(from member.ID, p Ping) {
 	if slices.Equal(p.Heads, m.host.Heads()) {
 		return
 	}
+	m.queue.pinged(from)
 	if release := m.claim(&m.hearing, from); release != nil {
 		m.tasks.Spawn(func(ctx context.Context) {
 			defer release()
 			if m.expectsFrames(from) && len(p.Heads) > 0 {
 				m.broadcast.AwaitFrames(ctx, p.Heads[0], m.broadcastDelay())
 			}
-			if err := m.host.Hear(ctx, p.Heads, from); err != nil && ctx.Err() == nil {
+			if err := m.queue.do(ctx, from, p.Heads, m.host.Hear); err != nil {
 				m.x.Log.Warn("can't take in a new root", "from", from, "error", err)
 			}
 		})
