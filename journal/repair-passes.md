@@ -70,8 +70,8 @@ call. It changes what `all_copies`, collection and replay rest on, so it needs t
 Two runs with these changes gave **3.4 and 1.8** (2.8 and 9.6 s of CPU; 1.9 and 3.3). The second had the last two changes of
 the first table too, which should matter little here, so we take the difference for the machine's load. **That doesn't show a
 ratio under 2.** The station's share does grow: it receives 4 MB, and then 20.
-A later run gave 4.5, for 4.9 and 27 MB. Its profile was flat: collections took 18% of the new station's CPU, fetching runs 16% and checking them 11%.
-Each root adds a run, and a fourth station keeps three quarters of them, so we see no way under 2.
+Two later runs, with no change aimed at this between them, gave 4.5 at a load average of about 170, and 1.9 at one of 5. The first's profile was flat: collections took 18% of the new station's CPU, fetching runs 16% and checking them 11%.
+Each root adds a run, and a fourth station keeps three quarters of them. With a retention of 2 s, a slower run also has more collections, which may explain the spread.
 
 Other costs at two sizes, before the changes here:
 
