@@ -41,16 +41,6 @@ func isResaved(cell, value string) bool {
 	return len(c[whole]+c[fraction]) >= shownDigits && agree(x, y, kept) || agree(x, y, max(kept, shownDigits))
 }
 
-// isFormulaError reports whether a cell is what a spreadsheet shows for a formula that has no value, such as a lookup
-// that found nothing.
-func isFormulaError(cell []byte) bool {
-	switch string(cell) {
-	case "#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!":
-		return true
-	}
-	return false
-}
-
 // agree reports whether x is y rounded to so many significant digits.
 func agree(x, y float64, digits int) bool {
 	unit := math.Pow10(int(math.Floor(math.Log10(math.Abs(y)))) + 1 - digits)

@@ -94,7 +94,7 @@ func (c *correction) updateRow(id []byte, state record.State, rows [][]byte, unt
 	for it := record.Iterate(fields); it.Next(); {
 		if value, shown := it.Value, state.Lookup(it.Name); !sameValue(value, shown, untyped) {
 			if untyped {
-				if cell := plain(value); isFormulaError(cell) {
+				if cell := plain(value); record.IsFormulaError(string(cell)) {
 					return nil, op.BadInput("%q of record %q is %s, a spreadsheet's error, so nothing was changed; "+
 						"mend the formula, or empty the cell to keep the record's value", it.Name.String(), id, cell)
 				}

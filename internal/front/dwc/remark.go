@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/record"
 )
 
 // remarks picks out the lines among a table's rows that are no data: comments, a row of units, totals and footers.
@@ -15,11 +17,22 @@ type remarks struct {
 	sum  *Summary
 	end  int64 // the last line so far that had something in it
 	rows int64 // that were data
+
+	anyNamed  bool   // some row had a scientific name
+	lastNamed string // the first cell of the last such row
+	refusal   error  // of the first row since then that may be a statistic of those above
 }
 
 var (
 	totalWord = lazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
-		`sum|summe|somme|gesamt|totaal|totalt|totale|average|mean)(:|$| \(| of )`)
+		`sum|summe|somme|gesamt|totaal|totalt|totale|average|mean|` +
+		`median|minimum|maximum|variance|standard (deviation|error)|std?\.? ?dev\.?)(:|$| \(| of )`)
+	// Each of these may also be a place, an animal's name, or the code of a country or species.
+	doubtfulTotal = lazyRegexp(`(?i)^((min|max|avg|s\.?[de]|std|sem|cv|n|count|mode|range)\.?|` +
+		`(sum|mean|average|median|min|max|minimum|maximum)[ _]\pL+|(overall|grand|weighted) (mean|average)|` +
+		`moyenne|mittelwert|gemiddelde|m[eé]dia|promedio|gjennomsnitt)(:|$| ?=| \()`)
+	// endMark takes in ERDDAP's *END_DATA*, and the byte with which DOS ends a text.
+	endMark    = lazyRegexp(`(?i)^([[:punct:] ]*(eof|end([ _-]?(of[ _-]?)?(data|file|table|records?))?)[[:punct:] ]*|\x1a+)$`)
 	footerText = lazyRegexp(`(?i)^(` +
 		`(sources?|notes?|licen[cs]e|citation|contact|comments?) ?(:|$)|` +
 		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
@@ -42,6 +55,7 @@ func (r *remarks) skip(cells []string, at place, end int64) bool {
 		}
 	} else if !r.isRemark(cells, apart) {
 		r.rows++
+		r.watch(cells, at)
 		return false
 	}
 	noteRemark(r.sum, line{at, cells})
@@ -56,11 +70,13 @@ func noteRemark(sum *Summary, l line) {
 // isRemark judges a row. apart says that an empty one comes before it.
 func (r *remarks) isRemark(cells []string, apart bool) bool {
 	first, whole := slices.IndexFunc(cells, filled), len(cells) == len(r.cols)
-	if len(r.cols) < 2 || first >= len(r.cols) || whole && r.cols[len(cells)-1].heading == rootColumn && filled(cells[len(cells)-1]) {
+	if len(r.cols) < 2 || first >= len(r.cols) || r.isExported(cells) {
 		return false
 	} else if isComment(cells) {
 		isRecord := r.identified(cells, 0) && (whole && countFilled(cells) > 2 || !isProse(cells, whole))
 		return !isRecord && !looksLikeRecord(cells, r.cols)
+	} else if r.isTotal(cells) {
+		return true
 	}
 	text, named := strings.TrimSpace(cells[first]), r.identified(cells, first)
 	if named && (whole || !isProse(cells, whole)) { // as nearly all are
@@ -68,8 +84,10 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	}
 	alone := countFilled(cells) == 1
 	switch {
+	case alone && endMark().MatchString(text):
+		return true
 	case !named && totalWord().MatchString(text):
-		return !slices.ContainsFunc(cells[first+1:], isNoSum)
+		return false
 	case first > 0 && !alone || looksLikeRecord(cells, r.cols):
 		return false
 	case footerText().MatchString(text):
@@ -78,6 +96,61 @@ func (r *remarks) isRemark(cells []string, apart bool) bool {
 	// Any other text by itself is one only where it can be neither a name, nor the rest of the line before.
 	words := len(strings.Fields(text))
 	return alone && r.cols[first].kind != taxonName && (apart && words > 1 || whole && words > 3)
+}
+
+// isExported reports whether a row names the root from which it was exported, as only a record does.
+func (r *remarks) isExported(cells []string) bool {
+	return len(cells) == len(r.cols) && r.cols[len(cells)-1].heading == rootColumn && filled(cells[len(cells)-1])
+}
+
+// isTotal reports whether a row has a word such as Total, and then only sums, none of which could say which row it is.
+func (r *remarks) isTotal(cells []string) bool {
+	label := slices.IndexFunc(cells, hasValue)
+	for i := label + 1; i < min(len(cells), len(r.cols)); i++ {
+		if identifies(r.cols[i]) && hasValue(cells[i]) {
+			return false
+		}
+	}
+	return label >= 0 && label < len(r.cols) && totalWord().MatchString(strings.TrimSpace(cells[label])) &&
+		!slices.ContainsFunc(cells[label+1:], isNoSum)
+}
+
+// watch takes each row that is no remark. A table is refused if its named rows are followed only by others, of which
+// one may be a statistic.
+func (r *remarks) watch(cells []string, at place) {
+	name := slices.IndexFunc(r.cols, func(c column) bool { return c.name == "scientificName" })
+	label := slices.IndexFunc(cells, hasValue)
+	if name < 0 || label < 0 || r.isExported(cells) {
+		return
+	}
+	named := name < len(cells) && hasValue(cells[name]) && !isNumber(cells[name])
+	doubtful := r.anyNamed && (!named || cells[name] == cells[label] || strings.EqualFold(cells[name], "all")) &&
+		cells[label] != r.lastNamed && mayBeStatistic(cells[label:], label != name)
+	if doubtful && r.refusal == nil {
+		r.refusal = op.BadInput("%v: %q may be a record, or a statistic of the rows above; "+
+			"delete the line, or if it is a record, move it above the last one with a name", at, clip(toUTF8(cells[label]), 80))
+	} else if named && !doubtful {
+		r.anyNamed, r.lastNamed, r.refusal = true, cells[label], nil
+	}
+}
+
+// mayBeStatistic reports whether some cells are a word such as Max, and then only numbers, or dates if those may be summed up.
+func mayBeStatistic(cells []string, dates bool) bool {
+	isOther := func(cell string) bool { return !(dates && startsAsValue(strings.TrimSpace(cell))) && isNoSum(cell) }
+	label := strings.TrimSpace(cells[0])
+	return (totalWord().MatchString(label) || doubtfulTotal().MatchString(label)) &&
+		(strings.Contains(label, "=") || slices.ContainsFunc(cells[1:], isNumber)) && !slices.ContainsFunc(cells[1:], isOther)
+}
+
+// hasValue is false for what programs put in a cell for which they have no sum.
+func hasValue(cell string) bool {
+	cell = strings.TrimSpace(cell)
+	return !textual.isAbsent(cell) && cell != "-" && cell != "NaN" && !record.IsFormulaError(cell)
+}
+
+func isNumber(cell string) bool {
+	cell = strings.TrimSpace(cell)
+	return startsAsValue(cell) && spelling.Decimal(cell, true) != ""
 }
 
 // isProse reports whether a line's cells are likely a text that its own commas have cut, or a label and its text.
@@ -92,7 +165,7 @@ func isNoSum(cell string) bool {
 	if startsAsValue(cell) {
 		return len(cell) > len("20060102") && usableDate(quoted(cell))
 	}
-	return !textual.isAbsent(cell) && !unitText().MatchString(cell) && !totalWord().MatchString(cell) && !strings.EqualFold(cell, "all")
+	return hasValue(cell) && !unitText().MatchString(cell) && !totalWord().MatchString(cell) && !strings.EqualFold(cell, "all")
 }
 
 // identified reports whether a cell, other than the given one, says what was seen or which row this is.

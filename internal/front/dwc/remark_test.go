@@ -38,6 +38,34 @@ func bookOf(t *testing.T, sheets ...[]string) string {
 	return zipped(t, files)
 }
 
+// tablesOf returns such rows in each format, by the name of its file.
+func tablesOf(t *testing.T, rows ...string) map[string]string {
+	text := strings.Join(rows, "\n") + "\n"
+	return map[string]string{
+		"a.csv": strings.ReplaceAll(text, "|", ","), "a.txt": strings.ReplaceAll(text, "|", "\t"), "a.xlsx": sheetOf(t, rows...),
+	}
+}
+
+func TestLastRowThatMayBeAStatistic(t *testing.T) {
+	for table, lasts := range map[string][]string{
+		"occurrenceID|scientificName|eventDate|individualCount\na|Cod|2020-01-01|1": {
+			"SD|||0.5", "Mean|2||1.5", "Max||2020-01-01|2", "Total|All||3", "Total|Total||3", "Mean count|||2", "n=2|||",
+			"Min|||1\nMax|||2\nSource: IMR",
+		},
+		"locality|occurrenceID|scientificName\nBergen|1|Cod": {"Mean|1.5|"},
+		"scientificName|individualCount\nCod|1":              {"MAX|1"},
+	} {
+		for _, last := range lasts {
+			for file, content := range tablesOf(t, strings.Split(table+"\n"+last, "\n")...) {
+				t.Run(last+"/"+file, func(t *testing.T) {
+					label, _, _ := strings.Cut(last, "|")
+					refused(t, file, content, Options{}, ` 3: "`+label+`" may be a record, or a statistic`)
+				})
+			}
+		}
+	}
+}
+
 func TestLinesThatAreNoData(t *testing.T) {
 	const head, a, b = "occurrenceID|scientificName|decimalLatitude|individualCount", "a|Cod|55|1", "b|Ling|56|2"
 	for name, c := range map[string]struct {
@@ -59,14 +87,17 @@ func TestLinesThatAreNoData(t *testing.T) {
 		"ids with a hash":       {[]string{"occurrenceID|scientificName", "#A 1|Cod", "# 1a|Ling"}, `"#A 1" "# 1a"`, 0},
 		"short rows":            {[]string{head, "#A 1|Cod", "Source|Cod", "Generated 1|Cod|"}, `"#A 1" "Source" "Generated 1"`, 0},
 		"more totals":           {[]string{head, a, "Total count|||1", "Sum total|||1"}, `"a"`, 2},
+		"marks of the end":      {[]string{head, a, "END_DATA", "*END_DATA*|||", "[EOF]|||", "-- end of file --"}, `"a"`, 4},
+		"statistics":            {[]string{head, a, "Median||55|1", "Std. dev.||0|0", "Maximum||55|1"}, `"a"`, 3},
+		"sums that failed":      {[]string{head, a, "Mean|#DIV/0!|55|1", "Mean|NA|55|1", "Total|-|-|1", "NA|Mean|55|1"}, `"a"`, 4},
+		"ids like statistics":   {[]string{head, a, "SD||55|1", b, "Max|Cod|55|1", "END_DATA|Cod||", "n|||"}, `"a" "SD" "b" "Max" "END_DATA" "n"`, 0},
+		"a country like one":    {[]string{"countryCode|occurrenceID|scientificName", "SE|1|Cod", "SE|2|"}, `"1" "2"`, 0},
+		"a table with no names": {[]string{"occurrenceID|individualCount", "Moby|1", "Max|1"}, `"Moby" "Max"`, 0},
 		"more units":            {[]string{head, "||WGS84|ind/m2", a}, `"a"`, 1},
 		"a remark first":        {[]string{"remarks|occurrenceID|scientificName", "# of fish unknown|a|Cod"}, `"a"`, 0},
 		"a record like units":   {[]string{head, "a|Cod|-|n", b}, `"a" "b"`, 0},
 	} {
-		text := strings.Join(c.rows, "\n") + "\n"
-		for file, content := range map[string]string{
-			"a.csv": strings.ReplaceAll(text, "|", ","), "a.txt": strings.ReplaceAll(text, "|", "\t"), "a.xlsx": sheetOf(t, c.rows...),
-		} {
+		for file, content := range tablesOf(t, c.rows...) {
 			t.Run(name+"/"+file, func(t *testing.T) {
 				got, sum := converted(t, writeFile(t, file, content), Options{})
 				if ids := columnOf(got, idField); ids != c.ids || noted(sum, "not_data") != c.skipped {

@@ -96,7 +96,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	var first, last int64 // of the rows that make records
 	var r row
 	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.n}, len(above)+1
-	return t.eachLine(book, func(raw sheetRow, l line, forID map[int]string) error {
+	err = t.eachLine(book, func(raw sheetRow, l line, forID map[int]string) error {
 		if raw.Merged != "" {
 			return t.checkMerged(raw.Merged, h.cols, first, last)
 		}
@@ -113,6 +113,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		}
 		return f(r)
 	})
+	return cmp.Or(err, remarks.refusal)
 }
 
 // eachLine calls f with every row that has something in it, and then with the ranges of merged cells.
