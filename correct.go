@@ -39,6 +39,8 @@ type CorrectionResult struct {
 	// Sample has the first ten changes of a dry run.
 	Sample []RecordChange `json:"sample,omitempty"`
 	Stale  *Stale         `json:"stale,omitempty"`
+
+	Unclassified bool `json:"unclassified,omitempty"` // as in QueryResult
 }
 
 // A RecordChange is one record before and after. One that isn't there is null.
@@ -130,6 +132,7 @@ func (p *Peer) corrected(ctx context.Context, o bulk.Options, done bulk.Result, 
 		return CorrectionResult{}, p.core.Explain(ctx, err)
 	}
 	result := CorrectionResult{Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Stale: p.stale(o.Parent)}
+	result.Unclassified = done.Unclassified
 	for _, c := range done.Sample {
 		result.Sample = append(result.Sample, RecordChange{c.ID, c.Before, c.After})
 	}

@@ -112,6 +112,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
+	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, q.Taxon)
 	result.Plan = planOf(reading)
 	return result, p.core.Explain(ctx, err, root.Version)
 }

@@ -80,6 +80,7 @@ func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) 
 		}
 		return t, err
 	})
+	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, q.Taxon)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 

@@ -105,6 +105,9 @@ type QueryResult struct {
 	// OtherDatums counts the records whose geodeticDatum is not known to agree with WGS 84, if the query has an area or
 	// asked for Credits. An area is compared with their coordinates as they are, which may be hundreds of metres off.
 	OtherDatums int64 `json:"other_datums,omitempty"`
+	// Unclassified says that one of the filter's taxa is in no classification, so that it finds only the records that name
+	// it. A boat can't tell that if the root has a classification, and the place of that name in it is not aboard.
+	Unclassified bool `json:"unclassified,omitempty"`
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,

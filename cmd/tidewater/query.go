@@ -122,6 +122,7 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 	}
 	a.noteStale(r.Stale)
 	a.noteDatums(r)
+	a.noteUnclassified(r.Unclassified)
 	a.note("root %s", r.Root)
 	if explain {
 		p := r.Plan

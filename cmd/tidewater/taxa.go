@@ -77,3 +77,10 @@ func (a *app) keepTaxa() error {
 	a.noteStale(kept.Stale)
 	return a.reportLine(kept, "Keeping the whole classification at root %s.", kept.Root)
 }
+
+func (a *app) noteUnclassified(unclassified bool) {
+	if unclassified {
+		a.note("tidewater: warning: a name given to --taxon is in no classification, so it matches only the records that name it, " +
+			"and no synonyms. To find all that lies under it, run `tidewater taxa import FILE`.")
+	}
+}

@@ -84,6 +84,7 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 		return err
 	}
 	a.stale = r.Stale
+	a.noteUnclassified(r.Unclassified)
 	if a.explainNothing(s.Filter, r.Records); !s.DryRun {
 		a.hint("%s %sd%s.", count(r.Records, "record"), verb, alreadySo(r))
 		return a.reportLine(r, "%s", r.Root)

@@ -123,6 +123,7 @@ export class Results {
     const unplaced = overview.count - overview.placed;
     this.#say(el('strong', {}, count(overview.count, 'record')), el('small', { title: `Root ${overview.root}` },
       shown.note ? `${shown.note} · ` : '', shown.filter.absences === 'exclude' ? 'absences left out · ' : '',
+      overview.unclassified ? 'only those that name the group, as no classification has it · ' : '',
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '',
       overview.other_datums ? `${overview.other_datums.toLocaleString('en')} not on WGS 84, and not shifted · ` : '', `root ${overview.root.slice(0, 10)}`,
       overview.stale ? ` · ${describeStale(overview.stale)}` : ''));

@@ -36,13 +36,13 @@ test('groups of records', { skip }, async t => {
 
   await t.test('are found by a classification', async () => {
     const page = await open(`${station.url}#taxon=Mollusca`, laptop);
-    await shows(page, '#summary', /^0 records/);
+    await shows(page, '#summary', /^0 records.*only those that name the group/s);
     await page.click('#import');
     await page.click('#import-taxa');
     const buffer = Buffer.from('taxonID,parentNameUsageID,scientificName\n1,,Mollusca\n2,1,Abra\n');
     await page.setInputFiles('#panel input', { name: 'taxa.csv', mimeType: 'text/csv', buffer });
     await press(page, 'Import these taxa');
     await shows(page, '#panel', /Taxa imported: 2/);
-    await shows(page, '#summary', /^2 records/);
+    await shows(page, '#summary', /^2 records(?!.*only those)/s);
   });
 });

@@ -65,6 +65,30 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 // ErrUnclassified matches a search by taxon that had its records, but not what the classification says of their names.
 var ErrUnclassified = errors.New("the classification could not be read")
 
+// LacksTaxa reports whether a version has no classification, or one that the store shows to lack one of some names.
+// A search for that name finds only the records that have it. It fetches nothing.
+func (db *DB) LacksTaxa(ctx context.Context, version history.Version, names []string) bool {
+	if len(names) == 0 {
+		return false
+	}
+	ctx = Offline(ctx)
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return false
+	}
+	defer v.close()
+	lookup, err := v.taxa(ctx)
+	if lookup == nil {
+		return err == nil
+	}
+	keys := make([]string, len(names))
+	for i, name := range names {
+		keys[i] = index.TaxonKey(name)
+	}
+	lacks, err := taxa.Lacks(keys, lookup)
+	return lacks && err == nil
+}
+
 // taxa returns the way to read the view's classification, or nil if it has none.
 func (v *view) taxa(ctx context.Context) (taxa.Lookup, error) {
 	switch settled, err := v.base.MayHaveTaxa(ctx, v.db.reader); {

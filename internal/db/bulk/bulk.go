@@ -28,6 +28,8 @@ type Result struct {
 	Records int64      // that matched, or that the rows name
 	Changed int64      // those of them that show otherwise afterwards
 	Sample  []Change   // the first of those, for a dry run
+
+	Unclassified bool // see atlas.DB.LacksTaxa
 }
 
 // A Change is a record as JSON, before and after. After is nil if it is deleted.
@@ -94,6 +96,7 @@ func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 			c.result.Records++
 			return edit(c, index.ID(key), state)
 		})
+		c.result.Unclassified = err == nil && db.LacksTaxa(ctx, c.version, f.Taxon)
 		return err
 	})
 }

@@ -85,6 +85,9 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if a.OtherDatums > 0 {
 		out.header.Set("Tidewater-Other-Datums", strconv.FormatInt(a.OtherDatums, 10))
 	}
+	if a.Unclassified {
+		out.header.Set("Tidewater-Unclassified", "true")
+	}
 	if name == "json" {
 		return writeRecords(out, a)
 	}
@@ -109,11 +112,12 @@ func mediaType(f dwc.Format) string {
 
 func writeRecords(out *reply, a *dwc.Answer) error {
 	head := struct {
-		Root  string           `json:"root"`
-		Count int64            `json:"count"`
-		Next  string           `json:"next,omitempty"`
-		Stale *tidewater.Stale `json:"stale,omitempty"`
-	}{a.Root, a.Records, a.Next, a.Stale}
+		Root         string           `json:"root"`
+		Count        int64            `json:"count"`
+		Next         string           `json:"next,omitempty"`
+		Stale        *tidewater.Stale `json:"stale,omitempty"`
+		Unclassified bool             `json:"unclassified,omitempty"`
+	}{a.Root, a.Records, a.Next, a.Stale, a.Unclassified}
 	return out.object("application/json", head, "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
@@ -151,6 +155,9 @@ func (s *server) checklist(out *reply, r *http.Request) error {
 	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
 	if c.Stale != nil {
 		answer["stale"] = c.Stale
+	}
+	if c.Unclassified {
+		answer["unclassified"] = true
 	}
 	return out.result(answer, err)
 }

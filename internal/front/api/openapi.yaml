@@ -73,6 +73,7 @@ paths:
             Tidewater-Stale: &staleHeader {description: "As JSON, what the member stale has in other answers.", schema: {type: string}}
             Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
             Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
+            Tidewater-Unclassified: {description: As the member unclassified in other answers., schema: {type: boolean}}
             Tidewater-Other-Datums: {description: "Of a search by area or a file, how many records name another datum than WGS 84.", schema: {type: integer}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
@@ -132,6 +133,7 @@ paths:
                 properties:
                   root: *hash
                   stale: *stale
+                  unclassified: &unclassified {type: boolean, description: "A taxon is in no classification, so it finds only the records that name it."}
                   unnamed: {type: integer, description: Matching records with no scientificName.}
                   checklist:
                     type: array
@@ -156,6 +158,7 @@ paths:
                 properties:
                   root: *hash
                   stale: *stale
+                  unclassified: *unclassified
                   count: {type: integer, description: Matching records.}
                   groups: {type: array, items: {type: object, required: [records], properties: {records: {type: integer}}}}
         default: *error
@@ -599,6 +602,7 @@ paths:
                   records: {type: integer, description: How many match.}
                   changed: {type: integer, description: How many of those show otherwise afterwards.}
                   stale: *stale
+                  unclassified: *unclassified
                   sample:
                     type: array
                     description: The first ten changes of a dry run.
@@ -871,7 +875,7 @@ components:
       type: object
       additionalProperties: false
       required: [root, count, records]
-      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, records: {type: array, items: *record}}
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, unclassified: *unclassified, records: {type: array, items: *record}}
     Edit:
       type: object
       description: put takes doc. patch takes id, and set or unset. delete takes id.
@@ -1006,6 +1010,7 @@ components:
         root: *hash
         stale: *stale
         count: *integer
+        unclassified: *unclassified
         other_datums: {type: integer, description: "In a search by area, those on another datum than WGS 84, which are compared unshifted."}
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}

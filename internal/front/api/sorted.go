@@ -116,10 +116,11 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	out.header.Set("Tidewater-Root", a.Root)
 	out.header.Set("Tidewater-Records", strconv.Itoa(len(rows)))
 	return out.result(struct {
-		Root    string            `json:"root"`
-		Count   int               `json:"count"`
-		Next    string            `json:"next,omitempty"`
-		Stale   *tidewater.Stale  `json:"stale,omitempty"`
-		Records []json.RawMessage `json:"records"`
-	}{a.Root, len(rows), next, a.Stale, records}, err)
+		Root         string            `json:"root"`
+		Count        int               `json:"count"`
+		Next         string            `json:"next,omitempty"`
+		Stale        *tidewater.Stale  `json:"stale,omitempty"`
+		Records      []json.RawMessage `json:"records"`
+		Unclassified bool              `json:"unclassified,omitempty"`
+	}{a.Root, len(rows), next, a.Stale, records, a.Unclassified}, err)
 }

@@ -50,6 +50,17 @@ func Within(names, taxa []string, lookup Lookup) (within []string, err error) {
 	return within, err
 }
 
+// Lacks reports whether the classification has no entry for one of some keys.
+func Lacks(taxa []string, lookup Lookup) (bool, error) {
+	var keys prolly.Keys
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(taxa))) {
+		keys = append(keys, docKey(key))
+	}
+	found := make([]bool, len(keys))
+	err := lookup(keys, func(i int, s record.State) { found[i] = s.Live() })
+	return slices.Contains(found, false), err
+}
+
 // Between returns the keys of the taxa, and of their synonyms, that lead from some names up to those with the given
 // keys. It leaves out a name that lies under its own first words.
 func Between(names, taxa []string, lookup Lookup) (keys []string, err error) {
