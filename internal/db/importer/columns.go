@@ -33,7 +33,7 @@ type columns struct {
 }
 
 func (c *columns) add(r *row) {
-	if c.has |= difference(r.marks >> markAspectsShift); !r.past.known || r.surplus {
+	if c.has |= difference(r.marks >> markAspectsShift); !r.past.known || r.surplus || !r.live && !r.unchecked {
 		return
 	}
 	had := r.aspects

@@ -28,6 +28,10 @@ func TestSheetOfFewColumns(t *testing.T) {
 			h.bring(h.a, plain, Doc("h1", cod), Doc("h2", cod))
 			h.bring(h.a, plain, Doc("h1", cod), Doc("h2", `"scientificName":"Cod"`))
 		},
+		"import_that_was_undone": func(h *harbour) {
+			h.undo(h.bring(h.a, plain, Doc("h1", cod)).Root)
+			h.bring(h.a, plain, Doc("h1", `"scientificName":"Cod"`))
+		},
 		"fields_that_were_patched_in": func(h *harbour) {
 			h.bring(h.a, plain, Doc("h1", `"n":1`))
 			h.edit(Patch("h1", cod))
