@@ -125,7 +125,7 @@ func (r *remarks) watch(cells []string, at place) {
 	}
 	named := name < len(cells) && hasValue(cells[name]) && !isNumber(cells[name])
 	doubtful := r.anyNamed && (!named || cells[name] == cells[label] || strings.EqualFold(cells[name], "all")) &&
-		cells[label] != r.lastNamed && mayBeStatistic(cells[label:], label != name)
+		cells[label] != r.lastNamed && mayBeStatistic(cells[label:], label == name)
 	if doubtful && r.refusal == nil {
 		r.refusal = op.BadInput("%v: %q may be a record, or a statistic of the rows above; "+
 			"delete the line, or if it is a record, move it above the last one with a name", at, clip(toUTF8(cells[label]), 80))
@@ -134,10 +134,12 @@ func (r *remarks) watch(cells []string, at place) {
 	}
 }
 
-// mayBeStatistic reports whether some cells are a word such as Max, and then only numbers, or dates if those may be summed up.
-func mayBeStatistic(cells []string, dates bool) bool {
-	isOther := func(cell string) bool { return !(dates && startsAsValue(strings.TrimSpace(cell))) && isNoSum(cell) }
+// mayBeStatistic reports whether some cells are a word such as Max, and then only numbers and dates. But a date
+// makes a record of a name that could be a species' code, or is like "Total zooplankton".
+func mayBeStatistic(cells []string, isName bool) bool {
 	label := strings.TrimSpace(cells[0])
+	dates := !isName || !strings.Contains(label, " ") && totalWord().MatchString(label)
+	isOther := func(cell string) bool { return !(dates && startsAsValue(strings.TrimSpace(cell))) && isNoSum(cell) }
 	return (totalWord().MatchString(label) || doubtfulTotal().MatchString(label)) &&
 		(strings.Contains(label, "=") || slices.ContainsFunc(cells[1:], isNumber)) && !slices.ContainsFunc(cells[1:], isOther)
 }

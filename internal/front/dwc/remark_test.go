@@ -52,8 +52,9 @@ func TestLastRowThatMayBeAStatistic(t *testing.T) {
 			"SD|||0.5", "Mean|2||1.5", "Max||2020-01-01|2", "Total|All||3", "Total|Total||3", "Mean count|||2", "n=2|||",
 			"Min|||1\nMax|||2\nSource: IMR",
 		},
-		"locality|occurrenceID|scientificName\nBergen|1|Cod": {"Mean|1.5|"},
-		"scientificName|individualCount\nCod|1":              {"MAX|1"},
+		"locality|occurrenceID|scientificName\nBergen|1|Cod":         {"Mean|1.5|"},
+		"scientificName|individualCount\nCod|1":                      {"MAX|1"},
+		"scientificName|eventDate|individualCount\nCod|2020-01-01|1": {"Mean|2020-01-01|1"},
 	} {
 		for _, last := range lasts {
 			for file, content := range tablesOf(t, strings.Split(table+"\n"+last, "\n")...) {
