@@ -35,6 +35,6 @@ that is unique in the world. Such a sheet therefore still passes at sea, if its 
   With one it can. When the oracle was patched to take that commit from the head instead, all 40 replays passed, with later syncs, so the edit is saved. The cause was not traced.
 - Of seeds 91000 to 91199 and 92000 to 92299, two more failed. 92046 did so once, with the same error. 92216 is the known bug of undoing an older build's edit, which there refuses an unchanged file.
 - `diff` takes `"a/b"` and `"a\/b"` for different values, as values are kept as they were spelled.
-- A last line `END_DATA`, or `Mean` beside numbers, becomes a record.
+- A last line `END_DATA`, or `Mean` beside numbers, becomes a record. That was [fixed later](last-lines-and-unclassified-taxa.md).
 - The first commit after a reboot names the head again, which reads every pending writer's run. With about 350 such writers it takes 92 ms of CPU, where `5e6d719c` took 27. Later commits take 17.
 - Two reproductions search all restart markers in `/dev/shm` after each commit. They ran out of time among 400,000 that tests had left there, and pass unchanged with an empty one.
