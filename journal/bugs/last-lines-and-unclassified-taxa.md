@@ -7,6 +7,7 @@ had `NA` or `#DIV/0!`. A bare `END_DATA` was refused, but as the rest of the lin
 Marks of the end, and statistics that are spelled out, are skipped and quoted in the summary (`TestLinesThatAreNoData`). To skip short words too would lose records:
 `SE` is a country, and `Max` may be a dolphin. To refuse them everywhere would refuse sound tables. So such a row is refused only if it has no name of its own and follows
 the last row that has one (`TestLastRowThatMayBeAStatistic`). No id is made of a row's number, so the other records keep theirs.
+At first this cost 15 to 50% more CPU to read a table that starts with its names, so the verdicts on names are remembered.
 
 ## A taxon with no classification
 `--taxon Mollusca` gave the records that name that phylum, as if they were all.

@@ -21,6 +21,7 @@ type remarks struct {
 	anyNamed  bool   // some row had a scientific name
 	lastNamed string // the first cell of the last such row
 	refusal   error  // of the first row since then that may be a statistic of those above
+	noLabels  map[string]bool
 }
 
 var (
@@ -125,7 +126,7 @@ func (r *remarks) watch(cells []string, at place) {
 	}
 	named := name < len(cells) && hasValue(cells[name]) && !isNumber(cells[name])
 	doubtful := r.anyNamed && (!named || cells[name] == cells[label] || strings.EqualFold(cells[name], "all")) &&
-		cells[label] != r.lastNamed && mayBeStatistic(cells[label:], label == name)
+		cells[label] != r.lastNamed && r.isLabel(cells[label]) && mayBeStatistic(cells[label:], label == name)
 	if doubtful && r.refusal == nil {
 		r.refusal = op.BadInput("%v: %q may be a record, or a statistic of the rows above; "+
 			"delete the line, or if it is a record, move it above the last one with a name", at, clip(toUTF8(cells[label]), 80))
@@ -134,14 +135,29 @@ func (r *remarks) watch(cells []string, at place) {
 	}
 }
 
-// mayBeStatistic reports whether some cells are a word such as Max, and then only numbers and dates. But a date
+// isLabel reports whether a cell is a word such as Max. It remembers the first few thousand that aren't, as names repeat.
+func (r *remarks) isLabel(cell string) bool {
+	if cell = strings.TrimSpace(cell); len(cell) > 200 || r.noLabels[cell] {
+		return false
+	} else if totalWord().MatchString(cell) || doubtfulTotal().MatchString(cell) {
+		return true
+	}
+	if r.noLabels == nil {
+		r.noLabels = map[string]bool{}
+	}
+	if len(r.noLabels) < 4096 {
+		r.noLabels[strings.Clone(cell)] = true
+	}
+	return false
+}
+
+// mayBeStatistic reports whether the cells after a label are only numbers and dates. But a date
 // makes a record of a name that could be a species' code, or is like "Total zooplankton".
 func mayBeStatistic(cells []string, isName bool) bool {
 	label := strings.TrimSpace(cells[0])
 	dates := !isName || !strings.Contains(label, " ") && totalWord().MatchString(label)
 	isOther := func(cell string) bool { return !(dates && startsAsValue(strings.TrimSpace(cell))) && isNoSum(cell) }
-	return (totalWord().MatchString(label) || doubtfulTotal().MatchString(label)) &&
-		(strings.Contains(label, "=") || slices.ContainsFunc(cells[1:], isNumber)) && !slices.ContainsFunc(cells[1:], isOther)
+	return (strings.Contains(label, "=") || slices.ContainsFunc(cells[1:], isNumber)) && !slices.ContainsFunc(cells[1:], isOther)
 }
 
 // hasValue is false for what programs put in a cell for which they have no sum.
