@@ -93,3 +93,49 @@ The Go program opened an atlas's only station, so its steps include some settlin
 | The page, with North Sea benthos and 1,000 taxa | 1.5 and 1.4 | 0.3 and 0.9 | 1.1 | 0.9 | | 0.2 | 1.2 | 0.2 | 500 |
 
 A revert is the dearest step, at 22 to 28 µs a record. It reads three roots in turn, and takes two states of each record apart.
+
+## A third pass
+The builds are `63ded7ef` and `176c898c`. Sixteen inputs were profiled first, most of which nothing had been tuned to: published tables repeated to 100,000 rows,
+UTF-16, decimal commas, degrees and minutes, no ids, 230 empty columns, 200 full ones, GeoJSON, Parquet and archives. None had a cliff. Reading was the largest share in GeoJSON (42%), in a join with
+events (42%) and with degrees and minutes (52%). In plain CSV no function has more than 6%, so only the reader was changed.
+
+| Change | Its share of the CSV reader before |
+|---|---|
+| Cells' JSON strings share 16 KiB of memory, and are tested for escapes eight bytes at a time | 15% |
+| The summary parses a date or a position once, and remembers the names that have no rule | 19% |
+| A line without quotes is cut directly | 7% |
+| A date that was observed is not parsed again to be read; a missing year makes no error | 6% |
+
+These four were not timed apart. Figures are CPU seconds on one core, with the two builds running at the same moment. The reader alone had one run, of two passes, at a load of 140 to 190.
+The whole import, into an only station, had three at a load of 25 to 30.
+
+| Input | Records | The reader, before | After | The import, before | After |
+|---|---|---|---|---|---|
+| Generated CSV | 300,000 | 3.9 | 2.8 | 6.9, 7.5, 6.9 | 6.5, 6.5, 6.6 |
+| NOAA's eDNA | 100,000 | 2.1 | 1.5 | 3.3, 3.5, 3.8 | 3.0, 3.1, 3.4 |
+| Hakai's seagrass, with events | 100,000 | 4.9 | 4.0 | 5.3, 5.5, 4.9 | 3.8, 4.1, 4.7 |
+| 230 empty columns | 100,000 | 2.4 | 1.5 | 2.6, 2.4, 2.2 | 2.0, 2.0, 2.1 |
+| Decimal commas, day-first dates | 100,000 | 1.2 | 0.9 | 1.8, 1.5, 1.4 | 1.6, 1.5, 2.3 |
+| Degrees and minutes | 100,000 | 2.9 | 2.4 | 2.3, 3.4, 2.4 | 2.4, 2.3, 3.2 |
+| GeoJSON | 300,000 | | | 10.3, 10.9, 9.2 | 11.0, 8.7, 8.7 |
+| The Argos archive | 53,176 | | | 1.0, 1.0, 1.2 | 1.3, 0.9, 0.9 |
+
+The reader is a fifth to two fifths quicker, but a whole import gains only 5 to 20%, and in the last four rows nothing shows through the noise.
+**One core imports 46,000 rows of CSV a second, where the same hour gave 43,000 before, so the floor of 110,000 is still missed.** A reader that cost nothing would give about 58,000.
+The rest is compressing, hashing and sorting four copies of each record, which only another layout would change.
+
+- **JSON lists.** `encoding/json` scans each item twice, which was half of reading GeoJSON. Sound items are cut by gjson, and the Decoder takes over at the first that is odd or
+  over 20 kB, so that refusals keep their words. With four cores, where the reader sets the pace, the import went from 6.7, 6.2 and 8.0 s to 4.6, 5.0 and 5.9. CSV went from 4.0, 3.9 and 3.4 to 3.7, 3.4 and 3.5.
+- **CSV export.** A JSON string without a backslash needs quotes only for a comma or a leading space. For 300,000 records, 2.0, 1.7 and 1.8 CPU seconds became 1.5, 1.7 and 1.6, where NDJSON takes 1.0.
+  Most of **that gap remains**: the columns must be known first, so each record is parsed twice.
+- **A boat's first map** of a million pending records spent over half its time in decoding and sorting the import's runs, one after another. Four at a time, on four cores, it takes 4.9 and 5.2 s in place of
+  7.2 and 7.1, at a load of about 100. The 17 s above were at twice that load. Later maps still take 3.1 to 3.6 s, as each goes through all pending edits on one core.
+- **A revert** of a million patches took 15.4, 16.6 and 15.6 s on four cores, and takes 12.9, 11.5 and 10.3, at a load that fell from 55 to 24. It reads its three roots side by side while all is aboard,
+  compares less, and shares the map's gain. Its CPU seconds went from 27.7, 29.8 and 28.2 to 26.1, 23.7 and 21.8. Reads that fetch still take turns, or a boat would download each leaf twice.
+- **A genus** was not changed. Its 5.6 s were mostly the machine's load.
+
+**A wrong guess.** A flat profile looked like a case for profile-guided compilation. Over nine pairs of imports it changed the time by -14 to +15%, and by -2% in all, so it was dropped.
+
+**That nothing else changed.** Both builds read 11,311 files, each with two sets of options: 58 published, generated and once misread ones, 1,353 of a set of respellings as spreadsheets and people make them,
+and 9,900 with random damage. In all 22,622 readings, of which 10,109 were refusals, the bytes and options handed to the database, the summary and the error were the same. Commits' hashes can't be compared, as they cover the time.
+The four published data sets gave the same bytes in all five exports, and the two builds' reverts of those million patches had the same 989,760 edits.
