@@ -311,6 +311,56 @@ These predate the store's [own index](scattered-edits.md). On an idle machine, w
 From 10 to 50 million records, a survey merge takes 1.5 times as long by diffing and settling 1.4 times, against a limit
 of 2. Scattered edits cost more with size until each has leaves of its own: at 1 million, they touch nearly all there are.
 
+## Filters without an index, under a heavy load
+One station holds 20 million records (`fleet gen records --records 20000000 --seed 41`, with each cruise's name added as its `datasetID`), in a folder in memory.
+It is restarted before each search, so that it remembers nothing. A new reader asks, over `fleet slowlink -rtt 100ms`. The commit is `c36b250a`.
+**Other work kept the load average of the 32 cores between 120 and 155,** so the station got about five of them. There was one run of each.
+
+| Search | Records | Seconds | The station's CPU seconds |
+|---|---|---|---|
+| `query --dataset` | 4,096 | 2.1 | 10.1 |
+| Then another data set | 4,096 | 0.9 | 0.1 |
+| `query --event` | 27 | 2.4 | 11.2 |
+| `query --min-depth 2500 --max-depth 2500` | 375 | 2.6 | 10.5 |
+| `query --taxon`, a genus | 6,210 | **5.6** | 19.3 |
+| `summary --by year` | all | 2.5 | 13.1 |
+| `summary --by cell:5` of the North Atlantic | | 0.9 | 2.3 |
+
+A genus **misses** the target of 3 s. So did every first scan of a slightly earlier commit at a load of 135 to 240, with 3.4 to 8.1 s.
+A scan uses up to 16 cores, and each station of a fleet scans only its own part.
+The station stayed under 550 MiB. [The journal](asking-the-shore.md#a-cheaper-first-scan) says where the time goes.
+
+## A data manager's day, under a heavy load
+    bin/fleet gen records --records 1000000 --seed 61803 --profile scattered >records.ndjson
+    GOMAXPROCS=4 TMPDIR=/dev/shm tools/bench/days-work.sh BUILD alone records.ndjson     # or socket, or http
+
+A boat that keeps all of a million records works on all of them, and then imports 1.5 million taxa. Settling ashore is not timed. The commit is `a1b6f861`.
+Each cell has one run with each command alone, one through the socket of a serving boat, and one over HTTP. They ran together, **at a load average of 100 to 275 on 32 cores,**
+so the CPU seconds say more than the seconds. The last column is for the 53,176 published Argos tracks and 10,000 taxa, with each command alone.
+
+| Step | CPU seconds | Seconds | Peak MiB | Argos: CPU seconds |
+|---|---|---|---|---|
+| `import` | 17.5, 17.2, 17.4 | 16.8, 16.5, 14.9 | 584 | 1.13 |
+| `sync --to-file` of that | 0.4, 0.5, 0.6 | 0.7, 0.7, 1.2 | 584 | 0.02 |
+| `sync --from-file`, on another boat | 8.2, 8.2, 9.2 | 9.1, 9.4, 9.8 | 556 | 0.42 |
+| `export` as NDJSON | 3.0, 3.7, 4.0 | 4.3, 5.6, 7.1 | 161 | 0.16 |
+| as CSV | 6.1, 6.8, 7.0 | 7.3, 8.4, 9.2 | 178 | 0.33 |
+| as GeoJSON | 4.5, 4.8, 6.0 | 4.9, 5.0, 6.5 | 198 | 0.30 |
+| as GeoParquet | 11.1, 11.5, 10.9 | 13.8, 13.1, 12.8 | 526 | 0.53 |
+| as an archive | 10.9, 11.6, 10.5 | 12.6, 13.2, 12.6 | 513 | 0.50 |
+| `import --dry-run` of the archive | 14.8, 18.8, 15.9 | 14.6, 16.0, 15.7 | 586 | 0.80 |
+| `update --dry-run` of all | 1.2, 1.1, 1.2 | 1.3, 1.1, 1.3 | 583 | 0.09 |
+| `update` of all | 5.3, 5.3, 5.3 | 3.4, 3.2, 2.8 | 570 | 0.31 |
+| `diff --stat` of that | 5.7, 5.6, 5.6 | 3.6, 3.5, 3.7 | 560 | 0.36 |
+| Its `revert` | 22.1, 22.2, 21.9 | 25.7, 24.8, 24.6 | 583 | 1.46 |
+| `import --update` of a column | 9.7, 10.5, 10.1 | 7.8, 8.2, 7.8 | 586 | 0.60 |
+| Its `revert` | 28.2, 27.8, 27.4 | 43.4, 39.1, 41.7 | 584 | 1.54 |
+| `delete` of all | 6.1, 6.1, 6.2 | 9.6, 7.9, 7.9 | 583 | 0.32 |
+| Its `revert` | 26.5, 27.1, 26.7 | 56.5, 54.3, 57.6 | 580 | 1.50 |
+| `taxa import` | 16.0, 18.3, 17.9 | 32.8, 32.4, 34.5 | 589 | 0.11 |
+
+All stay under the limit of 700 MiB. [The journal](speed-of-files.md#every-interface) has the same steps on the page and from Go.
+
 ## Earlier runs against Dolt and Hyperbee2
 - **Earlier runs were worse.** At `37dd1aa`, under loads of 13 to 200, the ratios were 4.1 to 5.8 for import, 2.8 to 3.0 for merging `survey` and 2.4 for merging
   `scattered`: all **missed** but one import. (Dolt's `scattered` times were from a separate run, killed for lack of memory before its check.)

@@ -95,7 +95,7 @@ The Go program opened an atlas's only station, so its steps include some settlin
 A revert is the dearest step, at 22 to 28 µs a record. It reads three roots in turn, and takes two states of each record apart.
 
 ## A third pass
-The builds are `63ded7ef` and `176c898c`. Sixteen inputs were profiled first, most of which nothing had been tuned to: published tables repeated to 100,000 rows,
+The builds are `63ded7ef` and `176c898c`. Over a dozen inputs were profiled first, most of which nothing had been tuned to: published tables repeated to 100,000 rows,
 UTF-16, decimal commas, degrees and minutes, no ids, 230 empty columns, 200 full ones, GeoJSON, Parquet and archives. None had a cliff. Reading was the largest share in GeoJSON (42%), in a join with
 events (42%) and with degrees and minutes (52%). In plain CSV no function has more than 6%, so only the reader was changed.
 
@@ -121,7 +121,7 @@ The whole import, into an only station, had three at a load of 25 to 30.
 | The Argos archive | 53,176 | | | 1.0, 1.0, 1.2 | 1.3, 0.9, 0.9 |
 
 The reader is a fifth to two fifths quicker, but a whole import gains only 5 to 20%, and in the last four rows nothing shows through the noise.
-**One core imports 46,000 rows of CSV a second, where the same hour gave 43,000 before, so the floor of 110,000 is still missed.** A reader that cost nothing would give about 58,000.
+**One core imports 46,000 rows of CSV a second, where the same hour gave 43,000 before, so the floor of 110,000 is still missed.** A reader that cost nothing would give about 58,000, by arithmetic.
 The rest is compressing, hashing and sorting four copies of each record, which only another layout would change.
 
 - **JSON lists.** `encoding/json` scans each item twice, which was half of reading GeoJSON. Sound items are cut by gjson, and the Decoder takes over at the first that is odd or
@@ -129,10 +129,10 @@ The rest is compressing, hashing and sorting four copies of each record, which o
 - **CSV export.** A JSON string without a backslash needs quotes only for a comma or a leading space. For 300,000 records, 2.0, 1.7 and 1.8 CPU seconds became 1.5, 1.7 and 1.6, where NDJSON takes 1.0.
   Most of **that gap remains**: the columns must be known first, so each record is parsed twice.
 - **A boat's first map** of a million pending records spent over half its time in decoding and sorting the import's runs, one after another. Four at a time, on four cores, it takes 4.9 and 5.2 s in place of
-  7.2 and 7.1, at a load of about 100. The 17 s above were at twice that load. Later maps still take 3.1 to 3.6 s, as each goes through all pending edits on one core.
+  7.2 and 7.1, at a load of about 100. The 17 s above were on the page, at about twice that load. Later maps still take 3.1 to 3.6 s, as each goes through all pending edits on one core.
 - **A revert** of a million patches took 15.4, 16.6 and 15.6 s on four cores, and takes 12.9, 11.5 and 10.3, at a load that fell from 55 to 24. It reads its three roots side by side while all is aboard,
   compares less, and shares the map's gain. Its CPU seconds went from 27.7, 29.8 and 28.2 to 26.1, 23.7 and 21.8. Reads that fetch still take turns, or a boat would download each leaf twice.
-- **A genus** was not changed. Its 5.6 s were mostly the machine's load.
+- **A genus** was not changed. Its 5.6 s were mostly the machine's load: [on a quieter one](../docs/benchmarks.md#filters-without-an-index) it takes half that, for the same CPU.
 
 **A wrong guess.** A flat profile looked like a case for profile-guided compilation. Over nine pairs of imports it changed the time by -14 to +15%, and by -2% in all, so it was dropped.
 
