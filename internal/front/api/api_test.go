@@ -140,7 +140,7 @@ func TestAVoyage(t *testing.T) {
 		unplacedPath, unplacedPath + "/schema", unplacedPath + "/items", unplacedPath + "/items/new%2F1"} {
 		boat.get(path)
 	}
-	for _, path := range []string{"query?", "query?sort=eventDate&limit=1&", "checklist?", "overview?", "summary?by=year&"} {
+	for _, path := range []string{"query?", "query?sort=eventDate&limit=1&", "checklist?", "map?", "summary?by=year&"} {
 		want(t, boat.get("/api/"+path+"taxon=Lotidae"), "unclassified", "true")
 	}
 	taxa := "taxonID,parentNameUsageID,scientificName\n1,,Lotidae\n2,1,Molva\n"
