@@ -17,8 +17,9 @@ func (a *app) historyCommand() *cobra.Command {
 		Short: "Show who changed a record, when and how",
 		Long: `History lists the edits of one record, newest first, each under its commit.
 
-In a large atlas it can't go back beyond the roots that are retained. It then
-says so on stderr, and as "truncated" with --json, and exits 3.
+Beyond the roots that are retained, a large atlas needs the stations' index of
+ids. If that isn't ready in time, history says so on stderr, and as "truncated"
+with --json, and exits 3. Ask again: the indexing goes on from where it was.
 
 ` + atSeaHelp,
 		Example: "  tidewater history haul-7/1",
