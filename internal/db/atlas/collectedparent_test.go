@@ -158,6 +158,34 @@ func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing
 	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
 }
 
+// The boat has never had the commit that it builds on, and has collected the root under it, which the station retains.
+func TestACommitOverARootThatOnlyTheBoatCollectedResolvesAtSea(t *testing.T) {
+	sea := NewSea(t, 4)
+	station, boat := sea.Add(), sea.Add()
+	station.CommitLines(Put("a", `"n":1`))
+	old := station.Settle()
+	Check(t, boat.Advance(ctx, old))
+	parent := station.CommitLines(Put("b", `"n":1`))
+	station.CommitLines(Put("later", "")) // or the boat's commit would be its head
+	Check(t, boat.Advance(ctx, station.Settle()))
+	Must(gc.Expire(ctx, boat.DB, -time.Hour, nil))
+	if !boat.IsCollected(old.Hash) || len(Must(boat.Known(ctx, parent.String()))) > 0 {
+		t.Fatal("the boat retains the root, or knows the commit")
+	}
+	w := Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1,"x":1`)), parent.String(), "")) // a put reads nothing
+	boat.Offline.Store(true)
+	named, release, err := boat.ResolveToRead(ctx, w.Root.String())
+	Check(t, err)
+	defer release()
+	if named.Hash != w.Root {
+		t.Fatalf("root %s resolves to %s", w.Root, named.Hash)
+	}
+	w = Must(boat.CommitOn(ctx, Lines(Put("c", "")), w.Root.String(), ""))
+	boat.Online(func() {
+		Same(t, boat.All(boat.At(w.Root)), map[string]string{"a": Doc("a", `"n":1,"x":1`), "b": Doc("b", `"n":1`), "c": Doc("c", "")})
+	})
+}
+
 func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
 	disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
 	station, boat := BoatWithAPatch(t, disk)

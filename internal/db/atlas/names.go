@@ -365,6 +365,10 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 			said.noteForRead(ctx, h)
 		}
 	}
+	if !known && !db.cfg.Ashore && slices.ContainsFunc(found[0].Version.Bases, db.IsCollected) {
+		// This takes the bases back, as for a known root, or no root over them would resolve at sea.
+		_ = db.uncollected(op.Within(ctx, AskTimeout), found[0].Version) // the other peer's word does for this use
+	}
 	return found[0], nil
 }
 
