@@ -32,7 +32,9 @@ that is unique in the world. Such a sheet therefore still passes at sea, if its 
 
 ## Seen and left
 - The oracle's seed 91070 fails in about one replay of six. A boat commits with `--root` on another member's older commit, and can't resolve the root that it printed without a link.
-  With one it can. When the oracle was patched to take that commit from the head instead, all 40 replays passed, with later syncs, so the edit is saved. The cause was not traced.
+  With one it can. When the oracle was patched to take that commit from the head instead, all 40 replays passed, with later syncs, so the edit is saved.
+  In a failing replay the boat had collected the root under the older commit. It learns of that commit from a peer that retains the root, and a put reads nothing there,
+  so its own mark of "collected" stays. `TestKnownBugTheRootOfACommitOnAnOldOneNeedsAStation` shows that every time.
 - Of seeds 91000 to 91199 and 92000 to 92299, two more failed. 92046 did so once, with the same error. 92216 is the known bug of undoing an older build's edit, which there refuses an unchanged file.
 - `diff` takes `"a/b"` and `"a\/b"` for different values, as values are kept as they were spelled.
 - A last line `END_DATA`, or `Mean` beside numbers, becomes a record.

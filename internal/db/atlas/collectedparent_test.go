@@ -158,6 +158,25 @@ func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing
 	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
 }
 
+// The boat has collected the old commit's base, and the station has not.
+func TestKnownBugTheRootOfACommitOnAnOldOneNeedsAStation(t *testing.T) {
+	knownbug.Expect(t, "at sea.*no peer in reach retains", func(t *testing.T) {
+		sea := NewSea(t, 4)
+		station, boat := sea.Add(), sea.Add()
+		station.CommitLines(Put("a", `"n":1`))
+		Check(t, boat.Advance(ctx, station.Settle()))
+		old := station.CommitLines(Patch("a", `"n":2`))
+		station.CommitLines(Put("later", ""))
+		Check(t, boat.Advance(ctx, station.Settle()))
+		Must(gc.Expire(ctx, boat.DB, -time.Hour, nil))
+		w := Must(boat.CommitOn(ctx, Lines(Put("b", "")), old.String(), ""))
+		station.Offline.Store(true)
+		if _, _, err := boat.ResolveToRead(atlas.Offline(ctx), w.Root.String()); err != nil {
+			t.Errorf("at sea, the root that was returned gives %v", err)
+		}
+	})
+}
+
 func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
 	disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
 	station, boat := BoatWithAPatch(t, disk)

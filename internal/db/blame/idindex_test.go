@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
 	"tidewater/internal/model/history"
+	"tidewater/test/knownbug"
 )
 
 // lookedUp returns how many edits of a record the head has by the index alone, or -1 if that fails.
@@ -109,6 +111,30 @@ func TestIDIndex(t *testing.T) {
 		full := lookedUp(p, "a")
 		if disk.Full.Store(false); full != -1 || lookedUp(p, "a") != 2 {
 			t.Errorf("lookups give %d, and then %d", full, lookedUp(p, "a"))
+		}
+	})
+}
+
+func TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit(t *testing.T) {
+	knownbug.Expect(t, "after a restart", func(t *testing.T) {
+		const runs = 20
+		p, scratch := NewSea(t, 6).Add(), t.TempDir()
+		lookup := blame.Lookup{ID: "7"}
+		for n := range runs {
+			p.CommitLines(Put(fmt.Sprint(n), ""))
+			lookup.Root = p.Settle().Hash
+		}
+		for s := range blame.Shard(blame.Shards) {
+			lookup.Shards = append(lookup.Shards, s)
+		}
+		var steps [2]atomic.Int64
+		for start := range steps {
+			index := blame.NewIDIndex(scratch, func() bool { return false })
+			Must(index.Find(ctx, p.DB, lookup, func() { steps[start].Add(1) }))
+			index.Close()
+		}
+		if first, again := steps[0].Load(), steps[1].Load(); again >= runs {
+			t.Errorf("a lookup among %d runs takes %d steps, and %d after a restart", runs, first, again)
 		}
 	})
 }

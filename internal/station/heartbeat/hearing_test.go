@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 // These tests run on synctest's clock, so their times are exact.
@@ -132,4 +133,16 @@ func TestHearing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugStationsThatNeverDeliverDelayCatchingUp(t *testing.T) {
+	knownbug.Expect(t, "has not caught up", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const liars, within = 10, 20 * time.Second // which is the timeout of one fetch among hundreds
+			groups := []announcers{{liars, madeUpHeads, within, 10 * time.Millisecond}, {20, newHeads, time.Second, time.Second}}
+			if host := announceFor(t, within, groups); !slices.Equal(host.heads, newHeads) {
+				t.Errorf("behind %d stations that never deliver, it has not caught up after %v", liars, within)
+			}
+		})
+	})
 }

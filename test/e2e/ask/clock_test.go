@@ -1,13 +1,21 @@
 package ask_test
 
 import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	. "tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/index"
+	"tidewater/internal/net/inquiry"
+	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
@@ -36,4 +44,58 @@ func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+// relayRenews has a boat that reaches no custodian ask for a count. Its relay stands still after the first number of
+// steps, and reports the second when the boat comes back to it. relayRenews says whether that sets the boat's clock back.
+func relayRenews(t *testing.T, first, second int64) bool {
+	const lost = 10 * time.Minute
+	f := NewFleet(t, 1, 8)
+	f.Load(500)
+	station, boat := f.Stations[0].Core(), callsOnly(f, f.Stations[0])
+	ctx, cancel := context.WithTimeout(t.Context(), lost/2)
+	defer cancel()
+	command := op.Begin(WithTimeout(ctx, 2*lost))
+	var refused, renewed atomic.Bool
+	station.Node.Handle(inquiry.SiftMethod, func(context.Context, *link.Stream) error {
+		refused.Store(true)
+		return ErrUnreachable
+	})
+	station.Node.Handle(inquiry.RelayMethod, func(ctx context.Context, s *link.Stream) error {
+		done, isBack := first, refused.Load()
+		if isBack {
+			done = second
+			op.Charge(command, lost)
+		}
+		err := s.Recv(new(inquiry.Request))
+		for err == nil {
+			err = errors.Join(s.Send(inquiry.Reply{Done: done}), op.Sleep(ctx, 50*time.Millisecond))
+			if err == nil && isBack && op.Read(command).Lost < lost {
+				renewed.Store(true)
+				cancel()
+			}
+		}
+		return err
+	})
+	_, err := boat.Query(command, Query{Count: true}, io.Discard)
+	t.Logf("the count ended with the error %v", err)
+	return renewed.Load()
+}
+
+func TestKnownBugARelaysMadeUpStepsRenewATimeout(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "has set the clock back", func(t *testing.T) {
+		if relayRenews(t, 0, 1) {
+			t.Error("a step that no statement bears out has set the clock back")
+		}
+	})
+}
+
+func TestKnownBugARelaysRepeatedStepsRenewATimeout(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "has set the clock back", func(t *testing.T) {
+		if relayRenews(t, 1, 1) {
+			t.Error("a step that was reported before has set the clock back")
+		}
+	})
 }

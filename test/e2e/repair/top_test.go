@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func refuseAll(p *TestPeer, methods ...string) {
@@ -98,4 +100,16 @@ func TestTopNodes(t *testing.T) {
 			showsAll(f, []string{root}, [][]string{want})
 		})
 	}
+}
+
+func TestKnownBugEveryStationReceivesEveryTopNode(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "every node of the new top tree", func(t *testing.T) {
+		f := NewFleet(t, 6, 4)
+		f.Load(500)
+		f.AwaitAllCopies()
+		if !slices.ContainsFunc(f.Stations, func(s *TestPeer) bool { return lackedTopNodes(s) > 0 }) {
+			t.Errorf("each of %d stations has received every node of the new top tree", len(f.Stations))
+		}
+	})
 }
