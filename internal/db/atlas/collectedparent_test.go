@@ -158,22 +158,31 @@ func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing
 	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
 }
 
-// The boat has collected the old commit's base, and the station has not.
-func TestKnownBugTheRootOfACommitOnAnOldOneNeedsAStation(t *testing.T) {
-	knownbug.Expect(t, "at sea.*no peer in reach retains", func(t *testing.T) {
-		sea := NewSea(t, 4)
-		station, boat := sea.Add(), sea.Add()
-		station.CommitLines(Put("a", `"n":1`))
-		Check(t, boat.Advance(ctx, station.Settle()))
-		old := station.CommitLines(Patch("a", `"n":2`))
-		station.CommitLines(Put("later", ""))
-		Check(t, boat.Advance(ctx, station.Settle()))
-		Must(gc.Expire(ctx, boat.DB, -time.Hour, nil))
-		w := Must(boat.CommitOn(ctx, Lines(Put("b", "")), old.String(), ""))
-		station.Offline.Store(true)
-		if _, _, err := boat.ResolveToRead(atlas.Offline(ctx), w.Root.String()); err != nil {
-			t.Errorf("at sea, the root that was returned gives %v", err)
-		}
+// The boat has never had the commit that it builds on, and has collected the root under it, which the station retains.
+func TestACommitOverARootThatOnlyTheBoatCollectedResolvesAtSea(t *testing.T) {
+	sea := NewSea(t, 4)
+	station, boat := sea.Add(), sea.Add()
+	station.CommitLines(Put("a", `"n":1`))
+	old := station.Settle()
+	Check(t, boat.Advance(ctx, old))
+	parent := station.CommitLines(Put("b", `"n":1`))
+	station.CommitLines(Put("later", "")) // or the boat's commit would be its head
+	Check(t, boat.Advance(ctx, station.Settle()))
+	Must(gc.Expire(ctx, boat.DB, -time.Hour, nil))
+	if !boat.IsCollected(old.Hash) || len(Must(boat.Known(ctx, parent.String()))) > 0 {
+		t.Fatal("the boat retains the root, or knows the commit")
+	}
+	w := Must(boat.CommitOn(ctx, Lines(Put("a", `"n":1,"x":1`)), parent.String(), "")) // a put reads nothing
+	boat.Offline.Store(true)
+	named, release, err := boat.ResolveToRead(ctx, w.Root.String())
+	Check(t, err)
+	defer release()
+	if named.Hash != w.Root {
+		t.Fatalf("root %s resolves to %s", w.Root, named.Hash)
+	}
+	w = Must(boat.CommitOn(ctx, Lines(Put("c", "")), w.Root.String(), ""))
+	boat.Online(func() {
+		Same(t, boat.All(boat.At(w.Root)), map[string]string{"a": Doc("a", `"n":1,"x":1`), "b": Doc("b", `"n":1`), "c": Doc("c", "")})
 	})
 }
 
