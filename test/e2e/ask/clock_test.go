@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +57,7 @@ func relayRenews(t *testing.T, first, second int64) bool {
 	ctx, cancel := context.WithTimeout(t.Context(), lost/2)
 	defer cancel()
 	command := op.Begin(WithTimeout(ctx, 2*lost))
+	charge := sync.OnceFunc(func() { op.Charge(command, lost) })
 	var refused, renewed atomic.Bool
 	station.Node.Handle(inquiry.SiftMethod, func(context.Context, *link.Stream) error {
 		refused.Store(true)
@@ -65,7 +67,7 @@ func relayRenews(t *testing.T, first, second int64) bool {
 		done, isBack := first, refused.Load()
 		if isBack {
 			done = second
-			op.Charge(command, lost)
+			charge()
 		}
 		err := s.Recv(new(inquiry.Request))
 		for err == nil {
