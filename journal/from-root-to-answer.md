@@ -16,7 +16,7 @@ After the root it did its work: most answers came 2 to 6 s later, where they oth
 | The second run | 3 | 17 | 0 with a silent sequencer |
 
 Two stations with such an upload were more than half idle, and took it at a crawl for ten seconds. From the first row we guessed that only the age of the connection mattered. The second row says otherwise.
-One machine did not show the effect, with a queue of 200 ms or with a token bucket like the cluster's. There the boats' machines were three quarters busy with the downloads. **So the cause is not proved.**
+One machine did not show the effect, with a queue of 200 ms or with a token bucket like the test network's. There the boats' machines were three quarters busy with the downloads. **So the cause is not proved.**
 
 From 100 stations on, a large call now starts its prefetch at the hand-over. The root takes far longer than the download there. On ten stations it would cost the median call about a second (14.4 s in one run, against 11.7 to 15.4),
 as it [did before](prefetch.md#when-to-start). One boat's download still overlaps the uploads of boats that came later.

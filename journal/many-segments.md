@@ -36,7 +36,7 @@ The leader still lists the root's segments, at about 170 bytes each. That is 125
 At 300,000 segments the largest part was the copier's, at 120 MB of 335. It made half a dozen lists of its whole backlog. It takes that 16,384 segments at a time, by keys, so that a
 segment's versions stay together. At 475,000 segments it then held 97 MB of 366. The old code was not run at that size. No share of a fleet of 250 stations comes near a page.
 
-**That did not close the issue.** From 400,000 to 575,000 segments, stations that were not the sequencer stayed under 625 MiB, as they had before up to 350,000.
+**That did not solve the problem.** From 400,000 to 575,000 segments, stations that were not the sequencer stayed under 625 MiB, as they had before up to 350,000.
 The sequencer reached 815 to 871 MiB in three of eight calls. In each of those it was doing earlier work again, or looking for lost segments. One such heap had 609 MB:
 
 | Held by | MB |
