@@ -2,7 +2,7 @@
 
 **Problem.** In [the rehearsal](rehearsal.md), 25 stations lost power from 12 to 23 s into a burst of 100 calls, and were back at 61 s. Nothing was lost.
 But large calls took 151 s (the median) to 206, against 72 and 90 without the fault, and small ones 56. That is one run, of `2c564f2e`.
-**None of the changes below has run on 250 real machines,** so what they would save there is not known.
+**What the changes below save on 250 real machines is not known:** [a later run](#a-later-run-lost-a-whole-group) lost a whole group, and so can't be compared.
 
 ## The timeline
 It comes from the stations' logs, and from CPU counters that only 32 machines kept before 118 s. There is no profile of this burst.
@@ -69,3 +69,55 @@ The stand-ins' fetches and pulls still load the fleet (`TestKnownBugABusyStation
 - **Why the lead went back in mid-epoch.** In the simulator a stall of 4.5 s does just that, and the second sequencer was then about to list 40,000 tasks. Its machine kept no counters, and a change of sequencer was not logged. It is since.
   Followers can't tell a sequencer that is too busy to speak from one that has stopped. A sign of life that doesn't wait for the disk might help, but would hide a disk that hangs, so it was not built on a guess.
 - **Whose rows the indexes waited 13 s for,** and why the first small epoch of the second sequencer took 40 s.
+
+## A later run lost a whole group
+At `7666d2a8`, with four copies, the 25 machines that were numbered last lost power 10 s into the burst, and their stations were started again at 58 s.
+Four of them were a whole group, so calls waited for their return. All 120 ended well, but large ones took 124 s (the median) to 133, against 48 and 57, and small ones 55 to 69.
+That is one run. The account comes from the sequencer's log and the benchmark's counters.
+
+### It was bad luck
+We suspected that stations which join together form groups, as neighbours do in the simulator. They don't. A group follows from the stations' random ids and their sites,
+and is the same in any order of joining (`TestGroups_doNotFollowTheOrderOfJoining`). Nor need those 25 have joined last: after the first five, the benchmark has all join at once.
+
+This is the chance that 25 of 250 stations in four equal sites include a group. `BenchmarkTenthDown` formed 20,000 fleets for each column.
+
+| The 25 | They joined in a random order | The sites took turns to join |
+|---|---|---|
+| Are drawn at random | 0.96% | 0.97% |
+| Joined last (good to 0.15 only) | 0.98% | 1.30% |
+| Joined in a row | 0.95% | 1.18% |
+
+**Only the spread over the sites matters.** Each of the 120 groups has one station from each site, so an even spread is the worst.
+This run's was 6 and 7 of 63, and twice 6 of 62, which gives 120 × 6/63 × 7/63 × 6/62 × 6/62, or **1.2%.** So our "under 1%" was true only of a random draw.
+
+### Where the time went
+The log doesn't name an epoch's lane. That is inferred from its calls and its edits.
+
+| Seconds | What happened |
+|---|---|
+| 10 to 54 | No epoch settles, not even for the checker's boats, which edit a few records |
+| 22 and 32 | Large epochs of 103 and 71 calls fail. That fits the rule: the calls that are cleared go again together, and the rest are held |
+| 40 | A small epoch of 10 calls fails, for want of a chunk |
+| 40 to 58 | 19 more epochs fail. The last have 105, 53, 27, 13, 7, 4 and 2 calls |
+| 58 | The stations are started. The small calls that have waited get their roots at 75 and 76 s |
+| 59 to 110 | 85 large calls are built. Their documents take 28 s and their indexes 22, against 6 and 15 without a fault |
+| 110 to 118 | The small calls that have settled meanwhile are made again on that root |
+| 102 to 122 | The other 15 large calls are built, in an epoch of their own |
+
+- **It was the small lane that halved.** Only large calls are held. One half of the epoch of 27 settled, with 14 runs and just 68 edits.
+  A small call here changes about 700 segments, and so nearly always needs every group. Only 14 were waiting, beside the checker's 24 boats.
+  But a boat that is told to wait for 8 s calls at another station, and the sequencer counts that as another call. Stations saw 558 attempts, against 139 in a burst without the fault or those boats.
+  In the simulator, 40 small calls fail 29 epochs in 90 s (`TestKnownBugSmallCallsThatNeedALostGroupAreHalved`).
+- **Holding cost about a second.** The minute after the return was work. For the first 35 s of it the restarted machines were about 90% busy, and the others 12 to 40% (medians).
+  So the epoch most likely waited for those 25.
+- **Searches most likely made the boats' downloads.** A small call that waited received 3.9 to 4.3 MB before its query, in place of 0.1, and a large one 4.9 in place of 0.7.
+  A station that lacks a segment asks all others, and each passes the question on to the boats that attend it, as one may have the last copy. None remembers a boat's answer.
+  Stations served 477,000 such requests, or 2,100 each, against none without the fault. At 2 kB each, that is the excess, though their size was not measured.
+  `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` shows the mechanism. We first suspected the padding of each new attempt, but that grows with the upload, and the excess did not.
+
+### Still not explained
+- **Why the small lane stood still from 10 to 40 s.** Among hundreds, a small epoch waits 25 s for an old segment while a published epoch is making lost ones again.
+  This one failed 25 s after the last shares were given away, and the copies of the burst before were unfinished. That fits, but the simulator did not reproduce it:
+  with a group of 15 or 100 stations killed within a second of a root, a small call that needed nothing of it took at most 1.3 s.
+- **What filled the restarted stations' cores:** starting, catching up, or their shares. There is no profile of them.
+- **Why one share of documents failed with `sheet: already closed`,** at 65 s, on a station that had kept its power. It was done again.

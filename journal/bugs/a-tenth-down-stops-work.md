@@ -26,4 +26,4 @@ Keeping commits and segments on separate stations would help from 30 to 59 stati
 **Test.** `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` in `test/sim` runs the shore's machines on 40 simulated stations, and is expected to fail.
 
 **Since then,** large fleets keep [a fourth copy](../four-copies.md). That closes it below 40 stations (`TestATenthOfThirtyStationsLeavesACopy`, which is the test as it was), and leaves under 1% of draws
-up to 300. The test that is expected to fail takes four of 40.
+up to 300. The test that is expected to fail takes four of 40. It [happened once among 250](../a-tenth-loses-power.md#a-later-run-lost-a-whole-group).
