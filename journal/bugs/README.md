@@ -32,6 +32,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
 - [Older folders and programs met regressions with folder 6](upgrading-to-folder-6.md)
 - [An upgrade to folder 7 imported an archive again, and sheets stripped records](upgrading-to-folder-7.md)
+- [The index of ids held under faults, and a boat could not resolve its own commit's root at sea](the-index-of-ids-tried-afresh.md)
 - [Last lines became records, and a taxon with no classification looked whole](last-lines-and-unclassified-taxa.md)
 - [An I/O error on the input passed for bad input](an-io-error-on-the-input-exits-2.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)

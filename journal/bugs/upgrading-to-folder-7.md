@@ -33,7 +33,7 @@ that is unique in the world. Such a sheet therefore still passes at sea, if its 
 ## Seen and left
 - The oracle's seed 91070 fails in about one replay of six. A boat commits with `--root` on another member's older commit, and can't resolve the root that it printed without a link.
   With one it can. When the oracle was patched to take that commit from the head instead, all 40 replays passed, with later syncs, so the edit is saved.
-  It has since been fixed, with 92046: see `TestACommitOverARootThatOnlyTheBoatCollectedResolvesAtSea`.
+  It has since been fixed, with 92046: see [the cause](the-index-of-ids-tried-afresh.md#a-root-that-did-not-resolve-at-sea).
 - Of seeds 91000 to 91199 and 92000 to 92299, two more failed. 92046 did so once, with the same error. 92216 is the known bug of undoing an older build's edit, which there refuses an unchanged file.
 - `diff` takes `"a/b"` and `"a\/b"` for different values, as values are kept as they were spelled.
 - A last line `END_DATA`, or `Mean` beside numbers, becomes a record. That was [fixed later](last-lines-and-unclassified-taxa.md).

@@ -2,16 +2,20 @@ package ask_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	. "tidewater"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/inquiry"
 	"tidewater/internal/net/link"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 // tooOldToSearch returns a fleet in which only the index of ids can give the history of a record, and that history.
@@ -80,4 +84,24 @@ func TestHistoryByIndex(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugABoatsHistoryWaitsForAStationThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "could not ask a station for the commits in time", func(t *testing.T) {
+		f := NewFleet(t, 3, 9)
+		f.Load(100)
+		boat := f.Join("boat")
+		var asked atomic.Bool
+		for _, s := range f.Stations {
+			s.Core().Node.Handle(inquiry.CommitsMethod, func(ctx context.Context, _ *link.Stream) error {
+				if !asked.Swap(true) {
+					<-ctx.Done()
+				}
+				return errors.New("declined") // after which a boat finds the answer itself
+			})
+		}
+		_, err := boat.History(WithTimeout(context.Background(), 8*time.Second), IDOf(7), f.Loaded)
+		Check(t, err)
+	})
 }
