@@ -133,7 +133,12 @@ type buildLog struct {
 
 	mu      sync.Mutex
 	jobs    []builtJob
-	settled []uint64 // the edits of each epoch that the station has assembled
+	settled []settledEpoch // that the station has assembled
+}
+
+type settledEpoch struct {
+	root  string // its first digits
+	edits uint64
 }
 
 type builtJob struct {
@@ -151,7 +156,7 @@ func (l *buildLog) Handle(ctx context.Context, r slog.Record) error {
 	if r.Message == "built" {
 		l.jobs = append(l.jobs, builtJob{fmt.Sprint(attrs["epoch"]), attrs["stage"].Any().(epoch.Stage), attrs["segments"].Int64()})
 	} else if r.Message == "settled" {
-		l.settled = append(l.settled, attrs["edits"].Uint64())
+		l.settled = append(l.settled, settledEpoch{attrs["root"].String(), attrs["edits"].Uint64()})
 	}
 	l.mu.Unlock()
 	if r.Message == "built" && attrs["stage"].Any() == epoch.Indexes {
@@ -164,7 +169,7 @@ func (l *buildLog) Handle(ctx context.Context, r slog.Record) error {
 }
 
 // drain returns what has been logged since it was last called.
-func (l *buildLog) drain() (jobs []builtJob, settled []uint64) {
+func (l *buildLog) drain() (jobs []builtJob, settled []settledEpoch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	jobs, settled, l.jobs, l.settled = l.jobs, l.settled, nil, nil
@@ -211,7 +216,8 @@ func TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime(t *t
 	}
 	// One edit is of a record that the large epoch also writes, and the other of a record that it doesn't.
 	nimble.MustCommit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"tag":"meanwhile"}}`, IDOf(loaded)), Put(100_000))
-	if nimble.SyncWith(caller.Addr()); nimble.Has(IDOf(loaded + 1)) {
+	published := nimble.SyncWith(caller.Addr()).Root
+	if nimble.Has(IDOf(loaded + 1)) {
 		t.Fatal("the large epoch was not held")
 	}
 
@@ -244,10 +250,10 @@ func TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime(t *t
 		t.Errorf("root %s is not what its commits make", result.Root)
 	}
 	var again int64
-	var settled []uint64
+	var settled []settledEpoch
 	for _, s := range f.Stations[1:] {
-		jobs, edits := logs[s].drain()
-		settled = append(settled, edits...)
+		jobs, epochs := logs[s].drain()
+		settled = append(settled, epochs...)
 		for _, j := range jobs {
 			if j.epoch != name {
 				t.Errorf("epoch %s was made in place of %s", j.epoch, name)
@@ -259,9 +265,15 @@ func TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime(t *t
 	if again > lost {
 		t.Errorf("%d segments of documents were built again, though only %d were lost", again, lost)
 	}
+	at := slices.IndexFunc(settled, func(e settledEpoch) bool { return e.edits == large })
+	later := slices.Clone(settled[at+1:])
+	// The first small call's epoch is revived if it has lost a builder. That is in no lane, and so may end at any time.
+	if i := slices.IndexFunc(later, func(e settledEpoch) bool { return e.edits == 2 && strings.HasPrefix(published, e.root) }); i >= 0 {
+		later = slices.Delete(later, i, i+1)
+	}
 	// The large epoch's root lacks both small calls, and the very next epoch must bring them in.
-	if at := slices.Index(settled, large); at < 0 || !slices.Equal(settled[at+1:], []uint64{3}) {
-		t.Errorf("the new sequencer's epochs had %v edits", settled)
+	if at < 0 || len(later) != 1 || later[0].edits != 3 || !strings.HasPrefix(result.Root, later[0].root) {
+		t.Errorf("the new sequencer's epochs had the roots and edits %v, and the call got %s", settled, result.Root)
 	}
 }
 
