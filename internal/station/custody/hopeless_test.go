@@ -96,23 +96,6 @@ func TestTheReplayOfAHeadHasOnlyWhatIsLeftOfARepairsTimeout(t *testing.T) {
 	}
 }
 
-func TestAPassGivesUpOnOlderTopsAtTheFirstReplayThatFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		head := history.Root{Hash: chunk.Hash{1}}
-		p := &pass{head: head, Custodian: &Custodian{host: headsHost{vainReplays{}, []history.Root{head}}, log: slog.New(slog.DiscardHandler)}}
-		timeOf := func(roots ...history.Root) time.Duration {
-			began := time.Now()
-			for _, root := range roots {
-				p.replayUnlessOneFailed(t.Context(), history.Root{}, root)
-			}
-			return time.Since(began)
-		}
-		if older, one := timeOf(make([]history.Root, rootsAtOnce)...), timeOf(head); one == 0 || older != one {
-			t.Errorf("the older roots took %v, and then the head %v", older, one)
-		}
-	})
-}
-
 func TestAPassDoesNotWaitForTheCopierWhileARepairQueues(t *testing.T) {
 	cu, _ := withLostHead(t)
 	empty := cu.db.Empty()

@@ -62,9 +62,8 @@ type pass struct {
 	sawTo     func()       // unless it is nil, hears of each root that leaves the queue
 	marked    hashSet      // see foundWhole
 
-	attemptsMu   sync.Mutex // for roots that are seen to side by side
-	attempts     *attempts  // of the repair that it is part of
-	replayFailed bool       // see replayUnlessOneFailed
+	attemptsMu sync.Mutex // for roots that are seen to side by side
+	attempts   *attempts  // of the repair that it is part of
 
 	mu    sync.Mutex
 	gaps  []gap

@@ -46,22 +46,10 @@ func (p *pass) replayTop(ctx context.Context, h chunk.Hash) {
 	}
 	for _, base := range slices.Backward(p.containedIn(ctx, root, p.rootsBefore(named, func(n history.Named) bool { return isShort(n, named) }))) {
 		if p.holdsTop(ctx, base.Hash) {
-			if p.TopLost(ctx, base, root) && !p.hasLostPartOf(ctx, base) && p.replayUnlessOneFailed(ctx, base, root) {
+			if p.TopLost(ctx, base, root) && !p.hasLostPartOf(ctx, base) && p.replayFrom(ctx, base, root) {
 				_ = p.fetchTop(ctx, p.x.Glancing(), base, root) // the caller searches for what is left
 			}
 			return
 		}
 	}
-}
-
-// replayUnlessOneFailed is replayFrom, but a pass that nobody waits for gives up on older roots at the first failure. Replays
-// run one at a time, and each that fails takes a timeout, so a few dozen would keep the heads from being repaired for minutes.
-func (p *pass) replayUnlessOneFailed(ctx context.Context, base, root history.Root) bool {
-	if p.urgent || root == p.head || slices.Contains(p.host.Heads(), root) {
-		return p.replayFrom(ctx, base, root)
-	}
-	p.attemptsMu.Lock()
-	defer p.attemptsMu.Unlock()
-	p.replayFailed = p.replayFailed || p.replay(ctx, base, root) != nil
-	return !p.replayFailed
 }
