@@ -155,9 +155,10 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	builderUp := func(seg prolly.Subtree) bool {
 		return !slices.ContainsFunc(cu.x.Builders.Of(seg.Anchor), lost)
 	}
+	mayReplay := true // each failure takes a timeout, and hundreds of roots may have been collected while they were queued
 	for _, root := range roots {
 		sh := share{Replay: epoch.Replay{Base: before, Root: root.Root}}
-		cu.withTop(ctx, before, root.Root, func() (err error) {
+		mayReplay = cu.withTop(ctx, before, root.Root, mayReplay, func() (err error) {
 			sh.segments, err = cu.newShare(ctx, cu.store, before, root.Root)
 			return err
 		})

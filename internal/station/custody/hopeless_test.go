@@ -96,6 +96,31 @@ func TestTheReplayOfAHeadHasOnlyWhatIsLeftOfARepairsTimeout(t *testing.T) {
 	}
 }
 
+type refusedReplays struct {
+	Host
+	asked *int
+}
+
+func (refusedReplays) SourcesOfRoots() [][32]byte { return nil }
+
+func (h refusedReplays) Replay(context.Context, history.Root, history.Root) error {
+	*h.asked++
+	return op.ErrUnreachable
+}
+
+func TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails(t *testing.T) {
+	cu, head := withLostHead(t)
+	host := refusedReplays{asked: new(int)}
+	cu.host = host
+	var collected []newRoot
+	for i := range byte(20) {
+		collected = append(collected, newRoot{Root: history.NewRoot(4, chunk.Hash{3, i}, chunk.Hash{})})
+	}
+	if done := cu.copyRoots(t.Context(), head, collected); !done || *host.asked != 1 {
+		t.Errorf("it asked for %d replays; done: %t", *host.asked, done)
+	}
+}
+
 func TestAPassDoesNotWaitForTheCopierWhileARepairQueues(t *testing.T) {
 	cu, _ := withLostHead(t)
 	empty := cu.db.Empty()

@@ -17,14 +17,18 @@ import (
 
 // withTop calls read, which reads from the store what a root's top tree adds to an older one's. If that fails, it gets
 // the nodes that the store lacks, and calls read again. A repair pass reports a tree that can't be read even then.
-func (cu *Custodian) withTop(ctx context.Context, older, root history.Root, read func() error) {
+// It has lost nodes made again if mayReplay is set, and returns that unless the replay fails.
+func (cu *Custodian) withTop(ctx context.Context, older, root history.Root, mayReplay bool, read func() error) bool {
 	if cu.x.AwaitTops(ctx); read() == nil {
-		return
+		return mayReplay
 	}
-	if cu.TopLost(ctx, older, root) && cu.replay(ctx, older, root) == nil {
-		_ = cu.fetchTop(ctx, cu.reader, older, root)
+	if cu.TopLost(ctx, older, root) && mayReplay {
+		if mayReplay = cu.replay(ctx, older, root) == nil; mayReplay {
+			_ = cu.fetchTop(ctx, cu.reader, older, root)
+		}
 	}
 	_ = read()
+	return mayReplay
 }
 
 func (cu *Custodian) fetchTop(ctx context.Context, from fetch.Reader, older, root history.Root) error {
