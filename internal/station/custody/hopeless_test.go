@@ -96,21 +96,29 @@ func TestTheReplayOfAHeadHasOnlyWhatIsLeftOfARepairsTimeout(t *testing.T) {
 	}
 }
 
-func TestAPassGivesUpOnOlderTopsAtTheFirstReplayThatFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		head := history.Root{Hash: chunk.Hash{1}}
-		p := &pass{head: head, Custodian: &Custodian{host: headsHost{vainReplays{}, []history.Root{head}}, log: slog.New(slog.DiscardHandler)}}
-		timeOf := func(roots ...history.Root) time.Duration {
-			began := time.Now()
-			for _, root := range roots {
-				p.replayUnlessOneFailed(t.Context(), history.Root{}, root)
-			}
-			return time.Since(began)
-		}
-		if older, one := timeOf(make([]history.Root, rootsAtOnce)...), timeOf(head); one == 0 || older != one {
-			t.Errorf("the older roots took %v, and then the head %v", older, one)
-		}
-	})
+type refusedReplays struct {
+	Host
+	asked *int
+}
+
+func (refusedReplays) SourcesOfRoots() [][32]byte { return nil }
+
+func (h refusedReplays) Replay(context.Context, history.Root, history.Root) error {
+	*h.asked++
+	return op.ErrUnreachable
+}
+
+func TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails(t *testing.T) {
+	cu, head := withLostHead(t)
+	host := refusedReplays{asked: new(int)}
+	cu.host = host
+	var collected []newRoot
+	for i := range byte(20) {
+		collected = append(collected, newRoot{Root: history.NewRoot(4, chunk.Hash{3, i}, chunk.Hash{})})
+	}
+	if done := cu.copyRoots(t.Context(), head, collected); !done || *host.asked != 1 {
+		t.Errorf("it asked for %d replays; done: %t", *host.asked, done)
+	}
 }
 
 func TestAPassDoesNotWaitForTheCopierWhileARepairQueues(t *testing.T) {

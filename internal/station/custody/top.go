@@ -17,14 +17,18 @@ import (
 
 // withTop calls read, which reads from the store what a root's top tree adds to an older one's. If that fails, it gets
 // the nodes that the store lacks, and calls read again. A repair pass reports a tree that can't be read even then.
-func (cu *Custodian) withTop(ctx context.Context, older, root history.Root, read func() error) {
+// It has lost nodes made again if mayReplay is set, and returns that unless the replay fails.
+func (cu *Custodian) withTop(ctx context.Context, older, root history.Root, mayReplay bool, read func() error) bool {
 	if cu.x.AwaitTops(ctx); read() == nil {
-		return
+		return mayReplay
 	}
-	if cu.TopLost(ctx, older, root) && cu.replay(ctx, older, root) == nil {
-		_ = cu.fetchTop(ctx, cu.reader, older, root)
+	if cu.TopLost(ctx, older, root) && mayReplay {
+		if mayReplay = cu.replay(ctx, older, root) == nil; mayReplay {
+			_ = cu.fetchTop(ctx, cu.reader, older, root)
+		}
 	}
 	_ = read()
+	return mayReplay
 }
 
 func (cu *Custodian) fetchTop(ctx context.Context, from fetch.Reader, older, root history.Root) error {
@@ -46,22 +50,10 @@ func (p *pass) replayTop(ctx context.Context, h chunk.Hash) {
 	}
 	for _, base := range slices.Backward(p.containedIn(ctx, root, p.rootsBefore(named, func(n history.Named) bool { return isShort(n, named) }))) {
 		if p.holdsTop(ctx, base.Hash) {
-			if p.TopLost(ctx, base, root) && !p.hasLostPartOf(ctx, base) && p.replayUnlessOneFailed(ctx, base, root) {
+			if p.TopLost(ctx, base, root) && !p.hasLostPartOf(ctx, base) && p.replayFrom(ctx, base, root) {
 				_ = p.fetchTop(ctx, p.x.Glancing(), base, root) // the caller searches for what is left
 			}
 			return
 		}
 	}
-}
-
-// replayUnlessOneFailed is replayFrom, but a pass that nobody waits for gives up on older roots at the first failure. Replays
-// run one at a time, and each that fails takes a timeout, so a few dozen would keep the heads from being repaired for minutes.
-func (p *pass) replayUnlessOneFailed(ctx context.Context, base, root history.Root) bool {
-	if p.urgent || root == p.head || slices.Contains(p.host.Heads(), root) {
-		return p.replayFrom(ctx, base, root)
-	}
-	p.attemptsMu.Lock()
-	defer p.attemptsMu.Unlock()
-	p.replayFailed = p.replayFailed || p.replay(ctx, base, root) != nil
-	return !p.replayFailed
 }
