@@ -512,3 +512,11 @@ It covers each change since 4f3d9550 to an existing test in `test`, `tools/check
 | `endOfUpload` leaves out steps of up to 256 bytes | It judges nothing. But times of uploads before and after it can't be compared |
 | The mutant `skip-copies` | The same bug, in the file to which its line has moved |
 | The rest | They add cases or checks, or follow a new signature |
+
+## A revived epoch that ends late
+`TestANewSequencerFinishesALargeEpoch…` failed in 2 of 43 runs, with epochs of 1, 20,000, 3 and 2 edits. It demanded that only the rebase, of 3 edits, follow the large epoch.
+The epoch of 2 edits was no second rebase. It had the root that the first small call had been given, so it was that call's epoch, revived to make its lost segments again.
+A revival is in no lane, and came after the large epoch in 3 of 60 runs. The test was older than the reviving of small epochs.
+
+The test passes over one epoch with that root and those edits, and also demands that the large call gets the rebase's root. Its data, fault and timing are the same. It passed those 60 runs.
+It still fails, in two runs of two, if the rebase is not told of the tip, and if the backup is ignored.
