@@ -511,6 +511,7 @@ It covers each change since 4f3d9550 to an existing test in `test`, `tools/check
 | The scale judge: voyages, each phase's probes, the probes in the last log | Stricter, each with a lie. A probe's commit that failed counts as perhaps logged, which excuses that boat's earlier ones in that check |
 | `endOfUpload` leaves out steps of up to 256 bytes | It judges nothing. But times of uploads before and after it can't be compared |
 | The mutant `skip-copies` | The same bug, in the file to which its line has moved |
+| `TestFleet` of `tools/bench/aged` counts 18 requests, and not 17 | Yes. One more is measured, and the count is still exact |
 | The rest | They add cases or checks, or follow a new signature |
 
 ## A revived epoch that ends late
@@ -520,3 +521,4 @@ A revival is in no lane, and came after the large epoch in 3 of 60 runs. The tes
 
 The test passes over one epoch with that root and those edits, and also demands that the large call gets the rebase's root. Its data, fault and timing are the same. It passed those 60 runs.
 It still fails, in two runs of two, if the rebase is not told of the tip, and if the backup is ignored.
+A second reader found it as strict: a second rebase would have another root, and so can't be the epoch that is passed over.

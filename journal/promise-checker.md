@@ -1416,3 +1416,73 @@ Those steps don't say which segments they are of, so the boat can't tell new one
 After 90 s of calm the first station, the sequencer, was still checking its share. `verify --all-copies` passed 17 s later. It is not known when `all_copies` would have come true. [The causes](repair-passes.md#copies-that-came-late) were found and removed later.
 
 **A bench that outlasted its cause.** In that run a station that was deaf to some peers for 5 s was benched for its link. It was still benched two minutes later, with no other fault of its own.
+
+## The last check
+This check, of 2027-01-08, was made by someone who had written none of the code. That person wrote the three fixes below, which nobody else has checked.
+The last change to the product is 21cccca7, and 4d7f0118 has the same program.
+
+**No query, count or diff was wrong, and no stale root passed for fresh. No saved commit was missing from a final root.** But the check was not clean. Promises 17, 52 and 60 broke, by four bugs.
+Three are fixed, and [one is open](bugs/copies-that-stood-still.md#still-open). Exits still come later than promise 14 allows.
+
+### Recordings
+The recorder is not in this repository. It gained fleets of up to 100 stations, on one machine; `taxa import` under faults; each peer's peak memory; and stations that die or fall silent while a burst's rows move, one or a tenth at a time.
+Its judge catches all 27 falsified answers. It judged 69,792 calls, but for 602 answers that the record can't decide. No peer passed 583 MiB. The load was 4 to 220 on 32 cores.
+
+| Commit | Seed | Profile and stations | Calls | Late exits | Verdict, apart from those |
+|---|---|---|---|---|---|
+| 63ded7ef | 9621 | burst, 6 | 3,174 | 1 | Held. It had `copies 4`, and had broken promise 17 before |
+| | 10001 | burst, 30 | 1,472 | 7 | Held |
+| | 10002 | mixed, 27 | 4,468 | 0 | **Failed** (52) |
+| 91f9925d | 10003 | burst, 100 | 3,176 | 4 | Held |
+| 114dd30d | 10004 | mixed, 6 | 5,366 | 2 | **Failed** (60) |
+| | 10005 | retention, 26 | 4,146 | 2 | **Failed** (75), by a wrong check |
+| | 10006 | large, 6 | 2,034 | 1 | Held |
+| c8b069b2 | 10007 | burst, 30 | 4,813 | 0 | Held |
+| | 10008 | mixed, 6 | 4,329 | 3 | **Failed** (76), by a wrong check |
+| f085aebe | 10011 | burst, 100 | 5,573 | 0 | Held |
+| 7666d2a8 | 10012 | mixed, 27 | 5,325 | 2 | Held |
+| | 10013 | loss, 6 | 4,123 | 1 | Held |
+| | 10014 | burst, 6 | 2,405 | 1 | Held |
+| ed838ef8 | 10021 | burst, 30 | 4,694 | 0 | Held |
+| **21cccca7** | 10025 | burst, 30 | 3,305 | 0 | Held |
+| | 10026 | retention, 6 | 4,505 | 1 | Held |
+| | 10028 | burst, 6 | 2,474 | 3 | Held |
+| **4d7f0118** | 10027 | mixed, 6 | 4,410 | 1 | Held |
+
+Two first starts recorded nothing, as their folder was hidden from the peers. Seed 10022 was stopped in its first minutes, to make room. The 29 late exits were not traced, and some may have made progress.
+
+**`sync FILTERS` fetched nothing (52).** The query then exited 3 at sea. A prefetch leaves the data to the refresh if the old head has it all, in an index with a kept area. But it may only be cached, beside that area.
+The prefetch used to look again at the new head, until 63304563 had it remember the root as done. It remembers only a root that it has fetched (`TestASyncFetchesACachedAreaBesideAKeptOne`).
+
+**`pending` listed 81 settled records, as if deleted (60).** At sea, a file had brought back the boat's own old commits, and another's. The other's couldn't be told from a fork without a link, and that put all in doubt.
+Each writer is tried by itself (`TestPending_leavesOutSettledCommitsThatComeBack`). A boat that lacks its own later commits still can't tell, which is listed as an exception.
+
+**Two checks were changed after they had failed.** Neither run was repeated. An idle boat had 15 s to fetch a change, but pauses for up to 30 s between automatic syncs, and nothing promises less: it has 33 s.
+And a put had to work offline although the process that served its folder was paused: it may exit 3 if it says just that, during such a pause.
+
+### The campaign, the drills and the simulator
+| Commit | Run | Verdict |
+|---|---|---|
+| 63ded7ef | Campaign seed 90411, which had broken promise 15 | Passed |
+| 1a43750d | Campaign seeds 100010 to 100015 | Passed |
+| f085aebe; 7666d2a8 | Simulator seeds 200000 to 200199; 201000 to 202499 | No violation |
+| 7666d2a8 | All 28 drills, with seed 100030; campaign seed 100021 | Passed |
+| 7666d2a8, and again with a wrong fix | Campaign seed 100020 | [**Failed**](bugs/copies-that-stood-still.md) twice (17, and so 15 and 16) |
+| ed838ef8 | Campaign seed 100043 | Passed |
+| | Campaign seed 100040 | [**Failed**](bugs/copies-that-stood-still.md#still-open) likewise, for another cause |
+| **21cccca7** | Campaign seeds 100020, with its fix, and 100041 | Passed |
+| | Campaign seed 100040, to get its stacks | Passed, but nothing has fixed it |
+
+### What checked which promise
+The numbers are those of [the promises](../docs/promises.md).
+
+| By | Promises |
+|---|---|
+| The recordings | 1 to 14, 16 to 19, 21 to 24, 30, 31, 33, 34, 39, 41, 50, 52, 57, 59 to 61, 70, 72 to 76, 78, 79, 82, 85, 89, 93 and 109 to 114 |
+| The campaign's seeds, besides | 15, 20, 25 to 27, 29, 37, 42, 46, 53, 58, 71, 84, 88, 95, 106 and 107 |
+| Only the drills, which ran before the last fix | 28, 38, 45, 48, 51, 62, 64, 65, 80, 91, 92, 103 and 108 |
+| Only the simulator | 54 to 56 |
+| Nothing in this check, so only `make test` | 32, 35, 36, 40, 43, 44, 47, 49, 63, 77, 81, 83, 86, 87, 90, 94, 96 to 102, 104 and 105 |
+
+Nor did it check what any call costs, with age or beside a slow station. It had no separate machines, no upgrade, no large profile of the campaign, and no atlas of a million records.
+The fleets of 100, and the profiles `large` and `loss`, ran only before the last change.

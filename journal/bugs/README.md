@@ -206,6 +206,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A btrfs with no room for its own metadata opened no folder](a-full-btrfs-opens-no-folder.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [A sequencer on a thin link keeps the lead, and calls don't end](a-sequencer-on-a-thin-link.md)
+- [Copies that stood still for three minutes](copies-that-stood-still.md)
 - [A retirement that nobody heard of](a-retirement-that-nobody-heard-of.md)
 - [After a restart of all stations, segments that existed were made again](a-restart-of-all-replays-segments.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
