@@ -10,9 +10,41 @@ comparisons between builds, and the runs of designs that were replaced, as they 
 | `a6994b8` | Settles in [epochs](epochs.md), and still makes every copy while the boat waits |
 | `ae81499`, "now" below | Epochs, with [copies in the background](background-copies.md) |
 
+## Bursts between `5e6d719c` and `7666d2a8`
+    bench portcall --binary BUILD --case burst --small 10
+
+Each build took turns with `5e6d719c`, alone on the machine of [the latest burst](../docs/benchmarks.md#a-burst). Ratios are of medians.
+
+| | `5e6d719c` | `e01e69d6` | Ratio |
+|---|---|---|---|
+| The slowest call, s | 24.6, 22.8, 22.6 | 21.6, 21.5, 22.0 | 0.95 |
+| The median call, s | 19.6, 20.2, 19.3 | 17.3, 17.4, 17.4 | 0.89 |
+| The slowest small call, s | 3.36, 4.22, 2.67 | 3.03, 2.99, 2.86 | 0.89 |
+| Station CPU until the root, s | 108, 93, 107 | 91, 85, 89 | 0.83 |
+| Station CPU in all, s | 203, 179, 186 | 113, 114, 109 | 0.61 |
+| Between stations, MB | 2,878, 2,596, 2,858 | 2,240, 2,076, 2,212 | 0.77 |
+
+| | `5e6d719c` | `63ded7ef` | Ratio |
+|---|---|---|---|
+| The slowest call, s | 27.6, 24.1, 22.8 | 21.6, 21.2, 20.3 | 0.88 |
+| The median call, s | 22.3, 20.1, 19.0 | 19.8, 20.2, 19.2 | 0.99 |
+| The slowest small call, s | 3.56, 2.76, 2.68 | 2.60, 2.67, 2.87 | 0.97 |
+| Station CPU until the root, s | 132, 117, 103 | 72.0, 70.7, 65.9 | 0.60 |
+| Station CPU in all, s | 251, 204, 186 | 147, 138, 135 | 0.68 |
+| Between stations, MB | 2,915, 2,796, 2,919 | 1,912, 1,889, 1,879 | 0.65 |
+| Disk at rest, MB | 16,525, 16,321, 16,256 | 14,379, 13,728, 13,745 | 0.84 |
+
+**CPU in all rose by over a fifth between these two builds,** and has not come down. [The check of copies in idle spells](copies.md#the-price) came back between them (`2fe7e2d3`).
+That is our guess at the cause, and it was not timed alone.
+
 ## Copies in the background, against rounds and the baseline
 When six boats called at 16 stations on one large machine, the slowest survey call took 20 to 22 s, against 24 to 25 s with rounds and 44 to 47 s in the baseline.
-One `portcall` drove all builds, by [the method for one machine](../docs/benchmarks.md#on-one-machine). All 1,115 answers were checked, and were right.
+One `portcall` drove all builds. All 1,115 answers were checked, and were right.
+
+    bench portcall --binary BUILD --dir /dev/shm/BUILD --procs 1 --stations 16 --records 5000000 --earlier 300 --boats 6 --small 10 --seed SEED FLAGS
+
+The machine had 32 virtual AMD EPYC cores, and the folders were in memory. The three runs are successive bursts on one fleet, so the atlas grows from run to run.
+Flags are given as they were then: `--fault` has since replaced `--kill` and `--silent`.
 
 **These are worse than in `f704318`:**
 - **A boat's peak memory in a call** is about 480 MiB in place of 400 with survey data, and 440 in place of 260 with scattered edits. That has since been [repaired](external-sort.md#full-buffers-stay-in-memory-only-on-stations), but the tables below are from before.
@@ -131,6 +163,8 @@ The slowest large call still ends sooner than in `f704318`, in every run. The sl
 | In all, with the query | 27.9, 40.1, 41.2 (4.7 to 7.0x) | 25.0, 33.4, 36.8 (4.2 to 6.2x) |
 | Between stations until the root, MB | 316, 369, 358 | 84, 83, 84 |
 | In all | 326, 381, 368 | 309, 375, 341 |
+
+The targets were 1.5 times and 120 MB until the root, and 3 times and 250 MB in all. `ae81499` met only the 120 MB.
 
 Loading 5 million records, with seeds 70141, 70142, 70144 and 70145, took 46, 37, 30 and 45 s in `f704318`, and takes 55, 44, 36 and 52 s now. It leaves from 1% less to 8% more in the folders.
 
