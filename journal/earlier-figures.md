@@ -407,6 +407,52 @@ All stay under the limit of 700 MiB. [The journal](speed-of-files.md#every-inter
   push 5% larger (`scattered`), so there is none.
 - Against Hyperbee2, at `39a7b3c` and a load of 10 to 24, the ratios were 6.8 to 8.6, and Tidewater received 0.9 MB less than at `5443211`.
 
+## The first two rehearsals on 250 stations
+### The first
+There were four copies, and 90 boats on each of six machines of eight cores. Half of the records have random ids, and scattered corrections fall among all of those.
+A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones among them. All peers were restarted with the second commit a minute and a half before its first burst.
+
+    bench scale run --phases up,load,burst,filters,power --boats 90 --ageing 100 --small-site b --shape ...
+    bench scale run --take 2 --restart --phases move,burst,slow-thin ...
+    bench scale run --take 3 --phases end ...
+
+| Phase | Commit | Large calls, s | Small calls, s | Target for the worst |
+|---|---|---|---|---|
+| A burst | `2c564f2e` | 72 / 90 | 3.2 / 11.8 | 35 and 3: **missed** |
+| | `e7727294` | **69 / 88** | 4.2 / 8.1 | **missed** |
+| With `sync FILTERS` | `2c564f2e` | 84 / 97, when the phase's time ran out for seven calls | 27.5 / 39.1 | 30 and 3: **missed** |
+| A tenth of the stations lose power for 45 s | `2c564f2e` | 152 / 206 | 56 / 64 | 10 more: **missed** |
+| One station has a tenth of its CPU, and another 1 Mbit/s | `e7727294` | 72 / 97 | 3.4 / 9.8 | 5 more: **missed**. 3 more: met |
+
+| What | Result | Target |
+|---|---|---|
+| Load, at `2c564f2e` | 250,000 records/s. It was stopped at 196 million | 600,000: **missed** |
+| A large call's cost ashore | 64 to 66 s of CPU, 460 to 510 MB between stations, 1.1 to 1.2 GB written | |
+| A station's peak memory | 633 MiB | 700: met |
+| The end | All 790 peers at one root, whose log has all 1,328 acknowledged commits. `verify --ashore` passes on 261 million records | met |
+| `verify --all-copies` | It exited 3, as one station's machine was lost while it ran. The cause of that loss is not known | **not shown** |
+
+The judge checked 593 answers with 106 million records, and the promise checker the boats that edited the same records during the loss of power. Raw: [the report](../docs/scale/250-stations-first.txt).
+
+- **A burst is no faster than with [the design before](#the-run-that-took-83-s),** which had three copies and took 60 / 83 s. Three copies were not run again.
+- At `2c564f2e` one station hung, at some time before the loss of power, through a deadlock that is fixed. Two replays for it were still running when that burst began.
+- Healthy stations were benched as slow, up to five in a burst without a fault. That did not spread.
+- **Steady load, a silent sequencer, a site cut and the herd were not run.**
+- Read from outside during the first burst, the median machine used 43% of its core, and the sequencer's 93%.
+
+### The second
+The commit is `63ded7ef`, on a new fleet of the same shape. The judge checked 606 answers, and all were right. The last check of the log and the copies was not run. Raw: [the report](../docs/scale/250-stations-second.txt).
+
+| Phase | Large calls, s | Small calls, s |
+|---|---|---|
+| A burst | 81 / 93 | 4.2 / 6.5 |
+| With `sync FILTERS` | 76 / 84 | 7.3 / 11.3 |
+| The sequencer is paused. It reached 869 MiB when it woke | 72 / 107 | 5.0 / 14.1 |
+| 150 boats ask for one query of 560,000 records. One station sent 6.5 times the mean | 38 / 51 | |
+| 200 calls in one minute | Only 96 had ended when the time ran out, after 188 s | |
+
+The load ran at 299,000 records a second. Read from outside nine minutes into it, the median machine used 91% of its core.
+
 ## Many machines, with copies in the background
 These runs had three copies, [the same machines](../docs/scale.md#the-machines), and the scenario's earlier phases and targets.
 

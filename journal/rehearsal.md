@@ -30,7 +30,7 @@ A second fleet, at `d6473f84`, had first fixes for these, and also tried the sce
 and the slowest of ten took 27.5 s ([the figures](../docs/scale.md#26-stations)). We took that as a sign that 250 would do well too. It was none.
 
 ## 250 stations: the rehearsal failed
-It took 44 minutes of 298 cores, or 219 core-hours. [docs/scale.md](../docs/scale.md#250-stations) has the figures. No answer was wrong. To the two questions:
+It took 44 minutes of 298 cores, or 219 core-hours. [The earlier figures](earlier-figures.md#the-first) have its table. No answer was wrong. To the two questions:
 
 - **The targets are not met.** The slowest of 100 calls took 90 and 88 s, where the old shore took 83 and the target is 35. `make capacity` had said 61.
 - **Slow stations were set aside without a collapse.** A thin link and a slow processor were both benched within 2 s of their faults. They cost the slowest call 9 s, with no replay or election.
@@ -78,3 +78,43 @@ The full size waits for a rehearsal that passes. These questions are left, and e
 
 1. What do the changes to [the critical path](the-critical-path.md), to [copies](copies-under-load.md) and for [the loss of power](a-tenth-loses-power.md) gain there?
 2. Does the fleet carry 200 calls a minute, and what do a silent sequencer, a site cut and the herd cost? None of those has been run.
+
+Two more fleets answered them, and took 204 and 224 core-hours. **Neither passed, so the full size was not run.** No answer was wrong in either.
+
+| | First, `e7727294` | [Second](earlier-figures.md#the-second), `63ded7ef` | [Third](../docs/scale.md#250-stations), `7666d2a8` |
+|---|---|---|---|
+| Large epochs in the burst | 1 | 2 | 1 |
+| The usual and the last job of indexes end, s | 50, 57 | 57, 79 | 38, 42 |
+| The median and the slowest call, s | 69 / 88 | 81 / 93 | 48 / 57 |
+| Loading, records a second | 250,000, at `2c564f2e` | 299,000 | 472,000 |
+
+### The second was slower than the first
+We had shortened the wait for a burst, by reasoning that an epoch's fixed cost was small. It is not: 40 calls took 27 s, and 100 had taken 37.
+Then the first epoch's copies filled the cores on which the second was being built. A job that they starved made no pauses, so it did not count as wanting its core, and they never gave way.
+One slow machine was last in 9 of 12 stages. [The stages](stages-among-hundreds.md), [the queries](from-root-to-answer.md) and [the woken sequencer](a-woken-station.md) have what was changed.
+
+### The third gained a third
+About ten changes went in together, so **what each gains by itself is not known.** The tail of the indexes fell from 22 s to 4, which is what the rules for copies and for slow machines were for.
+Its machines may also have been faster. The boats' machines made the same load with 10 s of CPU a boat, against 14 in both earlier fleets, though the importer gained only 7% on one machine.
+**So up to a quarter of the time that is spent computing may have gone with the machines, and not with the code.** A last burst on the same fleet took 59 / 73 s, on an atlas two thirds larger that had been through four faults.
+
+### What bounds it
+Seconds from the start of the third fleet's first burst:
+
+| Until | What | Bound by |
+|---|---|---|
+| 20 | The uploads, which begin over 10 s | The boats' links |
+| 27 | Documents | Round trips, and the sequencer's orders. Stations are half idle |
+| 36 | Rows of the indexes, between all pairs of 244 stations | Packets. At the peak the kernel and the host have over half of each core |
+| 42 | Building, and its tail | The cores |
+| 44 | The rebase on the small calls | Round trips |
+| 58 | Queries | Probably the boats' machines, where 20 queries share eight cores. Stations are mostly idle from 48 s on |
+
+A call that begins first waits 12 s for the others' uploads, and 24 s for the epoch. So 35 s needs the documents to be built while the uploads run, and fewer packets for the rows. Neither is built.
+Steady load is bounded by cost. At 51 s of CPU a call, and as much again for the test network, 250 cores could settle about 140 calls a minute if they never waited. They settled about 90.
+
+### More mistakes
+- **The second fleet stood idle for seven minutes,** about 35 core-hours, while we waited for another benchmark.
+- **Steady load ran for two minutes, not ten.** The backlog was growing by then, and eight more would only have added to it.
+- **The herd had 150 of the 540 boats,** as six machines can't decode more at once. It says little about 3,750.
+- **Three copies were never run beside four on 250,** so what the fourth costs there is not known.
