@@ -1421,12 +1421,12 @@ After 90 s of calm the first station, the sequencer, was still checking its shar
 This check, of 2027-01-08, was made by someone who had written none of the code. That person wrote the three fixes below, which nobody else has checked.
 The last change to the product is 21cccca7, and 4d7f0118 has the same program.
 
-**No query, count or diff was wrong, and no stale root passed for fresh. No saved commit was missing from a final root.** But the check was not clean. Promises 17, 52 and 60 broke, by four bugs.
+**No query, count or diff was wrong, and no stale root passed for fresh. No saved commit was missing from a final root, outside the profile `loss`.** But the check was not clean. Promises 17, 52 and 60 broke, by four bugs.
 Three are fixed, and [one is open](bugs/copies-that-stood-still.md#still-open). Exits still come later than promise 14 allows.
 
 ### Recordings
 The recorder is not in this repository. It gained fleets of up to 100 stations, on one machine; `taxa import` under faults; each peer's peak memory; and stations that die or fall silent while a burst's rows move, one or a tenth at a time.
-Its judge catches all 27 falsified answers. It judged 69,792 calls, but for 602 answers that the record can't decide. No peer passed 583 MiB. The load was 4 to 220 on 32 cores.
+Its judge catches all 27 falsified answers. It judged 72,468 calls, but for 620 answers that the record can't decide. No peer passed 583 MiB. The load was 4 to 220 on 32 cores.
 
 | Commit | Seed | Profile and stations | Calls | Late exits | Verdict, apart from those |
 |---|---|---|---|---|---|
@@ -1448,8 +1448,9 @@ Its judge catches all 27 falsified answers. It judged 69,792 calls, but for 602 
 | | 10026 | retention, 6 | 4,505 | 1 | Held |
 | | 10028 | burst, 6 | 2,474 | 3 | Held |
 | **4d7f0118** | 10027 | mixed, 6 | 4,410 | 1 | Held |
+| | 10029 | mixed, 27 | 2,676 | 1 | Held |
 
-Two first starts recorded nothing, as their folder was hidden from the peers. Seed 10022 was stopped in its first minutes, to make room. The 29 late exits were not traced, and some may have made progress.
+Two first starts recorded nothing, as their folder was hidden from the peers. Seed 10022 was stopped in its first minutes, to make room. The 30 late exits were not traced, and some may have made progress.
 
 **`sync FILTERS` fetched nothing (52).** The query then exited 3 at sea. A prefetch leaves the data to the refresh if the old head has it all, in an index with a kept area. But it may only be cached, beside that area.
 The prefetch used to look again at the new head, until 63304563 had it remember the root as done. It remembers only a root that it has fetched (`TestASyncFetchesACachedAreaBesideAKeptOne`).
@@ -1472,6 +1473,8 @@ And a put had to work offline although the process that served its folder was pa
 | | Campaign seed 100040 | [**Failed**](bugs/copies-that-stood-still.md#still-open) likewise, for another cause |
 | **21cccca7** | Campaign seeds 100020, with its fix, and 100041 | Passed |
 | | Campaign seed 100040, to get its stacks | Passed, but nothing has fixed it |
+| **4d7f0118** | Campaign seeds 100042 and 100045 | Passed |
+| | Simulator seeds 203000 to 204499 | No violation |
 
 ### What checked which promise
 The numbers are those of [the promises](../docs/promises.md).
