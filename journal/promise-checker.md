@@ -1461,6 +1461,12 @@ Each writer is tried by itself (`TestPending_leavesOutSettledCommitsThatComeBack
 **Two checks were changed after they had failed.** Neither run was repeated. An idle boat had 15 s to fetch a change, but pauses for up to 30 s between automatic syncs, and nothing promises less: it has 33 s.
 And a put had to work offline although the process that served its folder was paused: it may exit 3 if it says just that, during such a pause.
 
+A second reader agrees that both old checks were wrong, and found these gaps, which are not mended:
+- The excuse for a paused process is too wide. It would also pass a write that says it may yet be made, and it covers promises 60, 75 and 114 as well.
+- The idle boat's check can itself set off the sync, so it could pass with broken news.
+- Fleets of over six stations had their folders in memory, and busy clients on only six. Bursts drew a lost station less often than before, as there are more kinds of fault.
+- Giving the test of a new sequencer a quieter process fixed nothing. A starved standby breaks promise 55, so it is a known issue, and no exception.
+
 ### The campaign, the drills and the simulator
 | Commit | Run | Verdict |
 |---|---|---|
