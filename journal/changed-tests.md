@@ -522,3 +522,12 @@ A revival is in no lane, and came after the large epoch in 3 of 60 runs. The tes
 The test passes over one epoch with that root and those edits, and also demands that the large call gets the rebase's root. Its data, fault and timing are the same. It passed those 60 runs.
 It still fails, in two runs of two, if the rebase is not told of the tip, and if the backup is ignored.
 A second reader found it as strict: a second rebase would have another root, and so can't be the epoch that is passed over.
+
+## Three files of the simulator, held against 5e6d719c
+The reader wrote none of the changes.
+
+| File | As strict as before? |
+|---|---|
+| `custody.go` | **Not quite.** A replay whose top nodes were lost had to make only those again, and not its lost segments. It must make both |
+| `world.go` | Yes, or stricter |
+| `capacity/flights.go` | Yes. But the model is optimistic in two ways: it passes top nodes on before they have all arrived, and charges no CPU for a query's path |

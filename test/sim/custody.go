@@ -434,8 +434,8 @@ func (p *process) planReplay(a epoch.Plan) {
 				return epoch.Planned{Flight: a.Flight, Err: err}
 			}
 			f.lost = slices.DeleteFunc(p.w.lateNodesBeyond(a.Base, *a.Replay), func(it *item) bool { return anyHas(heard, it) })
-			planned := p.findLost(a, heard, len(f.lost) > 0)
-			for _, seg := range planned.Lost {
+			planned, lost := p.findLost(a, heard, len(f.lost) > 0)
+			for _, seg := range lost {
 				f.lost = append(f.lost, p.w.model.byHash[seg.Hash])
 			}
 			f.plannedAt = p.w.now
@@ -478,11 +478,11 @@ func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, heard
 }
 
 // findLost plans the lost segments of a root: from the empty root if it has been recomputed since the base, and else from one that is whole.
-// If top nodes are lost, it plans all of the root.
-func (p *process) findLost(a epoch.Plan, heard []*station, topLost bool) epoch.Planned {
+// If top nodes are lost, it plans all of the root. It also returns the lost segments, which the replay must make in either case.
+func (p *process) findLost(a epoch.Plan, heard []*station, topLost bool) (epoch.Planned, []prolly.Subtree) {
 	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay, heard)
 	if len(lost) == 0 && !topLost {
-		return epoch.Planned{Flight: a.Flight}
+		return epoch.Planned{Flight: a.Flight}, nil
 	}
 	a.Holding = a.Replay
 	planned := m.plan(a)
@@ -501,5 +501,5 @@ func (p *process) findLost(a epoch.Plan, heard []*station, topLost bool) epoch.P
 	if slices.ContainsFunc(lost, func(seg prolly.Subtree) bool { return p.bench.Of(idOf(m.byHash[seg.Hash].builder)) != 0 }) {
 		p.w.counts[benchedReplayed]++
 	}
-	return planned
+	return planned, lost
 }
