@@ -5,10 +5,10 @@
 // Each current version has a line here, with the day on which it was raised and what a reader must know of it.
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
-//	2027-01-08  folder 7    Leaves may be packed in columns, and the index has fingerprints. The roster has the number of copies.
-//	2027-01-08  protocol 8  The tree may hold a classification. Frames may be packed in columns.
-//	2027-01-08  shore 8     A split keeps its custodians. Top nodes may follow their vote.
-//	2027-01-08  socket 9    A command's clock goes with it. There are calls for corrections, summaries and taxa.
+//	2027-01-09  folder 8    Commits follow a new merge rule. Journals are salted.
+//	2027-01-09  protocol 9  Commits follow a new merge rule.
+//	2027-01-09  shore 9     Commits follow a new merge rule.
+//	2027-01-09  socket 10   Imports, corrections and syncs have new options and reports.
 package version
 
 import (
@@ -18,16 +18,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 7
+	Folder = 8
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 8
+	Protocol = 9
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 8 would take taxa for records.
-	OldestProtocol = 8
+	// ones would give wrong answers: those before protocol 9 would misread new commits.
+	OldestProtocol = 9
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 8
+	Shore = 9
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 9
+	Socket = 10
 )
 
 // build is set by the linker; see the Makefile.
