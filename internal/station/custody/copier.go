@@ -22,8 +22,6 @@ const (
 	copyDelay = time.Second
 	// longestGiveWay is how long after a root its copies give way to calls. Then they go ahead regardless.
 	longestGiveWay = 30 * time.Second
-
-	checkpointKey = "station/checkpoint"
 )
 
 // The copier fetches this station's share of each new root from the stations that built it, when calls leave
@@ -41,7 +39,7 @@ type copier struct {
 
 	// held is the last heads of which a repair pass has found the share complete. They are retained, as a replay may start from them.
 	held        []chunk.Hash
-	behindSince time.Time // when the first root after them was learned
+	behindSince time.Time // when the first root after them was learned; it counts only while they are not the heads
 	shoreLag    time.Duration
 	toldLag     time.Time
 }
@@ -64,14 +62,15 @@ func (cu *Custodian) CopyToo(bases []history.Root) {
 	c.bases = c.bases[max(len(c.bases)-maxBases, 0):]
 }
 
-func (c *copier) add(root history.Root) {
+// add queues a root that was learned while the station had these heads.
+func (c *copier) add(root history.Root, heads []history.Root) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running {
 		c.queue, c.bases = append(c.queue, newRoot{root, time.Now(), c.bases}), nil
 		signal(c.woken)
 	}
-	if c.behindSince.IsZero() {
+	if c.behindSince.IsZero() || c.holds(heads) {
 		c.behindSince = time.Now()
 	}
 }
@@ -261,65 +260,4 @@ func (cu *Custodian) mustCopy(key []byte) bool {
 		}
 	}
 	return false
-}
-
-// noteHeld moves this station's checkpoint to some heads, which it had learned by the given time.
-func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
-	c := &cu.copier
-	hashes := make([]chunk.Hash, len(heads))
-	for i, head := range heads {
-		hashes[i] = head.Hash
-	}
-	c.mu.Lock()
-	moved := !slices.Equal(c.held, hashes)
-	if c.held = hashes; len(c.queue) == 0 && slices.Equal(heads, cu.host.Heads()) {
-		c.behindSince = time.Time{}
-	} else {
-		c.behindSince = by
-	}
-	c.mu.Unlock()
-	if moved {
-		var b chunk.Batch
-		b.Set(checkpointKey, history.Marshal(hashes))
-		_ = cu.store.Apply(&b) // an older note only retains an older root
-	}
-	cu.host.Holds(hashes)
-}
-
-// ForgetCheckpoint deletes, as part of b, the notes of the roots of which a station holds its share.
-func ForgetCheckpoint(b *chunk.Batch) {
-	b.Delete(checkpointKey)
-	b.Delete(runsMarkKey)
-	b.Delete(logsMarkKey)
-}
-
-// Checkpoint returns the last heads of which this station was found to hold its share.
-func (cu *Custodian) Checkpoint() []chunk.Hash {
-	cu.copier.mu.Lock()
-	defer cu.copier.mu.Unlock()
-	return slices.Clone(cu.copier.held)
-}
-
-// SetShoreLag takes the sequencer's word for how far the whole shore's checkpoint lags.
-func (cu *Custodian) SetShoreLag(lag time.Duration) {
-	cu.copier.mu.Lock()
-	defer cu.copier.mu.Unlock()
-	cu.copier.shoreLag, cu.copier.toldLag = lag, time.Now()
-}
-
-// shoreLagLife is how long that word counts. A sequencer repeats it while the lag lasts.
-const shoreLagLife = 15 * time.Second
-
-// Lag returns the age of the oldest root that this station, or the shore as far as it knows, has yet to copy.
-func (cu *Custodian) Lag() (lag time.Duration) {
-	c := &cu.copier
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if since := time.Since(c.toldLag); c.shoreLag > 0 && since < shoreLagLife {
-		lag = c.shoreLag + since
-	}
-	if !c.behindSince.IsZero() {
-		lag = max(lag, time.Since(c.behindSince))
-	}
-	return lag
 }

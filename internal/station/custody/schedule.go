@@ -152,7 +152,7 @@ func (cu *Custodian) Problem() error {
 // Learned queues a root that is about to join the heads, or to be found superseded. Call it before the heads change.
 func (cu *Custodian) Learned(root history.Root) {
 	cu.inventory.recent.add(append(slices.Clip(cu.host.Heads()), root)...)
-	cu.copier.add(root)
+	cu.copier.add(root, cu.host.Heads())
 	cu.state.enqueue(root.Hash)
 	ancestrySummaries := cu.db.Ancestry().Summaries
 	if was, now := ancestrySummaries.Of(cu.newest().Hash).Own, ancestrySummaries.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
