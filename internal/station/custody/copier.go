@@ -30,12 +30,14 @@ type copier struct {
 	woken    chan struct{}             // of capacity one
 	hurried  atomic.Bool               // a job waits for a segment that is not where it should be
 	largeJob atomic.Pointer[time.Time] // when one last began or ended
+	replayed chan error                // for the request that it has left standing, if any; only CopyLoop uses it
 
 	mu      sync.Mutex
 	running bool
 	queue   []newRoot
 	bases   []history.Root // to copy with the next root
 	done    history.Root   // the last that has left the queue
+	excused time.Time      // see excuse
 
 	// held is the last heads of which a repair pass has found the share complete. They are retained, as a replay may start from them.
 	held        []chunk.Hash
@@ -67,6 +69,9 @@ func (c *copier) add(root history.Root, heads []history.Root) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running {
+		if len(c.queue) == 0 {
+			c.excused = time.Now()
+		}
 		c.queue, c.bases = append(c.queue, newRoot{root, time.Now(), c.bases}), nil
 		signal(c.woken)
 	}
@@ -81,13 +86,14 @@ func (c *copier) last() history.Root {
 	return c.done
 }
 
+// has reports whether a root is in the queue of a copier that is getting on.
 func (c *copier) has(root chunk.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.queue, func(r newRoot) bool { return r.Hash == root })
+	return !c.standsStill() && slices.ContainsFunc(c.queue, func(r newRoot) bool { return r.Hash == root })
 }
 
-// await returns once a root is not in the queue, or giveUp says so.
+// await returns once the copier no longer has a root, or giveUp says so.
 func (c *copier) await(ctx context.Context, x *exchange.Exchange, root chunk.Hash, giveUp func() bool) {
 	for c.has(root) && ctx.Err() == nil && !giveUp() {
 		done, since := func() {}, time.Now().Add(-time.Second)
@@ -108,6 +114,7 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 	c.mu.Lock()
 	c.running, c.done = true, cu.newest()
 	c.mu.Unlock()
+	defer c.awaitReplay()
 	for {
 		select {
 		case <-c.woken:
@@ -127,7 +134,7 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 			continue
 		}
 		c.mu.Lock()
-		c.queue, c.done = c.queue[len(roots):], roots[len(roots)-1].Root
+		c.queue, c.done, c.excused = c.queue[len(roots):], roots[len(roots)-1].Root, time.Now()
 		if len(c.queue) > 0 {
 			signal(c.woken)
 		}
@@ -178,10 +185,12 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	alarmed := func() bool { return cu.copier.hurried.Load() || slices.ContainsFunc(up, lost) }
 	deadline := roots[0].learned.Add(longestGiveWay)
 	if cu.x.Slack() > 0 && countSegments(all) >= leastHeld {
+		cu.copier.excuse(roots[0].learned.Add(longestHold))
 		if deadline = cu.copier.awaitLull(ctx, roots, alarmed).Add(longestGiveWay); alarmed() && time.Now().Before(deadline) {
 			return false
 		}
 	}
+	cu.copier.excuse(deadline)
 	givingWay, interrupt := context.WithCancel(ctx)
 	defer interrupt()
 	go func() {
@@ -208,7 +217,8 @@ func (cu *Custodian) sources(anchor []byte) []member.ID {
 	return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor))
 }
 
-// copyOrReplay gets some shares at once, oldest first, and has what it can't find replayed. It reports false if a replay failed.
+// copyOrReplay gets some shares at once, oldest first, and has what it can't find replayed.
+// It stops at the first replay that fails, is late or brings nothing, and then reports false. The next would fare no better.
 func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 	lacks := func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) }
 	copyFrom := func(first int) {
@@ -220,12 +230,17 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 	for i, sh := range shares {
 		if !slices.ContainsFunc(sh.segments, lacks) {
 			continue
-		}
-		// Their builder may only be slow, and the sequencer has too much to do to find that out for every custodian.
-		if cu.store.Room() != nil || len(cu.Locate(ctx, sh.segments)) > 0 && cu.replay(ctx, sh.Base, sh.Root) != nil {
+		} else if cu.store.Room() != nil {
 			return false
 		}
-		copyFrom(i)
+		// Their builder may only be slow, and the sequencer has too much to do to find that out for every custodian.
+		lost := cu.Locate(ctx, sh.segments)
+		if len(lost) > 0 && !cu.replayForCopier(ctx, sh.Base, sh.Root) {
+			return false
+		}
+		if copyFrom(i); len(lost) > 0 && len(cu.Locate(ctx, lost)) == len(lost) {
+			return false
+		}
 	}
 	return true
 }

@@ -78,7 +78,8 @@ func withLostHead(t *testing.T) (_ *Custodian, head history.Root) {
 		history.Names{Store: store}.AddRoot(&b, root.Hash)
 	}
 	check(store.Apply(&b))
-	cu := &Custodian{x: exchange.New(self, rosters, node, store, log), db: db, store: store, log: log, self: self.ID(), metrics: newMetrics()}
+	cu := &Custodian{x: exchange.New(self, rosters, node, store, log), db: db, store: store, reader: db.Merger().Reader,
+		log: log, self: self.ID(), metrics: newMetrics()}
 	cu.copier.held, cu.state.seen = []chunk.Hash{checkpoint.Hash}, new(hashSet)
 	return cu, head
 }
@@ -124,7 +125,7 @@ func TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails(t *testing.T) {
 func TestAPassDoesNotWaitForTheCopierWhileARepairQueues(t *testing.T) {
 	cu, _ := withLostHead(t)
 	empty := cu.db.Empty()
-	cu.copier.queue = []newRoot{{Root: empty}} // and no copier runs
+	cu.copier.queue, cu.copier.excused = []newRoot{{Root: empty}}, time.Now().Add(time.Hour) // and no copier runs
 	cu.state.repairs.Add(1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

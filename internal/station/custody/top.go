@@ -17,15 +17,13 @@ import (
 
 // withTop calls read, which reads from the store what a root's top tree adds to an older one's. If that fails, it gets
 // the nodes that the store lacks, and calls read again. A repair pass reports a tree that can't be read even then.
-// It has lost nodes made again if mayReplay is set, and returns that unless the replay fails.
+// It has lost nodes made again if mayReplay is set, and returns that unless the replay brings nothing.
 func (cu *Custodian) withTop(ctx context.Context, older, root history.Root, mayReplay bool, read func() error) bool {
 	if cu.x.AwaitTops(ctx); read() == nil {
 		return mayReplay
 	}
 	if cu.TopLost(ctx, older, root) && mayReplay {
-		if mayReplay = cu.replay(ctx, older, root) == nil; mayReplay {
-			_ = cu.fetchTop(ctx, cu.reader, older, root)
-		}
+		mayReplay = cu.replayForCopier(ctx, older, root) && cu.fetchTop(ctx, cu.reader, older, root) == nil
 	}
 	_ = read()
 	return mayReplay

@@ -266,8 +266,9 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 		if r.orphanBytes > maxOrphanBytes {
 			err = r.adoptOrphans(asking)
 		}
-		if err == nil && len(r.orphans) == 0 {
+		if err == nil && len(r.orphans) == 0 && stored < len(whole) {
 			stored = len(whole)
+			cu.copier.excuse(time.Now())
 		}
 		return err
 	})

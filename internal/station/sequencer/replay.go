@@ -26,6 +26,10 @@ import (
 // replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
 
+// longestHeldBack is how long a replay waits for epochs that get nowhere. It is less than they wait for an old segment,
+// which may be one that only the replay can make.
+const longestHeldBack = 8 * time.Second
+
 type replay struct {
 	epoch.Replay
 	askers []asker    // oldest first
@@ -74,8 +78,16 @@ func (s *Sequencer) yields(r *replay) bool {
 
 // holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
 // A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
+// No wait is long unless the replay is large and the epoch moves: the epoch may stay until the askers have their copies.
 func (s *Sequencer) holdsBack(r *replay) bool {
-	return slices.ContainsFunc(s.repairing, func(f *flight) bool { return r.large || f.adopted == nil }) || r.large && !s.hasTurn(r)
+	limit := longestHeldBack + member.Slack(s.Size())
+	mayHelp := func(f *flight) bool {
+		if r.large {
+			return s.now-max(r.asked, f.moved) < limit
+		}
+		return f.adopted == nil && s.now-r.asked < limit
+	}
+	return slices.ContainsFunc(s.repairing, mayHelp) || r.large && !s.hasTurn(r)
 }
 
 // hasTurn reports whether no large replay is running, or is waiting ahead of this one. Without that order, those that
