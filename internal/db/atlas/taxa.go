@@ -55,7 +55,7 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 	if err != nil {
 		return nil, err
 	}
-	within, err := taxa.Within(names.Sorted(), m.TaxonKeys(), lookup)
+	within, _, err := taxa.Within(names.Sorted(), m.TaxonKeys(), lookup)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnclassified, err)
 	}
@@ -159,8 +159,8 @@ func (db *DB) mayBeSynonyms(ctx context.Context, root history.Root, names []stri
 	}
 	return slices.ContainsFunc(names, func(name string) bool {
 		key := []string{index.TaxonKey(name)}
-		ledBack, err := taxa.Within(key, key, db.taxaOf(ctx, root)) // a synonym lies under the name that lists it
-		return err != nil || len(ledBack) > 0
+		ledBack, inPart, err := taxa.Within(key, key, db.taxaOf(ctx, root)) // a synonym lies under the name that lists it
+		return err != nil || inPart || len(ledBack) > 0
 	})
 }
 
@@ -200,7 +200,7 @@ func (db *DB) addedTaxa(ctx context.Context, root history.Root, oldTop chunk.Has
 		return sought, err
 	}
 	sought.Keys = slices.Clone(firstTaxon.Keys)
-	_, err = taxa.Within(names.Sorted(), nil, func(keys prolly.Keys, f func(int, record.State)) error {
+	_, _, err = taxa.Within(names.Sorted(), nil, func(keys prolly.Keys, f func(int, record.State)) error {
 		sought.Keys = append(sought.Keys, keys...)
 		return db.taxaOf(ctx, root)(keys, f)
 	})

@@ -65,27 +65,31 @@ func (r attempt) sift(ctx context.Context, segment prolly.Subtree) (a Answer, er
 
 func isOfNames(f index.Facet) bool { return f.Name == index.NamesFacet }
 
-// classify returns, in order, names that lie in the filter's taxa: at least those on which a segment's answer depends.
+// classify returns names and lineages that lie in the filter's taxa: at least those on which a segment's answer depends.
 func (r attempt) classify(ctx context.Context, segment prolly.Subtree) ([]string, error) {
-	var names []string
+	lookup := func(keys prolly.Keys, f func(int, record.State)) error { return r.lookUp(ctx, keys, f) }
 	if s, known := r.summary(segment, index.NamesFacet); known && !s.Various {
+		var names []string
 		for _, name := range s.Values {
 			names = append(names, string(name))
 		}
-	} else {
-		met, facets := taxa.Names{}, r.matcher.Facets()
-		facets[slices.IndexFunc(facets, isOfNames)].MayHold = func([]byte) bool { return true }
-		err := r.scan(ctx, segment, facets, func(_ *prolly.Subtree, id []byte, s record.State) error {
-			if r.matcher.AwaitsClassification(id, s) {
-				met.Add(s)
-			}
-			return nil
-		})
-		if names = met.Sorted(); err != nil {
-			return nil, err
+		if within, homonyms, err := taxa.Within(names, r.matcher.TaxonKeys(), lookup); !homonyms { // which only their records can place
+			return within, err
 		}
 	}
-	return taxa.Within(names, r.matcher.TaxonKeys(), func(keys prolly.Keys, f func(int, record.State)) error { return r.lookUp(ctx, keys, f) })
+	met, facets := taxa.Names{}, r.matcher.Facets()
+	facets[slices.IndexFunc(facets, isOfNames)].MayHold = func([]byte) bool { return true }
+	err := r.scan(ctx, segment, facets, func(_ *prolly.Subtree, id []byte, s record.State) error {
+		if r.matcher.AwaitsClassification(id, s) {
+			met.Add(s)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	within, _, err := taxa.Within(met.Sorted(), r.matcher.TaxonKeys(), lookup)
+	return within, err
 }
 
 func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {

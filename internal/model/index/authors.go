@@ -36,11 +36,16 @@ func (t taxon) sureWords() int {
 	return len(t)
 }
 
+// mayEndInAuthor reports whether all the words from the i-th on can be an authorship, whatever their case.
+func (t taxon) mayEndInAuthor(i int) bool {
+	return all(t[i:], func(word string) bool { return authorLike.MatchString(word) || yearWord.MatchString(bare(word)) })
+}
+
 // Readings returns some taxa, and then each shorter one that SettleTaxa could make of them.
 func Readings(names []string) []string {
 	readings := slices.Clip(names)
 	for _, name := range names {
-		t, _ := parseTaxon(name) // Compile refuses an empty one
+		t, _ := readTaxon(name) // Compile refuses an empty one
 		sure := t.sureWords()
 		for n := sure; n < len(t) && n <= max(sure, maxKeyWords); n++ { // longer ones have the same key
 			readings = append(readings, strings.Join(t[:n], " "))
@@ -75,8 +80,10 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 		return err
 	}
 	for _, d := range doubts {
-		if t := *d.taxon; d.authorAt > 0 {
+		if t := *d.taxon; d.authorAt > 0 && t.mayEndInAuthor(d.authorAt) {
 			*d.taxon = t[:d.authorAt]
+		} else if len(t.presumed()) < len(t) {
+			*d.taxon = t.presumed()
 		} else if d.matters && slices.ContainsFunc(t[d.sure:], surname.MatchString) {
 			name := strings.Join(t, " ")
 			lower := []rune(strings.ToLower(name))
@@ -121,7 +128,7 @@ func (d *doubt) see(s record.State) {
 		switch n := len(name); {
 		case whole && taxon(nameWords(string(text))[:len(t)]).sureWords() == len(t): // as in "Raja clavata, 1758"
 			d.isName = true
-		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || beginsWithAuthor(nameWords(string(text))[n:])):
+		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || !t.mayEndInAuthor(len(t)-1) || beginsWithAuthor(nameWords(string(text))[n:])):
 			d.isName = true
 		case n >= d.sure && n < len(t) && t[:n+1].begins(text) && isCapitalised(nameWords(string(text))[n]):
 			d.authorAt = max(d.authorAt, n)

@@ -36,6 +36,21 @@ func TaxonKey(name string) string {
 	return t.key()
 }
 
+// HigherKey is TaxonKey for a genus or a higher taxon, which has no epithet.
+func HigherKey(name string) string {
+	t, _ := parseTaxon(name)
+	if len(t) > 1 && isCapitalised(t[0]) && t[0] != "Candidatus" && all(t[1:], isCapitalised) && t.mayEndInAuthor(1) {
+		t = t[:1]
+	}
+	return t.key()
+}
+
+// HasEpithet reports whether a name is plainly that of a species, or of something lower.
+func HasEpithet(name string) bool {
+	t, _ := parseTaxon(name)
+	return len(t) > 1 && isEpithet(t[1], true)
+}
+
 // NameKeys returns the keys of all the taxa that a record's name begins with, the longest first.
 func NameKeys(name string) (keys []string) {
 	for key := taxon(nameWords(name)).key(); key != ""; key = key[:max(strings.LastIndexByte(key, ' '), 0)] {
@@ -53,6 +68,46 @@ func EachName(s record.State, f func(name []byte)) {
 	})
 }
 
+// A homonym can't be placed by itself. So a record that has one is placed by its lineage: all its names in one string,
+// the lowest first, each after a tab. No name of EachName starts with one.
+const lineageMark = "\t"
+
+// AppendLineage appends a record's lineage.
+func AppendLineage(dst []byte, s record.State) []byte {
+	var names [7][]byte
+	eachValue(s, taxonFields, func(field record.Name, value record.Text) {
+		if value.Quoted {
+			rank := slices.IndexFunc(taxonRanks, func(rank record.Name) bool { return bytes.Equal(rank, field) })
+			names[rank] = bytes.TrimSpace(value.Unescaped(nil))
+		}
+	})
+	for _, name := range names {
+		if bytes.Contains(name, []byte(lineageMark)) {
+			name = bytes.ReplaceAll(name, []byte(lineageMark), []byte(" "))
+		}
+		dst = append(append(dst, lineageMark...), name...)
+	}
+	return dst
+}
+
+// IsLineage tells a lineage from a name.
+func IsLineage(text string) bool { return strings.HasPrefix(text, lineageMark) }
+
+// A Ranked is one name of a lineage, with the field that has it.
+type Ranked struct{ Field, Name string }
+
+// ParseLineage returns the names of a lineage, or nil for a plain name.
+func ParseLineage(text string) (ranked []Ranked) {
+	if text, ok := strings.CutPrefix(text, lineageMark); ok {
+		for rank, name := range strings.SplitN(text, lineageMark, len(taxonRanks)) {
+			if name != "" {
+				ranked = append(ranked, Ranked{taxonRanks[rank].String(), name})
+			}
+		}
+	}
+	return ranked
+}
+
 // TaxonKeys returns the keys of the filter's taxa.
 func (m *Matcher) TaxonKeys() (keys []string) {
 	for _, t := range m.taxa {
@@ -66,13 +121,18 @@ func (m *Matcher) AwaitsClassification(id []byte, s record.State) bool {
 	return m.matchAnyTaxon(id, s) && !m.matchTaxa(s)
 }
 
-// Including returns a matcher that also takes the records with some names, as EachName gives them, to be in its taxa.
+// Including returns a matcher that also takes the records with some names, as EachName gives them, or lineages, to be in its taxa.
 func (m *Matcher) Including(names []string) *Matcher {
 	with := *m
 	with.classified = make(map[string]bool, len(names))
 	maps.Copy(with.classified, m.classified)
+	with.inLineages = map[string]bool{}
+	maps.Copy(with.inLineages, m.inLineages)
 	for _, name := range names {
 		with.classified[name] = true
+		if ranked := ParseLineage(name); ranked != nil {
+			with.inLineages[ranked[0].Name] = true
+		}
 	}
 	return &with
 }

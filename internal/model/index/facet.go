@@ -47,7 +47,7 @@ func (m *Matcher) Facets() (facets []Facet) {
 		facets = append(facets, m.depthFacet())
 	}
 	if len(m.taxa) > 0 {
-		facets = append(facets, Facet{Name: NamesFacet, Fields: taxonFields, Values: EachName, MayHold: m.isInTaxa})
+		facets = append(facets, Facet{Name: NamesFacet, Fields: taxonFields, Values: EachName, MayHold: m.mayBeInTaxa})
 	}
 	return facets
 }

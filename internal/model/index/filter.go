@@ -68,7 +68,7 @@ func Compile(f Filter) (*Matcher, error) {
 		m.conditions = append(m.conditions, c)
 	}
 	for _, name := range f.Taxon {
-		t, err := parseTaxon(name)
+		t, err := readTaxon(name)
 		if err != nil {
 			return nil, err
 		}

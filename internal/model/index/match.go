@@ -20,7 +20,8 @@ type Matcher struct {
 	memberships        []membership
 	taxa               []taxon
 	taxaByWord         map[string][]int // their places, if they are many
-	classified         map[string]bool  // the names that a classification puts in those taxa
+	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
+	inLineages         map[string]bool  // the lowest name of each of those lineages
 
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }

@@ -20,7 +20,7 @@ func wantTaxonInAnyCase(t *testing.T, name, want string) {
 
 func TestAuthorshipIsLeftOutInAnyCase(t *testing.T) {
 	for name, want := range map[string]string{
-		"Solea solea Linnaeus": "solea solea", "Solea Quensel 1806": "solea", "Gadus Linnaeus": "gadus", "Gadus L.": "gadus",
+		"Solea solea Linnaeus": "solea solea", "Solea Quensel, 1806": "solea", "Gadus Linnaeus": "gadus", "Gadus L.": "gadus",
 		"Gadus Quoy & Gaimard": "gadus", "Gadus Quoy et Gaimard": "gadus", "Gadus morhua callarias": "gadus morhua callarias",
 		"Solea solea Quensel 1806": "solea solea", "Gadus Morhua": "gadus morhua", "Gadus morhua (Quensel)": "gadus morhua",
 	} {
@@ -46,7 +46,7 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 	for range 2 {
 		slices.Reverse(names)
 		for taxon, want := range map[string]int{
-			"Solea Quensel": 5, "Solea Senegalensis": 2, "Solea senegalensis Kaup": 2, "Gadus Morhua": 2, "Gadus Ogac": 1,
+			"Solea Quensel": 5, "Solea Quensel 1806": 5, "Solea Senegalensis": 2, "Solea senegalensis Kaup": 2, "Gadus Morhua": 2, "Gadus Ogac": 1,
 			"Abra Alba": 1, "Lophius Artedi": 0, // either reading gives the same
 			"Gadus Artedi": refused, "Molva Lesueur": refused, "Solea solea Artedi": 2, "Solea Solea Artedi": 2, "Raja Clavata": 1,
 		} {

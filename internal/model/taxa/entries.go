@@ -102,6 +102,9 @@ func (l *listing) names() iter.Seq[[]int32] {
 
 func (l *listing) usage(i int32) usage {
 	u := usage{ID: l.idIfHomonym(i), Also: l.also[i]}
+	if l.isHomonym[i] {
+		u.Rank = fieldRanks[l.rows[i].rank]
+	}
 	if up := l.rows[i].up(); up != none {
 		u.Up, u.UpID = l.rows[up].key, l.idIfHomonym(up)
 	}

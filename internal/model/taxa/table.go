@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -41,6 +43,7 @@ type row struct {
 	parent, accepted int32
 	// encloses marks a synonym whose accepted name lies under it, as when a species is accepted as its own subspecies.
 	encloses bool
+	rank     uint8 // its place in fieldRanks
 }
 
 // up returns the row that this one lies in.
@@ -87,7 +90,8 @@ func (t *Table) add(line string) error {
 		return errors.New("it is no JSON object in UTF-8")
 	}
 	text := func(term string) string { return strings.TrimSpace(gjson.Get(line, term).String()) }
-	id, key := text("taxonID"), keyOf(text("scientificName"), text("scientificNameAuthorship"), text("taxonRank"))
+	rank, _, _ := strings.Cut(strings.ToLower(text("taxonRank")), " ") // WoRMS has "Phylum (Division)"
+	id, key := text("taxonID"), keyOf(text("scientificName"), text("scientificNameAuthorship"), rank)
 	switch {
 	case id == "" || key == "":
 		return errors.New("it needs both a taxonID and a scientificName")
@@ -103,6 +107,7 @@ func (t *Table) add(line string) error {
 		return op.BadInput("an earlier taxon has the taxonID %q too; give each its own", id)
 	}
 	r.key, r.parent, r.accepted = strings.Clone(key), parent, accepted
+	r.rank = uint8(max(slices.Index(fieldRanks, rank), 0))
 	t.taxa++
 	if t.textBytes += len(key); len(t.rows) > maxTaxa || t.textBytes > maxTextBytes {
 		return op.BadInput("a classification may have %d taxa, with %d MiB of ids and names; leave out groups that you don't need",
@@ -111,15 +116,23 @@ func (t *Table) add(line string) error {
 	return nil
 }
 
+var (
+	// fieldRanks has, after the unknown one, the ranks for which a record has a field.
+	fieldRanks = []string{"", "genus", "family", "order", "class", "phylum", "kingdom"}
+	higherRank = regexp.MustCompile(`(^genus|tribe|family|order|class|phylum|division|kingdom)$`)
+)
+
 // keyOf returns the key of a row's name. A subgenus keeps its brackets, or it would pass for its genus.
 func keyOf(name, authorship, rank string) string {
 	if authorship != "" {
 		name = strings.TrimSuffix(name, " "+authorship)
 	}
-	if strings.EqualFold(rank, "subgenus") {
+	if rank == "subgenus" {
 		if words := strings.Fields(name); len(words) > 1 && words[1][0] == '(' {
 			return strings.ToLower(words[0] + " " + words[1])
 		}
+	} else if higherRank.MatchString(rank) {
+		return index.HigherKey(name)
 	}
 	return index.TaxonKey(name)
 }

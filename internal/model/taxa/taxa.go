@@ -21,7 +21,8 @@ var usagesField = record.NameOf("usages")
 
 // A usage is one row of the table. A name has several if it is a homonym.
 type usage struct {
-	ID string `json:"id,omitempty"` // its taxonID, if the name has several usages
+	ID   string `json:"id,omitempty"`   // its taxonID, if the name has several usages
+	Rank string `json:"rank,omitempty"` // likewise, if records have a field of that name
 	// Up is the key of its accepted name if it is a synonym, and else that of its parent. UpID is that usage's ID.
 	Up   string `json:"up,omitempty"`
 	UpID string `json:"upID,omitempty"`
@@ -39,15 +40,33 @@ const namesAtOnce = 16 << 10
 
 // Within returns those of some records' names that lie in one of the taxa with the given keys. A name that the
 // classification lacks lies where its species or genus does. It reads the same entries whatever the taxa are.
-func Within(names, taxa []string, lookup Lookup) (within []string, err error) {
+//
+// A homonym that lies there in only some of its meanings is not returned. In its place come those of the given lineages
+// in which it has such a meaning. Within reports whether it has met one.
+func Within(names, taxa []string, lookup Lookup) (within []string, homonyms bool, err error) {
+	inPart := map[string]bool{}
 	err = ascend(names, taxa, lookup, func(a *ascent, batch []string, starts [][]string) {
 		for i, name := range batch {
-			if a.isWithin(starts[i]) {
+			usages, inside := a.entries[a.listedAs(starts[i])], 0
+			for j := range usages {
+				if a.leadsToTaxon(&usages[j]) {
+					inside++
+				}
+			}
+			if inside > 0 && inside < len(usages) {
+				inPart[name] = true
+			} else if inside > 0 {
 				within = append(within, name)
 			}
 		}
 	})
-	return within, err
+	if err != nil || len(inPart) == 0 {
+		return within, false, err
+	}
+	lineages, err := withinByLineage(slices.DeleteFunc(slices.Clone(names), func(text string) bool {
+		return !slices.ContainsFunc(index.ParseLineage(text), func(n index.Ranked) bool { return inPart[n.Name] })
+	}), taxa, lookup)
+	return append(lineages, within...), true, err
 }
 
 // Lacks reports whether the classification has no entry for one of some keys.
@@ -86,7 +105,7 @@ func ascend(names, taxa []string, lookup Lookup, f func(a *ascent, batch []strin
 	for _, key := range taxa {
 		sought[key] = true
 	}
-	for batch := range slices.Chunk(names, namesAtOnce) {
+	for batch := range slices.Chunk(slices.DeleteFunc(slices.Clone(names), index.IsLineage), namesAtOnce) {
 		a := &ascent{taxa: sought, entries: map[string][]usage{}, verdicts: map[*usage]bool{}}
 		starts := make([][]string, len(batch))
 		for i, name := range batch {
@@ -135,20 +154,12 @@ func (a *ascent) load(names []string, lookup Lookup) error {
 	return nil
 }
 
-// isWithin goes by the first of some keys that has an entry.
-func (a *ascent) isWithin(keys []string) bool {
-	for _, key := range keys {
-		usages := a.entries[key]
-		for i := range usages {
-			if a.leadsToTaxon(&usages[i]) {
-				return true
-			}
-		}
-		if len(usages) > 0 {
-			break
-		}
+// listedAs returns the first of a name's keys that has an entry, if any has.
+func (a *ascent) listedAs(keys []string) string {
+	if i := slices.IndexFunc(keys, func(key string) bool { return len(a.entries[key]) > 0 }); i >= 0 {
+		return keys[i]
 	}
-	return false
+	return ""
 }
 
 func (a *ascent) leadsToTaxon(u *usage) (found bool) {
@@ -186,16 +197,19 @@ func (a *ascent) above(u *usage) *usage {
 	return &usages[max(slices.IndexFunc(usages, func(up usage) bool { return up.ID == u.UpID }), 0)]
 }
 
-// Names is a set of the names that records have.
+// Names is a set of the names and lineages that records have.
 type Names map[string]struct{}
 
 // Add adds those of one record.
 func (n Names) Add(s record.State) {
-	index.EachName(s, func(name []byte) {
-		if _, known := n[string(name)]; !known {
-			n[string(name)] = struct{}{}
-		}
-	})
+	index.EachName(s, n.add)
+	n.add(index.AppendLineage(make([]byte, 0, 256), s))
+}
+
+func (n Names) add(name []byte) {
+	if _, known := n[string(name)]; !known {
+		n[string(name)] = struct{}{}
+	}
 }
 
 // Sorted lists the names, so that those of a batch lie together in the tree.

@@ -47,6 +47,25 @@ func TestReadRefuses(t *testing.T) {
 	}
 }
 
+func lookupIn(t *testing.T, table *Table) Lookup {
+	states := map[string]record.State{}
+	err := table.Entries(func(e record.Edit) (err error) {
+		states[string(e.ID)], err = record.Apply(nil, nil, e, record.Commit{}, func(record.Dot) bool { return true })
+		return errors.Join(err, e.Validate())
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return func(keys prolly.Keys, f func(int, record.State)) error {
+		for i, key := range keys {
+			if s := states[string(index.ID(key))]; s != nil {
+				f(i, s)
+			}
+		}
+		return nil
+	}
+}
+
 func TestWithin(t *testing.T) {
 	table, err := tableOf(t,
 		"5|4|5|Gadus morhua Linnaeus, 1758", "4|3||Gadus", "3|1||Gadidae", "1|||Animalia", // children may come first
@@ -60,22 +79,7 @@ func TestWithin(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	states := map[string]record.State{}
-	err = table.Entries(func(e record.Edit) (err error) {
-		states[string(e.ID)], err = record.Apply(nil, nil, e, record.Commit{}, func(record.Dot) bool { return true })
-		return errors.Join(err, e.Validate())
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	lookup := func(keys prolly.Keys, f func(int, record.State)) error {
-		for i, key := range keys {
-			if s := states[string(index.ID(key))]; s != nil {
-				f(i, s)
-			}
-		}
-		return nil
-	}
+	lookup := lookupIn(t, table)
 	names := []string{"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris", "Gadus molva", "Morus alba", "Morus bassanus", "Lota lota lota", "Aus", "", "Ficus"}
 	for taxon, want := range map[string][]string{
 		"gadidae":         {"GADUS MORHUA L.", "Gadus", "Gadus sp.", "Morhua vulgaris"},
@@ -84,8 +88,19 @@ func TestWithin(t *testing.T) {
 		"gadus callarias": {"GADUS MORHUA L.", "Morhua vulgaris"},
 		"gad":             nil,
 	} {
-		if got, err := Within(names, []string{taxon}, lookup); err != nil || !slices.Equal(got, want) {
+		if got, _, err := Within(names, []string{taxon}, lookup); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%s has %q, %v; want %q", taxon, got, err, want)
 		}
+	}
+}
+
+func TestWithin_author_of_a_genus(t *testing.T) {
+	table, err := tableOf(t, "1|||Oweniidae|Family", "2|1||Owenia Delle Chiaje, 1844|Genus", "3|1||Halophila Thouars|genus", "4|1||Candidatus Aus|genus")
+	if err != nil {
+		t.Fatal(err)
+	}
+	names := []string{"Owenia borealis", "Halophila ovalis", "Candidatus Bus"}
+	if got, _, err := Within(names, []string{"oweniidae"}, lookupIn(t, table)); err != nil || !slices.Equal(got, names[:2]) {
+		t.Errorf("the family has %q, %v", got, err)
 	}
 }
