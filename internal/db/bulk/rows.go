@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"reflect"
 	"slices"
@@ -31,15 +32,15 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, untyped bool,
 			return err
 		}
 		defer snapshot.Close()
-		it := in.Rows().Read(nil, nil)
-		defer it.Close()
-		groups := settle.NewGroups(it)
 		return atlas.EachKeys(in.Rows(), func(keys prolly.Keys) error {
-			states, err := snapshot.States(ctx, keys)
+			states, err := snapshot.States(ctx, keys) // the only step that can have the batch tried again
+			it := in.Rows().Read(keys[0], nil)
+			defer it.Close()
+			groups := settle.NewGroups(it)
 			exported := map[string]patches{} // by their rows' source
 			for i := 0; i < len(states) && err == nil; i++ {
-				if _, more := groups.Peek(); !more {
-					return it.Err()
+				if key, _ := groups.Peek(); !bytes.Equal(key, keys[i]) {
+					return cmp.Or(it.Err(), fmt.Errorf("the sorted rows lack record %q", index.ID(keys[i])))
 				}
 				_, same := groups.Take()
 				source := takeSource(same)

@@ -46,36 +46,46 @@ type patches struct {
 
 // checkAgainst refuses patches that bring back a value of their source.
 func (p patches) checkAgainst(ctx context.Context, db *atlas.DB, source string, head chunk.Hash) error {
-	states, err := statesAt(ctx, db, source, p.keys)
+	var undoes error
+	err := eachStateAt(ctx, db, source, p.keys, func(i int, state record.State) {
+		for it := record.Iterate(p.fields[i]); undoes == nil && it.Next(); {
+			if sameValue(it.Value, state.Lookup(it.Name), true) {
+				undoes = op.BadInput("%q of record %q has been edited since the file was exported, and the file would undo that, so nothing "+
+					"was changed; give --root %.12s to write only what was changed in the file, or --root %.12s to write all its values",
+					it.Name.String(), index.ID(p.keys[i]), source, head.String())
+			}
+		}
+	})
 	if errors.Is(err, op.ErrBadInput) { // it is an export of another atlas
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("the file was exported at root %.12s, which must be read to spare later edits, unless you give --root %.12s "+
 			"to write all its values: %w", source, head.String(), err)
 	}
-	for i, state := range states {
-		for it := record.Iterate(p.fields[i]); it.Next(); {
-			if sameValue(it.Value, state.Lookup(it.Name), true) {
-				return op.BadInput("%q of record %q has been edited since the file was exported, and the file would undo that, so nothing "+
-					"was changed; give --root %.12s to write only what was changed in the file, or --root %.12s to write all its values",
-					it.Name.String(), index.ID(p.keys[i]), source, head.String())
-			}
-		}
-	}
-	return nil
+	return undoes
 }
 
-func statesAt(ctx context.Context, db *atlas.DB, name string, keys prolly.Keys) ([]record.State, error) {
+// eachStateAt passes f the state of each keys[i] at a root. It reads in pieces of its own, as its caller has emitted
+// edits by now, and must not be tried again.
+func eachStateAt(ctx context.Context, db *atlas.DB, name string, keys prolly.Keys, f func(i int, state record.State)) error {
 	ctx = fetch.AsBestEffort(ctx, nil)
 	root, release, err := db.ResolveToRead(ctx, name)
 	defer release()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	snapshot, err := db.Snapshot(ctx, root.Version, atlas.SnapshotOptions{})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer snapshot.Close()
-	return snapshot.States(ctx, keys)
+	done := 0
+	return atlas.InPieces(keys, func(keys prolly.Keys) error {
+		states, err := snapshot.States(ctx, keys)
+		for _, state := range states {
+			f(done, state)
+			done++
+		}
+		return err
+	})
 }
