@@ -13,8 +13,8 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/spelling"
 )
 
 // A Format is a way to write an answer.

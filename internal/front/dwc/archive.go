@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // meta is an archive's meta.xml: https://dwc.tdwg.org/text/.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // An import keeps only the last part of each term's address. An extensionType gives the rest back, for the extensions

@@ -10,8 +10,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater"
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/spelling"
 )
 
 // A Flaw is a value that can't be right. It is stored all the same, as only its writer can correct it.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // checkAnyInput holds that any input is refused as bad, or gives records that

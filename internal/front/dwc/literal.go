@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // This file is frozen, as are column.add and all that a table does to make a row's fields.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // An object is a JSON object whose values stay JSON text, so that no number is

@@ -9,7 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // A parquetTable is a Parquet or GeoParquet file. Nested columns become nested JSON.

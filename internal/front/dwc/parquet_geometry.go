@@ -16,8 +16,8 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/datum"
+	"tidewater/internal/model/spelling"
 )
 
 // A geometry is the column that places a Parquet file's rows.

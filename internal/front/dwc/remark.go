@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // remarks picks out the lines among a table's rows that are no data: comments, a row of units, totals and footers.

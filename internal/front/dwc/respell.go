@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // Spelling says how a table's numbers, dates and positions are written, where the table itself leaves that in doubt.

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 const dayOrMonth = spelling.DayFirst | spelling.MonthFirst

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 const bothMarks = spelling.Point | spelling.Comma

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // positions is what a respeller remembers of coordinates.

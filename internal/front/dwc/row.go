@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // A table is a file of rows, in any format.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.

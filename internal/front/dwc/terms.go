@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync"
 
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 const (

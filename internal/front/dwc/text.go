@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // textAhead is how much of a text is searched for its headings.

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 const (

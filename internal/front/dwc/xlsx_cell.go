@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode/utf16"
 
-	"tidewater/internal/front/spelling"
+	"tidewater/internal/model/spelling"
 )
 
 // richText is a string that may be in pieces, each with a font of its own.
