@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/folderlock"
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -49,11 +50,11 @@ func createAlone(dir string, segmentBits int) (*member.Identity, error) {
 	for info, err := os.Lstat(path); err == nil && (info.Size() > 0 || !info.Mode().IsRegular()); info, err = os.Lstat(path) {
 		path += "~" // that file is someone else's, and to lock it would empty it
 	}
-	lock, err := vfs.Default.Lock(path)
-	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
-		return nil, err
-	} else if err != nil {
+	lock, err := folderlock.Take(vfs.Default, dir, filepath.Base(path))
+	if errors.Is(err, folderlock.ErrHeld) {
 		return nil, op.BadInput("another command is setting up %s, and nothing was changed: use another folder", dir)
+	} else if err != nil {
+		return nil, err
 	}
 	defer os.Remove(path) // one that is left over stops nobody
 	defer lock.Close()

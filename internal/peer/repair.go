@@ -10,12 +10,19 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
+// filesInterval is how often a serving peer looks whether its packs are still in the folder.
+const filesInterval = 5 * time.Second
+
 // repairLoop watches for damage, which any read may find, and has it repaired.
 func (p *Peer) repairLoop() {
 	var seen chunk.Stats
-	var tried time.Time
+	var tried, looked time.Time
 	lacking := true // it may have stopped between finding damage and repairing it
 	for op.Sleep(p.Ctx, upkeepInterval) == nil {
+		if time.Since(looked) >= filesInterval {
+			looked = time.Now()
+			p.trouble("looking for the store's files", p.Store.CheckFiles())
+		}
 		now, s := p.Store.Stats(), p.WorkingStation()
 		damaged := now.Damaged > seen.Damaged || now.MetaLost > seen.MetaLost
 		if s != nil && now.MetaLost > seen.MetaLost {

@@ -146,6 +146,10 @@ func (a *appender) flush() (err error) {
 			a.file = nil
 			return writeError(a.pack.path, err)
 		}
+		if err := a.pack.checkName(); err != nil { // or that has made a new file
+			a.closeFile()
+			return writeError(a.pack.path, err)
+		}
 	}
 	if len(a.buf) == 0 {
 		return nil
@@ -220,7 +224,10 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	if err == nil && (a.synced == 0 || a.unindexed.Load()) {
 		err = syncNames(a.packs.disk, a.packs.dir, a.pack.id == 1 && a.synced == 0)
 	}
-	if a.suspect = err != nil; err != nil {
+	if a.suspect = err != nil; err == nil {
+		err = a.pack.checkName()
+	}
+	if err != nil {
 		return writeError(a.pack.path, err)
 	}
 	a.durable, a.synced, a.holes, a.unerased = added, size, 0, nil
@@ -268,6 +275,11 @@ func (a *appender) roll(full *pack) error {
 	// The salt is drawn from a generator that the operating system seeds.
 	p := a.packs.describe(a.end().pack+1, rand.Uint32())
 	file, err := a.packs.disk.Create(p.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if err = p.open(); err != nil {
+			_ = file.Close() // it is empty
+		}
+	}
 	if err != nil {
 		_ = a.packs.disk.Remove(p.path) // if it exists after all, its id must be free for the next try
 		return writeError(p.path, err)

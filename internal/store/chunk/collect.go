@@ -68,6 +68,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	defer s.setPinned(nil)
 	misread := false
 	for _, step := range []func(context.Context) error{
+		func(context.Context) error { return s.CheckFiles() },
 		func(context.Context) error { return s.findHidden() },
 		c.list,
 		func(context.Context) error {

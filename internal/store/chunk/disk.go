@@ -8,15 +8,16 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/folderlock"
 )
 
 var (
 	// ErrLocked is returned by Open if the folder is open elsewhere.
-	ErrLocked = errors.New("the folder is in use by another process")
+	ErrLocked = folderlock.ErrHeld
 	// ErrDiskFull is returned by writes. Nothing is lost, and they work again once there is room.
 	ErrDiskFull = errors.New("the disk is full")
 	// ErrClosed is returned by a Store or Journal after Close.
@@ -129,21 +130,10 @@ func syncNames(disk vfs.FS, dir string, ancestors bool) error {
 	return err
 }
 
-// locking keeps the two ways to lock apart, as closing a file ends any lock that vfs.FS.Lock has on it in this process.
-var locking sync.Mutex
-
-func lockDir(disk vfs.FS, dir string) (io.Closer, error) {
-	locking.Lock()
-	defer locking.Unlock()
-	path := disk.PathJoin(dir, "LOCK")
-	lock, err := disk.Lock(path)
-	if IsNoSpace(err) { // that empties the file, for which a full btrfs has no room
-		lock, err = lockAsItIs(disk, path, err)
-	}
-	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
-		return nil, writeError(path, err)
-	} else if err != nil {
+func lockDir(disk vfs.FS, dir string) (*folderlock.Lock, error) {
+	lock, err := folderlock.Take(disk, dir, "LOCK")
+	if errors.Is(err, ErrLocked) {
 		return nil, fmt.Errorf("%w: %s; wait for it to finish, or stop it", ErrLocked, dir)
 	}
-	return lock, nil
+	return lock, writeError(disk.PathJoin(dir, "LOCK"), err)
 }

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -172,6 +173,9 @@ func (j *Journal) Append(entry []byte) error {
 	if err == nil {
 		err = j.file.SyncData()
 	}
+	if err == nil {
+		err = checkName(j.store.disk, j.file, j.path)
+	}
 	if err != nil {
 		if n > 0 { // even a full disk lets it be overwritten
 			_, eraseErr := j.file.WriteAt(make([]byte, n), j.size)
@@ -219,7 +223,9 @@ func (j *Journal) ready() error {
 	if j.closed {
 		return ErrClosed
 	} else if j.file != nil {
-		return nil
+		if deleted, err := j.writeBack(); !deleted || err != nil {
+			return err
+		}
 	}
 	entries, _, err := j.read()
 	if err != nil {
@@ -234,6 +240,19 @@ func (j *Journal) ready() error {
 	return j.replace(entries[:j.count])
 }
 
+// writeBack reports whether either open file has lost its name. If that is the journal's, it gives the name its bytes again.
+func (j *Journal) writeBack() (deleted bool, err error) {
+	disk := j.store.disk
+	if err := checkName(disk, j.file, j.path); err != errDeleted {
+		return checkName(disk, j.mirror, j.mirrorPath) == errDeleted, err
+	}
+	b := make([]byte, j.size)
+	if err := cmp.Or(j.store.lock.Check(), readFull(j.file, b, 0)); err != nil {
+		return true, err
+	}
+	return true, replaceFile(disk, j.path, b)
+}
+
 // Reset removes all entries, durably.
 func (j *Journal) Reset() error {
 	j.mu.Lock()
@@ -246,6 +265,9 @@ func (j *Journal) Reset() error {
 
 // replace swaps the file, atomically, for one that holds exactly these entries.
 func (j *Journal) replace(entries [][]byte) error {
+	if err := j.store.lock.Check(); err != nil { // the names may be those of another peer's journal by now
+		return err
+	}
 	disk, b := j.store.disk, encodeJournal(entries)
 	j.closeFile()
 	// The mirror goes first, as it must never hold an entry from before a Reset that the journal has seen.
@@ -291,8 +313,8 @@ func (j *Journal) closeFile() {
 func (j *Journal) Close() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.failed {
-		_ = j.ready() // if it can be helped, that entry must not come back
+	if j.failed || j.file != nil {
+		_ = j.ready() // if it can be helped, a failed entry must not come back, nor a deleted file stay away
 	}
 	j.closed = true
 	j.closeFile()

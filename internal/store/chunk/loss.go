@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ import (
 const (
 	receiptFile = "receipt"
 	lossFile    = "LOST"
+	// lostDeletionsKey is set from the loss of a pack until a scrub has written again the deletions that it may have had.
+	// Only a reading of all other packs shows which names a rebuild would bring back.
+	lostDeletionsKey = "store/lost-deletions"
 	// sectorSize is the most that one bad spot on a disk is taken to cost.
 	sectorSize = 4096
 )
@@ -91,13 +95,26 @@ func (rc *receipt) close() {
 	}
 }
 
-// checkReceipt reports the packs that are gone, and lists those that are there.
-func (s *Store) checkReceipt() {
+// restore writes the receipt again if its file has lost its name.
+func (rc *receipt) restore() {
+	if len(rc.ordinals) > 0 && checkName(rc.disk, rc.file, rc.path) == errDeleted {
+		rc.close()
+		rc.file = nil
+		_ = rc.write() // the next one makes up for it
+	}
+}
+
+// checkReceipt reports the packs that are gone, and lists those that are there. It returns those for replaceNotesOf.
+func (s *Store) checkReceipt() (gone []uint32) {
 	rc := s.out.receipt
 	for _, id := range slices.Sorted(maps.Keys(rc.ordinals)) {
-		if s.packs.get(id) == nil {
-			s.reportLoss(fmt.Sprintf("pack number %d, which is gone", id), max(rc.ordinals[id], 1))
-			delete(rc.ordinals, id)
+		if s.packs.get(id) != nil {
+			continue
+		}
+		if s.reportGone(id); id < s.savedIn.Load() {
+			gone = append(gone, id)
+		} else {
+			delete(rc.ordinals, id) // the index has none of its notes either
 		}
 	}
 	for _, p := range s.packs.all() {
@@ -107,6 +124,34 @@ func (s *Store) checkReceipt() {
 	}
 	if s.metaLost.Load() > 0 && len(s.losses.unsaved) == 0 {
 		_ = rc.write() // or the loss is found again
+	}
+	return gone
+}
+
+func (s *Store) reportGone(pack uint32) {
+	s.reportLoss(fmt.Sprintf("pack number %d, which is gone", pack), max(s.out.receipt.ordinals[pack], 1))
+}
+
+// replaceNotesOf writes again the metadata that only the index has, now that some packs are gone. Until that
+// has worked the receipt lists them, so that the next opening tries again. The caller holds no lock.
+func (s *Store) replaceNotesOf(gone []uint32) {
+	if len(gone) == 0 {
+		return
+	}
+	var b Batch
+	b.Set(lostDeletionsKey, []byte{1})
+	names := map[string]bool{}
+	err := s.addLiveNames(names)
+	if err = cmp.Or(err, s.restate(names, false)); err == nil {
+		err = cmp.Or(s.Apply(&b), s.Sync())
+	}
+	for _, id := range gone {
+		if err == nil {
+			err = s.exclusive(func() error { return s.out.receipt.unlist(id) })
+		}
+	}
+	if err != nil {
+		s.log.Warn("the notes of a lost pack could not be written again, so don't delete the index yet", "err", err)
 	}
 }
 

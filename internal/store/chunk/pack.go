@@ -23,7 +23,7 @@ type pack struct {
 	unread atomic.Pointer[[]span] // see hidden
 
 	opening sync.Mutex
-	reader  atomic.Pointer[vfs.File] // opened by the first read
+	reader  atomic.Pointer[vfs.File] // opened by the first read, and always for the newest pack
 }
 
 // ReadAt implements io.ReaderAt.

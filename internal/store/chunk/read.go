@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"syscall"
 	"time"
@@ -283,7 +285,9 @@ func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 	p, rec := s.packs.get(r.pack), buf.sized(int(r.size))
 	s.bytesRead.Add(int64(r.size))
 	err := s.readRecord(p, rec, int64(r.offset))
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) {
+		return Frame{}, fmt.Errorf("%s: %w", p.path, errDeleted)
+	} else if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
 		return Frame{}, err // says nothing about the record
 	}
 	if err != nil {

@@ -104,8 +104,8 @@ func (s *Store) checkpointIfDue() error {
 	return s.checkpoint()
 }
 
-// recover brings the index up to date with the packs, and finds where to append.
-func (s *Store) recover() error {
+// recover brings the index up to date with the packs, and finds where to append. It returns the packs that are gone.
+func (s *Store) recover() (gone []uint32, err error) {
 	s.index.table.open()
 	from, err := s.loadCheckpoint()
 	var r *replay
@@ -116,10 +116,10 @@ func (s *Store) recover() error {
 		r, err = s.rebuild(err, from)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if s.checkReceipt(); r.pack == nil {
-		return nil
+	if gone = s.checkReceipt(); r.pack == nil {
+		return gone, nil
 	}
 	s.out.tail = r.tail
 	s.out.suspect = true
@@ -129,7 +129,7 @@ func (s *Store) recover() error {
 	if r.lastData >= r.synced {
 		s.out.added = 1 // what was replayed is visible, so the next Sync must cover it
 	}
-	return nil
+	return gone, r.pack.open()
 }
 
 // rebuild makes the index anew. reached is a position that the packs once had, if one is known.
@@ -154,6 +154,9 @@ func (s *Store) rebuildAfter(rebuilds int, cause error) error {
 	defer s.gate.Unlock()
 	if s.closed || s.rebuilds != rebuilds {
 		return nil
+	}
+	if _, err := s.writeBackPacks(); err != nil {
+		return err
 	}
 	if err := s.out.sync(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -24,6 +25,9 @@ func (s *Store) Scrub(ctx context.Context, damaged func(Hash)) error {
 func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged func(Hash)) (next []byte, err error) {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
+	if err := s.CheckFiles(); err != nil {
+		return nil, err
+	}
 	if len(from) == 0 {
 		s.wrong.Clear()
 		if err := s.findHidden(); err != nil {
@@ -44,7 +48,7 @@ func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged
 		if rows, err = s.pageAfter(ctx, rows); err != nil {
 			return nil, err
 		} else if len(rows) == 0 {
-			return nil, s.scrubMeta(ctx)
+			return nil, cmp.Or(s.scrubMeta(ctx), s.CheckFiles())
 		}
 		for _, r := range rows {
 			var h Hash
@@ -116,6 +120,9 @@ func (s *Store) salvageHash(r row) (h Hash) {
 
 // scrubMeta rewrites every pack in which a batch has lost a copy.
 func (s *Store) scrubMeta(ctx context.Context) error {
+	if err := s.restateDeletions(ctx); err != nil {
+		return err
+	}
 	for _, p := range s.packs.all() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -130,6 +137,32 @@ func (s *Store) scrubMeta(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// restateDeletions writes again, if a pack was lost, the deletion of each name that the other packs have and the index lacks.
+func (s *Store) restateDeletions(ctx context.Context) error {
+	if _, due, err := s.Meta(lostDeletionsKey); !due {
+		return err
+	}
+	var done Batch
+	done.Delete(lostDeletionsKey)
+	names, losses := map[string]bool{}, s.metaLost.Load()
+	for _, p := range s.packs.all() {
+		sv := p.survey(0)
+		for ctx.Err() == nil && sv.next() {
+			if sv.rec != nil && sv.kind() == kindMeta {
+				sv.err = addNames(names, sv.payload())
+			}
+		}
+		if err := cmp.Or(sv.err, context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	err := s.ScanMetaInPages("", "", func(name string, _ []byte) error { delete(names, name); return nil })
+	if err = cmp.Or(err, s.restate(names, true)); err != nil || s.metaLost.Load() != losses {
+		return err
+	}
+	return cmp.Or(s.Apply(&done), s.Sync())
 }
 
 // lacksCopies reports whether p has fewer than two intact copies of any batch.

@@ -3,7 +3,6 @@ package chunk
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -11,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/folderlock"
 )
 
 // Options configure a Store.
@@ -44,7 +45,7 @@ type Store struct {
 	dir    string
 	log    *slog.Logger
 	limits limits
-	lock   io.Closer
+	lock   *folderlock.Lock
 	opened time.Time
 
 	volatile string
@@ -100,7 +101,7 @@ func Open(dir string, o Options) (*Store, error) { return open(dir, o, o.limits(
 func open(dir string, o Options, l limits) (s *Store, err error) {
 	if o.FS == nil {
 		o.FS = vfs.Default
-		// Within a process, locks are told apart by their paths.
+		// The process may change its working directory.
 		if dir, err = filepath.Abs(dir); err != nil {
 			return nil, err
 		}
@@ -123,7 +124,8 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)
 	useUp := s.takeDoubts()
-	if err := s.recover(); err != nil {
+	gone, err := s.recover()
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
 	}
 	if s.out.unerased != nil {
@@ -132,6 +134,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 		useUp()
 	}
 	s.keepFound(nil)
+	s.replaceNotesOf(gone)
 	return s, nil
 }
 
@@ -146,6 +149,7 @@ func (s *Store) Close() error {
 	s.gate.Unlock()
 	s.maintenance.Lock() // Collect and Scrub stop at their next step
 	defer s.maintenance.Unlock()
+	_, _ = s.writeBackPacks() // the receipt tells the next opening of any that stay lost
 	err := s.out.sync()
 	for tries := 1; err != nil && tries < 3; tries++ { // it is the best-effort read for the undoing of a Save
 		err = s.out.sync()
@@ -217,7 +221,7 @@ func (s *Store) micros(t time.Time) int64 {
 }
 
 // shared runs f beside other reads and writes. If f finds the index damaged,
-// it is run again after a rebuild.
+// it is run again after a rebuild, and likewise if it finds a pack deleted.
 func (s *Store) shared(f func() error) error { return s.run(s.gate.RLocker(), f) }
 
 // exclusive is like shared, but runs f alone.
@@ -236,10 +240,17 @@ func (s *Store) run(gate sync.Locker, f func() error) error {
 			err = f()
 		}
 		gate.Unlock()
-		if err == nil || retried || !errors.Is(err, errIndex) {
+		switch {
+		case err == nil || retried:
+			return err
+		case errors.Is(err, errDeleted):
+			err = s.restoreFiles()
+		case errors.Is(err, errIndex):
+			err = s.rebuildAfter(rebuilds, err)
+		default:
 			return err
 		}
-		if err := s.rebuildAfter(rebuilds, err); err != nil {
+		if err != nil {
 			return err
 		}
 	}
