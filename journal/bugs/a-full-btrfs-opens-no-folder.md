@@ -14,6 +14,5 @@ so older builds heed it. The index then does without its own lock, as the store'
 ## Attempts to break it
 On such a btrfs, with real processes, the build before failed and this one read all 23,005 kept and pending records. While it held the new lock, the same build and the one before were refused the folder, also once there was room again.
 
-## Still open
-Other systems have no such second lock, so a copy-on-write disk that is as full opens no folder there: `TestKnownBugOnOtherSystemsADiskWithNoRoomToTakeTheLockOpensNoFolder`.
-None was written, as it could not be run on them, and a wrong lock would let two processes into one store.
+## Since then
+[The lock of the directory](../one-writer.md) has taken the place of this second lock, on every Unix.

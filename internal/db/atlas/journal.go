@@ -117,7 +117,7 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	db.journal = journal
 	var open *openRun
 	failed := false
-	for ; len(entries) > 0; entries = entries[1:] {
+	for entries = ownEntries(entries); len(entries) > 0; entries = entries[1:] {
 		entry, err := decodeJournalEntry(entries[0])
 		if err != nil {
 			break
@@ -140,6 +140,29 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
 	}
 	return err
+}
+
+// ownEntries takes for lost each entry whose writer and number don't follow from the first's, and leaves those at the
+// end out. A journal of folder 7 has no generation, so after a power cut it may show the entries of an earlier one.
+func ownEntries(entries [][]byte) [][]byte {
+	var first record.Dot
+	own, end := 0, len(entries)
+	for i, data := range entries {
+		entry, err := decodeJournalEntry(data)
+		if err != nil {
+			continue
+		}
+		start := record.Dot{Writer: entry.Writer, Seq: entry.Seq - uint64(i)}
+		if first.Seq == 0 && entry.Seq > 0 {
+			first = start
+		}
+		if entry.Seq == 0 || start == first {
+			own, end = i+1, len(entries)
+		} else {
+			entries[i], end = nil, own
+		}
+	}
+	return entries[:end]
 }
 
 // reopenRun makes the journal's run the open one again.

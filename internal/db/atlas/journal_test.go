@@ -1,7 +1,9 @@
 package atlas
 
 import (
+	"bytes"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,6 +65,25 @@ func TestOldNotesAreRemoved(t *testing.T) {
 	}
 	if c.tidy(now); c.claim(old) || !c.claim(recent) {
 		t.Error("just the old note should be gone")
+	}
+}
+
+func TestOwnEntries(t *testing.T) {
+	entry := func(writer byte, seq uint64) []byte {
+		return history.Marshal(journalEntry{Writer: record.Writer{writer}, Seq: seq})
+	}
+	a, b, c, old := entry(1, 41), entry(1, 42), entry(1, 43), history.Marshal(oldJournalEntry{})
+	for name, test := range map[string]struct{ read, want [][]byte }{
+		"whole":                    {[][]byte{a, b, c}, [][]byte{a, b, c}},
+		"with_losses":              {[][]byte{nil, a, nil, c, nil}, [][]byte{nil, a, nil, c, nil}},
+		"begun_by_an_old_build":    {[][]byte{old, old, c}, [][]byte{old, old, c}},
+		"earlier_numbers_follow":   {[][]byte{a, b, entry(1, 3), entry(1, 4)}, [][]byte{a, b}},
+		"another_writer_follows":   {[][]byte{a, nil, entry(2, 43), nil}, [][]byte{a}},
+		"another_is_in_the_middle": {[][]byte{a, entry(1, 2), c}, [][]byte{a, nil, c}},
+	} {
+		if got := ownEntries(test.read); !slices.EqualFunc(got, test.want, bytes.Equal) {
+			t.Errorf("%s: the entries are %x, not %x", name, got, test.want)
+		}
 	}
 }
 

@@ -146,7 +146,7 @@ func (a *appender) flush() (err error) {
 			a.file = nil
 			return writeError(a.pack.path, err)
 		}
-		if err := a.pack.checkName(); err != nil { // or that has made a new file
+		if err := a.pack.checkName(); err == errDeleted { // or that has made a new file
 			a.closeFile()
 			return writeError(a.pack.path, err)
 		}
@@ -224,8 +224,8 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	if err == nil && (a.synced == 0 || a.unindexed.Load()) {
 		err = syncNames(a.packs.disk, a.packs.dir, a.pack.id == 1 && a.synced == 0)
 	}
-	if a.suspect = err != nil; err == nil {
-		err = a.pack.checkName()
+	if a.suspect = err != nil; err == nil && a.pack.checkName() == errDeleted {
+		err = errDeleted // and no other, as the records are durable then, and can't be taken back
 	}
 	if err != nil {
 		return writeError(a.pack.path, err)

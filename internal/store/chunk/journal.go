@@ -3,7 +3,6 @@ package chunk
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,8 +10,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tidewater/internal/base/wire"
 )
 
 // A Journal is a small list of entries in a file of its own, so that making one
@@ -24,15 +21,16 @@ type Journal struct {
 	store            *Store
 	path, mirrorPath string
 
-	mu     sync.Mutex
-	file   vfs.File // nil until the file is known to hold exactly the entries
-	mirror vfs.File // likewise
-	size   int64    // of the part of the file that counts
-	failed bool     // the file may hold an entry whose Append failed
-	stray  bool     // that was the last Append, and it could not be erased
-	count  uint64
-	rooted bool // the folders above are known to be durable
-	closed bool
+	mu         sync.Mutex
+	file       vfs.File // nil until the file is known to hold exactly the entries
+	mirror     vfs.File // likewise
+	size       int64    // of the part of the file that counts
+	failed     bool     // the file may hold an entry whose Append failed
+	stray      bool     // that was the last Append, and it could not be erased
+	count      uint64
+	generation generation
+	rooted     bool // the folders above are known to be durable
+	closed     bool
 }
 
 // Journal opens the journal with this name, and returns its entries, oldest first.
@@ -42,14 +40,14 @@ func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
 		return nil, nil, fmt.Errorf("%q can't name a journal", name)
 	}
 	j := &Journal{store: s, path: s.disk.PathJoin(s.dir, name+".journal"), mirrorPath: s.disk.PathJoin(s.dir, name+".mirror")}
-	entries, size, err := j.read()
+	entries, g, size, err := j.read()
 	if err != nil {
 		return nil, nil, err
 	}
 	if lost := countLost(entries); lost > 0 {
 		s.reportLoss(j.path, lost)
 	}
-	j.count = uint64(len(entries))
+	j.count, j.generation = uint64(len(entries)), g
 	// The last entry may never have been synced, and a copy may have decayed.
 	// On a full disk this can wait for the next Append.
 	if size > 0 {
@@ -60,29 +58,30 @@ func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
 	return j, entries, nil
 }
 
-// read returns the entries that either file has, and the size of the larger.
-func (j *Journal) read() (entries [][]byte, size int, err error) {
+// read returns the entries that either file has, their generation, and the size of the larger.
+func (j *Journal) read() (entries [][]byte, g generation, size int, err error) {
 	data, whole, err := readWhatIsThere(j.store.disk, j.path)
 	if err != nil {
-		return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
+		return nil, 0, 0, fmt.Errorf("reading %s: %w", j.path, err)
 	}
 	mirror, mirrorWhole, err := readWhatIsThere(j.store.disk, j.mirrorPath)
 	if err != nil {
-		return nil, 0, fmt.Errorf("reading %s: %w", j.mirrorPath, err)
+		return nil, 0, 0, fmt.Errorf("reading %s: %w", j.mirrorPath, err)
 	}
 	if !whole { // the disk may have been away for a moment
 		if data, whole, err = readWhatIsThere(j.store.disk, j.path); err == nil && !whole && (!mirrorWhole || len(mirror) == 0) {
 			err = syscall.EIO
 		}
 		if err != nil {
-			return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
+			return nil, 0, 0, fmt.Errorf("reading %s: %w", j.path, err)
 		}
 	}
-	entries, damage, _ := decodeJournal(data)
+	g, mirrorsOwn := generationOf(data, mirror), generationOf(mirror, data) // they differ if replace was cut short
+	entries, damage := g.decode(data)
 	for _, offset := range damage {
 		j.store.reportDamage(j.path, offset)
 	}
-	mirrored, _, _ := decodeJournal(mirror)
+	mirrored, _ := mirrorsOwn.decode(mirror)
 	for i, entry := range mirrored {
 		if i == len(entries) {
 			entries = append(entries, entry)
@@ -91,69 +90,11 @@ func (j *Journal) read() (entries [][]byte, size int, err error) {
 		}
 	}
 	// Past the last entry there may be a torn Append, but not if the mirror reaches that far too.
-	if end := len(encodeJournal(entries)); countLost(entries) == 0 && end < len(data) && (!whole || end < len(mirror)) && !j.failed {
+	if countLost(entries) == 0 && !j.failed && len(g.encode(entries)) < len(data) &&
+		(!whole || len(mirrorsOwn.encode(entries)) < len(mirror)) {
 		entries = append(entries, nil)
 	}
-	return entries, max(len(data), len(mirror)), nil
-}
-
-func countLost(entries [][]byte) (n uint64) {
-	for _, entry := range entries {
-		if entry == nil {
-			n++
-		}
-	}
-	return n
-}
-
-// maxEntries is far more than any journal has.
-const maxEntries = 1 << 24
-
-// decodeJournal returns the entries, the offsets of damaged records and the number of
-// entries without an intact copy, which are nil. Holes in the last entry may be a
-// torn Append, so they count only if they look like decay.
-func decodeJournal(data []byte) (entries [][]byte, damage []int64, lost uint64) {
-	var holes []int64
-	decayed := 0
-	for sc := newScanner(bytes.NewReader(data), 0, 0, int64(len(data))); sc.next(); {
-		if sc.rec == nil || sc.kind() != kindJournal {
-			if sc.decayed() {
-				damage, decayed = append(damage, sc.offset), decayed+1
-			} else {
-				holes = append(holes, sc.offset)
-			}
-			continue
-		}
-		decayed = 0
-		r := wire.NewReader(sc.payload())
-		if ordinal := r.Uvarint(); ordinal > uint64(len(entries)) && ordinal <= maxEntries {
-			damage, holes = append(damage, holes...), nil
-			entries = append(entries, make([][]byte, int(ordinal)-len(entries))...)
-			entries[ordinal-1] = append([]byte{}, r.Rest()...)
-		}
-	}
-	entries = append(entries, make([][]byte, decayed/2)...)
-	return entries, damage, countLost(entries)
-}
-
-// encodeJournal keeps the number of each entry, and so the gaps.
-func encodeJournal(entries [][]byte) (b []byte) {
-	for i, entry := range entries {
-		if entry != nil {
-			b = appendEntry(b, 0, uint64(i+1), entry)
-		}
-	}
-	return b
-}
-
-// appendEntry appends both copies of an entry to dst, which will be written at offset.
-func appendEntry(dst []byte, offset int64, ordinal uint64, entry []byte) []byte {
-	for range 2 {
-		start := len(dst)
-		dst = appendRecord(dst, kindJournal, binary.AppendUvarint(nil, ordinal), entry)
-		seal(dst[start:], 0, offset+int64(start))
-	}
-	return dst
+	return entries, g, max(len(data), len(mirror)), nil
 }
 
 // Append adds an entry, which is durable on return. If it fails, the journal
@@ -168,13 +109,18 @@ func (j *Journal) Append(entry []byte) error {
 	if err := j.ready(); err != nil {
 		return err
 	}
-	b := appendEntry(nil, j.size, j.count+1, entry)
+	if j.generation == 0 {
+		if err := j.replace(nil); err != nil {
+			return err
+		}
+	}
+	b := j.generation.appendEntry(nil, j.size, j.count+1, entry)
 	n, err := appendAt(j.file, b, j.size)
 	if err == nil {
 		err = j.file.SyncData()
 	}
-	if err == nil {
-		err = checkName(j.store.disk, j.file, j.path)
+	if err == nil && checkName(j.store.disk, j.file, j.path) == errDeleted {
+		err = errDeleted
 	}
 	if err != nil {
 		if n > 0 { // even a full disk lets it be overwritten
@@ -227,7 +173,7 @@ func (j *Journal) ready() error {
 			return err
 		}
 	}
-	entries, _, err := j.read()
+	entries, _, _, err := j.read()
 	if err != nil {
 		return err
 	}
@@ -260,15 +206,22 @@ func (j *Journal) Reset() error {
 	if j.closed {
 		return ErrClosed
 	}
-	return j.replace(nil)
+	return j.write(0, nil) // an empty file takes no room
 }
 
-// replace swaps the file, atomically, for one that holds exactly these entries.
+// replace swaps the file, atomically, for one that holds exactly these entries, and can take more.
 func (j *Journal) replace(entries [][]byte) error {
+	if j.generation == 0 || j.failed {
+		return j.write(newGeneration(), entries)
+	}
+	return j.write(j.generation, entries)
+}
+
+func (j *Journal) write(g generation, entries [][]byte) error {
 	if err := j.store.lock.Check(); err != nil { // the names may be those of another peer's journal by now
 		return err
 	}
-	disk, b := j.store.disk, encodeJournal(entries)
+	disk, b := j.store.disk, g.encode(entries)
 	j.closeFile()
 	// The mirror goes first, as it must never hold an entry from before a Reset that the journal has seen.
 	if old, whole, err := readWhatIsThere(disk, j.mirrorPath); err != nil || !whole || !bytes.Equal(old, b) {
@@ -283,7 +236,7 @@ func (j *Journal) replace(entries [][]byte) error {
 		return err
 	}
 	j.store.out.written.Add(int64(len(b)))
-	j.size, j.count = int64(len(b)), uint64(len(entries))
+	j.size, j.count, j.generation = int64(len(b)), uint64(len(entries)), g
 	mirror, err := disk.OpenReadWrite(j.mirrorPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return writeError(j.mirrorPath, err)

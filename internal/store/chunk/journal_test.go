@@ -43,7 +43,7 @@ func TestJournalSurvivesAnyFlippedBit(t *testing.T) {
 		}
 	}
 	for _, path := range []string{j.path, j.mirrorPath} {
-		alter(t, disk, path, func(data []byte) { clear(data[:len(appendEntry(nil, 0, 1, entries[0]))]) })
+		alter(t, disk, path, func(data []byte) { clear(data[:len(j.generation.encode(entries[:1]))]) })
 	}
 	check(t, reopenJournal(t, s, nil, entries[1]).Close())
 	if s.Stats().MetaLost != 1 {
@@ -51,15 +51,47 @@ func TestJournalSurvivesAnyFlippedBit(t *testing.T) {
 	}
 }
 
+// After a power cut, some file systems show a freed block in the place of one that was not yet written.
+func TestJournal_ignoresBlocksOfAnEarlierOne(t *testing.T) {
+	entries := func(fill byte, n int) (all [][]byte) {
+		return slices.Repeat([][]byte{bytes.Repeat([]byte{fill}, 300)}, n)
+	}
+	for _, earlier := range []generation{0, newGeneration()} {
+		for _, n := range []int{1, 7, 20} {
+			for _, harmed := range []string{"mirror", "journal"} {
+				disk, stale, want := vfs.NewMem(), earlier.encode(entries('o', 50)), entries('n', n)
+				s := mustOpen(t, disk, roomy)
+				j := reopenJournal(t, s)
+				check(t, replaceFile(disk, j.path, stale))
+				j = reopenJournal(t, s, entries('o', 50)...)
+				check(t, j.Reset())
+				for _, entry := range want {
+					check(t, j.Append(entry))
+				}
+				check(t, j.Close())
+				path, durable := j.path, j.size
+				if harmed == "mirror" {
+					path, durable = j.mirrorPath, min(j.size, sectorSize)
+				}
+				check(t, replaceFile(disk, path, append(readAll(t, disk, path)[:durable], stale[durable:]...)))
+				if check(t, reopenJournal(t, s, want...).Close()); s.Losses() > 0 {
+					t.Errorf("with %d entries and old blocks in the %s, the losses are %q", n, harmed, s.Lost())
+				}
+			}
+		}
+	}
+}
+
 func FuzzJournal(f *testing.F) {
 	f.Add([]byte("entry"), []byte("junk"), uint16(7))
 	f.Fuzz(func(t *testing.T, entry, junk []byte, cut uint16) {
-		decodeJournal(junk)
-		first := appendEntry(nil, 0, 1, entry)
-		both := appendEntry(first, 0, 2, junk)
+		generationOf(junk, nil).decode(junk)
+		g := generation(cut % 2)
+		first := g.encode([][]byte{append([]byte{}, entry...)})
+		both := g.appendEntry(first, 0, 2, junk)
 		torn := both[:min(len(first)+int(cut), len(both))]
-		if entries, _, lost := decodeJournal(torn); len(entries) == 0 || !bytes.Equal(entries[0], entry) || lost > 0 {
-			t.Fatalf("a torn append left %q, with %d lost", entries, lost)
+		if entries, _ := generationOf(torn, nil).decode(torn); len(entries) == 0 || !bytes.Equal(entries[0], entry) || countLost(entries) > 0 {
+			t.Fatalf("a torn append left %q", entries)
 		}
 	})
 }

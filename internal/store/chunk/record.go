@@ -17,13 +17,14 @@ const (
 type kind byte
 
 const (
-	kindWhole   kind = 1 + iota // hash, body
-	kindDelta                   // hash, base, body
-	kindMeta                    // ordinal, batch; written twice
-	kindSynced                  // the offset that an fsync has covered, the last ordinal so far
-	kindTouch                   // the key of a held chunk that was put again
-	kindJournal                 // ordinal, entry; written twice
-	kindGap                     // zeros, which keep two copies in different sectors
+	kindWhole    kind = 1 + iota // hash, body
+	kindDelta                    // hash, base, body
+	kindMeta                     // ordinal, batch; written twice
+	kindSynced                   // the offset that an fsync has covered, the last ordinal so far
+	kindTouch                    // the key of a held chunk that was put again
+	kindOldEntry                 // of the journals of folders 0 to 7: ordinal, entry; written twice
+	kindGap                      // zeros, which keep two copies in different sectors
+	kindEntry                    // of a journal: generation, ordinal, entry; written twice
 )
 
 func checksum(seed uint32, b []byte) uint32 {
