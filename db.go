@@ -124,6 +124,8 @@ type FullDB interface {
 	// SetCopies sets how many stations keep each part of the atlas: 3, 4 or [CopiesBySize]. It needs the atlas key.
 	// The stations then fetch their new shares in the background, and drop nothing until those are complete.
 	SetCopies(ctx context.Context, copies int) error
+	// OwnStatus is Status without a question to the other stations, so AllCopies is false.
+	OwnStatus(ctx context.Context) (Status, error)
 	// RepairWith is Repair with options.
 	RepairWith(ctx context.Context, o RepairOptions) (RepairResult, error)
 }

@@ -30,7 +30,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	c.disk(m)
 	ctx, cancel := context.WithTimeout(op.WithTimeout(c.core.Ctx, time.Second), 5*time.Second)
 	defer cancel()
-	st, err := c.status(ctx)
+	st, err := c.status(ctx, true)
 	if m.flag("status_ok", "Whether the peer could work out its status.", err == nil); err != nil {
 		return
 	}
@@ -54,7 +54,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.gauge("inbox_runs", "Handed-over runs that are not settled.", st.Unsettled)
 	m.gauge("custody_segments", "Segments of the head in this station's custody.", st.Segments)
 	m.flag("custody_whole", "Whether this station holds all its share.", st.Replicated)
-	m.flag("custody_lacking", "Whether it has tried to fetch its share, and failed.", s.Status(ctx).Lacking)
+	m.flag("custody_lacking", "Whether it has tried to fetch its share, and failed.", s.Custody().Problem() != nil)
 	m.send("checkpoint_lag_seconds", "Age of the oldest root that is not yet copied.", prometheus.GaugeValue, st.CheckpointLag)
 	m.flag("all_copies", "Whether all stations are up and hold their shares.", st.AllCopies)
 	m.flag("coordinator", "Whether this station takes itself to be the sequencer.", st.Coordinator == st.Peer)

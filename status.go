@@ -18,11 +18,18 @@ import (
 func (p *Peer) Status(ctx context.Context) (Status, error) {
 	p.core.EndIdling(ctx)
 	p.core.CheckLink()
-	return p.status(ctx)
+	return p.status(ctx, true)
+}
+
+// OwnStatus implements FullDB.
+func (p *Peer) OwnStatus(ctx context.Context) (Status, error) {
+	p.core.EndIdling(ctx)
+	p.core.CheckLink()
+	return p.status(ctx, false)
 }
 
 // status is Status without any use of a boat's link.
-func (p *Peer) status(ctx context.Context) (Status, error) {
+func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
 	head, err := p.core.DB.Name(fetch.ForReading(ctx), holdings.Head)
 	if err != nil {
@@ -90,11 +97,15 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 		}
 		return st, nil
 	}
-	shore := station.Status(ctx)
+	report := station.LastHeard
+	if askStations {
+		report = station.Status
+	}
+	shore := report(ctx)
 	st.Sequencer, st.Coordinator = shore.Sequencer.String(), shore.Sequencer.String()
 	st.Segments, st.Unsettled = shore.Segments, shore.Unsettled
 	st.CheckpointLag = shore.Lag.Round(time.Millisecond).Seconds()
-	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
+	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, askStations && shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }
 

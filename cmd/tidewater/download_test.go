@@ -14,7 +14,9 @@ import (
 // halfAnswers is a peer that loses its link in the middle of every answer.
 type halfAnswers struct{ tidewater.FullDB }
 
-func (halfAnswers) Status(context.Context) (tidewater.Status, error) { return tidewater.Status{}, nil }
+func (halfAnswers) OwnStatus(context.Context) (tidewater.Status, error) {
+	return tidewater.Status{}, nil
+}
 
 func (halfAnswers) Conflicts(_ context.Context, _ string, w io.Writer) error {
 	io.WriteString(w, records("half", 1000, 200))

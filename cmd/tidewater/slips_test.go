@@ -63,7 +63,7 @@ type fixedStatus struct {
 	status tidewater.Status
 }
 
-func (f fixedStatus) Status(context.Context) (tidewater.Status, error) { return f.status, nil }
+func (f fixedStatus) OwnStatus(context.Context) (tidewater.Status, error) { return f.status, nil }
 
 func TestAScriptIsToldOfAServingPeersHeadUnlessThatHasJustSynced(t *testing.T) {
 	file, err := os.Create(t.TempDir() + "/stderr")

@@ -33,7 +33,7 @@ func (a *app) checkStale(ctx context.Context, db tidewater.FullDB, root string) 
 		return ctx
 	}
 	began := time.Now()
-	status, _ := db.Status(ctx) // the read itself will say what is wrong
+	status, _ := db.OwnStatus(ctx) // the read itself will say what is wrong
 	if a.json || isTerminal(a.stderr) || !status.Serving || began.Sub(status.Synced).Abs() > justSynced {
 		a.stale = status.Stale
 	}

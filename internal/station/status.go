@@ -20,13 +20,32 @@ type Status struct {
 	Unsettled int64         // runs in its inbox
 	Lag       time.Duration // of the checkpoint
 	Whole     bool          // it holds its share of all that is retained
-	Lacking   bool          // it has tried to fetch its share, and failed
 	AllWhole  bool          // so does every other station, all are up, and what is not settled is on all its custodians
 	Waiting   []string
 }
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
+// AllWhole rests on what the other stations answer now.
 func (s *Station) Status(ctx context.Context) Status {
+	head, roster := s.Head(), s.roster().Digest()
+	st := s.LastHeard(ctx)
+	if !st.AllWhole {
+		return st
+	}
+	whyNot := s.heartbeat.CallRoll(ctx)
+	if err := s.custody.CheckShare(ctx); err != nil {
+		whyNot = append(whyNot, fmt.Sprintf("this station can't vouch for its share: %v", err))
+	} else if !s.custody.Safe() || !s.restIsCopied() || s.Head() != head || s.roster().Digest() != roster {
+		whyNot = append(whyNot, checkingShare)
+	}
+	st.AllWhole, st.Waiting = len(whyNot) == 0, append(st.Waiting, whyNot...)
+	return st
+}
+
+const checkingShare = "this station is checking its share"
+
+// LastHeard is Status by the last heartbeats, so its AllWhole proves nothing.
+func (s *Station) LastHeard(ctx context.Context) Status {
 	st := Status{Segments: s.custody.CountShare(ctx), Sequencer: s.Sequencer(), Lag: s.custody.Lag()}
 	runs, err := s.inbox.Unsettled(ctx)
 	st.Unsettled, st.Whole = int64(len(runs)), s.custody.Whole()
@@ -36,10 +55,9 @@ func (s *Station) Status(ctx context.Context) Status {
 	}
 
 	if problem := s.custody.Problem(); problem != nil {
-		st.Lacking = true
 		wait("this station lacks part of its share: %v", problem)
 	} else if !st.Whole {
-		wait("this station is checking its share")
+		wait(checkingShare)
 	}
 	if s.custody.Retired() {
 		wait("this station has retired; retire tells when it may be switched off")

@@ -36,7 +36,7 @@ func (s *server) stale(r *http.Request, rootParam string) *tidewater.Stale {
 	if r.URL.Query().Has(rootParam) {
 		return nil
 	}
-	status, _ := s.db.Status(r.Context()) // the read itself will say what is wrong
+	status, _ := s.db.OwnStatus(r.Context()) // the read itself will say what is wrong
 	return status.Stale
 }
 

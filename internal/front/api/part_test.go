@@ -23,7 +23,7 @@ func (shortDB) DiffWith(context.Context, tidewater.DiffQuery, io.Writer) (tidewa
 func (shortDB) Log(context.Context, string, int) ([]tidewater.CommitInfo, error) {
 	return nil, notAll
 }
-func (shortDB) Status(context.Context) (tidewater.Status, error)        { return tidewater.Status{}, nil }
+func (shortDB) OwnStatus(context.Context) (tidewater.Status, error)     { return tidewater.Status{}, nil }
 func (shortDB) Members(context.Context) ([]tidewater.MemberInfo, error) { return nil, notAll }
 
 func (shortDB) History(_ context.Context, id, _ string) (tidewater.History, error) {

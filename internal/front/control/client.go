@@ -178,6 +178,10 @@ func (c *Client) Status(ctx context.Context) (tidewater.Status, error) {
 	return call[tidewater.Status](ctx, c, "status", none{})
 }
 
+func (c *Client) OwnStatus(ctx context.Context) (tidewater.Status, error) {
+	return call[tidewater.Status](ctx, c, "own-status", none{})
+}
+
 func (c *Client) Invite(ctx context.Context, role string) (string, error) {
 	return call[string](ctx, c, "invite", role)
 }

@@ -180,7 +180,6 @@ func (cu *Custodian) readFrames(ctx context.Context, frames []chunk.Hash, pause 
 func (cu *Custodian) CheckLoop(ctx context.Context) {
 	for quietSince := time.Now(); ctx.Err() == nil; {
 		cu.checkSuspects(ctx)
-		cu.vouchForRest(ctx)
 		if cu.host.ServingCalls() {
 			quietSince = time.Now()
 		}

@@ -176,12 +176,16 @@ func TestVoucher(t *testing.T) {
 	if err := cu.MarkWhole([]prolly.Subtree{whole, part}); err != nil {
 		t.Fatal(err)
 	}
-	late := cu.voucher(t.Context(), time.Time{})
-	if late(whole.Hash, 0) || late(part.Hash, 0) {
-		t.Error("a request that had no time left vouched for an unread segment")
-	}
-	if cu.vouchForRest(t.Context()); !late(whole.Hash, 0) || late(part.Hash, 0) || cu.state.due != thorough {
-		t.Error("the segments were not read for the next request, or the incomplete one passed")
+	req := vouchRequest{Holds: holdsRequest{Segments: []chunk.Hash{whole.Hash, part.Hash}}}
+	for range 2 {
+		before := cu.store.Stats().ChunksRead
+		a, err := cu.vouch(t.Context(), req, func() {})
+		if err != nil || !slices.Equal(a.Holds.Segments, []int{0}) || cu.state.due != thorough {
+			t.Errorf("it vouches for %v, and the next pass has depth %d: %v", a.Holds.Segments, cu.state.due, err)
+		}
+		if read := cu.store.Stats().ChunksRead - before; read < 4 {
+			t.Errorf("a request had only %d nodes read", read)
+		}
 	}
 }
 
@@ -194,11 +198,11 @@ func TestVoucherReadsWhatVersionsShareOnce(t *testing.T) {
 		}
 		return c.Hash
 	}
-	vouch, refs := cu.voucher(t.Context(), time.Now().Add(time.Hour)), []prolly.Ref{}
+	vouch, refs := cu.newCopyReader(t.Context(), func() {}).segment, []prolly.Ref{}
 	for i := range leaves { // each version has one more leaf
 		key := []byte{'x', byte(i)}
 		refs = append(refs, prolly.Ref{Key: key, Hash: put(prolly.EncodeLeaf([][]byte{key}, [][]byte{{0}})), Count: 1})
-		if i > 0 && !vouch(put(prolly.EncodeInner(1, refs)), 0) {
+		if i > 0 && !vouch(t.Context(), put(prolly.EncodeInner(1, refs))) {
 			t.Fatalf("version %d was not vouched for", i)
 		}
 	}

@@ -210,7 +210,7 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	if err != nil {
 		return r, err
 	}
-	safe := cu.confirm(ctx, sur)
+	safe := cu.prove(ctx, cu.confirm(ctx, sur), func() {})
 	r = released{foreign: sur.segments, cached: map[chunk.Hash]bool{}, runs: safe.runs}
 	d := dater{Custodian: cu, times: times, marked: l.marked, unconfirmed: map[chunk.Hash]bool{}, failed: map[chunk.Hash]bool{}, pause: pause}
 	for _, seg := range safe.segments {

@@ -32,7 +32,8 @@
 //  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
 //     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
-//     under the same roster as this station's, and that they take themselves for its custodians. Each reads its copy first (vouch.go).
+//     under the same roster as this station's, and that they take themselves for its custodians. Each reads its copy
+//     when it is asked (proof.go, vouch.go).
 //  3. No root expires unless most witnesses have caught up and reported, or all stations have reported, and none does
 //     that any report needs. Nothing is dropped that is younger than the oldest work reported, as that work may
 //     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
@@ -135,7 +136,6 @@ type Custodian struct {
 	outflow   outflow
 	throttle  throttle
 	arrivals  arrivals
-	vouched   vouched
 	auditors  chan struct{} // bounds the segments being verified
 	records   recordsLock
 	holders   atomic.Pointer[listedHolders]
@@ -175,6 +175,7 @@ func (cu *Custodian) Serve() {
 	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)
 	link.HandleCall(node, keepsMethod, cu.serveKeeps)
 	node.Handle(exchange.VerifyMethod, cu.serveVerify)
+	node.Handle(vouchMethod, cu.serveVouch)
 	node.Handle(copyMethod, cu.serveCopy)
 	node.Handle(auditMethod, cu.serveAudit)
 	node.Handle(inventoryMethod, cu.serveInventory)

@@ -66,7 +66,6 @@ func (cu *Custodian) unmark(segments []chunk.Hash) error {
 		var b chunk.Batch
 		for _, h := range batch {
 			b.Delete(wholePrefix + h.String())
-			cu.vouched.segments.remove(h)
 		}
 		if err := cu.persist(&b); err != nil {
 			return err

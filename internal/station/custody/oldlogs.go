@@ -191,11 +191,12 @@ func (cu *Custodian) glanceFor(ctx context.Context, nodes []prolly.Subtree, hold
 	}
 }
 
-// oldLogsLeft counts the logs that this station has yet to look for under a roster, or returns 1 if it has not listed them.
-func (c *repairState) oldLogsLeft(roster chunk.Hash) int {
+// oldLogsLeft counts the logs that this station has yet to look for under a roster, or returns 1 if it has not listed them
+// since the store's last loss.
+func (c *repairState) oldLogsLeft(roster chunk.Hash, losses int64) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.oldLogs.roster != roster {
+	if c.oldLogs.roster != roster || c.losses != losses {
 		return 1
 	}
 	return len(c.oldLogs.queued)

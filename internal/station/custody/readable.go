@@ -23,7 +23,7 @@ func (cu *Custodian) Readable(ctx context.Context, roots []history.Root) bool {
 		}
 	}
 	for batch := range slices.Chunk(lacking, holdsBatch) {
-		if slices.Contains(cu.countSegmentHolders(ctx, cu.roster(), batch), 0) {
+		if slices.Contains(cu.countSegmentHolders(ctx, cu.askHolds, cu.roster(), batch), 0) {
 			return false
 		}
 	}

@@ -38,7 +38,6 @@ type holdsRequest struct {
 	Segments []chunk.Hash
 	// If the segments' anchors are given, only those count that are in the station's custody. Its map of homes may differ too.
 	Anchors []member.KeyHash `cbor:",omitempty"`
-	Read    []bool           `cbor:",omitempty"` // which segments count only if the station has read all of its copy
 	Runs    []commits
 	Root    chunk.Hash // if set, asks after its top tree and log
 	InInbox bool       `cbor:",omitempty"` // only runs count that it is trying to have settled
@@ -57,11 +56,18 @@ type holdsAnswer struct {
 	Root           bool
 }
 
-func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (a holdsAnswer, err error) {
+func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (holdsAnswer, error) {
+	return cu.answerHolds(ctx, req, cu.canRead, cu.db.HoldsShelved)
+}
+
+// A check reports whether a segment that is marked, or a run that is shelved, counts as held.
+type check[T any] func(context.Context, T) bool
+
+func (cu *Custodian) answerHolds(ctx context.Context, req holdsRequest, segment check[chunk.Hash], run check[history.Info]) (a holdsAnswer, err error) {
 	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
 		return a, nil
 	}
-	a.Segments = cu.heldSegments(ctx, req)
+	a.Segments = cu.heldSegments(ctx, req, segment)
 	a.Root = !req.Root.IsZero() && cu.holdsTop(ctx, req.Root)
 	inInbox := map[history.Tip]bool{}
 	if req.InInbox {
@@ -78,7 +84,11 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 	if err != nil {
 		return a, err
 	}
-	lacks := func(p history.Part) bool { return !cu.db.HoldsShelved(ctx, p.Info) }
+	sound := map[chunk.Hash]bool{} // one run here may have the commits of many of the caller's
+	lacks := func(p history.Part) bool {
+		sound[p.Hash] = sound[p.Hash] || run(ctx, p.Info)
+		return !sound[p.Hash]
+	}
 	for i, c := range req.Runs {
 		if req.InInbox && !inInbox[c.Tip] {
 			continue
@@ -91,17 +101,16 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 }
 
 // heldSegments returns the positions of those of a request's segments that count.
-func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest) (held []int) {
+func (cu *Custodian) heldSegments(ctx context.Context, req holdsRequest, counts check[chunk.Hash]) (held []int) {
 	anchors, positions := make([]member.KeyHash, len(req.Segments)), make([]int, len(req.Segments))
 	copy(anchors, req.Anchors)
 	for i := range positions {
 		positions[i] = i
 	}
 	slices.SortFunc(positions, func(a, b int) int { return cmp.Compare(anchors[a], anchors[b]) })
-	vouches := cu.voucher(ctx, time.Now().Add(vouchTime))
 	for _, i := range positions {
 		h, isOwn := req.Segments[i], i >= len(req.Anchors) || cu.roster().Keeps(cu.self, anchors[i])
-		if isOwn && cu.HoldsWhole(h) && cu.canRead(ctx, h) && (i >= len(req.Read) || !req.Read[i] || vouches(h, anchors[i])) {
+		if isOwn && cu.HoldsWhole(h) && counts(ctx, h) {
 			held = append(held, i)
 		}
 	}
@@ -279,12 +288,25 @@ func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, e
 
 // confirm returns the part of a surplus that its custodians say that they hold.
 // It takes all of them for a whole copy, but two for part of a segment, so that
-// one station that is down doesn't make every cache grow.
-func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
+// one station that is down doesn't make every cache grow. They go by their notes, so nothing may be dropped without prove.
+func (cu *Custodian) confirm(ctx context.Context, sur surplus) surplus {
+	return cu.confirmBy(ctx, sur, cu.askHolds)
+}
+
+// A holdsAsker sends each of some stations its request, and returns the answers that came.
+type holdsAsker func(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer
+
+func (cu *Custodian) askHolds(ctx context.Context, ids []member.ID, req func(member.ID) holdsRequest) map[member.ID]holdsAnswer {
+	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
+	defer cancel()
+	return peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
+}
+
+func (cu *Custodian) confirmBy(ctx context.Context, sur surplus, ask holdsAsker) (safe surplus) {
 	roster := cu.roster()
 	copies := min(roster.Copies(), len(roster.Stations()))
 	for batch := range slices.Chunk(sur.segments, holdsBatch) {
-		counts := cu.countSegmentHolders(ctx, roster, batch)
+		counts := cu.countSegmentHolders(ctx, ask, roster, batch)
 		for i, seg := range batch {
 			if counts[i] == copies && copies > 0 || counts[i] >= 2 && !cu.HoldsWhole(seg.Hash) {
 				safe.segments = append(safe.segments, seg)
@@ -292,7 +314,7 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 		}
 	}
 	for batch := range slices.Chunk(sur.runs, holdsBatch/16) {
-		counts := cu.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Key() },
+		counts := cu.countHolders(ctx, ask, roster, len(batch), func(i int) []byte { return batch[i].Key() },
 			func(req *holdsRequest, i int) {
 				req.Runs = append(req.Runs, commits{First: batch[i].First, Tip: batch[i].LastTip()})
 			})
@@ -305,16 +327,15 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 	return safe
 }
 
-func (cu *Custodian) countSegmentHolders(ctx context.Context, roster *member.Roster, segments []prolly.Subtree) []int {
-	return cu.countHolders(ctx, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
+func (cu *Custodian) countSegmentHolders(ctx context.Context, ask holdsAsker, roster *member.Roster, segments []prolly.Subtree) []int {
+	return cu.countHolders(ctx, ask, roster, len(segments), func(i int) []byte { return segments[i].Anchor },
 		func(req *holdsRequest, i int) {
 			req.Segments, req.Anchors = append(req.Segments, segments[i].Hash), append(req.Anchors, member.HashKey(segments[i].Anchor))
-			req.Read = append(req.Read, cu.HoldsWhole(segments[i].Hash))
 		})
 }
 
 // countHolders returns how many other custodians hold each of n segments, or n runs.
-func (cu *Custodian) countHolders(ctx context.Context, roster *member.Roster, n int, key func(i int) []byte, add func(req *holdsRequest, i int)) []int {
+func (cu *Custodian) countHolders(ctx context.Context, ask holdsAsker, roster *member.Roster, n int, key func(i int) []byte, add func(req *holdsRequest, i int)) []int {
 	var to []member.ID
 	shares := map[member.ID][]int{}
 	for i := range n {
@@ -324,9 +345,7 @@ func (cu *Custodian) countHolders(ctx context.Context, roster *member.Roster, n 
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
-	defer cancel()
-	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, peers.Up(cu.x, to), holdsMethod, func(id member.ID) holdsRequest {
+	answers := ask(ctx, peers.Up(cu.x, to), func(id member.ID) holdsRequest {
 		req := holdsRequest{Roster: roster.Digest()}
 		for _, i := range shares[id] {
 			add(&req, i)

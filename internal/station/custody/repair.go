@@ -88,6 +88,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 	defer c.mu.Unlock()
 	if losses != c.losses {
 		c.losses, c.due, c.unsure = losses, thorough, true
+		c.runsDoubted, c.oldLogs.roster = true, chunk.Hash{}
 	}
 	c.auditDaily(time.Now())
 	roster := cu.roster()

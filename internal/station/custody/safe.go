@@ -11,7 +11,6 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -26,7 +25,7 @@ import (
 //   - every retained root: its name, log and top tree on every station, and its segments on their custodians;
 //   - the claims, the aliases that were handed on and the directory on every station, and the used tokens on every record keeper (records.go).
 //
-// all_copies is that every station says Safe, and that their Records agree. HandOn waits for the same of all that one
+// all_copies is that every station says Safe when it is asked, and that their Records agree. HandOn waits for the same of all that one
 // station has, and a check of all copies for the same of one root. A collection drops only what is none of these, or is safe elsewhere.
 var keepsMethod = link.Method{Name: "keeps", MaxConcurrent: 4, MaxBytes: 64 << 20, Bulk: true}
 
@@ -95,7 +94,7 @@ func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keeps
 		}
 	}
 	if !req.LogsUnder.IsZero() {
-		a.LogsLeft = cu.state.oldLogsLeft(req.LogsUnder)
+		a.LogsLeft = cu.state.oldLogsLeft(req.LogsUnder, cu.store.Losses())
 	}
 	a.Records, a.Commits = cu.Records(), req.Commits != nil && cu.holdsCommitsOf(ctx, *req.Commits)
 	return a, cu.store.Sync()
@@ -143,54 +142,6 @@ func (cu *Custodian) NoOtherKnows(ctx context.Context, root chunk.Hash) bool {
 	return !slices.ContainsFunc(others, func(id member.ID) bool { return len(answers[id].Unknown) == 0 })
 }
 
-// awaitSafe waits until every station has what it should of a root apart from its segments, and all have the same records.
-func (cu *Custodian) awaitSafe(ctx context.Context, root history.Root) error {
-	left := append(peers.Others(cu.x), cu.self)
-	if cu.Retired() {
-		left = peers.Others(cu.x)
-	}
-	var mu sync.Mutex
-	p := op.Progress{Stage: "asking what else the stations hold", Total: int64(len(left))}
-	return exchange.Retry(ctx, "find all copies", func(ctx context.Context, advanced func()) (_ bool, why error) {
-		var wg sync.WaitGroup
-		whyNot := make([]error, len(left))
-		for i, id := range left {
-			wg.Go(func() { // an answer is progress when it comes, and not when the wait for a silent station ends
-				if whyNot[i] = cu.whyNotSafeAt(ctx, id, root); whyNot[i] == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					p.Done++
-					advanced()
-					op.Report(ctx, p)
-				}
-			})
-		}
-		wg.Wait()
-		asked := left
-		left = nil
-		for i, err := range whyNot {
-			if err != nil {
-				left, why = append(left, asked[i]), err
-			}
-		}
-		return len(left) == 0, why
-	})
-}
-
-func (cu *Custodian) whyNotSafeAt(ctx context.Context, id member.ID, root history.Root) error {
-	switch a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{Roots: []chunk.Hash{root.Hash}, Tops: true, Commits: &root})[id]; {
-	case !answered:
-		return fmt.Errorf("station %s does not answer", id)
-	case len(a.Roots) == 0:
-		return fmt.Errorf("station %s does not retain the root with its log and top tree", id)
-	case !a.Commits:
-		return fmt.Errorf("station %s is not known to hold its share of the commits", id)
-	case !cu.Compare(id, a.Records):
-		return fmt.Errorf("station %s has other tags, names or used tokens than station %s", id, cu.self)
-	}
-	return nil
-}
-
 // Retired reports whether this station has left the roster.
 func (cu *Custodian) Retired() bool {
 	e, _ := cu.roster().Station(cu.self)
@@ -200,8 +151,9 @@ func (cu *Custodian) Retired() bool {
 // leftovers is what would lose a copy if this station were switched off.
 type leftovers struct {
 	segments, runs int
-	roots          int // counted for each record keeper that lacks them
-	records        int // the record keepers whose records differ
+	roots          int  // counted for each record keeper that lacks them
+	records        int  // the record keepers whose records differ
+	outdated       bool // the others have read for so long that more may have come
 }
 
 func (l leftovers) count() int { return l.segments + l.runs + l.roots + l.records }
@@ -226,9 +178,10 @@ type handing struct {
 	aliases  map[chunk.Hash]bool
 	keepers  []member.ID
 	logsLeft int // when it last asked
+	proof    proof
 }
 
-// HandOn waits until the other stations hold all that this one does, which must have retired.
+// HandOn waits until the other stations hold all that this one does, and have read it. This one must have retired.
 func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error {
 	waitCtx, timeout := op.Wait(ctx)
 	defer timeout.End()
@@ -240,7 +193,9 @@ func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error 
 			h.early = nil // it may be cut off, and settle roots by itself
 		}
 		n := left.count()
-		if err == nil && n == 0 {
+		if err == nil && n == 0 && left.outdated {
+			continue
+		} else if err == nil && n == 0 {
 			return nil
 		}
 		if err == nil && (n < least || least < 0) {
@@ -271,9 +226,11 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 	}
 	offered := cu.offerRoots(ctx)
 	// A run that settles from here on is in the head by the time that it leaves the inbox.
-	if left.runs, err = cu.handOnInbox(ctx); err != nil {
+	unsettled, err := cu.host.Unsettled(ctx)
+	if err != nil {
 		return left, err
 	}
+	left.runs = cu.handOnInbox(ctx, unsettled)
 	head, quiet := cu.newest(), left.runs == 0 && len(cu.host.Heads()) == 1 && len(cu.host.Unpublished()) == 0
 	if len(cu.host.Heads()) > 1 {
 		left.runs++ // findSurplus won't see its latest runs
@@ -310,6 +267,9 @@ func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftover
 		if left.roots, err = cu.oldLogsNotHandedOn(ctx, h); err != nil {
 			return left, err
 		}
+	}
+	if left.count() == 0 {
+		left = cu.proveHandedOn(ctx, h, surplus{sur.segments, append(sur.runs, unsettled...)}, hashesOf(roots))
 	}
 	aliases, err := cu.handOnAliases(ctx, h) // last, as it may have given out names meanwhile
 	left.roots += aliases
@@ -378,22 +338,21 @@ func (h *handing) runsLeft(runs []history.Info, last bool, confirm func([]histor
 
 // handOnInbox relays the unsettled runs, and counts those that still depend on this station. One may never
 // settle, so it is enough that all its custodians hold it, and that two of them will go on trying.
-func (cu *Custodian) handOnInbox(ctx context.Context) (left int, err error) {
-	runs, err := cu.host.Unsettled(ctx)
-	if err != nil || len(runs) == 0 {
-		return 0, err
+func (cu *Custodian) handOnInbox(ctx context.Context, runs []history.Info) (left int) {
+	if len(runs) == 0 {
+		return 0
 	}
 	cu.host.CopyRuns(ctx, runs)
 	roster, held := cu.roster(), cu.confirm(ctx, surplus{runs: runs}).runs
 	left = len(runs)
-	for _, n := range cu.countHolders(ctx, roster, len(held), func(i int) []byte { return held[i].Key() }, func(req *holdsRequest, i int) {
+	for _, n := range cu.countHolders(ctx, cu.askHolds, roster, len(held), func(i int) []byte { return held[i].Key() }, func(req *holdsRequest, i int) {
 		req.InInbox, req.Runs = true, append(req.Runs, commits{First: held[i].First, Tip: held[i].LastTip()})
 	}) {
 		if n >= min(2, len(roster.Stations())) {
 			left--
 		}
 	}
-	return left, nil
+	return left
 }
 
 // handOnRoots counts the retained roots and the records that the remaining record keepers lack, and tells them of those roots.

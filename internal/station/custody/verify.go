@@ -84,7 +84,7 @@ func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (au
 		err := cu.db.CheckTreesBy(ctx, root, report, c.read)
 		if err == nil && req.AllCopies && len(report.Problems) == 0 {
 			if err = c.readOtherCopies(ctx); err == nil && len(c.damage.Problems) == 0 {
-				err = cu.awaitSafe(ctx, root)
+				err = cu.awaitSafe(ctx, root, &c.damage)
 			}
 		}
 		return err

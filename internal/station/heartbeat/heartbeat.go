@@ -101,6 +101,7 @@ type Monitor struct {
 
 	unreached sync.Map // member.ID → whether its last ping got no answer, not even an error
 	queue     hearingQueue
+	rolls     rollCalls
 
 	mu      sync.Mutex
 	pinging map[member.ID]bool
@@ -116,6 +117,7 @@ func New(x *exchange.Exchange, ancestry history.Ancestry, relay *broadcast.Relay
 // Serve answers other stations, until the node closes.
 func (m *Monitor) Serve() {
 	link.HandleCall(m.x.Node, pingMethod, m.servePing)
+	link.HandleCall(m.x.Node, rollMethod, m.serveRoll)
 	link.HandleCall(m.x.Node, warmMethod(false), m.serveWarm)
 	link.HandleCall(m.x.Node, warmMethod(true), m.serveWarm)
 }
@@ -323,10 +325,16 @@ func (m *Monitor) hearInTurn(from member.ID, p Ping) {
 }
 
 // WhyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head, or has other records.
+// It goes by the last ping, so only CallRoll can tell that none of those is so.
 func (m *Monitor) WhyIncomplete(id member.ID) string {
-	switch last := m.LastFrom(id); {
-	case m.x.Health.Down(id):
+	if m.x.Health.Down(id) {
 		return "is down"
+	}
+	return m.whyIncomplete(id, m.LastFrom(id))
+}
+
+func (m *Monitor) whyIncomplete(id member.ID, last Ping) string {
+	switch {
 	case !last.Whole || last.Roster != m.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != m.host.Heads()[0]:
 		return "is still fetching its share, or has commits that are not settled yet"
 	case last.Homes != m.x.Rosters.Homes().Sum():
