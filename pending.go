@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -43,13 +42,13 @@ func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record
 	})
 }
 
-// pendingMatcher returns the test of a filter for pending records, which is nil if all pass.
+// pendingMatcher returns the test of a filter for pending records' values, which is nil if it bounds only their ids.
 func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, record.State) bool, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return nil, err
 	}
 	m, err := index.Compile(index.Filter(f))
-	if err != nil || reflect.ValueOf(f).IsZero() {
+	if err != nil || !testsValues(f) {
 		return nil, err
 	}
 	showPending := func(see func([]byte, record.State) bool) error {
@@ -66,6 +65,13 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 	return m.Match, err
 }
 
+// testsValues reports whether a filter has any condition but bounds of ids. An empty list is none, and is not encoded.
+func testsValues(f Filter) bool {
+	f.IDFrom, f.IDTo = "", ""
+	conditions, _ := json.Marshal(index.Filter(f))
+	return string(conditions) != "{}"
+}
+
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
@@ -75,8 +81,9 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	}
 	out := bufio.NewWriterSize(w, peer.OutputBytes)
 	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
+	ids := rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo}
 	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
-		if record.IsTaxon(r.ID) || match != nil && !match(r.ID, r.State) {
+		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) || match != nil && !match(r.ID, r.State) {
 			return nil
 		}
 		line := PendingRecord{ID: string(r.ID), Op: r.Op.String(), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
@@ -99,7 +106,7 @@ func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
 	match, err := p.pendingMatcher(ctx, f)
 	if err == nil {
-		err = rescue.Write(ctx, p.core.DB, match, w)
+		err = rescue.Write(ctx, p.core.DB, rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		if _, stranded := recovery.Stranded(ctx, p.core.DB); stranded {

@@ -22,7 +22,6 @@ import (
 	"tidewater/internal/model/tally"
 	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
-	"tidewater/internal/station/peers"
 	"tidewater/internal/store/chunk"
 )
 
@@ -314,9 +313,8 @@ func (p *Peer) stale(root string) *Stale {
 	if root != "" || p.core.IsOnlyStation() {
 		return nil
 	}
-	if p.core.WorkingStation() != nil {
-		// One that is cut off or revoked goes on working, while the others settle without it.
-		if peers.IsMajority(p.core.Exchange, func(id member.ID) bool { return !p.core.Exchange.Health.Down(id) || p.core.Node.Connected(id) }) {
+	if s := p.core.WorkingStation(); s != nil {
+		if !s.IsCutOff() {
 			return nil
 		}
 		return &Stale{}

@@ -35,7 +35,7 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 	st := Status{
 		Peer: p.core.Self.ID().String(), Role: p.core.Self.Role().String(), Atlas: p.core.Self.Atlas().String(), Version: ThisVersion(),
 		Root: head.Hash.String(), Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
-		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried,
+		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried, SetAside: backlog.Aside,
 		DiskBytes: p.core.Store.Stats().Bytes, Online: p.core.Online(), Syncing: p.core.Syncer.Progress.Load(),
 		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.core.LastSynced(), Stale: p.stale(""),
 	}

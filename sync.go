@@ -33,10 +33,11 @@ func (r SyncResult) MarshalJSON() ([]byte, error) {
 
 // FileSyncResult describes a hand-over by file.
 type FileSyncResult struct {
-	Commits int64  `json:"commits"` // in the file, whether this peer had them or not
-	Edits   int64  `json:"edits"`
-	Root    string `json:"root"`    // the head, afterwards
-	Carried int64  `json:"carried"` // as in SyncResult
+	Commits  int64  `json:"commits"` // in the file, whether this peer had them or not
+	Edits    int64  `json:"edits"`
+	Root     string `json:"root"`                // the head, afterwards
+	Carried  int64  `json:"carried"`             // as in SyncResult
+	SetAside int64  `json:"set_aside,omitempty"` // likewise
 }
 
 // SyncToFile implements FullDB.
@@ -70,5 +71,7 @@ func (p *Peer) fileSyncResult(ctx context.Context, file boat.Given) (FileSyncRes
 		return FileSyncResult{}, err
 	}
 	head, err := p.core.DB.Name(ctx, holdings.Head)
-	return FileSyncResult{Commits: file.Commits, Edits: file.Edits, Root: head.Hash.String(), Carried: backlog.Carried}, err
+	return FileSyncResult{
+		Commits: file.Commits, Edits: file.Edits, Root: head.Hash.String(), Carried: backlog.Carried, SetAside: backlog.Aside,
+	}, err
 }

@@ -400,6 +400,10 @@ type SyncResult struct {
 	Lost           []string `json:"lost,omitempty"`      // what this peer's disk has lost for good, as Status says it
 	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
 	PrefetchError string `json:"prefetch_error,omitempty"`
+	SetAside      int64  `json:"set_aside,omitempty"` // as in Status
+	// RevokedCommits has the roots of revoked members' commits that this peer has brought ashore since a sync last named
+	// any, because a current member's commit builds on them. Each can be reverted. It has the first thousand.
+	RevokedCommits []string `json:"revoked_commits,omitempty"`
 }
 
 // Status describes a peer.
@@ -428,6 +432,8 @@ type Status struct {
 	Stations     []StationStatus    `json:"peers"`
 	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started
 	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
+	// SetAside counts the commits of shut-out members that this peer keeps, and won't hand over. PendingEdits has them.
+	SetAside int64 `json:"set_aside,omitempty"`
 	// Refused says that the last station to answer has shut this member out: it is revoked, or its token was used twice.
 	Refused bool `json:"refused,omitempty"`
 

@@ -20,13 +20,16 @@ touch, offline too, and wherever the record lies:
 
   {"id", "op", "time", "peer", "name", "yours", "doc", "edits"}
 
-doc is the record as it now stands. A deleted one has none, and matches no filter.
+doc is the record as it now stands. A deleted one has none, and matches no filter
+but --id-from and --id-to.
 
 With --edits it prints the unsettled commits, each as a header line and then its edits.
 That rescues the work of a revoked boat: another member gives the file to commit, which
 makes a copy of each commit in that member's own name. Conflicts stay conflicts, and
 commits that the atlas has already are skipped. You may change or take out edits first.
-With filters, the commits have only the edits of the records that match.
+It also prints the commits of revoked members that this peer has set aside, so look
+at each header's peer. With filters, the commits have only the edits of the records
+that match. Here a deleted record matches by the values that it had.
 
 Once sync has found that the stations have lost part of this peer's root, this member's
 commits that were lost with it count as unsettled too. Their records have no doc.`,

@@ -56,6 +56,9 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	if s.Carried > 0 {
 		row("Carried", "%s", count(s.Carried, "commit"))
 	}
+	if s.SetAside > 0 {
+		row("Set aside", "%s", describeSetAside(s.SetAside))
+	}
 	for _, f := range s.Kept {
 		row("Kept", "%s", describeFilter(f))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,9 @@ func (a *app) syncCommand() *cobra.Command {
 newest root and refreshes what is kept. With a boat as --peer, it swaps commits
 with that boat. If it could hand over but not settle, it says so and exits 3.
 A sync that was cut short goes on from where it was when it is run again.
+
+A revoked member's commits are set aside, and not handed over: see pending --edits.
+If a current member's commit builds on them they settle too, and sync names them.
 
 With filters, sync also fetches that query's data while it uploads and waits, so
 that the query then needs next to nothing. The data is cached, not kept. If it
@@ -94,7 +98,11 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 	fmt.Fprintf(w, "Up:    %s with %s, %s\n", count(r.Commits, "commit"), count(r.Edits, "edit"), size(r.SentBytes))
 	fmt.Fprintf(w, "Down:  %s\n", size(r.ReceivedBytes))
 	describeRoot(w, r)
-	describeCarried(w, r.Carried)
+	describeCarried(w, r.Carried, r.SetAside)
+	if n := int64(len(r.RevokedCommits)); n > 0 {
+		fmt.Fprintf(w, "Brought ashore %s of revoked members, on which others build. Undo any with `tidewater revert`:\n  %s\n",
+			count(n, "commit"), strings.Join(r.RevokedCommits, "\n  "))
+	}
 	for _, name := range r.LateTags {
 		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root, or lost it in a restore. Delete it, or move it to a newer root.\n", name)
 	}
@@ -125,8 +133,16 @@ func describeRoot(w io.Writer, r tidewater.SyncResult) {
 	}
 }
 
-func describeCarried(w io.Writer, commits int64) {
+func describeCarried(w io.Writer, commits, aside int64) {
 	if commits > 0 {
 		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(commits, "commit"))
 	}
+	if aside > 0 {
+		fmt.Fprintf(w, "Set aside: %s.\n", describeSetAside(aside))
+	}
+}
+
+func describeSetAside(commits int64) string {
+	return count(commits, "commit") + " of members that are shut out, which won't settle unless a member commits " +
+		"what `tidewater pending --edits` prints here"
 }

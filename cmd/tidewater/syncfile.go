@@ -45,6 +45,6 @@ func (a *app) syncFromFile(path string) error {
 	return a.report(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Took in %s with %s. The next sync settles those that are new.\n",
 			count(result.Commits, "commit"), count(result.Edits, "edit"))
-		describeCarried(w, result.Carried)
+		describeCarried(w, result.Carried, result.SetAside)
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 )
 
 const (
@@ -74,6 +76,9 @@ func (p *Peer) autoSync() {
 		pause = RefreshInterval/2 + rand.N(RefreshInterval/2) // boats that started together fall out of step
 		if p.Ctx.Err() != nil {
 			return
+		} else if p.Node.Revoked() {
+			p.Log.Error("no longer syncing", "error", link.ErrSelfRevoked)
+			return
 		} else if p.IsStation() && len(p.DB.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}
@@ -89,14 +94,23 @@ func (p *Peer) autoSync() {
 	}
 }
 
+// turnFrom has the next call go to another station, if one answers.
+func (p *Peer) turnFrom(ctx context.Context, station member.ID) {
+	ctx, cancel := context.WithTimeout(ctx, attendTimeout)
+	defer cancel()
+	_, _ = p.Node.Nearest(ctx, func(id member.ID) bool { return id == station })
+}
+
 // swapAtSea swaps commits with the boats nearby for as long as no station is in reach.
 func (p *Peer) swapAtSea() {
-	for op.Sleep(p.Ctx, atSeaInterval) == nil {
+	casual := p.Boat
+	casual.Casual = true
+	for op.Sleep(p.Ctx, atSeaInterval) == nil && !p.Node.Revoked() {
 		if p.Online() {
 			continue
 		}
 		for _, boat := range p.Exchange.Neighbours(p.Ctx) {
-			if _, err := p.Boat.Swap(p.Ctx, boat); err != nil && p.Ctx.Err() == nil {
+			if _, err := casual.Swap(p.Ctx, boat); err != nil && p.Ctx.Err() == nil {
 				p.Log.Debug("no swap with a boat nearby", "error", err)
 			}
 		}

@@ -79,6 +79,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		}
 	}
 	p.Node = link.New(self, p.Rosters, o.Log)
+	p.recallRevocation()
 	p.Exchange = exchange.New(self, p.Rosters, p.Node, p.Store, o.Log)
 	if p.Directory = directory.New(p.Exchange); p.IsStation() {
 		p.Directory.SetRestored(p.IsRestoredAlone) // an only station shares a tag without being opened as one
@@ -94,6 +95,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
 		Authorize:      func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
+	cfg.Revoked = func(m member.Member) bool { return p.Rosters.Roster().Revoked(m) }
 	cfg.OthersWrite = func() bool { return custody.KnowsOtherWriter(p.Store, self.ID()) }
 	cfg.Trees = func() ([]chunk.Hash, error) { return importer.Trees(p.Store) }
 	busy := func() bool { return p.WorkingStation().Busy() }
@@ -122,7 +124,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}
 	}
-	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory}
+	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory, HearNews: p.hearOfRevocations}
 	if !p.IsStation() {
 		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
 			return p.Exchange.CheckHolder(caller)
@@ -132,7 +134,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	}
 	p.Exchange.Serve(p.DB)
 	p.Blame = inquiry.Commits(p.Exchange, p.DB)
-	p.Boat.Serve()
+	p.Boat.Serve(p.Syncer.Periodic.Load)
 	return p, p.Boat.Recall()
 }
 

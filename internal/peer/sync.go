@@ -49,6 +49,8 @@ type SyncResult struct {
 	LateTags       []string
 	Lost           []string
 	PrefetchError  string
+	SetAside       int64
+	RevokedCommits []string
 }
 
 // A Syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -179,6 +181,9 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	if err != nil {
 		return SyncResult{}, err
 	}
+	if result.Settled && (!automatic || result.Commits > 0) {
+		_ = recovery.ForgetAdopted(op.Within(ctx, atlas.LookupTimeout), p.DB) // if in doubt, they stay aside
+	}
 	holdings := p.DB.Holdings()
 	backlog, err := p.DB.Backlog(ctx, holdings)
 	if err != nil {
@@ -192,7 +197,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		}
 		root, result.Settled = head.Hash, holdings.Head.IsSettled()
 	}
-	result.Root = root.String()
+	result.Root, result.SetAside = root.String(), backlog.Aside
 	// Every settled root that a user gets is counted here, however the sync came by it.
 	counts := result.Settled && result.ConflictsError == "" && !automatic && !o.unread
 	if counts {
@@ -202,6 +207,9 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		p.NoteKeptCredits(ctx, automatic)
 		awaitDirectory()
 		p.afterCall(ctx, automatic)
+		if !automatic && !o.unread {
+			result.RevokedCommits = p.brought()
+		}
 		result.LateTags = p.lateTags()
 	}
 	if next != nil {
@@ -213,6 +221,9 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
 	if counts && result.ConflictsError == "" && ctx.Err() == nil {
 		p.Boat.Reported(&calls)
+	}
+	if len(result.RevokedCommits) > 0 && ctx.Err() == nil {
+		p.Note(broughtKey, []string{})
 	}
 	return result, nil
 }
@@ -296,6 +307,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	defer p.attendIfSlow(ctx)()
 	began := time.Now()
 	report, err := caller.Sync(ctx, station, p.Syncer.broken.Load())
+	p.noteBrought(report.Revoked)
 	if report.Reached { // or every try at sea would cost the next call a round trip
 		p.Syncer.broken.Store(err != nil || report.Left)
 	}
@@ -306,7 +318,11 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
-	p.noteSynced(began)
+	if !report.CutOff { // or else its root is as old as that station's
+		p.noteSynced(began)
+	} else if caller.Casual && !p.IsStation() {
+		p.turnFrom(ctx, report.Station)
+	}
 	p.Syncer.lastCall.Store(int64(time.Since(began)))
 	return SyncResult{
 		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),

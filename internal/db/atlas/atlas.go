@@ -59,6 +59,8 @@ type Config struct {
 	Ashore bool
 	// Authorize refuses a run whose author was never allowed to write.
 	Authorize func(*history.Run) error
+	// Revoked, unless it is nil, reports whether this peer knows a member to be revoked; see aside.go.
+	Revoked func(member.Member) bool
 	// NoteDir is a folder that does not survive a reboot and is not part of any
 	// backup; see continuity. If it is empty, each process starts a new writer.
 	NoteDir string
@@ -147,6 +149,7 @@ type DB struct {
 type state struct {
 	Head    history.Version
 	Carried []history.Tip // aboard, but not readable over the head's base; a forked writer may have several
+	Aside   []history.Tip `cbor:",omitempty"` // aboard, but shut out
 	Own     own
 	Imports own          `cbor:",omitzero"` // the same for imports, which have a writer to themselves
 	Earlier []chunk.Hash // top trees of the last few bases, whose leaves the cache may hold

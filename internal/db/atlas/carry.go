@@ -137,11 +137,11 @@ func (h Holdings) Without(writers []record.Writer) Holdings {
 }
 
 // A Backlog counts what is not settled.
-type Backlog struct{ Pending, PendingEdits, Carried int64 }
+type Backlog struct{ Pending, PendingEdits, Carried, Aside int64 }
 
-// Backlog counts the commits in h.
+// Backlog counts the commits in h, and those that are set aside.
 func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
-	_, open := db.snapshot()
+	s, open := db.snapshot()
 	pending, all, err := db.aboard(ctx, h, open)
 	for _, p := range pending {
 		b.Pending, b.PendingEdits = b.Pending+int64(p.To-p.From+1), b.PendingEdits+int64(db.editsOf(ctx, p, open))
@@ -150,7 +150,11 @@ func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
 		b.Carried += int64(p.To - p.From + 1)
 	}
 	b.Carried -= b.Pending
-	return b, err
+	aside, asideErr := db.asideParts(ctx, s)
+	for _, p := range aside {
+		b.Aside += int64(p.To - p.From + 1)
+	}
+	return b, cmp.Or(err, asideErr)
 }
 
 // editsOf counts the edits of a part, or of its whole run if that can't be read.
@@ -301,7 +305,7 @@ func (db *DB) TakeRuns(ctx context.Context, runs []history.Info) error {
 }
 
 // Unpack takes a parcel whose chunks are in the store. Its commits join the
-// head if they can be read over its base; the others are carried.
+// head if they can be read over its base; the others are carried. A revoked member's are set aside, whoever sent them.
 func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 	if err := db.TakeRuns(ctx, parcel.Runs); err != nil {
 		return err
@@ -364,6 +368,7 @@ func (db *DB) takeOn(ctx context.Context, was, joined history.Version, carried [
 		next.Head, _ = db.join(Offline(ctx), next.Head, joined) // if that fails, they stay carried
 	}
 	next.Carried = db.outermost(next.Head, slices.Concat(next.Carried, carried))
+	next, _ = db.sorted(ctx, next, nil, nil) // damage must not keep out the commits that may mend it
 	var b chunk.Batch
 	if err := db.noteJoined(Offline(ctx), &b, next.Head); err != nil {
 		return err
@@ -425,10 +430,12 @@ func (db *DB) mayLack(ctx context.Context, base history.Root, tips []history.Tip
 }
 
 // withPastAboard leaves out the parts whose parents name a commit that this peer has not got, going by numbers.
+// It also leaves out a revoked member's, which join a head only as the past of another's.
 func (a *admission) withPastAboard(ctx context.Context, lasts []history.Part) []history.Part {
 	aboard := history.NewPast(ctx, a.db.reader, a.head.With(history.EndsOf(lasts)...))
 	return slices.DeleteFunc(slices.Clone(lasts), func(p history.Part) bool {
-		return slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return aboard.Seq(t.Writer) < t.Seq })
+		return slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return aboard.Seq(t.Writer) < t.Seq }) ||
+			a.db.IsRevoked(ctx, p.Info)
 	})
 }
 

@@ -57,7 +57,7 @@ func (tx *Tx) Unlist(runs []history.Info) error {
 
 // Reset makes a settled root the head, and deletes the metadata that relies on the head never losing a commit.
 func (tx *Tx) Reset(root history.Root) error {
-	tx.next = state{Head: history.Settled(root.Hash)}
+	tx.next = state{Head: history.Settled(root.Hash), Aside: tx.next.Aside}
 	tx.db.headListed = true // or the old head would get its name back
 	tx.Batch.Delete(pinsKey)
 	return tx.db.store.ScanMeta(outgrownPrefix, func(key string, _ []byte) error { tx.Batch.Delete(key); return nil })

@@ -295,6 +295,9 @@ func (db *DB) advanced(ctx context.Context, was history.Version, root history.Ro
 		return next, err
 	}
 	next.Carried, _ = db.ancestry.AtHand().Lacks(ctx, root, history.WithoutTips(next.Carried, held)) // if in doubt, they are carried on
+	if len(next.Aside) > 0 {
+		next.Aside, _ = db.ancestry.AtHand().Lacks(ctx, root, next.Aside)
+	}
 	if db.cfg.Ashore {
 		return next, nil
 	}

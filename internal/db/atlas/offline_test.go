@@ -258,7 +258,7 @@ func TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn(t *testing.T) {
 	other.CommitLines(Patch(IDOf(1), `"x":"late"`))
 	Swap(other, boat) // carried, as its base is newer
 
-	Must(boat.Disown(ctx, writer)) // a station refuses its later commit
+	Must(boat.SetAside(ctx, writer)) // a station refuses its later commit
 	Agrees(t, boat, station, West)
 	boat.Online(func() { Check(t, boat.Advance(ctx, station.Settle(boat.Head()))) })
 }

@@ -101,6 +101,7 @@ func (v *view) isSerial(ctx context.Context, key []byte, steps []settle.Step, pa
 type Unsettled struct {
 	Holdings
 	Pending []history.Part
+	Aside   []history.Part
 
 	db   *DB
 	open *openRun
@@ -111,6 +112,9 @@ func (db *DB) Unsettled(ctx context.Context) (u Unsettled, err error) {
 	s, open := db.snapshot()
 	u = Unsettled{Holdings: Holdings{Head: s.Head, Carried: s.Carried}, db: db, open: open}
 	u.Pending, _, err = db.aboard(ctx, Holdings{Head: s.Head}, open)
+	if err == nil {
+		u.Aside, err = db.asideParts(ctx, s)
+	}
 	return u, err
 }
 

@@ -37,7 +37,7 @@ func (db *DB) keepSpares() {
 	}
 	ctx := Offline(context.Background())
 	names, err := db.store.Spares()
-	tips := Holdings{Head: db.state.Head, Carried: db.state.Carried}.Tips()
+	tips := history.DistinctTips(db.state.Head.Tips, db.state.Carried, db.state.Aside)
 	if err != nil || len(names)+len(tips) == 0 {
 		return
 	}

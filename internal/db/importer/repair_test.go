@@ -121,7 +121,7 @@ func TestSameFileAfterARepair(t *testing.T) {
 			h.version(1)
 			h.b.CommitLines(Put("unrelated", ""))
 			Swap(h.b, h.a)
-			Must(h.a.Disown(ctx, h.b.Head().Tips[0].Writer))
+			Must(h.a.SetAside(ctx, h.b.Head().Tips[0].Writer))
 			h.leavesOutNow(one(`"x":1`)...)
 		},
 		"last_part_of_an_import": func(h *harbour) {

@@ -116,7 +116,7 @@ func TestSpares_AreMendedAndDropped(t *testing.T) {
 	if Swap(boat, other); len(other.All(other.Head())) != 1 || losses(boat) != "" {
 		t.Errorf("a swap without a repair gives %v, and the losses %q", other.All(other.Head()), losses(boat))
 	}
-	Must(other.Disown(ctx, run.Writer))
+	Must(other.SetAside(ctx, run.Writer))
 	boat.Call(station)
 	for _, p := range []*Peer{station, boat, other} {
 		if repair(p); len(filesOf(p, ".spare")) > 0 || len(p.Holdings().Tips()) > 0 {

@@ -100,7 +100,7 @@ func TestMigrate_EditsThatWereSetAside(t *testing.T) {
 			switch way {
 			case "a rescue":
 				var file bytes.Buffer
-				Check(t, rescue.Write(ctx, boat.DB, nil, &file))
+				Check(t, rescue.Write(ctx, boat.DB, rescue.Filter{}, &file))
 				Must(rescue.Commit(ctx, station.DB, &file, rescue.Options{}))
 			case "a repair and a sync":
 				lose(boat, last.Tip)

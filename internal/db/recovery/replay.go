@@ -2,14 +2,12 @@ package recovery
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/chunk"
 )
 
 // runBytes bounds the edits of a run of several copies, as a journal bounds those of their originals.
@@ -53,6 +51,16 @@ type line struct {
 // NewReplay stores the edits that a head lacks of a sealed script. The head must hold the bases of the script's parents.
 // The caller is inside a [atlas.DB.Work] until it has appended the replay.
 func NewReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Version, o ReplayOptions) (*Replay, error) {
+	return planReplay(ctx, db, s, head, o, func(r *Replay, lacked editsOf) error { return r.draft(ctx, lacked) })
+}
+
+// editsOf passes f some of the edits of a script's commits, from index from up to index to.
+type editsOf func(from, to int, f func(int, record.Edit) error) error
+
+// planReplay decides what becomes of each commit, and gives then the edits that the head lacks.
+func planReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Version, o ReplayOptions,
+	then func(*Replay, editsOf) error,
+) (*Replay, error) {
 	h, err := findHeld(ctx, db, s, head)
 	if err != nil {
 		return nil, err
@@ -86,7 +94,12 @@ func NewReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Versio
 	for _, l := range r.lines {
 		r.countParts(l.copies)
 	}
-	return r, r.draft(ctx, lacked)
+	return r, then(r, lacked)
+}
+
+// IsOneCommand reports whether the copies are the commits of one command, and nothing is skipped.
+func (r *Replay) IsOneCommand() bool {
+	return r.Skipped == 0 && len(r.lines) == 1 && int(r.plans[0].commit.After) == len(r.plans)-1
 }
 
 // plan decides whether commit i is copied, and by which writer.
@@ -140,7 +153,7 @@ func (r *Replay) countParts(copies []int) {
 }
 
 // draft stores the copies' edits, a run at a time.
-func (r *Replay) draft(ctx context.Context, each func(from, to int, f func(int, record.Edit) error) error) error {
+func (r *Replay) draft(ctx context.Context, each editsOf) error {
 	for from := 0; from < len(r.plans); from++ {
 		if !r.plans[from].copied {
 			continue
@@ -180,8 +193,6 @@ type Replayed struct {
 	Runs  []history.Info
 	// Writers has the new writers for each old one.
 	Writers map[record.Writer][]record.Writer
-	// Root is the commit that stands for the script's last, if that has seen all the others. Otherwise it is zero.
-	Root chunk.Hash
 }
 
 // Append signs the copies, and adds them to a transaction's head. It may be called again for another transaction.
@@ -198,25 +209,7 @@ func (r *Replay) Append(ctx context.Context, tx *atlas.Tx) (Replayed, error) {
 			}
 		}
 	}
-	if last := len(r.plans) - 1; last >= 0 && a.standsForAll(ctx, last) {
-		a.done.Root = a.tipOf(last).Hash
-	}
 	return a.done, nil
-}
-
-// standsForAll reports whether one commit stands for commit i, and that has seen what stands for all the others.
-func (a *appender) standsForAll(ctx context.Context, i int) bool {
-	own := a.stands[i]
-	if held := a.held.commits[i]; !a.plans[i].copied {
-		if own.tip = held[0].tip; held[0].parent.Bases != nil {
-			own.parent = held[0].parent
-		}
-	}
-	past := history.NewPast(ctx, a.db.Reader(), own.parent.With(own.tip))
-	return !slices.ContainsFunc(a.lines, func(l line) bool {
-		has, _ := past.HasVersion(history.Version{Tips: a.versionOf(l.last).Tips})
-		return !has
-	})
 }
 
 // An appender is one attempt to append a replay.
@@ -244,14 +237,6 @@ func (a *appender) versionOf(i int) history.Version {
 		v = history.Union(v, held.parent.With(held.tip))
 	}
 	return v
-}
-
-// tipOf returns one commit that stands for commit i.
-func (a *appender) tipOf(i int) history.Tip {
-	if a.plans[i].copied {
-		return a.stands[i].tip
-	}
-	return a.held.commits[i][0].tip
 }
 
 // parentOf returns the parent of commit i with copies for originals, and without what is lost.

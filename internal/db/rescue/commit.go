@@ -27,7 +27,7 @@ type Options struct {
 
 // A Result describes what Commit has saved.
 type Result struct {
-	// Root is that of the commit. For several, it is that of the last if it has seen all the others, or else the head's.
+	// Root is that of the commit. A rescue has one of its own, even if it has copied nothing.
 	Root  chunk.Hash
 	Edits int64
 	// Replayed says that the input was a rescue. Skipped counts its commits that the head had already, or had copies of.
@@ -209,9 +209,13 @@ func (c *committer) standIn(ctx context.Context, h chunk.Hash, baseLost bool, ca
 	return parent, err
 }
 
-// joinedHead returns the head as it will be with the parents.
+// joinedHead returns the head as it will be with the parents, and without the commits that a station would refuse.
 func (c *committer) joinedHead(ctx context.Context) (history.Version, error) {
-	return history.Join(ctx, c.db.Reader(), append(slices.Clip(c.parents), c.db.Head())...)
+	head, err := c.db.HeadWithoutRevoked(ctx)
+	if err != nil {
+		return head, err
+	}
+	return history.Join(ctx, c.db.Reader(), append(slices.Clip(c.parents), head)...)
 }
 
 // replay saves the copies of a sealed script.
@@ -234,36 +238,60 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 	if err != nil {
 		return Result{}, err
 	}
-	done, err := c.save(ctx, replay)
+	result, err := c.save(ctx, replay, head)
 	if err != nil {
 		return Result{}, err
 	}
 	for _, named := range c.named {
 		c.db.NoteParent(named)
 	}
-	result := Result{Root: done.Root, Edits: done.Edits, Replayed: true, Skipped: replay.Skipped}
-	if result.Root.IsZero() {
-		named, err := c.db.Name(ctx, c.db.Head())
-		result.Root = named.Hash
-		return result, err
-	}
 	return result, nil
 }
 
-func (c *committer) save(ctx context.Context, replay *recovery.Replay) (done recovery.Replayed, err error) {
-	var next history.Version
-	step := func(ctx context.Context, tx *atlas.Tx) (err error) {
-		next = history.Version{}
-		for _, parent := range c.parents {
-			if err := tx.Join(ctx, parent); err != nil {
-				return err
-			}
-		}
-		if done, err = replay.Append(ctx, tx); err != nil {
+// prepare gives a transaction's head the parents, and all of the head for which a replay was planned.
+func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.Version) error {
+	if err := tx.SetAside(ctx); err != nil {
+		return err
+	}
+	for _, parent := range c.parents {
+		if err := tx.Join(ctx, parent); err != nil {
 			return err
 		}
-		next = tx.Holdings().Head
-		return c.db.HoldRecords(ctx, next, done.Runs)
+	}
+	past := history.NewPast(ctx, c.db.Reader(), tx.Holdings().Head)
+	if has, err := past.HasVersion(history.Version{Tips: planned.Tips}); has || err != nil {
+		return err
+	}
+	return tx.Join(ctx, planned) // news of a revocation has come meanwhile
+}
+
+// save appends a replay that was planned for a head.
+func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned history.Version) (Result, error) {
+	bounds, err := draftBounds(ctx, c.db, c.options.Message)
+	if err != nil {
+		return Result{}, err
+	}
+	var next history.Version
+	var done recovery.Replayed
+	var root chunk.Hash
+	step := func(ctx context.Context, tx *atlas.Tx) (err error) {
+		next = history.Version{}
+		if err := c.prepare(ctx, tx, planned); err != nil {
+			return err
+		}
+		appendCopies := func() (err error) {
+			if done, err = replay.Append(ctx, tx); err != nil {
+				return err
+			}
+			next = next.With(history.LastTips(done.Runs)...)
+			return c.db.HoldRecords(ctx, next, done.Runs)
+		}
+		if next, done = tx.Holdings().Head, (recovery.Replayed{}); !replay.IsOneCommand() {
+			root, err = bounds.around(ctx, tx, appendCopies)
+		} else if err = appendCopies(); err == nil {
+			root = done.Runs[len(done.Runs)-1].Tip
+		}
+		return err
 	}
 	fetch := func(ctx context.Context) (err error) {
 		if next.Bases != nil {
@@ -275,7 +303,7 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay) (done rec
 		return err
 	}
 	err = c.db.Update(ctx, step, fetch)
-	return done, err
+	return Result{Root: root, Edits: done.Edits, Replayed: true, Skipped: replay.Skipped}, err
 }
 
 func explainLack(err error) error {

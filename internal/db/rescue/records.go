@@ -25,7 +25,8 @@ type Record struct {
 	Edits [][]byte
 }
 
-// EachRecord passes f, in order of id, the records that the commits of [Write] touch. Each is valid during the call.
+// EachRecord passes f, in order of id, the records that the commits of [Write] touch, but for those set aside.
+// Each is valid during the call.
 func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 	defer db.Work()()
 	outside, err := readOutside(ctx, db)

@@ -42,7 +42,7 @@ func fileOf(p *Peer, ids ...string) string {
 		match = func(id []byte, _ record.State) bool { return slices.Contains(ids, string(id)) }
 	}
 	var file bytes.Buffer
-	Check(p.Sea.T, rescue.Write(ctx, p.DB, match, &file))
+	Check(p.Sea.T, rescue.Write(ctx, p.DB, rescue.Filter{Match: match}, &file))
 	return file.String()
 }
 

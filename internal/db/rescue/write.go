@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -15,24 +14,20 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Write prints the file of the head's pending commits, and of this member's others that may never settle. If there are
-// none, it prints nothing. match, unless it is nil, selects the records whose edits are wanted.
-func Write(ctx context.Context, db *atlas.DB, match func(id []byte, state record.State) bool, w io.Writer) error {
+// Write prints the file of the head's pending commits, of this member's others that may never settle, and of those that
+// are set aside. If there are none, it prints nothing.
+func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
 	defer db.Work()()
 	var keep recovery.EditFilter
-	if match != nil {
+	if f.Match != nil {
 		ids := db.Config().Space.NewMembers()
 		defer ids.Close()
-		err := atlas.EachPending(ctx, db, func(r atlas.PendingRecord) error {
-			if !match(r.ID, r.State) {
-				return nil
-			}
-			return ids.Add(r.ID)
-		})
-		if err = cmp.Or(err, ids.Seal()); err != nil {
+		if err := selectIDs(ctx, db, f, ids); err != nil {
 			return err
 		}
 		keep = func(_ record.Dot, e record.Edit) (bool, error) { return ids.Has(e.ID) }
+	} else if f.IDFrom+f.IDTo != "" {
+		keep = func(_ record.Dot, e record.Edit) (bool, error) { return f.HasID(e.ID), nil }
 	}
 	script := recovery.NewScript(db.Config().Space)
 	defer script.Close()
@@ -40,7 +35,7 @@ func Write(ctx context.Context, db *atlas.DB, match func(id []byte, state record
 	if err != nil {
 		return err
 	}
-	p := printer{out: bufio.NewWriter(w), script: script, first: first, filtered: match != nil}
+	p := printer{out: bufio.NewWriter(w), script: script, first: first, filtered: keep != nil}
 	return p.print()
 }
 
@@ -58,7 +53,7 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 	if err != nil {
 		return begin{}, err
 	}
-	if parts = append(parts, aboard.Pending...); len(lacks) > 0 {
+	if parts = slices.Concat(parts, aboard.Pending, aboard.Aside); len(lacks) > 0 {
 		if err := restateParents(ctx, db, parts, lacks); err != nil {
 			return begin{}, err
 		}

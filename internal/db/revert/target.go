@@ -20,7 +20,7 @@ import (
 
 // A target is the command to undo. It must be closed.
 type target struct {
-	commits []atlas.Logged // newest first; only a large command has several
+	commits []atlas.Logged // newest first; only a large command or a rescue has several
 	edits   *extsort.Set   // key of a document → an edit
 	own     bool           // this member made it
 	// originMarked is set for a copy whose original's writer has this member's mark.
@@ -66,8 +66,7 @@ func (t *target) inLedger() bool {
 // mayBeAnothers reports whether another member made the target or, for all that is known, its original. A member's
 // copies of its own imports have its mark. Its copies of plain edits count as its own.
 func (t *target) mayBeAnothers() bool {
-	last := t.last()
-	return !t.own || last.IsCopy() && !last.Marked && last.Kind != history.Edit
+	return !t.own || slices.ContainsFunc(t.commits, func(c atlas.Logged) bool { return c.IsCopy() && !c.Marked && c.Kind != history.Edit })
 }
 
 // readTarget reads the command that a root stands for, or says why it stands for none.
@@ -91,15 +90,15 @@ func readTarget(ctx context.Context, db *atlas.DB, root history.Named, anyway bo
 // readCommits reads a command from its last commit back. check is called once that one is read.
 func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip, w *extsort.Writer, check func() error) error {
 	var key, value []byte
-	add := func(e record.Edit) error {
+	add := func(part int, e record.Edit) error {
 		_, listed := record.CutReplaced(e.Fields)
 		t.whole = t.whole || e.Op.Whole()
 		key = index.DocKey(key[:0], e.ID)
-		value = edit{e.Op, len(t.commits), e.Op == record.Import && len(listed) == 0}.append(value[:0])
+		value = edit{e.Op, part, e.Op == record.Import && len(listed) == 0}.append(value[:0])
 		return w.Add(key, value)
 	}
 	for found := true; found; {
-		c, err := db.ReadCommit(ctx, tip, add)
+		c, err := db.ReadCommit(ctx, tip, func(e record.Edit) error { return add(len(t.commits), e) })
 		if t.commits = append(t.commits, c); err == nil && len(t.commits) == 1 {
 			self := db.Config().Signer.PublicKey()
 			t.own, t.originMarked = c.Author == self, c.IsCopy() && atlas.HasMark(c.Origin().Writer, self)
@@ -111,6 +110,9 @@ func (t *target) readCommits(ctx context.Context, db *atlas.DB, tip history.Tip,
 		if err != nil {
 			return err
 		}
+	}
+	if t.isRescue() {
+		return t.readRescued(ctx, db, add)
 	}
 	return nil
 }
@@ -168,11 +170,11 @@ func (t *target) checkHeldBy(ctx context.Context, db *atlas.DB, head history.Ver
 // versions returns the roots before and after the target.
 func (t *target) versions(ctx context.Context, db *atlas.DB) (before, after history.Version, err error) {
 	before, err = db.Trusted(ctx, t.first().Parent)
-	after = before
-	for _, c := range slices.Backward(t.commits) {
-		after = after.With(c.Tip())
+	tips := make([]history.Tip, len(t.commits))
+	for i, c := range t.commits {
+		tips[i] = c.Tip()
 	}
-	return before, after, err
+	return before, before.With(tips...), err
 }
 
 // eachBatch passes f the target's records in order; see atlas.EachKeys.

@@ -645,7 +645,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [commits, edits, root, carried]
-                properties: {commits: {type: integer}, edits: {type: integer}, root: *hash, carried: {type: integer}}
+                properties: {commits: {type: integer}, edits: {type: integer}, root: *hash, carried: {type: integer}, set_aside: {type: integer}}
         default: *error
   /api/sync:
     post:
@@ -953,6 +953,8 @@ components:
         fresh: {type: boolean, description: The root holds every earlier fresh sync.}
         handed_over: {type: boolean, description: "The commits are safe ashore, and settle without this peer."}
         carried: {type: integer, description: Commits aboard that the head doesn't hold yet.}
+        set_aside: &setAside {type: integer, description: "Commits of shut-out members that this peer keeps for a rescue, and won't hand over."}
+        revoked_commits: {type: array, items: *hash, description: "Revoked members' commits that this peer has brought ashore, as others build on them. Each is named once."}
         peer: *string
         commits: {type: integer, description: Handed over.}
         edits: *integer
@@ -980,6 +982,7 @@ components:
         pending_edits: *integer
         base_lost: {type: boolean, description: The last sync found that no station has some commits of the base.}
         carried: *integer
+        set_aside: *setAside
         kept: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         tags: {type: object, additionalProperties: *string}
         shared_tags: {type: object, additionalProperties: *string}

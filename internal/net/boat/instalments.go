@@ -44,7 +44,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 	for _, instalment := range history.Instalments(rest, b.instalmentBytes()) {
 		rest = rest[len(instalment):]
 		c := b.newCall(bases, instalment, carried, nil)
-		// Refused commits are given up only once the head moves.
+		// Refused commits are set aside only once the head moves.
 		c.more, c.NoWait = len(rest) > 0, b.NoWait && len(rest) == 0 && len(sum.Refused) == 0
 		report, err := c.run(ctx, first, resuming)
 		if heirs := b.heirs(ctx, report.Refused, rest); err == nil && len(heirs) > 0 {
@@ -53,6 +53,9 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 			report, err = c.run(ctx, report.Station, true)
 		}
 		sum.Reached = sum.Reached || c.begun
+		if err == nil || c.handedOver {
+			sum.Revoked = append(sum.Revoked, c.revokedAmong(ctx, instalment, report.Result)...)
+		}
 		if sum.Station, sum.Left = report.Station, report.Left; err != nil || report.Left {
 			if c.handedOver { // they settle without another call
 				b.noteSuspects(ctx, &sum)
@@ -68,6 +71,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		}
 		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
+		sum.CutOff = report.CutOff
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
 	}
@@ -75,7 +79,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		b.Prefetcher.offer(sum.Root)
 	}
 	b.noteSuspects(ctx, &sum)
-	if err := b.disown(ctx, sum.Refused); err != nil {
+	if err := b.setAside(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
 	err = b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
@@ -97,6 +101,29 @@ func (b Boat) uncountLeftOut(ctx context.Context, sum *Report, call exchange.Res
 			sum.Commits, sum.Edits = sum.Commits-int64(p.To-p.From+1), sum.Edits-int64(p.Edits)
 		}
 	}
+}
+
+// revokedAmong returns the commits of revoked members in those of the parts that a call has handed over. A run is
+// taken whole, even if only its start is built on.
+func (c *call) revokedAmong(ctx context.Context, parts []history.Part, result exchange.Result) (commits []chunk.Hash) {
+	left := result.LeftOut()
+	for _, p := range parts {
+		if c.wasAshore[p.Hash] || !c.DB.IsRevoked(ctx, p.Info) {
+			continue
+		}
+		if left[p.Writer] {
+			if tip, err := result.Root.Tip(ctx, c.DB.Reader(), p.Writer); err != nil || tip.Seq < p.From {
+				continue
+			}
+		}
+		run, _ := c.DB.ReadRun(ctx, p.Info, nil) // it has just been sent
+		for _, commit := range run {
+			if commit.Dot.Seq >= p.From && commit.After == 0 {
+				commits = append(commits, commit.Hash)
+			}
+		}
+	}
+	return commits
 }
 
 func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }

@@ -1,6 +1,7 @@
 package boat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ import (
 // all. If a fork hid some commits from either, they do it once more.
 var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2, MaxBytes: 64 << 30}
 
+// casualSwapMethod is the same, for a swap that no person has asked for.
+var casualSwapMethod = link.Method{Name: "swap.casual", Least: member.Boat, MaxConcurrent: 2, MaxBytes: swapMethod.MaxBytes}
+
 type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
@@ -42,8 +46,14 @@ type swapItem struct {
 	Names       []directory.Entry     `cbor:"6,keyasint,omitempty"` // with the parcel, of its authors
 }
 
-// Serve starts answering other boats.
-func (b Boat) Serve() {
+// Serve starts answering other boats. It takes a casual swap only if this boat syncs by itself.
+func (b Boat) Serve(automatic func() bool) {
+	b.X.Node.Handle(casualSwapMethod, func(ctx context.Context, stream *link.Stream) error {
+		if !automatic() {
+			return fmt.Errorf("this boat swaps only on a sync: %w", link.ErrDenied)
+		}
+		return b.swap(ctx, stream, new(Given))
+	})
 	b.X.Node.Handle(swapMethod, func(ctx context.Context, stream *link.Stream) error {
 		return b.swap(ctx, stream, new(Given))
 	})
@@ -61,7 +71,11 @@ func (g *Given) add(runs []history.Info) {
 
 // Swap leaves this boat and another with each other's commits.
 func (b Boat) Swap(ctx context.Context, with link.Target) (given Given, err error) {
-	stream, err := b.X.Node.Open(ctx, with, swapMethod)
+	method := swapMethod
+	if b.Casual {
+		method = casualSwapMethod
+	}
+	stream, err := b.X.Node.Open(ctx, with, method)
 	if err != nil {
 		return given, err
 	}
@@ -79,7 +93,7 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
 		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
 	}
-	if err := b.X.CheckHolder(stream.Peer()); err != nil {
+	if err := b.meet(ctx, stream.Peer()); err != nil {
 		return err
 	}
 	var missed []record.Writer
@@ -149,6 +163,14 @@ func (b Boat) takeHello(from member.Member, theirs swapHello) error {
 		return err
 	}
 	return b.admit(from)
+}
+
+// meet refuses a member that is shut out, by the newest roster that is in reach.
+func (b Boat) meet(ctx context.Context, m member.Member) error {
+	if b.HearNews != nil {
+		b.HearNews(ctx)
+	}
+	return cmp.Or(b.X.CheckHolder(m), b.admit(m))
 }
 
 func (b Boat) admit(m member.Member) error {

@@ -30,7 +30,10 @@ type Boat struct {
 	X  *exchange.Exchange
 	// Names, unless it is nil, has the names that go with swapped commits.
 	Names *directory.Directory
-	// Casual calls that bring no commits don't ask for a fresh root, and so spare the sequencer.
+	// HearNews, unless it is nil, brings the roster up to date if a station is in reach. It comes before each swap.
+	HearNews func(context.Context)
+	// Casual calls and swaps are those that no person has asked for. A manual boat refuses such a swap.
+	// If such a call brings no commits, it doesn't ask for a fresh root, and so spares the sequencer.
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
@@ -47,6 +50,8 @@ type Report struct {
 	Commits, Edits int64 // handed over
 	Reached        bool  // a station began the call, and so may hold part of the upload even if the call failed
 	Left           bool  // the call ended at the hand-over, so there is no Result
+	// Revoked has the commits of revoked members that the call has brought ashore, as others build on them.
+	Revoked []chunk.Hash
 
 	parts    []history.Part  // handed over
 	unlisted []history.Part  // handed over by earlier calls of the same sync
@@ -60,11 +65,12 @@ type call struct {
 	heirs      []history.Part // those of the parts that are only shown, and need not settle
 	more       bool           // other runs are left for later calls
 	hello      exchange.Hello
-	uploaded   atomic.Bool // to some station
-	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
-	last       member.ID   // the station of the last attempt
-	begun      bool        // by some station
-	slow       []member.ID // the stations that it has left because they said so
+	uploaded   atomic.Bool         // to some station
+	cutAt      member.ID           // that station, if the link then broke, so that it may not have read it all
+	last       member.ID           // the station of the last attempt
+	begun      bool                // by some station
+	slow       []member.ID         // the stations that it has left because they said so
+	wasAshore  map[chunk.Hash]bool // the runs that had settled before the call
 	handedOver bool
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
@@ -107,6 +113,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		if sum.Commits > 0 { // an earlier call handed them over
 			report.Commits, report.Edits = sum.Commits, sum.Edits
 			report.follow(sum)
+			report.Revoked = append(sum.Revoked, report.Revoked...)
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another sequencer's root meanwhile; the next root will hold both.
@@ -323,8 +330,8 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 	return held, c.X.Store.PutInReserve(root.Chunk())
 }
 
-// disown gives up the commits that stations refuse. It fails if this peer wrote some of them.
-func (b Boat) disown(ctx context.Context, refused []exchange.Refusal) error {
+// setAside sets aside the commits that stations refuse. It fails if this peer wrote some of them.
+func (b Boat) setAside(ctx context.Context, refused []exchange.Refusal) error {
 	if len(refused) == 0 {
 		return nil
 	}
@@ -333,7 +340,7 @@ func (b Boat) disown(ctx context.Context, refused []exchange.Refusal) error {
 		writers[i] = r.Writer
 	}
 	b.X.Log.Warn("a station refused commits", "writer", refused[0].Writer, "reason", refused[0].Reason, "runs", len(refused))
-	own, err := b.DB.Disown(ctx, writers...)
+	own, err := b.DB.SetAside(ctx, writers...)
 	if err == nil && len(own) > 0 {
 		err = fmt.Errorf("the commits of writer %s can't be settled: %s", own[0], refused[slices.Index(writers, own[0])].Reason)
 	}
@@ -432,6 +439,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			slow.Store(true)
 		}
 		if n.Held != nil {
+			if !c.begun {
+				c.wasAshore = setOf(n.Held.Settled)
+			}
 			c.begun = true
 			up.hear(n.Held)
 		}

@@ -153,7 +153,7 @@ func TestAStrangersHandshakeIsReadOnlySoFar(t *testing.T) {
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &huge, nil }}).Handshake()
 	accepted := newLine(must(l.Accept()))
 	defer accepted.Close()
-	if _, _, err := n.handshake(t.Context(), accepted, tls.Server, member.ID{}); err == nil || accepted.received.Load() > 100<<10 {
+	if _, _, err := n.handshake(t.Context(), accepted, tls.Server, member.ID{}, n.admit); err == nil || accepted.received.Load() > 100<<10 {
 		t.Errorf("after %d bytes, the handshake ended with %v", accepted.received.Load(), err)
 	}
 }

@@ -20,6 +20,7 @@ type conn struct {
 	addr     string
 	rtt      time.Duration
 	attended bool             // it runs backwards through the peer's own connection
+	begun    bool             // something has been read
 	client   *http.ClientConn // nil if this node is the server
 
 	ctx   context.Context // ends with the connection, and its cause says why
@@ -55,6 +56,11 @@ func (n *Node) timeout(r member.Role) time.Duration {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if n > 0 && !c.begun {
+		if c.begun = true; p[0] == denialMark {
+			n, err = 0, c.readDenial(p[:n])
+		}
+	}
 	if err == nil {
 		c.noteRefused(false)
 		err = c.backlog.received(p[:n])
@@ -79,8 +85,8 @@ func (c *conn) Close() error {
 func (c *conn) broke(err error) {
 	if isAlert(err, badCertificate) {
 		c.noteRefused(true)
-		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; ask for a new token and join again, "+
-			"but keep this folder until pending --edits has saved its work", ErrDenied, c.peer.Role, c.peer.ID)
+		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; %s",
+			ErrDenied, c.peer.Role, c.peer.ID, rejoinAdvice)
 	}
 	c.fail(err)
 }

@@ -211,7 +211,7 @@ func (f *flight) handshake(c connected, results chan<- dialResult) {
 		f.node.farAnswer.Store(new(time.Now()))
 	}
 	l := f.node.newSocket(c.socket)
-	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID)
+	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID, f.node.admit)
 	if other, ok := errors.AsType[otherStation](err); ok && station {
 		f.node.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none
 	}

@@ -55,7 +55,7 @@ func (c *conn) overdue() bool {
 // connected, at no round trip; otherwise it takes the first to answer of a few,
 // and tries more until ctx ends or all have failed. avoid may be nil.
 func (n *Node) Nearest(ctx context.Context, avoid func(member.ID) bool) (member.ID, error) {
-	if err := context.Cause(n.ctx); err != nil {
+	if err := n.stopped(); err != nil {
 		return member.ID{}, err
 	}
 	candidates := n.candidates(avoid)
@@ -87,8 +87,8 @@ func (n *Node) candidates(avoid func(member.ID) bool) []member.ID {
 	n.mu.Unlock()
 	seen := map[member.ID]bool{{}: true, self: true}
 	return slices.DeleteFunc(append(all, ranked[wave:]...), func(id member.ID) bool {
-		listed, _ := roster.Station(id)
-		skip := seen[id] || listed.Retired || avoid != nil && avoid(id)
+		listed, current := roster.Station(id)
+		skip := seen[id] || listed.Retired || !current && roster.Lists(id) || avoid != nil && avoid(id)
 		seen[id] = true
 		return skip
 	})

@@ -60,17 +60,19 @@ type Node struct {
 	// Stations are trusted with more of this node's memory than other callers.
 	forStations, forOthers *server
 
-	admission  admission
-	allowances allowances
-	backlogs   backlogs
-	farAnswer  atomic.Pointer[time.Time] // when a distant station's machine last took a connection
-	refused    atomic.Bool               // by the last station that answered
-	gate       atomic.Pointer[Gate]
-	proof      atomic.Pointer[string]
-	onRefusal  atomic.Pointer[func(member.Member, []byte)]
-	handlers   sync.Map   // method name to *handler
-	callers    sync.Map   // member.ID → *requests
-	looping    sync.Mutex // held while connecting to itself
+	admission    admission
+	allowances   allowances
+	backlogs     backlogs
+	farAnswer    atomic.Pointer[time.Time] // when a distant station's machine last took a connection
+	refused      atomic.Bool               // by the last station that answered
+	gate         atomic.Pointer[Gate]
+	proof        atomic.Pointer[string]
+	onRefusal    atomic.Pointer[func(member.Member, []byte)]
+	revocation   atomic.Pointer[[]byte] // of this member
+	onRevocation atomic.Pointer[func([]byte)]
+	handlers     sync.Map   // method name to *handler
+	callers      sync.Map   // member.ID → *requests
+	looping      sync.Mutex // held while connecting to itself
 
 	mu       sync.Mutex
 	conns    map[member.ID][]*conn // every live connection, oldest first
@@ -183,8 +185,8 @@ func (n *Node) admit(p peer) error {
 	return refusal
 }
 
-// Refused reports whether the last station that answered has shut this member out.
-func (n *Node) Refused() bool { return n.refused.Load() }
+// Refused reports whether this member is known to be revoked, or the last station that answered has shut it out.
+func (n *Node) Refused() bool { return n.Revoked() || n.refused.Load() }
 
 // debugLog is for libraries, whose complaints are mostly about other peers.
 func (n *Node) debugLog() *log.Logger { return slog.NewLogLogger(n.log.Handler(), slog.LevelDebug) }

@@ -25,7 +25,7 @@ type route struct {
 // register puts c where Close and revocation find it, or else ends it.
 func (n *Node) register(c *conn) error {
 	n.mu.Lock()
-	err := context.Cause(n.ctx)
+	err := n.stopped()
 	if err == nil && c.peer.ID != n.self.ID() {
 		// followRoster may have passed since the handshake.
 		err = n.rosters.Roster().Admit(c.peer.Member)
@@ -132,7 +132,7 @@ func (n *Node) separate(to Target) bool {
 
 // connect returns a connection to a target, and whether it is an old one.
 func (n *Node) connect(ctx context.Context, to Target, bulk bool) (c *conn, reused bool, err error) {
-	if err := context.Cause(n.ctx); err != nil {
+	if err := n.stopped(); err != nil {
 		return nil, false, err
 	}
 	if ctx.Err() != nil {

@@ -53,7 +53,19 @@ func (n *Node) greet(l *meteredConn) {
 	ctx, cancel := context.WithTimeout(n.ctx, seaTimeout)
 	defer cancel()
 	done := n.noteGreeting(l)
-	secure, p, err := n.handshake(ctx, l, tls.Server, member.ID{})
+	var denial []byte
+	secure, p, err := n.handshake(ctx, l, tls.Server, member.ID{}, func(p peer) error {
+		refusal := n.admit(p)
+		if denial = n.denialFor(p); denial != nil {
+			return nil
+		}
+		return refusal
+	})
+	if err == nil && denial != nil {
+		_, _ = secure.Write(denial) // if it is lost, the other end calls again
+		_ = secure.CloseWrite()
+		err = member.ErrRevoked
+	}
 	if err != nil {
 		n.log.Debug("turned a connection away", "from", l.RemoteAddr(), "reason", err)
 		turnAway(ctx, l)

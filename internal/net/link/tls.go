@@ -72,7 +72,9 @@ var errLongHandshake = errors.New("the peer's handshake is too long")
 
 // handshake authenticates both ends of l, and checks that their versions agree.
 // side is tls.Client or tls.Server; want is who must be there, or zero for any member.
-func (n *Node) handshake(ctx context.Context, l *meteredConn, side func(net.Conn, *tls.Config) *tls.Conn, want member.ID) (*tls.Conn, peer, error) {
+func (n *Node) handshake(ctx context.Context, l *meteredConn, side func(net.Conn, *tls.Config) *tls.Conn, want member.ID,
+	admit func(peer) error,
+) (*tls.Conn, peer, error) {
 	cert, err := n.certificate()
 	if err != nil {
 		return nil, peer{}, err
@@ -102,7 +104,7 @@ func (n *Node) handshake(ctx context.Context, l *meteredConn, side func(net.Conn
 			} else if !want.IsZero() && p.ID != want {
 				return fmt.Errorf("%s answered instead", p.ID)
 			}
-			if err := n.admit(p); err != nil {
+			if err := admit(p); err != nil {
 				return err
 			}
 			v, err := decodeVersion(extension(state.PeerCertificates[0], versionOID()))

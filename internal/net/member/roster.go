@@ -102,12 +102,6 @@ func (r *Roster) list(s *statement) {
 
 func (r *Roster) has(k kind, key ID) bool { return r.statements[slot{k, key}] != nil }
 
-// names reports whether a revocation names id.
-func (r *Roster) names(id ID) bool {
-	clear(id[len(shortID{}):])
-	return r.has(kindRevoke, id)
-}
-
 // Digest is equal for equal rosters.
 func (r *Roster) Digest() chunk.Hash { return r.digest }
 

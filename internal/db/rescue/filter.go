@@ -1,0 +1,130 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/prolly"
+)
+
+// A Filter selects the records whose edits are wanted. The zero value selects all.
+type Filter struct {
+	IDFrom, IDTo string
+	// Match, unless it is nil, tests a live record's values.
+	Match func(id []byte, state record.State) bool
+}
+
+// HasID reports whether an id is within the filter's bounds.
+func (f Filter) HasID(id []byte) bool {
+	return string(id) >= f.IDFrom && (f.IDTo == "" || string(id) < f.IDTo)
+}
+
+// A selection finds the ids of the edited records that match a filter. One that the pending commits leave live is
+// tested as it stands. Any other, as a deleted one, matches if the values that it had do, or those of a put of it.
+type selection struct {
+	db       *atlas.DB
+	filter   Filter
+	matching *extsort.Members
+}
+
+// selectIDs adds those ids to matching, and seals it.
+func selectIDs(ctx context.Context, db *atlas.DB, f Filter, matching *extsort.Members) error {
+	s, space := selection{db, f, matching}, db.Config().Space
+	live, put, others := space.NewMembers(), space.NewMembers(), space.NewSet()
+	defer live.Close()
+	defer put.Close()
+	defer others.Close()
+	if err := cmp.Or(s.testLive(ctx, live), live.Seal()); err != nil {
+		return err
+	}
+	w := others.NewWriter()
+	if err := cmp.Or(s.testPuts(ctx, live, put, w), w.Close(), put.Seal()); err != nil {
+		return err
+	}
+	head, err := db.Snapshot(ctx, db.Head(), atlas.SnapshotOptions{Tombstones: true})
+	if err != nil {
+		return err
+	}
+	defer head.Close()
+	err = atlas.EachKeys(others, func(keys prolly.Keys) error { return s.testKept(ctx, head, keys, put) })
+	return cmp.Or(err, matching.Seal())
+}
+
+func (s selection) test(id []byte, state record.State) error {
+	if !s.filter.Match(id, state) {
+		return nil
+	}
+	return s.matching.Add(id)
+}
+
+func (s selection) testPut(e record.Edit) error {
+	state, err := record.Apply(nil, nil, e, record.Commit{Dot: record.Dot{Seq: 1}}, func(record.Dot) bool { return false })
+	if err != nil {
+		return err
+	}
+	return s.test(e.ID, state)
+}
+
+// testLive tests the pending records that are live, and lists them.
+func (s selection) testLive(ctx context.Context, live *extsort.Members) error {
+	return atlas.EachPending(ctx, s.db, func(r atlas.PendingRecord) error {
+		if !r.State.Live() {
+			return nil
+		}
+		return cmp.Or(live.Add(r.ID), s.test(r.ID, r.State))
+	})
+}
+
+// testPuts tests each put of the records that are not live, and lists them in put. It lists their other edits' keys in others.
+func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, others *extsort.Writer) error {
+	unwanted := recovery.NewScript(s.db.Config().Space)
+	defer unwanted.Close()
+	_, err := fill(ctx, s.db, unwanted, func(_ record.Dot, e record.Edit) (bool, error) {
+		switch tested, err := live.Has(e.ID); {
+		case err != nil, tested, !s.filter.HasID(e.ID), record.IsTaxon(e.ID), e.Op == record.Seen:
+			return false, err
+		case e.Op.Whole():
+			return false, cmp.Or(put.Add(e.ID), s.testPut(e))
+		}
+		return false, others.Add(index.DocKey(nil, e.ID), nil)
+	})
+	return err
+}
+
+// testKept tests records by the values that the head has of them. It fails for one of which none can be found.
+func (s selection) testKept(ctx context.Context, head *atlas.Snapshot, keys prolly.Keys, put *extsort.Members) error {
+	states, held, err := head.HeldStates(ctx, keys)
+	var lacked prolly.Keys
+	for i := 0; i < len(keys) && err == nil; i++ {
+		var wasPut bool
+		if held[i] {
+			err = s.testValues(keys[i], states[i])
+		} else if wasPut, err = put.Has(index.ID(keys[i])); !wasPut {
+			lacked = append(lacked, keys[i])
+		}
+	}
+	if err != nil || len(lacked) == 0 {
+		return err
+	}
+	if states, err = head.States(ctx, lacked); err != nil {
+		return fmt.Errorf("the values of record %q are not aboard, so the filter can't tell whether its edits are wanted; "+
+			"filter only by --id-from and --id-to, or not at all: %w", index.ID(lacked[0]), err)
+	}
+	for i := 0; i < len(lacked) && err == nil; i++ {
+		err = s.testValues(lacked[i], states[i])
+	}
+	return err
+}
+
+func (s selection) testValues(key []byte, state record.State) error {
+	if len(state) == 0 {
+		return nil
+	}
+	return s.testPut(record.Edit{Op: record.Put, ID: index.ID(key), Fields: state.AppendKept(nil)})
+}

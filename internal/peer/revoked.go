@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/link"
+	"tidewater/internal/store/chunk"
+)
+
+const (
+	// revocationKey holds the proof that this member is revoked, once a denial has brought it.
+	revocationKey = "revocation"
+	// broughtKey lists the commits of revoked members that this peer has brought ashore, until a sync has named them.
+	broughtKey = "revoked-ashore"
+)
+
+// recallRevocation has the node stay stopped if it has ever learnt that this member is revoked.
+func (p *Peer) recallRevocation() {
+	if proof, noted, _ := history.ReadMeta[[]byte](p.Store, revocationKey); noted {
+		p.Node.TakeRevocation(proof)
+	}
+	p.Node.OnRevocation(func(proof []byte) {
+		p.Note(revocationKey, proof)
+		_ = p.Store.Sync() // or else the next denial brings it again
+	})
+}
+
+// hearOfRevocations takes the roster of a station, if one is in reach, before commits are taken in from anyone else.
+func (p *Peer) hearOfRevocations(ctx context.Context) {
+	if p.WorkingStation() != nil || p.IsOnlyStation() || p.adrift.Load() && !p.Online() {
+		return
+	}
+	limit, began := op.AtMost(ctx, op.FirstContactTimeout)/2, time.Now()
+	ctx, cancel := op.Limit(ctx, limit)
+	defer cancel()
+	silence := MaxAside // the other boat is waiting, maybe with a short timeout
+	for _, s := range p.Rosters.Roster().Stations() {
+		silence = max(silence, MaxAside+2*p.Node.RTT(s.ID))
+	}
+	defer time.AfterFunc(silence, func() {
+		if !p.Node.ShoreHeardSince(began) {
+			cancel()
+		}
+	}).Stop()
+	if station, err := p.Directory.Reach(ctx, limit); err == nil {
+		_ = p.Exchange.ShareRoster(ctx, link.Target{ID: station}) // it is then at sea after all
+	}
+}
+
+// noteBrought adds to the commits of revoked members that the next sync is to name.
+func (p *Peer) noteBrought(commits []chunk.Hash) {
+	if len(commits) == 0 {
+		return
+	}
+	noted := p.brought()
+	for _, h := range commits {
+		if len(noted) < mostBrought && !slices.Contains(noted, h.String()) {
+			noted = append(noted, h.String())
+		}
+	}
+	p.Note(broughtKey, noted)
+}
+
+// mostBrought bounds that list. The log has the others, by the same authors.
+const mostBrought = 1000
+
+func (p *Peer) brought() []string {
+	noted, _, _ := history.ReadMeta[[]string](p.Store, broughtKey)
+	return noted
+}
