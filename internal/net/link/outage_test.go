@@ -287,7 +287,7 @@ func TestARequestIsSentAgainIfItsConnectionIsHeardFromAsItIsReplaced(t *testing.
 	addr := must(boat.addresses(at(station)))[0]
 	socket := &lateSocket{Conn: must(net.Dial("tcp", addr)), holding: make(chan struct{}), closed: make(chan struct{})}
 	l := newLine(socket)
-	secure, p, err := boat.handshake(t.Context(), l, tls.Client, station.self.ID())
+	secure, p, err := boat.handshake(t.Context(), l, tls.Client, station.self.ID(), boat.admit)
 	check(t, err)
 	old := must(boat.adopt(boat.newConn(secure, l, p, 0), false))
 	check(t, callEcho(t.Context(), boat, at(station)))
