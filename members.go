@@ -45,7 +45,7 @@ type MemberInfo struct {
 	Role    string    `json:"role"`
 	Revoked bool      `json:"revoked"`
 	Yours   bool      `json:"yours,omitempty"`
-	Called  time.Time `json:"called,omitzero"` // when it last joined or synced at a station that is up
+	Called  time.Time `json:"called,omitzero"` // when it last joined or synced, as far as the stations that are up have heard
 }
 
 // Members implements DB.

@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -95,10 +96,11 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		}
 		return encoder.Encode(line)
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, atlas.ErrPartial) {
 		return p.core.Explain(ctx, err)
 	}
-	return out.Flush()
+	return cmp.Or(out.Flush(), peer.Unseen(err, "this member's commits that a swap or a file has brought back are not listed, "+
+		"as they seem to have settled; pending --edits has them"))
 }
 
 // PendingEdits implements FullDB.

@@ -56,7 +56,7 @@ func (p *Peer) SyncFromFile(ctx context.Context, r io.Reader) (FileSyncResult, e
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return FileSyncResult{}, err
 	}
-	taken, err := p.core.Boat.ReadFile(ctx, r)
+	taken, err := p.core.ReadFile(ctx, r)
 	if err != nil {
 		return FileSyncResult{}, err
 	}

@@ -18,7 +18,8 @@ func (a *app) membersCommand() *cobra.Command {
 		Short: "List everyone who has joined",
 		Long: `Members lists everyone who has joined, as a table on a terminal, and anywhere else
 as NDJSON: {"peer", "name", "role", "revoked", "called"}. called is when the member
-last joined or synced, as far as the stations that are up know.
+last joined or synced. It misses a call only if the station that took it is down,
+and stopped or was cut off before it told the witnesses, a second later.
 
 If no station is in reach, or too few witnesses are, it lists those that this peer
 knows of, says so on stderr, and exits 3.`,

@@ -40,7 +40,7 @@ commits that were lost with it count as unsettled too. Their records have no doc
 			var status tidewater.Status
 			err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
 				if !edits {
-					return db.Pending(ctx, filter, w)
+					return a.orPart(db.Pending(ctx, filter, w))
 				}
 				if status, err = db.Status(ctx); err != nil {
 					return err

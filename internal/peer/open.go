@@ -124,7 +124,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}
 	}
-	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory, HearNews: p.hearOfRevocations}
+	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory, HearNews: p.hearOfRevocations, BaseIsDisowned: p.baseIsDisowned}
 	if !p.IsStation() {
 		p.Node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
 			return p.Exchange.CheckHolder(caller)

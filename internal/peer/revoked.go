@@ -2,12 +2,17 @@ package peer
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/boat"
 	"tidewater/internal/net/link"
+	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
 
@@ -16,6 +21,8 @@ const (
 	revocationKey = "revocation"
 	// broughtKey lists the commits of revoked members that this peer has brought ashore, until a sync has named them.
 	broughtKey = "revoked-ashore"
+	// baseFromKey holds the station that gave a boat or reader its last root.
+	baseFromKey = "base-from"
 )
 
 // recallRevocation has the node stay stopped if it has ever learnt that this member is revoked.
@@ -49,6 +56,35 @@ func (p *Peer) hearOfRevocations(ctx context.Context) {
 	if station, err := p.Directory.Reach(ctx, limit); err == nil {
 		_ = p.Exchange.ShareRoster(ctx, link.Target{ID: station}) // it is then at sea after all
 	}
+}
+
+// ReadFile takes in a hand-over file. A boat dials nobody for that, but uses a link that it has.
+func (p *Peer) ReadFile(ctx context.Context, r io.Reader) (boat.Given, error) {
+	if p.IsStation() || p.Online() {
+		p.hearOfRevocations(ctx)
+	}
+	return p.Boat.ReadFile(ctx, r)
+}
+
+func (p *Peer) baseIsDisowned() bool {
+	from, _, _ := history.ReadMeta[member.ID](p.Store, baseFromKey)
+	return slices.ContainsFunc(p.Rosters.Roster().RevokedStations(), func(m member.Member) bool { return m.ID == from })
+}
+
+// leaveDisownedBase moves the head to the current stations' root, if they lack part of one that a revoked station gave it.
+func (p *Peer) leaveDisownedBase(ctx context.Context, station member.ID) (left bool, err error) {
+	if lacks, _ := p.DB.LostBase(p.DB.Head()); len(lacks) == 0 || p.IsStation() || !p.baseIsDisowned() {
+		return false, nil
+	}
+	newest, err := p.Boat.NewestWith(ctx, station, p.DB.Empty().Hash)
+	if err == nil {
+		err = rescue.LeaveLostBase(ctx, p.DB, newest)
+	}
+	if err != nil {
+		return false, fmt.Errorf("leave the root of a revoked station: %v", err)
+	}
+	p.Log.Warn("left the root of a revoked station, and copied this peer's commits onto the current stations' root")
+	return true, nil
 }
 
 // noteBrought adds to the commits of revoked members that the next sync is to name.

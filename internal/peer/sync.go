@@ -223,7 +223,7 @@ func (p *Peer) RunSync(ctx context.Context, o SyncOptions, automatic bool) (resu
 		p.Boat.Reported(&calls)
 	}
 	if len(result.RevokedCommits) > 0 && ctx.Err() == nil {
-		p.Note(broughtKey, []string{})
+		p.Note(broughtKey, []string(nil))
 	}
 	return result, nil
 }
@@ -311,6 +311,13 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if report.Reached { // or every try at sea would cost the next call a round trip
 		p.Syncer.broken.Store(err != nil || report.Left)
 	}
+	if boat.IsBaseLost(err) {
+		left, stayErr := p.leaveDisownedBase(ctx, station)
+		if err = errors.Join(err, stayErr); left {
+			p.Note(baseFromKey, member.ID{})
+			return p.portCall(ctx, caller, station, calls)
+		}
+	}
 	if err != nil {
 		return SyncResult{}, err
 	}
@@ -318,6 +325,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
+	p.Note(baseFromKey, report.Station)
 	if !report.CutOff { // or else its root is as old as that station's
 		p.noteSynced(began)
 	} else if caller.Casual && !p.IsStation() {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -79,7 +78,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if r.Member.Role == member.Station {
 		s.welcome(ctx, r.Member.ID)
 	}
-	directory.NoteCall(s.store, r.Member)
+	s.directory.NoteCall(r.Member)
 	head := s.Head()
 	result := exchange.Result{Root: head, Attestation: s.x.Vouch(head.Hash, s.ancestry.Summaries.Of(head.Hash)), Roster: s.roster().Encode()}
 	if r.Member.Role != member.Station {

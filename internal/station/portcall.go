@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
-	"tidewater/internal/net/directory"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -65,7 +64,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := s.admitOnceIntact(ctx, stream.Peer()); err != nil {
 		return err
 	}
-	directory.NoteCall(s.store, stream.Peer())
+	s.directory.NoteCall(stream.Peer())
 	defer s.heartbeat.BeginCall()()
 	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))

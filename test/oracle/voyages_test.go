@@ -264,13 +264,22 @@ func (w *world) rescue(f *folder, s step) {
 	for _, c := range w.Commits(from.pending()) {
 		had = had.Union(c.Past.Minus(from.pending()))
 	}
-	_, err := f.Commit(Patient, &file, CommitOptions{})
+	result, err := f.Commit(Patient, &file, CommitOptions{})
 	if err != nil && w.met["a writer forks"] > 0 && strings.Contains(err.Error(), "another branch") {
 		return // it has changed nothing, and says to sync first
 	}
 	Check(w, err)
 	w.readHoldings(f)
 	had = had.Union(f.Settled)
+	root := w.commits[w.tipOf(f, result.Root).Hash]
+	if had.Has(root) || f.Head.Minus(had).Minus(root.Version()) != "" {
+		w.Fatalf("the rescue's root, %s, is not its own, or lacks some of its copies", w.describe(model.Only(root)))
+	}
+	for _, c := range w.Commits(f.Head.Minus(had)) {
+		if c.Original == c && len(c.Edits) == 0 && c.Dot.Writer == root.Dot.Writer { // it only bounds the rescue
+			had = had.With(c)
+		}
+	}
 	copies, both := f.Head.Minus(had), had.Union(from.pending())
 	w.met["a rescue copies commits"] += len(w.Commits(copies))
 	w.expectSet("the head", f.Head, f.Head.Union(had))

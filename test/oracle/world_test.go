@@ -238,6 +238,10 @@ func (w *world) noteCopy(f *folder, tip history.Tip) {
 		w.noteContest(f, tip)
 		return
 	}
+	if strings.HasSuffix(strings.ToLower(read.Message), "rescue") && !read.IsCopy() && read.Edits == 0 {
+		w.note(tip, model.Commit{Kind: model.ByEdit, Member: f.Member, Dot: modelDot(read.Dot), Past: w.setOf(f, read.Parent)})
+		return
+	}
 	for original := range w.tips {
 		if original.Dot == modelDot(read.Original) {
 			c := *original

@@ -117,7 +117,11 @@ func TestSpares_AreMendedAndDropped(t *testing.T) {
 		t.Errorf("a swap without a repair gives %v, and the losses %q", other.All(other.Head()), losses(boat))
 	}
 	Must(other.SetAside(ctx, run.Writer))
+	if repair(other); len(filesOf(other, ".spare")) != 1 {
+		t.Error("a run that is set aside has no spare")
+	}
 	boat.Call(station)
+	other.Call(station)
 	for _, p := range []*Peer{station, boat, other} {
 		if repair(p); len(filesOf(p, ".spare")) > 0 || len(p.Holdings().Tips()) > 0 {
 			t.Errorf("with nothing unsettled, a peer has the spares %q, and holds %v", filesOf(p, ".spare"), p.Holdings())

@@ -97,6 +97,9 @@ func planReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Versi
 	return r, then(r, lacked)
 }
 
+// Copies counts the commits that are copied.
+func (r *Replay) Copies() int64 { return int64(len(r.plans)) - r.Skipped }
+
 // IsOneCommand reports whether the copies are the commits of one command, and nothing is skipped.
 func (r *Replay) IsOneCommand() bool {
 	return r.Skipped == 0 && len(r.lines) == 1 && int(r.plans[0].commit.After) == len(r.plans)-1

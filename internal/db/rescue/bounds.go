@@ -12,17 +12,21 @@ import (
 
 // The copies keep their own parents, so none of them stands for a rescue of several commands, or of none. Such a rescue
 // is a command of two empty commits. The first builds on the head before the copies, and the last on the head with
-// them. The last is its root, and a revert of that undoes what lies between the two.
+// them. The last is its root, and a revert of that undoes what lies between the two. With no copies there is only the last.
 //
 // They also make sure of whatever was skipped: a commit that a member builds on settles, even if its author is revoked.
 
-// bounds are the drafts of those two commits.
-type bounds [2]atlas.Draft
+// bounds are the drafts of those commits.
+type bounds []atlas.Draft
 
-func draftBounds(ctx context.Context, db *atlas.DB, message string) (b bounds, err error) {
-	now := db.Config().Now().UnixMilli()
-	for i, text := range []string{"Start of a rescue", cmp.Or(message, "Rescue")} {
-		h := history.Header{Kind: history.Edit, Before: uint32(i), After: uint32(1 - i)}
+func draftBounds(ctx context.Context, db *atlas.DB, message string, copies bool) (b bounds, err error) {
+	now, messages := db.Config().Now().UnixMilli(), []string{"Start of a rescue", cmp.Or(message, "Rescue")}
+	if !copies {
+		messages = messages[1:]
+	}
+	b = make(bounds, len(messages))
+	for i, text := range messages {
+		h := history.Header{Kind: history.Edit, Before: uint32(i), After: uint32(len(b) - 1 - i)}
 		commits := []history.Commit{{Header: h, Time: now, Message: text}}
 		if b[i], err = db.DraftRun(ctx, commits, func(func(record.Edit) error) error { return nil }); err != nil {
 			break
@@ -34,14 +38,14 @@ func draftBounds(ctx context.Context, db *atlas.DB, message string) (b bounds, e
 // around appends the bounds on either side of whatever write appends, and returns the rescue's root.
 func (b bounds) around(ctx context.Context, tx *atlas.Tx, write func() error) (chunk.Hash, error) {
 	chain, err := tx.NewChain(ctx, atlas.NewWriter, tx.Holdings().Head)
-	if err == nil {
+	if err == nil && len(b) > 1 {
 		_, err = chain.Append(tx.Holdings().Head, b[0])
 	}
 	if err == nil {
 		err = write()
 	}
 	if err == nil {
-		_, err = chain.Append(tx.Holdings().Head, b[1])
+		_, err = chain.Append(tx.Holdings().Head, b[len(b)-1])
 	}
 	if err != nil {
 		return chunk.Hash{}, err

@@ -75,6 +75,7 @@ type committer struct {
 	options Options
 	parents []history.Version // that the copies build on
 	named   []history.Named   // their roots
+	back    *wayBack          // nil unless the head gives up its base
 }
 
 // resolve returns the version of a root, or of the head if ref is empty, and notes it as a parent.
@@ -209,9 +210,17 @@ func (c *committer) standIn(ctx context.Context, h chunk.Hash, baseLost bool, ca
 	return parent, err
 }
 
-// joinedHead returns the head as it will be with the parents, and without the commits that a station would refuse.
+// head returns what stays of the head. A commit that a station would refuse doesn't, and so is no reason to skip its copy.
+func (c *committer) head(ctx context.Context) (history.Version, error) {
+	if c.back != nil {
+		return history.Settled(c.back.to.Hash), nil
+	}
+	return c.db.HeadWithoutRevoked(ctx)
+}
+
+// joinedHead returns that with the parents.
 func (c *committer) joinedHead(ctx context.Context) (history.Version, error) {
-	head, err := c.db.HeadWithoutRevoked(ctx)
+	head, err := c.head(ctx)
 	if err != nil {
 		return head, err
 	}
@@ -220,8 +229,8 @@ func (c *committer) joinedHead(ctx context.Context) (history.Version, error) {
 
 // replay saves the copies of a sealed script.
 func (c *committer) replay(ctx context.Context, script *recovery.Script, o recovery.ReplayOptions) (Result, error) {
-	for _, parent := range c.parents {
-		if err := c.db.PrepareParent(ctx, parent); err != nil {
+	for i := 0; i < len(c.parents) && c.back == nil; i++ {
+		if err := c.db.PrepareParent(ctx, c.parents[i]); err != nil {
 			return Result{}, err
 		}
 	}
@@ -250,6 +259,11 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 
 // prepare gives a transaction's head the parents, and all of the head for which a replay was planned.
 func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.Version) error {
+	if c.back != nil {
+		if err := c.back.take(c.db, tx); err != nil {
+			return err
+		}
+	}
 	if err := tx.SetAside(ctx); err != nil {
 		return err
 	}
@@ -267,7 +281,7 @@ func (c *committer) prepare(ctx context.Context, tx *atlas.Tx, planned history.V
 
 // save appends a replay that was planned for a head.
 func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned history.Version) (Result, error) {
-	bounds, err := draftBounds(ctx, c.db, c.options.Message)
+	bounds, err := draftBounds(ctx, c.db, c.options.Message, replay.Copies() > 0)
 	if err != nil {
 		return Result{}, err
 	}
@@ -297,8 +311,9 @@ func (c *committer) save(ctx context.Context, replay *recovery.Replay, planned h
 		if next.Bases != nil {
 			return explainLack(c.db.HoldRecords(ctx, next, done.Runs))
 		}
+		head, err := c.head(ctx)
 		for _, parent := range c.parents {
-			err = cmp.Or(err, c.db.HoldPriors(ctx, c.db.Head(), parent, func(func(record.Edit) error) error { return nil }))
+			err = cmp.Or(err, c.db.HoldPriors(ctx, head, parent, func(func(record.Edit) error) error { return nil }))
 		}
 		return err
 	}

@@ -93,7 +93,7 @@ func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, oth
 			return false, cmp.Or(put.Add(e.ID), s.testPut(e))
 		}
 		return false, others.Add(index.DocKey(nil, e.ID), nil)
-	})
+	}, true)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -26,10 +27,13 @@ type Record struct {
 }
 
 // EachRecord passes f, in order of id, the records that the commits of [Write] touch, but for those set aside.
-// Each is valid during the call.
+// Each is valid during the call. It ends with atlas.ErrPartial if it has left out commits that may have settled.
 func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 	defer db.Work()()
-	outside, err := readOutside(ctx, db)
+	h := db.Holdings()
+	doubted, doubt := maybeSettled(ctx, db, h)
+	h.Carried = history.WithoutTips(h.Carried, doubted)
+	outside, err := readOutside(ctx, db, h)
 	if err != nil {
 		return err
 	}
@@ -53,7 +57,23 @@ func EachRecord(ctx context.Context, db *atlas.DB, f func(Record) error) error {
 	if err != nil {
 		return err
 	}
-	return outside.eachBefore(nil, pass)
+	return cmp.Or(outside.eachBefore(nil, pass), doubt)
+}
+
+// maybeSettled returns this member's carried commits that the base holds, or has the numbers of. In the second case it
+// also returns atlas.ErrPartial: they have most likely settled, but only a station can prove that they are no fork.
+func maybeSettled(ctx context.Context, db *atlas.DB, h atlas.Holdings) ([]history.Tip, error) {
+	base := history.Version{Bases: h.Head.Bases}
+	past := history.NewPast(ctx, db.Reader(), base)
+	passed := slices.DeleteFunc(recovery.OwnCarried(ctx, db, h), func(t history.Tip) bool { return past.Seq(t.Writer) < t.Seq })
+	if len(passed) == 0 {
+		return nil, nil
+	}
+	forks, err := db.Ancestry().VersionLacks(atlas.Briefly(ctx), base, passed)
+	if err != nil {
+		return passed, atlas.ErrPartial
+	}
+	return history.WithoutTips(passed, forks), nil
 }
 
 func recordOf(p atlas.PendingRecord) Record {
@@ -127,8 +147,7 @@ type outside struct {
 
 const placeBytes = 1 + 8
 
-func readOutside(ctx context.Context, db *atlas.DB) (*outside, error) {
-	h := db.Holdings()
+func readOutside(ctx context.Context, db *atlas.DB, h atlas.Holdings) (*outside, error) {
 	lacks, err := db.LostBase(h.Head)
 	if err != nil {
 		return nil, err

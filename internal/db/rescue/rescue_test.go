@@ -59,6 +59,8 @@ func commit(p *Peer, file string) rescue.Result {
 	return r
 }
 
+func backlogOf(p *Peer) atlas.Backlog { return Must(p.Backlog(ctx, p.Holdings())) }
+
 func shows(p *Peer, want map[string]string) {
 	p.Sea.T.Helper()
 	Same(p.Sea.T, Sight(p, p.Head()), want)
@@ -117,7 +119,8 @@ func TestRescue_GivesWhatASyncWould(t *testing.T) {
 			shows(station, want)
 
 			second.Call(station)
-			if r := commit(Pick(c.Rand, []*Peer{rescuer, second}), file); r.Edits > 0 || !second.Head().IsSettled() || !rescuer.Head().IsSettled() {
+			again := Pick(c.Rand, []*Peer{rescuer, second})
+			if r := commit(again, file); r.Edits > 0 || backlogOf(again) != (atlas.Backlog{Pending: 1}) { // its own root
 				t.Errorf("a second rescue gives %+v", r)
 			}
 			boat.Offline.Store(false)
@@ -232,7 +235,7 @@ func TestRescue_Twice(t *testing.T) {
 					rescuer.Call(station)
 				}
 				second := commit(rescuer, again(boat, file))
-				if second.Skipped == 0 || name == "the same file" && second.Root != first.Root {
+				if second.Skipped == 0 || name == "the same file" && second.Edits > 0 || second.Root == first.Root {
 					t.Errorf("the rescues give %+v and %+v", first, second)
 				}
 				shows(rescuer, map[string]string{"corrected": Doc("corrected", `"n":2`), "kept": boat.All(boat.Head())["kept"]})
@@ -249,7 +252,7 @@ func TestRescue_TwiceAtOnce(t *testing.T) {
 	for range 4 {
 		wg.Go(func() { commit(station, file) })
 	}
-	if wg.Wait(); len(station.Head().Tips) != 1 {
+	if wg.Wait(); backlogOf(station) != (atlas.Backlog{Pending: 4, PendingEdits: 1}) { // one copy, and three roots
 		t.Errorf("the head is %v", station.Head())
 	}
 }
@@ -513,8 +516,12 @@ func TestRescue_KeepsTimesAndMessages(t *testing.T) {
 	}
 	r := Must(rescue.Commit(ctx, station.DB, strings.NewReader(fileOf(boat)), rescue.Options{Message: "From the laptop"}))
 	var got []string
-	for _, c := range Must(station.ReadRun(ctx, station.LastRun(r.Root), nil)) {
-		got = append(got, fmt.Sprint(c.Time, " ", c.Message))
+	for _, p := range Must(station.Unsettled(ctx)).Pending {
+		for _, c := range Must(station.ReadRun(ctx, p.Info, nil)) {
+			if p.Writer != station.LastRun(r.Root).Writer {
+				got = append(got, fmt.Sprint(c.Time, " ", c.Message))
+			}
+		}
 	}
 	if !slices.Equal(got, []string{"100 From the laptop\n\nTuesday's trawls", "101 From the laptop"}) {
 		t.Errorf("the run has the commits %q", got)

@@ -29,9 +29,13 @@ func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
 	} else if f.IDFrom+f.IDTo != "" {
 		keep = func(_ record.Dot, e record.Edit) (bool, error) { return f.HasID(e.ID), nil }
 	}
+	return write(ctx, db, keep, true, w)
+}
+
+func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, withAside bool, w io.Writer) error {
 	script := recovery.NewScript(db.Config().Space)
 	defer script.Close()
-	first, err := fill(ctx, db, script, keep)
+	first, err := fill(ctx, db, script, keep, withAside)
 	if err != nil {
 		return err
 	}
@@ -40,7 +44,7 @@ func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
 }
 
 // fill adds the commits to a script, and seals it. It returns the first line of its file.
-func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter) (begin, error) {
+func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter, withAside bool) (begin, error) {
 	aboard, err := db.Unsettled(ctx)
 	if err != nil {
 		return begin{}, err
@@ -53,7 +57,10 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 	if err != nil {
 		return begin{}, err
 	}
-	if parts = slices.Concat(parts, aboard.Pending, aboard.Aside); len(lacks) > 0 {
+	if parts = append(parts, aboard.Pending...); withAside {
+		parts = append(parts, aboard.Aside...)
+	}
+	if len(lacks) > 0 {
 		if err := restateParents(ctx, db, parts, lacks); err != nil {
 			return begin{}, err
 		}

@@ -72,7 +72,7 @@ func (b Boat) ReadFile(ctx context.Context, r io.Reader) (taken Given, err error
 	}
 	file := fileReader{messages.Read(nil, nil)}
 	defer file.Close()
-	if err := b.admitFile(ctx, file, digest, signature); errors.Is(err, link.ErrDenied) {
+	if err := b.admitFile(file, digest, signature); errors.Is(err, link.ErrDenied) {
 		return taken, op.BadInput("the member that wrote the file is shut out, so nothing was taken in: %w", err)
 	} else if err != nil {
 		return taken, err
@@ -85,7 +85,7 @@ func (b Boat) ReadFile(ctx context.Context, r io.Reader) (taken Given, err error
 }
 
 // admitFile checks a file's signature, and its writer as the other boat of a swap is checked.
-func (b Boat) admitFile(ctx context.Context, file fileReader, digest, signature []byte) error {
+func (b Boat) admitFile(file fileReader, digest, signature []byte) error {
 	var credential []byte
 	if file.Recv(&credential) != nil || !member.Claimed(credential).ID.Verify(digest, signature) {
 		return cmp.Or(file.Err(), errDamagedFile)
@@ -95,7 +95,10 @@ func (b Boat) admitFile(ctx context.Context, file fileReader, digest, signature 
 		return op.BadInput("the file is not from a boat or station of this atlas, so nothing was taken in")
 	}
 	var hello swapHello
-	if err := cmp.Or(file.Recv(&hello), b.meet(ctx, writer)); err != nil { // a link would not have let it speak
+	if err := cmp.Or(file.Recv(&hello), b.X.CheckHolder(writer)); err != nil {
+		return err
+	}
+	if err := b.admit(writer); err != nil { // a link would not have let it speak
 		return err
 	}
 	return b.takeHello(writer, hello)

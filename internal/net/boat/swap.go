@@ -93,7 +93,10 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
 		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
 	}
-	if err := b.meet(ctx, stream.Peer()); err != nil {
+	if b.HearNews != nil {
+		b.HearNews(ctx)
+	}
+	if err := cmp.Or(b.X.CheckHolder(stream.Peer()), b.admit(stream.Peer())); err != nil {
 		return err
 	}
 	var missed []record.Writer
@@ -163,14 +166,6 @@ func (b Boat) takeHello(from member.Member, theirs swapHello) error {
 		return err
 	}
 	return b.admit(from)
-}
-
-// meet refuses a member that is shut out, by the newest roster that is in reach.
-func (b Boat) meet(ctx context.Context, m member.Member) error {
-	if b.HearNews != nil {
-		b.HearNews(ctx)
-	}
-	return cmp.Or(b.X.CheckHolder(m), b.admit(m))
 }
 
 func (b Boat) admit(m member.Member) error {

@@ -32,6 +32,8 @@ type Boat struct {
 	Names *directory.Directory
 	// HearNews, unless it is nil, brings the roster up to date if a station is in reach. It comes before each swap.
 	HearNews func(context.Context)
+	// BaseIsDisowned, unless it is nil, reports whether the head's base came from a station that is now known to be revoked.
+	BaseIsDisowned func() bool
 	// Casual calls and swaps are those that no person has asked for. A manual boat refuses such a swap.
 	// If such a call brings no commits, it doesn't ask for a fresh root, and so spares the sequencer.
 	Casual bool
@@ -96,6 +98,11 @@ var errBaseLost = errors.New("this peer's root holds commits that no station has
 var errReadersBaseLost = errors.New("this reader's root holds commits that no station's root has, as when the stations have been restored from a backup, " +
 	"so it can't move on. Sync again once the boats that made those commits have synced, or join in a new folder")
 
+// IsBaseLost reports whether a sync has failed because the stations lack part of the head's base.
+func IsBaseLost(err error) bool {
+	return errors.Is(err, errBaseLost) || errors.Is(err, errReadersBaseLost)
+}
+
 // lostNotices is how often a call without a timeout hears that its base is lost before it ends. A boat with the commits may be about to attend.
 const lostNotices = 3
 
@@ -128,7 +135,12 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 
 // Newest returns the root that a sync would get. It hands nothing over, and leaves the head where it is.
 func (b Boat) Newest(ctx context.Context, first member.ID) (chunk.Hash, error) {
-	c := b.newCall(b.DB.Head().Bases, nil, nil, nil)
+	return b.NewestWith(ctx, first, b.DB.Head().Bases...)
+}
+
+// NewestWith is Newest for a root that need only hold the given ones.
+func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Hash) (chunk.Hash, error) {
+	c := b.newCall(bases, nil, nil, nil)
 	report, err := c.run(ctx, first, false)
 	if err == nil {
 		_, err = c.settled(ctx, report)
@@ -479,7 +491,8 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.Lost {
 			c.lost, c.lacks, c.toldLost = true, n.Lacks, c.toldLost+1
-			if c.endless && c.toldLost >= lostNotices {
+			// The first notice starts the settling of whatever this boat has of the base.
+			if c.endless && c.toldLost >= lostNotices || c.toldLost > 1 && c.BaseIsDisowned != nil && c.BaseIsDisowned() {
 				return exchange.Result{}, errStaysLost
 			} else if c.endless {
 				_ = c.DB.NoteLostBase(c.lacks) // for status meanwhile; the call's end notes it again

@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// Each station notes only the calls that it took. They are gathered when the list of members is asked for.
+// Each station notes the calls that it took, or was told of. They are gathered when the list of members is asked for.
 var (
 	membersMethod = link.Method{Name: "directory.members", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
 	callsMethod   = link.Method{Name: "directory.calls", MaxConcurrent: 4, MaxBytes: 1 << 10}
@@ -49,9 +49,6 @@ func (d *Directory) summary(role member.Role) uint64 {
 	roster := d.x.Rosters.Roster().Digest()
 	return entries + binary.BigEndian.Uint64(roster[:])
 }
-
-// NoteCall notes that a member has joined or synced just now. A crash may lose that.
-func NoteCall(store *chunk.Store, m member.Member) { noteCalls(store, Call{m, time.Now().Unix()}) }
 
 func noteCalls(store *chunk.Store, calls ...Call) {
 	var b chunk.Batch

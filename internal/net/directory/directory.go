@@ -87,8 +87,9 @@ func (e Entry) genuine(atlas member.ID) bool {
 
 // A Directory is one peer's copy. It is safe for concurrent use.
 type Directory struct {
-	x    *exchange.Exchange
-	load func() error // most commands never need the entries
+	untold untoldCalls
+	x      *exchange.Exchange
+	load   func() error // most commands never need the entries
 
 	checkTimeout time.Duration // of crossCheck, beyond its round trips
 

@@ -49,6 +49,7 @@ func (d *Directory) Serve(joined func() ([]member.Member, error)) {
 	link.HandleCall(d.x.Node, shareMethod, orAskAnother(d.serveShare))
 	link.HandleCall(d.x.Node, membersMethod, orAskAnother(d.serveMembers))
 	link.HandleCall(d.x.Node, callsMethod, d.serveCalls)
+	link.HandleCall(d.x.Node, calledMethod, d.serveCalled)
 }
 
 // orAskAnother reports a station's own failure, such as a full disk, to a boat or reader as unreachable, so that it turns to another.

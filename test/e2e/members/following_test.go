@@ -1,0 +1,66 @@
+package members_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	. "tidewater"
+	"tidewater/internal/net/directory"
+	"tidewater/internal/peer"
+	. "tidewater/test/harness"
+)
+
+func TestStale_BehindAStationThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 3)
+	boat := f.Join("boat")
+	boat.SyncWith(s[2].Addr())
+	synced := Must(boat.Status(Patient)).Synced
+	Stop(s[:2]...)
+	Eventually(t, "the station found itself cut off", func() bool { return Must(s[2].Status(Patient)).Stale != nil })
+	Must(boat.Core().RunSync(Patient, peer.SyncOptions{}, true))
+	if now := Must(boat.Status(Patient)).Synced; !now.Equal(synced) {
+		t.Errorf("the boat takes its root for that of %v, and not %v", now, synced)
+	}
+}
+
+func TestManualBoat_TakesOnlyASwapThatAPersonAskedFor(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(1)
+	quiet, neighbour := f.Join("boat"), f.Join("boat")
+	f.CutOff(true)
+	neighbour.SyncWith(quiet.MustServe(manual).Addr())
+	quiet.MustCommit(Put(1))
+	neighbour.MustCommit(Put(2))
+	head := Must(quiet.Status(Patient)).Root
+	neighbour.MustServe(ServeOptions{})
+	Eventually(t, "the neighbour tried to swap", func() bool { return quiet.Served("swap")+quiet.Served("swap.casual") > 2 })
+	if Must(quiet.Status(Patient)).Root != head || Must(neighbour.Status(Patient)).Pending != 1 {
+		t.Fatal("the boats have swapped")
+	}
+	if neighbour.SyncWith(quiet.Addr()); Must(quiet.Status(Patient)).Pending != 2 {
+		t.Error("a sync on the other boat brings nothing")
+	}
+}
+
+func TestMembers_HasTheCallsOfAStationThatIsDown(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 3)
+	boat := f.Join("boat")
+	called := func(at *TestPeer) time.Time {
+		members := Must(at.Members(Patient))
+		return members[slices.IndexFunc(members, func(m MemberInfo) bool { return m.Role == "boat" })].Called
+	}
+	joined := called(s[0])
+	Eventually(t, "the boat called in a later second", func() bool { boat.SyncWith(s[2].Addr()); return called(s[2]).After(joined) })
+	last := called(s[2])
+	Eventually(t, "another witness heard of the call", func() bool {
+		known := slices.Concat(Must(s[0].Core().Directory.Known()), Must(s[1].Core().Directory.Known()))
+		return slices.Contains(known, directory.Call{Member: boat.Core().Self.Member(), Time: last.Unix()})
+	})
+	if Stop(s[2]); !called(s[0]).Equal(last) {
+		t.Errorf("the last call is given as %v, and was at %v", called(s[0]), last)
+	}
+}

@@ -1,0 +1,125 @@
+package members_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+func TestRescue_ByABoatThatHadSwapped(t *testing.T) {
+	t.Parallel()
+	for _, revoked := range []string{"before", "after"} {
+		t.Run("revoked "+revoked, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			wreck, tern := f.Join("boat"), f.Join("boat")
+			wreck.MustCommit(Put(1))
+			wreck.MustCommit(Put(2))
+			if byFile(wreck, tern); revoked == "before" {
+				revoke(f, wreck)
+			}
+			tern.MustCommit(editsOf(wreck, Filter{}))
+			if revoke(f, wreck); tern.MustSync().SetAside != 0 {
+				t.Error("rescued commits stay aside")
+			}
+			f.Stations[0].MustSync()
+			holds(f.Stations[0], 1, 2)
+		})
+	}
+}
+
+func TestRescue_FiltersKeepDeletes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		parts []Filter
+		want  []int
+	}{
+		"an empty list":       {[]Filter{{Species: []string{}, Where: []string{}, Taxon: []string{}, Dataset: []string{}}}, []int{0, 4}},
+		"both ranges of ids":  {[]Filter{{IDTo: IDOf(2)}, {IDFrom: IDOf(2)}}, []int{0, 4}},
+		"one range":           {[]Filter{{IDTo: IDOf(2)}}, []int{0, 2}},
+		"a species":           {[]Filter{{Species: []string{"Species 2"}}}, []int{0, 1}},
+		"one put and deleted": {[]Filter{{Species: []string{"Species 3", "Species 4"}}}, []int{0, 1, 2, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			f.Load(3)
+			wreck := f.Join("boat")
+			wreck.MustCommit(Remove(1), Put(3), Put(4))
+			wreck.MustCommit(Remove(2), Remove(3))
+			revoke(f, wreck)
+			for _, part := range c.parts {
+				f.Stations[0].MustCommit(editsOf(wreck, part))
+			}
+			holds(f.Stations[0], c.want...)
+			var list strings.Builder
+			if Check(t, wreck.Pending(Patient, c.parts[0], &list)); len(c.parts[0].Species) == 0 && !strings.Contains(list.String(), IDOf(1)) {
+				t.Errorf("pending lacks a delete:\n%s", &list)
+			}
+		})
+	}
+}
+
+func TestRescue_IsUndoneByOneRevert(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"pending", "settled", "on another peer"} {
+		t.Run(when, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			f.Load(3)
+			wreck, tern := f.Join("boat"), f.Join("boat")
+			Must(wreck.Import(Patient, Sightings(2, 5), ImportOptions{}))
+			wreck.MustCommit(Remove(0), Patch(2, `"n":1`), Patch(3, `"n":1`))
+			wreck.MustCommit(Patch(1, `"n":1`), Put(5))
+			Must(wreck.Commit(Patient, strings.NewReader(Put(6)), CommitOptions{Parent: f.Loaded}))
+			tern.MustCommit(Patch(1, `"n":2`), Put(7))
+			before, file := tern.All(""), editsOf(wreck, Filter{})
+			root, again := tern.MustCommit(file), tern.MustCommit(file)
+			after := tern.All("")
+			if when != "pending" {
+				tern.MustSync()
+			}
+			if when == "on another peer" {
+				tern = f.Join("boat")
+			}
+			if r := Must(tern.Revert(Patient, RevertOptions{Root: again})); r.Edits != 0 {
+				t.Errorf("the revert of a rescue that added nothing gives %+v", r)
+			}
+			undone := Must(tern.Revert(Patient, RevertOptions{Root: root}))
+			if got := tern.All(""); undone.LeftAloneCount != 0 || !slices.Equal(got, before) {
+				t.Fatalf("the revert gives %+v and %v, want %v", undone, got, before)
+			}
+			if Must(tern.Revert(Patient, RevertOptions{Root: undone.Root})); !slices.Equal(tern.All(""), after) {
+				t.Error("a revert of the revert doesn't bring the rescue back")
+			}
+		})
+	}
+}
+
+func TestPending_LeavesOutASettledCommitThatAFileBringsBack(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	tern := f.Join("boat")
+	tern.MustCommit(Put(1))
+	var stick, list bytes.Buffer
+	Must(tern.SyncToFile(Patient, &stick))
+	Stop(tern)
+	restore := tern.BackUp()
+	tern.OpenAtRest()
+	for n := 2; n < 5; n++ {
+		tern.MustSync()
+		tern.MustCommit(Put(n))
+	}
+	restore()
+	tern.OpenAtRest()
+	tern.MustSync()
+	f.CutOff(true)
+	tern.MustCommit(Put(5))
+	Must(tern.SyncFromFile(Patient, &stick))
+	err := tern.Pending(Patient, Filter{}, &list)
+	if got := list.String(); !errors.Is(err, ErrPartial) || strings.Contains(got, IDOf(1)) || !strings.Contains(got, IDOf(5)) {
+		t.Errorf("pending gives %v, and\n%s", err, got)
+	}
+}
