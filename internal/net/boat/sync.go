@@ -193,7 +193,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		return false, err
 	})
 	answered := err == nil && !report.Root.Hash.IsZero() // a casual call may get a root with no notice
-	if lacks, _ := c.DB.LostBase(c.DB.Head()); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
+	if lacks, _ := c.DB.LostBase(history.Version{Bases: c.hello.Bases}); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
 		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
 	}
 	switch {

@@ -60,7 +60,7 @@ func TestRescue_ByAMemberThatHasNotSynced(t *testing.T) {
 	f.CutOff(false)
 	second.Reopen(Options{})
 	second.MustCommit(file...)
-	if sent := second.MustSync(); sent.Commits != 1 || !slices.Contains(second.All(""), DocA(`"x":1`)+"\n") {
+	if sent := second.MustSync(); sent.Commits != 2 || sent.Edits != 1 || !slices.Contains(second.All(""), DocA(`"x":1`)+"\n") { // one is its empty root
 		t.Errorf("the second rescuer hands over %d commits, and has %v", sent.Commits, second.All(""))
 	}
 }
