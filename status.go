@@ -33,7 +33,7 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	st := Status{
-		Peer: p.core.Self.ID().String(), Role: p.core.Self.Role().String(), Atlas: p.core.Self.Atlas().String(), Version: ThisVersion(),
+		Peer: p.core.Self.ID().String(), Role: p.core.Self.Role().String(), Atlas: p.Atlas(), Version: ThisVersion(),
 		Root: head.Hash.String(), Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
 		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried,
 		DiskBytes: p.core.Store.Stats().Bytes, Online: p.core.Online(), Syncing: p.core.Syncer.Progress.Load(),
@@ -97,6 +97,9 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }
+
+// Atlas returns the id of the peer's atlas, as its status has it.
+func (p *Peer) Atlas() string { return p.core.Self.Atlas().String() }
 
 func (p *Peer) stationStatus(e member.Entry, witness bool) StationStatus {
 	s := StationStatus{Peer: e.ID.String(), Name: p.core.Directory.Name(e.Invite), Addr: e.Addr, Site: e.Site, Witness: witness}

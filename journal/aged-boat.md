@@ -99,6 +99,7 @@ last: about 200 kB for a real week, and 9 MB for a year. Holding only some paths
 
 A boat might hold just the writers of the last weeks, if every writer ended after a week. That keeps the second, and
 costs some hundreds of kB at any age. `bench aged` would show no gain, as all its writers have one day.
+[A later entry](log-of-writers.md) shows that no design keeps the third within the target.
 
 ## Where a call's time goes
 We logged each request of the boats of `bench aged`, at 8,005 writers and 184,403 segments. A small call took 1.6 s in the young fleet, 2.4 s after a week, and 4.9 s after a year.

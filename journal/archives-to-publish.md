@@ -43,6 +43,41 @@ core as occurrences, and gave them nothing. A record looks the same whether its 
 The traces are a record that is an event, `higherEventIDs`, and a list with a row about another event than the record's or its other rows'.
 The benthos survey as `5e6d719c` imported it has the last. An import that writes nothing marks nothing, and a record that is put anew loses its mark with its credit.
 
+## Outlines
+
+*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+
+That table left any other extension as JSON. Worse, a parent event had no records of its own to be found from, so it left
+with only its id. What its children override, such as a cruise's dates or type, was stored nowhere.
+
+| Where to keep it | |
+|---|---|
+| A field in each record | Two members who import one file with two versions would conflict in every record, as a field that only one import has is in conflict with `null`. The merge rule is frozen |
+| A hidden field | The same conflict, and nobody could see or resolve it |
+| Entries beside the taxa | They could be edited, but counts, reverts, rescues and kept areas would each need a new case |
+| Messages of empty commits before the import | 4 kB each, and all in the log |
+| A part of the import's header | Built first. But `log`, `history` and a sync's credits all fetch headers, so one large archive would cost each up to 512 KiB |
+| **A block without edits, which the header names** | Chosen. Uploads, copies and collection treat it as any block. No record, id or fingerprint changes, so the same file again changes nothing. It is found, and passed on by a revert, as a credit is |
+
+A file of `pending --edits` doesn't carry it, and it can't be edited. So the export trusts it only
+as far as the records bear it out. With each event goes its basis: the values that its records had inherited, and the first one's position.
+
+The North Sea Benthos Survey was imported with `--event-records` and exported, and a script compared the cells under their full addresses.
+
+| Table | Cells | Lost or gained before | With an outline |
+|---|---|---|---|
+| Events | 6,353 | 2,997 lost, 10,175 gained | None |
+| Measurements | 124,246 | All under another row type, and 5,267 gained | None |
+| Occurrences | 84,230 | None lost. They gain what they inherit | The same, less `higherEventIDs` |
+
+**Wrong guesses.** I took only parents to lose fields. But a haul loses its day too, once its occurrences have their own times.
+And I first noted that a file repeats its parents' values field by field. A haul that only shared its station's longitude then gave
+every other haul the station's position, so places, dates and depths count as wholes.
+
+**What is still not exact.** Whether events repeat a field is noted once for the file, and not for each row. Where a table's rows about
+one fish name their event too, the guess above still says whose a row is. Two tables with one field and the same columns leave as one.
+The core's own ids are not kept, and neither is the order of rows and columns.
+
 ## Data Packages
 The standard's drafts differ: 0.1 joins by `eventID`, and the later one by `event_pk` and `event_fk`. Rows are rewritten
 to have ids, and then go through an archive's join.

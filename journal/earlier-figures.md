@@ -37,6 +37,36 @@ Each build took turns with `5e6d719c`, alone on the machine of [the latest burst
 **CPU in all rose by over a fifth between these two builds,** and has not come down. [The check of copies in idle spells](copies.md#the-price) came back between them (`2fe7e2d3`).
 That is our guess at the cause, and it was not timed alone.
 
+## Faults on six stations
+    sudo TMPDIR=/dev/shm taskset -c CORES bin/bench portcall --binary BUILD --case faults-6 --fault FAULTS
+
+Six calls of 80,000 edits and eight small ones meet at six stations. [A fault](../tools/bench/portcall/README.md#faults) strikes when half of the uploads have ended.
+**Three fleets ran at once, on ten cores each,** with the FAULTS `none,thin-link:idlest`, `kill,slow-cpu:idlest` and `pause,pause:sequencer`.
+"Added" is the excess of `7666d2a8` over the same run's wave without a fault. That was a first wave, and a fleet's second has warmer caches and more records.
+The targets are for 26 stations and more, so these six only indicate them.
+
+| The slowest large call, s | `5e6d719c` | `7666d2a8` | Ratio | Added, s | Target for that |
+|---|---|---|---|---|---|
+| No fault | 14.6, 15.2, 14.6 | 13.1, 15.1, 14.2 | 0.97 | | |
+| A busy station is killed | 18.1, 17.0, 14.8 | 15.7, 16.7, 16.6 | 0.98 | 2.6, 1.6, 2.4 | 5 s: met |
+| A busy station is paused | 20.1, 21.0, 21.0 | 17.0, 15.3, 16.2 | 0.77 | 3.9, 0.2, 2.0 | 5 s: met |
+| The idlest is ten times slower | 61.5, 60.2, 44.2 | 17.3, 17.5, 18.6 | 0.29 | 4.2, 2.4, 4.4 | 5 s: met |
+| The idlest has 1 Mbit/s | 38.7, 48.3, 36.9 | 16.8, 17.2, 16.9 | 0.44 | 3.7, 2.1, 2.7 | 5 s: met |
+| The sequencer is paused | 24.9, 20.2, 22.3 | 21.6, 20.9, 20.9 | 0.94 | 8.5, 5.8, 6.7 | 10 s: met |
+
+| The slowest small call, s | `5e6d719c` | `7666d2a8` | Ratio | Added, s | Target for that |
+|---|---|---|---|---|---|
+| No fault | 2.29, 2.86, 2.64 | 2.54, 2.51, 2.69 | 0.96 | | |
+| A busy station is killed | 3.48, 3.39, 6.87 | 2.69, 7.10, 4.36 | 1.25 | 0.2, 4.6, 1.7 | 3 s: **missed** once |
+| A busy station is paused | 6.79, 6.80, 11.1 | 6.84, 2.42, 5.31 | 0.78 | 4.3, -0.1, 2.6 | 3 s: **missed** once |
+| The idlest is ten times slower | 2.43, 2.34, 2.43 | 2.75, 3.74, 3.89 | 1.54 | 0.2, 1.2, 1.2 | 3 s: met |
+| The idlest has 1 Mbit/s | 30.1, 10.2, 2.26 | 3.34, 2.14, 7.31 | 0.33 | 0.8, -0.4, 4.6 | 3 s: **missed** once |
+| The sequencer is paused | 13.3, 9.55, 11.4 | 7.54, 8.27, 8.91 | 0.73 | 5.0, 5.8, 6.2 | 10 s: met |
+
+`status` named the victim in every run of `7666d2a8`: a killed station after 1 s, a paused one after 2, a slow one or a thin link after 2 to 3, and the sequencer after 5.
+The older build never named the slow one. A small call that needs the victim probably waits until it is [benched](benching.md), but the misses were not traced.
+**Beside a slow processor, the slowest small call is slower than in the older build,** in every run. No station passed 576 MiB.
+
 ## Copies in the background, against rounds and the baseline
 When six boats called at 16 stations on one large machine, the slowest survey call took 20 to 22 s, against 24 to 25 s with rounds and 44 to 47 s in the baseline.
 One `portcall` drove all builds. All 1,115 answers were checked, and were right.
@@ -452,6 +482,43 @@ The commit is `63ded7ef`, on a new fleet of the same shape. The judge checked 60
 | 200 calls in one minute | Only 96 had ended when the time ran out, after 188 s | |
 
 The load ran at 299,000 records a second. Read from outside nine minutes into it, the median machine used 91% of its core.
+
+### The third
+The commit is `7666d2a8`. There were four copies, and 90 boats on each of six machines of eight cores. Half of the records have random ids, and scattered corrections fall among all of those.
+A burst is 80 survey and 20 scattered calls in ten seconds, with 20 small ones among them. The phases ran in this order on one fleet, so the atlas grew from 200 to 333 million records.
+
+    bench scale run --phases up,load,burst,filters,power,move,slow-thin,silent,cut,steady,end --steady-for 2m \
+        --boats 90 --ageing 100 --small-site b --shape ...
+    bench scale run --take 2 --phases herd,burst --herd 150 ...
+
+| Phase | Large calls, s | Small calls, s | Target for the worst |
+|---|---|---|---|
+| **A burst, on 200 million records** | **48 / 57** | 4.0 / 5.5 | 35 and 3: **missed** |
+| With `sync FILTERS` | 43 / 51 | 3.2 / 6.1 | 30 and 3: **missed** |
+| A tenth of the stations lose power for 45 s. [A whole group was among them](a-tenth-loses-power.md#a-later-run-lost-a-whole-group) | 124 / 133 | 55 / 69 | 10 more: **missed** |
+| One station has a tenth of its CPU, and another 1 Mbit/s | 67 / 82 | 12.5 / 20.1 | 5 and 3 more: **missed** |
+| The sequencer is paused | 60 / 69 | 5.8 / 11.9 | 10 more: **missed** by large calls |
+| A site is cut off for 50 s | 71 / 122 elsewhere, and 142 in that site | 4.7 / 8.4 | 10 more: **missed** by large calls |
+| 200 calls a minute, for two minutes | 154 / 229. One more had not ended at the step's limit | | No growing backlog, and p99 under 45: **missed** |
+| 150 boats ask for a new root and one query of 250,000 records | 12.4 / 15.5 | | 30: met, but the target is for 3,750 boats |
+| **A burst again, on 333 million** | **59 / 73** | 3.9 / 7.1 | **missed** |
+
+| What | Result | Target |
+|---|---|---|
+| Load | 472,000 records/s: 424 s, and 98 s more for the copies | 600,000: **missed** |
+| A large call's cost ashore, in the first burst and the last | 51 and 88 s of CPU, 430 and 540 MB between stations, 0.9 and 1.3 GB written | |
+| A large call's download, at most | 1.26 times its bound, in the last burst | 2 D + 1 MB: **missed** there |
+| What the busiest station sent to the 150 boats | 3.6 times the mean | 3: **missed** |
+| A station's peak memory | 661 MiB | 700: met |
+| After the steady load | All 790 peers at one root, whose log has all 1,763 acknowledged commits. `verify --ashore --all-copies` passes in 140 s | met |
+
+The judge checked 1,392 answers with 277 million records, and the promise checker the boats that edited the same records during the loss of power and the cut. Raw: [the report](../docs/scale/250-stations.txt).
+
+- [The design before](#the-run-that-took-83-s) took 60 / 83 s for a burst, with three copies, on 239 million records. Three copies were not run again.
+  Each run had other machines, and their speeds differ, so part of the difference may be theirs.
+- **The fleet settled about 90 large calls a minute.** Under 200, calls without a root rose from 164 to 303 in a minute, and the last of 400 had its root after 285 s.
+- Each burst with a fault began while the copies of the one before were unfinished, and on a larger atlas than the first. Both add to what the fault seems to cost.
+- Why the last burst was slower and dearer than the first was not traced. [What bounds the first](rehearsal.md#what-bounds-it).
 
 ## Many machines, with copies in the background
 These runs had three copies, [the same machines](../docs/scale.md#the-machines), and the scenario's earlier phases and targets.

@@ -107,3 +107,16 @@ The old tests were in `atlas`. All others there are cases of the tables in `inte
 | The case "that was the second, and gave up an earlier revert" of `TestNoRowIsLeftOutAfterARepair` | Its case `second_one_amid_reverts_of_reverts` | It is the same story |
 | `TestTheSameFileDoesNotReadAJournalOnceForEachOfItsEdits`, `TestTheSameFileChangesNothingAfterAnOlderBuildsRescue…`, `TestOnlyTheMarkTellsARevert` | `TestImport/again_leaves_corrections_alone` | No row is judged by the commits in its record, nor a revert by its message |
 | In `dwc`, `TestAnImportTakesNoMeasurementAwayUnasked` expected a refusal | It expects the row to be unchanged | `WasPrefix` |
+
+The known bugs of `5e6d719c` that the ledger closed are these ordinary tests. Names in small letters are cases in `internal/db/importer`, or sequences of `test/oracle`.
+
+| Known bug | Test |
+|---|---|
+| `…AfterOneOfTwoRevertsWasUndone` | `same_file_after_one_of_two_reverts_was_undone` |
+| `…MissesAnImportThatWroteNothing` | `restored_folder_knows_an_import_that_wrote_no_record` |
+| `…ThatBothHadDeleted` | `restored_folder_and_a_record_that_both_deleted` |
+| `…AnOlderBuildImportedWithOne` | `made_id_without_a_table` |
+| `…LetsThatTableReplaceAgain` | `TestGoingBackPastAReplaceRefusesThatTableAgain` |
+| `…OfWhichNothingIsLeft` | `TestGoingBackPastARevertTakesAFileOfWhichNothingIsLeft` |
+| `…RefusedOverAnEarlierPut` | `TestAnImportThatWasGivenUpIsTakenOverAnEarlierPut` |
+| Both `…DoubledAtSea…` | `oldest_id` |

@@ -3,7 +3,7 @@
 Two cores give 1,200 CPU-seconds, and with empty caches half of what is needed goes on compiling. All figures are from a
 shared machine, whose load inflates them. The modules and the system's packages were already there.
 
-**The budget was met once, and is now missed.** `make test` would take [50 to 60 minutes](#fifteen-minutes-is-out-of-reach) on two cores.
+**The budget was met once, and is now missed.** `make test` would take [50 to 60 minutes](#a-second-attempt-at-fifteen-minutes) on two cores.
 
 ## Where the time went
 At `f5fb799`, one step after another with empty caches, in CPU-seconds: the binary 234, building staticcheck 47, vet 76,
@@ -134,3 +134,58 @@ A backup that comes over 1.5 s after the election does that. `TestAProposalOutli
 nearest custodians. Its victim was the first station that had built anything, and could be one of the farthest. It is the one that has built most.
 
 **Still open.** One raced run of `test/e2e/sync` in ten failed, and its output was not kept.
+
+## A second attempt at fifteen minutes
+
+*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+
+**It is missed again: two cores would need about an hour with an empty build cache, or 50 minutes with a full one.** That is half
+of the CPU time below, and so a lower bound for such cores. No run was made on two. The suite had grown since the table above,
+which also left out compiling and the page.
+
+Each column is one run with an empty build cache, though staticcheck's own was full. Other work kept the machine busy, which inflates
+CPU time. **The columns don't isolate the changes:** the first had 32 cores and a load of up to 280, and ran under `perf`. The second
+had 8 cores and a load of up to 110, and has other changes and new tests. Three of its tests and lint failed, so the steps that
+those cut off were run afterwards, and are counted. By the pairs further down, some 1,000 of the 1,900 that went are due to this work.
+
+| CPU-seconds | `d98252e2` | `1fa9fec1` |
+|---|---|---|
+| Raced: `test/e2e` | 3,543 | 2,746 |
+| Raced: the others | 708 | 802 |
+| The simulator | 1,445 | 696 |
+| `internal/db` and the oracle | 648 | 430 |
+| The large tests, not raced | 329 | 244 |
+| The tools | 296 | 340 |
+| Versions and installing, with their builds | 379 | 277 |
+| All other packages | 78 | 77 |
+| Compiling, linking, lint and the page | 1,334 | 1,243 |
+| In all | 8,760 | 6,855 |
+
+| Change | Its own gain, in CPU-seconds, from one pair of runs unless more are given |
+|---|---|
+| The simulator has slices for maps, and computes a root without sorting. Seeds 1 to 40 have the same digest | Two moments of `TestLostBuilder_failsNoEpoch`: 23.7 to 15.3. A fault at 250 stations: 19.0 to 15.3 |
+| A ballast of 32 MiB, with `GOGC=400`, in tests with small heaps | Those two moments: 14.6 and 13.8 to 11.9 and 11.7. `rescue`: 33.6 to 27.2. A test of `importer`: 14.3 to 9.2. Two of `atlas`: 27.9 to 26.6 |
+| The search for a mutant's seed keeps no digest | Not measured alone |
+| The two later builds share one compile. That and the other module's are not optimized | One compile of our packages takes 95, or 67 unoptimized. There are two cheap ones for three dear ones |
+| Pools keep their compressors under the race detector | A case of `TestTopNodes`: 62 to 56, in builds 25 minutes apart. Samples of `ask` and `undo`: nothing |
+| A tile of the map traces only the coast near it. In twelve tiles, 34 of 3 million values differ, by at most 3 in 255 | One file of the page's tests: 20.4 to 21.5 in three runs, and then 19.0 |
+| A writer's id is worked out without allocating | Drawing marked writers took 45 in all. Not measured afterwards |
+
+| Not taken | Gain | Why not |
+|---|---|---|
+| The store remembers the start of each scan, on the branch `suite-scan-memo` | About 3% of raced `tags` | Too little for more code in the store |
+| Chromium's headless shell | A quarter of the page's tests | It is not the browser that users have |
+| `GOGC=400` for the large raced tests | 63.8 to 62.1 | Within the noise |
+| Running the large tests only under the race detector, where they can be | Part of the 244 | Their run at full speed is a check too |
+
+**The wrong guess was that the raced tests had a hot spot.** Pools looked like one in the profile of 32 cores, and hardly mattered with two.
+Over a third of their samples are in the detector's own code, and the rest is spread widely. The largest single waste is still Pebble's
+`debug.Stack` for each table that it opens, at 172 CPU-seconds, and Pebble has no switch for it. Handshakes take 71, and all polling by `Eventually` 72.
+A commit on an old parent lists the runs of every pending writer, so `AddWriters` is quadratic, and takes 60.
+
+The raced tests alone are twice the 1,800 CPU-seconds that fifteen minutes give, and all else is nearly twice that budget too.
+So the aim needs fewer checks in `make test`, or about eight cores.
+
+**Tests remove their notes.** Half a million writers' notes and restart markers had piled up in `/dev/shm`. With `TIDEWATER_TEST_NOTES`
+a peer keeps them in a subfolder, which a package's tests remove when they end. It can't name a place outside the usual
+folder, as a note that outlasts a reboot or gets into a backup would be unsafe. A test process that is killed still leaves its subfolder.

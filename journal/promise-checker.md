@@ -1422,7 +1422,7 @@ This check, of 2027-01-08, was made by someone who had written none of the code.
 The last change to the product is 21cccca7, and 4d7f0118 has the same program.
 
 **No query, count or diff was wrong, and no stale root passed for fresh. No saved commit was missing from a final root, outside the profile `loss`.** But the check was not clean. Promises 17, 52 and 60 broke, by four bugs.
-Three are fixed, and [one is open](bugs/copies-that-stood-still.md#still-open). Exits still come later than promise 14 allows.
+Three are fixed, and [one is open](bugs/copies-that-stood-still.md#seed-100040-a-ring-of-waits). Exits still come later than promise 14 allows.
 
 ### Recordings
 The recorder is not in this repository. It gained fleets of up to 100 stations, on one machine; `taxa import` under faults; each peer's peak memory; and stations that die or fall silent while a burst's rows move, one or a tenth at a time.
@@ -1476,7 +1476,7 @@ A second reader agrees that both old checks were wrong, and found these gaps, wh
 | 7666d2a8 | All 28 drills, with seed 100030; campaign seed 100021 | Passed |
 | 7666d2a8, and again with a wrong fix | Campaign seed 100020 | [**Failed**](bugs/copies-that-stood-still.md) twice (17, and so 15 and 16) |
 | ed838ef8 | Campaign seed 100043 | Passed |
-| | Campaign seed 100040 | [**Failed**](bugs/copies-that-stood-still.md#still-open) likewise, for another cause |
+| | Campaign seed 100040 | [**Failed**](bugs/copies-that-stood-still.md#seed-100040-a-ring-of-waits) likewise, for another cause |
 | **21cccca7** | Campaign seeds 100020, with its fix, and 100041 | Passed |
 | | Campaign seed 100040, to get its stacks | Passed, but nothing has fixed it |
 | **4d7f0118** | Campaign seeds 100042 and 100045 | Passed |

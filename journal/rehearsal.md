@@ -81,7 +81,7 @@ The full size waits for a rehearsal that passes. These questions are left, and e
 
 Two more fleets answered them, and took 204 and 224 core-hours. **Neither passed, so the full size was not run.** No answer was wrong in either.
 
-| | First, `e7727294` | [Second](earlier-figures.md#the-second), `63ded7ef` | [Third](../docs/scale.md#250-stations), `7666d2a8` |
+| | First, `e7727294` | [Second](earlier-figures.md#the-second), `63ded7ef` | [Third](earlier-figures.md#the-third), `7666d2a8` |
 |---|---|---|---|
 | Large epochs in the burst | 1 | 2 | 1 |
 | The usual and the last job of indexes end, s | 50, 57 | 57, 79 | 38, 42 |
@@ -118,3 +118,36 @@ Steady load is bounded by cost. At 51 s of CPU a call, and as much again for the
 - **Steady load ran for two minutes, not ten.** The backlog was growing by then, and eight more would only have added to it.
 - **The herd had 150 of the 540 boats,** as six machines can't decode more at once. It says little about 3,750.
 - **Three copies were never run beside four on 250,** so what the fourth costs there is not known.
+
+## With early epochs, striping and fewer packets
+
+*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+
+Two questions need 250 machines again.
+
+1. Do [early epochs](early-epochs.md) gain there? The model says that they lose 4 s, and a reckoning from the last run's logs that they gain up to 5. One fleet will take bursts with and without them in turn, and no other phase.
+2. With that choice made, does the rehearsal pass?
+
+One fleet answered both, as there was no time for a second. It took 262 core-hours. **Early epochs gain nothing there, and the rehearsal failed again, so the full size was not run.** [The figures](../docs/scale.md#250-stations).
+
+| Burst | Early epoch, from four tenths of the edits | Edits left for the last epoch | Its documents; indexes, s | Its root, s from the start | Median / slowest call, s | CPU a call, s |
+|---|---|---|---|---|---|---|
+| 1 | No | 20.0 million | 7.5; 12.4 | 40.1 | 46 / 53 | 43 |
+| 2 | Yes | 15.6 million | 6.2; 13.1 | 40.0 | 48 / 59 | 60 |
+| 3 | No | 20.0 million | 7.4; 14.8 | 43.1 | 49 / 58 | 58 |
+| 4 | Yes | 15.8 million | 6.8; 14.8 | 42.7 | 49 / 57 | 67 |
+
+The early epoch took only 22% of the edits, and the last still touched as many segments, so it took about as long. We did not try six tenths, nor find why the share was below four. `mostEarly` stays.
+
+**The first burst's gain, from 57 s to 53, is within what other machines could explain.** The epoch took 20 s against 22, and the slowest queries 12 s against 14.
+[Fewer packets](packets-of-a-stage.md), [even sources](even-sources.md), [striping](striping.md) and [cheaper steps](cheaper-steps.md) went in together, so what each gains there is not known.
+Every later burst cost a third more CPU than the first, as in the run before. Deltas that pile up on freshly loaded leaves are our guess.
+
+### What went badly, and is not explained
+- **One station's machine was lost** at the end of the fourth burst, with its logs. It may have been taken back, or have run out of memory. `verify --all-copies` could then not pass, and we should have retired it first.
+- **A paused sequencer cost 48 s,** where it had cost 12. One station was already down, 24 had been restarted a minute before, and 238 had not finished their copies.
+- **Under steady load no large call got its root for a minute,** and the sequencer changed once with no fault. 89 calls had no root after five minutes. In the run before, all had one after 285 s.
+- **While those 25 stations were down, others logged 66 failed replays.** They may have included a whole group.
+
+The stations' logs were not fetched, so none of these can be traced. **We can't rule out that the new code made the second and third worse.** Trains of packets act only from 100 stations on, and no fault test has them.
+The next run should begin with the paused sequencer and the steady load, on a fresh fleet.

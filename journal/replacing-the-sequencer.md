@@ -95,3 +95,13 @@ would have to wait for word that each of its runs is safe, and one slow copy wou
 ## Wrong guesses
 - That heartbeats were slowing small calls in the model of costs, whose test then read 4.7 s on its three fleets. On 24 fleets the means were 4.37 with them and 4.34 before. The model now leaves them out, as it does the pings that they replace.
 - That a station behind a relay would get its root like any other. Its syncs took 5 to 6 s on loopback, and we infer that 3 of them went in waiting for a broadcast from the station that it couldn't reach. It now asks the relay at once, and they take 0.1 s.
+
+## A second backup, which is not in the product
+If the standby is too busy to take over, the station that leads in its place has no backup of the large lane. [A patch](trials/second-backup.patch) gives one to the next in line too, with a
+scenario that fails without it. Waiting for a late backup would have slowed every loss of a site.
+
+Its messages moved the simulator's chances, and two tests of faults then failed. By their traces, both are races that **the product has without the patch too.**
+
+- `TestLostBuilder_failsNoEpoch`: a small epoch failed for want of a segment that the one before had just made again. Only the repairs of published epochs are waited for. The patch waits for the small lane's too, and that test then passes.
+- `TestWhatASiteThatIsCutOffCosts`: after a heal, the sequencer gathered a root of the other side that was outdated a moment later. The later one waited for that epoch, and then needed another. Calls took 53 s, where 45 are allowed.
+  **Gathering it at once did not cure that:** they took 50 s, and another case rose to 55. So the patch was left out.

@@ -117,3 +117,21 @@ which is the part of reconciling that can be done at once. If a commit that an e
 | `TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn`, `TestGoingBackKeepsTheImportsThatItsRootHolds`, `TestALostPendingCommitCostsOnlyItself` | At sea the first expects exit 3. The second compares records, as an import makes a commit. The third deletes the spare too | The same names |
 
 The reproduction `rescue-after-swap-drops-an-edit` takes the file's first line for an edit, so its set-up fails. It passes when it reads the third.
+
+## Every line is an edit
+
+*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+
+The first layout gave the start, each header and the end a line of its own. The manual of `5e6d719c` says that `pending --edits` prints only edits, some of which start with `"rescue"`, and a script that read the first line as one failed.
+
+| Layout | Outcome |
+|---|---|
+| Each header after its commit's edits | That script passes, but any that reads all lines still fails |
+| The header in the key `rescue` of its commit's first edit | `grep -v` of a record takes headers with it, and the file is refused |
+| The header on every line | About 400 bytes a row, and its message and tips, for a million rows |
+| **The header on a commit's first 1,000 lines, and the start of its hash on the rest** | Chosen |
+
+Commits without edits ride on a neighbour's line. As every line names its commit, edits whose header is gone can't pass for those of the commit before, which the first layout allowed if as many of that one's had been taken out.
+The price is that the last line can't just be taken out, as that is what a cut file looks like. The refusal says what to put in its place.
+
+`TestFile_Changed` runs all its cases on the first layout, and on this one with other line numbers. Its later version is 3 in place of 2.

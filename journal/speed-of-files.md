@@ -139,3 +139,19 @@ The rest is compressing, hashing and sorting four copies of each record, which o
 **That nothing else changed.** Both builds read 11,311 files, each with two sets of options: 58 published, generated and once misread ones, 1,353 of a set of respellings as spreadsheets and people make them,
 and 9,900 with random damage. In all 22,622 readings, of which 10,109 were refusals, the bytes and options handed to the database, the summary and the error were the same. Commits' hashes can't be compared, as they cover the time.
 The four published data sets gave the same bytes in all five exports, and the two builds' reverts of those million patches had the same 989,760 edits.
+
+## A fourth pass
+
+*This describes [a trial](trials/faster-calls.md) whose code is not in the product.*
+
+Nothing was gained. At a load of about 100, 300,000 rows of CSV took 28 µs each on one core:
+
+| Building four trees | Reading, and its checks | Blocks, and the station's check of them | Parsing JSON, and sorting ids | The ledger and the plan | The rest |
+|---|---|---|---|---|---|
+| 37% | 26% | 16% | 10% | 5% | 6% |
+
+Sorting on disk is spread over those, and is about a tenth. The trees alone still take more than the 9 µs that the floor allows.
+
+A parser for short decimals, a field's code guessed from the line before, and reused batches for the checks were [tried together](trials/short-decimals.patch).
+The reader alone took 1.60, 1.60, 2.32, 1.66 and 1.67 CPU seconds, against 1.78, 1.94, 1.61, 1.67 and 1.73. A whole import took 8.9, 8.2, 8.4 and 8.3,
+against 7.9, 8.1, 8.0 and 8.7. So they were dropped. At a load of 35, `d98252e2` took 7.6, 7.3 and 7.6, and `4f9c4b2c` beside it 7.8, 7.2 and 6.5.

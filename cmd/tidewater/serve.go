@@ -135,6 +135,7 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 		}
 	}
 	if web.Log = s.log; f.api != "" {
+		web.Atlas = s.peer.Atlas()
 		if err := s.serveHTTP("api", f.api, api.Handler(s.peer, web)); err != nil {
 			return err
 		}

@@ -287,3 +287,4 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Five tests failed on a busy machine](tests-fail-on-a-busy-machine.md)
 - [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
 - [Seed 908497 failed by a fault of the simulator](simulator-seed-908497-stuck-call.md)
+- [A boat left its station early, once](a-boat-that-left-early.md)

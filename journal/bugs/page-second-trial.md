@@ -43,6 +43,7 @@ and Undo in port left it alone, as it had been written since. So it is done only
   This was mended later: `Snapshot.Withdrawn` finds in the pending edits that the import is cancelled, so the revert has nothing to undo, and lists the record only if it is back.
   `TestRevertAtSea/twice` expected the refusal, and expects that answer. Once the first undo has settled, a boat without the record can't know whether another member has redone the import, so its refusal says "unless it was undone before".
 - For up to two seconds after another atlas takes an address, an open page has not noticed, and a save goes to that atlas.
+  That is [fixed](../short-answers.md#the-pages-atlas).
 
 ## A race in one of these tests
 "…is found saved after a reload" failed once in `make test`. It let the held status through just before the reload, so the old page could find the record saved by itself and rightly leave no draft.

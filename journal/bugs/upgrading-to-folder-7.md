@@ -29,6 +29,7 @@ and without that only this one reading counts.
 
 **Few columns.** A check of each row would refuse a large file for one row whose cells were emptied, so the file is judged whole. The ledger keeps no observation for an id
 that is unique in the world. Such a sheet therefore still passes at sea, if its records are not aboard. `revert` undoes it.
+It is [refused since](../ambiguous-sheets.md#a-sheet-of-a-few-columns), as is a sheet that lacks any other column.
 
 ## Seen and left
 - The oracle's seed 91070 fails in about one replay of six. A boat commits with `--root` on another member's older commit, and can't resolve the root that it printed without a link.

@@ -10,3 +10,6 @@ apply one with `git apply` to the commit named.
 | [Cheaper copies](cheap-copies.md) | Sealed packs and sampled checks take 1.3 / 1.4 times less CPU in all. Sparse copies cost 7 times less. LZ4 takes a quarter more disk | Take the packs and the sampling | [Patch](cheap-copies.patch), on `5e6d719c` |
 | [Bases and logs of rows](segment-log.md) | The root takes 2.2 / 3.1 to 3.7 times less CPU. But every holder must fold, and 3 billion records don't fit in memory | Take its parts, not the whole | [Patch](segment-log.patch), on `5e6d719c` |
 | [Leaves of digests](../thin-leaves.md) | The root takes 1.8 / 3.5 times less CPU, but survey calls cost more in all | No: every root would change | [Patch](thin-leaves.patch), on `f704318` |
+
+## After `d98252e2`
+[Faster calls](faster-calls.md) has a whole round of work on speed that was not taken.

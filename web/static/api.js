@@ -4,6 +4,7 @@ import { parse, stringify } from './exact.js';
 import { inPageTerms } from './wording.js';
 
 let asking; // the one question for a token, however many requests want it
+let atlas; // that first answered this page. The peer refuses a request for another than its own
 
 /** How many requests have got no answer. */
 export let unanswered = 0;
@@ -19,11 +20,13 @@ export function queryString(params) {
 async function send(path, params, init) {
   const token = localStorage.getItem('token');
   const headers = { ...init.headers, ...token && { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` } }; // a header is bytes
+  if (atlas && path !== 'status') headers['Tidewater-Atlas'] = atlas; // the status tells the page to reload
   const response = await fetch(`api/${path}?${queryString(params)}`, { ...init, headers }).catch(error => {
     if (error.name === 'AbortError') throw error;
     unanswered++;
     throw new Error('Tidewater is not answering. Is "tidewater serve" still running?');
   });
+  atlas ??= response.headers.get('Tidewater-Atlas');
   if (response.status === 401 && await (asking ??= askForToken(token))) {
     return send(path, params, init);
   }

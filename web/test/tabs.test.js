@@ -128,6 +128,29 @@ test('a draft', { skip }, async t => {
   }
 });
 
+test('a save does not reach another atlas that is served at the same address', { skip }, async t => {
+  const [{ station: north, open }, { station: south }] = [await shore(t), await shore(t)];
+  await north.serve();
+  const page = await open(north.url, laptop);
+  await shows(page, '#summary', '0 records');
+  await page.route(/api\/status/, route => route.abort()); // so that the page can't notice by itself
+  await page.locator('#add').click();
+  await fill(page, { Species: 'Gadus morhua', Latitude: '55', Longitude: '3', Remarks: 'of the north' });
+  const replace = async (old, next) => {
+    await old.stop();
+    next.api = new URL(old.url).host;
+    await next.serve();
+  };
+  await replace(north, south);
+  await press(page, 'Save');
+  await shows(page, 'body', /another atlas is served/i);
+  assert.equal(south.run(['query', '--count']), '0');
+  await replace(south, north);
+  await press(page, 'Save');
+  await shows(page, '#rows', 'Gadus morhua');
+  assert.match(north.run(['query']), /of the north/);
+});
+
 test('a draft stays with its atlas when another is served at the same address', { skip }, async t => {
   const [{ station: north, open }, { station: south }] = [await shore(t), await shore(t)];
   north.commit(put('1'));

@@ -43,6 +43,9 @@ func isLoopback(hostPort string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
 }
 
+// atlasHeader binds a client to one atlas, as another may come to be served at the same address.
+const atlasHeader = "Tidewater-Atlas"
+
 // guard admits requests for data.
 func (s *server) guard(next http.Handler) http.Handler {
 	origins := http.NewCrossOriginProtection()
@@ -61,7 +64,11 @@ func (s *server) guard(next http.Handler) http.Handler {
 			refuse(w, http.StatusUnauthorized, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN', or as the password of any user")
 		case r.Method == http.MethodPost && kind != "application/json" && kind != ndjsonType && (kind != fileType || !strings.HasSuffix(r.URL.Path, "/import") && r.URL.Path != syncFilePath):
 			refuse(w, http.StatusUnsupportedMediaType, "bad_input", "send 'Content-Type: application/json'")
+		case r.Header.Get(atlasHeader) != "" && r.Header.Get(atlasHeader) != s.Atlas:
+			refuse(w, http.StatusPreconditionFailed, "other_atlas",
+				"another atlas is served at this address, so nothing was read or saved; serve the first one here again to go on")
 		default:
+			w.Header().Set(atlasHeader, s.Atlas)
 			next.ServeHTTP(w, r)
 		}
 	})

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/base64"
 	"errors"
+	"net/http"
 	"testing"
 
 	"tidewater"
@@ -57,4 +58,19 @@ func TestListeningBeyondLoopbackNeedsAToken(t *testing.T) {
 	if (Options{Token: "short"}).CheckAddress(":0") == nil {
 		t.Error("a short token was accepted")
 	}
+}
+
+func TestAnotherAtlasIsRefused(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 0)
+	s := newSite(t, station, Options{Atlas: station.Atlas()})
+	const edits = `{"edits":[{"op":"put","doc":{"occurrenceID":"a"}}]}`
+	s.do(http.StatusPreconditionFailed, "POST", "/api/commit", edits, atlasHeader, "another")
+	s.do(http.StatusPreconditionFailed, "GET", "/api/query", "", atlasHeader, "another")
+	answer, response := s.do(http.StatusOK, "GET", "/api/query", "")
+	want(t, answer, "count", "0")
+	if got := response.Header.Get(atlasHeader); got != station.Atlas() {
+		t.Errorf("the answer names the atlas %q", got)
+	}
+	s.do(http.StatusOK, "POST", "/api/commit", edits, atlasHeader, station.Atlas())
 }

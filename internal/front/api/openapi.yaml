@@ -6,6 +6,7 @@ info:
     The HTTP interface of one Tidewater peer. Every answer is complete before its first byte is sent, and has a
     Content-Length. Unknown or empty parameters are refused, and so is a second value for one that is no list.
     A root may be a hash, a unique prefix of one, or a tag.
+    Answers name their atlas in the header Tidewater-Atlas, and a request whose header names another is refused.
 security: [{}, {bearer: []}, {basic: []}]
 
 x-lists: # of parameters that several operations share
@@ -839,7 +840,8 @@ components:
     Error:
       description: >
         400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site, or a foreign host name.
-        404 not_found. 409 confirm: nothing changed; ask the user. 413 too_large. 415 bad_input: not a JSON content type. 500 failed.
+        404 not_found. 409 confirm: nothing changed; ask the user. 412 other_atlas: nothing changed.
+        413 too_large. 415 bad_input: not a JSON content type. 500 failed.
         503 unreachable: the data or the peers could not be reached.
       content:
         application/json:
@@ -848,7 +850,7 @@ components:
             additionalProperties: false
             required: [code, description]
             properties:
-              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, too_large, failed, unreachable]}
+              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, other_atlas, too_large, failed, unreachable]}
               description: *string
               suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}
   schemas:

@@ -31,6 +31,8 @@ type Options struct {
 	// Token, if set, must come with every request for data. Without one, the
 	// server answers only to the names of loopback.
 	Token string
+	// Atlas is the id of the atlas that is served. Answers name it, and a request that names another is refused.
+	Atlas string
 	Log   *slog.Logger
 }
 

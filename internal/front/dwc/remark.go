@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/record"
 )
@@ -18,20 +17,13 @@ type remarks struct {
 	end  int64 // the last line so far that had something in it
 	rows int64 // that were data
 
-	anyNamed  bool   // some row had a scientific name
-	lastNamed string // the first cell of the last such row
-	refusal   error  // of the first row since then that may be a statistic of those above
-	noLabels  map[string]bool
+	statistics statistics
 }
 
 var (
 	totalWord = lazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
 		`sum|summe|somme|gesamt|totaal|totalt|totale|average|mean|` +
 		`median|minimum|maximum|variance|standard (deviation|error)|std?\.? ?dev\.?)(:|$| \(| of )`)
-	// Each of these may also be a place, an animal's name, or the code of a country or species.
-	doubtfulTotal = lazyRegexp(`(?i)^((min|max|avg|s\.?[de]|std|sem|cv|n|count|mode|range)\.?|` +
-		`(sum|mean|average|median|min|max|minimum|maximum)[ _]\pL+|(overall|grand|weighted) (mean|average)|` +
-		`moyenne|mittelwert|gemiddelde|m[eé]dia|promedio|gjennomsnitt)(:|$| ?=| \()`)
 	// endMark takes in ERDDAP's *END_DATA*, and the byte with which DOS ends a text.
 	endMark    = lazyRegexp(`(?i)^([[:punct:] ]*(eof|end([ _-]?(of[ _-]?)?(data|file|table|records?))?)[[:punct:] ]*|\x1a+)$`)
 	footerText = lazyRegexp(`(?i)^(` +
@@ -56,7 +48,9 @@ func (r *remarks) skip(cells []string, at place, end int64) bool {
 		}
 	} else if !r.isRemark(cells, apart) {
 		r.rows++
-		r.watch(cells, at)
+		if !r.isExported(cells) {
+			r.statistics.watch(r.cols, line{at, cells})
+		}
 		return false
 	}
 	noteRemark(r.sum, line{at, cells})
@@ -114,50 +108,6 @@ func (r *remarks) isTotal(cells []string) bool {
 	}
 	return label >= 0 && label < len(r.cols) && totalWord().MatchString(strings.TrimSpace(cells[label])) &&
 		!slices.ContainsFunc(cells[label+1:], isNoSum)
-}
-
-// watch takes each row that is no remark. A table is refused if its named rows are followed only by others, of which
-// one may be a statistic.
-func (r *remarks) watch(cells []string, at place) {
-	name := slices.IndexFunc(r.cols, func(c column) bool { return c.name == "scientificName" })
-	label := slices.IndexFunc(cells, hasValue)
-	if name < 0 || label < 0 || r.isExported(cells) {
-		return
-	}
-	named := name < len(cells) && hasValue(cells[name]) && !isNumber(cells[name])
-	doubtful := r.anyNamed && (!named || cells[name] == cells[label] || strings.EqualFold(cells[name], "all")) &&
-		cells[label] != r.lastNamed && r.isLabel(cells[label]) && mayBeStatistic(cells[label:], label == name)
-	if doubtful && r.refusal == nil {
-		r.refusal = op.BadInput("%v: %q may be a record, or a statistic of the rows above; "+
-			"delete the line, or if it is a record, move it above the last one with a name", at, clip(toUTF8(cells[label]), 80))
-	} else if named && !doubtful {
-		r.anyNamed, r.lastNamed, r.refusal = true, cells[label], nil
-	}
-}
-
-// isLabel reports whether a cell is a word such as Max. It remembers the first few thousand that aren't, as names repeat.
-func (r *remarks) isLabel(cell string) bool {
-	if cell = strings.TrimSpace(cell); len(cell) > 200 || r.noLabels[cell] {
-		return false
-	} else if totalWord().MatchString(cell) || doubtfulTotal().MatchString(cell) {
-		return true
-	}
-	if r.noLabels == nil {
-		r.noLabels = map[string]bool{}
-	}
-	if len(r.noLabels) < 4096 {
-		r.noLabels[strings.Clone(cell)] = true
-	}
-	return false
-}
-
-// mayBeStatistic reports whether the cells after a label are only numbers and dates. But a date
-// makes a record of a name that could be a species' code, or is like "Total zooplankton".
-func mayBeStatistic(cells []string, isName bool) bool {
-	label := strings.TrimSpace(cells[0])
-	dates := !isName || !strings.Contains(label, " ") && totalWord().MatchString(label)
-	isOther := func(cell string) bool { return !(dates && startsAsValue(strings.TrimSpace(cell))) && isNoSum(cell) }
-	return (strings.Contains(label, "=") || slices.ContainsFunc(cells[1:], isNumber)) && !slices.ContainsFunc(cells[1:], isOther)
 }
 
 // hasValue is false for what programs put in a cell for which they have no sum.

@@ -21,7 +21,7 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		cells, at, err := split.next()
 		switch {
 		case err == io.EOF:
-			return cmp.Or(extra.verdict(), remarks.refusal, short.verdict())
+			return cmp.Or(extra.verdict(), remarks.statistics.refusal(), short.verdict())
 		case err != nil:
 			return err
 		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):

@@ -113,7 +113,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		}
 		return f(r)
 	})
-	return cmp.Or(err, remarks.refusal)
+	return cmp.Or(err, remarks.statistics.refusal())
 }
 
 // eachLine calls f with every row that has something in it, and then with the ranges of merged cells.

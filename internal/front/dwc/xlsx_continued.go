@@ -1,12 +1,13 @@
 package dwc
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 )
 
-// A table may go on in a later sheet that has no headings. Only its cells tell that from a sheet of notes: column by
-// column, they have the forms of the first sheet's.
+// A table may go on in a later sheet that has no headings. Only its cells tell that from a sheet of notes: in
+// whatever order, they have the forms of the first sheet's. Notes that have those forms too can't be told from rows.
 
 // A cellForm is a set of the ways that a cell can look.
 type cellForm uint8
@@ -34,87 +35,79 @@ func formOf(cell string) cellForm {
 	return formWords
 }
 
-// cell returns the text in a column, which may be beyond either end of the line.
+// cell returns the text in a column, which may be beyond the end of the line.
 func (l line) cell(i int) string {
-	if i < 0 || i >= len(l.cells) {
+	if i >= len(l.cells) {
 		return ""
 	}
 	return strings.TrimSpace(l.cells[i])
 }
 
-// margin counts the columns on the left that are empty in all of some lines.
-func margin(lines []line) int {
-	n := maxColumns
-	for _, l := range lines {
-		n = min(n, slices.IndexFunc(l.cells, filled))
-	}
-	return n
-}
+// A tableForm is what the columns of a table look like in its first rows, starting with those that vary least.
+type tableForm []columnForm
 
-// A tableForm is what the first rows of a table look like.
-type tableForm struct {
-	cols   []column
-	margin int
-	forms  []cellForm // by column
-	values map[columnValue]bool
-}
-
-type columnValue struct {
-	column int
-	text   string
+type columnForm struct {
+	forms      cellForm
+	identifies bool
 }
 
 func formOfTable(cols []column, rows []line) tableForm {
-	t := tableForm{cols, margin(rows), make([]cellForm, len(cols)), map[columnValue]bool{}}
-	for _, l := range rows {
-		for i := range cols {
-			t.forms[i] |= formOf(l.cell(i))
-			t.values[columnValue{i, l.cell(i)}] = true
+	t := make(tableForm, len(cols))
+	for i, c := range cols {
+		t[i].identifies = identifies(c)
+		for _, l := range rows {
+			t[i].forms |= formOf(l.cell(i))
 		}
 	}
+	slices.SortStableFunc(t, func(a, b columnForm) int {
+		return bits.OnesCount8(uint8(a.forms)) - bits.OnesCount8(uint8(b.forms))
+	})
 	return t
 }
 
-// goesOnIn reports whether a sheet's first lines are more rows of the table, in the same columns or from another margin.
+// goesOnIn reports whether a sheet's first lines may be more rows of the table: half fit, and no headings are above them.
 func (t tableForm) goesOnIn(lines []line) bool {
-	return t.goesOnAt(lines, 0) || t.goesOnAt(lines, margin(lines)-t.margin)
-}
-
-// goesOnAt needs most lines to fit, and no headings above them. Words alone prove nothing, as notes have them too.
-func (t tableForm) goesOnAt(lines []line, shift int) bool {
-	fitting, others, widestTitle, proved := 0, 0, 0, false
+	fitting, others, widestTitle := 0, 0, 0
 	for _, l := range lines {
-		fits, proves := t.fit(l, shift)
-		switch {
+		switch fits := t.fits(l); {
 		case fitting == 0 && (slices.ContainsFunc(l.cells, isKeyHeading) || fits && widestTitle >= countFilled(l.cells)):
 			return false
 		case fits:
-			fitting, proved = fitting+1, proved || proves
+			fitting++
 		case fitting == 0 && !slices.ContainsFunc(l.cells, startsAsValue):
 			widestTitle = max(widestTitle, countFilled(l.cells))
 		default:
 			others++
 		}
 	}
-	return proved && fitting > others
+	return fitting > 0 && fitting >= others
 }
 
 func isKeyHeading(cell string) bool {
 	return identifies(column{name: standardName(strings.TrimSpace(cell))})
 }
 
-// fit reports whether a line says what was seen, and has the table's forms in three quarters of the columns that it
-// fills or should fill. It proves that with a number, a code, or a value that the table has in the same column.
-func (t tableForm) fit(l line, shift int) (fits, proves bool) {
-	alike, unlike, named := 0, countFilled(l.cells[min(max(len(t.cols)+shift, 0), len(l.cells)):]), false
-	for i, c := range t.cols {
-		text := l.cell(i + shift)
-		if form := formOf(text); t.forms[i]&form == 0 {
-			unlike++
-		} else if form != formEmpty {
-			alike, named = alike+1, named || identifies(c)
-			proves = proves || form >= formNumber || t.values[columnValue{i, text}]
-		}
+// fits reports whether a line may say what was seen, and three quarters of its cells each find a column of their form.
+// One or two cells must also fill the columns that are never empty.
+func (t tableForm) fits(l line) bool {
+	var left [formCode + 1]int // the cells of each form that have no column yet
+	var all cellForm
+	for i := range l.cells {
+		form := formOf(l.cell(i))
+		left[form]++
+		all |= form &^ formEmpty
 	}
-	return named && alike >= 3*unlike, proves
+	placed, named, whole := 0, false, true
+	for _, c := range t {
+		form := formCode
+		for form > formEmpty && (c.forms&form == 0 || left[form] == 0) {
+			form >>= 1
+		}
+		if form != formEmpty {
+			left[form]--
+			placed++
+		}
+		named, whole = named || c.identifies && c.forms&all != 0, whole && c.forms&form != 0
+	}
+	return named && (whole || placed > 2) && 4*placed >= 3*(len(l.cells)-left[formEmpty])
 }

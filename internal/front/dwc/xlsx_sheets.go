@@ -32,16 +32,17 @@ func (t workbookTable) laterRecords() (names, bare []string) {
 	if err != nil {
 		return nil, nil
 	}
-	first, seen := formOfTable(t.columnsOverRows(book)), map[string]bool{book.sheetFile: true}
+	first, rows := t.columnsOverRows(book)
+	form, seen := formOfTable(first, rows), map[string]bool{book.sheetFile: true}
 	for i, file := range book.sheetFiles {
 		if seen[file] || len(names) == enough {
 			continue
 		}
 		seen[file], book.sheetFile = true, file
 		name := clip(book.sheets[i], 80)
-		if cols, _ := t.columnsOverRows(book); holdsRecords(cols, first.cols) {
+		if cols, _ := t.columnsOverRows(book); holdsRecords(cols, first) {
 			names = append(names, name)
-		} else if first.goesOnIn(t.linesAfter(book, 0)) {
+		} else if form.goesOnIn(t.linesAfter(book, 0)) {
 			names, bare = append(names, name), append(bare, name)
 		}
 	}

@@ -120,14 +120,20 @@ func TestLaterSheetsWithoutHeadings(t *testing.T) {
 		first, later []string
 		goesOn       bool
 	}{
-		"one row":        {wide, []string{row}, true},
-		"many rows":      {wide, slices.Repeat([]string{row}, 500), true},
-		"under a title":  {wide, []string{"Continued", row}, true},
-		"above a total":  {wide, []string{row, row, "Total|2"}, true},
-		"with gaps":      {wide, []string{"h3|Ling|2020-03-02|NA|female"}, true},
-		"another margin": {wide, []string{"||" + row}, true},
-		"two columns":    {narrow, []string{"Ling|2"}, true},
-		"only words":     {words, []string{"Ling|Mull", "Cod|Mull"}, true},
+		"one row":         {wide, []string{row}, true},
+		"many rows":       {wide, slices.Repeat([]string{row}, 500), true},
+		"under a title":   {wide, []string{"Continued", row}, true},
+		"above a total":   {wide, []string{row, row, "Total|2"}, true},
+		"with gaps":       {wide, []string{"h3|Ling|2020-03-02|NA|female"}, true},
+		"another margin":  {wide, []string{"||" + row}, true},
+		"two columns":     {narrow, []string{"Ling|2"}, true},
+		"only words":      {words, []string{"Ling|Mull", "Cod|Mull"}, true},
+		"other words":     {words, []string{"Ling|Mull"}, true},
+		"notes like rows": {words, []string{"Vessel|Skua", "Sorted by|Ann"}, true},
+		"another order":   {wide, []string{"2020-03-02|-59|Molva molva|h3"}, true},
+		"two swapped":     {narrow, []string{"2|Ling", "3|Hake"}, true},
+		"fewer columns":   {wide, []string{"Ling|h3|2020-03-02"}, true},
+		"above a note":    {wide, []string{row, "Checked"}, true},
 
 		"notes":                {wide, []string{"Notes", "The net tore on haul 2, so its counts are low", "2020-03-05"}, false},
 		"details":              {narrow, []string{"Vessel|Skua", "Year|2021", "Hauls|12"}, false},
@@ -135,7 +141,7 @@ func TestLaterSheetsWithoutHeadings(t *testing.T) {
 		"notes on records":     {wide, []string{"h1|Thin", "h2|Tagged"}, false},
 		"numbered notes":       {[]string{"occurrenceID|scientificName", "1|Cod"}, []string{"1|All counts were made by eye"}, false},
 		"totals":               {narrow, []string{"Kind|Total", "Cod|12", "Ling|3"}, false},
-		"notes beside words":   {words, []string{"Vessel|Skua", "Sorted by|Ann"}, false},
+		"notes beside words":   {words, []string{"Notes", "Sorted by|Ann and Bob on the quay"}, false},
 		"species beside words": {words, []string{"scientificName|family", "Cod|Gadidae"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
