@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/front/spelling"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/spelling"
 )
 
 // remarks picks out the lines among a table's rows that are no data: comments, a row of units, totals and footers.
