@@ -56,7 +56,8 @@ type DB interface {
 	Tag(ctx context.Context, name, root string) (string, error)
 	// Untag removes a tag.
 	Untag(ctx context.Context, name string) error
-	// ShareTag is Tag of a settled root, for every member. It needs a station.
+	// ShareTag is Tag of a settled root, for every member. It needs a station. If this peer has a tag of that name,
+	// an empty root means that tag's, and any other is refused.
 	ShareTag(ctx context.Context, name, root string) (string, error)
 	// UnshareTag removes a shared tag, for every member.
 	UnshareTag(ctx context.Context, name string) error

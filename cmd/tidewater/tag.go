@@ -28,7 +28,8 @@ of six or more digits is refused as ambiguous wherever it is used.
 With --share, every member knows a settled root by that name, and the stations keep
 it even if this member is revoked. That needs a station. The name can never mean
 another root, even after it is deleted. If this peer has a tag of its own with that
-name, on another root, the name is refused as ambiguous until that tag is deleted.`,
+name, its root is the one that is shared. Any other root under that name is refused
+as ambiguous, until that tag is deleted.`,
 		Example: `  tidewater tag before-cruise
   tidewater tag --share cod-paper-2025
   tidewater tag --delete before-cruise`,

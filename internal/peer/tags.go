@@ -48,13 +48,29 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if named, err = p.DB.MergeAgain(ctx, named); err != nil {
 		return "", fmt.Errorf("another peer merged that root, and a tag can hold it only once it is merged here too: %w", err)
 	}
-	if err := p.DB.Tag(name, named); err != nil {
+	before, err := p.DB.Tags()
+	if err = history.SkipUnreadable(err); err == nil {
+		err = p.DB.Tag(name, named)
+	}
+	if err != nil {
 		return "", err
 	}
-	if p.claimTagsInTime(ctx); slices.Contains(p.lateTags(), name) {
-		return "", lateTagError(name)
+	if p.claimTagsInTime(ctx); !slices.Contains(p.lateTags(), name) {
+		return named.Hash.String(), nil
+	} else if old, moved := before[name]; moved && old.Hash != named.Hash {
+		return "", p.moveTagBack(ctx, name, old, named.Hash)
 	}
-	return named.Hash.String(), nil
+	return "", lateTagError(name)
+}
+
+// moveTagBack undoes the move of a tag to a collected root, and returns the command's error. The old root is still
+// there, as the stations keep it for a retention period after its claim is withdrawn.
+func (p *Peer) moveTagBack(ctx context.Context, name string, old history.Named, collected chunk.Hash) error {
+	if err := p.DB.Tag(name, old); err != nil {
+		return fmt.Errorf("%w; moving it back to root %s failed: %w", lateTagError(name), old.Hash, err)
+	}
+	p.claimTagsInTime(ctx)
+	return fmt.Errorf("root %s %w ashore, or lost in a restore, so tag %q stays on root %s", collected.Short(), atlas.ErrCollected, name, old.Hash.Short())
 }
 
 // Untag removes a tag, and withdraws its claim.
@@ -73,7 +89,7 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if err := atlas.CheckTagName(name, true); err != nil {
 		return "", err
 	}
-	named, err := p.DB.ResolveSettled(ctx, root)
+	named, err := p.rootToShare(ctx, name, root)
 	if err != nil {
 		return "", err
 	}
@@ -96,6 +112,25 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 		return "", fmt.Errorf("root %s is now shared as %q, but this peer's own tag of it failed: %w", named.Hash.Short(), name, err)
 	}
 	return root, nil
+}
+
+// rootToShare resolves a root. If this peer has a tag of that name, the root is that tag's, and may be no other.
+func (p *Peer) rootToShare(ctx context.Context, name, root string) (history.Named, error) {
+	tags, err := p.DB.Tags()
+	own, isTagged := tags[name]
+	if err != nil {
+		return own, err
+	} else if !isTagged {
+		return p.DB.ResolveSettled(ctx, root)
+	}
+	named, err := p.DB.ResolveSettled(ctx, cmp.Or(root, own.Hash.String()))
+	if err != nil || named.Hash == own.Hash {
+		return named, err
+	} else if settled, err := p.DB.ResolveSettled(ctx, own.Hash.String()); err == nil && settled.Hash == named.Hash {
+		return named, nil
+	}
+	return named, op.BadInput("%q would be ambiguous, as this peer's own tag of that name is on root %s, so nothing was shared; "+
+		"delete that tag, or choose another name", name, own.Hash.Short())
 }
 
 // share has a station that isn't serving catch up too, as a majority may need it.
