@@ -32,13 +32,15 @@ var (
 		verrill dall sowerby reeve gray agassiz ehrenberg haeckel dana darwin lütken lutken malmgren mcintosh stimpson rathbun agardh kützing kutzing`)
 )
 
+const labelWords = `spp?|strain|isolate|(sub)?clade|(eco|sero|morpho|geno|ribo)?type|group|lineage|morph|form`
+
 const yearPattern = `(1[789]|20)\d\d(\pL|\?|[-–/:]\d{1,4})?\.?`
 
 var (
 	// Words such as "sp." and "Gen.1" look like authors, but are part of a name.
-	placeholder = regexp.MustCompile(`^(?i:(gen|spp?|spec|cf|aff|nr|indet|juv|agg|gr|str)\.|(spp?|x|strain|clade)$|×)`)
+	placeholder = regexp.MustCompile(`^(?i:(gen|spp?|spec|cf|aff|nr|indet|juv|agg|gr|str)\.|(x|` + labelWords + `)$|×)`)
 	// After these comes a label, which may be any word or number.
-	beforeLabel = regexp.MustCompile(`^(?i:(gen|spp?|spec|indet|str)\.|(spp?|strain|clade)$)`)
+	beforeLabel = regexp.MustCompile(`^(?i:(gen|spp?|spec|indet|str)\.|(` + labelWords + `)$)`)
 
 	yearWord     = regexp.MustCompile(`^` + yearPattern + `$`)
 	commaAndYear = regexp.MustCompile(`, ?` + yearPattern)

@@ -62,7 +62,9 @@ func parseCondition(text string) (c condition, err error) {
 		return c, nil
 	}
 	if d, ok := filterDecimal(value); ok {
-		c.number = &d
+		if c.number = &d; !c.ofID {
+			c.text = bytes.TrimSpace(c.text)
+		}
 	}
 	if t, ok := parseInstant(c.text); ok {
 		if c.date = &t; c.orders() && slices.Contains(dateFields, field) {
@@ -74,6 +76,8 @@ func parseCondition(text string) (c condition, err error) {
 		return refuse("the operators are = != < <= > >=; if the value itself starts with such a sign, put it in quotes")
 	case strings.HasPrefix(value, " ") && c.number == nil && !c.ofID:
 		return refuse("write a space on both sides of the " + c.operator + " or on neither; if the value itself starts with one, put it in quotes")
+	case c.operator == "!=" && value != strings.TrimSpace(value) && (c.number == nil || c.ofID): // it would match the very value to spare
+		return refuse("take the space off the value or, if it is meant, put the value in quotes")
 	case joinedCondition.MatchString(value):
 		return refuse("give each condition by itself, and all must hold; if this is one value, put it in quotes")
 	case value == "null" && c.operator == "=":
