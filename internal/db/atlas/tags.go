@@ -202,6 +202,9 @@ func (db *DB) withdraw(b *chunk.Batch, name string) (bool, error) {
 	if ok && !db.isInherited(old) {
 		b.Set(withdrawnPrefix+old.ID, history.Marshal(old.ID))
 	}
+	if ok && db.cfg.Ashore { // an only station may never have claimed it
+		err = db.names.Renew(b, db.RootsUnderTag(old.Named)...)
+	}
 	return ok, err
 }
 

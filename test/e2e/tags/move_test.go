@@ -3,8 +3,10 @@ package tags_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	. "tidewater"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -41,4 +43,22 @@ func TestTag_is_not_moved(t *testing.T) {
 			t.Errorf("it is on %s, want %s", got, cited)
 		}
 	})
+}
+
+func TestUntag_renews_the_root_on_an_only_station(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	f.Load(20)
+	station := f.Stations[0]
+	cited := station.Rewrite(20, 1)
+	station.Rewrite(20, 2)
+	Stop(station)
+	station.OpenAtRest()
+	Must(station.Tag(Patient, "paper", cited))
+	station.LastHeadAt(Must(chunk.ParseHash(cited)), time.Now().AddDate(-1, 0, 0))
+	Check(t, station.Untag(Patient, "paper"))
+	Must(station.Collect(Patient))
+	if _, err := station.Ask(Patient, Query{Root: cited}); err != nil {
+		t.Errorf("just after its tag was deleted: %v", err)
+	}
 }
