@@ -5,7 +5,9 @@ import "testing"
 func TestProvesRevocation_OnlyByTheAtlasKeyAndOfThatMember(t *testing.T) {
 	founder, stranger := must(Create(t.TempDir(), 6)), must(Create(t.TempDir(), 6))
 	boat, other := must(Redeem(must(founder.Invite(Boat)))).Member(), must(Redeem(must(founder.Invite(Boat)))).Member()
-	proofBy := func(i *Identity, id ID) []byte { return must(NewRoster(i.Atlas()).WithRevoked(i, id)).ProofOfRevocation(boat) }
+	proofBy := func(i *Identity, id ID) []byte {
+		return must(NewRoster(i.Atlas()).WithRevoked(i, id)).ProofOfRevocation(boat)
+	}
 	proof := proofBy(founder, boat.ID)
 	for name, c := range map[string]struct {
 		proof []byte
