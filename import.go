@@ -20,18 +20,20 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if o.Update || o.Parent != "" {
 		return p.importUpdate(ctx, records, o)
 	}
-	w, err := p.core.Importer.Import(askIf(ctx, o.Ask), records, importer.Options{
+	options := importer.Options{
 		Message: o.Message, Table: o.NamedAfter.table(), Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun,
-	})
+	}
+	if !p.core.IsStation() {
+		options.Newest = p.core.NewestRoot
+	}
+	w, err := p.core.Importer.Import(askIf(ctx, o.Ask), records, options)
 	if err != nil {
 		return ImportResult{}, err
 	}
 	result := ImportResult{
 		Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved,
 		TakenAsCorrected: w.TakenAsCorrected,
-	}
-	if w.Unchecked == 0 {
-		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
+		ImportCounts:     &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested},
 	}
 	if o.DryRun {
 		head, err := p.core.DB.Resolve(ctx, "")

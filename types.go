@@ -194,10 +194,12 @@ type FileName struct {
 	Dataset string `json:"dataset,omitempty"`
 	// Title is the archive's own title. It counts for less than that name, as two data sets may share one.
 	Title string `json:"title,omitempty"`
+	// File is the file's name, without its version and extension. Under another name, less passes for a correction.
+	File string `json:"file,omitempty"`
 }
 
 func (f FileName) table() importer.Table {
-	return importer.Table{Version: f.Version, Sheet: f.Sheet, Dataset: f.Dataset, Title: f.Title}
+	return importer.Table{Version: f.Version, Sheet: f.Sheet, Dataset: f.Dataset, Title: f.Title, File: importer.FileHash(f.File)}
 }
 
 // A line to import may start with these, in this order. The first takes the place of its opening brace, and the
@@ -222,7 +224,7 @@ const ShortPrefix = "{"
 type ImportResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"` // read
-	// ImportCounts is nil if any record was unchecked.
+	// ImportCounts has all but the unchecked records. It is never nil.
 	*ImportCounts
 	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies

@@ -139,19 +139,20 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 
 func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) string {
 	text := "Read " + count(r.Records, "record")
-	if r.ImportCounts == nil {
-		text += fmt.Sprintf("; %s could not be compared with the atlas, which is out of reach.", humanize.Comma(r.Unchecked))
-		if !how.Replace {
-			text += "\nWhere another member has written something else, it becomes a conflict: see `tidewater conflicts` after the next sync."
-		}
-	} else {
-		text += fmt.Sprintf(": %s new, %s changed, %s unchanged.", humanize.Comma(r.New), humanize.Comma(r.Changed), humanize.Comma(r.Unchanged))
-		if r.Contested > 0 {
-			text += fmt.Sprintf("\nOther members have written to %s of the changed, or you have edited them. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
-		}
-		if r.Unchanged > 0 && !how.Replace && !how.Update {
-			text += "\nEdits and deletions since an unchanged row was last imported stay; --replace would undo them."
-		}
+	if r.Unchecked == 0 || r.New+r.Changed+r.Unchanged > 0 {
+		text += fmt.Sprintf(": %s new, %s changed, %s unchanged", humanize.Comma(r.New), humanize.Comma(r.Changed), humanize.Comma(r.Unchanged))
+	}
+	if r.Unchecked > 0 {
+		text += fmt.Sprintf("; %s could not be compared with the atlas, which is out of reach", humanize.Comma(r.Unchecked))
+	}
+	if text += "."; r.Unchecked > 0 && !how.Replace {
+		text += "\nWhere another member has written something else, it becomes a conflict: see `tidewater conflicts` after the next sync."
+	}
+	if r.Contested > 0 {
+		text += fmt.Sprintf("\nOther members have written to %s of the changed, or you have edited them. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
+	}
+	if r.Unchanged > 0 && !how.Replace && !how.Update {
+		text += "\nEdits and deletions since an unchanged row was last imported stay; --replace would undo them."
 	}
 	if r.TakenAsCorrected > 0 {
 		text += fmt.Sprintf("\nThe file is taken for a correction: it replaces %s that you imported with the same ids and other observations. "+

@@ -278,6 +278,7 @@ func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station me
 	if err != nil || !result.Settled {
 		return result, err
 	}
+	p.Importer.NoteSettled()
 	if noteErr != nil {
 		p.Log.Debug("the pending commits could not be noted; those of the upgrade were noted then", "error", noteErr)
 	}

@@ -189,11 +189,11 @@ const labelOf = ({ labels: [label] }) => (label.querySelector('.label') ?? label
 const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');
 
 function describe(r) {
-  const parts = r.unchecked
-    ? [`${r.unchecked} can't be compared with the atlas until a station is in reach`]
-    : [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`];
+  const compared = !r.unchecked || r.new || r.changed || r.unchanged;
+  const parts = compared ? [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`] : [];
   if (r.contested)
     parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
+  if (r.unchecked) parts.push(`${r.unchecked} can't be compared with the atlas until a station is in reach`);
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
   if (r.not_removed) parts.push(`and ${r.not_removed} spare copies stay until the file is imported again in port`);
   const doubt = r.taken_as_corrected

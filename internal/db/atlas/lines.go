@@ -212,11 +212,11 @@ func (in *input) each(f func(record.Edit) error) error {
 
 func amend(e record.Edit, amendment []byte) (record.Edit, error) {
 	with, err := record.DecodeEdit(amendment)
-	if with.Op != record.Import {
+	if !with.Op.Whole() {
 		return with, err
 	}
 	_, writers := record.CutReplaced(with.Fields)
-	e.ID = with.ID
+	e.Op, e.ID = with.Op, with.ID
 	return e.Replacing(writers...), err
 }
 

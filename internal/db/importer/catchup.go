@@ -73,11 +73,11 @@ func (im *Importer) index(ctx context.Context, l *ledger, v history.Version) err
 	if err != nil {
 		return err
 	}
-	commits, err := im.readParts(ctx, parts, rows)
+	commits, fields, err := im.readParts(ctx, parts, rows)
 	if err != nil {
 		return err
 	}
-	numbers, err := im.number(ctx, l, commits)
+	numbers, err := im.number(ctx, l, commits, fields)
 	if err != nil {
 		return err
 	}
@@ -184,14 +184,16 @@ func (im *Importer) findParts(ctx context.Context, stretches []history.Stretch) 
 	return slices.Concat(found...), err
 }
 
-// readParts returns the commits of the parts, and adds to rows each one's entries, under its index among them.
-func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *extsort.Set) ([]atlas.Logged, error) {
+// readParts returns the commits of the parts and the fields of each, and adds to rows each one's entries, under its
+// index among them.
+func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *extsort.Set) ([]atlas.Logged, []fieldSet, error) {
 	starts := []int{0}
 	for i, p := range parts {
 		starts = append(starts, starts[i]+int(p.To-p.From+1))
 	}
 	commits := make([]atlas.Logged, starts[len(parts)])
-	return commits, inParallel(ctx, len(parts), runsAtOnce, func(ctx context.Context, i int) error {
+	fields := make([]fieldSet, len(commits))
+	return commits, fields, inParallel(ctx, len(parts), runsAtOnce, func(ctx context.Context, i int) error {
 		p, w := parts[i], rows.NewWriter()
 		var print fingerprint
 		var entry []byte
@@ -199,8 +201,12 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 			if d.Seq < p.From || d.Seq > p.To || e.Op == record.Patch && !p.IsOld() { // the rest of a large record
 				return nil
 			}
+			n := starts[i] + int(d.Seq-p.From)
+			if e.Op.Whole() {
+				fields[n].addAll(e.Plain())
+			}
 			print = appendFingerprintOf(print[:0], e)
-			entry = appendEntry(entry[:0], starts[i]+int(d.Seq-p.From), e.Op, print)
+			entry = appendEntry(entry[:0], n, e.Op, print)
 			return w.Add(e.ID, entry)
 		})
 		if err = cmp.Or(err, w.Close()); err != nil {
@@ -215,7 +221,7 @@ func (im *Importer) readParts(ctx context.Context, parts []history.Part, rows *e
 }
 
 // number adds notes of some commits, and returns the number of each: -1 if the ledger has no use for its entries.
-func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logged) ([]int, error) {
+func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logged, fields []fieldSet) ([]int, error) {
 	pasts, order, err := im.pastFirst(ctx, commits)
 	if err != nil {
 		return nil, err
@@ -229,7 +235,7 @@ func (im *Importer) number(ctx context.Context, l *ledger, commits []atlas.Logge
 			continue
 		}
 		if c.Kind != history.Edit {
-			numbers[i] = l.count()
+			numbers[i], c.fields = l.count(), fields[i].list()
 		}
 		if err := l.add(c, pasts[i]); err != nil {
 			return nil, err

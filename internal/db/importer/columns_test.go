@@ -5,6 +5,9 @@ import (
 
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
+	"tidewater/internal/db/importer"
+	"tidewater/internal/store/chunk"
+	"tidewater/test/knownbug"
 )
 
 func TestSheetOfFewColumns(t *testing.T) {
@@ -19,7 +22,19 @@ func TestSheetOfFewColumns(t *testing.T) {
 		}
 	}
 	inBothPlaces(t, map[string]story{
-		"short_id": isRefused("h1"),
+		"short_id":  isRefused("h1"),
+		"unique_id": isRefused(uuid),
+		"unique_id_out_of_reach": func(h *harbour) {
+			h.bring(h.a, plain, Doc(uuid, `"scientificName":"Cod","eventDate":"2020"`))
+			h.refuses(h.a, plain, op.ErrBadInput, "name and date", Doc(uuid, `"sex":"f"`))
+			if w := h.bring(h.a, corrects, Doc(uuid, `"sex":"f"`)); h.atSea && w.Unchecked != 1 {
+				h.Errorf("the record was in reach: %+v", w)
+			}
+		},
+		"most_fields": func(h *harbour) {
+			h.bring(h.a, plain, Doc("h1", cod+`,"a":1,"b":2,"c":3,"d":4,"e":5`))
+			h.refuses(h.a, plain, op.ErrBadInput, "--update", Doc("h1", cod+`,"sex":"f"`))
+		},
 		"named_data_set": func(h *harbour) {
 			h.bring(h.a, plain, Doc("h1", cod+`,"datasetName":"North"`))
 			h.refuses(h.a, plain, op.ErrBadInput, "--update", Doc("h1", `"sex":"f"`))
@@ -38,5 +53,60 @@ func TestSheetOfFewColumns(t *testing.T) {
 			h.bring(h.a, plain, Doc("h1", `"n":2`))
 		},
 	})
-	inPort(t, map[string]story{"unique_id": isRefused("0b5e6a1c-7d0e-4c57-9d53-0d1f6f1a2b3c")})
+}
+
+const uuid = "0b5e6a1c-7d0e-4c57-9d53-0d1f6f1a2b3c"
+
+// sheet makes a row the first of a sheet with some columns.
+func sheet(columns, doc string) string {
+	return importer.HeadingsPrefix + "[" + columns + "]," + doc[1:]
+}
+
+func TestSheetThatLacksAColumn(t *testing.T) {
+	whole, few := Doc(uuid, `"sex":"m","gear":"net"`), Doc(uuid, `"sex":"f"`)
+	isRefused := func(h *harbour) {
+		h.refuses(h.a, plain, op.ErrBadInput, `no column for "gear"`, sheet(`"sex"`, few))
+	}
+	inBothPlaces(t, map[string]story{
+		"until_it_is_emptied": func(h *harbour) {
+			h.bring(h.a, plain, whole)
+			isRefused(h)
+			h.bring(h.a, plain, sheet(`"sex","gear"`, few))
+			h.bring(h.a, plain, sheet(`"sex"`, Doc(uuid, `"sex":"m"`)))
+		},
+		"after_a_backup": func(h *harbour) {
+			h.afterABackup(func() { h.bring(h.a, plain, whole) })
+			isRefused(h)
+		},
+		"after_a_revert": func(h *harbour) {
+			h.bring(h.a, plain, whole)
+			h.undo(h.bring(h.a, corrects, sheet(`"sex"`, few)).Root)
+			isRefused(h)
+		},
+		"imported_by_an_older_build": func(h *harbour) {
+			h.bring(h.a, plain, whole)
+			var b chunk.Batch
+			b.Delete("ledger/fields/00000000")
+			if Check(h, h.a.Cfg.Store.Save(&b)); h.atSea {
+				h.refuses(h.a, plain, op.ErrUnreachable, "older build", sheet(`"sex"`, few))
+			} else {
+				isRefused(h)
+			}
+			h.bring(h.a, corrects, sheet(`"sex"`, few))
+		},
+	})
+	inPort(t, map[string]story{"over_a_put": func(h *harbour) {
+		h.edit(`{"op":"put","doc":` + whole + `}`)
+		isRefused(h)
+	}})
+}
+
+func TestKnownBugEmptyCellsWithoutUpdateRemoveTheirFields(t *testing.T) {
+	knownbug.Expect(t, "the gear is removed", func(t *testing.T) {
+		h := newHarbour(t)
+		h.bring(h.a, plain, Doc("h1", `"sex":"m","gear":"net"`))
+		if w, err := h.try(h.a, plain, sheet(`"sex","gear"`, Doc("h1", `"sex":"m"`))); err == nil && w.Changed > 0 {
+			t.Error("the gear is removed")
+		}
+	})
 }

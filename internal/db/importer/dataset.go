@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"regexp"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/zeebo/xxh3"
@@ -67,17 +69,33 @@ func (p provenance) sharesIdentifier(earlier provenance) bool {
 			return true
 		}
 	}
+	return p.sharesName(earlier)
+}
+
+// sharesName reports whether the imports of two rows that don't differ both had a name for their data set.
+func (p provenance) sharesName(earlier provenance) bool {
 	return p.Dataset != "" && earlier.Dataset != ""
 }
 
-// lastRows yields what is known of the rows that were last imported under a row's id.
-func (r *row) lastRows() iter.Seq2[provenance, observation] {
-	return func(yield func(provenance, observation) bool) {
+// An earlierRow is what is known of a row that was imported.
+type earlierRow struct {
+	provenance
+	observation observation
+	sketch      sketch // or nil
+}
+
+// lastRows yields the rows that were last imported under a row's id. Its record makes up for what the ledger lacks.
+func (r *row) lastRows() iter.Seq[earlierRow] {
+	return func(yield func(earlierRow) bool) {
 		if len(r.past.last) == 0 && r.oldFinds != nil {
-			yield(provenance{names: r.oldFinds.names}, r.oldFinds.observation)
+			yield(earlierRow{provenance{names: r.oldFinds.names}, r.oldFinds.observation, r.replaced})
 		}
 		for _, e := range r.past.last {
-			if len(e.print) > 0 && !yield(provenance{e.print.names(), e.label.Table}, e.print.observation()) {
+			was := earlierRow{provenance{e.print.names(), e.label.Table}, e.print.observation(), e.print.sketch()}
+			if was.sketch == nil {
+				was.sketch = r.replaced
+			}
+			if len(e.print) > 0 && !yield(was) {
 				return
 			}
 		}
@@ -93,6 +111,22 @@ type Table struct {
 	Dataset string `json:"dataset,omitempty"`
 	// Title is the archive's own title. It counts for less than that name, as two data sets may share one.
 	Title string `json:"title,omitempty"`
+	// File is the [FileHash] of the file's name.
+	File uint32 `json:"file,omitempty"`
+}
+
+// revision matches what people add to the name of a file that they have mended.
+var revision = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`([-_ .]*((fix|fixed|fixes|corrected|corrections?|mended|amended|edited|revised|rev|updated|checked|final|copy)` +
+		`[-_ ]?\d*|\(\d+\)))+$`)
+})
+
+// FileHash stands for the name of a file, without its version and extension. It is 0 if that says nothing of its table.
+func FileHash(name string) uint32 {
+	if name = revision().ReplaceAllString(strings.ToLower(name), ""); name == "" {
+		return 0
+	}
+	return max(uint32(xxh3.HashString(name)), 1)
 }
 
 // maxTableName keeps a label within history.MaxTable, though JSON may spell a byte with two.

@@ -13,11 +13,19 @@ import (
 //
 //  1. If its id has last imports, all with this row and none in doubt, write nothing. Replace skips this.
 //  2. If it may be of another table or data set than those, refuse it, unless the import corrects or replaces.
-//  3. If its record is in reach, has no pending edits and shows this row, write that it was seen.
+//  3. If its record is in reach, has no pending edits, and shows this row by this member's imports alone, write that it was seen.
 //  4. Otherwise write an import that lists the writers of the id's earlier imports, or a put for Replace.
 
 // leavesOut reports whether the ledger alone says that a row is unchanged.
-func (p *plan) leavesOut(r *row) bool { return !p.Replace && !r.surplus && r.isLastOf(&r.past) }
+func (p *plan) leavesOut(r *row) bool {
+	return !p.Replace && !r.surplus && !r.rewritten && r.isLastOf(&r.past)
+}
+
+// isOnlySeen reports whether a row's record shows it, and will go on doing so whatever else is undone or given up.
+// A row that is too large for one edit can't be written beside others' values.
+func (r *row) isOnlySeen() bool {
+	return r.same && (r.marks&markLarge != 0 || !r.pending && !r.agreed && !r.rewritten)
+}
 
 // refusal returns why a row that has been looked up stops the import, if it does.
 func (p *plan) refusal(r *row) error {
@@ -78,7 +86,7 @@ func (p *plan) otherDataset(r *row) string {
 	}
 	is := provenance{r.print.names(), p.Table}
 	for was := range r.lastRows() {
-		if why := is.differsFrom(was); why != "" {
+		if why := is.differsFrom(was.provenance); why != "" {
 			return why
 		}
 	}
@@ -97,11 +105,11 @@ func (p *plan) decide(r *row) error {
 		// The digest may be that of an older build's reading, which the record then still has.
 		r.print = append(binary.BigEndian.AppendUint64(nil, r.past.digest), r.print[digestSize:]...)
 	default:
-		if p.count(r); !r.same || r.pending && r.marks&markLarge == 0 {
+		if p.count(r); !r.isOnlySeen() {
 			return p.write(r)
 		}
 	}
-	if err := p.amender.Replace(r.line, record.NewSeen(r.id(), r.print)); err != nil {
+	if err := p.amender.Replace(r.line, record.NewSeen(r.id(), r.print.brief())); err != nil {
 		return err
 	}
 	return p.addEntry(r, record.Seen, r.print)
@@ -129,11 +137,11 @@ func (p *plan) count(r *row) {
 
 func (p *plan) write(r *row) error {
 	o, writers := record.Import, r.past.writers
-	if p.Replace {
+	if p.Replace && !(r.same && r.agreed) { // a put of what shows would only take its credit away
 		o, writers = record.Put, nil
 	}
-	if len(writers) > 0 || r.moved {
-		if err := p.amender.Redirect(r.line, r.id(), writers); err != nil {
+	if len(writers) > 0 || r.moved || r.agreed {
+		if err := p.amender.Redirect(r.line, o, r.id(), writers); err != nil {
 			return err
 		}
 	}

@@ -10,12 +10,13 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// A fingerprint is what the ledger keeps of a row, and what a [record.Seen] carries. It is empty if there is no row.
+// A fingerprint is what the ledger keeps of a row. It is empty if there is no row.
 //
-//	fingerprint = digest, [observed | mask, a hash for each bit of mask], [mask, a hash for each bit of mask]
+//	fingerprint = digest, [observed | mask, a hash for each bit of mask], [mask, a hash for each bit of mask], [sketched, sketch]
 //
 // The digest is the 64-bit XXH3 of the row's fields. The second part is its observation: bit i is set if it has aspect i.
-// The last says which data set the row names: bit i is set if it has datasetFields[i].
+// The third says which data set the row names: bit i is set if it has datasetFields[i]. There is no sketch if the id is
+// unique in the world, in a [record.Seen], or in the entries of folder version 7 and earlier.
 type fingerprint []byte
 
 const (
@@ -23,11 +24,19 @@ const (
 	hashSize   = 3 // so that a fingerprint with all of them fits in a record.Seen
 	aspectSize = 2
 	observed   = 0x80
+	sketched   = 0
 )
 
 // appendFingerprint appends that of a row with the given id and fields.
 func appendFingerprint(dst fingerprint, id, fields []byte) fingerprint {
 	dst = appendObservation(binary.BigEndian.AppendUint64(dst, xxh3.Hash(fields)), observationOf(id, fields))
+	if dst = appendDatasetNames(dst, fields); isUnique(id) {
+		return dst
+	}
+	return fingerprint(appendSketch(append(sketch(dst), sketched), id, fields))
+}
+
+func appendDatasetNames(dst fingerprint, fields []byte) fingerprint {
 	var names datasetNames
 	if names.read(fields); names == (datasetNames{}) {
 		return dst
@@ -77,21 +86,43 @@ func (f fingerprint) digest() uint64 {
 	return binary.BigEndian.Uint64(f)
 }
 
-// parts returns what follows the digest: the bytes of the observation, and those that name the data set.
-func (f fingerprint) parts() (observation, dataset []byte) {
-	b := f[min(len(f), digestSize):]
-	if len(b) == 0 || b[0]&observed == 0 {
-		return nil, b
+// parts returns what follows the digest: the bytes of the observation, those that name the data set, and the rest.
+func (f fingerprint) parts() (observation, dataset, rest []byte) {
+	rest = f[min(len(f), digestSize):]
+	if len(rest) > 0 && rest[0]&observed != 0 {
+		observation, rest = cutMasked(rest, aspectSize)
 	}
-	size := 1 + aspectSize*bits.OnesCount8(b[0]&^observed)
+	if len(rest) > 0 && rest[0] != sketched {
+		dataset, rest = cutMasked(rest, hashSize)
+	}
+	return observation, dataset, rest
+}
+
+// cutMasked takes off a mask and its hashes. It returns nothing if some are missing.
+func cutMasked(b []byte, sizeOfEach int) (part, rest []byte) {
+	size := 1 + sizeOfEach*bits.OnesCount8(b[0]&^observed)
 	if size > len(b) {
 		return nil, nil
 	}
 	return b[:size], b[size:]
 }
 
+// sketch returns nil if there is none.
+func (f fingerprint) sketch() sketch {
+	if _, _, rest := f.parts(); len(rest)%cellSize == 1 {
+		return rest[1:]
+	}
+	return nil
+}
+
+// brief returns what a [record.Seen] has room for.
+func (f fingerprint) brief() fingerprint {
+	_, _, rest := f.parts()
+	return f[:len(f)-len(rest)]
+}
+
 func (f fingerprint) observation() (o observation) {
-	b, _ := f.parts()
+	b, _, _ := f.parts()
 	for i, at := 0, 1; i < aspects && len(b) > 0; i++ {
 		if b[0]&(1<<i) != 0 {
 			o[i], at = binary.BigEndian.Uint16(b[at:]), at+aspectSize
@@ -102,7 +133,7 @@ func (f fingerprint) observation() (o observation) {
 
 // dataset returns the bytes that say which data set the row names.
 func (f fingerprint) dataset() []byte {
-	_, b := f.parts()
+	_, b, _ := f.parts()
 	return b
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	Replace  bool // write puts, over anything that differs
 	Corrects bool // the rows are corrections of whatever table or data set had their ids
 	DryRun   bool
+	// Newest, unless it is nil, returns the stations' root. It is asked before a row is left out.
+	Newest func(context.Context) (chunk.Hash, error)
 }
 
 // A Result describes an import. Each id of its input is in one of the first four counts.
@@ -62,9 +64,9 @@ func (im *Importer) Import(ctx context.Context, records io.Reader, o Options) (R
 	if err := im.db.MayWrite(o.Message); err != nil && !o.DryRun {
 		return Result{}, err
 	}
-	in := im.db.NewInput()
+	in := &input{Input: im.db.NewInput(), replace: o.Replace}
 	defer in.Close()
-	if err := in.Read(ctx, records, o.parseLine); err != nil {
+	if err := in.Read(ctx, records, in.parseLine); err != nil {
 		return Result{}, err
 	}
 	ctx, err := im.importMu.Take(ctx)
@@ -98,7 +100,7 @@ func withLookupTimeout(ctx context.Context) context.Context {
 }
 
 // planOnLedger decides the rows with a ledger that has all of head's imports. It rebuilds one that it finds damaged.
-func (im *Importer) planOnLedger(ctx context.Context, head history.Version, in atlas.Input, o Options) (*plan, error) {
+func (im *Importer) planOnLedger(ctx context.Context, head history.Version, in *input, o Options) (*plan, error) {
 	for damaged := false; ; {
 		l, err := im.catchUp(ctx, head, damaged)
 		if errors.Is(err, op.ErrUnreachable) {
@@ -107,7 +109,7 @@ func (im *Importer) planOnLedger(ctx context.Context, head history.Version, in a
 		} else if err != nil {
 			return nil, err
 		}
-		p, err := makePlan(ctx, im.db, l, head, in, o)
+		p, err := im.makePlan(ctx, l, head, in, o)
 		switch {
 		case l.wasEmptied(): // by a sync, while the plan read its notes
 			if err == nil {
@@ -148,10 +150,11 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 			return err
 		},
 		Also: func(ctx context.Context, b *chunk.Batch, commits []atlas.Logged) error {
+			b.Set(placeKey, history.Marshal(im.readPlace(p.ledger)))
 			if err := cmp.Or(context.Cause(ctx), im.checkStillHeld(ctx, p.head)); err != nil || !indexed {
 				return err
 			}
-			return im.saveNote(b, commits, history.NewPast(ctx, im.db.Reader(), p.head), tree)
+			return im.saveNote(b, commits, history.NewPast(ctx, im.db.Reader(), p.head), tree, p.columns.filled.list())
 		},
 	})
 	if err != nil {
@@ -161,9 +164,10 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 }
 
 // saveNote has b store the note of an import's commits, and the tree that has their entries.
-func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash) error {
+func (im *Importer) saveNote(b *chunk.Batch, commits []atlas.Logged, past *history.Past, tree chunk.Hash,
+	fields []record.Name) error {
 	c := noteOf(commits[len(commits)-1])
-	c.First = commits[0].Dot.Seq
+	c.First, c.fields = commits[0].Dot.Seq, fields
 	l, err := openLedger(im.store)
 	if err == nil {
 		err = l.add(c, past)

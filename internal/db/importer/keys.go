@@ -6,10 +6,14 @@ const (
 	ledgerKey = "ledger/state"
 	// commitPrefix, and a number in hex, holds a commitNote.
 	commitPrefix = "ledger/commit/"
+	// fieldsPrefix, and that number, holds the fields of the note.
+	fieldsPrefix = "ledger/fields/"
 	// writerPrefix holds, for each writer of those commits, the greatest number among its own.
 	writerPrefix = "ledger/writer/"
 	// strangerPrefix lists the writers that have this member's mark by chance, so that each is asked about once.
 	strangerPrefix = "ledger/stranger/"
+	// placeKey holds the placeNote.
+	placeKey = "ledger/place"
 	// oldLogKey holds the oldLog.
 	oldLogKey = "ledger/old-log"
 	// uncheckedKey holds the uncheckedNote.

@@ -41,6 +41,7 @@ type idHistory struct {
 	last    []entry         // its last imports, newest first; if there is none, old.standing counts
 	digest  uint64          // of their row, or 0 unless they agree and none is in doubt
 	writers []record.Writer // whose values the next import replaces
+	wrote   []entry         // the last imports among those that wrote the row
 	first   record.Dot      // the command of its oldest import that is on; zero for the old log
 	old     *oldEntry       // or nil
 
@@ -60,6 +61,12 @@ type idHistory struct {
 // replaces reports whether the next import of the id removes a source.
 func (h *idHistory) replaces(s record.Source) bool {
 	return !s.Pinned && slices.Contains(h.writers, s.Origin.Writer)
+}
+
+// replacesAll reports whether a record has nothing but what this member's imports wrote.
+func (h *idHistory) replacesAll(state record.State) bool {
+	shares, err := state.Shares()
+	return err == nil && !slices.ContainsFunc(shares, func(s record.Share) bool { return !h.replaces(s.Source) })
 }
 
 // dataset returns the bytes that name the data set of the id's last row, if it has one and they are known.
@@ -89,6 +96,9 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 		h.beforeLineage = h.beforeLineage || !written && !e.label.Lineage
 		if h.first = e.Command; !written && e.op != record.Seen {
 			written, h.restsOnOld = true, e.Kind == history.Old
+		}
+		if e.op.Whole() && !slices.ContainsFunc(h.wrote, func(later entry) bool { return later.saw(e.heldCommit) }) {
+			h.wrote = append(h.wrote, e)
 		}
 		if !slices.ContainsFunc(h.last, func(later entry) bool { return later.saw(e.heldCommit) }) {
 			h.last = append(h.last, e)
@@ -251,6 +261,9 @@ func (r *ledgerReader) held(n int) (*heldCommit, error) {
 	if seq := r.head.Seq(c.Writer); seq >= c.First {
 		held = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last,
 			writer: []record.Writer{c.Command.Writer}}
+		if held.fields, err = r.ledger.fieldsOf(n); err != nil {
+			return nil, err
+		}
 	}
 	r.commits[n] = held
 	return held, r.head.Err()

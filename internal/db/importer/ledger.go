@@ -52,6 +52,8 @@ type commitNote struct {
 	Table   string
 	// Behind lists the writers of which it had not seen all the commits with lower numbers in the ledger.
 	Behind []writerSeq
+
+	fields []record.Name // that its rows have; they are stored apart
 }
 
 type writerSeq struct {
@@ -116,6 +118,9 @@ func (l *ledger) save(b *chunk.Batch) {
 	b.Set(ledgerKey, history.Marshal(next))
 	for i, c := range l.added {
 		b.Set(commitKey(l.Notes+i), history.Marshal(c))
+		if c.fields != nil {
+			b.Set(fieldsKey(l.Notes+i), history.Marshal(c.fields))
+		}
 	}
 	for w, last := range l.addedLasts {
 		b.Set(writerPrefix+w.String(), history.Marshal(last))
@@ -125,7 +130,7 @@ func (l *ledger) save(b *chunk.Batch) {
 // empty drops all entries, and the old log unless it is to be kept, so that catching up reads every commit.
 func (l *ledger) empty(keepOld bool) error {
 	var b chunk.Batch
-	for _, prefix := range []string{commitPrefix, writerPrefix} {
+	for _, prefix := range []string{commitPrefix, fieldsPrefix, writerPrefix} {
 		if err := l.store.ScanMeta(prefix, func(key string, _ []byte) error { b.Delete(key); return nil }); err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ import (
 
 func commitKey(n int) string { return fmt.Sprintf("%s%08x", commitPrefix, n) }
 
+func fieldsKey(n int) string { return fmt.Sprintf("%s%08x", fieldsPrefix, n) }
+
 // count returns the number of notes, with those that are not saved yet.
 func (l *ledger) count() int { return l.Notes + len(l.added) }
 
@@ -29,6 +31,15 @@ func (l *ledger) note(n int) (commitNote, error) {
 		err = errDamaged
 	}
 	return c, asDamage(err)
+}
+
+// fieldsOf returns the fields of a note that exists, or nil if a build of folder version 7 or earlier made it.
+func (l *ledger) fieldsOf(n int) ([]record.Name, error) {
+	if n >= l.Notes {
+		return l.added[n-l.Notes].fields, nil
+	}
+	fields, _, err := history.ReadMeta[[]record.Name](l.store, fieldsKey(n))
+	return fields, asDamage(err)
 }
 
 // lastOf returns the greatest number among a writer's commits that have notes, or 0.

@@ -2,14 +2,12 @@ package importer
 
 import (
 	"bytes"
-	"fmt"
 	"math/bits"
 	"strings"
 	"unicode"
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
 )
 
@@ -65,7 +63,13 @@ func counts(id []byte) bool {
 	return len(bytes.TrimLeft(id[start:end], "0")) <= mostDigits
 }
 
-// observationOf returns nothing for an id that is unique in the world, as its rows can only be corrections.
+// isUnique reports whether an id ends in a UUID or a hash, which no two tables share by chance.
+func isUnique(id []byte) bool {
+	id = bytes.TrimRight(stem(id), "}/")
+	return len(id)-len(bytes.TrimRight(id, "0123456789abcdefABCDEF-")) >= longIDSize && !counts(id)
+}
+
+// observationOf returns nothing for a long id that doesn't count.
 // A position or date that is not in the standard's form doesn't count, as another reading of the same cell may be.
 func observationOf(id, fields []byte) (o observation) {
 	if isLong(id) && !counts(id) {
@@ -156,11 +160,37 @@ func (d difference) String() string {
 	return strings.Join(words[:len(words)-1], ", ") + " and " + words[len(words)-1]
 }
 
+// A spread counts rows by how many things they differ in.
+type spread struct{ none, one, more int64 }
+
+func (s *spread) count(things int) {
+	switch things {
+	case 0:
+		s.none++
+	case 1:
+		s.one++
+	default:
+		s.more++
+	}
+}
+
+func (s spread) all() int64 { return s.none + s.one + s.more }
+
+// weakEvidence is how many rows that differ in one thing count as much as one that differs in none. Another year's
+// table from one site has many of them, as its commonest species recur.
+const weakEvidence = 10
+
+func (s spread) isMostlySeveral() bool { return s.more > s.none+s.one/weakEvidence }
+
+// isNearlyAll allows for the rows in which two tables agree by chance.
+func (s spread) isNearlyAll(rows int64) bool { return 5*rows >= 4*s.all() }
+
 // A comparison counts the rows whose ids one earlier import has brought, by how many of their aspects differ.
 // Each such import has its own, or a table that grows into another's ids would vouch for those rows too.
 type comparison struct {
-	none, one, more int64
-	mappings        [aspectRest]mapping // of name, position and date, where the ids count
+	spread
+	likeness likeness
+	mappings [aspectRest]mapping // of name, position and date, where the ids count
 	// Of the rows that differ in more than one:
 	aspects int  // how many differ in all
 	short   bool // one has an id that is not long
@@ -171,22 +201,14 @@ type comparison struct {
 }
 
 func (c *comparison) add(r *row, d difference) {
-	switch d.size() {
-	case 0:
-		c.none++
-	case 1:
-		c.one++
-	default:
-		c.aspects, c.short = c.aspects+d.size(), c.short || !isLong(r.id())
-		if c.more++; c.more == 1 || r.line < c.line {
-			c.line, c.id, c.difference = r.line, string(r.id()), d
-		}
+	if c.count(d.size()); d.size() < 2 {
+		return
+	}
+	c.aspects, c.short = c.aspects+d.size(), c.short || !isLong(r.id())
+	if c.more == 1 || r.line < c.line {
+		c.line, c.id, c.difference = r.line, string(r.id()), d
 	}
 }
-
-// weakEvidence is how many rows that differ in one aspect count as much as one that differs in none. Another year's
-// table from one site has many of them, as its commonest species recur.
-const weakEvidence = 10
 
 // fewestAspects must differ before long ids are doubted: two rows wholly, or three in two aspects each.
 const fewestAspects = 6
@@ -194,7 +216,7 @@ const fewestAspects = 6
 // showsOtherTable judges by the rows that differ in several aspects. Long ids seldom collide, so they take more proof.
 func (c *comparison) showsOtherTable() bool {
 	if c.short {
-		return c.more > c.none+c.one/weakEvidence
+		return c.isMostlySeveral()
 	}
 	return c.more > c.none+c.one && c.aspects >= fewestAspects
 }
@@ -202,11 +224,10 @@ func (c *comparison) showsOtherTable() bool {
 // manyRows is how many it takes for the lack of a pattern to mean something. A few are retyped in any way.
 const manyRows = 20
 
-// scrambled returns an aspect that differs with no pattern, in many rows and in four fifths of all, or else -1.
-// Two tables agree in some rows by chance, as their commonest species recur.
+// scrambled returns an aspect that differs with no pattern, in many rows and nearly all, or else -1.
 func (c *comparison) scrambled() int {
 	for i := range c.mappings {
-		if m := &c.mappings[i]; m.rows >= manyRows && 5*m.rows >= 4*(c.none+c.one+c.more) && !m.hasPattern() {
+		if m := &c.mappings[i]; m.rows >= manyRows && c.isNearlyAll(m.rows) && !m.hasPattern() {
 			return i
 		}
 	}
@@ -223,36 +244,6 @@ func (c *comparison) addValues(was, is observation) {
 	}
 }
 
-// compare counts a row against its id's last imports. The caller holds mu.
-func (p *plan) compare(r *row) {
-	if p.Replace || p.Corrects {
-		return
-	}
-	if p.columns.add(r); r.surplus || !r.past.known {
-		return
-	}
-	var d difference
-	var earlier observation
-	if !r.same && !p.leavesOut(r) {
-		is, found := provenance{r.print.names(), p.Table}, false
-		for was, observed := range r.lastRows() {
-			if found = true; !is.sharesIdentifier(was) {
-				d, earlier = d|r.print.observation().differsFrom(observed), observed
-			}
-		}
-		if !found {
-			return
-		}
-	}
-	if p.comparisons[r.past.first] == nil {
-		p.comparisons[r.past.first] = new(comparison)
-	}
-	c := p.comparisons[r.past.first]
-	if c.add(r, d); d != 0 && counts(r.id()) {
-		c.addValues(earlier, r.print.observation())
-	}
-}
-
 // takenAsCorrected counts the rows that differ in an aspect, wherever at least half of an earlier import's do.
 // Nothing tells those from another table's.
 func (p *plan) takenAsCorrected() (n int64) {
@@ -262,39 +253,4 @@ func (p *plan) takenAsCorrected() (n int64) {
 		}
 	}
 	return n
-}
-
-// checkComparisons refuses an input that seems to be another table than one whose ids it has.
-func (p *plan) checkComparisons() error {
-	if c := &p.withinInput; c.showsOtherTable() {
-		return op.BadInput("line %d has the id %q of an earlier line, and differs from it in %v, so nothing was imported; "+
-			"if these are different tables, import each by itself with an --id-prefix of its own; "+
-			"if the later lines correct the earlier, give --corrects", c.line, c.id, c.difference)
-	}
-	const advice = "so this may be another data set, and nothing was imported; " +
-		"if they are different records, give --id-prefix; if this corrects them, give --corrects"
-	var first *comparison
-	var scrambled [aspectRest]int64
-	for _, c := range p.comparisons {
-		if c.showsOtherTable() && (first == nil || c.line < first.line) {
-			first = c
-		} else if aspect := c.scrambled(); aspect >= 0 {
-			scrambled[aspect] += c.mappings[aspect].rows
-		}
-	}
-	if first != nil {
-		others := ""
-		if first.more > 1 {
-			others = fmt.Sprintf(" (%d records differ as much)", first.more)
-		}
-		return op.BadInput("record %q differs in %v from the one that you imported under that id%s, "+advice,
-			first.id, first.difference, others)
-	}
-	for aspect, rows := range scrambled {
-		if rows > 0 {
-			return op.BadInput("%d records differ in %s from those that you imported under their ids, "+
-				"and the new values don't follow from the old, "+advice, rows, aspectWords[aspect])
-		}
-	}
-	return nil
 }

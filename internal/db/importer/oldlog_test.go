@@ -226,6 +226,42 @@ func TestOldLog(t *testing.T) {
 	inBothPlaces(t, stories)
 }
 
+// datedRow is a row with a day of its own, which the oldest builds gave the id h.
+var datedRow = importer.WasPrefix + `{"occurrenceID":"h"},` + Doc("h2", `"day":5,"n":1`)[1:]
+
+// oldestBuildImports has the station import the record h, as a build of folder version 1 would have.
+func (h *harbour) oldestBuildImports(fields string) {
+	e := parsed(Put("h", fields))
+	e.Op = record.Import
+	importertest.OldCommit(h, h.station.DB, atlas.NewWriter, e)
+	h.station.Settle()
+}
+
+func TestOldID_OfAnotherMembersImport(t *testing.T) {
+	const dated = `"day":"05","n":1`
+	for name, c := range map[string]struct {
+		before  story
+		refused bool
+	}{
+		"the row":             {func(h *harbour) { h.oldestBuildImports(dated) }, true},
+		"its day corrected":   {func(h *harbour) { h.oldestBuildImports(dated); h.correct(Patch("h", `"day":6`)) }, true},
+		"put again":           {func(h *harbour) { h.oldestBuildImports(dated); h.correct(Put("h", `"day":6`)) }, true},
+		"deleted":             {func(h *harbour) { h.oldestBuildImports(dated); h.correct(Remove("h")) }, false},
+		"a row without a day": {func(h *harbour) { h.oldestBuildImports(`"n":1`); h.correct(Patch("h", `"n":2`)) }, false},
+		"the event's day":     {func(h *harbour) { h.oldestBuildImports(`"day":1,"n":1`) }, false},
+		"a later build's row": {func(h *harbour) { h.bring(h.b, plain, one(dated)...) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbour(t)
+			if c.before(h); c.refused {
+				h.refuses(h.a, plain, op.ErrBadInput, "twice", datedRow)
+			} else if w := h.bring(h.a, plain, datedRow); w.New != 1 {
+				t.Errorf("the import gives %+v", w)
+			}
+		})
+	}
+}
+
 func TestOldLogInPort(t *testing.T) {
 	first := map[string]string{"h1": `"n":1,"x":1`, "h2": `"n":1,"x":1`}
 	inPort(t, map[string]story{

@@ -4,14 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"tidewater/internal/base/op"
-	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
-	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
-	"tidewater/internal/store/prolly"
 )
 
 // Old commits have no stamps, and the old log no names of data sets. So a row that an older build imported is
@@ -118,40 +114,4 @@ func (p *plan) checkRemovedFields() error {
 		return nil
 	})
 	return cmp.Or(err, it.Err())
-}
-
-// The oldest builds gave a row its event's date even if it had a year, month and day of its own. An id that is made of
-// a date was then another, so a file that they imported would now double its records.
-
-// readOldID keeps a row's oldID only if the row is new, and one of those builds has imported that id.
-func (p *plan) readOldID(ctx context.Context, r *row) error {
-	if len(r.oldID) == 0 || r.past.known {
-		r.oldID = nil
-		return nil
-	}
-	past, err := p.reader.history(ctx, r.oldID)
-	if past.old == nil || past.old.standing() == 0 || past.old.apart() {
-		r.oldID = nil
-	}
-	return err
-}
-
-// checkOldIDs refuses the rows that still have an oldID, unless its record is known to be deleted.
-func (p *plan) checkOldIDs(ctx context.Context, rows []*row) error {
-	var keys prolly.Keys
-	for _, r := range rows {
-		if r.oldID != nil {
-			keys = append(keys, index.DocKey(nil, r.oldID))
-		}
-	}
-	keys = slices.CompactFunc(settle.SortKeys(keys), bytes.Equal)
-	states, reached, err := p.records.states(ctx, keys)
-	for i := range states {
-		if err == nil && (!reached[i] || states[i].Live()) {
-			return op.BadInput("an older build has imported these rows with their event's date in their ids, as in %q, in place of their own. "+
-				"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have "+
-				"a date of their own, and import again", index.ID(keys[i]))
-		}
-	}
-	return err
 }

@@ -27,13 +27,14 @@ const (
 // A plan is what an import is to do with each of its rows. It must be closed.
 type plan struct {
 	Options
-	head    history.Version
-	in      atlas.Input
-	ledger  *ledger
-	reader  *ledgerReader
-	records *records
-	oldHash uint32 // of the table, as the old log has it
-	probe   []byte // a buffer of leftOver's
+	head     history.Version
+	in       atlas.Input
+	ledger   *ledger
+	reader   *ledgerReader
+	records  *records
+	currency currency
+	oldHash  uint32 // of the table, as the old log has it
+	probe    []byte // a buffer of leftOver's
 
 	entries  *extsort.Set // id → its entry in the ledger
 	removals *extsort.Set // id → the edit that removes a surplus copy
@@ -50,17 +51,20 @@ type plan struct {
 
 	comparisons map[record.Dot]*comparison // by the command that first imported the ids
 	columns     columns
+	madeIDs     bool       // are among those compared
 	withinInput comparison // of lines with one id
 }
 
 // makePlan amends the input to the edits to commit on head, and gathers their entries for the ledger.
-func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version, in atlas.Input, o Options) (p *plan, err error) {
-	space := db.Config().Space
-	p = &plan{Options: o, head: head, in: in, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
+func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Version, in *input, o Options) (p *plan, err error) {
+	db, space := im.db, im.db.Config().Space
+	p = &plan{Options: o, head: head, in: in.Input, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
 	p.Table, p.comparisons = o.Table.bounded(), map[record.Dot]*comparison{}
 	p.reader = l.at(history.NewPast(ctx, db.Reader(), head), db.Config().Signer)
 	p.records = openRecords(ctx, db, head, o.Message)
+	p.records.input, p.columns.inputFields = &in.fields, &in.fields
 	defer p.records.close()
+	p.currency = im.currencyOf(ctx, p)
 	p.entries, p.removals, p.replaced = space.NewSet(), space.NewSet(), space.NewSet()
 	p.amender = in.Amend(db)
 	p.newEntries, p.newRemovals, p.newReplaced = p.entries.NewWriter(), p.removals.NewWriter(), p.replaced.NewWriter()
@@ -73,7 +77,7 @@ func makePlan(ctx context.Context, db *atlas.DB, l *ledger, head history.Version
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
-	err = cmp.Or(err, p.columns.check(), p.checkComparisons())
+	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown())
 	p.result.TakenAsCorrected = p.takenAsCorrected()
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
@@ -194,16 +198,19 @@ func (p *plan) check(ctx context.Context, rows []row) error {
 			unsure = append(unsure, r)
 		}
 	}
-	if err := p.checkOldIDs(ctx, unsure); err != nil {
+	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
 		return err
 	}
-	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
+	if err := p.checkOldIDs(ctx, unsure); err != nil {
 		return err
 	}
 	for _, r := range unsure {
 		if err := p.refusal(r); err != nil {
 			return err
 		}
+	}
+	if err := p.checkCurrent(rows); err != nil {
+		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -21,13 +21,15 @@ import (
 
 // found is what is known of a row's record.
 type found struct {
-	oldFinds  *oldFinds   // if its id's history rests on an old import
-	withdraws *record.Dot // the pending import that is all there is aboard of a surplus copy out of reach
-	unchecked bool        // it is out of reach
-	aspects   difference  // of the values that the row would replace
+	oldFinds  *oldFinds     // if its id's history rests on an old import
+	withdraws *record.Dot   // the pending import that is all there is aboard of a surplus copy out of reach
+	unchecked bool          // it is out of reach
+	unfilled  []record.Name // of the values that the row would replace, those that no row has
+	replaced  sketch        // of all those values; nil unless they were read
 	live      bool
 	same      bool // it shows the row
 	pending   bool // and that may be the work of commits that are yet to settle
+	agreed    bool // or of other commits than this member's imports, which may be undone
 	contested bool // it has values that the row's import would not replace
 	others    bool // some are another member's, and this one has never imported the id
 }
@@ -37,6 +39,7 @@ type records struct {
 	db       *atlas.DB
 	head     history.Version
 	inHead   *history.Past
+	input    *inputFields
 	snapshot func() (*atlas.Snapshot, error)
 	opened   *atlas.Snapshot
 	blind    atomic.Bool // peers have been waited for in vain
@@ -117,28 +120,30 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 		}
 		r.same = r.live && !r.surplus && shown == r.print.digest() && !(replace && (state.HasConflict() || rs.lacksCredit(ctx, state)))
 		if r.same {
-			same = append(same, r)
-		} else if state != nil && !replace {
+			same, r.agreed = append(same, r), !r.past.replacesAll(state)
+		} else if reached[i] && !replace {
 			rs.compare(ctx, r, state, shown)
 		}
 	}
-	if err := rs.noteWithdrawals(ctx, rows); err != nil {
+	if err := rs.readPendingRows(ctx, rows); err != nil {
 		return err
 	}
 	return rs.notePending(same)
 }
 
-// noteWithdrawals finds the surplus copies out of reach whose only edit aboard is a pending import that lists no writer.
-// That removed nothing, so to withdraw it hides nobody's work.
-func (rs *records) noteWithdrawals(ctx context.Context, rows []*row) error {
-	rows = slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !r.surplus || !r.unchecked || !r.past.lone })
+// readPendingRows finds the records out of reach whose only edit aboard is a pending import of this member's. That is
+// what a row would replace. If it lists no writer it removed nothing, so to withdraw a surplus copy hides nobody's work.
+func (rs *records) readPendingRows(ctx context.Context, rows []*row) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !r.unchecked || !r.past.known })
 	if len(rows) == 0 || rs.opened == nil {
 		return nil
 	}
 	states, _, err := rs.opened.With(atlas.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
 	for i, state := range states {
 		if shares, _ := state.Shares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
-			rows[i].withdraws = &shares[0].Origin
+			if rs.noteReplaced(rows[i], shares); rows[i].surplus && rows[i].past.lone {
+				rows[i].withdraws = &shares[0].Origin
+			}
 		}
 	}
 	if errors.Is(err, op.ErrUnreachable) {
@@ -169,6 +174,10 @@ func (rs *records) notePending(rows []*row) error {
 
 // compare notes what would be left of a record under a row. shown is the digest of what it shows.
 func (rs *records) compare(ctx context.Context, r *row, state record.State, shown uint64) {
+	if state == nil {
+		r.replaced = sketch{}
+		return
+	}
 	shares, err := state.Shares()
 	if err != nil { // it is crowded
 		if r.contested = true; !r.past.known {
@@ -184,15 +193,26 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 	if r.past.restsOnOld {
 		r.noteOldFinds(state, shares, shown)
 	}
+	rs.noteReplaced(r, shares)
 	for _, s := range shares {
 		rs.noteShare(ctx, r, s)
 	}
 }
 
+// noteReplaced notes the values that a row would take out of sight.
+func (rs *records) noteReplaced(r *row, shares []record.Share) {
+	var fields []byte
+	for _, s := range shares {
+		if r.past.replaces(s.Source) || !r.past.known {
+			fields = append(fields, s.Fields...)
+		}
+	}
+	r.unfilled, r.replaced = rs.input.appendUnfilled(nil, fields), appendSketch(sketch{}, r.id(), fields)
+}
+
 // noteShare notes whether a share would be left under a row, and whose it is.
 func (rs *records) noteShare(ctx context.Context, r *row, s record.Share) {
 	if r.past.replaces(s.Source) || s.Mark == record.MarkWithdrawn {
-		r.aspects |= aspectsIn(s.Fields)
 		return
 	}
 	r.contested = r.contested || len(s.Fields) > 0 || s.Stamp != 0 || s.Mark == record.MarkDeleted

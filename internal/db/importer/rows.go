@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tidwall/gjson"
@@ -18,6 +19,9 @@ import (
 
 // A line may start with these, in this order. The first takes the place of its opening brace, and the others lose theirs.
 const (
+	// HeadingsPrefix, a list of names and a comma say that the rows are a sheet's, with those columns. Only the first
+	// line may have it.
+	HeadingsPrefix = `{"_headings":`
 	// RepeatPrefix says that the record's id is a repeat: "a#2" is only the second row with the id "a". Such numbers
 	// shift when a row is added or removed, so an import gives each of these like rows the id that it had before.
 	RepeatPrefix = `{"_repeat":true,`
@@ -34,8 +38,6 @@ const (
 	markMade    = 1 << iota
 	markLarge   // it is more than one edit may write
 	markLineage // its first earlier reading is withoutLineage
-
-	markAspectsShift = iota // the bits from there on are those of aspectsIn
 )
 
 // withoutLineage is the only earlier reading that builds of folder version 6 had. A row that they imported in another was
@@ -50,12 +52,13 @@ type row struct {
 	print fingerprint
 	past  idHistory
 	was   []byte // the digests of older builds' readings
-	oldID []byte // that the oldest builds made for it, if that is another
+	oldID *oldID // nil unless the oldest builds made another id for it
 
-	marks   byte
-	repeat  bool
-	moved   bool // it has the id of a like row, not that of its line
-	surplus bool // it is no row, but the record of an exact copy that is gone from the input
+	marks     byte
+	repeat    bool
+	moved     bool // it has the id of a like row, not that of its line
+	surplus   bool // it is no row, but the record of an exact copy that is gone from the input
+	rewritten bool // though it seems unchanged, as the folder may not know of a later import
 
 	found // if it was looked up
 }
@@ -78,10 +81,21 @@ func (r *row) earlierDigests() (digests []uint64) {
 	return digests
 }
 
+// An input is the rows of an import.
+type input struct {
+	atlas.Input
+	fields  inputFields
+	replace bool
+}
+
 // parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
 //
-//	line (64 bits), size (32 bits), marks, bytes(fingerprint), bytes(was), bytes(oldID), the rest of its id
-func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
+//	line (64 bits), size (32 bits), marks, bytes(fingerprint), bytes(was), bytes(old id), [bytes(its own date)],
+//	the rest of its id
+func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
+	if line == 1 {
+		text = in.fields.cutHeadings(text)
+	}
 	text, repeat := cutPrefix(text, RepeatPrefix)
 	text, made := cutPrefix(text, MadePrefix)
 	text, readings := cutReadings(text)
@@ -89,7 +103,8 @@ func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if err != nil {
 		return e, s, err
 	}
-	marks := byte(aspectsIn(e.Fields)) << markAspectsShift
+	in.fields.filled.addAll(e.Fields)
+	var marks byte
 	if made {
 		marks |= markMade
 	}
@@ -108,10 +123,13 @@ func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	was, oldID := earlierReadings(e, readings)
 	s.Key = index.DocKey(s.Key[:0], e.ID[:end])
 	s.Value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.Value[:0], line), uint32(e.Size()))
-	var print [record.MaxDigest]byte
+	var print [256]byte
 	s.Value = wire.AppendBytes(append(s.Value, marks), appendFingerprint(print[:0], e.ID, e.Fields))
-	s.Value = append(wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID), e.ID[end:]...)
-	if !o.Replace {
+	if s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID); len(oldID) > 0 {
+		s.Value = wire.AppendBytes(s.Value, appendOwnDate(nil, e.Fields))
+	}
+	s.Value = append(s.Value, e.ID[end:]...)
+	if !in.replace {
 		e.Op = record.Import
 	}
 	return e, s, nil
@@ -121,7 +139,10 @@ func (o Options) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 func readRow(key, value []byte) (r row) {
 	own := append(append(make([]byte, 0, len(key)+2*len(value)-sortedHead), value[sortedHead:]...), key...)
 	in := wire.NewReader(own[:len(value)-sortedHead])
-	r = row{line: binary.BigEndian.Uint64(value), marks: value[sortedHead-1], print: in.Bytes(), was: in.Bytes(), oldID: in.Bytes()}
+	r = row{line: binary.BigEndian.Uint64(value), marks: value[sortedHead-1], print: in.Bytes(), was: in.Bytes()}
+	if id := in.Bytes(); len(id) > 0 {
+		r.oldID = &oldID{key: index.DocKey(nil, id), date: in.Bytes()}
+	}
 	r.size, r.repeat = int(binary.BigEndian.Uint32(value[8:])), in.Len() > 0
 	r.key = append(own[len(value)-sortedHead:], in.Rest()...)
 	return r
@@ -140,18 +161,30 @@ func cutPrefix(text []byte, prefix string) ([]byte, bool) {
 	return text, true
 }
 
-// cutReadings takes each WasPrefix off a line, in place. One that is malformed stays, to be refused as a reserved name.
-func cutReadings(text []byte) (_ []byte, readings []gjson.Result) {
-	for bytes.HasPrefix(text, []byte(WasPrefix+"{")) {
-		reading := gjson.GetBytes(text, "_was")
-		end := len(WasPrefix) + len(reading.Raw)
-		if end >= len(text) || text[end] != ',' {
-			break
-		}
-		text, readings = text[end:], append(readings, reading)
-		text[0] = '{'
+// cutValue takes a prefix, a value with the given first byte, and a comma off a line, in place. One that is malformed
+// stays, to be refused as a reserved name.
+func cutValue(text []byte, prefix string, first byte) ([]byte, gjson.Result) {
+	if len(text) <= len(prefix) || string(text[:len(prefix)]) != prefix || text[len(prefix)] != first {
+		return text, gjson.Result{}
 	}
-	return text, readings
+	value := gjson.GetBytes(text, strings.Trim(prefix, `{":`))
+	end := len(prefix) + len(value.Raw)
+	if end >= len(text) || text[end] != ',' {
+		return text, gjson.Result{}
+	}
+	text[end] = '{'
+	return text[end:], value
+}
+
+// cutReadings takes each WasPrefix off a line.
+func cutReadings(text []byte) (_ []byte, readings []gjson.Result) {
+	for {
+		rest, reading := cutValue(text, WasPrefix, '{')
+		if !reading.Exists() {
+			return text, readings
+		}
+		text, readings = rest, append(readings, reading)
+	}
 }
 
 // readingParsers are apart from those of lines, whose last results are still in use.

@@ -154,7 +154,7 @@ func (in *input) namedAfter(path string, o Options) (name tidewater.FileName) {
 	if in.format == formatArchive && !in.data.exported { // an export's package id names a root, and its title may join several
 		name.Dataset, name.Title = cmp.Or(o.Dataset, in.data.name), in.data.credit.Title
 	}
-	_, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
+	name.File, name.Version = nameFromPath(cmp.Or(o.Name, path), o.Name != "")
 	if t, ok := in.data.occurrences.(workbookTable); ok {
 		name.Sheet = toUTF8(t.sheetName())
 	}

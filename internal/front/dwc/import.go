@@ -37,6 +37,7 @@ type Options struct {
 	Spelling
 
 	marked bool // lines start with tidewater.RepeatPrefix and its like
+	sheet  bool // and the first with the headings
 	sample bool
 	update bool // the rows are parts of records that exist
 }
@@ -102,6 +103,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
 		o.marked, o.sample = !o.update, how.DryRun
+		o.sheet = src.format != formatNDJSON && src.format != formatJSON && !src.data.described
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
@@ -197,6 +199,9 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum),
 	}
 	defer out.checker.finish(sum)
+	if o.sheet {
+		out.headings = rename.named
+	}
 	var orphan func(row) error
 	if o.EventRecords {
 		orphan = out.event

@@ -3,13 +3,16 @@ package dwc
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/bulk"
+	"tidewater/internal/db/importer"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -26,8 +29,9 @@ type recordWriter struct {
 	w        *bufio.Writer
 	sum      *Summary
 	ids      identifier
-	verbatim bool // the rows are records already: only a date is added unasked
-	keyed    bool // a row's link is its publisher's key for it
+	verbatim bool            // the rows are records already: only a date is added unasked
+	keyed    bool            // a row's link is its publisher's key for it
+	headings map[string]bool // the fields that a sheet has columns for; nil for other formats
 	line     []byte
 	checker  *checker
 	written  int64
@@ -160,6 +164,11 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 	was := func(fields object) {
 		prefix(tidewater.WasPrefix)
 		rw.line = append(fields.appendJSON(rw.line), ',')
+	}
+	if rw.written == 0 && rw.headings != nil {
+		prefix(importer.HeadingsPrefix)
+		names, _ := json.Marshal(slices.AppendSeq([]string{}, maps.Keys(rw.headings)))
+		rw.line = append(append(rw.line, names...), ',')
 	}
 	if repeat {
 		prefix(tidewater.RepeatPrefix)

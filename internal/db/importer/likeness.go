@@ -1,0 +1,134 @@
+package importer
+
+import (
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/model/record"
+)
+
+// A plain correction is the same log with some rows mended, or with one thing mended throughout. Any other file that
+// replaces values may well be another table with the same ids. To fill in what was empty replaces nothing.
+// journal/tables-that-share-ids.md has the reasons.
+
+// A likeness compares all the fields of some rows with those that were last imported under their ids.
+type likeness struct {
+	spread                    // by the things that a row replaces
+	several, renamed evidence // of the rows that replace several things; and any, in a file of another name
+	columns          map[column]*columnFate
+	unknown          int64  // changed rows of which only an older build has a note
+	id, unknownID    []byte // the least that replaces anything, and that is unknown
+}
+
+// A columnFate is what has become of a column's values in the rows that have changed.
+type columnFate struct {
+	first  cell // that was kept
+	varies bool // another was kept too
+	lost   int64
+}
+
+// An evidence sums up what some rows replace.
+type evidence struct {
+	rows   int64
+	weight int  // a thing counts twice if it is part of a row's identity
+	adrift bool // some row doesn't keep its identity, or has no place and date to keep
+}
+
+// A change is what one row replaces.
+type change struct {
+	lost, kept topics
+	others     int // fields of no topic
+}
+
+func (c change) things() int { return bits.OnesCount8(uint8(c.lost)) + c.others }
+
+func (e *evidence) add(c change) {
+	const anchors = topicPlace | topicDate
+	e.rows++
+	e.weight += c.things() + bits.OnesCount8(uint8(c.lost&identity))
+	e.adrift = e.adrift || c.lost&identity != 0 || c.kept&anchors != anchors
+}
+
+// add takes a row that has changed.
+func (l *likeness) add(r *row, was earlierRow, renamed bool) {
+	if was.sketch == nil {
+		l.unknown++
+		keepLeast(&l.unknownID, r.id())
+		return
+	}
+	c := l.changeOf(was.sketch, r.print.sketch())
+	c.lost &^= topicPaperwork
+	for aspect, is := range r.print.observation() {
+		if aspect < aspectRest && was.observation[aspect] == 0 && is != 0 { // it could not be read before
+			c.lost &^= 1 << aspect
+		}
+	}
+	if l.count(c.things()); c.things() == 0 {
+		return
+	}
+	if keepLeast(&l.id, r.id()); c.things() > 1 {
+		l.several.add(c)
+	}
+	if renamed {
+		l.renamed.add(c)
+	}
+}
+
+func (l *likeness) changeOf(was, is sketch) (c change) {
+	is.compare(was, func(kept cell) {
+		fate := l.fateOf(kept)
+		fate.varies, c.kept = fate.varies || kept != fate.first, c.kept|topicOf[kept.column()]
+	}, func(lost cell) {
+		l.fateOf(lost).lost++
+		if c.lost |= topicOf[lost.column()]; topicOf[lost.column()] == 0 {
+			c.others++
+		}
+	})
+	return c
+}
+
+func (l *likeness) fateOf(c cell) *columnFate {
+	if l.columns == nil {
+		l.columns = map[column]*columnFate{}
+	}
+	fate := l.columns[c.column()]
+	if fate == nil {
+		fate = &columnFate{first: c}
+		l.columns[c.column()] = fate
+	}
+	return fate
+}
+
+// agreesRowByRow reports whether some column varies, and is the same in each row as before. Two tables seldom have
+// one, but for the list of species on a printed form.
+func (l *likeness) agreesRowByRow() bool {
+	for c, fate := range l.columns {
+		if fate.varies && fate.lost == 0 && topicOf[c] != topicName {
+			return true
+		}
+	}
+	return false
+}
+
+// leastWeight lets a row or two be mended in a few fields, in a file that has nothing else.
+const leastWeight = 5
+
+// mayBeOtherTable reports whether the rows are no plain correction.
+func (l *likeness) mayBeOtherTable() bool {
+	agrees := l.agreesRowByRow()
+	if l.isMostlySeveral() && (l.several.weight >= leastWeight || l.renamed.rows > 0) {
+		return l.several.adrift || !agrees
+	}
+	return l.isNearlyAll(l.renamed.rows) && l.renamed.adrift && !agrees
+}
+
+// isUnknown reports whether too few rows are unchanged to vouch for those that can't be compared.
+func (l *likeness) isUnknown() bool { return l.unknown > l.none }
+
+// replacedAmong returns those of some names whose values the rows replace.
+func (l *likeness) replacedAmong(names []record.Name) []record.Name {
+	return slices.DeleteFunc(names, func(name record.Name) bool {
+		fate := l.columns[columnOf(name)]
+		return fate == nil || fate.lost == 0
+	})
+}

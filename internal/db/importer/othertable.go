@@ -1,0 +1,136 @@
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewater/internal/base/op"
+)
+
+// A row replaces what its member has imported under its id, so the input is refused if it may be another table. Two
+// things show that: its names, positions and dates (observation.go), and how much of each row it replaces (likeness.go).
+
+// compare counts a row against its id's last imports. The caller holds mu.
+func (p *plan) compare(r *row) {
+	if p.Replace || p.Corrects || r.surplus {
+		return
+	}
+	unchanged := r.same || r.isLastOf(&r.past)
+	if p.columns.add(r, unchanged); !r.past.known {
+		return
+	}
+	c := p.comparisons[r.past.first]
+	if c == nil {
+		c = new(comparison)
+		p.comparisons[r.past.first] = c
+	}
+	if p.madeIDs = p.madeIDs || r.marks&markMade != 0; unchanged {
+		c.count(0)
+		c.likeness.count(0)
+		return
+	}
+	p.compareAspects(c, r)
+	p.compareFields(&c.likeness, r)
+}
+
+func (p *plan) compareAspects(c *comparison, r *row) {
+	var d difference
+	var earlier observation
+	is, found := provenance{r.print.names(), p.Table}, false
+	for was := range r.lastRows() {
+		if found = true; !is.sharesIdentifier(was.provenance) {
+			d, earlier = d|r.print.observation().differsFrom(was.observation), was.observation
+		}
+	}
+	if !found {
+		return
+	}
+	if c.add(r, d); d != 0 && counts(r.id()) {
+		c.addValues(earlier, r.print.observation())
+	}
+}
+
+// compareFields passes over a row that is sure to be the same record. One data set may have several files that each
+// number their rows from 1, so its identifier alone doesn't show that.
+func (p *plan) compareFields(l *likeness, r *row) {
+	is := provenance{r.print.names(), p.Table}
+	for was := range r.lastRows() {
+		renamed := is.File != 0 && was.File != 0 && is.File != was.File
+		if !isUnique(r.id()) && !is.sharesName(was.provenance) && (renamed || !is.sharesIdentifier(was.provenance)) {
+			l.add(r, was, renamed)
+		}
+	}
+}
+
+// checkComparisons refuses an input that seems to be another table than one whose ids it has.
+func (p *plan) checkComparisons() error {
+	if c := &p.withinInput; c.showsOtherTable() {
+		return op.BadInput("line %d has the id %q of an earlier line, and differs from it in %v, so nothing was imported; "+
+			"if these are different tables, import each by itself with an --id-prefix of its own; "+
+			"if the later lines correct the earlier, give --corrects", c.line, c.id, c.difference)
+	}
+	apart := "--id-prefix"
+	if p.madeIDs {
+		apart = "--dataset a new name, or --id-prefix"
+	}
+	for _, sign := range []func() string{p.otherAspects, p.otherFields} {
+		if why := sign(); why != "" {
+			return op.BadInput("%s, so this may be another data set, and nothing was imported; "+
+				"if they are different records, give %s; if this corrects them, give --corrects", why, apart)
+		}
+	}
+	for _, c := range p.comparisons {
+		if c.likeness.isUnknown() {
+			return errUnknownRow(c.likeness.unknownID)
+		}
+	}
+	return nil
+}
+
+// otherAspects says what the names, positions and dates show of another table, or returns "".
+func (p *plan) otherAspects() string {
+	var first *comparison
+	var scrambled [aspectRest]int64
+	for _, c := range p.comparisons {
+		if c.showsOtherTable() && (first == nil || c.line < first.line) {
+			first = c
+		} else if aspect := c.scrambled(); aspect >= 0 {
+			scrambled[aspect] += c.mappings[aspect].rows
+		}
+	}
+	if first != nil {
+		others := ""
+		if first.more > 1 {
+			others = fmt.Sprintf(" (%d records differ as much)", first.more)
+		}
+		return fmt.Sprintf("record %q differs in %v from the one that you imported under that id%s", first.id, first.difference, others)
+	}
+	for aspect, rows := range scrambled {
+		if rows > 0 {
+			return fmt.Sprintf("%d records differ in %s from those that you imported under their ids, "+
+				"and the new values don't follow from the old", rows, aspectWords[aspect])
+		}
+	}
+	return ""
+}
+
+// otherFields says what all the fields show of another table, or returns "".
+func (p *plan) otherFields() string {
+	byID := func(a, b *comparison) int { return bytes.Compare(a.likeness.id, b.likeness.id) }
+	for _, c := range slices.SortedFunc(maps.Values(p.comparisons), byID) {
+		if l := &c.likeness; l.mayBeOtherTable() {
+			names := l.replacedAmong(slices.Concat(p.columns.filled.list(), p.columns.lost.list()))
+			return fmt.Sprintf("this file would replace %s in %d of the %d records that you imported under its ids, such as %q",
+				listNames(names), l.one+l.more, l.all(), l.id)
+		}
+	}
+	return ""
+}
+
+func errUnknownRow(id []byte) error {
+	return op.Unreachable("record %q was last imported by an older build and is out of reach, so what this file would replace "+
+		"can't be told, and nothing was imported; import it with a station in reach, or give --corrects if it has the same "+
+		"records, with all their fields", id)
+}

@@ -1,0 +1,111 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// A row is left out if it is that of its member's last import. But a folder that was restored or copied may lack later
+// imports, which only the stations can tell of. See journal/bugs/restored-folder-skips-rows.md.
+
+// A placeNote says where the ledger is kept.
+type placeNote struct {
+	Place string // as in atlas.Config
+	// Copied is set from when the ledger is found in another place until a port call has settled.
+	Copied bool `cbor:",omitempty"`
+	// The ledger's Epoch and Notes when it was found there. Later notes are of this copy's time.
+	Epoch uint64 `cbor:",omitempty"`
+	Notes int    `cbor:",omitempty"`
+}
+
+// readPlace takes a folder without a note for the original.
+func (im *Importer) readPlace(l *ledger) placeNote {
+	here := im.db.Config().Place
+	note, found, _ := history.ReadMeta[placeNote](im.store, placeKey)
+	if !found || im.db.Config().Ashore { // a station catches up before it imports
+		return placeNote{Place: here}
+	} else if note.Place != here || note.Copied && note.Epoch != l.Epoch {
+		return placeNote{Place: here, Copied: true, Epoch: l.Epoch, Notes: l.count()}
+	}
+	return note
+}
+
+// NoteSettled comes after a port call that has settled. The head then has all of its member's imports that the shore has.
+func (im *Importer) NoteSettled() {
+	level := placeNote{Place: im.db.Config().Place}
+	if note, _, _ := history.ReadMeta[placeNote](im.store, placeKey); note != level && !im.db.Config().Ashore {
+		var b chunk.Batch
+		b.Set(placeKey, history.Marshal(level))
+		_ = im.store.Apply(&b) // or else it is only more careful until the next call
+	}
+}
+
+// newestTimeout is how long a folder with no sign of being a copy waits to hear that it is behind.
+const newestTimeout = time.Second
+
+// A currency tells whether the head has this member's last imports. It is safe for concurrent use.
+type currency struct {
+	placeNote
+	doubt func() error // asks the stations, the first time
+}
+
+func (im *Importer) currencyOf(ctx context.Context, p *plan) currency {
+	c := currency{placeNote: im.readPlace(p.ledger)}
+	c.doubt = sync.OnceValue(func() error {
+		if !c.Copied {
+			ctx = op.Within(ctx, newestTimeout)
+		}
+		switch lacks, err := im.lacksImports(p.records.within(ctx), p); {
+		case lacks:
+			return op.BadInput("this member has imported or reverted from another copy of its folder, so nothing was imported; " +
+				"run sync, and import again")
+		case err != nil && c.Copied:
+			return op.Unreachable("this folder has been restored or copied, and may not know of its member's last import, so nothing " +
+				"was imported; run sync first, or give --corrects to write the unchanged rows too, in conflict with any edits since")
+		}
+		return nil
+	})
+	return c
+}
+
+// lacksImports reports whether the stations have imports or reverts of this member's that the plan's head lacks.
+func (im *Importer) lacksImports(ctx context.Context, p *plan) (bool, error) {
+	if p.Newest == nil {
+		return false, op.Unreachable("there is no station to ask")
+	}
+	root, err := p.Newest(ctx)
+	if err != nil {
+		return false, err
+	}
+	lacking, _, err := im.lacking(ctx, p.ledger, history.Settled(root))
+	if err != nil {
+		return false, err
+	}
+	parts, err := im.findParts(ctx, lacking)
+	return len(parts) > 0, err
+}
+
+// checkCurrent has the rows that would not be written again written all the same, or refuses them, if a later import
+// may have changed their records.
+func (p *plan) checkCurrent(rows []row) error {
+	for i := range rows {
+		r, c := &rows[i], p.currency
+		writtenHere := c.Copied && len(r.past.wrote) > 0 && r.past.wrote[0].number >= c.Notes
+		if !p.leavesOut(r) && !r.isOnlySeen() || writtenHere {
+			continue
+		}
+		if err := c.doubt(); err == nil {
+			return nil
+		} else if errors.Is(err, op.ErrBadInput) || !p.Corrects && !p.Replace {
+			return err
+		}
+		r.rewritten = true
+	}
+	return nil
+}
