@@ -180,7 +180,8 @@ func (w *world) load(f *folder, s step) {
 	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
 		return
 	}
-	if n := result.ImportCounts; n == nil && !atSea || n != nil && (n.Unchanged != unchanged || n.New+n.Changed+unchanged != result.Records) {
+	if n := result.ImportCounts; result.Unchecked > 0 && !atSea || n.Unchanged > unchanged || n.Unchanged+result.Unchecked < unchanged ||
+		n.New+n.Changed+n.Unchanged+result.Unchecked != result.Records {
 		w.Fatalf("it reports %+v with %+v, and the model has %d unchanged", result, n, unchanged)
 	}
 	c := w.newCommit(f, result.Root, model.Commit{Kind: model.ByImport, Table: o.Table, Edits: w.chosen(f, s, result.Root, allowed)})

@@ -66,14 +66,17 @@ func (a Amender) Drop(line uint64) error {
 	return nil
 }
 
-// Replace puts another edit, which is no put or import, in the place of a line's.
+// Replace puts another edit in the place of a line's.
 func (a Amender) Replace(line uint64, e record.Edit) error {
 	return a.w.Add(lineKey(line), e.Append(nil))
 }
 
+// keepsFields starts an amendment that leaves its line's fields as they are. No edit starts so.
+const keepsFields = "\x00"
+
 // Redirect gives a line's row an op and an id and, for an import, the writers whose values it replaces.
 func (a Amender) Redirect(line uint64, op record.Op, id []byte, writers []record.Writer) error {
-	return a.Replace(line, record.Edit{Op: op, ID: id}.Replacing(writers...))
+	return a.w.Add(lineKey(line), record.Edit{Op: op, ID: id}.Replacing(writers...).Append([]byte(keepsFields)))
 }
 
 // Close ends the amendments.

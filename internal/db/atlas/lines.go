@@ -211,8 +211,9 @@ func (in *input) each(f func(record.Edit) error) error {
 }
 
 func amend(e record.Edit, amendment []byte) (record.Edit, error) {
+	amendment, redirects := bytes.CutPrefix(amendment, []byte(keepsFields))
 	with, err := record.DecodeEdit(amendment)
-	if !with.Op.Whole() {
+	if !redirects {
 		return with, err
 	}
 	_, writers := record.CutReplaced(with.Fields)

@@ -7,7 +7,6 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 func TestSheetOfFewColumns(t *testing.T) {
@@ -101,12 +100,31 @@ func TestSheetThatLacksAColumn(t *testing.T) {
 	}})
 }
 
-func TestKnownBugEmptyCellsWithoutUpdateRemoveTheirFields(t *testing.T) {
-	knownbug.Expect(t, "the gear is removed", func(t *testing.T) {
-		h := newHarbour(t)
-		h.bring(h.a, plain, Doc("h1", `"sex":"m","gear":"net"`))
-		if w, err := h.try(h.a, plain, sheet(`"sex","gear"`, Doc("h1", `"sex":"m"`))); err == nil && w.Changed > 0 {
-			t.Error("the gear is removed")
+func TestColumnsThatNoRowFills(t *testing.T) {
+	const whole, headings = `"sex":"m","gear":"net","n":1`, `"sex","gear","n"`
+	headed := func(docs []string) []string { return append([]string{sheet(headings, docs[0])}, docs[1:]...) }
+	stories := map[string]story{}
+	for name, c := range map[string]struct {
+		file  []string
+		loses string // if it is refused
+	}{
+		"one_emptied":      {headed(rows(`"sex":"m","n":1`, `"sex":"m","n":1`)), ""},
+		"two_emptied":      {headed(rows(`"n":2`, `"n":2`)), `no row has "sex", "gear"`},
+		"left_out_of_json": {rows(`"sex":"m","n":1`, `"sex":"m","n":1`), `no row has "gear"`},
+		"one_cell_of_json": {rows(`"sex":"m","n":1`), ""},
+	} {
+		stories[name] = func(h *harbour) {
+			if h.bring(h.a, plain, rows(whole, whole)...); c.loses != "" {
+				h.refuses(h.a, plain, op.ErrBadInput, c.loses, c.file...)
+				return
+			}
+			h.bring(h.a, plain, c.file...)
+			h.shows(append(rows(`"sex":"m","n":1`, `"sex":"m","n":1`)[:len(c.file)], rows("", `"sex":"m","n":1,"gear":"net"`)[len(c.file):]...))
 		}
-	})
+	}
+	stories["its_own_rows_never_had_it"] = func(h *harbour) {
+		h.bring(h.a, plain, rows(`"n":1`, `"n":1`, whole)...)
+		h.bring(h.a, plain, rows(`"n":3`, `"n":3`)...)
+	}
+	inBothPlaces(t, stories)
 }

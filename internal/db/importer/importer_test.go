@@ -132,10 +132,10 @@ func TestImportInPort(t *testing.T) {
 				h.Errorf("a corrected row shows %s", got[IDOf(10_777)])
 			}
 		},
-		"row_that_is_shown_is_only_seen": func(h *harbour) {
-			h.correct(Put("h", `"n":1`))
+		"row_that_its_own_import_shows_is_only_seen": func(h *harbour) {
+			h.bring(h.a, plain, one(`"n":1`)...)
 			before := Must(h.station.Get(ctx, h.station.Head(), "h"))
-			if w := h.bring(h.a, plain, one(`"n":1`)...); w.Unchanged != 1 || w.Edits != 1 {
+			if w := h.bring(h.a, replace, one(`"n":1`)...); w.Unchanged != 1 || w.Edits != 1 {
 				h.Errorf("it reports %+v", w)
 			}
 			if after := Must(h.station.Get(ctx, h.station.Head(), "h")); string(after) != string(before) {

@@ -63,12 +63,6 @@ func (h *idHistory) replaces(s record.Source) bool {
 	return !s.Pinned && slices.Contains(h.writers, s.Origin.Writer)
 }
 
-// replacesAll reports whether a record has nothing but what this member's imports wrote.
-func (h *idHistory) replacesAll(state record.State) bool {
-	shares, err := state.Shares()
-	return err == nil && !slices.ContainsFunc(shares, func(s record.Share) bool { return !h.replaces(s.Source) })
-}
-
 // dataset returns the bytes that name the data set of the id's last row, if it has one and they are known.
 func (h *idHistory) dataset() (_ string, known bool) {
 	if len(h.last) == 0 || len(h.last[0].print) == 0 {

@@ -30,7 +30,8 @@ type columnFate struct {
 // An evidence sums up what some rows replace.
 type evidence struct {
 	rows   int64
-	weight int  // a thing counts twice if it is part of a row's identity
+	weight int // a thing counts twice if it is part of a row's identity
+	lost   topics
 	adrift bool // some row doesn't keep its identity, or has no place and date to keep
 }
 
@@ -44,7 +45,7 @@ func (c change) things() int { return bits.OnesCount8(uint8(c.lost)) + c.others 
 
 func (e *evidence) add(c change) {
 	const anchors = topicPlace | topicDate
-	e.rows++
+	e.rows, e.lost = e.rows+1, e.lost|c.lost
 	e.weight += c.things() + bits.OnesCount8(uint8(c.lost&identity))
 	e.adrift = e.adrift || c.lost&identity != 0 || c.kept&anchors != anchors
 }
@@ -110,8 +111,8 @@ func (l *likeness) agreesRowByRow() bool {
 	return false
 }
 
-// leastWeight lets a row or two be mended in a few fields, in a file that has nothing else.
-const leastWeight = 5
+// A file that has nothing else may mend a row or two: under its own name in a few fields, and under another in one.
+const leastWeight, leastRows = 5, 3
 
 // mayBeOtherTable reports whether the rows are no plain correction.
 func (l *likeness) mayBeOtherTable() bool {
@@ -119,7 +120,8 @@ func (l *likeness) mayBeOtherTable() bool {
 	if l.isMostlySeveral() && (l.several.weight >= leastWeight || l.renamed.rows > 0) {
 		return l.several.adrift || !agrees
 	}
-	return l.isNearlyAll(l.renamed.rows) && l.renamed.adrift && !agrees
+	r := l.renamed
+	return l.isNearlyAll(r.rows) && r.adrift && !agrees && (r.lost&identity != 0 || r.rows >= leastRows)
 }
 
 // isUnknown reports whether too few rows are unchanged to vouch for those that can't be compared.

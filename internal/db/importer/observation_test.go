@@ -1,17 +1,14 @@
 package importer_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
-	"tidewater/test/knownbug"
 )
 
 // sighting returns the fields of a record in the east, which the boats don't hold.
@@ -92,7 +89,9 @@ func TestTablesThatShareIDs(t *testing.T) {
 		"other_days": {first: varied("a%d", day, slices.Sorted(slices.Values(drawn(1, 60, 10)))), differsIn: "60 records differ in date",
 			second: varied("a%d", func(v int) string { return day(v + 10) }, slices.Sorted(slices.Values(drawn(2, 60, 10))))},
 
-		"long_ids_of_a_tiny_file": {first: templated(longID, cod, cod), second: templated(longID, times(2, sighting("Cod", 61, 2))...)},
+		"long_ids_of_a_tiny_file": {first: templated(longID, cod, cod), second: templated(longID, times(2, sighting("Cod", 61, 2))...),
+			differsIn: `"decimalLatitude", "eventDate"`},
+
 		"long_ids_with_signs_and_names": {first: templated(longID, times(8, cod)...),
 			second: templated(longID, append(times(5, sighting("Cod", -60, 1)), krill, krill, krill)...)},
 		"uuids": {first: templated(uuid[:35]+"%d", cod, cod, cod), second: templated(uuid[:35]+"%d", krill, krill, krill)},
@@ -194,19 +193,4 @@ func TestTablesThatShareIDsWithAnOlderBuilds(t *testing.T) {
 	krill := sighting("Krill", -60, 2)
 	h.refuses(h.a, plain, op.ErrBadInput, "name, position and date", rows(krill, krill)...)
 	h.bring(h.a, plain, rows(cod, krill, sighting("Ling", 60, 1))...)
-}
-
-// The second table has the very bytes of a correction of the first one's dates, which must import.
-func TestKnownBugTablesThatDifferInOneAspectReplaceEachOther(t *testing.T) {
-	knownbug.Expect(t, "the first table's record is gone", func(t *testing.T) {
-		h := newHarbour(t)
-		h.bring(h.a, plain, counted(1, sighting("Cod", 60, 1))...)
-		if _, err := h.try(h.a, plain, counted(1, sighting("Cod", 60, 2))...); !errors.Is(err, op.ErrBadInput) {
-			Check(h, err)
-		}
-		h.call(h.a)
-		if shown := fmt.Sprint(h.station.All(h.station.Head())); !strings.Contains(shown, "2020-03-01") {
-			t.Errorf("the first table's record is gone: the atlas shows %s", shown)
-		}
-	})
 }

@@ -120,7 +120,7 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 		}
 		r.same = r.live && !r.surplus && shown == r.print.digest() && !(replace && (state.HasConflict() || rs.lacksCredit(ctx, state)))
 		if r.same {
-			same, r.agreed = append(same, r), !r.past.replacesAll(state)
+			same, r.agreed = append(same, r), !rs.isOwnImport(ctx, r, state)
 		} else if reached[i] && !replace {
 			rs.compare(ctx, r, state, shown)
 		}
@@ -129,6 +129,14 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 		return err
 	}
 	return rs.notePending(same)
+}
+
+// isOwnImport reports whether a record has nothing but what this member's imports wrote.
+func (rs *records) isOwnImport(ctx context.Context, r *row, state record.State) bool {
+	shares, err := state.Shares()
+	return err == nil && !slices.ContainsFunc(shares, func(s record.Share) bool {
+		return !r.past.replaces(s.Source) && !rs.isOwnOldImport(ctx, s.Source)
+	})
 }
 
 // readPendingRows finds the records out of reach whose only edit aboard is a pending import of this member's. That is

@@ -465,7 +465,7 @@ func TestRescue_LostBase(t *testing.T) {
 		listed = append(listed, fmt.Sprint(string(r.ID), " ", r.Op, " ", len(r.Edits)))
 		return nil
 	}))
-	if want := []string{"a patch 2", "b patch 1", "c delete 1"}; !slices.Equal(listed, want) {
+	if want := []string{"a patch 2", "b patch 1", "c delete 1", "row put 1"}; !slices.Equal(listed, want) {
 		t.Errorf("the pending records are %q", listed)
 	}
 }
