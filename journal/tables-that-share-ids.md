@@ -69,7 +69,7 @@ The aspect must differ in 20 rows or more, and in four fifths of all.
 
 These thresholds are judgements. They were tried on the made-up tables of `TestTablesThatShareIDs`, and the trials above were not repeated.
 
-## What remains
+## What that left
 A second table B replaces the rows of a table A with the same ids, if neither names its data set and B is one of these:
 
 1. A with some rows changed in any way, or with other fields than name, position and date changed. Tables that have only a `locality` for a place differ so.
@@ -86,7 +86,34 @@ and `--corrects` serves the rare one that does.
 
 **The safest default** that keeps the promise is to replace, and say so. Nothing is destroyed: `revert` brings A back, and `history` has its values. If at least half the ids shared with an earlier import differ in an aspect,
 the summary says that the file is taken for a correction, also at sea, in a dry run and on the page (`taken_as_corrected`). Where only other fields differ, or the ids are long and don't count, it has only the count of changed records.
-`TestKnownBugTablesThatDifferInOneAspectReplaceEachOther` shows the smallest case.
+
+## Every field, and the file's name
+The line was in the wrong place. Two seal counts that differed in every locality, observer and count [replaced each other](bugs/second-table-replaces-first.md) without a word, and no usual correction looks like that.
+A refusal costs one option, and a wrong guess a table. So a second comparison (`likeness.go`) says what a plain correction is, and refuses the rest: some rows mended, or one thing throughout.
+
+| How a boat at sea knows which fields differ | Why not, or why |
+|---|---|
+| More named aspects, such as locality and observer | The next table has `site` and `diver` |
+| Two sums of the fields' hashes, from which the one field that differs can be solved | Only 4 bytes, but a column that is filled in looks like one that is replaced, and a date with its year, month and day like four |
+| A hash for each of a few buckets of fields | The same, within a bucket |
+| Reading the earlier commit | A boat collects those |
+| 16 bits for each field's name and value, in the ledger alone (chosen) | Nothing is sent, and the error can name the columns. A `seen` has no room for it, so the record stands in |
+
+| Choice | Why |
+|---|---|
+| Fields that one correction changes together are one thing | A new name brings its id, genus and family |
+| The file's name counts after all, but only against a file | Two downloads may share a name, so that proves nothing. `oban` and `mallaig` are a sign. The header has a hash of it |
+| A column that varies and agrees row by row clears a file | It is what shows a person that two sheets are one. Row numbers and the species of a printed form don't count |
+| Under another name, a row or two may change in one ordinary field | The first try refused those too, and broke two scripts of the command line that correct `one.ndjson` by `two.ndjson` |
+| Only ids that end in a UUID or a hash are exempt | Any other long id may come from a template |
+| Rows that folder 7 noted, out of reach, exit 3 unless as many are unchanged | To read the ledger again at the upgrade would download all of a member's imports |
+
+The thresholds are judgements, tried on the made-up tables of `TestSecondTable`. The trials on published data were not repeated.
+`long_ids_of_a_tiny_file` in `TestTablesThatShareIDs` expected two rows with another position and date to pass, and now expects the refusal.
+
+## What remains
+Under the same file name, or with none, a table that differs in only one thing is a correction of that thing: the argument above still holds for it. So is one under another name that agrees in a column,
+or that keeps its place and date and changes only its counts. `revert` brings the first table back.
 
 ## Other records that were left out
 - **A workbook's later sheets** were listed in the summary, in the same words for `Notes` as for `2021`. One that holds occurrences makes the import ask for `--sheet`.

@@ -37,7 +37,8 @@ Rows that you have imported before are left out, and corrected ones replace your
 earlier import. Where anyone has edited the record since, the differences become
 conflicts. If another member has a different record with the same id, the import is
 refused; at sea, where that can't be seen, the differences become conflicts too.
-A row is also refused if you have imported another data set's record with its id.
+A file is also refused if it lacks columns that its records would lose, or if it may
+be another table with the same ids. The error names the options that say what it is.
 Every import makes a commit, even if no record changes, and prints its root.
 
 With --update, each row corrects the record with its occurrenceID, and leaves its
@@ -71,7 +72,7 @@ docs/formats.md has the details.`,
 	flags.BoolVar(&f.how.Replace, "replace", false, "make the records exactly as in the file, even over other members' work")
 	// Off, as a table could replace another's records. Turn it on when a refusal says so, and the file is a correction. It changes no id.
 	// The gain was not measured. See journal/bugs/a-table-replaces-another.md.
-	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version, sheet or data set")
+	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of what you imported under its ids, however it differs")
 	// Off, as it adds no record. Turn it on to correct some columns from a sheet. See journal/corrections-in-bulk.md.
 	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist; an empty cell changes nothing")
 	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, such as the root that the sheet was exported from")

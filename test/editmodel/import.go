@@ -130,6 +130,26 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	return p
 }
 
+// Overwrites counts the fields in which some rows may replace or remove a value that their member has imported.
+func (f Folder) Overwrites(rows map[string]Row) int {
+	fields := map[[2]string]bool{}
+	for _, c := range f.Commits(f.Head) {
+		for id, row := range rows {
+			for field, value := range c.Edits[id].Row {
+				if c.Kind == ByImport && c.isOwnOf(f.Member) && row[field] != value {
+					fields[[2]string{id, field}] = true
+				}
+			}
+		}
+	}
+	return len(fields)
+}
+
+// LacksOwn reports whether another head has an import or a revert of this member's that this one lacks.
+func (f Folder) LacksOwn(other Set) bool {
+	return slices.ContainsFunc(f.Commits(other.Minus(f.Head)), func(c *Commit) bool { return c.Member == f.Member && c.Kind != ByEdit })
+}
+
 // PlanAdd returns the edits that may add one record by hand, and whether its id is free. A deleted record needs a put,
 // as an import would contest the delete. Either will do for a row that was only withdrawn.
 func (f Folder) PlanAdd(id string, row Row) (edits []Edit, isFree bool) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -149,6 +150,9 @@ func (w *world) resolve(f *folder, s step) {
 	}
 }
 
+// isInDoubt matches the refusal of a file that may be no correction.
+var isInDoubt = regexp.MustCompile(`^(no row has|this file would replace) `)
+
 // load imports rows.
 func (w *world) load(f *folder, s step) {
 	if s.has("old") {
@@ -177,7 +181,14 @@ func (w *world) load(f *folder, s step) {
 	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{
 		Replace: o.Replace, Corrects: o.Corrects, NamedAfter: FileName{Version: o.Table},
 	})
-	if w.refused(f, s, err, otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
+	if !o.Replace && !o.Corrects && f.Overwrites(s.rows) > 1 && isInDoubt.MatchString(fmt.Sprint(err)) {
+		w.met["import needs corrects"]++
+		s.options["corrects"] = ""
+		w.load(f, s)
+		return
+	}
+	behind := !atSea && unchanged > 0 && f.LacksOwn(w.shore.Head) && strings.Contains(fmt.Sprint(err), "another copy of its folder")
+	if w.refused(f, s, err, behind || otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
 		return
 	}
 	if n := result.ImportCounts; result.Unchecked > 0 && !atSea || n.Unchanged > unchanged || n.Unchanged+result.Unchecked < unchanged ||

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,6 +88,10 @@ func (im *Importer) lacksImports(ctx context.Context, p *plan) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	lacking = slices.DeleteFunc(lacking, func(s history.Stretch) bool { // numbers don't tell of a writer that has forked
+		has, _ := p.ledger.has(commitNote{Writer: s.Writer, First: s.To, Hash: s.End})
+		return has
+	})
 	parts, err := im.findParts(ctx, lacking)
 	return len(parts) > 0, err
 }

@@ -97,7 +97,7 @@ func TestLiteralReading(t *testing.T) {
 			var got []string
 			respelt := 0
 			for _, line := range importedLines(t, dir+c.file, c.Options) {
-				o := parseObject(nil, line).without("_made").without("_repeat").without("_was")
+				o := parseObject(nil, line).without("_made").without("_repeat").without("_was").without("_headings")
 				gjson.Get(line, "_was").ForEach(func(name, value gjson.Result) bool {
 					if respelt++; value.Type == gjson.Null {
 						o = o.without(name.Str)
