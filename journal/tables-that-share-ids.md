@@ -108,6 +108,14 @@ A refusal costs one option, and a wrong guess a table. So a second comparison (`
 | Only ids that end in a UUID or a hash are exempt | Any other long id may come from a template |
 | Rows that folder 7 noted, out of reach, exit 3 unless as many are unchanged | To read the ledger again at the upgrade would download all of a member's imports |
 
+A million rows of twelve columns with short ids, on a lone peer. Three alternating runs of each build, on a busy machine:
+
+| | `d98252e2` | After |
+|---|---|---|
+| First import, seconds of CPU | 17.0, 20.7, 20.7 | 18.9, 21.8, 21.3 |
+| The same again | 7.5, 9.3, 8.9 | 9.1, 10.6, 10.3 |
+| The folder, MiB | 144 | 154 |
+
 The thresholds are judgements, tried on the made-up tables of `TestSecondTable`. The trials on published data were not repeated.
 `long_ids_of_a_tiny_file` in `TestTablesThatShareIDs` expected two rows with another position and date to pass, and now expects the refusal.
 

@@ -20,3 +20,4 @@ The dry runs are gone. Each such row names the id that the oldest builds gave it
 
 ## Since the ledger
 Each line names the id that the oldest builds made for it, and an entry of the old log under that id refuses the file, at sea too. That covers only the member's own imports. See [the ledger](../import-ledger.md), and `TestOldLog/oldest_id`.
+Another member's rows are [found by their records](anothers-old-rows-are-doubled.md), if those are in reach.

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
+	"tidewater/test/knownbug"
 )
 
 // Folders that real builds wrote are migrated in internal/base/version. These tests write the old log's bytes by hand.
@@ -260,6 +261,17 @@ func TestOldID_OfAnotherMembersImport(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea(t *testing.T) {
+	knownbug.Expect(t, `the atlas shows .*"h2"`, func(t *testing.T) {
+		h := newHarbour(t)
+		h.oldestBuildImports(`"day":5,"n":1`)
+		h.atSea = true
+		_, _ = h.try(h.a, plain, datedRow) // a refusal would do
+		h.call(h.a)
+		h.shows(one(`"day":5,"n":1`))
+	})
 }
 
 func TestOldLogInPort(t *testing.T) {
