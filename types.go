@@ -194,10 +194,12 @@ type FileName struct {
 	Dataset string `json:"dataset,omitempty"`
 	// Title is the archive's own title. It counts for less than that name, as two data sets may share one.
 	Title string `json:"title,omitempty"`
+	// File is the file's name, without its version and extension. Under another name, less passes for a correction.
+	File string `json:"file,omitempty"`
 }
 
 func (f FileName) table() importer.Table {
-	return importer.Table{Version: f.Version, Sheet: f.Sheet, Dataset: f.Dataset, Title: f.Title}
+	return importer.Table{Version: f.Version, Sheet: f.Sheet, Dataset: f.Dataset, Title: f.Title, File: importer.FileHash(f.File)}
 }
 
 // A line to import may start with these, in this order. The first takes the place of its opening brace, and the
@@ -222,7 +224,7 @@ const ShortPrefix = "{"
 type ImportResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"` // read
-	// ImportCounts is nil if any record was unchecked.
+	// ImportCounts has all but the unchecked records. It is never nil.
 	*ImportCounts
 	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
@@ -400,6 +402,10 @@ type SyncResult struct {
 	Lost           []string `json:"lost,omitempty"`      // what this peer's disk has lost for good, as Status says it
 	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
 	PrefetchError string `json:"prefetch_error,omitempty"`
+	SetAside      int64  `json:"set_aside,omitempty"` // as in Status
+	// RevokedCommits has the roots of revoked members' commits that this peer has brought ashore since a sync last named
+	// any, because a current member's commit builds on them. Each can be reverted. It has the first thousand.
+	RevokedCommits []string `json:"revoked_commits,omitempty"`
 }
 
 // Status describes a peer.
@@ -428,6 +434,8 @@ type Status struct {
 	Stations     []StationStatus    `json:"peers"`
 	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started
 	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
+	// SetAside counts the commits of shut-out members that this peer keeps, and won't hand over. PendingEdits has them.
+	SetAside int64 `json:"set_aside,omitempty"`
 	// Refused says that the last station to answer has shut this member out: it is revoked, or its token was used twice.
 	Refused bool `json:"refused,omitempty"`
 

@@ -41,6 +41,7 @@ type idHistory struct {
 	last    []entry         // its last imports, newest first; if there is none, old.standing counts
 	digest  uint64          // of their row, or 0 unless they agree and none is in doubt
 	writers []record.Writer // whose values the next import replaces
+	wrote   []entry         // the last imports among those that wrote the row
 	first   record.Dot      // the command of its oldest import that is on; zero for the old log
 	old     *oldEntry       // or nil
 
@@ -89,6 +90,9 @@ func historyOf(entries []entry, old oldEntry) (h idHistory) {
 		h.beforeLineage = h.beforeLineage || !written && !e.label.Lineage
 		if h.first = e.Command; !written && e.op != record.Seen {
 			written, h.restsOnOld = true, e.Kind == history.Old
+		}
+		if e.op.Whole() && !slices.ContainsFunc(h.wrote, func(later entry) bool { return later.saw(e.heldCommit) }) {
+			h.wrote = append(h.wrote, e)
 		}
 		if !slices.ContainsFunc(h.last, func(later entry) bool { return later.saw(e.heldCommit) }) {
 			h.last = append(h.last, e)
@@ -251,6 +255,9 @@ func (r *ledgerReader) held(n int) (*heldCommit, error) {
 	if seq := r.head.Seq(c.Writer); seq >= c.First {
 		held = &heldCommit{commitNote: c, number: n, label: decodeLabel(c.Table), partly: seq < c.Last,
 			writer: []record.Writer{c.Command.Writer}}
+		if held.fields, err = r.ledger.fieldsOf(n); err != nil {
+			return nil, err
+		}
 	}
 	r.commits[n] = held
 	return held, r.head.Err()
