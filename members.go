@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
+	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
 
@@ -83,6 +84,15 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 // Retire implements DB. It may be called again, to go on waiting.
 func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	return p.core.Retire(ctx, peer)
+}
+
+// Missing implements FullDB.
+func (p *Peer) Missing(ctx context.Context) ([]string, error) {
+	station, err := p.core.Partner(ctx, link.Target{})
+	if err != nil {
+		return nil, err
+	}
+	return p.core.Exchange.Missing(ctx, station.ID)
 }
 
 // CopiesBySize is a new atlas's setting for [FullDB.SetCopies]: three copies, and four from 30 stations on.

@@ -105,6 +105,9 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 	if err == nil {
 		err = s.Custody().HandOn(ctx, p.Limits().Retention)
 	}
+	if err == nil {
+		err = p.Directory.HandOnCalls(op.Afresh(ctx))
+	}
 	return cmp.Or(p.refuseLast(p.Self.ID()), err)
 }
 

@@ -206,6 +206,10 @@ func (c *Client) Retire(ctx context.Context, peer string) error {
 	return errorOf(call[none](ctx, c, "retire", peer))
 }
 
+func (c *Client) Missing(ctx context.Context) ([]string, error) {
+	return call[[]string](ctx, c, "missing", none{})
+}
+
 func (c *Client) Collect(ctx context.Context) (tidewater.CollectResult, error) {
 	return call[tidewater.CollectResult](ctx, c, "collect", none{})
 }

@@ -137,6 +137,7 @@ func routes(db tidewater.FullDB) http.Handler {
 	handle(mux, "revoke", noResult(db.Revoke))
 	handle(mux, "copies", noResult(db.SetCopies))
 	handle(mux, "retire", noResult(db.Retire))
+	handle(mux, "missing", noArgs(db.Missing))
 	handle(mux, "collect", noArgs(db.Collect))
 	handle(mux, "repair", db.RepairWith)
 	return mux

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 )
@@ -45,16 +46,38 @@ func (d *Directory) tellCalls(ctx context.Context) {
 		u.mu.Lock()
 		told := maps.Clone(u.calls)
 		u.mu.Unlock()
-		calls, witnesses := slices.Collect(maps.Values(told)), d.x.Rosters.Roster().Witnesses()
-		err := d.poll(ctx, witnesses, majority(witnesses), tellInterval, func(ctx context.Context, id member.ID) (bool, error) {
-			return link.Call[[]Call, bool](ctx, d.x.Node, link.Target{ID: id}, calledMethod, calls)
-		})
+		err := d.sendCalls(ctx, slices.Collect(maps.Values(told)))
 		u.mu.Lock()
 		maps.DeleteFunc(u.calls, func(id member.ID, c Call) bool { return err == nil && told[id] == c })
 		more = len(u.calls) > 0
 		u.telling = more
 		u.mu.Unlock()
 	}
+}
+
+func (d *Directory) sendCalls(ctx context.Context, calls []Call) error {
+	witnesses := d.x.Rosters.Roster().Witnesses()
+	return d.poll(ctx, witnesses, majority(witnesses), tellInterval, func(ctx context.Context, id member.ID) (bool, error) {
+		return link.Call[[]Call, bool](ctx, d.x.Node, link.Target{ID: id}, calledMethod, calls)
+	})
+}
+
+// callsAtOnce is well within what calledMethod takes.
+const callsAtOnce = 4096
+
+// HandOnCalls tells most witnesses of all the calls that this station knows of. It has retired, and may be the last that does.
+func (d *Directory) HandOnCalls(ctx context.Context) error {
+	calls, _ := d.Known() // those that can be read
+	for some := range slices.Chunk(calls, callsAtOnce) {
+		err := exchange.Retry(ctx, "hand on the members' last calls", func(ctx context.Context, _ func()) (bool, error) {
+			err := d.sendCalls(ctx, some)
+			return err == nil, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *Directory) serveCalled(_ context.Context, _ member.Member, calls []Call) (bool, error) {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/op"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -16,7 +15,7 @@ import (
 // it already. So only a sample is checked as it arrives, which finds a faulty source. The rest is checked by whichever comes first:
 //
 //   - any read, and so any job that builds on it;
-//   - the station's next idle spell, which leaves out only most deltas (idlecheck.go);
+//   - the station's next idle spell, or a question whether it holds its share (idlecheck.go);
 //   - any damage that the station finds, after which it reads its latest copies;
 //   - a station that would give up its own copy (vouch.go);
 //   - the daily scrub, and the daily audit of the marks.
@@ -42,9 +41,8 @@ type arrivals struct {
 	dice             *rand.Rand // nil until the first draw
 	frames, segments allowance
 	waryUntil        time.Time
-	backlog          backlog      // for the next idle spell
-	unread           []chunk.Hash // the deltas that are not in it, oldest first
-	suspect          bool         // the frames of both must be read at once
+	backlog          backlog
+	suspect          bool // its frames must be read at once
 }
 
 // An allowance is the checks that a station has saved up.
@@ -72,24 +70,14 @@ func (a *arrivals) pickFrames(frames []chunk.Frame) (sample []chunk.Hash) {
 	defer a.mu.Unlock()
 	now := time.Now()
 	for _, f := range frames {
-		switch {
-		case a.due(&a.frames, 1, now):
+		if a.due(&a.frames, 1, now) {
 			sample = append(sample, f.Hash)
-		case f.Base.IsZero() || rand.N(idleOneIn) == 0:
-			a.backlog.frames = append(a.backlog.frames, f.Hash)
-		default:
-			a.unread, a.backlog.tail = append(a.unread, f.Hash), min(a.backlog.tail+1, idleTail)
+		} else {
+			a.backlog.add(&a.backlog.frames, f.Hash)
 		}
-	}
-	a.backlog.frames = lastOf(a.backlog.frames, maxUnread)
-	a.unread = lastOf(a.unread, maxUnread-len(a.backlog.frames))
-	if len(sample) < len(frames) {
-		signal(a.woken)
 	}
 	return sample
 }
-
-func lastOf(hashes []chunk.Hash, n int) []chunk.Hash { return hashes[max(0, len(hashes)-n):] }
 
 // pickSegment reports whether to check a segment at once. If not, it is left for an idle spell.
 func (a *arrivals) pickSegment(seg prolly.Subtree) bool {
@@ -98,8 +86,7 @@ func (a *arrivals) pickSegment(seg prolly.Subtree) bool {
 	if a.due(&a.segments, float64(seg.Count)/entriesPerCheck, time.Now()) {
 		return true
 	}
-	a.backlog.segments = lastOf(append(a.backlog.segments, seg.Hash), maxUnread)
-	signal(a.woken)
+	a.backlog.add(&a.backlog.segments, seg.Hash)
 	return false
 }
 
@@ -107,7 +94,7 @@ func (a *arrivals) pickSegment(seg prolly.Subtree) bool {
 func (a *arrivals) doubt() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.suspect = len(a.unread)+len(a.backlog.frames) > 0; a.suspect {
+	if a.suspect = len(a.backlog.frames) > 0; a.suspect {
 		signal(a.woken)
 	}
 }
@@ -116,8 +103,7 @@ func (a *arrivals) takeSuspects() (frames []chunk.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.suspect {
-		frames = append(a.backlog.frames, a.unread...)
-		a.backlog.frames, a.unread, a.suspect = nil, nil, false
+		frames, a.backlog.frames, a.suspect = a.backlog.frames, nil, false
 	}
 	return frames
 }
@@ -127,9 +113,9 @@ var errWrongCopy = errors.New("it is wrong or incomplete")
 // sampleFrames checks some of the frames that the caller has just stored, as atlas.DB.Work.
 func (cu *Custodian) sampleFrames(ctx context.Context, frames []chunk.Frame) error {
 	if !cu.readFrames(ctx, cu.arrivals.pickFrames(frames), func() {}) {
-		return cu.wrongCopy()
+		return errors.Join(cu.wrongCopy(), cu.saveBacklog())
 	}
-	return nil
+	return cu.saveBacklog()
 }
 
 // sampleSegments checks that the store has the first node of each segment, and all nodes of some.
@@ -146,7 +132,7 @@ func (cu *Custodian) sampleSegments(ctx context.Context, segments []prolly.Subtr
 			return cu.wrongCopy()
 		}
 	}
-	return nil
+	return cu.saveBacklog()
 }
 
 func (cu *Custodian) wrongCopy() error {
@@ -174,28 +160,6 @@ func (cu *Custodian) readFrames(ctx context.Context, frames []chunk.Hash, pause 
 	// Only the store's count tells damage. A collection drops a delta and its base at different
 	// moments, and a read between the two fails as it does for a delta whose base is lost.
 	return !failed || cu.store.Losses() == before
-}
-
-// CheckLoop makes the checks of copies that nobody waits for, until ctx ends.
-func (cu *Custodian) CheckLoop(ctx context.Context) {
-	for quietSince := time.Now(); ctx.Err() == nil; {
-		cu.checkSuspects(ctx)
-		if cu.host.ServingCalls() {
-			quietSince = time.Now()
-		}
-		switch {
-		case !cu.arrivals.hasBacklog():
-			select {
-			case <-cu.arrivals.woken:
-			case <-ctx.Done():
-			}
-			quietSince = time.Now()
-		case time.Since(quietSince) < idleAfter:
-			_ = op.Sleep(ctx, idleAfter/16)
-		default:
-			cu.checkBacklog(ctx)
-		}
-	}
 }
 
 func (cu *Custodian) checkSuspects(ctx context.Context) {

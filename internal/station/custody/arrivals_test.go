@@ -38,7 +38,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 		deltas = append(deltas, next.Hash)
 	}
 	checkAll := func() {
-		cu.arrivals.unread, cu.arrivals.suspect = deltas[:32], true
+		cu.arrivals.backlog.frames, cu.arrivals.suspect = deltas[:32], true
 		cu.checkSuspects(t.Context())
 	}
 	keepNothing := func(_, _ func(chunk.Hash) bool) error { return nil }

@@ -159,6 +159,7 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 		names:    history.NameIndex{Store: x.Store},
 	}
 	cu.names.Read = cu.inventory.recent.noteIfRecent
+	cu.loadBacklog()
 	cu.homes = homes.Open(x, cu.wake)
 	return cu
 }
@@ -170,6 +171,7 @@ func (cu *Custodian) Serve() {
 	cu.x.Pacer.Store(new(cu.walkPacer))
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
+	link.HandleCall(node, exchange.MissingMethod, cu.serveMissing)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
 	link.HandleCall(node, smallRunsMethod, cu.serveSmallRuns)

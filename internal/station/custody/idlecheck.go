@@ -5,46 +5,145 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/station/task"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
 // A frame that goes wrong in its builder's memory is wrong in every copy, and a query that meets it waits for a replay.
-// So a station that has nothing else to do checks most of what its sample left out: every whole frame, some deltas,
-// and that each segment has all its nodes. Reading a delta costs as much as building it did.
+// So a station checks all that its sample left out: every frame, and that each segment has all its nodes. It does so
+// when it is idle, or is asked whether it holds its share. Until it has, the answer is no.
 
 const (
 	// idleAfter is how long a station must have served no call before it counts as idle.
 	idleAfter = 3 * time.Second
 	// idleBatch is how many frames are read between two checks for calls: a few milliseconds' worth.
 	idleBatch = 64
-	// One delta in idleOneIn is read. The last idleTail all are, and so are those of a small epoch.
-	idleOneIn, idleTail = 32, 512
+	// A question waits checkWait for the checks to end, and keeps them going for askedFor.
+	checkWait, askedFor = 250 * time.Millisecond, 10 * time.Second
 )
 
-// A backlog is what an idle station has yet to check.
+// uncheckedKey has the time, as marks have it, from which marked segments may be unchecked. It is absent if none is.
+const uncheckedKey = "station/unchecked"
+
+// A backlog is what a station has yet to check. arrivals.mu guards it.
 type backlog struct {
 	frames, segments []chunk.Hash
-	tail             int // so many of the last unread deltas
+	partial          bool      // a restart or their bound has cut those lists, so the marks must say what to read
+	since            *int64    // as saved under uncheckedKey; nil once all is checked
+	asked            time.Time // whether the station holds its share
+}
+
+// add appends a hash to one of the backlog's lists, if that has room.
+func (b *backlog) add(list *[]chunk.Hash, h chunk.Hash) {
+	if *list = append(*list, h); len(*list) > maxUnread {
+		*list, b.partial = (*list)[1:], true
+	}
+}
+
+// loadBacklog finds out whether the station stopped with copies unchecked.
+func (cu *Custodian) loadBacklog() {
+	if since, ok, err := history.ReadMeta[int64](cu.store, uncheckedKey); ok || err != nil {
+		cu.arrivals.backlog = backlog{partial: true, since: &since}
+	}
+}
+
+// saveBacklog must come between an addition to the backlog and the marks of those copies.
+func (cu *Custodian) saveBacklog() error {
+	a := &cu.arrivals
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.backlog.since != nil || len(a.backlog.frames)+len(a.backlog.segments) == 0 {
+		return nil
+	}
+	var b chunk.Batch
+	now := cu.unixMilli(time.Now())
+	b.Set(uncheckedKey, history.Marshal(now))
+	err := cu.store.Apply(&b)
+	if err == nil {
+		a.backlog.since = &now
+		signal(a.woken)
+	}
+	return err
 }
 
 func (a *arrivals) hasBacklog() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return len(a.backlog.frames)+len(a.backlog.segments)+a.backlog.tail > 0
+	return a.backlog.since != nil
+}
+
+func (a *arrivals) isAskedFor() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.backlog.asked) < askedFor
+}
+
+var errUnchecked = errors.New("it is still checking the copies that it was sent")
+
+// CheckShare looks for what Safe can't know: copies that are unchecked, and files that are gone. Call it just before
+// Safe, for an answer that somebody will act on.
+func (cu *Custodian) CheckShare(ctx context.Context) error {
+	a, began := &cu.arrivals, time.Now()
+	if a.hasBacklog() {
+		a.mu.Lock()
+		a.backlog.asked = began
+		a.mu.Unlock()
+		signal(a.woken)
+	}
+	for a.hasBacklog() {
+		if time.Since(began) > checkWait || op.Sleep(ctx, checkWait/50) != nil {
+			return errUnchecked
+		}
+	}
+	return cu.store.CheckFiles()
+}
+
+// CheckLoop checks the copies that the sample has left out, until ctx ends.
+func (cu *Custodian) CheckLoop(ctx context.Context) {
+	a, pause := &cu.arrivals, cu.pacer(ctx)
+	for quietSince := time.Now(); ctx.Err() == nil; {
+		cu.checkSuspects(ctx)
+		if cu.host.ServingCalls() {
+			quietSince = time.Now()
+		}
+		switch {
+		case !a.hasBacklog():
+			task.Await(ctx, fullInterval, a.woken, nil)
+			quietSince = time.Now()
+		case (time.Since(quietSince) >= idleAfter || a.isAskedFor()) && cu.checkBacklog(ctx):
+			pause()
+		default:
+			task.Await(ctx, idleAfter/16, a.woken, nil)
+		}
+	}
+}
+
+// checkBacklog takes the next step through the backlog, and reports whether it could. Only CheckLoop calls it.
+func (cu *Custodian) checkBacklog(ctx context.Context) bool {
+	frames, segments, partial := cu.arrivals.takeBacklog()
+	switch {
+	case len(frames)+len(segments) > 0:
+		cu.checkCopies(ctx, frames, segments)
+	case partial: // until the share is whole, a frame may be in a segment that has no mark yet
+		return cu.Whole() && cu.readMarked(ctx) == nil
+	case ctx.Err() == nil: // or the last check may have been cut short
+		cu.endBacklog()
+	}
+	return true
 }
 
 // takeBacklog takes some frames or, when there are none, a segment.
-func (a *arrivals) takeBacklog() (frames, segments []chunk.Hash) {
+func (a *arrivals) takeBacklog() (frames, segments []chunk.Hash, partial bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	b := &a.backlog
-	tail := lastOf(a.unread, b.tail)
-	b.frames, b.tail, a.unread = append(b.frames, tail...), 0, a.unread[:len(a.unread)-len(tail)]
 	if len(b.frames) > 0 {
-		return takeFirst(&b.frames, idleBatch), nil
+		return takeFirst(&b.frames, idleBatch), nil, b.partial
 	}
-	return nil, takeFirst(&b.segments, 1)
+	return nil, takeFirst(&b.segments, 1), b.partial
 }
 
 // takeFirst takes up to n hashes off a queue, and frees one that it empties.
@@ -55,9 +154,8 @@ func takeFirst(queue *[]chunk.Hash, n int) (first []chunk.Hash) {
 	return first
 }
 
-// checkBacklog checks the hashes of a few frames, or that a segment has all its nodes.
-func (cu *Custodian) checkBacklog(ctx context.Context) {
-	frames, segments := cu.arrivals.takeBacklog()
+// checkCopies checks the hashes of some frames, and that some segments have all their nodes.
+func (cu *Custodian) checkCopies(ctx context.Context, frames, segments []chunk.Hash) {
 	wrong := !cu.readFrames(ctx, frames, func() {})
 	for _, h := range segments {
 		sound, err := cu.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
@@ -66,5 +164,38 @@ func (cu *Custodian) checkBacklog(ctx context.Context) {
 	}
 	if wrong {
 		_ = cu.wrongCopy()
+	}
+}
+
+// readMarked makes up for a partial backlog: it reads every segment that has been marked since that began.
+func (cu *Custodian) readMarked(ctx context.Context) error {
+	a := &cu.arrivals
+	a.mu.Lock()
+	since := *a.backlog.since
+	a.backlog.partial = false
+	a.mu.Unlock()
+	r := cu.newCopyReader(ctx, func() {})
+	err := cu.eachWhole(func(segment chunk.Hash, at int64) error {
+		if at >= since {
+			r.segment(ctx, segment) // which has a wrong one fetched again
+		}
+		return context.Cause(ctx)
+	})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.backlog.partial = a.backlog.partial || err != nil
+	return err
+}
+
+// endBacklog notes that all is checked, unless more has just come.
+func (cu *Custodian) endBacklog() {
+	a := &cu.arrivals
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.backlog.frames)+len(a.backlog.segments) == 0 {
+		var b chunk.Batch
+		b.Delete(uncheckedKey)
+		_ = cu.store.Apply(&b) // a note that stays only has copies read again
+		a.backlog = backlog{}
 	}
 }

@@ -3,7 +3,9 @@ package custody
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ func (cu *Custodian) beIdle(ctx context.Context) {
 }
 
 func TestIdleCheck_Frames(t *testing.T) {
-	const n = 8 * idleTail
+	const n = 4096
 	for name, c := range map[string]struct {
 		wrongWhole, wrongDelta func(i int) bool
 		wantDamaged            int64
@@ -27,6 +29,7 @@ func TestIdleCheck_Frames(t *testing.T) {
 		"none_wrong":                  {},
 		"whole_one_and_delta_before":  {func(i int) bool { return i == n/2 }, func(i int) bool { return i == n/4 }, 2},
 		"half_of_the_early_deltas":    {nil, func(i int) bool { return i < n/2 && i%2 == 0 }, n / 4},
+		"a_lone_early_delta":          {nil, func(i int) bool { return i == n/4 }, 1},
 		"the_last_delta_of_very_many": {nil, func(i int) bool { return i == n-1 }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -48,7 +51,7 @@ func TestIdleCheck_Frames(t *testing.T) {
 				}
 			}
 			cu.beIdle(t.Context())
-			if stats := cu.store.Stats(); stats.Damaged != c.wantDamaged || c.wantDamaged == 0 && stats.ChunksRead > n/3 {
+			if stats := cu.store.Stats(); stats.Damaged != c.wantDamaged || stats.ChunksRead > n+n/16+1 {
 				t.Errorf("%d frames were read, and %d of %d wrong ones were found", stats.ChunksRead, stats.Damaged, c.wantDamaged)
 			}
 		})
@@ -67,6 +70,48 @@ func TestIdleCheck_Segments(t *testing.T) {
 			}
 			if cu.beIdle(t.Context()); (cu.state.due == thorough) != (nodes < 3) {
 				t.Errorf("with %d of a segment's 3 nodes, the next pass has depth %d", nodes, cu.state.due)
+			}
+		})
+	}
+}
+
+func TestCheckShare_WaitsForUncheckedCopies(t *testing.T) {
+	for name, forget := range map[string]func(*Custodian){
+		"listed": func(*Custodian) {},
+		"after_a_restart": func(cu *Custodian) {
+			cu.arrivals.backlog = backlog{}
+			cu.loadBacklog()
+		},
+		"beyond_the_lists": func(cu *Custodian) {
+			b := &cu.arrivals.backlog
+			for range maxUnread {
+				b.add(&b.frames, chunk.Hash{})
+			}
+			b.frames = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cu := custodianWithStore(t)
+			cu.arrivals.dice, cu.arrivals.frames = rand.New(rand.NewPCG(1, 1)), allowance{-1e9, time.Now()} // so it isn't sampled
+			wrong := chunk.Raw(chunk.New([]byte("something else")))
+			wrong.Hash[0]++
+			if err := errors.Join(cu.store.PutFrame(wrong), cu.sampleFrames(t.Context(), []chunk.Frame{wrong}),
+				cu.MarkWhole([]prolly.Subtree{{Hash: wrong.Hash}})); err != nil {
+				t.Fatal(err)
+			}
+			if forget(cu); cu.CheckShare(t.Context()) == nil {
+				t.Error("a copy counts before it is checked")
+			}
+			if cu.arrivals.backlog.partial {
+				if err := cu.readMarked(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if cu.beIdle(t.Context()); cu.state.due != thorough {
+				t.Error("the wrong copy was not found")
+			}
+			if cu.loadBacklog(); cu.CheckShare(t.Context()) != nil {
+				t.Error("the check has not ended")
 			}
 		})
 	}

@@ -136,8 +136,8 @@ func (cu *Custodian) fetchLogs(ctx context.Context, roots []chunk.Hash, whole *h
 	return !lacking.Load()
 }
 
-// LogHolders returns whom to ask for a collected root's log: its other custodians that are up, and the stations
-// that were its custodians before the last ones joined.
+// LogHolders returns whom to ask for a collected root's log: its other custodians that are up, the stations
+// that were its custodians before the last ones joined, and any that are retiring.
 func (cu *Custodian) LogHolders(root chunk.Hash) (holders [][32]byte) {
 	roster := cu.roster()
 	for id := range roster.Order(root[:]) {
@@ -145,6 +145,11 @@ func (cu *Custodian) LogHolders(root chunk.Hash) (holders [][32]byte) {
 			if holders = append(holders, id); len(holders) == 2*roster.Copies() {
 				break
 			}
+		}
+	}
+	for _, e := range roster.Former() {
+		if e.ID != cu.self && cu.summary.heardLately(e.ID) {
+			holders = append(holders, e.ID)
 		}
 	}
 	return holders

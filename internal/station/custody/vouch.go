@@ -170,6 +170,3 @@ func (r *copyReader) noteDamage(err error, what string) {
 		r.cu.Damaged()
 	}
 }
-
-// CheckShare looks for what Safe can't know. Call it first, for an answer that somebody will act on.
-func (cu *Custodian) CheckShare(context.Context) error { return cu.store.CheckFiles() }

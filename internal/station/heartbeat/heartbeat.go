@@ -54,6 +54,8 @@ type Ping struct {
 	Withholds bool                      `cbor:"17,keyasint,omitempty"` // it is a witness, and fears a loss
 	Load      Load                      `cbor:"24,keyasint,omitzero"`
 	Homes     member.HomesSum           `cbor:"30,keyasint,omitzero"`
+	// In the answer to a roll call:
+	Unchecked bool `cbor:"31,keyasint,omitempty"` // so Whole proves nothing
 	// From any sequencer:
 	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:

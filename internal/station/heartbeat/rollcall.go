@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -112,12 +113,7 @@ func (m *Monitor) runRollCall(ctx context.Context, call *rollCall) {
 			if err != nil {
 				return
 			}
-			why := m.whyIncomplete(id, answer)
-			if why == "" && answer.Life != life {
-				why = "has just restarted"
-			} else if why == "" && question.All && !answer.AllWhole {
-				why = "has not heard from all the others that they hold their shares; its status lists them"
-			}
+			why := cmp.Or(m.whyIncomplete(id, answer), whyUnproved(question, answer, life))
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if call.why[id] = why; why == "" {
@@ -129,6 +125,19 @@ func (m *Monitor) runRollCall(ctx context.Context, call *rollCall) {
 		})
 	}
 	wg.Wait()
+}
+
+// whyUnproved says what an answer leaves in doubt, beyond what a ping can. life is the station's when it was asked.
+func whyUnproved(question rollQuestion, answer Ping, life uint64) string {
+	switch {
+	case answer.Life != life:
+		return "has just restarted"
+	case answer.Unchecked:
+		return "has yet to check some of its copies; its status says why"
+	case question.All && !answer.AllWhole:
+		return "has not heard from all the others that they hold their shares; its status lists them"
+	}
+	return ""
 }
 
 // roll returns whom this station asks, each with its last known life, and what.
@@ -157,9 +166,9 @@ func (m *Monitor) serveRoll(ctx context.Context, _ member.Member, question rollQ
 		call, _ := m.joinRollCall() // the caller knows how long it can wait
 		allWhole = len(m.awaitRollCall(ctx, call)) == 0
 	}
-	proved := m.host.Custody().CheckShare(ctx) == nil
+	unchecked := m.host.Custody().CheckShare(ctx) != nil
 	answer := m.OwnPing()
-	answer.Whole, answer.AllWhole = answer.Whole && proved, answer.AllWhole && allWhole
+	answer.Unchecked, answer.AllWhole = unchecked, answer.AllWhole && allWhole
 	return answer, nil
 }
 

@@ -206,3 +206,26 @@ func TestALostStationIsRetiredByTheHolderOfTheKey(t *testing.T) {
 	f.Drop(f.Stations[0])
 	f.Stations[0].Shows("", want)
 }
+
+func TestRetire_HandsOnTheLastCalls(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	founder, boat := f.Stations[0], f.Join("boat")
+	boat.MustSync()
+	id := boat.Core().Self.ID().String()
+	Stop(boat)
+	founder.Reopen(founder.Options()) // so that it is telling nobody of that call
+	lastCall := func(s *TestPeer) time.Time {
+		members := Must(s.Members(Patient))
+		return members[slices.IndexFunc(members, func(m MemberInfo) bool { return m.Peer == id })].Called
+	}
+	next := f.Join("station").MustServe(ServeOptions{ManualSync: true})
+	f.Stations = append(f.Stations, next)
+	f.AwaitAllCopies()
+	want := lastCall(founder)
+	Check(t, founder.Retire(Patient, ""))
+	f.Drop(founder)
+	if got := lastCall(next); got.IsZero() || !got.Equal(want) {
+		t.Errorf("the boat's last call was at %v, and is given as %v", want, got)
+	}
+}

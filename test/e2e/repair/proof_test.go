@@ -94,6 +94,38 @@ func TestRetire_MendsTheLogOfACollectedRoot(t *testing.T) {
 	}
 }
 
+func TestRetire_OfLostStationsSaysWhatIsMissing(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 4, 3)
+	f.Load(300) // some 150 segments, so that no station has them all
+	founder := f.Stations[0]
+	var run history.Info
+	for run.Last == 0 || slices.Contains(f.CustodiansOf(run.Key()), founder) {
+		boat := f.Join("boat")
+		boat.MustCommit(Put(1000))
+		run = boat.LastRun()
+		boat.MustSync()
+		Stop(boat)
+	}
+	f.AwaitAllCopies()
+	Eventually(t, "the founder held only its share", func() bool {
+		founder.CollectWith(Brief)
+		return !founder.HoldsRun(run)
+	})
+	Eventually(t, "nothing was missing", func() bool { return len(Must(founder.Missing(Patient))) == 0 })
+	lost := slices.Clone(f.Stations[1:])
+	for _, s := range lost {
+		f.Drop(s)
+	}
+	for _, s := range lost {
+		_ = founder.Retire(Hasty, s.Core().Self.ID().String()) // there is nobody to tell
+	}
+	missing := strings.Join(Must(founder.Missing(Patient)), "\n")
+	if !strings.Contains(missing, "of the segments") || !strings.Contains(missing, "of writer") {
+		t.Errorf("segments and commits are lost, and it says %q", missing)
+	}
+}
+
 func deletePacks(s *TestPeer) (packs []string) {
 	packs = Must(filepath.Glob(filepath.Join(s.Dir, "store", "*.pack")))
 	for _, pack := range packs {
