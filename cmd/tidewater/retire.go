@@ -24,32 +24,37 @@ copy that station's share from each other. It lists what none of them has.`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			peer := optionalArg(args, 0)
-			missing, err := ask(a, func(ctx context.Context, db tidewater.FullDB) ([]string, error) { return retire(ctx, db, peer) })
+			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (retirement, error) { return retire(ctx, db, peer) })
 			if err != nil {
 				return err
 			}
-			report := object{"retired": true}
-			if len(missing) > 0 {
-				report["missing"] = missing
-			}
-			return a.report(report, func(w io.Writer) {
+			return a.report(r, func(w io.Writer) {
 				fmt.Fprintf(w, "Retired %s.\n", cmp.Or(peer, "this station"))
-				for _, what := range missing {
+				for _, what := range r.Missing {
 					fmt.Fprintln(w, "Missing:", printable(what))
 				}
+				describeCarried(w, 0, r.SetAside)
 			})
 		},
 	}
 }
 
-// retire returns what a lost station has left without a copy. It is retired even if that can't be found out.
-func retire(ctx context.Context, db tidewater.FullDB, peer string) ([]string, error) {
-	if err := db.Retire(ctx, peer); err != nil || peer == "" {
-		return nil, err
+type retirement struct {
+	Retired  bool     `json:"retired"`
+	Missing  []string `json:"missing,omitempty"`   // what a lost station has left without a copy
+	SetAside int64    `json:"set_aside,omitempty"` // commits that stay in this folder, as no station takes them
+}
+
+// retire succeeds once the station has retired, even if what that leaves can't be found out.
+func retire(ctx context.Context, db tidewater.FullDB, peer string) (r retirement, err error) {
+	if err := db.Retire(ctx, peer); err != nil {
+		return r, err
 	}
-	missing, err := db.Missing(ctx)
-	if err != nil {
-		missing = []string{fmt.Sprintf("not known (%v); run `tidewater verify --all-copies`", err)}
+	if r.Retired = true; peer == "" {
+		status, _ := db.OwnStatus(ctx)
+		r.SetAside = status.SetAside
+	} else if r.Missing, err = db.Missing(ctx); err != nil {
+		r.Missing = []string{fmt.Sprintf("not known (%v); run `tidewater verify --all-copies`", err)}
 	}
-	return missing, nil
+	return r, nil
 }

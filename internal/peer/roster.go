@@ -103,7 +103,7 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 		err = p.SpreadRoster(ctx)
 	}
 	if err == nil {
-		err = s.Custody().HandOn(ctx, p.Limits().Retention)
+		err = p.handOn(ctx, s)
 	}
 	if err == nil {
 		err = p.Directory.HandOnCalls(op.Afresh(ctx))

@@ -6,6 +6,6 @@
 
 **Cause.** Reads, writes and the scrub went through open descriptors. Only `Open` compared the folder with the receipt.
 
-**Fix.** Each fsync of a pack or a journal is followed by a look at its name, and `Store.CheckFiles` looks at all packs. One that is still open is written back, and another is reported as lost: see [one writer](../one-writer.md#a-deleted-pack).
+**Fix.** Each fsync of a pack or a journal is followed by a look at its name, and `Store.CheckFiles` looks at all packs. One that is still open is written back, and another is reported as lost: see [one writer](../one-writer.md#a-deleted-pack). Every [proof of safety](../proofs-of-safety.md) begins with that look.
 
-**Tests.** `TestDeletedPack_isWrittenBackWhileOpen`, `TestDeletedPack_thatIsNotOpenIsLost` and `TestDeletedJournal_isWrittenBack` in `chunk`.
+**Tests.** `TestDeletedPack_isWrittenBackWhileOpen`, `TestDeletedPack_thatIsNotOpenIsLost` and `TestDeletedJournal_isWrittenBack` in `chunk`, and `TestProofs_NeedPacksThatAreInTheFolder`.

@@ -1,6 +1,7 @@
 package members_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -227,5 +228,39 @@ func TestRetire_HandsOnTheLastCalls(t *testing.T) {
 	f.Drop(founder)
 	if got := lastCall(next); got.IsZero() || !got.Equal(want) {
 		t.Errorf("the boat's last call was at %v, and is given as %v", want, got)
+	}
+}
+
+func TestRetire_SettlesTheCommitsThatItCarries(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 5)
+	f.Load(20)
+	boat := f.Join("boat")
+	f.AwaitAllCopies()
+	north, south, leaving := f.Stations[:3], f.Stations[3:], f.Stations[4]
+	Stop(south...)
+	boat.MustCommit(Put(100))
+	boat.MustSync()
+	Stop(north...)
+	Start(south...)
+	boat.MustCommit(Put(101)) // on a root that the south has not heard of
+	var file bytes.Buffer
+	Must(boat.SyncToFile(Patient, &file))
+	Stop(boat)
+	Must(leaving.SyncFromFile(Patient, &file))
+
+	ended := make(chan error, 1)
+	go func() { ended <- leaving.Retire(Patient, "") }()
+	Eventually(t, "the station had left the roster", func() bool {
+		return len(ended) > 0 || leaving.Core().WorkingStation().Custody().Retired()
+	})
+	Start(north...)
+	Check(t, <-ended)
+	if carried := Must(leaving.Status(Patient)).Carried; carried > 0 {
+		t.Fatalf("it may be switched off, and carries %d commits", carried)
+	}
+	f.Drop(leaving)
+	if north[0].MustSync(); !north[0].Has(IDOf(101)) {
+		t.Error("the carried commit is lost")
 	}
 }

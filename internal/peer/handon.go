@@ -1,0 +1,33 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/station"
+)
+
+// handOn waits until the other stations hold all that this retired one does. Custody knows only of the commits
+// that were handed over. Those that this peer carries may settle only now that it is in touch with the others.
+func (p *Peer) handOn(ctx context.Context, s *station.Station) error {
+	carries := func() bool { return len(p.DB.Holdings().Carried) > 0 }
+	for {
+		carried := carries() // they may settle meanwhile, after custody has looked
+		if err := s.Custody().HandOn(ctx, p.Limits().Retention); err != nil || !carried && !carries() {
+			return err
+		}
+		err := exchange.Retry(ctx, "settle the commits that it carries", func(ctx context.Context, _ func()) (bool, error) {
+			if err := p.Settle(ctx); err != nil || carries() {
+				return false, cmp.Or(err, errors.New("they build on commits that no station has"))
+			}
+			return true, nil
+		})
+		if err != nil {
+			return fmt.Errorf("this station has retired, and the others have all else, but it %w; "+
+				"run retire again later, or save them with `sync --to-file` before you switch it off", err)
+		}
+	}
+}
