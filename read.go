@@ -79,9 +79,12 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		if placesMatter {
 			datums.Add(state)
 		}
-		switch {
-		case q.Count:
+		if q.Count {
 			return nil
+		}
+		switch state, err = p.core.DB.Uncut(ctx, root.Version, index.ID(key), state); {
+		case err != nil:
+			return err
 		case q.Packed:
 			out = appendPacked(out, index.ID(key), state)
 		case len(q.Fields) > 0:
@@ -130,6 +133,9 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 		return Record{}, err
 	}
 	state, err := p.core.DB.Get(ctx, named.Version, id)
+	if err == nil {
+		state, err = p.core.DB.Uncut(ctx, named.Version, []byte(id), state)
+	}
 	if err != nil {
 		return Record{}, p.core.Explain(ctx, err, named.Version)
 	}

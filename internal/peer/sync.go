@@ -274,6 +274,7 @@ func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Membe
 // count as unknown.
 func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
 	noteErr := p.Importer.NoteUnchecked(ctx, p.NewestRoot)
+	caller.NoWait = caller.NoWait && !p.Importer.HasOldPending(ctx) // nobody else would check them
 	result, err := p.portCall(ctx, caller, station, calls)
 	if err != nil || !result.Settled {
 		return result, err

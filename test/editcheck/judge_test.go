@@ -125,17 +125,17 @@ func (t trial) accountsFor(a *act, field, value string) bool {
 	wrote := a.gave[field] == value || a.wrote()[field] == value || a.names(field) && a.then.value(field) == value
 	switch {
 	case a.verb != revert:
-	case field == deleted && value == "true" && a.undoes.mayCreate(): // it is in conflict only with an edit of that row
-		wrote = t.isEditedApart(a) || t.any(func(o *act) bool { return o.deletes() && a.undoes.follows(o) })
+	case field == deleted && value == "true" && a.undoes.mayCreate(): // it is in conflict only with a write over that row
+		wrote = len(t.apartFrom(a)) > 0 || t.any(func(o *act) bool { return o.deletes() && a.undoes.follows(o) })
 	default: // what its target replaced comes back
 		wrote = a.undoes.saw.has(field, value)
 	}
-	return wrote && !t.undoers(a).any(func(r *act) bool { return !a.mayCreate() || !t.isEditedApart(r) })
+	return wrote && !t.undoers(a).any(func(r *act) bool { return !a.mayCreate() || !t.apartFrom(r).any((*act).amends) })
 }
 
-// isEditedApart reports whether someone edited the record that a revert took away, not knowing of the revert.
-func (t trial) isEditedApart(r *act) bool {
-	return t.any(func(a *act) bool { return a.amends() && a.undoes != r.undoes && a.follows(r.undoes) && !a.follows(r) })
+// apartFrom returns what was done to the record that a revert took away, not knowing of the revert.
+func (t trial) apartFrom(r *act) acts {
+	return t.where(func(a *act) bool { return a.undoes != r.undoes && a.follows(r.undoes) && !a.follows(r) })
 }
 
 func (t trial) positionWasReported() *breach {

@@ -188,10 +188,8 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 	}
 	shares, err := state.Shares()
 	if err != nil { // it is crowded
-		if r.contested = true; !r.past.known {
-			err = rs.opened.EachShare(rs.within(ctx), r.key, func(s record.Share) error { rs.noteShare(ctx, r, s); return nil })
-			r.unchecked = r.unchecked || err != nil
-		}
+		err = rs.opened.EachShare(rs.within(ctx), r.key, func(s record.Share) error { rs.noteShare(ctx, r, s); return nil })
+		r.unchecked = r.unchecked || err != nil
 		return
 	}
 	mayLack := !r.surplus && (len(r.past.writers) == 0 || r.past.mayBeBehind) // another row is no copy

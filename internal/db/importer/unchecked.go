@@ -61,6 +61,17 @@ func noteAtUpgrade(ctx context.Context, db *atlas.DB, b *chunk.Batch, oldLog chu
 	}
 }
 
+func hasOld(u atlas.Unsettled) bool {
+	return slices.ContainsFunc(u.Pending, func(p history.Part) bool { return p.IsOld() })
+}
+
+// HasOldPending reports whether the head has commits that need [Importer.ContestRemovedFields] once they have settled.
+func (im *Importer) HasOldPending(ctx context.Context) bool {
+	defer im.db.Work()()
+	u, _ := im.db.Unsettled(atlas.Offline(ctx))
+	return hasOld(u)
+}
+
 // NoteUnchecked comes before a port call. It notes the pending commits if any is old, or there is a note already.
 // newest returns the stations' root, and is called only until it has succeeded for that note.
 func (im *Importer) NoteUnchecked(ctx context.Context, newest func(context.Context) (chunk.Hash, error)) error {
@@ -73,7 +84,7 @@ func (im *Importer) NoteUnchecked(ctx context.Context, newest func(context.Conte
 		return err
 	}
 	u, err := im.db.Unsettled(atlas.Offline(ctx))
-	if err != nil || !noted && !slices.ContainsFunc(u.Pending, func(p history.Part) bool { return p.IsOld() }) {
+	if err != nil || !noted && !hasOld(u) {
 		return err
 	}
 	if n.addPending(u); len(n.Roots) == 1 && !im.db.Config().Ashore {

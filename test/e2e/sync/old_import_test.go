@@ -1,0 +1,33 @@
+package sync_test
+
+import (
+	"strings"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer/importertest"
+	"tidewater/internal/model/record"
+	. "tidewater/test/harness"
+)
+
+func TestNoWaitChecksAnOldImport(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 3)
+	station, boat := f.Stations[0], f.Join("boat")
+	write := func(p *TestPeer, op record.Op, fields string, replaces ...record.Writer) record.Writer {
+		e := Must(new(record.Parser).Doc([]byte(DocA(fields))))
+		e.Op = op
+		return importertest.OldCommit(t, p.Core().DB, atlas.NewWriter, e.Replacing(replaces...)).Dot.Writer
+	}
+	first := write(boat, record.Import, `"n":1,"sex":"male"`)
+	boat.MustSync()
+	write(station, record.Put, `"n":1`)
+	station.MustSync()
+	write(boat, record.Import, `"n":2,"sex":"male"`, first)
+	Must(boat.Sync(Patient, SyncOptions{NoWait: true}))
+	var conflicts strings.Builder
+	if Check(t, station.Conflicts(Patient, station.MustSync().Root, &conflicts)); !strings.Contains(conflicts.String(), `"field":"sex"`) {
+		t.Errorf("the conflicts are %s", &conflicts)
+	}
+}
