@@ -33,7 +33,7 @@ Going back to exit 3 would again send the user to port for nothing. So the row i
 ## Still open
 Of the oracle's seeds 5000 to 5299, 5172 and 5231 fail, and their shrunk histories fail at `d119d5db` too. The oldest imports can't be told from edits,
 so the ledger takes the revert of any old commit of its member for that of an import (`overtake`). A row that was only seen is then in doubt, and is written again.
-Trusting the old log to know every old import would mend it, but would leave a row out in silence where that log is lost.
+Trusting the old log to know every old import would mend it, but would leave a row out in silence where that log is lost. It is [mended since](unchanged-rows-were-in-doubt.md).
 
 ## A revert after a collection
 Of seeds 6000 to 6199, 6150 failed. After every peer had collected, the station's revert of a boat's commit waited out its whole timeout

@@ -52,23 +52,24 @@ func (f Folder) recall(id string) (m memory) {
 		return slices.ContainsFunc(latest(words[c.Original]), func(w *Commit) bool { return turnsOn[w.Original] == on })
 	}
 	m.last = latest(where(imports, func(c *Commit) bool { return says(c, true) }))
+	balance := func(said []*Commit) int { // of redos over reverts
+		originals := map[bool]Set{}
+		for _, w := range said {
+			if on := turnsOn[w.Original]; w.Kind != ByImport {
+				originals[on] = originals[on].With(w.Original)
+			}
+		}
+		return len(f.Commits(originals[true])) - len(f.Commits(originals[false]))
+	}
 	m.doubt = slices.ContainsFunc(m.last, func(c *Commit) bool {
 		for earlier, said := range words {
-			rewrites := func(w *Commit) bool { return w.Kind != ByImport && w.Edits[id].Op != Seen && !c.Past.Has(w) }
+			rewrites := func(w *Commit) bool { return w.Edits[id].Op != Seen && !c.Past.Has(w) }
 			hadSeen := !slices.ContainsFunc(imports, func(i *Commit) bool { return i.Original == earlier && !c.Past.Has(i) })
-			if c.Edits[id].Op == Seen && hadSeen && slices.ContainsFunc(said, rewrites) {
+			if c.Edits[id].Op == Seen && hadSeen && balance(where(said, rewrites)) != 0 {
 				return true // the row that it saw may be gone
 			}
 		}
-		reverts := func(on bool) (originals Set) {
-			for _, w := range words[c.Original] {
-				if w.Kind != ByImport && turnsOn[w.Original] == on {
-					originals = originals.With(w.Original)
-				}
-			}
-			return originals
-		}
-		return says(c, false) || len(f.Commits(reverts(false))) > len(f.Commits(reverts(true)))
+		return says(c, false) || balance(words[c.Original]) < 0
 	})
 	for _, c := range imports {
 		stands := slices.ContainsFunc(latest(words[c.Original]), func(w *Commit) bool { return w.Edits[id].Op != Withdraw })

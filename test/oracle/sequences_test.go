@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 var sequences = flag.String("sequences", "testdata/sequences.txt", "the `file` of named histories")
@@ -48,9 +47,7 @@ func TestARescuedImportThatWasUndoneCountsAgain(t *testing.T) {
 	}
 }
 
-func TestKnownBugUndoingAnOlderBuildsEditHasARowImportedAgain(t *testing.T) {
-	knownbug.Expect(t, `for s it wrote "import"`, func(t *testing.T) {
-		mustPlay(t, "a import s:x=3 +table=v2; a import s:x=3 +table=v1 +corrects; e: a put s:x=8 +old; a revert e; "+
-			"a import s:x=3 +table=v1")
-	})
+func TestUndoingAnOlderBuildsEditLeavesARowKnown(t *testing.T) {
+	mustPlay(t, "a import s:x=3 +table=v2; a import s:x=3 +table=v1 +corrects; e: a put s:x=8 +old; a revert e; "+
+		"a import s:x=3 +table=v1; a wrote")
 }

@@ -14,6 +14,8 @@ const (
 	strangerPrefix = "ledger/stranger/"
 	// placeKey holds the placeNote.
 	placeKey = "ledger/place"
+	// folder0Key is set in a folder that was upgraded from version 0.
+	folder0Key = "ledger/folder-0"
 	// oldLogKey holds the oldLog.
 	oldLogKey = "ledger/old-log"
 	// uncheckedKey holds the uncheckedNote.

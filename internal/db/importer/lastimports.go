@@ -13,7 +13,7 @@ import (
 // A revert turns an import off for the ids that it edits, and a revert of that turns it on. The latest decides, and
 // concurrent ones that disagree leave it in doubt. An id's last imports are those that are on or in doubt, and that
 // no other such has seen. A last import is also in doubt if its reverts outnumber its redos, or if it only saw its row,
-// and an import before it has since been reverted or redone.
+// and an import before it has since been turned off or on.
 
 // A heldCommit is a note of the ledger whose commit the head holds.
 type heldCommit struct {
@@ -182,29 +182,43 @@ func (words revertWords) verdictOn(command record.Dot) verdict {
 	return v
 }
 
-// overtake reports whether an import only saw its row, which a revert on behalf of an earlier import has since rewritten.
-// An import that wrote the record would have kept that revert from it.
+// overtake reports whether an import only saw its row, which a revert on behalf of an earlier import has since rewritten,
+// and no redo has put back. An import that wrote the record would have kept that revert from it. So if one with an entry
+// has, a revert of a command without one doesn't count.
 func (words revertWords) overtake(e entry) bool {
-	return e.op == record.Seen && slices.ContainsFunc(words, func(w word) bool {
-		return w.Kind == history.Revert && w.op != record.Seen && !e.saw(w.heldCommit) &&
-			!slices.ContainsFunc(words, func(o word) bool { return o.Command == w.about && !e.saw(o.heldCommit) })
+	if e.op != record.Seen {
+		return false
+	}
+	written := slices.ContainsFunc(words, func(o word) bool {
+		return o.Kind == history.Import && o.op.Whole() && e.saw(o.heldCommit) && o.print.digest() == e.print.digest()
+	})
+	return slices.ContainsFunc(words, func(w word) bool {
+		own := slices.IndexFunc(words, func(o word) bool { return o.Command == w.about })
+		earlier := !slices.ContainsFunc(words, func(o word) bool { return o.Command == w.about && !e.saw(o.heldCommit) })
+		return earlier && (own >= 0 || !written) &&
+			words.balance(w.about, func(o word) bool { return o.op != record.Seen && !e.saw(o.heldCommit) }) != 0
 	})
 }
 
 // outnumber reports whether an import has been turned off more often than on again, as when a repair has lost a redo.
 // The latest redo restores only what its own target had changed, so the other revert's values may still show.
 func (words revertWords) outnumber(e entry) bool {
-	balance := 0
+	return words.balance(e.Command, func(word) bool { return true }) < 0
+}
+
+// balance returns how many more of some reverts turn a command on than off. Copies count once.
+func (words revertWords) balance(command record.Dot, counts func(word) bool) (n int) {
 	for i, w := range words {
-		switch isCopy := slices.ContainsFunc(words[:i], func(o word) bool { return o.Command == w.Command }); {
-		case isCopy || w.about != e.Command || w.Kind != history.Revert:
+		switch {
+		case w.about != command || w.Kind != history.Revert || !counts(w):
+		case slices.ContainsFunc(words[:i], func(o word) bool { return o.Command == w.Command && counts(o) }):
 		case w.on:
-			balance++
+			n++
 		default:
-			balance--
+			n--
 		}
 	}
-	return balance < 0
+	return n
 }
 
 // undoneOutside returns the commands that may be off, of those that have no entry for the id.

@@ -53,6 +53,9 @@ func Migrate(ctx context.Context, db *atlas.DB) error {
 	return store.Apply(b)
 }
 
+// NoteFolder0 has b note that this folder's earlier imports were written as puts.
+func NoteFolder0(b *chunk.Batch) { b.Set(folder0Key, history.Marshal(true)) }
+
 // isHeld reports whether v has all the commits that the log may rest on. It doesn't say on which a row does.
 // The caller holds ledgerMu.
 func (l oldLog) isHeld(ctx context.Context, db *atlas.DB, v history.Version) (bool, error) {

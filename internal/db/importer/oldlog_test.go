@@ -274,6 +274,22 @@ func TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea(t *testing.T) {
 	})
 }
 
+// Earlier builds gave the revert of a rescued copy a writer without its member's mark.
+func TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger(t *testing.T) {
+	knownbug.Expect(t, `the atlas shows \[\]`, func(t *testing.T) {
+		h := newHarbour(t)
+		h.bring(h.a, plain, one(`"n":1`)...)
+		target := Must(Must(h.station.Get(ctx, h.station.Head(), "h")).Shares())[0].Origin
+		h.a.Online(func() {
+			Must(h.a.Write(ctx, atlas.Command{Parent: h.a.Head(), Writer: atlas.NewWriter,
+				Header: history.Header{Kind: history.Revert, Target: target},
+				Edits:  func(f func(record.Edit) error) error { return f(parsed(Remove("h"))) }}))
+		})
+		h.bring(h.a, plain, one(`"n":1`)...)
+		h.shows(one(`"n":1`))
+	})
+}
+
 func TestOldLogInPort(t *testing.T) {
 	first := map[string]string{"h1": `"n":1,"x":1`, "h2": `"n":1,"x":1`}
 	inPort(t, map[string]story{
@@ -346,6 +362,25 @@ func TestOldLogInPort(t *testing.T) {
 				h.Errorf("it reports %+v", w)
 			}
 			h.shows(rows(`"n":1`, `"n":5`, `"n":1`))
+		},
+		"edited_import_since_the_backup": func(h *harbour) {
+			c := h.unmarkedImport("h", `"n":1,"x":1`)
+			h.unmarkedImport("h", `"n":2,"x":1`, c.Dot.Writer)
+			h.upgrade(map[string][]byte{"h": oldEntry(held|apart, `"n":1,"x":1`, c)})
+			h.call(h.a)
+			h.correct(Patch("h", `"x":5`))
+			h.bring(h.a, plain, one(`"n":1,"x":1`)...)
+			h.shows(one(`"n":1,"x":1`), "h.x 5 1")
+		},
+		"imports_of_folder_0": func(h *harbour) {
+			const row = `"n":1,"x":1`
+			importertest.OldCommit(h, h.a.DB, atlas.NewWriter, parsed(Put("h1", row)), parsed(Put("h2", row)), parsed(Put("h3", row)))
+			var b chunk.Batch
+			importer.NoteFolder0(&b)
+			Check(h, h.a.Cfg.Store.Save(&b))
+			h.edit(Patch("h1", `"n":5`), Patch("h2", `"n":5`), Remove("h3"))
+			h.bring(h.a, plain, rows(row, `"n":2,"x":1`, row)...)
+			h.shows(rows(`"n":5,"x":1`, `"n":2,"x":1`), "h2.n 5 2")
 		},
 		"copy_that_was_corrected_since_the_backup": func(h *harbour) {
 			c1, c2 := h.unmarkedImport("h", `"n":1`), h.unmarkedImport("h#2", `"n":1`)

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
@@ -50,20 +52,63 @@ func (r *row) noteOldFinds(state record.State, shares []record.Share, shown uint
 // isOwnOldImport reports whether a source is known to be that of an import which this member made with an older build.
 // Folders of version 0 kept no log, and a log may have been dropped, so only the commit's edits tell.
 func (rs *records) isOwnOldImport(ctx context.Context, s record.Source) bool {
-	if ctx = rs.within(ctx); s.Stamp != 0 || s.Origin.Writer != s.Dot.Writer || !rs.authors.IsOwn(ctx, s.Dot) {
-		return false
-	}
-	return askOnce(&rs.imports, s.Dot, func() (imports bool) {
-		_, info, err := rs.db.RunOf(ctx, s.Dot)
-		if err != nil || !info.IsOld() {
-			return false
-		}
-		_, err = rs.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
-			imports = imports || d.Seq == s.Dot.Seq && e.Op == record.Import
+	return rs.mayBeOwnOld(ctx, s) && askOnce(&rs.imports, s.Dot, func() (imports bool) {
+		rs.eachOldEdit(ctx, s.Dot, func(e record.Edit) { imports = imports || e.Op == record.Import })
+		return imports
+	})
+}
+
+// A putRow has the hashes of a put's id and fields.
+type putRow struct{ id, digest uint64 }
+
+// isOwnOldPut reports whether a source is known to be that of this member's old put of the very row.
+func (rs *records) isOwnOldPut(ctx context.Context, s record.Source, r *row) bool {
+	return rs.mayBeOwnOld(ctx, s) && askOnce(&rs.oldPuts, s.Dot, func() map[putRow]bool {
+		puts := map[putRow]bool{}
+		rs.eachOldEdit(ctx, s.Dot, func(e record.Edit) { puts[putRow{xxh3.Hash(e.ID), xxh3.Hash(e.Fields)}] = e.Op == record.Put })
+		return puts
+	})[putRow{xxh3.Hash(r.id()), r.print.digest()}]
+}
+
+func (rs *records) mayBeOwnOld(ctx context.Context, s record.Source) bool {
+	return s.Stamp == 0 && s.Origin.Writer == s.Dot.Writer && rs.authors.IsOwn(rs.within(ctx), s.Dot)
+}
+
+// eachOldEdit passes f the edits of a commit, if that is old and in reach.
+func (rs *records) eachOldEdit(ctx context.Context, commit record.Dot, f func(record.Edit)) {
+	ctx = rs.within(ctx)
+	if _, info, err := rs.db.RunOf(ctx, commit); err == nil && info.IsOld() {
+		_, _ = rs.db.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+			if d.Seq == commit.Seq {
+				f(e)
+			}
 			return nil
 		})
-		return imports && err == nil
-	})
+	}
+}
+
+// noteUnloggedImports finds what an edited record tells of this member's old imports that no log has. Folder version 0
+// wrote its imports as puts. One that was made after a backup of version 1 to 3 leaves the last row in doubt.
+func (rs *records) noteUnloggedImports(ctx context.Context, r *row, shares []record.Share) {
+	h := &r.past
+	if !h.exists && rs.fromFolder0 && !r.live { // a pending delete is read without what lies under it
+		settled, _ := rs.db.Get(rs.within(ctx), history.Version{Bases: rs.head.Bases}, string(r.id()))
+		under, _ := settled.Shares()
+		shares = append(under, shares...)
+	}
+	for _, s := range shares {
+		switch {
+		case !h.exists && rs.fromFolder0 && rs.isOwnOldPut(ctx, s.Source, r):
+			h.digest = r.print.digest()
+		case h.mayBeBehind && h.old.precedes(s.Dot) && rs.isOwnOldImport(ctx, s.Source):
+			h.adopt(s.Dot.Writer, 0)
+		}
+	}
+}
+
+// precedes reports whether an import that a record has is another than the last that the entry knows to have written it.
+func (e oldEntry) precedes(d record.Dot) bool {
+	return e.writer != record.Writer{} && (d.Writer != e.writer || e.lastSeq > 0 && d.Seq > e.lastSeq)
 }
 
 // adopt counts such an import, which is all that its record has, as the old log would have.

@@ -36,21 +36,24 @@ type found struct {
 
 // records reads the head's records for one import, as far as they are in reach. It is safe for concurrent use.
 type records struct {
-	db       *atlas.DB
-	head     history.Version
-	inHead   *history.Past
-	input    *inputFields
-	snapshot func() (*atlas.Snapshot, error)
-	opened   *atlas.Snapshot
-	blind    atomic.Bool // peers have been waited for in vain
-	authors  *atlas.Authors
-	credit   credit.Credit // of the import
-	credits  sync.Map      // dot → func() bool, which says whether its commit has that
-	imports  sync.Map      // dot → func() bool, which says whether its commit is an old import
+	db          *atlas.DB
+	head        history.Version
+	inHead      *history.Past
+	input       *inputFields
+	snapshot    func() (*atlas.Snapshot, error)
+	opened      *atlas.Snapshot
+	blind       atomic.Bool // peers have been waited for in vain
+	authors     *atlas.Authors
+	credit      credit.Credit // of the import
+	credits     sync.Map      // dot → func() bool, which says whether its commit has that
+	oldPuts     sync.Map      // dot → func() map[putRow]bool
+	fromFolder0 bool
+	imports     sync.Map // dot → func() bool, which says whether its commit is an old import
 }
 
 func openRecords(ctx context.Context, db *atlas.DB, head history.Version, message string) *records {
 	rs := &records{db: db, head: head, inHead: history.NewPast(atlas.Offline(ctx), db.Reader(), head), authors: atlas.NewAuthors(db)}
+	_, rs.fromFolder0, _ = db.Store().Meta(folder0Key)
 	rs.credit, _ = credit.Parse(message)
 	rs.snapshot = sync.OnceValues(func() (_ *atlas.Snapshot, err error) {
 		rs.opened, err = db.Snapshot(ctx, head, atlas.SnapshotOptions{Conflicts: true})
@@ -195,6 +198,8 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 	mayLack := !r.surplus && (len(r.past.writers) == 0 || r.past.mayBeBehind) // another row is no copy
 	if mayLack && len(shares) == 1 && r.live && rs.isOwnOldImport(ctx, shares[0].Source) {
 		r.past.adopt(shares[0].Dot.Writer, shown)
+	} else if mayLack {
+		rs.noteUnloggedImports(ctx, r, shares)
 	}
 	if r.past.restsOnOld {
 		r.noteOldFinds(state, shares, shown)
@@ -252,12 +257,12 @@ func (rs *records) lacksCredit(ctx context.Context, state record.State) bool {
 }
 
 // askOnce returns what ask says of a commit, and remembers that in answers.
-func askOnce(answers *sync.Map, d record.Dot, ask func() bool) bool {
+func askOnce[T any](answers *sync.Map, d record.Dot, ask func() T) T {
 	answer, ok := answers.Load(d)
 	if !ok {
 		answer, _ = answers.LoadOrStore(d, sync.OnceValue(ask))
 	}
-	return answer.(func() bool)()
+	return answer.(func() T)()
 }
 
 func (rs *records) mayHaveCredit(ctx context.Context, d record.Dot) bool {

@@ -37,6 +37,7 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 			return fmt.Errorf("%s is of a version that this build can't upgrade (%w): "+
 				"go on using the tidewater that wrote it; nothing was changed", dir, err)
 		}
+		importer.NoteFolder0(b)
 	}
 	if err = errors.Join(store.Apply(b), store.Sync()); err == nil {
 		err = self.MarkFolder(dir)
