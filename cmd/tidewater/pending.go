@@ -47,6 +47,9 @@ commits that were lost with it count as unsettled too. Their records have no doc
 				}
 				return db.PendingEdits(ctx, filter, w)
 			})
+			if err == nil && status.SetAside > 0 {
+				a.note("The file includes %s of members that are shut out. Read those before you commit it.", count(status.SetAside, "commit"))
+			}
 			if err == nil && status.BaseLost {
 				a.note("To make these edits in a new folder, run there, without --root: tidewater commit FILE")
 			} else if err == nil && status.Pending > 0 {

@@ -38,7 +38,8 @@ can't be fetched, sync says so and still exits 0.
 With --no-wait, sync exits 0 as soon as the commits are safe ashore, where they
 settle without this peer. The head stays pending until the next sync. With
 filters too, it first fetches their data as it is at that head. With no commits
-to hand over, it syncs as usual. It is refused with a boat as --peer.
+to hand over, or some that the station leaves aboard, it syncs as usual. It is
+refused with a boat as --peer.
 
 With no link, --to-file saves the pending and carried commits, signed as they are,
 and --from-file takes them in on another boat or a station, as a swap does. They

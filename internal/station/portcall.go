@@ -287,8 +287,8 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
 	}
-	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
-	taken, listed := v.Stranded == nil && len(v.Refused) == 0 && !v.Undecided, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
+	// The boat takes "handed over" to be said of all that it has brought, and may sail on hearing it.
+	taken, listed := v.Stranded == nil && len(v.Refused)+len(v.Deferred) == 0, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
 	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true, Head: c.laterHead}); err != nil {
 		return result, err
 	}

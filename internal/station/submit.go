@@ -250,7 +250,7 @@ func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []
 	for _, part := range append(ready, waiting...) {
 		runs = append(runs, part.Info)
 	}
-	return history.Instalments(runs, bytes)[0], err
+	return history.WholeInstalments(runs, bytes)[0], err
 }
 
 // newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.

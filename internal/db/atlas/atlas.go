@@ -6,7 +6,8 @@
 // Writing never touches a tree. Reading lays the pending edits over the base.
 //
 // Where to look:
-//   - The head: atlas.go, join.go (adding commits to it), keep.go (moving its base), carry.go (swaps at sea).
+//   - The head: atlas.go, join.go (adding commits to it), keep.go (moving its base), carry.go and unpack.go
+//     (swaps at sea), aside.go (revoked members' commits).
 //   - Commits: commit.go and fold.go for a user's lines, journal.go for small ones, and runs.go and commits.go to read.
 //   - Views and queries: view.go, overlay.go, lookup.go, query.go, diff.go.
 //   - Roots: names.go, tags.go, trust.go, collected.go.

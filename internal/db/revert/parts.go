@@ -43,6 +43,9 @@ func previousPart(ctx context.Context, db *atlas.DB, c atlas.Logged) (tip histor
 
 // precedes reports whether the commit at tip is an earlier part of c's command.
 func precedes(earlier history.Commit, tip history.Tip, c atlas.Logged) bool {
+	if tip.Writer == c.Dot.Writer && earlier.Before+1 == c.Before && earlier.After == c.After+1 {
+		return true // copies are counted anew, so their origins may have gaps
+	}
 	start := func(origin record.Dot, before uint32) record.Dot { origin.Seq -= uint64(before); return origin }
 	origin := earlier.Origin(record.Dot{Time: earlier.Time, Writer: tip.Writer, Seq: tip.Seq})
 	return earlier.Kind == c.Kind && earlier.Before < c.Before && start(origin, earlier.Before) == start(c.Origin(), c.Before)

@@ -39,9 +39,10 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		}
 	}
 	sum.Commits, sum.Edits, sum.parts = commits, edits, slices.Clip(parts)
-	rest, bases := history.PastFirst(append(pending, others...)), holdings.Head.Bases
+	instalments := history.WholeInstalments(history.PastFirst(append(pending, others...)), b.instalmentBytes())
+	rest, bases := slices.Concat(instalments...), holdings.Head.Bases
 	var held []history.Tip
-	for _, instalment := range history.Instalments(rest, b.instalmentBytes()) {
+	for _, instalment := range instalments {
 		rest = rest[len(instalment):]
 		c := b.newCall(bases, instalment, carried, nil)
 		// Refused commits are set aside only once the head moves.

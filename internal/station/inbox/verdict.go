@@ -34,8 +34,6 @@ type Verdict struct {
 	Deferred []record.Writer // whose carried runs build on something that isn't to be had, or may be no member's
 	// Stranded is set if some of the boat's own runs do. The call fails with it, once the others have settled.
 	Stranded error
-	// Undecided is set if carried runs were left out until more is known of an author.
-	Undecided bool
 }
 
 // Judge decides which runs are taken over. held is the roots that the call's result must hold.
@@ -140,7 +138,7 @@ func (u *Upload) refuse(ctx context.Context, head history.Root, isCarried map[ch
 		case !unknown[r.author] && awaited[w] <= needed[w]:
 			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: why})
 		case isCarried[r.info.Hash]:
-			v.Deferred, v.Undecided = append(v.Deferred, w), true
+			v.Deferred = append(v.Deferred, w)
 		case v.Stranded == nil:
 			v.Stranded = op.Unreachable("commit %d of writer %s stays aboard, with those that follow it, as %s", r.info.First, w, why)
 		}

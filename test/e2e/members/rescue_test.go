@@ -3,11 +3,14 @@ package members_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
 )
 
@@ -122,4 +125,23 @@ func TestPending_LeavesOutASettledCommitThatAFileBringsBack(t *testing.T) {
 	if got := list.String(); !errors.Is(err, ErrPartial) || strings.Contains(got, IDOf(1)) || !strings.Contains(got, IDOf(5)) {
 		t.Errorf("pending gives %v, and\n%s", err, got)
 	}
+}
+
+func TestRescue_OfPartsWithAGapIsUndoneWhole(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	wreck, station := f.Join("boat"), f.Stations[0]
+	for n := range 3 {
+		wreck.MustCommit(Put(n))
+	}
+	file := editsOf(wreck, Filter{Species: []string{"Species 0", "Species 2"}})
+	for _, before := range []uint32{0, 2} { // as the first and last part of a large command
+		header := history.Header{Kind: history.Edit, Before: before, After: 2 - before}
+		plain := regexp.MustCompile(`"header":".."`).FindString(file)
+		file = strings.Replace(file, plain, fmt.Sprintf(`"header":"%x"`, header.Append(nil)), 1)
+	}
+	root := station.MustCommit(file)
+	holds(station, 0, 2)
+	Must(station.Revert(Patient, RevertOptions{Root: root}))
+	holds(station)
 }
