@@ -42,7 +42,8 @@ export class Peer {
     $('#add').hidden = $('#import').hidden = $('#correct').hidden = $('#edit').disabled = status.role === 'reader';
     state($('#link'), ...describeLink(status));
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
-    state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried);
+    const aside = status.set_aside ? `, ${count(status.set_aside, 'commit')} of revoked members set aside` : '';
+    state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried + aside);
     $('#hand-over').hidden = !status.pending && !carried;
     this.#renderProgress(status.online ? status.syncing : undefined, status.online);
     this.#renderKept(status.kept);
