@@ -115,7 +115,10 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	}
 	p := RowPlan{Edit: write, Blind: write, OtherTable: otherTable && !o.Replace && !o.Corrects}
 	p.Unchanged = view.Shows(row) && !(o.Replace && len(view.Conflicts) > 0)
-	if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
+	agrees := slices.ContainsFunc(record, func(v cell) bool { return v.pinned || !slices.Contains(m.writers, v.origin.Dot.Writer) })
+	if p.Unchanged && agrees { // it leaves a trace, which outlasts a revert of what it agrees with
+		p.Edit = Edit{Op: Import, Row: row, listed: m.writers}
+	} else if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
 		p.Edit = seen
 	}
 	for _, v := range record {
@@ -125,6 +128,26 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 		}
 	}
 	return p
+}
+
+// Overwrites counts the fields in which some rows may replace or remove a value that their member has imported.
+func (f Folder) Overwrites(rows map[string]Row) int {
+	fields := map[[2]string]bool{}
+	for _, c := range f.Commits(f.Head) {
+		for id, row := range rows {
+			for field, value := range c.Edits[id].Row {
+				if c.Kind == ByImport && c.isOwnOf(f.Member) && row[field] != value {
+					fields[[2]string{id, field}] = true
+				}
+			}
+		}
+	}
+	return len(fields)
+}
+
+// LacksOwn reports whether another head has an import or a revert of this member's that this one lacks.
+func (f Folder) LacksOwn(other Set) bool {
+	return slices.ContainsFunc(f.Commits(other.Minus(f.Head)), func(c *Commit) bool { return c.Member == f.Member && c.Kind != ByEdit })
 }
 
 // PlanAdd returns the edits that may add one record by hand, and whether its id is free. A deleted record needs a put,
