@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/net/member"
 	"tidewater/internal/peer"
 	"tidewater/internal/store/chunk"
 )
@@ -85,6 +87,15 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 func Open(dir string, o Options) (*Peer, error) {
 	core, err := peer.Open(dir, o.forCore())
 	return opened(dir, core, err)
+}
+
+// ErrDamagedFolder matches the error of an Open that the loss of the folder's identity or roster has stopped.
+var ErrDamagedFolder = member.ErrDamaged
+
+// SalvageEdits is [FullDB.PendingEdits], without a filter, for a folder of which Open says ErrDamagedFolder.
+func SalvageEdits(ctx context.Context, dir string, o Options, w io.Writer) error {
+	_, err := opened(dir, nil, peer.SalvageEdits(op.Begin(ctx), dir, o.forCore(), w))
+	return err
 }
 
 // opened puts the outcome of opening dir in this package's terms.

@@ -45,11 +45,11 @@ func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record
 
 // pendingMatcher returns the test of a filter for pending records, which is nil if all pass.
 func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, record.State) bool, error) {
-	if err := p.core.AwaitHead(ctx); err != nil {
-		return nil, err
-	}
 	m, err := index.Compile(index.Filter(f))
 	if err != nil || reflect.ValueOf(f).IsZero() {
+		return nil, err
+	}
+	if err := p.core.AwaitHead(ctx); err != nil {
 		return nil, err
 	}
 	showPending := func(see func([]byte, record.State) bool) error {
@@ -69,6 +69,9 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return fmt.Errorf("%w; pending --edits needs no station", err)
+	}
 	match, err := p.pendingMatcher(ctx, f)
 	if err != nil {
 		return p.core.Explain(ctx, err)

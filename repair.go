@@ -30,6 +30,9 @@ func (p *Peer) RepairWith(ctx context.Context, o RepairOptions) (result RepairRe
 		err = p.core.WithStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
 	}
 	if err == nil {
+		err = p.core.RegainHead(ctx)
+	}
+	if err == nil {
 		err = p.core.RepairOwn(ctx)
 	}
 	result.Whole = err == nil

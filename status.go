@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/version"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
@@ -24,7 +25,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 // status is Status without any use of a boat's link.
 func (p *Peer) status(ctx context.Context) (Status, error) {
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
-	head, err := p.core.DB.Name(fetch.ForReading(ctx), holdings.Head)
+	root, damaged, err := p.nameForStatus(ctx, holdings)
 	if err != nil {
 		return Status{}, err
 	}
@@ -34,7 +35,7 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 	}
 	st := Status{
 		Peer: p.core.Self.ID().String(), Role: p.core.Self.Role().String(), Atlas: p.core.Self.Atlas().String(), Version: ThisVersion(),
-		Root: head.Hash.String(), Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
+		Root: root, Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
 		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried,
 		DiskBytes: p.core.Store.Stats().Bytes, Online: p.core.Online(), Syncing: p.core.Syncer.Progress.Load(),
 		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.core.LastSynced(), Stale: p.stale(""),
@@ -81,6 +82,9 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 		st.BaseLost = true
 		st.Waiting = append(st.Waiting, "this peer's root holds commits that no station has, so nothing that builds on it can settle; sync says what to do")
 	}
+	if damaged {
+		st.Waiting = append(st.Waiting, "this peer's root is damaged, so it can't be read out of reach of a station; run repair in port")
+	}
 	if stranded {
 		st.Waiting = append(st.Waiting, recovery.ErrStranded.Error())
 	}
@@ -96,6 +100,18 @@ func (p *Peer) status(ctx context.Context) (Status, error) {
 	st.CheckpointLag = shore.Lag.Round(time.Millisecond).Seconds()
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
+}
+
+// nameForStatus also reports whether the head's base is damaged. The name is then empty, unless it is a commit's.
+func (p *Peer) nameForStatus(ctx context.Context, h atlas.Holdings) (root string, damaged bool, err error) {
+	if damaged = p.core.DB.LacksBase(ctx, h); damaged {
+		ctx = atlas.Offline(ctx)
+	}
+	head, err := p.core.DB.Name(fetch.ForReading(ctx), h.Head)
+	if damaged && atlas.NotAboard(ctx, err) {
+		return "", true, nil
+	}
+	return head.Hash.String(), damaged, err
 }
 
 func (p *Peer) stationStatus(e member.Entry, witness bool) StationStatus {

@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 
 	"tidewater/internal/base/op"
@@ -46,7 +47,11 @@ func (p *Peer) SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, err
 	if err != nil {
 		return FileSyncResult{}, err
 	}
-	return p.fileSyncResult(ctx, given)
+	result, err := p.fileSyncResult(ctx, given)
+	if errors.Is(err, op.ErrUnreachable) { // the file is whole, and only a damaged head has no name
+		return FileSyncResult{Commits: given.Commits, Edits: given.Edits}, nil
+	}
+	return result, err
 }
 
 // SyncFromFile implements FullDB.

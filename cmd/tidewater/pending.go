@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
+	"reflect"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +28,8 @@ With --edits it prints the unsettled commits, each as a header line and then its
 That rescues the work of a revoked boat: another member gives the file to commit, which
 makes a copy of each commit in that member's own name. Conflicts stay conflicts, and
 commits that the atlas has already are skipped. You may change or take out edits first.
-With filters, the commits have only the edits of the records that match.
+With filters, the commits have only the edits of the records that match. Without, it
+needs no station, and works in a folder that has lost its root, roster or identity.
 
 Once sync has found that the stations have lost part of this peer's root, this member's
 commits that were lost with it count as unsettled too. Their records have no doc.`,
@@ -34,22 +37,10 @@ commits that were lost with it count as unsettled too. Their records have no doc
   tidewater pending --edits --dir ./old-laptop > edits.ndjson`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			var status tidewater.Status
-			err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) (err error) {
-				if !edits {
-					return db.Pending(ctx, filter, w)
-				}
-				if status, err = db.Status(ctx); err != nil {
-					return err
-				}
-				return db.PendingEdits(ctx, filter, w)
-			})
-			if err == nil && status.BaseLost {
-				a.note("To make these edits in a new folder, run there, without --root: tidewater commit FILE")
-			} else if err == nil && status.Pending > 0 {
-				a.note("To make these edits as another member, sync there, and run: tidewater commit FILE --root %s", status.Base)
+			if edits {
+				return a.pendingEdits(filter)
 			}
-			return err
+			return a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error { return db.Pending(ctx, filter, w) })
 		},
 	}
 	addFilterFlags(cmd, &filter)
@@ -57,4 +48,40 @@ commits that were lost with it count as unsettled too. Their records have no doc
 	// journal/replay.md.
 	cmd.Flags().BoolVar(&edits, "edits", false, "print the commits and their edits, for commit")
 	return cmd
+}
+
+func (a *app) pendingEdits(filter tidewater.Filter) error {
+	var status tidewater.Status
+	err := a.download(false, func(ctx context.Context, db tidewater.FullDB, w io.Writer) error {
+		err := db.PendingEdits(ctx, filter, w)
+		if err == nil {
+			status, _ = db.Status(ctx) // it is only for the note, and needs the head
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, tidewater.ErrDamagedFolder) && reflect.ValueOf(filter).IsZero():
+		return a.salvageEdits()
+	case err == nil && status.BaseLost:
+		a.note("To make these edits in a new folder, run there, without --root: tidewater commit FILE")
+	case err == nil && status.Pending > 0:
+		a.note("To make these edits as another member, sync there, and run: tidewater commit FILE --root %s", status.Base)
+	}
+	return err
+}
+
+func (a *app) salvageEdits() error {
+	held := &spool{dir: a.dir, memory: spoolMemory}
+	defer held.Close()
+	ctx, done := a.operation()
+	err := tidewater.SalvageEdits(ctx, a.dir, a.options(), held)
+	if done(); err != nil {
+		return err
+	}
+	r, err := held.Reader()
+	if err == nil {
+		_, err = io.Copy(a.stdout, r)
+		a.note("This folder is damaged. To make these edits as another member, sync there, and run: tidewater commit FILE")
+	}
+	return err
 }

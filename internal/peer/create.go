@@ -25,7 +25,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := open(dir, self, o)
+	p, err := open(dir, self, o, true)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 
 // createAlone saves a new atlas's key and first identity in an unused folder. Its lock keeps two commands from replacing each other's.
 func createAlone(dir string, segmentBits int) (*member.Identity, error) {
-	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "store", "scratch") }
+	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "roster.copy", "store", "scratch") }
 	if err := unused(); err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	}
 	self, resumed := self.Resume(dir)
 	undo := Undoer(dir)
-	p, err := open(dir, self, o)
+	p, err := open(dir, self, o, true)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func checkUnused(dir string, names ...string) error {
 func Undoer(dir string) func() error {
 	absent := func(path string) bool { _, err := os.Lstat(path); return errors.Is(err, fs.ErrNotExist) }
 	isNew := absent(dir)
-	made := slices.DeleteFunc([]string{"identity", "roster", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
+	made := slices.DeleteFunc([]string{"identity", "roster", "roster.copy", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
 	return func() (err error) {
 		for _, name := range made {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -30,14 +31,14 @@ const sortBytes = 160 << 20
 
 // Open opens a folder that Init or Join set up. If another process has it open, the error matches chunk.ErrLocked.
 func Open(dir string, o Options) (*Peer, error) {
-	self, err := member.Load(dir)
+	self, err := loadIdentity(dir)
 	if err != nil {
 		return nil, err
 	}
-	return open(dir, self, o)
+	return open(dir, self, o, false)
 }
 
-func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
+func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	self = self.In(dir)
 	p := &Peer{options: o, Log: o.Log, Self: self, wrote: make(chan struct{}, 1)}
@@ -73,6 +74,9 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			return nil, err
 		}
 	}
+	if err := p.Rosters.Damage(); err != nil && p.IsStation() && !p.Rosters.Lacks(p.Rosters.Roster()) { // no other would bring it back
+		return nil, fmt.Errorf("%w; replace that file alone with the roster of the member that synced last, or of a backup", err)
+	}
 	if roster := p.Rosters.Roster(); self.HoldsAtlasKey() && p.IsStation() && len(roster.Stations())+len(roster.Former()) == 0 {
 		if err := p.Enlist("", ""); err != nil {
 			return nil, err
@@ -89,6 +93,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	cfg := atlas.Config{
 		Store: p.Store, Space: space, Bits: self.SegmentBits(), Now: o.Now,
 		Network: p.Exchange, Shared: p.Directory, Ashore: p.IsStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.AwaitHead,
+		HadHead:        !isNew,
 		AbsentFrom:     blame.AbsentFrom,
 		ReplayJournal:  recovery.ReplayJournal,
 		HasAttestation: func(h chunk.Hash) bool { return boat.HasAttestation(p.Exchange, h) },
@@ -114,13 +119,13 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		return nil, err
 	}
 	p.Importer = importer.New(p.DB)
-	if err := migrate.Run(p.Ctx, p.DB); err != nil {
-		return nil, err
-	}
 	if len(p.Store.Lost()) > 0 { // the head may have gone back to before some commits
 		if err := p.DB.UseSpares(p.Ctx, false); err != nil {
 			p.Log.Warn("the spares of pending commits could not be used; run repair", "error", err)
 		}
+	}
+	if err := migrate.Run(p.Ctx, p.DB); err != nil {
+		return nil, err
 	}
 	p.Boat = boat.Boat{DB: p.DB, X: p.Exchange, Names: p.Directory}
 	if !p.IsStation() {

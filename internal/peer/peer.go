@@ -107,11 +107,11 @@ func (p *Peer) startStation() (err error) {
 }
 
 // AwaitHead holds up whatever uses the head of a station that may have an old or empty disk, until it has caught up.
-// A boat that has been idle gets a moment to sync.
+// So it does on a boat that has lost its head. One that has been idle gets a moment to sync.
 func (p *Peer) AwaitHead(ctx context.Context) error {
 	if !p.IsStation() {
 		p.EndIdling(ctx)
-		return nil
+		return p.RegainHead(ctx)
 	}
 	if s := p.WorkingStation(); s != nil {
 		return s.AwaitHead(ctx)

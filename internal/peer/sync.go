@@ -306,6 +306,9 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
+	if err := p.DB.NoteCaughtUp(); err != nil {
+		return SyncResult{}, err
+	}
 	p.noteSynced(began)
 	p.Syncer.lastCall.Store(int64(time.Since(began)))
 	return SyncResult{

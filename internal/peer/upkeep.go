@@ -74,6 +74,9 @@ func (p *Peer) Troubles() []string {
 	for _, name := range p.lateTags() {
 		lines = append(lines, lateTagError(name).Error())
 	}
+	if lost, _ := p.DB.IsHeadLost(); lost {
+		lines = append(lines, headLost)
+	}
 	return append(lines, p.Lost()...)
 }
 

@@ -62,6 +62,10 @@ type Config struct {
 	// NoteDir is a folder that does not survive a reboot and is not part of any
 	// backup; see continuity. If it is empty, each process starts a new writer.
 	NoteDir string
+	// HadHead says that the folder is not new, so that a store without a head has lost it.
+	HadHead bool
+	// Salvage opens a store only to get its commits out, with neither Bits nor a Signer. It must have a head.
+	Salvage bool
 	// Place differs between a folder and a copy of it, as far as that can be told.
 	Place string
 	// HasAttestation, unless it is nil, reports whether this peer holds a station's signed word on a settled root.
@@ -150,6 +154,7 @@ type state struct {
 	Own     own
 	Imports own          `cbor:",omitzero"` // the same for imports, which have a writer to themselves
 	Earlier []chunk.Hash // top trees of the last few bases, whose leaves the cache may hold
+	Saves   uint64       `cbor:",omitempty"` // tells the later of the note and its copy
 }
 
 // own is the last commit that this folder wrote.
@@ -185,14 +190,7 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	db.runIndex, db.names = history.RunIndex{Store: cfg.Store}, history.Names{Store: cfg.Store}
 	db.ancestry = history.NewAncestry(db.reader, cfg.Store, library{db})
 
-	var found bool
-	var err error
-	if db.state, found, err = history.ReadMeta[state](db.store, stateKey); errors.Is(err, history.ErrUnreadableMeta) {
-		err = db.rebuildHead(ctx)
-	} else if err == nil && !found {
-		err = db.start()
-	}
-	if err != nil {
+	if err := db.loadState(ctx); err != nil {
 		return nil, err
 	}
 	if err := db.replayJournal(ctx); err != nil {
@@ -206,17 +204,6 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 func CheckNotes(store *chunk.Store) error {
 	_, _, err := history.ReadMeta[state](store, stateKey)
 	return errors.Join(err, history.RunIndex{Store: store}.Each(func(history.Info) error { return nil }))
-}
-
-// start gives a new store the root of no commits as its head.
-func (db *DB) start() error {
-	empty := db.Empty()
-	if err := db.store.Put(empty.Chunk(), chunk.Chunk{}); err != nil {
-		return err
-	}
-	var b chunk.Batch
-	db.names.AddRoot(&b, empty.Hash)
-	return db.save(&b, state{Head: history.Settled(empty.Hash)})
 }
 
 // Empty returns the root of no commits.
@@ -265,6 +252,7 @@ func (db *DB) save(b *chunk.Batch, s state) error {
 			return err
 		}
 	}
+	s.Saves = db.state.Saves + 1
 	b.Set(stateKey, history.Marshal(s))
 	err := db.persist(b)
 	db.mu.Lock()
@@ -273,6 +261,7 @@ func (db *DB) save(b *chunk.Batch, s state) error {
 	}
 	if db.mu.Unlock(); err == nil {
 		db.keepSpares()
+		db.copyState()
 	}
 	return err
 }

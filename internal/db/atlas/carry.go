@@ -90,8 +90,8 @@ func (db *DB) CarriedRuns(ctx context.Context, h Holdings) (runs []chunk.Hash, e
 	return runs, err
 }
 
-// aboard returns the pending commits of h, and all its commits, with each run once.
-func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
+// aboardOverBase is aboard, by the base's log.
+func (db *DB) aboardOverBase(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
 	base, err := history.LoadRoot(ctx, db.reader, h.Head.Bases[0])
 	if err != nil {
 		return nil, nil, err
@@ -107,10 +107,15 @@ func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, a
 		}
 		all = append(all, parts...)
 	}
+	return pending, distinctParts(all), nil
+}
+
+// distinctParts keeps the longest part of each run.
+func distinctParts(all []history.Part) []history.Part {
 	slices.SortFunc(all, func(a, b history.Part) int {
 		return cmp.Or(bytes.Compare(a.Writer[:], b.Writer[:]), cmp.Compare(a.First, b.First), a.Hash.Compare(b.Hash), cmp.Compare(b.To, a.To))
 	})
-	return pending, slices.CompactFunc(all, func(a, b history.Part) bool { return a.Hash == b.Hash }), nil
+	return slices.CompactFunc(all, func(a, b history.Part) bool { return a.Hash == b.Hash })
 }
 
 // carriedParts returns the commits aboard that lead to tip. Unless they follow on
@@ -119,14 +124,7 @@ func (db *DB) carriedParts(ctx context.Context, base *history.Ledger, tip histor
 	if parts, ok, err := db.line(ctx, base, tip, open); ok || err != nil {
 		return parts, err
 	}
-	runs, err := db.runsWith(tip.Writer, 1, open)
-	parts := history.Tail(runs, 0, tip)
-	for i, p := range slices.Backward(parts) {
-		if p.Parent.Seq(p.Writer) == 0 {
-			return parts[i:], err
-		}
-	}
-	return parts, err
+	return db.partsSinceSettled(tip, open)
 }
 
 // Without returns h as if it had nothing of some writers.
@@ -199,7 +197,7 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 	}
 	node := func(_ prolly.Subtree, n *prolly.Node) error { return once(n.Chunk()) }
 	lacked := func(s prolly.Subtree) bool { _, held := slices.BinarySearch(theirs.Log, logPart(s)); return !held }
-	parcel := Parcel{Tips: ours.Tips()}
+	parcel, damaged := Parcel{Tips: ours.Tips()}, db.LacksBase(ctx, ours) // a station has the logs anyway
 	held := db.alongOurs(theirs.Tips(), parcel.Tips)
 	for _, p := range parts {
 		if slices.ContainsFunc(held[p.Writer], func(t history.Tip) bool { return t.Seq >= p.To && !db.partWays(t, p.EndTip(), nil) }) {
@@ -210,7 +208,7 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 			return parcel, err
 		}
 		for _, h := range p.Parent.Bases {
-			if sent[h] || slices.Contains(theirs.Head.Bases, h) {
+			if sent[h] || damaged || slices.Contains(theirs.Head.Bases, h) {
 				continue
 			}
 			base, err := history.LoadRoot(ctx, db.reader, h)
@@ -222,7 +220,7 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 			}
 		}
 	}
-	if len(parcel.Runs) == 0 || !slices.Equal(ours.Head.Bases, theirs.Head.Bases) {
+	if len(parcel.Runs) == 0 || damaged || !slices.Equal(ours.Head.Bases, theirs.Head.Bases) {
 		return parcel, nil
 	}
 	v, err := db.view(ctx, ours.Head)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
@@ -194,11 +195,14 @@ func (db *DB) startRunAfter(ctx context.Context, parent history.Version, last ow
 	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
 	// The note is claimed even for a writer that ends here, so that notes don't pile up.
 	continues := last.Tip.Seq > 0 && db.continuity.claim(last.Tip)
+	if !db.cfg.Ashore {
+		ctx = Briefly(ctx)
+	}
 	for _, v := range []history.Version{parent, db.state.Head} {
 		if continues {
 			var err error
-			if continues, err = db.endsIn(ctx, v, last.Tip); err != nil {
-				return run, err
+			if continues, err = db.endsIn(ctx, v, last.Tip); err != nil && !errors.Is(err, op.ErrUnreachable) {
+				return run, err // a log that is out of reach only ends the writer
 			}
 		}
 	}
@@ -343,6 +347,9 @@ func (db *DB) seal() error {
 
 // putOpen stores a journal's commits as a run, and shelves it as part of b.
 func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
+	if db.cfg.Salvage {
+		return errors.New("commits can't be signed without the folder's identity")
+	}
 	run := open.run
 	if len(open.edits) > 0 {
 		block := chunk.New(editblock.Encode(open.edits))

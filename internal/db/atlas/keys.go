@@ -4,6 +4,8 @@ package atlas
 const (
 	// stateKey holds the state: the head, and what goes with it.
 	stateKey = "head"
+	// headLostKey is set from the loss of a boat's head until a station has given it a root.
+	headLostKey = "head-lost"
 	// unreadablePrefix and a key hold a value that could not be decoded and was replaced, for a build that can.
 	unreadablePrefix = "unreadable/"
 	// lostBaseKey says that the shore has lost part of the head's base.

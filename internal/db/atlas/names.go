@@ -84,12 +84,8 @@ func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error)
 	if v.IsSettled() {
 		return v.Bases[0], nil
 	}
-	base, err := history.LoadRoot(ctx, db.reader, v.Bases[0])
-	if err != nil {
-		return chunk.Hash{}, err
-	}
 	_, open := db.snapshot()
-	parts, err := db.cover(ctx, base, v.Tips, open)
+	parts, _, err := db.aboard(ctx, Holdings{Head: v}, open)
 	if err != nil {
 		return chunk.Hash{}, err
 	}

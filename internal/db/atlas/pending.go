@@ -110,6 +110,11 @@ type Unsettled struct {
 func (db *DB) Unsettled(ctx context.Context) (u Unsettled, err error) {
 	s, open := db.snapshot()
 	u = Unsettled{Holdings: Holdings{Head: s.Head, Carried: s.Carried}, db: db, open: open}
+	if lost, _ := db.IsHeadLost(); lost { // the spares have brought its pending commits back as carried
+		_, u.Pending, err = db.aboard(ctx, u.Holdings, open)
+		u.Carried = nil
+		return u, err
+	}
 	u.Pending, _, err = db.aboard(ctx, Holdings{Head: s.Head}, open)
 	return u, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
@@ -133,7 +134,10 @@ func (x *Exchange) CheckHolder(m member.Member) (err error) {
 	if m.Role == member.Station || m.ID == x.Self.ID() {
 		return nil
 	}
-	list, _, _ := x.Store.Meta(holdersKey)
+	if !x.isStation() && x.Rosters.Roster().Listed() == 0 {
+		return op.Unreachable("member %s has lost its roster, and can't tell who is revoked until it has synced with a station", x.Self.ID())
+	}
+	list, _, err := x.Store.Meta(holdersKey)
 	own := holderRow(m)
 	for row := range slices.Chunk(list, len(own)) {
 		if bytes.Equal(row, own) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,15 +49,20 @@ func overwriteFile(path string, data []byte) bool {
 	return errors.Join(err, f.Sync(), f.Close()) == nil
 }
 
+// ErrDamaged matches the error of a file that has more than one flipped bit.
+var ErrDamaged = errors.New("is damaged")
+
 // readFile returns the data that writeFile was given.
 func readFile(path string) ([]byte, error) {
 	b, err := os.ReadFile(path)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%s %w: %w", path, ErrDamaged, err)
+	} else if err != nil {
 		return nil, err
 	}
 	n := len(b) - len(chunk.Hash{})
 	if n < 0 || !checkOrRepair(b[:n], b[n:]) {
-		return nil, fmt.Errorf("%s is damaged: restore it from a backup, or join again in a new folder", path)
+		return nil, fmt.Errorf("%s %w", path, ErrDamaged)
 	}
 	return b[:n:n], nil
 }

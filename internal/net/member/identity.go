@@ -178,6 +178,9 @@ func (i *Identity) BeginJoining(dir string) error {
 // EndJoining removes what BeginJoining saved. If that fails, it only leaves a spare copy of a key.
 func EndJoining(dir string) { _ = os.Remove(filepath.Join(dir, joiningFile)) }
 
+// IsJoining reports whether a join in dir has yet to end.
+func IsJoining(dir string) bool { return exists(filepath.Join(dir, joiningFile)) }
+
 // Resume returns the member that an unfinished join in dir made of the same token, or else i.
 func (i *Identity) Resume(dir string) (_ *Identity, resumed bool) {
 	b, _ := readFile(filepath.Join(dir, joiningFile))
@@ -240,6 +243,8 @@ func readAtlasKey(dir string, atlas ID) (ed25519.PrivateKey, error) {
 	seed, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if errors.Is(err, ErrDamaged) {
+		return nil, fmt.Errorf("%v: restore that file from a backup, and until then move it away, as few commands need it", err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ const rosterFile = "roster"
 // for concurrent use, and reading never waits for the disk.
 type RosterStore struct {
 	path    string
+	damage  error // of the file and its copy, as the folder opened
 	writing sync.Mutex
 	saved   func(*Roster) // guarded by writing
 	spare   *spare        // likewise, but for what it awaits
@@ -30,13 +31,13 @@ type page struct {
 	turned chan struct{}
 }
 
-// OpenRosterStore reads the roster in dir; it is empty if there is none yet. Its
+// OpenRosterStore reads the roster in dir; it is empty if there is none, or none intact. Its
 // signatures were checked when it was saved, so only its checksum is now.
 func OpenRosterStore(dir string, atlas ID) (*RosterStore, error) {
 	b := &RosterStore{path: filepath.Join(dir, rosterFile)}
 	roster := NewRoster(atlas)
 	roster.homes = newHomes()
-	data, err := readFile(b.path)
+	data, err := b.read()
 	if err == nil {
 		encoded, ours := bytes.CutPrefix(data, atlas[:])
 		statements, err := parseStatements(encoded)
@@ -44,6 +45,8 @@ func OpenRosterStore(dir string, atlas ID) (*RosterStore, error) {
 			return nil, fmt.Errorf("%s is not a roster of atlas %s: move it away", b.path, atlas)
 		}
 		roster = roster.with(statements)
+	} else if errors.Is(err, ErrDamaged) {
+		b.damage = err
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -101,7 +104,7 @@ func (b *RosterStore) change(amend func(*Roster) *Roster) (changed bool, err err
 	if next == old.roster {
 		return false, nil
 	}
-	if err := writeFile(b.path, slices.Concat(next.atlas[:], next.Encode())); err != nil {
+	if err := b.write(slices.Concat(next.atlas[:], next.Encode())); err != nil {
 		return false, err
 	}
 	if b.spare != nil {

@@ -61,7 +61,7 @@ var steps = []step{
 	{"log of imports", importer.Migrate},
 }
 
-// Run rewrites what earlier builds stored, unless that has been done. It comes before any other use of db.
+// Run rewrites what earlier builds stored, unless that has been done. Only the use of spares comes before it.
 //
 // A full disk must open, to be read and to hand its commits over. The store keeps changes in order, so one that can't be
 // made durable yet is saved before any later one.
@@ -69,6 +69,9 @@ func Run(ctx context.Context, db *atlas.DB) error {
 	store := db.Store()
 	if done, _, _ := history.ReadMeta[int](store, doneKey); done == version.Folder {
 		return nil
+	}
+	if !db.Config().Ashore {
+		ctx = atlas.Briefly(ctx) // a boat must open at sea, however damaged
 	}
 	for _, s := range steps {
 		if err := s.run(ctx, db); err != nil {

@@ -1,0 +1,85 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// A boat that loses a pack may lose the last note of its head with it, and must not take what is left for the atlas.
+// So that note has a copy in a file of its own. With it the boat has the head that it had, and a read finds out what is
+// missing under it. Without either the head is lost, and only a station can give the boat another.
+
+// loadState reads the head, from its note or else from the copy.
+func (db *DB) loadState(ctx context.Context) (err error) {
+	var found bool
+	if db.state, found, err = history.ReadMeta[state](db.store, stateKey); errors.Is(err, history.ErrUnreadableMeta) && !db.cfg.Salvage {
+		return db.rebuildHead(ctx)
+	} else if err != nil {
+		return err
+	}
+	var copied state
+	hasCopy := !db.cfg.Ashore && history.Unmarshal(db.store.Copy(stateKey), &copied) == nil
+	switch {
+	case hasCopy && (!found || copied.Saves > db.state.Saves):
+		return db.restoreState(copied)
+	case !found && db.cfg.Salvage:
+		return errors.New("the store has lost its head too, so only its identity can open it")
+	case !found:
+		return db.start()
+	case !hasCopy || copied.Saves < db.state.Saves:
+		db.copyState()
+	}
+	return nil
+}
+
+func (db *DB) copyState() {
+	if !db.cfg.Ashore && !db.cfg.Salvage {
+		db.store.KeepCopy(stateKey, history.Marshal(db.state))
+	}
+}
+
+// start gives a store without a head the root of no commits.
+func (db *DB) start() error {
+	empty := db.Empty()
+	if err := db.store.Put(empty.Chunk(), chunk.Chunk{}); err != nil {
+		return err
+	}
+	var b chunk.Batch
+	if db.names.AddRoot(&b, empty.Hash); db.cfg.HadHead && !db.cfg.Ashore {
+		b.Set(headLostKey, nil)
+	}
+	return db.save(&b, state{Head: history.Settled(empty.Hash)})
+}
+
+// restoreState takes the copy's state. That stays until the next is saved, so nothing need be durable yet.
+func (db *DB) restoreState(copied state) error {
+	var b chunk.Batch
+	for _, h := range copied.Head.Bases {
+		if _, listed, _ := db.names.Get(h); !listed {
+			db.names.AddRoot(&b, h)
+		}
+	}
+	db.state = copied
+	b.Set(stateKey, history.Marshal(copied))
+	return errors.Join(db.store.PutInReserve(db.Empty().Chunk()), db.store.Apply(&b))
+}
+
+// IsHeadLost reports whether this boat has lost its head, and has had no root from a station since.
+// Its head then only gathers new commits, and says nothing of the atlas.
+func (db *DB) IsHeadLost() (bool, error) {
+	_, lost, err := db.store.Meta(headLostKey)
+	return lost, err
+}
+
+// NoteCaughtUp follows a call that has brought the head a station's root.
+func (db *DB) NoteCaughtUp() error {
+	if lost, err := db.IsHeadLost(); !lost {
+		return err
+	}
+	var b chunk.Batch
+	b.Delete(headLostKey)
+	return db.persistFacts(&b)
+}

@@ -1,0 +1,60 @@
+package atlas
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/model/history"
+)
+
+// Which commits are unsettled is read from the base's log. A boat at sea can't fetch that again if it is damaged, and
+// must still get its commits off the failing disk. It then goes by what had settled when each was written. That may
+// take in some that have settled since, which does no harm where they arrive.
+
+// aboard returns the pending commits of h, and all its commits, with each run once.
+func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
+	if !db.LacksBase(ctx, h) {
+		return db.aboardOverBase(ctx, h, open)
+	}
+	for _, tip := range slices.Concat(h.Head.Tips, h.Carried) {
+		parts, err := db.partsSinceSettled(tip, open)
+		if err != nil {
+			return nil, nil, err
+		}
+		if slices.Contains(h.Head.Tips, tip) {
+			if len(parts) == 0 || parts[0].Parent.Seq(tip.Writer) > 0 { // only the base can tell whether some are lost
+				return db.aboardOverBase(ctx, h, open)
+			}
+			pending = append(pending, parts...)
+		}
+		all = append(all, parts...)
+	}
+	return pending, distinctParts(all), nil
+}
+
+// LacksBase reports whether a boat can neither read nor soon fetch what its own base says of the writers in h.
+func (db *DB) LacksBase(ctx context.Context, h Holdings) bool {
+	if db.cfg.Ashore || h.Head.Bases[0] != db.Head().Bases[0] {
+		return false
+	}
+	soon := Briefly(ctx)
+	base, err := history.LoadRoot(soon, db.reader, h.Head.Bases[0])
+	for _, tip := range h.Tips() {
+		if err == nil {
+			_, err = base.Tip(soon, db.reader, tip.Writer)
+		}
+	}
+	return err != nil && ctx.Err() == nil
+}
+
+// partsSinceSettled returns the commits aboard that lead to tip, after those that had settled when they were written.
+func (db *DB) partsSinceSettled(tip history.Tip, open *openRun) ([]history.Part, error) {
+	runs, err := db.runsWith(tip.Writer, 1, open)
+	parts := history.Tail(runs, 0, tip)
+	for i, p := range slices.Backward(parts) {
+		if p.Parent.Seq(p.Writer) == 0 {
+			return parts[i:], err
+		}
+	}
+	return parts, err
+}
