@@ -52,9 +52,10 @@ func (p *Peer) acceptLoss(ctx context.Context, o RepairOptions) (result RepairRe
 	return result, err
 }
 
-// GoBack makes the folder of a stopped station forget the roots that are later than ref, a settled root's hash or the start of one.
+// GoBack makes the folder of a stopped station forget the roots that are later than ref, a settled root's tag, its hash or the start of that.
 // It is for when all stations are restored from backups of different times, and must be done to each before any is started:
-// see docs/operations.md. It refuses to give up pending commits unless dropPending is set. The peer must then be closed.
+// see docs/operations.md. Unless dropPending is set it gives up no pending commit, and none that this station wrote.
+// The peer must then be closed.
 func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result GoBackResult, err error) {
 	if !p.core.IsStation() {
 		return result, op.BadInput("this peer is a %s, and only a station can go back", p.core.Self.Role())
@@ -65,9 +66,9 @@ func (p *Peer) GoBack(ctx context.Context, ref string, dropPending bool) (result
 	if err != nil {
 		return result, err
 	}
-	err = p.core.WithStation(func(s *station.Station) (err error) {
-		result.Root = root.Hash.String()
-		result.Forgotten, err = s.GoBack(ctx, root, dropPending)
+	err = p.core.WithStation(func(s *station.Station) error {
+		went, err := s.GoBack(ctx, root, dropPending)
+		result = GoBackResult{Root: root.Hash.String(), Forgotten: went.Forgotten, Kept: went.Kept}
 		return err
 	})
 	if p.core.Level.Store(nil); errors.Is(err, recovery.ErrPending) {

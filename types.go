@@ -493,4 +493,5 @@ type RepairResult struct {
 type GoBackResult struct {
 	Root      string `json:"root"`
 	Forgotten int64  `json:"forgotten"` // later roots
+	Kept      int64  `json:"kept"`      // this station's own commits, which are pending again
 }

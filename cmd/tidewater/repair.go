@@ -37,6 +37,8 @@ If all stations were restored from backups of different times, the newest root m
 need commits that none of them has. Stop them all, run repair --back-to on each,
 with the base that status shows in the oldest backup, and only then start them.
 That gives up what was settled after that root, but for what boats bring again.
+The station's own commits become pending again. If they can't, it refuses until
+you have saved them with pending --edits, and add --drop-pending.
 A station that is left out gives the later roots back to the others.
 
 No sync is fresh after most witnesses were restored, copied or emptied at once, or
@@ -84,7 +86,7 @@ up what only those had, but for what boats bring again.`,
 	cmd.Flags().StringVar(&backTo, "back-to", "", "make a stopped station forget the roots after this `root`, and do nothing else")
 	// Off, as it loses saved commits. Turn it on once pending --edits has saved them, if --back-to refuses for their sake. The gain was
 	// not measured. See journal/bugs/backups-taken-in-turn.md.
-	cmd.Flags().BoolVar(&dropPending, "drop-pending", false, "with --back-to, give up the station's pending commits too")
+	cmd.Flags().BoolVar(&dropPending, "drop-pending", false, "with --back-to, give up the station's own later commits too, pending or settled")
 	return cmd
 }
 
@@ -109,6 +111,9 @@ func (a *app) goBack(root string, dropPending bool) error {
 	}
 	if err := a.reportLine(r, "Forgot %s.", count(r.Forgotten, "later root")); err != nil {
 		return err
+	}
+	if r.Kept > 0 {
+		a.note("Kept %s that this station wrote since, to settle again at its next sync.", count(r.Kept, "commit"))
 	}
 	a.hint("Do the same on every other station before you start any.")
 	return nil

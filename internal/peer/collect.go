@@ -16,6 +16,9 @@ const (
 	limitsKey    = "upkeep/limits"
 	collectedKey = "upkeep/collected" // the store's size after the last collection, and its growth by custody since
 
+	// unknownRetention is longer than any root is old.
+	unknownRetention = 100 * 365 * 24 * time.Hour
+
 	// maxCollectInterval is how often a peer collects that is given nothing new.
 	maxCollectInterval = 6 * time.Hour
 	// collectRest is how many times as long as a collection took the next one waits, unless the store grows fast.
@@ -35,7 +38,11 @@ type Limits struct {
 func (p *Peer) Limits() Limits {
 	var last Limits
 	if !p.IsServing() {
-		last, _, _ = history.ReadMeta[Limits](p.Store, limitsKey)
+		var err error
+		if last, _, err = history.ReadMeta[Limits](p.Store, limitsKey); err != nil {
+			p.Log.Warn("the retention that this peer served with can't be read, so no root expires until it serves again", "error", err)
+			last = Limits{Retention: unknownRetention}
+		}
 	}
 	return Limits{
 		CacheBytes: cmp.Or(p.options.Limits.CacheBytes, last.CacheBytes, p.options.Defaults.CacheBytes),

@@ -173,6 +173,7 @@ func (p *Peer) Close() (err error) {
 		if p.DB != nil {
 			err = errors.Join(err, p.DB.Close())
 		}
+		p.marker.StampChanges(p.Store)
 		if p.WorkingStation() == nil && p.Store.Stats().MetaLost > 0 {
 			p.marker.Erase() // the next start may not find the loss again
 		}

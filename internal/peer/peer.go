@@ -101,6 +101,7 @@ func (p *Peer) startStation() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.Ctx.Err() == nil {
+		p.marker.Stamp(p.Store)
 		p.station, err = station.Start(p.Exchange, p.DB, p.Directory, &p.marker)
 	}
 	return cmp.Or(err, p.Ctx.Err())

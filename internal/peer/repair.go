@@ -10,7 +10,8 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// filesInterval is how often a serving peer looks whether its packs are still in the folder.
+// filesInterval is how often a serving peer looks whether its packs are still in the folder,
+// and a station renews its stamp.
 const filesInterval = 5 * time.Second
 
 // repairLoop watches for damage, which any read may find, and has it repaired.
@@ -22,6 +23,7 @@ func (p *Peer) repairLoop() {
 		if time.Since(looked) >= filesInterval {
 			looked = time.Now()
 			p.trouble("looking for the store's files", p.Store.CheckFiles())
+			p.marker.StampChanges(p.Store)
 		}
 		now, s := p.Store.Stats(), p.WorkingStation()
 		damaged := now.Damaged > seen.Damaged || now.MetaLost > seen.MetaLost

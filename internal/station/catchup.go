@@ -37,11 +37,15 @@ func (s *Station) isAlone() bool { return s.x.Rosters.IsOnly(s.self) }
 // ExpectOthers keeps a station that has lost its roster from taking one that lists only itself for the fleet. It goes by the store or, if that
 // says nothing, by whether the folder has the atlas key. It notes what it finds, as the roster won't be empty again.
 func ExpectOthers(store *chunk.Store, rosters *member.RosterStore, self *member.Identity) error {
-	_, others, _ := store.Meta(othersKey)
+	_, others, err := store.Meta(othersKey)
+	if err != nil {
+		return err
+	}
 	if !others && rosters.Roster().Listed() == 0 {
-		past, _, _ := history.ReadMeta[quorum.Past](store, pastKey)
+		past, _, err := history.ReadMeta[quorum.Past](store, pastKey)
 		witnesses := slices.Concat(past.InForce, slices.Concat(past.Since...))
-		others = slices.ContainsFunc(witnesses, func(id member.ID) bool { return id != self.ID() }) || len(witnesses) == 0 && !self.HoldsAtlasKey()
+		others = err != nil || slices.ContainsFunc(witnesses, func(id member.ID) bool { return id != self.ID() }) ||
+			len(witnesses) == 0 && !self.HoldsAtlasKey()
 		var b chunk.Batch
 		if b.Set(othersKey, nil); others {
 			if err := cmp.Or(store.Apply(&b), store.Sync()); err != nil {
@@ -129,8 +133,8 @@ func (s *Station) headIsLevel(ctx context.Context) bool {
 	if !s.witness.behind.Load() || len(s.heads.list()) == 1 {
 		return true
 	}
-	behind, _, _ := history.ReadMeta[[]history.Root](s.store, behindKey)
-	return !slices.ContainsFunc(behind, func(root history.Root) bool {
+	behind, _, err := history.ReadMeta[[]history.Root](s.store, behindKey)
+	return err == nil && !slices.ContainsFunc(behind, func(root history.Root) bool {
 		held, err := s.supersedes(ctx, s.Head(), root)
 		return !held || err != nil
 	})

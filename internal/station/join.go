@@ -60,6 +60,11 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if err := s.awaitIntactAnd(op.WithTimeout(ctx, quorum.VoteWait), s.headIsLevel); err != nil {
 		return err
 	}
+	if stream.Peer().Role != member.Station { // before its token is spent
+		if err := s.awaitChecked(ctx); err != nil {
+			return err
+		}
+	}
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}
 	first, err := s.findHolder(ctx, r)
 	if err == nil && first.id == r.Member.ID {

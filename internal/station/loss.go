@@ -21,7 +21,7 @@ import (
 // checkInterval is the pause between two looks at heads that can't be read.
 const checkInterval = time.Second
 
-const uncheckedHeads = "all stations were restored, and some segments of their head have not been found, " +
+const uncheckedHeads = "most witnesses were restored, and some segments of their head have not been found, " +
 	"so no boat is moved to it; if this lasts, their backups are of different times: " +
 	"stop them all, and run repair --back-to on each"
 
@@ -35,8 +35,16 @@ func (m *RestartMarker) WasRestored(store *chunk.Store) bool {
 	if m.restored.Load() { // first, as it ends only once the past says so
 		return true
 	}
-	past, _, _ := history.ReadMeta[quorum.Past](store, pastKey)
-	return past.Restored
+	return savedPast(store).Restored
+}
+
+// savedPast takes a past that can't be read for one that fears a loss. Any later one of another witness replaces it.
+func savedPast(store *chunk.Store) quorum.Past {
+	past, _, err := history.ReadMeta[quorum.Past](store, pastKey)
+	if err != nil {
+		return quorum.Past{Restored: true}
+	}
+	return past
 }
 
 func (s *Station) loss() quorum.Loss { return readWitness(s, (*quorum.Witness).Loss) }
@@ -132,7 +140,7 @@ func (s *Station) mostAreRidOfLoss(ctx context.Context) bool {
 	return peers.IsMajority(s.x, func(id member.ID) bool { a, heard := answers[id]; return heard && a.IsRidOfLoss() })
 }
 
-// checkRestoredHeads finds out when the heads of stations that were all restored can be read. Backups that
+// checkRestoredHeads finds out when the heads of stations that were restored can be read. Backups that
 // were taken in turn can have a head whose segments and commits are in none of them.
 func (s *Station) checkRestoredHeads(ctx context.Context) {
 	for {

@@ -31,7 +31,8 @@ var acknowledged = []string{"station/", "directory/", "name/"}
 type RestartMarker struct {
 	path string // empty if the system has no volatile storage
 
-	place    place       // of the store
+	place    place // of the store
+	stamp    stamp
 	restored atomic.Bool // the store is known to be old or empty, and has not caught up
 
 	mu     sync.Mutex

@@ -50,9 +50,9 @@ type recollection struct {
 }
 
 func (w *witness) init(s *Station) {
-	past, _, _ := history.ReadMeta[quorum.Past](s.store, pastKey) // without it, the others' must do
-	_, behind, _ := s.store.Meta(behindKey)
-	w.behind.Store(behind)
+	past := savedPast(s.store)
+	_, behind, err := s.store.Meta(behindKey)
+	w.behind.Store(behind || err != nil)
 	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.marker.restored.Load}, quorum.Roster{})
 	s.directory.SetRestored(func() bool { return s.loss().Restored || s.isAlone() && s.marker.WasRestored(s.store) })
 	w.ballots = map[uint64]chan<- quorum.Ballot{}

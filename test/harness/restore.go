@@ -11,6 +11,7 @@ import (
 	"tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/net/member"
+	"tidewater/internal/station"
 )
 
 // LoseStore leaves a stopped station with its identity and its roster.
@@ -66,10 +67,12 @@ func (p *TestPeer) BackUp() (restore func()) {
 	}
 }
 
-// Image is BackUp for a disk that goes back block by block, so that the station can't tell: its store's directory stays the same.
+// Image is BackUp for a disk that goes back block by block, so that the station can't tell: its store's directory stays the same,
+// and its stamp is the very file that it was.
 func (p *TestPeer) Image() (rollBack func()) {
 	backup, store := p.T.TempDir(), filepath.Join(p.Dir, "store")
-	Check(p.T, os.CopyFS(backup, os.DirFS(p.Dir)))
+	stamp, kept := filepath.Join(store, station.StampFile), filepath.Join(p.T.TempDir(), station.StampFile)
+	Check(p.T, errors.Join(os.CopyFS(backup, os.DirFS(p.Dir)), os.Link(stamp, kept)))
 	return func() {
 		Stop(p)
 		for _, dir := range []string{store, p.Dir} {
@@ -79,7 +82,7 @@ func (p *TestPeer) Image() (rollBack func()) {
 				}
 			}
 		}
-		Check(p.T, os.CopyFS(p.Dir, os.DirFS(backup)))
+		Check(p.T, errors.Join(os.CopyFS(p.Dir, os.DirFS(backup)), os.Rename(kept, stamp)))
 	}
 }
 

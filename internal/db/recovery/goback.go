@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
@@ -10,13 +12,23 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// ErrPending matches a GoBack that would give up pending commits, and was not allowed to.
-var ErrPending = errors.New("this station has pending commits that would be given up")
+// ErrPending matches a GoBack that would give up commits which nobody else brings again, and was not allowed to.
+var ErrPending = errors.New("commits would be given up")
 
-// ShoreRoot returns the retained root of the shore that a hash, or the start of one, stands for. It asks no other peer.
+// ShoreRoot returns the retained root of the shore that a tag, a hash, or the start of one, stands for.
+// It asks no other peer.
 func ShoreRoot(ctx context.Context, db *atlas.DB, prefix string) (history.Root, error) {
+	if prefix != "" { // which would be the head
+		if named, err := db.Resolve(atlas.Offline(ctx), prefix); err == nil {
+			prefix = named.Hash.String()
+		} else if errors.Is(err, op.ErrBadInput) && atlas.CheckTagName(prefix, true) == nil {
+			return history.Root{}, err
+		}
+	}
 	found, err := db.Known(atlas.Offline(ctx), prefix)
 	switch {
+	case errors.Is(err, op.ErrBadInput):
+		return history.Root{}, op.BadInput("%q is neither a tag that this folder knows nor the start of a root", prefix)
 	case err != nil:
 		return history.Root{}, err
 	case len(found) > 1:
@@ -27,31 +39,53 @@ func ShoreRoot(ctx context.Context, db *atlas.DB, prefix string) (history.Root, 
 	return history.LoadRoot(ctx, db.Config().Store, found[0].Hash)
 }
 
-// GoBack forgets the settled roots that root doesn't hold, together with the metadata that also writes, and returns how
-// many. If the head is on one of them it becomes root, without its pending commits. No run is unlisted, so any can still
-// settle again. Nothing else may be using the DB.
-func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bool, also func(*chunk.Batch),
-) (forgotten int64, err error) {
+// WentBack counts the settled roots that a GoBack has forgotten, and the station's commits that are pending again.
+type WentBack struct{ Forgotten, Kept int64 }
+
+// GoBack forgets the settled roots that root doesn't hold, together with the metadata that also writes. If the head is on
+// one of them it becomes root. Unless dropPending is set, the station's own commits stay pending over that, or it fails.
+// No run is unlisted, so any can still settle again. Nothing else may be using the DB.
+func GoBack(ctx context.Context, db *atlas.DB, root history.Root, dropPending bool, also func(*chunk.Batch)) (w WentBack, err error) {
 	_, pending, _ := db.Outgoing(atlas.Offline(ctx)) // if they are damaged, no file can have saved them
-	back := goingBack{db.Config().Store, root}
+	back, h := goingBack{db.Config().Store, root}, db.Holdings()
+	later, err := back.isLater(ctx, h.Head)
+	var own ownSettled
+	if err == nil && later && !dropPending {
+		own, err = back.ownToKeep(ctx, db, h)
+	}
+	if err != nil {
+		return w, err
+	}
 	err = db.Update(ctx, func(ctx context.Context, tx *atlas.Tx) error {
-		h := tx.Holdings()
-		if later, err := back.isLater(ctx, h.Head); err != nil {
-			return err
-		} else if later {
-			if len(h.Tips()) > 0 && !dropPending {
-				return ErrPending
-			}
+		if later {
 			if err := tx.Reset(root); err != nil {
 				return err
 			}
+			tx.SetHoldings(atlas.Holdings{Head: history.Settled(root.Hash).With(own.tips...)})
 			back.noteGivenUp(ctx, tx.Batch, history.BasesOf(history.RunsOf(pending), h.Head.Bases...))
 		}
 		also(tx.Batch)
-		forgotten, err = back.forgetLater(ctx, tx.Batch)
+		w.Kept = own.commits()
+		w.Forgotten, err = back.forgetLater(ctx, tx.Batch)
 		return err
 	}, nil)
-	return forgotten, err
+	return w, err
+}
+
+// ownToKeep fails with ErrPending if any commit would be given up. A rescue then takes the settled ones too.
+func (g goingBack) ownToKeep(ctx context.Context, db *atlas.DB, h atlas.Holdings) (ownSettled, error) {
+	own, err := g.findOwn(ctx, db, h.Head.Bases)
+	switch {
+	case err != nil || len(h.Tips()) == 0 && g.canKeep(ctx, own):
+		return own, err
+	case len(own.tips) == 0:
+		return own, fmt.Errorf("this station's pending %w", ErrPending)
+	case own.partial:
+		err = fmt.Errorf("this station's own settled %w (some are no longer in its folder, and must be made again)", ErrPending)
+	default:
+		err = fmt.Errorf("this station's own settled %w", ErrPending)
+	}
+	return own, cmp.Or(db.NoteLostBase(own.lacks), err)
 }
 
 type goingBack struct {

@@ -50,6 +50,6 @@ func (d *Directory) endorse() {
 
 // unproved reports whether a boat or reader has a tag on the word of too few witnesses, and so must not use it.
 func (d *Directory) unproved(tag Entry) bool {
-	_, unchecked, _ := d.x.Store.Meta(uncheckedPrefix + tag.Key)
-	return unchecked && !d.endorsed(tag)
+	_, unchecked, err := d.x.Store.Meta(uncheckedPrefix + tag.Key)
+	return (unchecked || err != nil) && !d.endorsed(tag)
 }

@@ -18,7 +18,7 @@ type Past struct {
 	Owed [][]member.ID `cbor:",omitempty"`
 	// Restored says that most witnesses knew in one hearing that their disks were old or empty.
 	Restored bool `cbor:",omitempty"`
-	// Unchecked says that all of several stations did, whose disks may be of different times,
+	// Unchecked says that they are several stations, whose disks may be of different times,
 	// and that none has found their heads readable since.
 	Unchecked bool `cbor:",omitempty"`
 }
@@ -94,7 +94,7 @@ func (h *hearing) past() Past {
 	}
 	if h.mostRestored() && (!past.Restored || h.allRestored()) {
 		// The later term keeps the others' pasts from passing for ones that are rid of this.
-		past.Term, past.Restored, past.Unchecked = latest[0].Term+1, true, h.allRestored() && len(h.answers) > 1
+		past.Term, past.Restored, past.Unchecked = latest[0].Term+1, true, len(h.answers) > 1
 	}
 	for _, set := range owed {
 		if count(set, h.givenUp) > len(set)-h.cover(set) && !hasSet(past.Owed, set) {

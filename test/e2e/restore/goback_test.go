@@ -29,6 +29,11 @@ func restoredInTurn(t *testing.T) (f *Fleet, s []*TestPeer, boat *TestPeer) {
 
 // restoredInTurnAfter does something before the first backup.
 func restoredInTurnAfter(t *testing.T, first func(*Fleet)) (f *Fleet, s []*TestPeer, boat *TestPeer) {
+	return restoredInTurnBy(t, first, (*TestPeer).BackUp)
+}
+
+// restoredInTurnBy also says how the first backup is taken.
+func restoredInTurnBy(t *testing.T, first func(*Fleet), backUp func(*TestPeer) func()) (f *Fleet, s []*TestPeer, boat *TestPeer) {
 	f, s = Witnesses(t, 4)
 	f.Load(2000)
 	f.AwaitAllCopies()
@@ -36,7 +41,7 @@ func restoredInTurnAfter(t *testing.T, first func(*Fleet)) (f *Fleet, s []*TestP
 	var restores []func()
 	for _, p := range s[:3] {
 		Stop(p)
-		restores = append(restores, p.BackUp())
+		restores, backUp = append(restores, backUp(p)), (*TestPeer).BackUp
 		Start(p)
 		f.AwaitAllCopies()
 	}
@@ -80,7 +85,7 @@ func TestStationsThatWereBackedUpInTurnGoBackToAWholeRoot(t *testing.T) {
 	t.Parallel()
 	f, s, boat := restoredInTurn(t)
 	for i, p := range s {
-		if result := Must(goBack(p, f.Loaded[:12], false)); (result.Forgotten > 0) != (i == 3) {
+		if result := Must(goBack(p, f.Loaded[:12], true)); (result.Forgotten > 0) != (i == 3) {
 			t.Errorf("station %d: %+v", i, result)
 		}
 	}
@@ -129,7 +134,7 @@ func TestGoingBackKeepsTheImportsThatItsRootHolds(t *testing.T) {
 			since(office, boat)
 			office.MustSync()
 			Stop(office)
-			Must(goBack(office, root, false))
+			Must(goBack(office, root, true))
 			Start(office)
 			office.MustSync()
 			var changes bytes.Buffer
@@ -153,7 +158,7 @@ func backFromAnImport(t *testing.T, before func(office *TestPeer)) (office, boat
 	Must(office.Import(Patient, Sightings(9, 10), ImportOptions{}))
 	office.MustSync()
 	Stop(office)
-	Must(goBack(office, root, false))
+	Must(goBack(office, root, true))
 	Start(office)
 	office.MustSync()
 	return office, boat
@@ -211,7 +216,7 @@ func TestAReaderIsToldOfARootThatTheStationsWentBackFrom(t *testing.T) {
 	reader.MustSync()
 	Stop(s...)
 	for _, p := range s {
-		Must(goBack(p, f.Loaded, false))
+		Must(goBack(p, f.Loaded, true))
 	}
 	Start(s...)
 	f.AwaitAllCopies()
@@ -261,7 +266,7 @@ func TestAStationThatGoesBackAloneGetsTheLaterRootsAgain(t *testing.T) {
 	settleFresh(s[0], settledSince)
 	f.AwaitAllCopies()
 	Stop(s[0])
-	Must(goBack(s[0], f.Loaded, false))
+	Must(goBack(s[0], f.Loaded, true))
 	Start(s[0])
 	if !s[0].Has(IDOf(settledSince)) {
 		t.Error("a station answers from the root that it alone went back to")
@@ -320,7 +325,7 @@ func TestGoingBackPastARevertTakesNoFileForTheOneThatARowCameFrom(t *testing.T) 
 	Must(importRow("V02", "Solea solea", false))
 	office.MustSync()
 	Stop(office)
-	Must(goBack(office, root, false))
+	Must(goBack(office, root, true))
 	Start(office)
 	office.MustSync()
 	if _, err := importRow("V02", "Solea solea", false); !errors.Is(err, ErrBadInput) {
@@ -343,7 +348,7 @@ func backPast(t *testing.T, more func(office *TestPeer, importRow func(id, versi
 	more(office, importRow)
 	office.MustSync()
 	Stop(office)
-	Must(goBack(office, root, false))
+	Must(goBack(office, root, true))
 	Start(office)
 	office.MustSync()
 	return func(id, version string) error { _, err := importRow(id, version, ImportOptions{}); return err }

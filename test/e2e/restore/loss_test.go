@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/net/member"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
 )
@@ -111,12 +112,16 @@ func TestRestoredFleet(t *testing.T) {
 		if _, err := early.Sync(AWhile, SyncOptions{}); !errors.Is(err, ErrUnreachable) || Must(early.Status(Patient)).Base != f.Loaded {
 			t.Fatalf("the boat has left the root that it can read: %v", err)
 		}
+		token := Must(s[0].Core().Self.Invite(member.Boat))
+		if _, err := Join(AWhile, t.TempDir(), token, s[0].Addr(), Options{}); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("a join gives %v", err)
+		}
 		if _, err := s[3].Query(AWhile, Query{}, io.Discard); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("the head can be read: %v", err)
 		}
 		Stop(s...)
 		for _, p := range s {
-			Must(goBack(p, f.Loaded, false))
+			Must(goBack(p, f.Loaded, true))
 		}
 		Start(s...)
 		early.MustCommit(Put(2000))
@@ -124,6 +129,20 @@ func TestRestoredFleet(t *testing.T) {
 			t.Error("the boat can't go on once the stations have gone back")
 		}
 	})
+}
+
+// The image stands for a station that has been switched off since its backup.
+func TestRestore_ofMostStationsMovesNoBoatToAnUnreadableHead(t *testing.T) {
+	t.Parallel()
+	var early *TestPeer
+	f, s, _ := restoredInTurnBy(t, func(f *Fleet) { early = f.Join("boat") }, (*TestPeer).Image)
+	Start(s...)
+	awaitCaughtUp(s...)
+	for _, p := range s[:2] {
+		if _, err := early.Sync(AWhile, SyncOptions{Peer: p.Addr()}); !errors.Is(err, ErrUnreachable) || Must(early.Status(Patient)).Base != f.Loaded {
+			t.Fatalf("the boat has left the root that it can read: %v", err)
+		}
+	}
 }
 
 func TestRevokingTheLastWitnessThatHasARoot(t *testing.T) {
