@@ -211,12 +211,13 @@ func (in *input) each(f func(record.Edit) error) error {
 }
 
 func amend(e record.Edit, amendment []byte) (record.Edit, error) {
+	amendment, redirects := bytes.CutPrefix(amendment, []byte(keepsFields))
 	with, err := record.DecodeEdit(amendment)
-	if with.Op != record.Import {
+	if !redirects {
 		return with, err
 	}
 	_, writers := record.CutReplaced(with.Fields)
-	e.ID = with.ID
+	e.Op, e.ID = with.Op, with.ID
 	return e.Replacing(writers...), err
 }
 
