@@ -326,6 +326,9 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
+	if err := p.DB.NoteCaughtUp(); err != nil {
+		return SyncResult{}, err
+	}
 	p.Note(baseFromKey, report.Station)
 	if !report.CutOff { // or else its root is as old as that station's
 		p.noteSynced(began)
