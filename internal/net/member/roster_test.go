@@ -164,7 +164,13 @@ func TestBookIsDurableAndTellsOfChanges(t *testing.T) {
 	if err := os.WriteFile(path, damaged, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := OpenRosterStore(dir, founder.Atlas()); err == nil {
+	if must(OpenRosterStore(dir, founder.Atlas())).Roster().Digest() != all.Digest() {
+		t.Error("the copy has not mended the roster")
+	}
+	if err := errors.Join(os.WriteFile(path, damaged, 0o600), os.WriteFile(path+copySuffix, damaged, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if b := must(OpenRosterStore(dir, founder.Atlas())); !errors.Is(b.Damage(), ErrDamaged) || b.Roster().Listed() > 0 {
 		t.Error("damage went unnoticed")
 	}
 }
