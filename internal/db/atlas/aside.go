@@ -112,9 +112,11 @@ func (db *DB) asideParts(ctx context.Context, s state) (aside []history.Part, er
 	if len(s.Aside) == 0 {
 		return nil, nil
 	}
-	base, err := history.LoadRoot(ctx, db.reader, s.Head.Bases[0])
-	if err != nil {
-		return nil, err
+	base := db.Empty() // for want of its own: see aboard
+	if !db.LacksBase(ctx, Holdings{Head: s.Head, Carried: s.Aside}) {
+		if base, err = history.LoadRoot(ctx, db.reader, s.Head.Bases[0]); err != nil {
+			return nil, err
+		}
 	}
 	ledger, aboard := history.NewLedger(ctx, db.reader, base), byWriter(slices.Concat(s.Head.Tips, s.Carried))
 	listed := map[chunk.Hash]bool{}
