@@ -21,12 +21,6 @@ func (s *hashSet) add(h chunk.Hash) {
 	s.hashes[h] = true
 }
 
-func (s *hashSet) remove(h chunk.Hash) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.hashes, h)
-}
-
 func (s *hashSet) clear() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -12,7 +12,6 @@ import (
 )
 
 func TestSurvey_withASilentStation(t *testing.T) {
-	cu, _ := withLostHead(t)
 	holder, silent := member.ID{1}, member.ID{2}
 	segments := []prolly.Subtree{{Hash: chunk.Hash{1}, Anchor: []byte("a")}, {Hash: chunk.Hash{2}, Anchor: []byte("b")}}
 	for name, c := range map[string]struct {
@@ -23,6 +22,7 @@ func TestSurvey_withASilentStation(t *testing.T) {
 		"waits only once if one is lost":  {[]int{0}, surveyTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
+			cu, _ := withLostHead(t)
 			synctest.Test(t, func(t *testing.T) {
 				sv, began := cu.NewSurvey(nil), time.Now()
 				sv.stations = []member.ID{holder, silent}
