@@ -49,8 +49,11 @@ func (t trial) stands(a *act) bool {
 func (t trial) isUndone(a *act) bool { return len(t.undoers(a)) > 0 }
 
 func (t trial) undoers(a *act) acts {
-	return t.where(func(r *act) bool { return r.undoes == a && t.stands(r) && !t.mayLeave(r) })
+	return t.where(func(r *act) bool { return r.undoes == a && t.stands(r) && !t.mayLeave(r) && !t.isGivenAgain(r) })
 }
+
+// isGivenAgain reports whether a revert found its target undone already, and so had nothing to do.
+func (t trial) isGivenAgain(r *act) bool { return trial{acts: t.where(r.follows)}.isUndone(r.undoes) }
 
 // mayLeave reports whether a revert listed the record, and had a reason to: it was out of reach, or has been written
 // since. The same change by someone else is no reason, or else neither could ever be undone.
@@ -67,7 +70,8 @@ func (t trial) nothingIsLost() *breach {
 		for _, field := range slices.Sorted(maps.Keys(wrote)) {
 			value := wrote[field]
 			replaced := t.any(func(later *act) bool { return later.replaces(a, field, value) && !t.isUndone(later) })
-			if !t.end.has(field, value) && t.stands(a) && !replaced && !t.isSameFileAgain(a) && !t.restoresUndone(a, field, value) {
+			excused := replaced || !t.stands(a) || t.isSameFileAgain(a) || t.restoresUndone(a, field, value) || t.uncovers(a)
+			if !t.end.has(field, value) && !excused {
 				return broken("lost", "%s=%s, which step %d (%s) wrote to %s, has vanished", field, value, a.number, a.verb, t.id)
 			}
 		}
@@ -88,6 +92,14 @@ func (a *act) replaces(earlier *act, field, value string) bool {
 	return (a.deletes() || a.names(field)) && a.saw.has(field, value)
 }
 
+// uncovers reports whether a delete took away the row that its author saw, and left only what may have lain under it.
+func (t trial) uncovers(a *act) bool {
+	return a.deletes() && !a.saw.whole && !slices.ContainsFunc(fieldNames, func(field string) bool {
+		value := a.saw.value(field)
+		return value != null && t.end.has(field, value) && len(t.where(func(o *act) bool { return o.gave[field] == value })) < 2
+	})
+}
+
 // restoresUndone reports whether a revert brought back a value whose own commit may have been undone too.
 func (t trial) restoresUndone(r *act, field, value string) bool {
 	return r.verb == revert && t.any(func(a *act) bool {
@@ -99,7 +111,8 @@ func (t trial) restoresUndone(r *act, field, value string) bool {
 func (t trial) isSameFileAgain(a *act) bool {
 	own := t.where(func(o *act) bool { return o.imports() && o.boat == a.boat && a.follows(o) })
 	before := trial{acts: t.where(a.follows)}
-	return a.verb == importing && own.any(func(last *act) bool {
+	asShown := a.verb == replace && a.saw.live() && len(a.saw.conflicts) == 0 && maps.Equal(a.saw.shown, a.then.shown)
+	return (a.verb == importing || asShown) && own.any(func(last *act) bool {
 		takenBack := before.undoers(last).any(func(r *act) bool { return r.boat == a.boat && r.saw.live() && !r.then.live() })
 		return maps.Equal(last.gave, a.gave) && !takenBack &&
 			!own.any(func(o *act) bool { return o.follows(last) && before.stands(o) && !t.isSameFileAgain(o) })
@@ -126,7 +139,10 @@ func (t trial) accountsFor(a *act, field, value string) bool {
 	switch {
 	case a.verb != revert:
 	case field == deleted && value == "true" && a.undoes.mayCreate(): // it is in conflict only with a write over that row
-		wrote = len(t.apartFrom(a)) > 0 || t.any(func(o *act) bool { return o.deletes() && a.undoes.follows(o) })
+		wrote = len(t.apartFrom(a)) > 0 || t.any(func(o *act) bool {
+			contests := o.verb == importing && o.follows(a) && o.boat != a.boat // another's revert is an edit like any other
+			return contests || o.deletes() && a.undoes.follows(o)
+		})
 	default: // what its target replaced comes back
 		wrote = a.undoes.saw.has(field, value)
 	}

@@ -188,6 +188,11 @@ func (w *world) load(f *folder, s step) {
 		return
 	}
 	behind := !atSea && unchanged > 0 && f.LacksOwn(w.shore.Head) && strings.Contains(fmt.Sprint(err), "another copy of its folder")
+	for _, c := range w.Commits(w.shore.Head.Minus(f.Settled)) {
+		for id := range c.Edits {
+			behind = behind || !atSea && unchanged > 0 && strings.Contains(fmt.Sprint(err), fmt.Sprintf("%q has been edited since", id))
+		}
+	}
 	if w.refused(f, s, err, behind || otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
 		return
 	}

@@ -209,7 +209,7 @@ func (p *plan) check(ctx context.Context, rows []row) error {
 			return err
 		}
 	}
-	if err := p.checkCurrent(rows); err != nil {
+	if err := cmp.Or(p.checkCurrent(rows), p.checkAgreed(ctx, unsure)); err != nil {
 		return err
 	}
 	p.mu.Lock()

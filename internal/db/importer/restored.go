@@ -53,15 +53,23 @@ const newestTimeout = time.Second
 // A currency tells whether the head has this member's last imports. It is safe for concurrent use.
 type currency struct {
 	placeNote
-	doubt func() error // asks the stations, the first time
+	// These ask the stations, the first time.
+	newest func() (chunk.Hash, error)
+	doubt  func() error
 }
 
 func (im *Importer) currencyOf(ctx context.Context, p *plan) currency {
 	c := currency{placeNote: im.readPlace(p.ledger)}
-	c.doubt = sync.OnceValue(func() error {
-		if !c.Copied {
-			ctx = op.Within(ctx, newestTimeout)
+	if !c.Copied {
+		ctx = op.Within(ctx, newestTimeout)
+	}
+	c.newest = sync.OnceValues(func() (chunk.Hash, error) {
+		if p.Newest == nil {
+			return chunk.Hash{}, op.Unreachable("there is no station to ask")
 		}
+		return p.Newest(p.records.within(ctx))
+	})
+	c.doubt = sync.OnceValue(func() error {
 		switch lacks, err := im.lacksImports(p.records.within(ctx), p); {
 		case lacks:
 			return op.BadInput("this member has imported or reverted from another copy of its folder, so nothing was imported; " +
@@ -77,10 +85,7 @@ func (im *Importer) currencyOf(ctx context.Context, p *plan) currency {
 
 // lacksImports reports whether the stations have imports or reverts of this member's that the plan's head lacks.
 func (im *Importer) lacksImports(ctx context.Context, p *plan) (bool, error) {
-	if p.Newest == nil {
-		return false, op.Unreachable("there is no station to ask")
-	}
-	root, err := p.Newest(ctx)
+	root, err := p.currency.newest()
 	if err != nil {
 		return false, err
 	}

@@ -1,6 +1,7 @@
 package sync_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -22,5 +23,21 @@ func TestImportCountsWhatItCanCompare(t *testing.T) {
 	r := Must(boat.Import(atlas.Offline(Patient), file, ImportOptions{DryRun: true}))
 	if r.Unchecked != 1 || r.ImportCounts == nil || *r.ImportCounts != (ImportCounts{Changed: 1, Contested: 1}) {
 		t.Errorf("it reports %+v with %+v", r, r.ImportCounts)
+	}
+}
+
+func TestImportThatAgreesWithAnOldHead(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 3)
+	f.Load(3)
+	station, boat := f.Stations[0], f.Join("boat")
+	boat.MustSync()
+	station.MustCommit(Remove(1), Patch(2, `"n":5`))
+	station.MustSync()
+	for n, edited := range []bool{false, true, true} {
+		_, err := boat.Import(Patient, Sightings(n, n+1), ImportOptions{})
+		if errors.Is(err, ErrBadInput) != edited || !edited && err != nil {
+			t.Errorf("the import of row %d gives %v", n, err)
+		}
 	}
 }
