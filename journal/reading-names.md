@@ -22,6 +22,7 @@ It was checked against 590 of the cases that gnparser publishes (Global Names Ar
 | Before | 65 | 407 | 118 |
 | The first attempt | 3 | 347 | 240 |
 | With any short word between authors taken for a particle | 3 | 376 | 211 |
+| With more remarks, and a tester's cases of [capitals](bugs/author-without-points-narrows-taxon.md) and [labels](bugs/cultivar-or-variety-deletes-the-species.md) | 3 | 387 | 200 |
 
 The cases are chosen to be odd. Of the three, two have underscores for spaces and one is a long hybrid formula. "More" is often meant, as for strains and rarer marks of rank. The rest have comments or damage after the author, and are put in doubt.
 The first attempt's mistake was that one unknown word in a long list of authors, as in "de los Rios", kept all of them.

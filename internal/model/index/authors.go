@@ -128,7 +128,7 @@ func (d *doubt) see(s record.State) {
 		switch n := len(name); {
 		case whole && taxon(nameWords(string(text))[:len(t)]).sureWords() == len(t): // as in "Raja clavata, 1758"
 			d.isName = true
-		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || !t.mayEndInAuthor(len(t)-1) || beginsWithAuthor(nameWords(string(text))[n:])):
+		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || !t.mayEndInAuthor(d.sure) || beginsWithAuthor(nameWords(string(text))[n:])):
 			d.isName = true
 		case n >= d.sure && n < len(t) && t[:n+1].begins(text) && isCapitalised(nameWords(string(text))[n]):
 			d.authorAt = max(d.authorAt, n)

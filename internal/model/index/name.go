@@ -30,21 +30,24 @@ var (
 	wellKnownAuthors = strings.Fields(`linnaeus linné linne lamarck cuvier valenciennes lacepède lacepede bleeker günther gunther
 		gmelin pallas fabricius müller muller montagu pennant risso rafinesque walbaum bloch forsskål forsskal leach sars krøyer kroyer
 		verrill dall sowerby reeve gray agassiz ehrenberg haeckel dana darwin lütken lutken malmgren mcintosh stimpson rathbun agardh kützing kutzing`)
+	// alsoLabels are those that are a colour or a place too.
+	alsoLabels = strings.Fields("gray dana darwin")
 )
 
-const labelWords = `spp?|strain|isolate|(sub)?clade|(eco|sero|morpho|geno|ribo)?type|group|lineage|morph|form`
+const labelWords = `spp?|strain|isolate|(sub)?clade|(eco|sero|morpho|geno|ribo)?type|group|lineage|morph|form|(sero|bio|patho|culti)var`
 
 const yearPattern = `(1[789]|20)\d\d(\pL|\?|[-–/:]\d{1,4})?\.?`
 
 var (
 	// Words such as "sp." and "Gen.1" look like authors, but are part of a name.
-	placeholder = regexp.MustCompile(`^(?i:(gen|spp?|spec|cf|aff|nr|indet|juv|agg|gr|str)\.|(x|` + labelWords + `)$|×)`)
+	placeholder = regexp.MustCompile(`^(?i:(gen|spp?|spec|cf|aff|nr|indet|juv|agg|gr|str|cv|pv)\.|(x|` + labelWords + `)$|×)`)
 	// After these comes a label, which may be any word or number.
-	beforeLabel = regexp.MustCompile(`^(?i:(gen|spp?|spec|indet|str)\.|(` + labelWords + `)$)`)
+	beforeLabel = regexp.MustCompile(`^(?i:(gen|spp?|spec|indet|str|cv|pv)\.|(` + labelWords + `)$)`)
 
 	yearWord     = regexp.MustCompile(`^` + yearPattern + `$`)
 	commaAndYear = regexp.MustCompile(`, ?` + yearPattern)
 	authorLike   = regexp.MustCompile(`^[\pL\pM\p{Pd}\p{Sk}'’‘.&,()]+(,` + yearPattern + `)?$`)
+	quoted       = regexp.MustCompile(`^['‘]\pL\pL|['’]$`) // as a cultivar is
 	initial      = regexp.MustCompile(`^\pL\.`)
 	elided       = regexp.MustCompile(`^(?i:[dlo]['’‘´])`)
 )
@@ -64,7 +67,12 @@ func nameWords(name string) []string {
 	for i, word := range words {
 		if !isListed(rankMarks, word) {
 			kept = append(kept, word)
-		} else if len(kept) > 2 && i+1 < min(len(words), maxNameWords) && isEpithet(words[i+1], isCapitalised(kept[0])) {
+			continue
+		}
+		if len(kept) == 2 && i+1 < len(words) && isCapitalised(kept[0]) && word == strings.ToLower(word) && surname.MatchString(words[i+1]) {
+			words[i+1] = strings.ToLower(words[i+1]) // "var. Balticus" has no author
+		}
+		if len(kept) > 2 && i+1 < min(len(words), maxNameWords) && isEpithet(words[i+1], isCapitalised(kept[0])) {
 			kept = taxon(kept).withoutAuthorship().presumed()
 		}
 	}
@@ -98,7 +106,7 @@ func (t taxon) withoutAuthorship() taxon {
 	}
 	isLabel := slices.ContainsFunc(t[1:first], beforeLabel.MatchString) && !commaAndYear.MatchString(strings.Join(t[first:], " "))
 	for i := first; i < len(t); i++ {
-		if isWellKnownAuthor(bare(t[i]), i == 1) || !isLabel && t.startsAuthorship(i) {
+		if isWellKnownAuthor(bare(t[i]), i == 1) && !(isLabel && isListed(alsoLabels, t[i])) || !isLabel && t.startsAuthorship(i) {
 			t = t[:i]
 		} else if !isLabel && !isCapitalised(t[0]) && t.mayStartAuthorship(i) {
 			t[i] = strings.TrimSuffix(t[i], ",") + ","
@@ -128,7 +136,7 @@ func (t taxon) mayCite(i int) bool {
 	switch {
 	case word == "" || yearWord.MatchString(word) || strings.HasSuffix(t[i-1], ":"): // a page follows a colon
 		return true
-	case !authorLike.MatchString(word) || placeholder.MatchString(word):
+	case !authorLike.MatchString(word) || placeholder.MatchString(word) || quoted.MatchString(word):
 		return false
 	case !isCapitalised(t[0]):
 		return true
@@ -137,9 +145,22 @@ func (t taxon) mayCite(i int) bool {
 			return slices.Contains(list, word)
 		}) || t.isAmidAuthors(i)
 	}
-	// Bare capitals are a code, as in "ATCC 1775".
-	return word != strings.ToUpper(word) || strings.ContainsAny(t[i], ".,") ||
-		isListed(joiners, t[i-1]) || isListed(joiners, t.after(i)) || isListed(wellKnownAuthors, word)
+	return word != strings.ToUpper(word) || !t.isCode(i)
+}
+
+// isCode reports whether a word in capitals is no author, as in "ATCC 1775" or "sp. A Smith, 1990".
+func (t taxon) isCode(i int) bool {
+	const longestCode, mostInitials = 5, 3
+	letters, next := utf8.RuneCountInString(bare(t[i])), t.after(i)
+	switch {
+	case strings.ContainsAny(t[i], ".,"):
+		return false
+	case beforeLabel.MatchString(bare(t[i-1])):
+		return true
+	case yearWord.MatchString(bare(next)):
+		return letters <= longestCode && !strings.HasSuffix(next, ")") && !isListed(joiners, t[i-1]) && !(i > 2 && isCapitalised(t[i-1]))
+	}
+	return !isListed(joiners, t[i-1]) && !isListed(joiners, next) && !(letters <= mostInitials && isCapitalised(next))
 }
 
 // isAmidAuthors reports whether a word is a particle that no list has, as in "von dem Busch" or "Amat i Banús".
@@ -154,7 +175,7 @@ func (t taxon) isAmidAuthors(i int) bool {
 func (t taxon) startsAuthorship(i int) bool {
 	word, next, cased := t[i], t.after(i), isCapitalised(t[0])
 	switch {
-	case word[0] == '(' || word[0] == '[' || isListed(remarks, bare(word)) || elided.MatchString(word):
+	case word[0] == '(' || word[0] == '[' || isListed(remarks, bare(word)) || strings.EqualFold(word, "in") || elided.MatchString(word):
 		return true
 	case yearWord.MatchString(bare(word)):
 		return i == 1 || isEpithet(t[i-1], cased)

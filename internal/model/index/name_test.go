@@ -55,7 +55,11 @@ func TestTaxonKey(t *testing.T) {
 		"Gadus morhua Linnaeus, 1758: 252": "gadus morhua", "Ammonia d'Orbigny, 1839": "ammonia",
 		"Lessonia nigrescens Hook. f. et Harv.": "lessonia nigrescens", "Gadus sp. Quoy & Gaimard, 1824": "gadus sp.",
 		"Melania testudinaria von dem Busch, 1842": "melania testudinaria",
-		"Copepoda (nauplii)":                       "copepoda (nauplii)", "Escherichia coli ATCC 1775": "escherichia coli atcc 1775",
+		"Nephtys ciliata (OF Müller, 1776)":        "nephtys ciliata", "Calanus finmarchicus (GUNNERUS 1770)": "calanus finmarchicus",
+		"Calanus glacialis JASCHNOV 1955": "calanus glacialis", "Saccharina japonica 'Sanhai'": "saccharina japonica 'sanhai'",
+		"Fucus vesiculosus var. Balticus": "fucus vesiculosus balticus", "Gobiodon sp. gray": "gobiodon sp. gray",
+		"Salmonella enterica serovar Typhi": "salmonella enterica serovar typhi", "Gobiodon sp. E in Munday, 1999": "gobiodon sp. e",
+		"Copepoda (nauplii)": "copepoda (nauplii)", "Escherichia coli ATCC 1775": "escherichia coli atcc 1775",
 	} {
 		if got := TaxonKey(name); got != want {
 			t.Errorf("%s is read as %q", name, got)

@@ -2,7 +2,6 @@ package taxa
 
 import (
 	"slices"
-	"strings"
 
 	"tidewater/internal/model/index"
 )
@@ -15,13 +14,15 @@ func (a *ascent) hasWithin(names []index.Ranked) bool {
 	for i, n := range names {
 		keys[i] = a.listedAs(index.NameKeys(n.Name))
 	}
-	for i, n := range names {
+	for _, key := range keys {
 		best, within := -1, false
-		for j := range a.entries[keys[i]] {
-			u := &a.entries[keys[i]][j]
-			fit := a.countKin(u, keys[i], keys)
-			if u.Rank != "" && u.Rank == rankOf(n, keys[i]) {
-				fit += len(names) // which outweighs them all
+		for j := range a.entries[key] {
+			u := &a.entries[key][j]
+			fit := kinFit * a.countKin(u, key, keys)
+			for i, n := range names {
+				if keys[i] == key {
+					fit += rankFit(u, n)
+				}
 			}
 			if fit >= best {
 				best, within = fit, a.leadsToTaxon(u) || fit == best && within
@@ -34,14 +35,18 @@ func (a *ascent) hasWithin(names []index.Ranked) bool {
 	return false
 }
 
-// rankOf returns the rank that a record gives to the key under which one of its names is listed, if any.
-func rankOf(n index.Ranked, key string) string {
-	if n.Field != "scientificName" {
-		return n.Field
-	} else if !strings.Contains(key, " ") && index.HasEpithet(n.Name) {
-		return "genus"
+// What speaks for a usage. Each outweighs all of those before it. An epithet counts least, as "larvae" looks like one.
+const epithetFit, kinFit, fieldFit = 1, 2, 16
+
+// rankFit says how well a usage's rank fits the place in which a record has its name.
+func rankFit(u *usage, n index.Ranked) int {
+	switch {
+	case u.Rank == n.Field:
+		return fieldFit
+	case u.Rank == "genus" && n.Field == "scientificName" && index.HasEpithet(n.Name):
+		return epithetFit
 	}
-	return ""
+	return 0
 }
 
 // countKin counts the other keys that have a usage above or below u.

@@ -22,18 +22,20 @@ func TestHomonym_means_one_taxon_in_each_record(t *testing.T) {
 	boat.MustCommit(
 		put("diatom-by-epithet", `"scientificName":"Ctenophora pulchella"`),
 		put("diatom-by-kingdom", `"scientificName":"Ctenophora","kingdom":"Chromista"`),
+		put("jelly-by-kingdom", `"scientificName":"Ctenophora larvae","kingdom":"Animalia"`),
+		put("jelly-by-own-rank", `"scientificName":"Ctenophora","phylum":"Ctenophora"`),
 		put("jelly-by-rank", `"scientificName":"Beroe ovata","phylum":"Ctenophora"`),
 		put("jelly-by-species", `"scientificName":"Mnemiopsis leidyi","phylum":"Ctenophora"`))
 	check := func(p *TestPeer) {
 		t.Helper()
-		for _, taxon := range []string{"Bacillariophyceae", "Animalia"} { // the second finds the stations' summaries
+		for taxon, want := range map[string]int64{"Bacillariophyceae": 2, "Animalia": 4} { // the second finds the stations' summaries
 			q := inTaxon(taxon, "")
-			if q.Count = true; Must(p.Query(Patient, q, io.Discard)).Records != 2 {
-				t.Errorf("%s doesn't count two records", taxon)
+			if q.Count = true; Must(p.Query(Patient, q, io.Discard)).Records != want {
+				t.Errorf("%s doesn't count %d records", taxon, want)
 			}
 		}
 		finds(t, p, inTaxon("Bacillariophyceae", ""), "diatom-by-epithet", "diatom-by-kingdom")
-		finds(t, p, inTaxon("Animalia", ""), "jelly-by-rank", "jelly-by-species")
+		finds(t, p, inTaxon("Animalia", ""), "jelly-by-kingdom", "jelly-by-own-rank", "jelly-by-rank", "jelly-by-species")
 	}
 	check(boat)
 	boat.MustSync()
