@@ -314,7 +314,7 @@ func (p *Peer) stale(root string) *Stale {
 		return nil
 	}
 	if s := p.core.WorkingStation(); s != nil {
-		if !s.IsCutOff() {
+		if !s.IsStale() {
 			return nil
 		}
 		return &Stale{}

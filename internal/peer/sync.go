@@ -327,7 +327,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
 	p.Note(baseFromKey, report.Station)
-	if !report.CutOff { // or else its root is as old as that station's
+	if !report.Stale { // or else its root is as old as that station's
 		p.noteSynced(began)
 	} else if caller.Casual && !p.IsStation() {
 		p.turnFrom(ctx, report.Station)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -28,6 +29,8 @@ const headsKey = "station/heads"
 type heads struct {
 	changing sync.Mutex
 	changed  task.Bell
+	missed   atomic.Pointer[[]history.Root] // the roots as they were when another last failed to join them
+	stuck    atomic.Bool                    // this peer's own head has failed to follow
 
 	mu    sync.Mutex
 	roots []history.Root
@@ -106,6 +109,7 @@ next:
 			continue
 		}
 		if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil {
+			s.noteMissed(root, heads)
 			return err
 		}
 		for _, head := range heads {
@@ -132,10 +136,16 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 }
 
 // learn takes in a root that a station has settled, durably, with what holdTop gets of it.
-func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) error {
-	if slices.Contains(s.heads.list(), root) {
+func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) (err error) {
+	heads := s.heads.list()
+	if slices.Contains(heads, root) {
 		return nil
 	}
+	defer func() {
+		if err != nil {
+			s.noteMissed(root, heads)
+		}
+	}()
 	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))
 	if err := s.holdTop(ctx, root, from); err != nil {
 		return err
@@ -234,7 +244,8 @@ func (s *Station) awaitFollowed(ctx context.Context) {
 
 func (s *Station) followHead(ctx context.Context) {
 	err := s.db.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head())
-	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
+	stuck := err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked)
+	if s.heads.stuck.Store(stuck); stuck {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}
 }

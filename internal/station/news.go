@@ -21,14 +21,14 @@ const (
 )
 
 // serveNews answers once a boat has reason to sync: its kept records, the roster or the directory may have changed.
-// A station that is cut off can't tell that they have not.
+// A station that is stale can't tell that they have not.
 func (s *Station) serveNews(ctx context.Context, _ member.Member, q exchange.NewsRequest) (bool, error) {
 	if named, known, _ := (history.Names{Store: s.store}).Get(q.Base.Hash); !known || named.Collected || !q.Base.Valid() {
 		return true, nil
 	}
 	names, seen, release := s.directory.Digest(), q.Base, s.db.Hold(q.Base.Hash)
 	defer func() { release() }()
-	for s.roster().Digest() == q.Roster && s.directory.Digest() == names && !s.IsCutOff() {
+	for s.roster().Digest() == q.Roster && s.directory.Digest() == names && !s.IsStale() {
 		if head := s.Head(); head != seen {
 			releaseSeen := release
 			release = s.db.Hold(head.Hash) // the next look compares with it

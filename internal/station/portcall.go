@@ -119,17 +119,11 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
 		result.Attestation = s.x.Vouch(result.Root.Hash, s.ancestry.Summaries.Of(result.Root.Hash))
 	}
-	result.CutOff = !result.Fresh && s.IsCutOff()
+	result.Stale = !result.Fresh && s.IsStale()
 	if roster := s.roster(); roster.Digest() != c.hello.Roster {
 		result.Roster = roster.Encode()
 	}
 	return stream.Send(exchange.Notice{Result: &result})
-}
-
-// IsCutOff reports whether the station is out of touch with most witnesses. It goes on working, while they settle without it.
-func (s *Station) IsCutOff() bool {
-	inTouch := func(id member.ID) bool { return !s.x.Health.Down(id) || s.x.Node.Connected(id) }
-	return s.x.Node.Revoked() || !peers.IsMajority(s.x, inTouch)
 }
 
 const diskHangs = "this station's disk does not respond"

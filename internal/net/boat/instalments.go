@@ -72,7 +72,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		}
 		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
-		sum.CutOff = report.CutOff
+		sum.Stale = report.Stale
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
 	}

@@ -129,8 +129,8 @@ type Result struct {
 	Root        history.Root
 	Attestation *Attestation `cbor:",omitempty"` // for the root
 	Fresh       bool         `cbor:",omitempty"`
-	// CutOff says that the station is out of touch with most witnesses, which may be settling without it.
-	CutOff bool `cbor:",omitempty"`
+	// Stale says that the station isn't following the others, which may be settling without it.
+	Stale bool `cbor:",omitempty"`
 	// Suspects is, if Listed, all the records in which the call's commits may have a conflict at the root.
 	Suspects []string  `cbor:",omitempty"`
 	Listed   bool      `cbor:",omitempty"`

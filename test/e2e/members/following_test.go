@@ -2,8 +2,14 @@ package members_test
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	. "tidewater"
 	"tidewater/internal/net/directory"
@@ -11,7 +17,7 @@ import (
 	. "tidewater/test/harness"
 )
 
-func TestStale_BehindAStationThatIsCutOff(t *testing.T) {
+func TestStale_BehindAStationThatIsStale(t *testing.T) {
 	t.Parallel()
 	f, s := Witnesses(t, 3)
 	boat := f.Join("boat")
@@ -63,4 +69,29 @@ func TestMembers_HasTheCallsOfAStationThatIsDown(t *testing.T) {
 	if Stop(s[2]); !called(s[0]).Equal(last) {
 		t.Errorf("the last call is given as %v, and was at %v", called(s[0]), last)
 	}
+}
+
+func TestStale_OnAStationThatCannotSaveANewRoot(t *testing.T) {
+	t.Parallel()
+	f, s := Witnesses(t, 4)
+	var full atomic.Bool
+	s[3].Reopen(OnDisk(s[3].Options(), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if full.Load() && strings.HasSuffix(o.Path, ".pack") && (o.Kind == errorfs.OpFileWrite || o.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))))
+	f.AwaitAllCopies()
+	full.Store(true)
+	s[0].MustCommit(Put(1))
+	root := s[0].MustSync().Root
+	Eventually(t, "the full station called its head stale", func() bool {
+		status := Must(s[3].Status(Patient))
+		return status.Base != root && status.Stale != nil
+	})
+	full.Store(false)
+	Eventually(t, "it followed again", func() bool {
+		status := Must(s[3].Status(Patient))
+		return status.Base == root && status.Stale == nil
+	})
 }

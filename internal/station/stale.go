@@ -1,0 +1,26 @@
+package station
+
+import (
+	"slices"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/member"
+	"tidewater/internal/station/peers"
+)
+
+// IsStale reports whether the others may be settling without this station: it is revoked, or out of touch with most
+// witnesses, or has failed to take in a root since its heads last moved.
+func (s *Station) IsStale() bool {
+	inTouch := func(id member.ID) bool { return !s.x.Health.Down(id) || s.x.Node.Connected(id) }
+	missed := s.heads.missed.Load()
+	return s.x.Node.Revoked() || !peers.IsMajority(s.x, inTouch) || s.heads.stuck.Load() ||
+		missed != nil && slices.Equal(*missed, s.heads.list())
+}
+
+// noteMissed notes that a root has failed to join the given heads, unless it is only an old one.
+// A disk that is in trouble may list a root that it has not saved.
+func (s *Station) noteMissed(root history.Root, heads []history.Root) {
+	if s.isUnknownRoot(root.Hash) || s.store.Room() != nil {
+		s.heads.missed.Store(&heads)
+	}
+}
