@@ -109,7 +109,7 @@ next:
 			continue
 		}
 		if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil {
-			s.noteMissed(root, heads)
+			s.noteMissed(ctx, root, heads, err)
 			return err
 		}
 		for _, head := range heads {
@@ -143,7 +143,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	}
 	defer func() {
 		if err != nil {
-			s.noteMissed(root, heads)
+			s.noteMissed(ctx, root, heads, err)
 		}
 	}()
 	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))

@@ -1,8 +1,11 @@
 package station
 
 import (
+	"context"
+	"errors"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/peers"
@@ -17,10 +20,10 @@ func (s *Station) IsStale() bool {
 		missed != nil && slices.Equal(*missed, s.heads.list())
 }
 
-// noteMissed notes that a root has failed to join the given heads, unless it is only an old one.
-// A disk that is in trouble may list a root that it has not saved.
-func (s *Station) noteMissed(root history.Root, heads []history.Root) {
-	if s.isUnknownRoot(root.Hash) || s.store.Room() != nil {
+// noteMissed notes that a root has failed to join the given heads. One that is listed may only be old, but a disk that
+// has failed may list a root that it has not saved.
+func (s *Station) noteMissed(ctx context.Context, root history.Root, heads []history.Root, err error) {
+	if s.isUnknownRoot(root.Hash) || ctx.Err() == nil && !errors.Is(err, op.ErrUnreachable) {
 		s.heads.missed.Store(&heads)
 	}
 }

@@ -110,7 +110,7 @@ func cutOffSite(t *testing.T, within func(*station) bool, at time.Duration, cut 
 	return w, late
 }
 
-func TestWhatASiteThatIsStaleCosts(t *testing.T) {
+func TestWhatASiteThatIsCutOffCosts(t *testing.T) {
 	for site, name := range []string{"the sequencer's", "the standby's", "a third"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

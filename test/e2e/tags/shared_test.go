@@ -94,7 +94,7 @@ func TestANameIsBadInputOnlyIfTheWitnessesDenyIt(t *testing.T) {
 	}
 }
 
-func TestAStationThatIsStaleSaysThatItsMembersMayNotBeAll(t *testing.T) {
+func TestAStationThatIsCutOffSaysThatItsMembersMayNotBeAll(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 3, 5)
 	away := f.Stations[2]
