@@ -45,11 +45,11 @@ func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record
 
 // pendingMatcher returns the test of a filter for pending records' values, which is nil if it bounds only their ids.
 func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, record.State) bool, error) {
-	if err := p.core.AwaitHead(ctx); err != nil {
-		return nil, err
-	}
 	m, err := index.Compile(index.Filter(f))
 	if err != nil || !testsValues(f) {
+		return nil, err
+	}
+	if err := p.core.AwaitHead(ctx); err != nil {
 		return nil, err
 	}
 	showPending := func(see func([]byte, record.State) bool) error {
@@ -76,6 +76,9 @@ func testsValues(f Filter) bool {
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
+	if err := p.core.AwaitHead(ctx); err != nil {
+		return fmt.Errorf("%w; pending --edits needs no station", err)
+	}
 	match, err := p.pendingMatcher(ctx, f)
 	if err != nil {
 		return p.core.Explain(ctx, err)
