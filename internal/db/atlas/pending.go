@@ -35,7 +35,12 @@ type PendingEdit struct {
 func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error {
 	head, release := db.HoldHead()
 	defer release()
-	v, err := db.view(ctx, head)
+	return EachPendingAt(ctx, db, head, f)
+}
+
+// EachPendingAt is EachPending for any version.
+func EachPendingAt(ctx context.Context, db *DB, version history.Version, f func(PendingRecord) error) error {
+	v, err := db.view(ctx, version)
 	if err != nil {
 		return err
 	}

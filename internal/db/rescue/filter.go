@@ -3,7 +3,6 @@ package rescue
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
@@ -25,17 +24,22 @@ func (f Filter) HasID(id []byte) bool {
 	return string(id) >= f.IDFrom && (f.IDTo == "" || string(id) < f.IDTo)
 }
 
-// A selection finds the ids of the edited records that match a filter. One that the pending commits leave live is
+// A selection finds the ids of the edited records that match a filter. One that the unsettled commits leave live is
 // tested as it stands. Any other, as a deleted one, matches if the values that it had do, or those of a put of it.
 type selection struct {
 	db       *atlas.DB
+	version  history.Version // the head, with what is set aside
 	filter   Filter
 	matching *extsort.Members
 }
 
 // selectIDs adds those ids to matching, and seals it.
 func selectIDs(ctx context.Context, db *atlas.DB, f Filter, matching *extsort.Members) error {
-	s, space := selection{db, f, matching}, db.Config().Space
+	version, err := headWithAside(ctx, db)
+	if err != nil {
+		return err
+	}
+	s, space := selection{db, version, f, matching}, db.Config().Space
 	live, put, others := space.NewMembers(), space.NewMembers(), space.NewSet()
 	defer live.Close()
 	defer put.Close()
@@ -47,13 +51,25 @@ func selectIDs(ctx context.Context, db *atlas.DB, f Filter, matching *extsort.Me
 	if err := cmp.Or(s.testPuts(ctx, live, put, w), w.Close(), put.Seal()); err != nil {
 		return err
 	}
-	head, err := db.Snapshot(ctx, db.Head(), atlas.SnapshotOptions{Tombstones: true})
+	head, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{Tombstones: true})
 	if err != nil {
 		return err
 	}
 	defer head.Close()
 	err = atlas.EachKeys(others, func(keys prolly.Keys) error { return s.testKept(ctx, head, keys, put) })
 	return cmp.Or(err, matching.Seal())
+}
+
+func headWithAside(ctx context.Context, db *atlas.DB) (history.Version, error) {
+	aboard, err := db.Unsettled(ctx)
+	if err != nil || len(aboard.Aside) == 0 {
+		return aboard.Head, err
+	}
+	pieces := []history.Version{aboard.Head}
+	for _, p := range aboard.Aside {
+		pieces = append(pieces, p.Parent.With(p.EndTip()))
+	}
+	return history.Join(ctx, db.Reader(), pieces...)
 }
 
 func (s selection) test(id []byte, state record.State) error {
@@ -73,7 +89,7 @@ func (s selection) testPut(e record.Edit) error {
 
 // testLive tests the pending records that are live, and lists them.
 func (s selection) testLive(ctx context.Context, live *extsort.Members) error {
-	return atlas.EachPending(ctx, s.db, func(r atlas.PendingRecord) error {
+	return atlas.EachPendingAt(ctx, s.db, s.version, func(r atlas.PendingRecord) error {
 		if !r.State.Live() {
 			return nil
 		}
@@ -93,7 +109,7 @@ func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, oth
 			return false, cmp.Or(put.Add(e.ID), s.testPut(e))
 		}
 		return false, others.Add(index.DocKey(nil, e.ID), nil)
-	}, true)
+	}, forRescue)
 	return err
 }
 
@@ -112,10 +128,7 @@ func (s selection) testKept(ctx context.Context, head *atlas.Snapshot, keys prol
 	if err != nil || len(lacked) == 0 {
 		return err
 	}
-	if states, err = head.States(ctx, lacked); err != nil {
-		return fmt.Errorf("the values of record %q are not aboard, so the filter can't tell whether its edits are wanted; "+
-			"filter only by --id-from and --id-to, or not at all: %w", index.ID(lacked[0]), err)
-	}
+	states, err = head.States(ctx, lacked)
 	for i := 0; i < len(lacked) && err == nil; i++ {
 		err = s.testValues(lacked[i], states[i])
 	}

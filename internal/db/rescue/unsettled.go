@@ -14,7 +14,10 @@ import (
 
 // outsideHead returns this member's commits that are not pending, and yet may never settle: those that it carries, and
 // its orphans. Those are in the head's base, but the stations lack them, and have lost a commit that they build on.
-func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []history.Stretch) (parts []history.Part, err error) {
+func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []history.Stretch, use purpose) (parts []history.Part, err error) {
+	unwanted := func(run history.Info) bool {
+		return recovery.IsAnothers(ctx, db, run) && (use == forRescue || db.IsRevoked(ctx, run))
+	}
 	for _, t := range recovery.OwnCarried(ctx, db, h) {
 		lacks = append(slices.Clip(lacks), history.StretchTo(0, t))
 	}
@@ -26,7 +29,7 @@ func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []hi
 		}
 		for _, run := range history.Distinct(runs) { // which may overlap
 			p := history.Part{Info: run, From: max(run.First, from), To: min(run.Last, to)}
-			if p.From > p.To || !run.Hash.IsZero() && recovery.IsAnothers(ctx, db, run) {
+			if p.From > p.To || !run.Hash.IsZero() && unwanted(run) {
 				continue
 			}
 			parts, from = append(parts, p), p.To+1

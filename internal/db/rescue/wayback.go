@@ -25,7 +25,7 @@ type wayBack struct {
 var errWrittenMeanwhile = errors.New("the head has changed since its commits were read")
 
 // LeaveLostBase moves a head whose base is noted as lost to the stations' newest root. It takes along copies of the
-// pending commits, and of this member's own that only the lost base has.
+// pending commits, and of those aboard that only the lost base has, unless their author is revoked.
 func LeaveLostBase(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	defer db.Work()()
 	for {
@@ -52,7 +52,7 @@ func leaveOnce(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	defer printing.Wait()
 	file, w := io.Pipe()
 	defer file.Close()
-	printing.Go(func() { w.CloseWithError(write(ctx, db, nil, false, w)) })
+	printing.Go(func() { w.CloseWithError(write(ctx, db, nil, forWayBack, w)) })
 	in, err := newLineReader(file)
 	if err != nil {
 		return err

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"unicode/utf8"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
 	"tidewater/internal/model/history"
@@ -22,20 +25,31 @@ func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
 	if f.Match != nil {
 		ids := db.Config().Space.NewMembers()
 		defer ids.Close()
-		if err := selectIDs(ctx, db, f, ids); err != nil {
+		if err := selectIDs(ctx, db, f, ids); errors.Is(err, op.ErrUnreachable) {
+			return fmt.Errorf("the filter needs values of an edited record that are not aboard; "+
+				"filter only by --id-from and --id-to, or not at all: %w", err)
+		} else if err != nil {
 			return err
 		}
 		keep = func(_ record.Dot, e record.Edit) (bool, error) { return ids.Has(e.ID) }
 	} else if f.IDFrom+f.IDTo != "" {
 		keep = func(_ record.Dot, e record.Edit) (bool, error) { return f.HasID(e.ID), nil }
 	}
-	return write(ctx, db, keep, true, w)
+	return write(ctx, db, keep, forRescue, w)
 }
 
-func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, withAside bool, w io.Writer) error {
+// A purpose says which commits of other members a file has, beside the pending ones.
+type purpose int
+
+const (
+	forRescue  purpose = iota // those that are set aside
+	forWayBack                // current members' that are aboard, and that only a lost base holds
+)
+
+func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, use purpose, w io.Writer) error {
 	script := recovery.NewScript(db.Config().Space)
 	defer script.Close()
-	first, err := fill(ctx, db, script, keep, withAside)
+	first, err := fill(ctx, db, script, keep, use)
 	if err != nil {
 		return err
 	}
@@ -44,7 +58,7 @@ func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, withAsid
 }
 
 // fill adds the commits to a script, and seals it. It returns the first line of its file.
-func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter, withAside bool) (begin, error) {
+func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recovery.EditFilter, use purpose) (begin, error) {
 	aboard, err := db.Unsettled(ctx)
 	if err != nil {
 		return begin{}, err
@@ -53,11 +67,11 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 	if err != nil {
 		return begin{}, err
 	}
-	parts, err := outsideHead(ctx, db, aboard.Holdings, lacks)
+	parts, err := outsideHead(ctx, db, aboard.Holdings, lacks, use)
 	if err != nil {
 		return begin{}, err
 	}
-	if parts = append(parts, aboard.Pending...); withAside {
+	if parts = append(parts, aboard.Pending...); use == forRescue {
 		parts = append(parts, aboard.Aside...)
 	}
 	if len(lacks) > 0 {

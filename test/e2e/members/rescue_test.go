@@ -145,3 +145,24 @@ func TestRescue_OfPartsWithAGapIsUndoneWhole(t *testing.T) {
 	Must(station.Revert(Patient, RevertOptions{Root: root}))
 	holds(station)
 }
+
+func TestRescue_FiltersWhatIsSetAsideAsItsAuthorWould(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(3)
+	wreck, tern := f.Join("boat"), f.Join("boat")
+	const name = `"scientificName":"Gadus morhua"`
+	wreck.MustCommit(Put(3), Remove(2))
+	wreck.MustCommit(Patch(1, name), Patch(3, name))
+	byFile(wreck, tern)
+	revoke(f, wreck)
+	f.Stations[0].MustCommit(Put(4))
+	f.Stations[0].MustSync()
+	tern.MustSync()
+	for species, edits := range map[string]int{"Gadus morhua": 3, "Species 1": 0, "Species 2": 1, "Species 3": 0} {
+		filter := Filter{Species: []string{species}}
+		if got, want := editsOf(tern, filter), editsOf(wreck, filter); got != want || strings.Count(got, `"op"`) != edits {
+			t.Errorf("for %s the holder prints\n%s\nand the author\n%s", species, got, want)
+		}
+	}
+}

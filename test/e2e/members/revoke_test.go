@@ -207,8 +207,10 @@ func TestRevoke_StopsAPairOfStations(t *testing.T) {
 
 func TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow(t *testing.T) {
 	t.Parallel()
-	var tern, idle, reader *TestPeer
-	f, pair := twoRevokedStations(t, func(f *Fleet) { tern, idle, reader = f.Join("boat"), f.Join("boat"), f.Join("reader") })
+	var tern, sunk, idle, reader *TestPeer
+	f, pair := twoRevokedStations(t, func(f *Fleet) {
+		tern, sunk, idle, reader = f.Join("boat"), f.Join("boat"), f.Join("boat"), f.Join("reader")
+	})
 	Must(tern.Keep(Patient, West))
 	f.CutOff(true)
 	Start(pair...)
@@ -217,7 +219,11 @@ func TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow(t *testing.T) {
 	pair[0].MustCommit(Put(2))
 	pair[0].MustSync()
 	tern.SyncWith(pair[0].Addr())
-	tern.MustCommit(Put(3), Put(4))
+	sunk.SyncWith(pair[0].Addr())
+	sunk.MustCommit(Put(3))
+	byFile(sunk, tern)
+	Stop(sunk)
+	tern.MustCommit(Put(4))
 	for _, p := range []*TestPeer{tern, idle, reader} {
 		p.SyncWith(pair[0].Addr())
 		holds(p, 1, 2, 3, 4)
