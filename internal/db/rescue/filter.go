@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
