@@ -24,6 +24,10 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 	defer n.tasks.Done()
 	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil
 	c := r.Context().Value(connKey{}).(*conn)
+	if c.peer.ID != n.self.ID() && n.denialFor(c.peer) != nil { // followRoster has yet to close it
+		c.fail(member.ErrRevoked) // so that the caller dials again, and gets the proof
+		panic(http.ErrAbortHandler)
+	}
 	h, err := n.authorise(c.peer, strings.TrimPrefix(r.URL.Path, "/"))
 	if err == nil {
 		defer c.watch.begin(h.Method)()
