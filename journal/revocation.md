@@ -13,7 +13,7 @@ which proves nothing. And a lost boat's commits were thrown away by those who ca
 | **Finish the handshake, send the signed revocation in place of HTTP/2, and keep it beside the roster** | About 80 bytes. The link then refuses every call in both directions, even the peer's own, so no caller needs a check |
 
 A stopped peer answers callers with the same proof, so a boat that dials it learns too. Only a revocation of the member or its token counts. A bar is unsigned, and gets the alert as before.
-A request that slipped in on an old connection was at first refused without the proof, which a test met about once in ten runs. It now ends that connection.
+A request that slipped in on an old connection was at first refused without the proof, which a test met once. It now ends that connection.
 
 ## What is shut out is set aside
 `atlas/aside.go` sorts all that is aboard after each swap, file, rescue and refusal. So it makes no difference whether a refusal comes before or after the commit that builds on what was refused.
