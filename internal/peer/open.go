@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/station/custody"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
+	"tidewater/internal/store/stamp"
 )
 
 // sortBytes is the memory for sorting edits; the rest spills to the scratch folder.
@@ -61,6 +62,11 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	if err := migrate.Claim(dir, p.Store, o.Log); err != nil {
 		return nil, err
 	}
+	if p.stamp, err = stamp.Open(filepath.Join(dir, "store"), p.Store); err != nil {
+		return nil, err
+	}
+	p.marker.Overwritten = p.stamp.Foreign
+	p.stamped.Store(changes)
 	if p.Rosters, err = member.OpenRosterStore(dir, self.Atlas()); err != nil {
 		return nil, err
 	}
@@ -110,6 +116,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 		cfg.FindEdits = shore.Lookups(p.ids).FindEdits
 	}
 	cfg.MetAuthor = func(m member.Member) { p.Directory.Want(m.Invite) }
+	if cfg.Restored = p.stamp.Foreign; !p.IsStation() { // a station's is renewed as it works
+		cfg.BeforeLeaving = p.renewStamp
+	}
 	cfg.BeforeHeadMoves = p.indexImports
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.Disk == nil {
 		return nil, err
@@ -119,6 +128,9 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	}
 	if p.DB, err = atlas.Open(p.Ctx, cfg); err != nil {
 		return nil, err
+	}
+	if p.stamp.Foreign || p.stamp.Missing { // all that follows from that has been noted
+		p.renewStamp()
 	}
 	p.Importer = importer.New(p.DB)
 	if len(p.Store.Lost()) > 0 { // the head may have gone back to before some commits
@@ -175,7 +187,7 @@ func (p *Peer) Close() (err error) {
 		if p.DB != nil {
 			err = errors.Join(err, p.DB.Close())
 		}
-		p.marker.StampChanges(p.Store)
+		p.stampChanges()
 		if p.WorkingStation() == nil && p.Store.Stats().MetaLost > 0 {
 			p.marker.Erase() // the next start may not find the loss again
 		}

@@ -26,6 +26,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/stamp"
 )
 
 // Options are the settings of a peer that can change from one start to the next.
@@ -63,6 +64,8 @@ type Peer struct {
 	Boat       boat.Boat
 	Directory  *directory.Directory
 	marker     station.RestartMarker // of a station
+	stamp      *stamp.Stamp
+	stamped    atomic.Uint64 // the marker's changes, when the stamp was last made or found
 	catchingUp op.Lock
 	Level      atomic.Pointer[member.Roster] // under which a station at rest last found its head fit to use
 
@@ -101,7 +104,7 @@ func (p *Peer) startStation() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.Ctx.Err() == nil {
-		p.marker.Stamp(p.Store)
+		p.renewStamp()
 		p.station, err = station.Start(p.Exchange, p.DB, p.Directory, &p.marker)
 	}
 	return cmp.Or(err, p.Ctx.Err())

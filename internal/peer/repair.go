@@ -23,7 +23,7 @@ func (p *Peer) repairLoop() {
 		if time.Since(looked) >= filesInterval {
 			looked = time.Now()
 			p.trouble("looking for the store's files", p.Store.CheckFiles())
-			p.marker.StampChanges(p.Store)
+			p.stampChanges()
 		}
 		now, s := p.Store.Stats(), p.WorkingStation()
 		damaged := now.Damaged > seen.Damaged || now.MetaLost > seen.MetaLost

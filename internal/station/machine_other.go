@@ -3,5 +3,3 @@
 package station
 
 func bootTime() int64 { return 0 }
-
-func birthTime(string) int64 { return 0 }

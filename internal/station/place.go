@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"tidewater/internal/store/stamp"
 )
 
 // PlaceOf tells a peer's folder from a copy of its files. It stays the same
@@ -15,7 +17,7 @@ func PlaceOf(dir string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		inodes[i] = inode(info)
+		inodes[i] = stamp.Inode(info)
 	}
 	if inodes[0] == 0 {
 		return filepath.Abs(dir)

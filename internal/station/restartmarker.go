@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/net/member"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/stamp"
 )
 
 // acknowledged is the prefixes of the notes that others rely on a station to keep: its heads, claims,
@@ -29,10 +30,12 @@ var acknowledged = []string{"station/", "directory/", "name/"}
 //
 // A missing restart marker only costs catching up, so failures are not reported.
 type RestartMarker struct {
+	// Overwritten is set before Open if the store's stamp is foreign.
+	Overwritten bool
+
 	path string // empty if the system has no volatile storage
 
-	place    place // of the store
-	stamp    stamp
+	place    place       // of the store
 	restored atomic.Bool // the store is known to be old or empty, and has not caught up
 
 	mu     sync.Mutex
@@ -95,7 +98,7 @@ func (m *RestartMarker) read(folder string, self member.ID, changes uint64, rost
 		behind = changes < text.Changes
 		held = err == nil && rosters.Roster().Merge(known) == rosters.Roster() && !behind
 		info, err := os.Stat(path)
-		held = held && err == nil && inode(info) == text.Inode
+		held = held && err == nil && stamp.Inode(info) == text.Inode
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -149,7 +152,8 @@ func (m *RestartMarker) Found(self member.ID) {
 	m.write(quorum.RestartMarker{Standing: quorum.Standing{Served: []member.ID{self}, Lives: quorum.Lives{self: time.Now().UnixNano()}, Intact: true}})
 }
 
-func (m *RestartMarker) changes() uint64 {
+// Changes returns how often the store's acknowledged notes have changed.
+func (m *RestartMarker) Changes() uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.text.Changes
@@ -169,7 +173,7 @@ func replaceFile(path string, content func(inode uint64) []byte) (ok bool) {
 	}
 	info, err := draft.Stat()
 	if err == nil {
-		_, err = draft.Write(content(inode(info)))
+		_, err = draft.Write(content(stamp.Inode(info)))
 	}
 	return atomicfile.Rename(vfs.Default, draft, draft.Name(), path, err) == nil
 }

@@ -8,10 +8,11 @@ import (
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/stamp"
 )
 
 // A station without a restart marker has mostly just lost power. But often it can see that its store is not the one that it last
-// worked with: that is empty, or behind the restart marker, or a copy, which has another directory or StampFile.
+// worked with: that is empty, or behind the restart marker, or a copy, which has another directory or stamp.
 // Until it has caught up it then takes less on trust: see quorum.Config.Restored, and admitCaller.
 //
 // placeKey notes the directory that the store was in when it was last known to lack nothing. The zero place says that it has since been found out.
@@ -30,23 +31,15 @@ func (m *RestartMarker) checkPlace(store *chunk.Store, folder string, behind boo
 	if err != nil {
 		return false, err
 	}
-	m.place = place{inode(info), birthTime(dir)}
-	m.stamp.path, m.stamp.changes = filepath.Join(dir, StampFile), m.changes()
-	overwritten, err := m.stamp.isForeign(store)
-	if err != nil {
-		return false, err
-	}
+	m.place = place{stamp.Inode(info), stamp.BirthTime(dir)}
 	noted, found, err := history.ReadMeta[place](store, placeKey)
 	now, found := m.place, found || err != nil // one that can't be read is the zero place
-	if behind || found && (noted != m.place || overwritten) && !m.saved || !found && isBlank(store) {
+	if behind || found && (noted != m.place || m.Overwritten) && !m.saved || !found && isBlank(store) {
 		now = place{}
 		m.restored.Store(true)
 	}
 	if !found || noted != now {
 		_ = notePlace(store, now) // a full disk must open
-	}
-	if overwritten {
-		m.Stamp(store) // the place has taken over what that had to say
 	}
 	return noted != place{} && noted != m.place, nil
 }

@@ -212,5 +212,5 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 	err := s.savePast() // the asker relies on this station to tell of the present witnesses from now on
 	s.witness.mu.Unlock()
 	// The heads and records are read last, so that they are no older than what is claimed for them.
-	return recollection{known, s.marker.changes(), s.heartbeat.OwnPing()}, err
+	return recollection{known, s.marker.Changes(), s.heartbeat.OwnPing()}, err
 }

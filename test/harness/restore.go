@@ -11,7 +11,7 @@ import (
 	"tidewater"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/net/member"
-	"tidewater/internal/station"
+	"tidewater/internal/store/stamp"
 )
 
 // LoseStore leaves a stopped station with its identity and its roster.
@@ -71,8 +71,8 @@ func (p *TestPeer) BackUp() (restore func()) {
 // and its stamp is the very file that it was.
 func (p *TestPeer) Image() (rollBack func()) {
 	backup, store := p.T.TempDir(), filepath.Join(p.Dir, "store")
-	stamp, kept := filepath.Join(store, station.StampFile), filepath.Join(p.T.TempDir(), station.StampFile)
-	Check(p.T, errors.Join(os.CopyFS(backup, os.DirFS(p.Dir)), os.Link(stamp, kept)))
+	file, kept := filepath.Join(store, stamp.File), filepath.Join(p.T.TempDir(), stamp.File)
+	Check(p.T, errors.Join(os.CopyFS(backup, os.DirFS(p.Dir)), os.Link(file, kept)))
 	return func() {
 		Stop(p)
 		for _, dir := range []string{store, p.Dir} {
@@ -82,7 +82,7 @@ func (p *TestPeer) Image() (rollBack func()) {
 				}
 			}
 		}
-		Check(p.T, errors.Join(os.CopyFS(p.Dir, os.DirFS(backup)), os.Rename(kept, stamp)))
+		Check(p.T, errors.Join(os.CopyFS(p.Dir, os.DirFS(backup)), os.Rename(kept, file)))
 	}
 }
 

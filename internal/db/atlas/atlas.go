@@ -70,6 +70,10 @@ type Config struct {
 	Salvage bool
 	// Place differs between a folder and a copy of it, as far as that can be told.
 	Place string
+	// Restored says that a backup has been copied over the folder, which leaves its Place as it is.
+	Restored bool
+	// BeforeLeaving, unless it is nil, is called before commits that no other peer has had go to one.
+	BeforeLeaving func()
 	// HasAttestation, unless it is nil, reports whether this peer holds a station's signed word on a settled root.
 	HasAttestation func(chunk.Hash) bool
 	// OthersWrite, unless it is nil, reports whether another member may have made roots. Only a peer that is alone asks.

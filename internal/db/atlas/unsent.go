@@ -32,7 +32,7 @@ func (db *DB) IsUnsent(w record.Writer, first uint64) bool {
 // commits, so it drops the notes that it came with. If the disk takes no writes, it believes none until it next opens.
 func (db *DB) claimUnsentNotes() {
 	place, found, err := history.ReadMeta[string](db.store, unsentPlaceKey)
-	if place == db.cfg.Place && err == nil {
+	if place == db.cfg.Place && err == nil && !db.cfg.Restored {
 		return
 	}
 	var b chunk.Batch
@@ -53,6 +53,9 @@ func (db *DB) noteLeaving(ctx context.Context, runs ...history.Info) {
 	}
 	if !unsent {
 		return
+	}
+	if db.cfg.BeforeLeaving != nil {
+		db.cfg.BeforeLeaving()
 	}
 	var b chunk.Batch
 	err := history.ScanMeta(db.store, unsentPrefix, func(key string, h chunk.Hash) error {

@@ -58,7 +58,7 @@ type tail struct {
 	// bytes that it will never write. suspect says that they must be written again.
 	suspect bool
 	holes   int  // known damage after synced
-	torn    bool // garbage follows pack.size, so nothing more may be added
+	torn    bool // garbage follows pack.size, or a backup shares the file, so nothing more may be added
 }
 
 // end returns where the next record goes. The caller holds mu.
@@ -274,6 +274,9 @@ func (a *appender) roll(full *pack) error {
 	}
 	// The salt is drawn from a generator that the operating system seeds.
 	p := a.packs.describe(a.end().pack+1, rand.Uint32())
+	if err := a.receipt.announce(p.id); err != nil {
+		return err
+	}
 	file, err := a.packs.disk.Create(p.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		if err = p.open(); err != nil {

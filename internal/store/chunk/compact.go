@@ -130,6 +130,9 @@ func (s *Store) removePack(p *pack, rebuilds int) error {
 		if s.rebuilds != rebuilds {
 			return nil
 		}
+		if p == s.packs.all()[0] {
+			s.out.receipt.floor = max(s.out.receipt.floor, p.id+1)
+		}
 		if err := s.out.receipt.unlist(p.id); err != nil {
 			return err
 		}

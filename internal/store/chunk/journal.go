@@ -224,7 +224,7 @@ func (j *Journal) write(g generation, entries [][]byte) error {
 	disk, b := j.store.disk, g.encode(entries)
 	j.closeFile()
 	// The mirror goes first, as it must never hold an entry from before a Reset that the journal has seen.
-	if old, whole, err := readWhatIsThere(disk, j.mirrorPath); err != nil || !whole || !bytes.Equal(old, b) {
+	if old, whole, err := readWhatIsThere(disk, j.mirrorPath); err != nil || !whole || !bytes.Equal(old, b) || IsLinked(j.mirrorPath) {
 		if err := replaceFile(disk, j.mirrorPath, b); err != nil {
 			return err
 		}

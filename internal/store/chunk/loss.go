@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/atomicfile"
-	"tidewater/internal/base/wire"
 )
 
 const (
@@ -29,84 +27,15 @@ const (
 	sectorSize = 4096
 )
 
-// A receipt lists the packs, and the last batch of each that an fsync has covered. It has a file
-// of its own, as a pack can't tell that it was deleted, or that its lost end was no torn write.
-//
-// It is written after those fsyncs, and has none of its own: an old receipt is still true.
-type receipt struct {
-	disk     vfs.FS
-	path     string
-	file     vfs.File
-	ordinals map[uint32]uint64 // by pack
-}
-
-func loadReceipt(disk vfs.FS, dir string) *receipt {
-	rc := &receipt{disk: disk, path: disk.PathJoin(dir, receiptFile), ordinals: map[uint32]uint64{}}
-	data, _, _ := readWhatIsThere(disk, rc.path) // without it, the packs speak for themselves
-	if len(data) < headerSize {
-		return rc
-	}
-	if n := recordSize(data, 0, 0); n > 0 && n <= len(data) && intact(data[:n], 0, 0) {
-		for r := wire.NewReader(data[headerSize:n]); r.Len() > 0 && r.Err() == nil; {
-			id := uint32(r.Uvarint())
-			rc.ordinals[id] = r.Uvarint()
-		}
-	}
-	return rc
-}
-
-func (rc *receipt) write() (err error) {
-	if rc.file == nil {
-		if rc.file, err = rc.disk.OpenReadWrite(rc.path, vfs.WriteCategoryUnspecified); err != nil {
-			rc.file = nil
-			return err
-		}
-	}
-	var payload []byte
-	for _, id := range slices.Sorted(maps.Keys(rc.ordinals)) {
-		payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(id)), rc.ordinals[id])
-	}
-	rec := appendRecord(nil, kindSynced, payload)
-	seal(rec, 0, 0)
-	_, err = rc.file.WriteAt(rec, 0)
-	return err
-}
-
-func (rc *receipt) confirm(pack uint32, ordinal uint64) {
-	if old, listed := rc.ordinals[pack]; !listed || old != ordinal {
-		rc.ordinals[pack] = ordinal
-		_ = rc.write() // the next one makes up for it
-	}
-}
-
-// unlist must have succeeded before a pack is removed.
-func (rc *receipt) unlist(pack uint32) error {
-	delete(rc.ordinals, pack)
-	err := rc.write()
-	if err == nil {
-		err = rc.file.SyncData()
-	}
-	return writeError(rc.path, err)
-}
-
-func (rc *receipt) close() {
-	if rc.file != nil {
-		_ = rc.file.Close() // nothing waits for it
-	}
-}
-
-// restore writes the receipt again if its file has lost its name.
-func (rc *receipt) restore() {
-	if len(rc.ordinals) > 0 && checkName(rc.disk, rc.file, rc.path) == errDeleted {
-		rc.close()
-		rc.file = nil
-		_ = rc.write() // the next one makes up for it
-	}
-}
-
 // checkReceipt reports the packs that are gone, and lists those that are there. It returns those for replaceNotesOf.
 func (s *Store) checkReceipt() (gone []uint32) {
 	rc := s.out.receipt
+	if newest := s.packs.newest.Load(); rc.ceiling > 0 && newest > rc.ceiling {
+		s.reportMixture()
+		rc.ceiling = newest
+	} else if newest < rc.floor { // the receipt is of a later time than the packs
+		rc.floor = 0
+	}
 	for _, id := range slices.Sorted(maps.Keys(rc.ordinals)) {
 		if s.packs.get(id) != nil {
 			continue
@@ -126,6 +55,14 @@ func (s *Store) checkReceipt() (gone []uint32) {
 		_ = rc.write() // or the loss is found again
 	}
 	return gone
+}
+
+func (s *Store) reportMixture() {
+	const what = "a backup was copied over later files, which have stayed: commits of either time may be lost, and the tags and " +
+		"kept queries may be the later ones; to have the backup as it was, restore it into an empty folder"
+	s.metaLost.Add(1)
+	s.NoteLoss(what)
+	s.log.Error(what, "dir", s.dir)
 }
 
 func (s *Store) reportGone(pack uint32) {

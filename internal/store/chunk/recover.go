@@ -122,7 +122,7 @@ func (s *Store) recover() (gone []uint32, err error) {
 		return gone, nil
 	}
 	s.out.tail = r.tail
-	s.out.suspect = true
+	s.out.suspect, s.out.torn = true, r.torn || IsLinked(r.pack.path)
 	if s.savedIn.Load() == 0 {
 		s.out.unindexed.Store(true) // it may have been deleted by hand
 	}

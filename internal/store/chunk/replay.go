@@ -86,7 +86,9 @@ func (r *replay) batch(ordinal uint64, body []byte) error {
 	}
 	r.reach(ordinal - 1)
 	changes, err := decodeBatch(body)
-	r.store.index.apply(changes)
+	if floor := r.store.out.receipt.floor; r.pack.id >= floor || r.store.packs.newest.Load() < floor {
+		r.store.index.apply(changes)
+	}
 	r.ordinal = ordinal
 	return err
 }

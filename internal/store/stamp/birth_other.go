@@ -1,0 +1,6 @@
+//go:build !linux
+
+package stamp
+
+// BirthTime returns 0, as only Linux is asked when a file was made.
+func BirthTime(string) int64 { return 0 }
