@@ -64,6 +64,9 @@ func (a *app) pendingEdits(filter tidewater.Filter) error {
 		}
 		return err
 	})
+	if status.SetAside > 0 {
+		a.note("The file includes %s of members that are shut out. Read those before you commit it.", count(status.SetAside, "commit"))
+	}
 	switch {
 	case errors.Is(err, tidewater.ErrDamagedFolder) && reflect.ValueOf(filter).IsZero():
 		return a.salvageEdits()
