@@ -33,7 +33,10 @@ func (a *app) checkStale(ctx context.Context, db tidewater.FullDB, root string) 
 		return ctx
 	}
 	began := time.Now()
-	status, _ := db.Status(ctx) // the read itself will say what is wrong
+	status, err := db.Status(ctx)
+	if err != nil { // the read may work all the same
+		status = tidewater.Status{Stale: &tidewater.Stale{}}
+	}
 	if a.json || isTerminal(a.stderr) || !status.Serving || began.Sub(status.Synced).Abs() > justSynced {
 		a.stale = status.Stale
 	}

@@ -36,7 +36,10 @@ func (s *server) stale(r *http.Request, rootParam string) *tidewater.Stale {
 	if r.URL.Query().Has(rootParam) {
 		return nil
 	}
-	status, _ := s.db.Status(r.Context()) // the read itself will say what is wrong
+	status, err := s.db.Status(r.Context())
+	if err != nil { // the read may work all the same
+		return &tidewater.Stale{}
+	}
 	return status.Stale
 }
 

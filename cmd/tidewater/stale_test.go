@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+	"io"
+	"syscall"
+	"testing"
+
+	"tidewater"
+)
+
+type failingStatus struct{ tidewater.FullDB }
+
+func (failingStatus) Status(context.Context) (tidewater.Status, error) {
+	return tidewater.Status{}, syscall.EIO
+}
+
+func TestCheckStale_withoutAStatus(t *testing.T) {
+	a := &app{stderr: io.Discard}
+	if a.checkStale(t.Context(), failingStatus{}, ""); a.stale == nil {
+		t.Error("the head passes for current")
+	}
+}
