@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"io"
+	"os"
 	"syscall"
 	"testing"
 
@@ -16,7 +16,7 @@ func (failingStatus) Status(context.Context) (tidewater.Status, error) {
 }
 
 func TestCheckStale_withoutAStatus(t *testing.T) {
-	a := &app{stderr: io.Discard}
+	a := &app{stderr: os.Stderr}
 	if a.checkStale(t.Context(), failingStatus{}, ""); a.stale == nil {
 		t.Error("the head passes for current")
 	}
