@@ -29,5 +29,4 @@ Real boats with no byte free on tmpfs and ext4 then handed over. `release` and `
 
 **Cost.** One `fallocate` for each small commit on a boat. A pack may be finished that much early, and then wastes as much until it is rewritten. No format changes.
 
-**Open.** It did not help on the btrfs, and only Linux has it. Nor does it for a journal that needs more, or once other writes have used that room.
-`TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits` in `internal/atlas` shows that, on a disk that sets nothing aside.
+It did not help on the btrfs, and only Linux has it. Nor does it for a journal that needs more, or once other writes have used that room. The commits then [leave from memory](no-byte-free-keeps-commits-aboard.md).

@@ -351,6 +351,29 @@ func (db *DB) seal() error {
 	return db.journal.Reset()
 }
 
+// shelveInMemory lets the journal's commits leave a disk that has no room to seal them. They stay in the journal, as
+// when a process ends in the middle of a sealing.
+func (db *DB) shelveInMemory(ctx context.Context) (Holdings, error) {
+	if _, err := db.writeMu.Take(ctx); err != nil {
+		return Holdings{}, err
+	}
+	defer db.writeMu.Unlock()
+	if db.open == nil { // only the journal could not be cleared
+		return db.Holdings(), nil
+	}
+	err := db.store.InMemory(func() error {
+		var b chunk.Batch
+		if err := db.putOpen(&b, db.open); err != nil {
+			return err
+		}
+		return db.store.Apply(&b)
+	})
+	db.mu.Lock()
+	db.runs = nil
+	db.mu.Unlock()
+	return db.Holdings(), err
+}
+
 // putOpen stores a journal's commits as a run, and shelves it as part of b.
 func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
 	if db.cfg.Salvage {

@@ -16,7 +16,6 @@ import (
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // A meteredDisk has 16 MiB, and so a reserve of one. It takes no write once its files have used up its room.
@@ -139,17 +138,30 @@ func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
 	}
 }
 
-// This disk can set no room aside. See journal/bugs/a-full-station-cannot-collect.md.
-func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
-	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
+// This disk can set no room aside.
+func TestOutgoing_withNoByteFree(t *testing.T) {
+	for _, commits := range []int{1, 10} {
 		disk := newMeteredDisk()
-		_, boat := BoatWithAPatch(t, disk)
-		boat.CommitLines(Put("a", ""))
+		station, boat := BoatWithAPatch(t, disk)
+		for n := range commits {
+			x := make([]byte, 50<<10)
+			Must(rand.NewChaCha8([32]byte{byte(n)}).Read(x))
+			boat.CommitLines(Put(fmt.Sprint("haul", n), `"x":"`+hex.EncodeToString(x)+`"`))
+		}
+		before := len(station.All(station.Head()))
 		disk.room.Store(0) // as if another program had taken the rest
-		defer disk.room.Store(16 << 20)
-		_, _, err := boat.Outgoing(ctx)
+		h, _, err := boat.Outgoing(ctx)
 		Check(t, err)
-	})
+		if station.Settle(h.Head); len(station.All(station.Head())) != before+commits {
+			t.Errorf("not all of %d commits are ashore", commits)
+		}
+		disk.room.Store(16 << 20)
+		boat.CommitLines(Remove("haul0"))
+		boat.Restart()
+		if boat.Call(station); len(station.All(station.Head())) != before+commits-1 || !boat.Head().IsSettled() {
+			t.Errorf("after %d commits, the next has not settled", commits)
+		}
+	}
 }
 
 func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {

@@ -33,6 +33,7 @@ type appender struct {
 	// would bring it back, and it may have dropped chunks that later writes rely on.
 	unindexed atomic.Bool
 	flushes   flushTimer
+	deferring atomic.Int32 // calls of Store.InMemory
 
 	syncing sync.Mutex // held across an fsync; taken before mu
 	mu      busyMutex
@@ -72,7 +73,8 @@ func (a *appender) end() position {
 // lockFor takes mu, with the appender ready for add. It holds no lock if it fails.
 func (a *appender) lockFor(size int, useReserve bool) error {
 	a.mu.Lock()
-	for a.pack == nil || a.torn || a.end().offset >= a.packSize {
+	writes := a.deferring.Load() == 0
+	for a.pack == nil || a.torn || writes && a.end().offset >= a.packSize {
 		full := a.pack
 		a.mu.Unlock()
 		if err := a.roll(full); err != nil {
@@ -81,7 +83,7 @@ func (a *appender) lockFor(size int, useReserve bool) error {
 		a.mu.Lock()
 	}
 	err := a.broken
-	if err == nil && len(a.buf) >= writeSize {
+	if err == nil && writes && len(a.buf) >= writeSize {
 		err = a.flush()
 	}
 	if err == nil && !useReserve {

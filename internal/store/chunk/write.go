@@ -85,6 +85,13 @@ func (s *Store) PutInReserve(c Chunk) error {
 	})
 }
 
+// InMemory runs f, whose few writes then work on a disk with no byte free. They wait in memory for a Sync that has room.
+func (s *Store) InMemory(f func() error) error {
+	s.out.deferring.Add(1)
+	defer s.out.deferring.Add(-1)
+	return f()
+}
+
 // EndSector sees that what is put next shares no sector with what was put before.
 func (s *Store) EndSector() error {
 	return s.shared(func() error {

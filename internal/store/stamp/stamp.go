@@ -23,6 +23,9 @@ import (
 // File is the stamp's name in the store's folder.
 const File = "stamp"
 
+// leastRoom keeps a note that could not be saved from waiting in front of those that a full disk needs.
+const leastRoom = 256 << 10
+
 // stampKey holds a stampNote.
 const stampKey = "stamp"
 
@@ -69,6 +72,9 @@ func Open(dir string, store *chunk.Store) (*Stamp, error) {
 
 // Renew sets the store apart from every backup so far. Wherever it fails, it leaves a file and a note that agree.
 func (s *Stamp) Renew() error {
+	if s.store.Free() < leastRoom {
+		return chunk.ErrDiskFull
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	path := s.path + ".new"
