@@ -51,10 +51,7 @@ func logPart(s prolly.Subtree) uint64 { return binary.BigEndian.Uint64(s.Hash[:]
 
 // Outgoing returns this peer's holdings, sealed, and the runs that make them up.
 func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
-	h, err := db.sealedHoldings(ctx)
-	if errors.Is(err, chunk.ErrDiskFull) && !db.cfg.Ashore {
-		h, err = db.shelveInMemory(ctx)
-	}
+	h, err := db.sealToSend(ctx)
 	if err != nil {
 		return h, nil, err
 	}

@@ -351,9 +351,12 @@ func (db *DB) seal() error {
 	return db.journal.Reset()
 }
 
-// shelveInMemory lets the journal's commits leave a disk that has no room to seal them. They stay in the journal, as
-// when a process ends in the middle of a sealing.
-func (db *DB) shelveInMemory(ctx context.Context) (Holdings, error) {
+// sealToSend is sealedHoldings for commits that are to leave. A boat with no room to seal them shelves them in memory.
+// They then stay in the journal, as when a process ends in the middle of a sealing.
+func (db *DB) sealToSend(ctx context.Context) (Holdings, error) {
+	if h, err := db.sealedHoldings(ctx); !errors.Is(err, chunk.ErrDiskFull) || db.cfg.Ashore {
+		return h, err
+	}
 	if _, err := db.writeMu.Take(ctx); err != nil {
 		return Holdings{}, err
 	}

@@ -217,7 +217,7 @@ func (db *DB) heldRuns(want []history.Stretch) ([]history.Info, error) {
 	for _, stretches := range history.JoinByWriter(want) {
 		last := stretches[len(stretches)-1]
 		if _, open := db.snapshot(); open != nil && open.info.Writer == last.Writer && open.info.First <= last.To {
-			if err := db.Seal(); err != nil {
+			if _, err := db.sealToSend(context.Background()); err != nil {
 				return nil, err
 			}
 		}

@@ -35,6 +35,7 @@ func (db *DB) claimUnsentNotes() {
 	if place == db.cfg.Place && err == nil && !db.cfg.Restored {
 		return
 	}
+	db.cfg.Restored = false // the notes from here on are this folder's own
 	var b chunk.Batch
 	b.Set(unsentPlaceKey, history.Marshal(db.cfg.Place))
 	if !found && err == nil { // the folder is new, or older than the notes
