@@ -45,6 +45,20 @@ The last column is from shrinking the failures of the first 100 seeds; the rares
 `testdata/histories.txt` has 21 histories written from the reports of those ten bugs and six more, and the same judge fails every one: `a-revert-vanishes-beside-a-concurrent-edit`,
 `resolve-replaces-unlisted-values`, `revert-takes-anothers-import`, `same-correction-twice-cannot-be-undone`, `undone-import-leaves-a-stump`, and `revert-ends-conflict-with-null`, though that one fails earlier, for a put's removal.
 
+## What it found in the new format
+Seeds 10000 to 11999 were played on the fixes before they were merged, and 24 failed. In 21 the check was too strict, and it now allows these:
+
+| Seeds | Outcome that is right |
+|---|---|
+| 16 | A delete at sea takes only its own row, and the record under that stays, with no conflict |
+| 2 | A corrected import conflicts with another member's revert of the earlier one |
+| 2 | A revert that is given again does nothing, so undoing the first one redoes |
+| 1 | `--replace` with the member's own last row, which the record shows, writes nothing |
+
+An earlier run had shown a fifth: a revert conflicts with a put or an import that had seen the row.
+The other three were bugs: a stump after a revert, a redo and a second revert (seed 10285), half a position after a resolve at sea (10412), and the null of one of two like reverts, lost beside a patch (11831).
+Of seeds 20000 to 21999, one then failed: an undone import's field showed, after a revert of the put before it (20425).
+
 ## What it can't find
 It has no credits, collected roots, restored folders, counts of a dry run or thousands of records, and it takes any file for a correction of its member's last one.
 Seven of the 23 bugs are of those kinds. The sea is a context, as in the oracle, and a swap goes by file.

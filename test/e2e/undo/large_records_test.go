@@ -10,7 +10,9 @@ import (
 	"tidewater/test/knownbug"
 )
 
-func photoField(n int) string { return fmt.Sprintf(`"photo%02d":"%s"`, n, strings.Repeat("x", 1_000_000)) }
+func photoField(n int) string {
+	return fmt.Sprintf(`"photo%02d":"%s"`, n, strings.Repeat("x", 1_000_000))
+}
 
 // withPhotos returns a station whose record has had so many concurrent patches of a megabyte.
 func withPhotos(t *testing.T, photos int) *TestPeer {
