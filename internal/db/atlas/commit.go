@@ -182,7 +182,7 @@ func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, e
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
-			w.Root, err = db.commitSmall(ctx, f.parent, history.Header{Kind: history.Edit}, message, edits)
+			w.Root, err = db.commitSmall(ctx, f.parent, history.Header{Kind: history.Edit, Exact: true}, message, edits)
 		}
 	default:
 		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in)

@@ -107,7 +107,7 @@ func (s *story) commit(p *Peer, on replica) replica {
 	tip := p.OwnWriter().Tip
 	dot := record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}
 	for id, c := range edits {
-		c.Dot = dot
+		c.Dot, c.Exact = dot, true
 		edits[id] = c
 	}
 	next := replica{on.version.With(tip), on.holds | 1<<len(s.commits)}
@@ -125,7 +125,7 @@ func (s *story) write(p *Peer, on history.Version, edits map[string]model.Change
 	plain := true
 	for _, id := range slices.Sorted(maps.Keys(edits)) {
 		e := Must(edits[id].Edit(id))
-		real, plain = append(real, e.Append(nil)), plain && e.Op < record.Import
+		real, plain = append(real, e.Append(nil)), plain && e.Op < record.Import && len(e.Plain()) == len(e.Fields)
 		text.Write(append(e.AppendJSON(nil), '\n'))
 	}
 	if plain {
@@ -201,7 +201,7 @@ func (s *story) read(p *Peer, r replica, from index.Range) map[string]record.Sta
 func (s *story) checkNothingVanished(r replica, live map[string]record.State) {
 	for id, rec := range s.records(r) {
 		state := live[id]
-		for place, v := range rec {
+		for place, v := range rec.Active() {
 			listed := slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool {
 				return c.Field == place.Field &&
 					slices.ContainsFunc(c.Values, func(o record.Value) bool { return o.Dot == place.Dot && string(o.JSON) == v.Value })

@@ -21,7 +21,7 @@ func (db *DB) RequestRecompute(ctx context.Context) error {
 	next := db.state
 	run := history.Run{
 		Author: db.cfg.Signer.PublicKey(), Nonce: history.NewRecomputeNonce(), First: 1, Parent: next.Head,
-		Commits: []history.Commit{{Header: history.Header{Kind: history.Edit}, Time: db.cfg.Now().UnixMilli(), Message: "Recompute the root from all commits"}},
+		Commits: []history.Commit{{Header: history.Header{Kind: history.Edit, Exact: true}, Time: db.cfg.Now().UnixMilli(), Message: "Recompute the root from all commits"}},
 	}
 	run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, new(history.EditDigest).Sum())
 	var b chunk.Batch

@@ -94,7 +94,9 @@ func (c *Chain) Append(parent history.Version, d Draft) ([]Logged, error) {
 		run.Blocks = append(run.Blocks, *h)
 	}
 	hashes := make([]chunk.Hash, len(run.Commits))
-	for i, commit := range run.Commits {
+	for i := range run.Commits {
+		commit := &run.Commits[i]
+		commit.Exact = commit.Header != history.Header{}
 		if !commit.WellFormed(run.First+uint64(i)) || !commit.MayFollow(run.Commits[:i]) {
 			return nil, fmt.Errorf("commit %d of a draft is malformed: %+v", i, commit.Header)
 		}

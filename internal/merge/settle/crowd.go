@@ -19,8 +19,9 @@ import (
 // second way to a record's state: slower than record.Apply and record.Merge, with
 // the same result, and bounded in memory however many edits and values there are.
 type Crowd struct {
-	space *extsort.Space
-	rows  *extsort.Set // from a share's key to its value
+	space  *extsort.Space
+	rows   *extsort.Set // from a share's key to its value
+	copies bool         // some share is a copy's
 }
 
 // newCrowd returns the shares that fill adds, each of them once.
@@ -32,7 +33,7 @@ func newCrowd(space *extsort.Space, fill func(add func(record.Share) error) erro
 		if s.Empty() {
 			return nil
 		}
-		key, value = s.AppendKey(key[:0]), s.AppendValue(value[:0])
+		key, value, c.copies = s.AppendKey(key[:0]), s.AppendValue(value[:0]), c.copies || s.Copy
 		return w.Add(key, value)
 	})
 	if err = cmp.Or(err, w.Close()); err != nil {

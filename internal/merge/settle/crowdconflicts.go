@@ -48,7 +48,7 @@ func (c *Crowd) eachConflict(state record.State, f func(field string, v record.V
 // its field's name with a null and whether it is displaced; and then its share's key. Its value is JSON.
 type valueTable struct {
 	rows      *extsort.Set
-	stamps    record.Stamps
+	stamps    *record.Stamps
 	absent    record.Absence
 	crowded   bool
 	lastShown record.Name
@@ -60,8 +60,8 @@ const (
 	fieldValue
 )
 
-func (t *valueTable) fill(c *Crowd) error {
-	if err := c.Each(func(s record.Share) error { t.stamps.Add(s.Source); return nil }); err != nil {
+func (t *valueTable) fill(c *Crowd) (err error) {
+	if t.stamps, err = record.Survey(c.Each); err != nil {
 		return err
 	}
 	w := t.rows.NewWriter()
@@ -69,6 +69,9 @@ func (t *valueTable) fill(c *Crowd) error {
 }
 
 func (t *valueTable) add(w *extsort.Writer, s record.Share) (err error) {
+	if t.stamps.Idle(&s.Source) {
+		return nil
+	}
 	if s.Mark == record.MarkLive {
 		err = w.Add(s.AppendKey([]byte{liveMark}), []byte("false"))
 	} else if t.stamps.Deletes(&s.Source) {
@@ -123,7 +126,7 @@ func (t *valueTable) survey(scout *extsort.Iter) (field fieldSurvey, more bool) 
 	}
 	if first.Displaced {
 		field.before = []record.Value{t.absent.Value}
-	} else if null, ok := t.stamps.Omission(origins); ok {
+	} else if null, ok := t.stamps.Omission(name, origins); ok {
 		field.after = []record.Value{null}
 	}
 	field.name = name.String()

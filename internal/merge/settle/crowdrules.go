@@ -3,6 +3,7 @@ package settle
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sort"
 
@@ -46,7 +47,7 @@ func (b *Batch) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *e
 		left.Close()
 		return nil, err
 	}
-	return left, nil
+	return left.alike()
 }
 
 // crowdEdits is the batch's edits of one record, on scratch disk if need be.
@@ -123,28 +124,48 @@ type replacer struct {
 type replacers struct {
 	*Batch
 	puts, oldImports []replacer
-	ofMarks          []replacer                   // the patches, deletes and restores
+	ofLiveMarks      []replacer                   // the patches, deletes and restores that list no origins
+	ofMarks          []replacer                   // those of them that remove deletes too
+	undoing          []replacer                   // those that leave sources undone
 	ofStamps         []replacer                   // the restores that name them
 	byName           map[string][]replacer        // the patches and restores
 	byWriter         map[record.Writer][]replacer // the imports, under each writer whose values they remove
-	byOrigin         map[record.Dot][]replacer    // the withdrawals
+	byOrigin         map[record.Dot][]replacer    // the withdrawals that aren't exact
+	undoingByOrigin  map[record.Dot][]replacer    // the others
+	scoped           map[record.Dot][]*scopedEdit // the edits that list origins, under each
+	names            []string                     // the keys of byName in order, once all edits are added
 	hiding           map[int][]uint64             // by part, the numbers of all the imports that aren't old
 	size             int
 }
 
+type scopedEdit struct {
+	replacer
+	record.Effect
+}
+
 func (b *Batch) newReplacers() *replacers {
 	return &replacers{Batch: b, byName: map[string][]replacer{}, byWriter: map[record.Writer][]replacer{},
-		byOrigin: map[record.Dot][]replacer{}, hiding: map[int][]uint64{}}
+		byOrigin: map[record.Dot][]replacer{}, undoingByOrigin: map[record.Dot][]replacer{},
+		scoped: map[record.Dot][]*scopedEdit{}, hiding: map[int][]uint64{}}
 }
 
 func (r *replacers) add(s Step) {
 	by, effect := replacer{s.Part, s.Seq}, record.EffectOf(s.Commit, s.Edit)
-	switch effect.Op {
-	case record.Put:
+	switch {
+	case len(effect.Origins) > 0:
+		effect.Fields = slices.Clone(effect.Fields)
+		edit := &scopedEdit{by, effect}
+		for _, origin := range effect.Origins {
+			r.scoped[origin] = append(r.scoped[origin], edit)
+		}
+		r.size += len(effect.Fields) + rowOverhead*(1+len(effect.Origins))
+	case effect.Op == record.Put:
 		r.puts = r.join(r.puts, by)
-	case record.Withdraw:
+	case effect.Op == record.Withdraw && effect.Exact:
+		r.undoingByOrigin[effect.Withdrawn] = r.join(r.undoingByOrigin[effect.Withdrawn], by)
+	case effect.Op == record.Withdraw:
 		r.byOrigin[effect.Withdrawn] = r.join(r.byOrigin[effect.Withdrawn], by)
-	case record.Import:
+	case effect.Op == record.Import:
 		if effect.Old {
 			r.oldImports, effect.Listed = r.join(r.oldImports, by), append(effect.Listed, effect.Origin.Writer)
 		} else {
@@ -154,7 +175,13 @@ func (r *replacers) add(s Step) {
 			r.byWriter[w] = r.join(r.byWriter[w], by)
 		}
 	default:
-		if r.ofMarks = r.join(r.ofMarks, by); effect.Stamps {
+		if r.ofLiveMarks = r.join(r.ofLiveMarks, by); !effect.LeavesDeletes() {
+			r.ofMarks = r.join(r.ofMarks, by)
+		}
+		if effect.Undoes {
+			r.undoing = r.join(r.undoing, by)
+		}
+		if effect.Stamps {
 			r.ofStamps = r.join(r.ofStamps, by)
 		}
 		for it := record.Iterate(effect.Fields); it.Next(); {
@@ -183,6 +210,7 @@ func (r *replacers) trim(ctx context.Context, c *Crowd) (*Crowd, error) {
 	for _, seqs := range r.hiding {
 		slices.Sort(seqs)
 	}
+	r.names = slices.Sorted(maps.Keys(r.byName))
 	return newCrowd(c.space, func(add func(record.Share) error) error {
 		return c.Each(func(s record.Share) error { return cmp.Or(context.Cause(ctx), add(r.leave(s))) })
 	})
@@ -195,14 +223,32 @@ func (r *replacers) leave(s record.Share) record.Share {
 		return slices.ContainsFunc(list, func(by replacer) bool { return r.sight.Saw(by.part, by.seq, dot) })
 	}
 	if some(r.puts) || !s.Pinned && (some(r.byWriter[s.Origin.Writer]) || some(r.byOrigin[s.Origin])) {
-		return record.Share{}
+		s.Mark, s.Stamp, s.Fields = record.Unmarked, 0, nil
+		return s
 	}
 	if some(r.oldImports) {
 		s.Source = s.Displace()
 	}
-	if some(r.ofMarks) {
+	if some(r.ofLiveMarks) {
 		s = s.Only(func(name record.Name) bool { return !some(r.byName[string(name)]) })
+		var written []byte
+		for i := 0; s.Omits && i < len(r.names) && len(written) <= record.MaxAnswered; i++ {
+			if some(r.byName[r.names[i]]) {
+				written = record.AppendField(written, record.Name(r.names[i]), record.Text{})
+			}
+		}
+		if s.Source = s.Answer(written); s.Mark == record.MarkLive || some(r.ofMarks) {
+			s.Source = s.Unmark()
+		}
+	}
+	if some(r.undoing) || !s.Pinned && some(r.undoingByOrigin[s.Origin]) {
 		s.Source = s.Unmark()
+		s.Undone = true
+	}
+	for _, edit := range r.scoped[s.Origin] {
+		if r.sight.Saw(edit.part, edit.seq, dot) {
+			s = edit.On(s)
+		}
 	}
 	if some(r.ofStamps) {
 		s.Stamp = 0
@@ -248,7 +294,7 @@ func (m mergeRule) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows
 		return nil, err
 	}
 	defer other.Close()
-	return newCrowd(old.space, func(add func(record.Share) error) error {
+	merged, err := newCrowd(old.space, func(add func(record.Share) error) error {
 		return pair(old, other, func(key, ours, theirs []byte) error {
 			a, aErr := record.ReadShare(key, ours)
 			b, bErr := record.ReadShare(key, theirs)
@@ -263,4 +309,8 @@ func (m mergeRule) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows
 			return nil
 		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	return merged.alike()
 }

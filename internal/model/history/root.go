@@ -29,6 +29,7 @@ const (
 	kindVersion
 	kindHeadedCommit
 	kindHeadedRun
+	kindExactRun
 )
 
 // A Root is a settled root: the trees of a set of commits, and of nothing else.

@@ -101,21 +101,24 @@ func (r *Run) appendUnsigned(dst []byte) []byte {
 
 // kind returns the first byte of the run. A run of old commits keeps the bytes that were signed before there were headers.
 func (r *Run) kind() byte {
-	if len(r.Commits) > 0 && r.Commits[0].Header != (Header{}) {
-		return kindHeadedRun
+	switch {
+	case len(r.Commits) == 0 || r.Commits[0].Header == Header{}:
+		return kindRun
+	case r.Commits[0].Exact:
+		return kindExactRun
 	}
-	return kindRun
+	return kindHeadedRun
 }
 
-// plainEdit is the header of nearly all commits. A run leaves it out, so that a small commit is no larger for it.
-var plainEdit = Header{Kind: Edit}
+// plainEdit returns the header of nearly all commits in runs of a kind. A run leaves it out, so that a small commit is no larger for it.
+func plainEdit(kind byte) Header { return Header{Kind: Edit, Exact: kind == kindExactRun} }
 
 // appendMessage adds the commit's message and header, as a run of the given kind has them.
 func (c Commit) appendMessage(dst []byte, kind byte) []byte {
 	switch size := uint64(len(c.Message)); {
 	case kind == kindRun:
 		return wire.AppendBytes(dst, c.Message)
-	case c.Header == plainEdit:
+	case c.Header == plainEdit(kind):
 		return append(binary.AppendUvarint(dst, 2*size), c.Message...)
 	default:
 		return c.Header.Append(append(binary.AppendUvarint(dst, 2*size+1), c.Message...))
@@ -129,9 +132,9 @@ func (c *Commit) readMessage(in *wire.Reader, kind byte) {
 		return
 	}
 	n := in.Uvarint()
-	c.Message, c.Header = string(in.Take(int(min(n/2, MaxMessage+1)))), plainEdit
+	c.Message, c.Header = string(in.Take(int(min(n/2, MaxMessage+1)))), plainEdit(kind)
 	if n%2 == 1 {
-		if c.Header = ReadHeader(in); c.Header == plainEdit || c.Header == (Header{}) {
+		if c.Header = ReadHeader(in); c.Header == plainEdit(kind) || c.Header == (Header{}) || c.Exact != (kind == kindExactRun) {
 			in.Fail()
 		}
 	}
@@ -166,7 +169,7 @@ func DecodeRun(c chunk.Chunk) (*Run, error) {
 func ParseRun(c chunk.Chunk) (*Run, error) {
 	in, r := wire.NewReader(c.Data), new(Run)
 	kind := in.Byte()
-	if kind != kindRun && kind != kindHeadedRun {
+	if kind != kindRun && kind != kindHeadedRun && kind != kindExactRun {
 		in.Fail()
 	}
 	in.Fill(r.Author[:])

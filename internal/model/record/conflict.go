@@ -47,6 +47,7 @@ func (s State) Conflicts() []Conflict {
 		return nil
 	}
 	stamps := t.judge()
+	t = t.active()
 	var absent Absence
 	for _, src := range slices.Backward(t.sources) {
 		absent.Add(src.Source, src.displaced)
@@ -55,7 +56,7 @@ func (s State) Conflicts() []Conflict {
 	for i, c := range fields[1:] {
 		if c.Values[len(c.Values)-1].Displaced {
 			fields[i+1].Values = append(c.Values, absent.Value)
-		} else if null, ok := stamps.Omission(originsOf(c.Values)); ok {
+		} else if null, ok := stamps.Omission(NameOf(c.Field), originsOf(c.Values)); ok {
 			fields[i+1].Values = slices.Insert(c.Values, 0, null)
 		}
 	}
@@ -73,14 +74,14 @@ func originsOf(values []Value) []Dot {
 }
 
 // Values is like Conflicts, but lists every field that the state holds, in conflict or not, and under a tombstone
-// too. It adds no nulls. A withdrawn mark is listed as a delete, unless the record is live and has no conflict with it.
+// too. It has no idle values, and adds no nulls. A withdrawn mark is listed as a delete, unless the record is live and has no conflict with it.
 func (s State) Values() []Conflict {
 	t, ok := decodeTable(table{}, s)
 	if !ok || len(s) == 0 {
 		return nil
 	}
 	stamps := t.judge()
-	return t.values(&stamps, s.Live())
+	return t.active().values(&stamps, s.Live())
 }
 
 func (t table) values(stamps *Stamps, live bool) []Conflict {

@@ -79,6 +79,9 @@ type Commit struct {
 	// Old is set if the commit has no header, or is a copy of such a one. Its puts and
 	// imports have no stamp, and its imports displace values for good.
 	Old bool
+	// Exact is set if the commit's header says so. Its stamps omit, its patches leave deletes standing,
+	// its withdraws leave rows undone, and if it is a copy its sources stay.
+	Exact bool
 }
 
 // Origin returns the origin of the values that the commit writes.

@@ -42,8 +42,8 @@ func (o Op) String() string {
 
 // An Edit is one change to one record. Fields is a list in ascending order of
 // name, read with [Iterate] and built with [AppendField]. It never holds the
-// id. A null in a Patch unsets, and a Delete has no fields. The ops from Import
-// on keep what is no value in one reserved field, which [Edit.Plain] leaves out.
+// id. A null in a Patch unsets, and a Delete has no fields. All ops but Put
+// keep what is no value in one reserved field, which [Edit.Plain] leaves out.
 type Edit struct {
 	Op         Op
 	ID, Fields []byte
@@ -93,15 +93,19 @@ func (e Edit) Validate() error {
 	}
 	ok := false
 	switch e.Op {
-	case Put, Patch:
+	case Put:
 		return e.validateFields()
+	case Patch:
+		if e.hasValidScope() {
+			return e.Simplified().validateFields()
+		}
 	case Import:
 		e.Fields, _ = CutReplaced(e.Fields)
 		return e.validateFields()
 	case Restore:
 		return e.validateRestore()
 	case Delete:
-		ok = len(e.Fields) == 0
+		ok = len(e.Plain()) == 0 && e.hasValidScope()
 	case Withdraw:
 		ok = bytes.Equal(e.Fields, NewWithdraw(e.ID, e.Withdrawn()).Fields)
 	case Seen:
@@ -161,10 +165,10 @@ func (e Edit) checkSize() error {
 }
 
 // AppendJSON appends the line that Parser.Edit reads, without a newline.
-// An Import is written as a put, and the ops after it as AppendExactJSON writes them.
+// It has no scope. An Import is written as a put, and the ops after it as AppendExactJSON writes them.
 func (e Edit) AppendJSON(dst []byte) []byte {
-	if e.Op == Import {
-		e.Op, e.Fields = Put, e.Plain()
+	if e.Op <= Import {
+		e = e.Simplified()
 	}
 	return e.AppendExactJSON(dst)
 }
@@ -207,7 +211,7 @@ func (e Edit) appendPart(dst []byte, opener string, closer byte, unset bool) []b
 }
 
 // Fold returns the one edit that stands for two edits to the same id in one
-// commit. The result may alias either. Errors are op.ErrBadInput.
+// commit. A patch adds only its fields to the first, and not its scope. The result may alias either. Errors are op.ErrBadInput.
 func Fold(first, then Edit) (Edit, error) {
 	if then.Op != Patch {
 		return then, nil
@@ -218,11 +222,11 @@ func Fold(first, then Edit) (Edit, error) {
 	if first.Op == Delete {
 		return Edit{}, op.BadInput("record %q is patched after it was deleted; put it instead", clip(then.ID))
 	}
-	folded := Edit{Op: first.Op, ID: first.ID, Fields: overlay(first.Fields, then.Fields)}
+	folded := Edit{Op: first.Op, ID: first.ID, Fields: overlay(first.Fields, then.Plain())}
 	if first.Op != Patch {
 		folded.Fields = appendSet(folded.Fields[:0], folded.Fields)
 	}
-	if err := folded.checkSize(); err != nil {
+	if err := folded.TooLarge(); err != nil {
 		return Edit{}, err
 	}
 	return folded, nil

@@ -1,39 +1,51 @@
 package record
 
-import "slices"
+import (
+	"slices"
+
+	"tidewater/internal/base/wire"
+)
 
 // An Effect is what an edit does to the values that its commit has seen.
 type Effect struct {
-	Op     Op
-	Old    bool
-	Origin Dot // of the commit
+	Op         Op
+	Old, Exact bool
+	Origin     Dot // of the commit
 	// Fields are those that the edit writes, or that a Restore names.
 	Fields []byte
+	Scope
 	// Stamps is set if a Restore removes the stamps.
 	Stamps bool
 	// Listed are the writers whose unpinned values an Import removes, by their origins.
 	Listed []Writer
-	// Withdrawn is the origin whose unpinned values a Withdraw removes.
+	// Withdrawn is the origin whose unpinned values a Withdraw takes back.
 	Withdrawn Dot
 }
 
 // EffectOf returns what e does in commit c.
 func EffectOf(c Commit, e Edit) Effect {
-	f := Effect{Op: e.Op, Old: c.Old, Origin: c.Origin()}
+	f := Effect{Op: e.Op, Old: c.Old, Exact: c.Exact, Origin: c.Origin()}
+	var data []byte
 	switch e.Op {
-	case Put, Patch:
+	case Put:
 		f.Fields = e.Fields
+	case Patch, Delete:
+		f.Fields, data = cutData(e.Fields)
+		f.Scope = readScope(data)
 	case Import:
 		f.Fields, f.Listed = CutReplaced(e.Fields)
 	case Restore:
-		var data []byte
 		f.Fields, data = cutData(e.Fields)
-		f.Stamps = len(data) > 0 && data[0] == namesStamps
+		in := wire.NewReader(data)
+		f.Stamps, f.Scope = readRestoreHead(&in)
 	case Withdraw:
 		f.Withdrawn = e.Withdrawn()
 	}
 	return f
 }
+
+// LeavesDeletes reports whether the edit removes only live marks. A patch of no field is the choice to keep a record.
+func (f *Effect) LeavesDeletes() bool { return f.Exact && f.Op == Patch && len(f.Fields) > 0 }
 
 // A loss says which of a source's fields an edit removes.
 type loss byte
@@ -47,8 +59,11 @@ const (
 // on changes a source that the commit has seen. It looks at no other, which is why roots converge.
 func (f *Effect) on(s *Source) loss {
 	switch {
-	case f.Op == Put,
-		f.Op == Withdraw && !s.Pinned && s.Origin == f.Withdrawn,
+	case !f.Has(s.Origin), f.Op == Withdraw && (s.Pinned || s.Origin != f.Withdrawn):
+	case f.Op == Withdraw && f.Exact:
+		*s = s.Unmark()
+		s.Undone = true
+	case f.Op == Put, f.Op == Withdraw,
 		f.Op == Import && !s.Pinned && (slices.Contains(f.Listed, s.Origin.Writer) || f.Old && s.Origin.Writer == f.Origin.Writer):
 		s.clear()
 		return losesAll
@@ -57,12 +72,27 @@ func (f *Effect) on(s *Source) loss {
 	case f.Op == Import:
 		*s = s.Hide(HiderOf(f.Origin))
 	case f.Op == Patch, f.Op == Delete, f.Op == Restore:
-		if *s = s.Unmark(); f.Stamps {
+		if s.Mark == MarkLive || !f.LeavesDeletes() {
+			*s = s.Unmark()
+		}
+		if s.Undone = s.Undone || f.Undoes; f.Stamps {
 			s.Stamp = 0
 		}
+		*s = s.Answer(f.Fields)
 		return losesNamed
 	}
 	return losesNothing
+}
+
+// On returns what the edit leaves of a share that its commit has seen.
+func (f *Effect) On(s Share) Share {
+	switch f.on(&s.Source) {
+	case losesAll:
+		s.Fields = nil
+	case losesNamed:
+		s.Fields = appendNamed(nil, s.Fields, f.Fields, false)
+	}
+	return s
 }
 
 // set makes the zero s the one source that an edit writes, unless that is a Restore or a Seen.
@@ -74,8 +104,9 @@ func (s *Source) set(c *Commit, e Edit) {
 	case e.Op == Withdraw:
 		s.Origin, s.Mark = e.Withdrawn(), MarkWithdrawn
 	case e.Op.Whole() && !c.Old:
-		s.Stamp = e.Op
+		s.Stamp, s.Omits = e.Op, c.Exact
 	}
+	s.writtenBy(c)
 }
 
 // Written returns all that commit c writes with e. It may alias e.

@@ -202,6 +202,18 @@ func appendIf(dst, list []byte, keep func(Name, Text) bool) []byte {
 	return dst
 }
 
+// appendNamed appends those fields of a sorted list whose names another has, or else those whose names it lacks.
+func appendNamed(dst, list, names []byte, has bool) []byte {
+	other := Iterate(names)
+	other.Next()
+	return appendIf(dst, list, func(name Name, _ Text) bool {
+		for other.Name != nil && other.Name.Compare(name) < 0 {
+			other.Next()
+		}
+		return bytes.Equal(other.Name, name) == has
+	})
+}
+
 // overlay returns the fields of two sorted lists. Where both have a name, the value is the newer one's.
 func overlay(older, newer []byte) []byte {
 	fields := make([]byte, 0, len(older)+len(newer))

@@ -27,8 +27,8 @@ func (e Edit) TooLarge() error {
 	if e.Op == Restore {
 		return e.checkRestoreSize()
 	}
-	if e.Op == Import && len(e.Fields) > MaxSize/maxGrowth/2 {
-		e.Fields, _ = CutReplaced(e.Fields)
+	if (e.Op == Import || e.Op == Patch) && len(e.Fields) > MaxSize/maxGrowth/2 {
+		e.Fields = e.Plain()
 	}
 	return e.checkSize()
 }

@@ -29,19 +29,19 @@ func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State,
 	}
 	var buf [2*maxDotSize + 2]byte
 	history, fields := own.appendLone(buf[:0]), e.Fields
-	if e.Op > Patch {
+	if e.Op != Put {
 		fields = EffectOf(c, e).Fields
 	}
 	dst = slices.Grow(dst[:0], 2+len(history)+len(fields))
 	return append(appendHead(dst, flags, history), fields...), nil
 }
 
-// within reports whether s is a whole state, and a log covers all its dots.
+// within reports whether s is a whole state with no copy, and a log covers all its dots.
 func (s State) within(covers func(Dot) bool) bool {
 	_, history, _ := s.split()
 	r := readSources(history, 0)
 	for src := (Source{}); r.next(&src); {
-		if !covers(src.Dot) {
+		if src.Copy || !covers(src.Dot) {
 			return false
 		}
 	}

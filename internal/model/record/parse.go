@@ -59,6 +59,9 @@ func (p *Parser) Edit(line []byte) (Edit, error) {
 	if err := p.object("an edit", func(key []byte) error { return p.editKey(&env, key) }); err != nil {
 		return Edit{}, err
 	}
+	if o := Op(slices.Index(opNames[:], string(env.op))); p.exact && o.Valid() && (o >= Import || o != Put && env.data != nil) {
+		return p.finishExact(o, env)
+	}
 	switch string(env.op) {
 	case "put":
 		if env.keys != keyOp|keyDoc {
@@ -78,9 +81,6 @@ func (p *Parser) Edit(line []byte) (Edit, error) {
 			return Edit{}, op.BadInput(`a delete takes "op" and "id", and nothing else`)
 		}
 		return p.finish(Delete, env.id)
-	}
-	if o := Op(slices.Index(opNames[:], string(env.op))); p.exact && o.Valid() {
-		return p.finishExact(o, env)
 	}
 	return Edit{}, op.BadInput(`"op" is %q; it must be "put", "patch" or "delete"`, clip(env.op))
 }

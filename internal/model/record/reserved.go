@@ -13,7 +13,7 @@ var reservedName = NameOf("_")
 
 // Plain returns the edit's fields without the reserved one.
 func (e Edit) Plain() []byte {
-	if e.Op < Import {
+	if e.Op == Put {
 		return e.Fields
 	}
 	plain, _ := cutReserved(e.Fields)

@@ -15,6 +15,7 @@ type Restoration struct {
 	Names  []Name  // the fields to remove; Edit adds those of Shares
 	Stamps bool    // whether to remove the stamps; Edit sets it if a share has one
 	Shares []Share // their dots and parts are the commit's to give
+	Scope  Scope
 }
 
 // MaxRestore is the most bytes of fields in a Restore. That has room for a whole state in base64, and fits in a block.
@@ -23,11 +24,22 @@ const MaxRestore = 7 << 20
 // The edit's plain fields are the names, with the values of its largest share, so that they are
 // packed by column. Its data has the rest, and is the same for the records of one earlier commit:
 //
-//	data  = whether it names the stamps, the number of the largest share, share ...
+//	data  = flags, the scope if it has one, the number of the largest share, share ...
 //	share = mark, origin unless the mark is live, bytes(fields)
 //
 // The fields of the largest share are only its nulls there.
-const namesStamps = 1
+const (
+	namesStamps = 1 << iota
+	hasScope
+)
+
+func readRestoreHead(in *wire.Reader) (stamps bool, scope Scope) {
+	flags := in.Byte()
+	if flags&hasScope != 0 {
+		scope = readScope(in.Bytes())
+	}
+	return flags&namesStamps != 0, scope
+}
 
 // Edit returns the Restore. It gives each mark a share of its own, and makes one of all live marks. That
 // one is pinned, and gets the commit's origin. Errors are op.ErrBadInput.
@@ -45,9 +57,10 @@ func (r Restoration) Edit(id []byte) (Edit, error) {
 			names = append(names, it.Name)
 		}
 	}
-	data := []byte{0}
-	if stamps {
-		data[0] = namesStamps
+	scope := r.Scope.bytes()
+	data := []byte{bitIf(stamps, namesStamps) | bitIf(scope != nil, hasScope)}
+	if scope != nil {
+		data = wire.AppendBytes(data, scope)
 	}
 	data = binary.AppendUvarint(data, uint64(largest))
 	for i, s := range shares {
@@ -67,11 +80,11 @@ func (r Restoration) Edit(id []byte) (Edit, error) {
 func separate(given []Share) (shares []Share, marked bool) {
 	live := false
 	for _, s := range given {
-		s.Dot, s.Origin, s.Part = Dot{}, s.Origin.untwinned(), 1
+		s.Dot, s.Origin, s.Part, s.Copy, s.Original = Dot{}, s.Origin.untwinned(), 1, false, Dot{}
 		if s.Mark == MarkLive && !live {
-			shares, live = append(shares, Share{Source: Source{Part: 1, Mark: MarkLive, Pinned: true}}), true
+			shares, live = append(shares, Share{Source: Source{Part: 1, Mark: MarkLive, Pinned: true, Behind: s.Behind}}), true
 		} else if s.Mark.Stands() && s.Mark != MarkLive {
-			shares = append(shares, Share{Source: Source{Origin: s.Origin, Part: 1, Mark: s.Mark, Pinned: s.Pinned}})
+			shares = append(shares, Share{Source: Source{Origin: s.Origin, Part: 1, Mark: s.Mark, Pinned: s.Pinned, Behind: s.Behind}})
 		}
 		marked = marked || s.Mark.Stands()
 		if s.Source = s.Unmark(); !s.Empty() {
@@ -104,7 +117,7 @@ func (e Edit) Restoration() (r Restoration, ok bool) {
 		r.Names = append(r.Names, it.Name)
 	}
 	in := wire.NewReader(data)
-	r.Stamps = in.Byte() == namesStamps
+	r.Stamps, r.Scope = readRestoreHead(&in)
 	for largest := in.Uvarint(); in.Len() > 0 && in.Err() == nil; {
 		s := Share{Source: Source{Part: uint32(len(r.Shares) + 1)}}
 		if s.readMark(&in); s.Mark != MarkLive {
@@ -145,6 +158,7 @@ func restored(c Commit, e Edit) []Share {
 		if r.Shares[i].Dot = c.Dot; r.Shares[i].Mark == MarkLive {
 			r.Shares[i].Origin = c.Origin()
 		}
+		r.Shares[i].writtenBy(&c)
 	}
 	return r.Shares
 }
@@ -154,15 +168,11 @@ func applyRestore(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) 
 	if err != nil {
 		return nil, err
 	}
-	effect, named := EffectOf(c, e), map[string]bool{}
-	for it := Iterate(effect.Fields); it.Next(); {
-		named[string(it.Name)] = true
-	}
+	effect := EffectOf(c, e)
 	shares = slices.DeleteFunc(shares, func(s Share) bool { return s.Dot == c.Dot })
 	for i := range shares {
 		if past(shares[i].Dot) {
-			effect.on(&shares[i].Source)
-			shares[i] = shares[i].Only(func(n Name) bool { return !named[string(n)] })
+			shares[i] = effect.On(shares[i])
 		}
 	}
 	shares = append(shares, restored(c, e)...)

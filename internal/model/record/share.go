@@ -83,13 +83,16 @@ func ReadShare(key, value []byte) (Share, error) {
 
 // Validate checks that the share is part of what a valid edit writes.
 func (s Share) Validate() error {
-	if s.Empty() || (Edit{Op: Patch, ID: []byte("-"), Fields: s.Fields}).Validate() != nil {
+	if s.Empty() || (Edit{Op: Patch, ID: []byte("-"), Fields: s.Fields}).validateFields() != nil {
 		return errMalformedState()
 	}
 	return nil
 }
 
-// Empty reports whether later commits have removed all of the share.
+// Holds reports whether the share has a field, a stamp or a mark.
+func (s Share) Holds() bool { return len(s.Fields) > 0 || s.Stamp != 0 || s.Mark.Stands() }
+
+// Empty reports whether a state leaves the share out: later commits have removed all of it, and it is no copy's.
 func (s Share) Empty() bool { return !s.tidy(len(s.Fields) > 0) }
 
 // Only returns s with just some of its fields.
@@ -120,6 +123,10 @@ func (s State) Shares() ([]Share, error) {
 	if !ok {
 		return nil, s.whyUndecoded()
 	}
+	return t.shares(), nil
+}
+
+func (t table) shares() []Share {
 	shares := make([]Share, len(t.sources))
 	for i := range t.sources {
 		shares[i].Source = t.sources[i].Source
@@ -135,13 +142,17 @@ func (s State) Shares() ([]Share, error) {
 		}
 		*fields = AppendField(*fields, c.name, c.value)
 	}
-	return shares, nil
+	return shares
 }
 
 // union appends to dst[:0] the whole state of shares, which ascend.
 func union(dst []byte, shares []Share) State {
 	var space tableSpace
-	t := space.table()
+	return tableOf(space.table(), shares).encode(dst)
+}
+
+// tableOf fills the empty table t from shares, which ascend.
+func tableOf(t table, shares []Share) table {
 	for _, s := range shares {
 		for it := Iterate(s.Fields); it.Next(); {
 			t.cells = append(t.cells, cell{it.Name, it.Value, len(t.sources)})
@@ -149,5 +160,5 @@ func union(dst []byte, shares []Share) State {
 		t.sources = append(t.sources, source{Source: s.Source})
 	}
 	slices.SortFunc(t.cells, func(a, b cell) int { return a.compare(&b) })
-	return t.encode(dst)
+	return t
 }

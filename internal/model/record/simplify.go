@@ -6,7 +6,9 @@ func (e Edit) Simplified() Edit {
 	switch e.Op {
 	case Import:
 		return Edit{Op: Put, ID: e.ID, Fields: e.Plain()}
-	case Withdraw:
+	case Patch:
+		e.Fields = e.Plain()
+	case Delete, Withdraw:
 		return Edit{Op: Delete, ID: e.ID}
 	case Restore:
 		state, _ := Apply(nil, nil, e, Commit{Dot: Dot{Seq: 1}}, func(Dot) bool { return false })

@@ -2,40 +2,55 @@ package record
 
 import "slices"
 
-// Stamps is what must be known of all of a record's sources before any one value
-// can be judged. The zero value is ready. It serves one goroutine.
+// Stamps is what must be known of all of a record's sources before any one value can be judged.
+// The zero value is that of a record with no stamp. It serves one goroutine.
 type Stamps struct {
-	written bool              // some source has a stamp or a hider
-	latest  map[Writer]uint64 // the highest number among each writer's import stamps, by their origins
-	list    []stamp
-	sorted  bool // list descends by origin, and has each once
+	idleness
+	imports  imports
+	list     []stamp
+	sorted   bool // list descends by origin, and has each once
+	omitting bool // some stamp omits
 }
 
 type stamp struct {
-	origin, dot Dot
-	imported    bool
+	origin, dot     Dot
+	imported, omits bool
+	answered        []byte
+}
+
+// leavesOut reports whether the stamp has a null for a field that its origin has no value of.
+func (s *stamp) leavesOut(name Name) bool {
+	it := Iterate(s.answered)
+	for it.Next() && it.Name.Compare(name) < 0 {
+	}
+	return s.omits && string(it.Name) != string(name)
 }
 
 // StampsOf returns the stamps of all of a record's shares.
 func StampsOf(shares []Share) *Stamps {
-	st := new(Stamps)
-	for i := range shares {
-		st.Add(shares[i].Source)
-	}
+	st, _ := Survey(func(f func(Share) error) error {
+		for _, s := range shares {
+			_ = f(s) // Survey's own never fails
+		}
+		return nil
+	})
 	return st
 }
 
-// Add takes one of the record's sources, in any order.
-func (st *Stamps) Add(s Source) {
-	if st.written = st.written || s.Stamp != 0 || len(s.Hiders) > 0; s.Stamp == 0 {
+// add takes one of the record's sources that aren't idle. It keeps none of its memory.
+func (st *Stamps) add(s *Source) {
+	if s.Stamp == 0 {
 		return
 	}
-	st.list, st.sorted = append(st.list, stamp{s.Origin, s.Dot, s.Stamp == Import}), false
+	added := stamp{origin: s.Origin, dot: s.Dot, imported: s.Stamp == Import, omits: s.Omits}
+	if n := len(st.list); n > 0 && string(st.list[n-1].answered) == string(s.Answered) {
+		added.answered = st.list[n-1].answered // one patch may have answered thousands
+	} else {
+		added.answered = slices.Clone(s.Answered)
+	}
+	st.list, st.sorted, st.omitting = append(st.list, added), false, st.omitting || s.Omits
 	if s.Stamp == Import {
-		if st.latest == nil {
-			st.latest = map[Writer]uint64{}
-		}
-		st.latest[s.Origin.Writer] = max(st.latest[s.Origin.Writer], s.Origin.Seq)
+		st.imports.add(s.Origin)
 	}
 }
 
@@ -44,19 +59,15 @@ func (st *Stamps) Add(s Source) {
 func (st *Stamps) Displaces(s Source) bool { return st.displaces(s.Mark, s.Hiders) }
 
 func (st *Stamps) displaces(mark Mark, hiders Hiders) bool {
-	for w, seq, rest, ok := hiders.cut(); ok; w, seq, rest, ok = rest.cut() {
-		if latest, some := st.latest[w]; some && latest >= seq {
-			return true
-		}
-	}
-	return mark == MarkDisplaced
+	return mark == MarkDisplaced || st.imports.hide(hiders)
 }
 
 // Deletes reports whether the mark of s is in conflict with a live one. A withdrawn mark is so in two cases. If the record
 // has no stamp and no hider, it was no more than the row that was taken back, and someone has edited that. If it has a
 // stamp of the mark's origin, that row is there by way of a commit which the withdraw had not seen, such as a copy.
+// A delete is not, if it only took back a row that is idle.
 func (st *Stamps) Deletes(s *Source) bool {
-	return s.Mark == MarkDeleted || s.Mark == MarkWithdrawn && (!st.written || st.imported(s.Origin))
+	return s.Mark == MarkDeleted && !st.rows[s.Origin] || s.Mark == MarkWithdrawn && (!st.stamped && !st.hidden || st.imported(s.Origin))
 }
 
 func (st *Stamps) byOrigin() []stamp {
@@ -72,7 +83,8 @@ func (st *Stamps) byOrigin() []stamp {
 	kept := st.list[:0]
 	for _, s := range st.list {
 		if last := len(kept) - 1; last >= 0 && kept[last].origin == s.origin {
-			kept[last].imported = kept[last].imported || s.imported
+			k := &kept[last]
+			k.imported, k.omits, k.answered = k.imported || s.imported, k.omits || s.omits, overlay(k.answered, s.answered)
 		} else {
 			kept = append(kept, s)
 		}
@@ -81,37 +93,39 @@ func (st *Stamps) byOrigin() []stamp {
 	return kept
 }
 
-// imported reports whether the record has an import stamp with this origin.
-func (st *Stamps) imported(origin Dot) bool {
+// of returns the stamps with an origin as one, which is zero if there are none.
+func (st *Stamps) of(origin Dot) stamp {
 	list := st.byOrigin()
-	i, found := slices.BinarySearchFunc(list, origin, func(s stamp, origin Dot) int { return origin.Compare(s.origin) })
-	return found && list[i].imported
+	if i, found := slices.BinarySearchFunc(list, origin, func(s stamp, origin Dot) int { return origin.Compare(s.origin) }); found {
+		return list[i]
+	}
+	return stamp{}
 }
 
-// mayOmit is false if no field can have an omitter.
-func (st *Stamps) mayOmit() bool { return len(st.list) > 1 && st.latest != nil }
+// imported reports whether the record has an import stamp with this origin.
+func (st *Stamps) imported(origin Dot) bool { return st.of(origin).imported }
 
-// omitter takes the origins of a field's values, and sorts them. If only imports
-// have the field, it returns the last whole write that left it out.
-func (st *Stamps) omitter(origins []Dot) (_ stamp, ok bool) {
-	if !st.mayOmit() || slices.ContainsFunc(origins, func(o Dot) bool { return !st.imported(o) }) {
+// mayOmit is false if no field can have an omitter.
+func (st *Stamps) mayOmit() bool { return st.omitting || len(st.list) > 1 && st.imports != nil }
+
+// omitter takes the origins of a field's values, and sorts them. It returns the last whole write that has a null for the field.
+func (st *Stamps) omitter(name Name, origins []Dot) (_ stamp, ok bool) {
+	if !st.mayOmit() {
 		return stamp{}, false
 	}
-	slices.SortFunc(origins, func(a, b Dot) int { return b.Compare(a) })
+	onlyImports := !slices.ContainsFunc(origins, func(o Dot) bool { return !st.imported(o) })
+	slices.SortFunc(origins, Dot.Compare)
 	for _, s := range st.byOrigin() {
-		if len(origins) == 0 || origins[0] != s.origin {
+		if _, has := slices.BinarySearchFunc(origins, s.origin, Dot.Compare); !has && (onlyImports || s.leavesOut(name)) {
 			return s, true
-		}
-		for len(origins) > 0 && origins[0] == s.origin {
-			origins = origins[1:]
 		}
 	}
 	return stamp{}, false
 }
 
-// Omission takes the origins of a field's values, and sorts them. If only imports have the field, and another
-// whole write left it out, it returns the null that this counts as: an import must not undo a removal in silence.
-func (st *Stamps) Omission(origins []Dot) (_ Value, ok bool) {
-	s, ok := st.omitter(origins)
+// Omission takes the origins of a field's values, and sorts them. It returns the null of a whole write that left the field out.
+// One that omits has that until it is answered. Any has it if only imports have the field, as those undo no removal in silence.
+func (st *Stamps) Omission(name Name, origins []Dot) (_ Value, ok bool) {
+	s, ok := st.omitter(name, origins)
 	return Value{JSON: []byte("null"), Dot: s.dot, Origin: s.origin, Displaced: true}, ok
 }

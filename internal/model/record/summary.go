@@ -45,7 +45,7 @@ func (s State) whyUndecoded() error {
 }
 
 // Summarize makes a record's State from its shares, in bounded memory: its whole state, or a summary. each
-// must pass on the shares in descending order. It is called twice if they are too heavy, as any stamp may displace any share.
+// must pass on the shares in descending order. It is called again if they are too heavy, as any stamp may displace any share.
 func Summarize(each func(func(Share) error) error) (State, error) {
 	var z summarizer
 	var whole []Share // all the shares, until they weigh too much
@@ -54,10 +54,9 @@ func Summarize(each func(func(Share) error) error) (State, error) {
 		if weight == 0 || s.Dot.Compare(z.greatest) > 0 {
 			z.greatest = s.Dot
 		}
-		z.stamps.Add(s.Source)
 		z.buf = s.appendAfterDot(s.Dot.append(z.buf[:0]))
 		if weight += len(z.buf) - 1 + len(s.Fields); weight <= MaxState {
-			s.Fields, s.Hiders = bytes.Clone(s.Fields), bytes.Clone(s.Hiders)
+			s.Fields, s.Hiders, s.Answered = bytes.Clone(s.Fields), bytes.Clone(s.Hiders), bytes.Clone(s.Answered)
 			whole = append(whole, s)
 		}
 		return nil
@@ -68,6 +67,9 @@ func Summarize(each func(func(Share) error) error) (State, error) {
 		slices.Reverse(whole)
 		return union(nil, whole), nil
 	}
+	if z.stamps, err = Survey(each); err != nil {
+		return nil, err
+	}
 	z.digest, z.shown = sha256.New(), map[string]shownField{}
 	if err := each(func(s Share) error { z.add(s); return nil }); err != nil {
 		return nil, err
@@ -76,7 +78,7 @@ func Summarize(each func(func(Share) error) error) (State, error) {
 }
 
 type summarizer struct {
-	stamps        Stamps
+	stamps        *Stamps
 	greatest      Dot
 	digest        hash.Hash // so that summaries differ whenever their shares do
 	live, differs bool
@@ -91,13 +93,16 @@ type summarizer struct {
 type shownField struct {
 	Text
 	imports    int32  // how many origins have the field, or -1 unless all are imports
+	omitting   int32  // how many of those would have a null for it otherwise
 	lastOrigin uint32 // by its number
 }
 
 // add takes the next share. It keeps none of its memory.
 func (z *summarizer) add(s Share) {
 	z.buf = wire.AppendBytes(s.appendMark(s.AppendKey(z.buf[:0])), s.Fields)
-	z.digest.Write(z.buf)
+	if z.digest.Write(z.buf); z.stamps.Idle(&s.Source) {
+		return
+	}
 	z.live, z.differs = z.live || s.Mark == MarkLive, z.differs || z.stamps.Deletes(&s.Source)
 	if z.stamps.Displaces(s.Source) {
 		z.differs = z.differs || len(s.Fields) > 0 // comparing would take another pass
@@ -106,16 +111,16 @@ func (z *summarizer) add(s Share) {
 	if z.origins == 0 || s.Origin != z.origin {
 		z.origin, z.origins = s.Origin, z.origins+1
 	}
-	imported := z.stamps.imported(s.Origin)
+	by := z.stamps.of(s.Origin)
 	for it := Iterate(s.Fields); it.Next() && (z.cut == nil || it.Name.Compare(z.cut) < 0); {
-		z.addValue(it.Name, it.Value, imported)
+		z.addValue(it.Name, it.Value, &by)
 	}
 	if z.shownSize > MaxShown+MaxShown/2 {
 		z.list()
 	}
 }
 
-func (z *summarizer) addValue(name Name, value Text, imported bool) {
+func (z *summarizer) addValue(name Name, value Text, by *stamp) {
 	field, ok := z.shown[string(name)]
 	if ok {
 		z.differs = z.differs || !field.Equal(value)
@@ -124,11 +129,16 @@ func (z *summarizer) addValue(name Name, value Text, imported bool) {
 		z.buf = AppendField(z.buf[:0], name, value)
 		z.shownSize += len(z.buf)
 	}
-	if field.imports < 0 || field.lastOrigin == z.origins {
+	if field.lastOrigin == z.origins {
 		return
 	}
-	if field.imports, field.lastOrigin = field.imports+1, z.origins; !imported {
+	if field.lastOrigin = z.origins; by.imported && field.imports >= 0 {
+		field.imports++
+	} else {
 		field.imports = -1
+	}
+	if by.leavesOut(name) {
+		field.omitting++
 	}
 	z.shown[string(name)] = field
 }
@@ -156,13 +166,29 @@ func (z *summarizer) summary() State {
 	if !z.live {
 		return appendHead(nil, flagDeleted, history)
 	}
-	list, stamped := z.list(), len(z.stamps.byOrigin())
-	for _, field := range z.shown {
-		z.differs = z.differs || field.imports > 0 && int(field.imports) < stamped && !field.IsNull()
-	}
+	list := z.list()
 	var flags byte
-	if z.differs || z.cut != nil {
+	if z.differs || z.cut != nil || z.hasOmission() {
 		flags = flagConflict
 	}
 	return append(appendHead(nil, flags, history), list...)
+}
+
+// hasOmission reports whether a value that is shown has a [Stamps.Omission]. It counts origins, as there is no room to list them.
+func (z *summarizer) hasOmission() bool {
+	stamps, omitting, answered := z.stamps.byOrigin(), int32(0), map[string]int32{}
+	for _, s := range stamps {
+		if s.omits {
+			omitting++
+		}
+		for it := Iterate(s.answered); it.Next(); {
+			answered[string(it.Name)]++
+		}
+	}
+	for name, field := range z.shown {
+		if !field.IsNull() && (field.imports > 0 && int(field.imports) < len(stamps) || field.omitting+answered[name] < omitting) {
+			return true
+		}
+	}
+	return false
 }

@@ -19,7 +19,7 @@ type table struct {
 
 type source struct {
 	Source
-	displaced bool // set by table.judge
+	displaced, idle bool // set by table.judge. An idle source is displaced too
 }
 
 // A cell is one value of one field.
@@ -192,43 +192,60 @@ func (t *table) shown(i int) bool {
 
 func (t table) mayDisplace() bool {
 	for i := range t.sources {
-		if t.sources[i].Mark == MarkDisplaced || len(t.sources[i].Hiders) > 0 {
+		if t.sources[i].Mark == MarkDisplaced || len(t.sources[i].Hiders) > 0 || t.sources[i].mayIdle() {
 			return true
 		}
 	}
 	return false
 }
 
-// judge works out which sources are displaced, and returns the stamps. It saves
-// gathering those where there is one, and no hider or withdrawn mark, as it then decides nothing.
+// judge works out which sources are displaced or idle, and returns the stamps.
 func (t table) judge() (st Stamps) {
-	stamps, needed := 0, false
+	if t.needsStamps() {
+		st = *StampsOf(t.shares())
+	}
 	for i := range t.sources {
 		s := &t.sources[i]
-		if needed = needed || len(s.Hiders) > 0 || s.Mark == MarkWithdrawn; s.Stamp != 0 {
-			stamps++
-		}
-	}
-	if needed || stamps > 1 {
-		for i := range t.sources {
-			st.Add(t.sources[i].Source)
-		}
-	}
-	for i := range t.sources {
-		t.sources[i].displaced = st.displaces(t.sources[i].Mark, t.sources[i].Hiders)
+		s.idle = st.Idle(&s.Source)
+		s.displaced = s.idle || st.displaces(s.Mark, s.Hiders)
 	}
 	return st
 }
 
-// flags works out the flags of a judged table; ok is false if no source has a mark, so that there is no record.
-func (t table) flags(st *Stamps) (flags byte, ok bool) {
+// needsStamps is false for most records: those of one whole write at most, and of edits that have seen it.
+func (t table) needsStamps() bool {
+	stamped := -1
+	for i := range t.sources {
+		s := &t.sources[i]
+		if len(s.Hiders) > 0 || s.Mark == MarkWithdrawn || s.mayIdle() || s.Stamp != 0 && stamped >= 0 {
+			return true
+		} else if s.Stamp != 0 {
+			stamped = i
+		}
+	}
+	if stamped < 0 || !t.sources[stamped].Omits {
+		return false
+	}
+	answered := Iterate(t.sources[stamped].Answered)
+	for i := range t.cells {
+		for c := &t.cells[i]; c.source != stamped && string(answered.Name) != string(c.name); {
+			if !answered.Next() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// flags works out the flags of a judged table that has no idle source.
+func (t table) flags(st *Stamps) byte {
 	var live, conflict bool
 	for i := range t.sources {
 		s := &t.sources[i].Source
-		ok, live, conflict = ok || s.Mark.Stands(), live || s.Mark == MarkLive, conflict || st.Deletes(s)
+		live, conflict = live || s.Mark == MarkLive, conflict || st.Deletes(s)
 	}
 	if !live {
-		return flagDeleted, ok
+		return flagDeleted
 	}
 	for i, first, shows := 0, 0, false; i < len(t.cells) && !conflict; i++ {
 		if shows = shows || !t.displaced(i); t.last(i) {
@@ -239,9 +256,9 @@ func (t table) flags(st *Stamps) (flags byte, ok bool) {
 		}
 	}
 	if conflict {
-		return flagConflict, true
+		return flagConflict
 	}
-	return 0, true
+	return 0
 }
 
 // omitted reports whether the field of the cells from first to last has an omission.
@@ -251,7 +268,7 @@ func (t table) omitted(st *Stamps, first, last int) bool {
 	for _, c := range t.cells[first : last+1] {
 		origins = append(origins, t.sources[c.source].Origin)
 	}
-	_, ok := st.omitter(origins)
+	_, ok := st.omitter(t.cells[first].name, origins)
 	return ok
 }
 
@@ -282,12 +299,14 @@ func (t table) prune() table {
 
 // encode appends the table's canonical bytes to dst[:0], pruning it on the way.
 func (t table) encode(dst []byte) State {
-	t = t.prune()
-	stamps := t.judge()
-	flags, ok := t.flags(&stamps)
-	if !ok {
-		return nil
+	if t = t.prune(); t.hasKin() {
+		t = t.alike().prune()
 	}
+	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.Mark.Stands() || s.Copy }) {
+		return nil // there is no record
+	}
+	stamps := t.judge()
+	flags := t.active().flags(&stamps)
 	var buf [256]byte
 	dst = appendHead(dst[:0], flags, t.appendHistory(buf[:0]))
 	for i := range t.cells {

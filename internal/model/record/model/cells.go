@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -31,6 +32,10 @@ type Cell struct {
 	Value           string
 	Flagged, Pinned bool // the first is the mark that an old import leaves
 	Hiders          map[record.Writer]uint64
+	Undone          bool
+	Behind          record.Dot
+	// Answered is nil, but for a stamp that omits.
+	Answered map[string]bool
 }
 
 // Cells are all that a record holds.
@@ -44,6 +49,7 @@ type Change struct {
 	Values map[string]string
 	Listed []record.Writer // by an import
 	Target record.Dot      // of a withdraw
+	Scope  record.Scope    // of a patch, a delete or a restore
 	// Sources are what a restore writes. Each is either one mark, or cells that differ only in their values.
 	Sources []map[string]Cell
 }
@@ -53,12 +59,18 @@ func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
 	_, named := c.Values[field]
 	isMark, by := field == record.DeletedField, c.Origin()
 	switch {
-	case c.Op == record.Seen:
+	case c.Op == record.Seen, c.Op == record.Withdraw && (v.Pinned || v.Origin != c.Target):
+		return v, true
+	case len(c.Scope.Origins) > 0 && !slices.Contains(c.Scope.Origins, v.Origin):
 		return v, true
 	case c.Op == record.Withdraw:
-		return v, v.Pinned || v.Origin != c.Target
+		v.Undone = true
+		return v, c.Exact && !isMark
+	case c.Op == record.Patch && isMark:
+		return v, c.Exact && len(c.Values) > 0 && v.Value != "false"
 	case c.Op != record.Import:
-		return v, c.Op != record.Put && !isMark && !named
+		v.Undone = v.Undone || c.Scope.Undoes
+		return v.answer(maps.Keys(c.Values)), c.Op != record.Put && !isMark && !named
 	case !v.Pinned && (slices.Contains(c.Listed, v.Origin.Writer) || c.Old && v.Origin.Writer == by.Writer):
 		return v, false
 	case isMark:
@@ -66,12 +78,27 @@ func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
 	case c.Old:
 		v.Flagged = true
 	default:
-		if seq, ok := v.Hiders[by.Writer]; !ok || by.Seq < seq {
-			v.Hiders = clone(v.Hiders)
-			v.Hiders[by.Writer] = by.Seq
-		}
+		v = v.hide(by)
 	}
 	return v, true
+}
+
+func (v Cell) hide(by record.Dot) Cell {
+	if seq, ok := v.Hiders[by.Writer]; !ok || by.Seq < seq {
+		v.Hiders = clone(v.Hiders)
+		v.Hiders[by.Writer] = by.Seq
+	}
+	return v
+}
+
+func (v Cell) answer(fields iter.Seq[string]) Cell {
+	if v.Answered != nil {
+		v.Answered = clone(v.Answered)
+		for field := range fields {
+			v.Answered[field] = true
+		}
+	}
+	return v
 }
 
 func (c Change) written() Cells {
@@ -94,7 +121,11 @@ func (c Change) written() Cells {
 		values[StampField] = c.Op.String()
 	}
 	for field, value := range values {
-		cells[Place{Field: field, Dot: c.Dot}] = Cell{Origin: origin, Value: value}
+		v := Cell{Origin: origin, Value: value}
+		if field == StampField && c.Exact {
+			v.Answered = map[string]bool{}
+		}
+		cells[Place{Field: field, Dot: c.Dot}] = v
 	}
 	return cells
 }
@@ -115,7 +146,45 @@ func Outcome(changes []Change, saw func(later, earlier int) bool) Cells {
 			}
 		}
 	}
+	for _, c := range changes {
+		for _, kin := range changes {
+			if c.isCopyOf(kin) {
+				cells.makeLike(kin, c)
+			}
+		}
+	}
 	return cells
+}
+
+func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot}).Origin() }
+
+// isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
+func (c Change) isCopyOf(o Change) bool {
+	isKnown := !o.isCopy() || o.Exact || o.Op != record.Restore && o.Op != record.Withdraw
+	return c.Exact && c.isCopy() && c.Origin() == o.Origin() && isKnown
+}
+
+// makeLike takes from a change's values what those of its copy have lost, and hides them as far.
+func (r Cells) makeLike(c, copied Change) {
+	parts := map[uint32]bool{}
+	for place := range copied.written() {
+		parts[place.Part] = true
+	}
+	for place, v := range r {
+		if place.Dot != c.Dot || !parts[place.Part] {
+			continue
+		}
+		like, stays := r[Place{place.Field, copied.Dot, place.Part}]
+		if v.Flagged, v.Undone = v.Flagged || like.Flagged, v.Undone || like.Undone; like.Answered == nil {
+			v.Answered = nil
+		}
+		for w, seq := range like.Hiders {
+			v = v.hide(record.Dot{Writer: w, Seq: seq})
+		}
+		if r[place] = v.answer(maps.Keys(like.Answered)); !stays {
+			delete(r, place)
+		}
+	}
 }
 
 // Outcomes is Outcome for commits that each change some records, by id.
@@ -139,20 +208,26 @@ func Outcomes(commits map[int]map[string]Change, saw func(later, earlier int) bo
 func CellsOf(shares []record.Share) Cells {
 	cells := Cells{}
 	for _, s := range shares {
-		v := Cell{Origin: s.Origin, Pinned: s.Pinned}
+		v := Cell{Origin: s.Origin, Pinned: s.Pinned, Behind: s.Behind}
 		if s.Mark.Stands() {
 			v.Value = marks[s.Mark]
 			cells[Place{record.DeletedField, s.Dot, s.Part}] = v
 		}
-		if v.Flagged = s.Mark == record.MarkDisplaced; len(s.Hiders) > 0 {
+		if v.Flagged, v.Undone = s.Mark == record.MarkDisplaced, s.Undone; len(s.Hiders) > 0 {
 			v.Hiders = maps.Collect(s.Hiders.All())
-		}
-		if v.Value = s.Stamp.String(); s.Stamp != 0 {
-			cells[Place{StampField, s.Dot, s.Part}] = v
 		}
 		for it := record.Iterate(s.Fields); it.Next(); {
 			v.Value = string(it.Value.AppendJSON(nil))
 			cells[Place{it.Name.String(), s.Dot, s.Part}] = v
+		}
+		if s.Omits {
+			v.Answered = map[string]bool{}
+		}
+		for it := record.Iterate(s.Answered); it.Next(); {
+			v.Answered[it.Name.String()] = true
+		}
+		if v.Value = s.Stamp.String(); s.Stamp != 0 {
+			cells[Place{StampField, s.Dot, s.Part}] = v
 		}
 	}
 	return cells
@@ -186,16 +261,67 @@ func (r Cells) has(want func(field string, v Cell) bool) bool {
 	return false
 }
 
+func (r Cells) without(unwanted func(field string, v Cell) bool) Cells {
+	left := clone(r)
+	maps.DeleteFunc(left, func(p Place, v Cell) bool { return unwanted(p.Field, v) })
+	return left
+}
+
+// written reports whether the record is more than rows that were taken back, and edits of them.
+func (r Cells) written() bool {
+	return r.has(func(field string, v Cell) bool { return !v.Undone && (field == StampField || len(v.Hiders) > 0) })
+}
+
+func (r Cells) live() bool {
+	return r.has(func(field string, v Cell) bool { return field == record.DeletedField && v.Value == "false" })
+}
+
+// Active returns the record without its idle values, and without the deletes that only took back idle rows.
+func (r Cells) Active() Cells {
+	front := r.without(func(_ string, v Cell) bool {
+		return v.Behind != record.Dot{} && r.has(func(_ string, o Cell) bool { return o.Origin == v.Behind && !o.Undone && o.Behind == record.Dot{} })
+	})
+	others := front.without(func(_ string, v Cell) bool { return v.Undone })
+	stamped := others.has(func(field string, _ Cell) bool { return field == StampField })
+	edited := front.without(func(field string, v Cell) bool {
+		return field != StampField || !v.Undone || v.Answered != nil && len(v.Answered) == 0
+	})
+	idle, rows, rowCounts := map[Place]bool{}, map[record.Dot]bool{}, false
+	for p, v := range r.without(func(field string, v Cell) bool { return field != StampField || !v.Undone }) {
+		_, inFront := front[p]
+		_, isEdited := edited[p]
+		hides := others.has(func(_ string, o Cell) bool { return v.hides(o) })
+		hidden := edited.has(func(_ string, o Cell) bool { return o.Value == "import" && o.hides(v) })
+		if idle[p] = !inFront || stamped || front.live() && (!isEdited || hides || hidden); idle[p] {
+			rows[v.Origin] = true
+		}
+		rowCounts = rowCounts || !idle[p]
+	}
+	active := clone(front)
+	maps.DeleteFunc(active, func(p Place, v Cell) bool {
+		isIdle, isRow := idle[Place{StampField, p.Dot, p.Part}]
+		return isIdle || v.Undone && !isRow && (stamped || front.live() && len(rows) > 0 && !rowCounts) ||
+			p.Field == record.DeletedField && v.Value == "true" && rows[v.Origin]
+	})
+	return active
+}
+
+// hides reports whether a stamp's origin, or an earlier one of its writer, is among a value's hiders.
+func (v Cell) hides(o Cell) bool {
+	seq, ok := o.Hiders[v.Origin.Writer]
+	return ok && v.Origin.Seq >= seq
+}
+
 func (r Cells) displaced(v Cell) bool {
 	return v.Flagged || r.has(func(field string, stamp Cell) bool {
-		seq, hides := v.Hiders[stamp.Origin.Writer]
-		return field == StampField && stamp.Value == "import" && hides && stamp.Origin.Seq >= seq
+		return field == StampField && stamp.Value == "import" && stamp.hides(v)
 	})
 }
 
 // Undisplaced returns the values of the fields that are not displaced.
 func (r Cells) Undisplaced() map[Place]string {
 	values := map[Place]string{}
+	r = r.Active()
 	for p, v := range r {
 		if p.Field[0] != '_' && !r.displaced(v) {
 			values[p] = v.Value
@@ -206,7 +332,7 @@ func (r Cells) Undisplaced() map[Place]string {
 
 // Visible returns the fields that a query shows, without the id; nil unless the record is live.
 func (r Cells) Visible() map[string]string {
-	if !r.has(func(field string, v Cell) bool { return field == record.DeletedField && v.Value == "false" }) {
+	if r = r.Active(); !r.live() {
 		return nil
 	}
 	shown := map[string]string{}
@@ -221,21 +347,20 @@ func (r Cells) Visible() map[string]string {
 // Conflicts returns, for each field in conflict, its different values in order. A withdrawn mark is a delete there.
 func (r Cells) Conflicts() map[string][]string {
 	found := map[string][]string{}
-	if r.Visible() == nil {
+	if r = r.Active(); !r.live() {
 		return found
 	}
-	written := r.has(func(field string, v Cell) bool { return field == StampField || len(v.Hiders) > 0 })
 	for field, cells := range r.byField() {
 		var values []string
 		for _, v := range cells {
 			if v.Value != Withdrawn {
 				values = append(values, v.Value)
-			} else if !written || r.isImport(v.Origin) {
+			} else if !r.written() || r.isImport(v.Origin) {
 				values = append(values, "true")
 			}
 		}
 		shows := slices.ContainsFunc(cells, func(v Cell) bool { return !r.displaced(v) })
-		if !shows || field != record.DeletedField && r.omitted(cells) {
+		if !shows || field != record.DeletedField && r.omitted(field, cells) {
 			values = append(values, "null")
 		}
 		if values = slices.Compact(slices.Sorted(slices.Values(values))); len(values) > 1 && field != StampField {
@@ -252,15 +377,15 @@ func (r Cells) isImport(origin record.Dot) bool {
 	})
 }
 
-// omitted reports whether only imports have a field with these cells, and another whole write left it out.
-func (r Cells) omitted(cells []Cell) bool {
-	for _, v := range cells {
-		if !r.isImport(v.Origin) {
+// omitted reports whether a whole write has a null for a field with these cells.
+func (r Cells) omitted(name string, cells []Cell) bool {
+	onlyImports := !slices.ContainsFunc(cells, func(v Cell) bool { return !r.isImport(v.Origin) })
+	return r.has(func(field string, stamp Cell) bool {
+		if field != StampField || slices.ContainsFunc(cells, func(v Cell) bool { return v.Origin == stamp.Origin }) {
 			return false
 		}
-	}
-	return r.has(func(field string, stamp Cell) bool {
-		return field == StampField && !slices.ContainsFunc(cells, func(v Cell) bool { return v.Origin == stamp.Origin })
+		answered := r.has(func(_ string, v Cell) bool { return v.Origin == stamp.Origin && v.Answered[name] })
+		return onlyImports || stamp.Answered != nil && !answered
 	})
 }
 
@@ -290,7 +415,8 @@ func (r Cells) Check(state record.State, shares []record.Share, conflicts []reco
 	}
 	got, want := conflictsFrom(conflicts), r.Conflicts()
 	// A summary takes any displaced value for a conflict.
-	mayFlag := len(want) > 0 || state.Crowded() && r.has(func(field string, v Cell) bool { return field[0] != '_' && r.displaced(v) })
+	active := r.Active()
+	mayFlag := len(want) > 0 || state.Crowded() && active.has(func(field string, v Cell) bool { return field[0] != '_' && active.displaced(v) })
 	if !reflect.DeepEqual(got, want) || state.HasConflict() != (mayFlag && state.Live()) {
 		return fmt.Errorf("the record's conflicts are %.20v (%v), want %.20v, of\n%.20v", got, state.HasConflict(), want, r)
 	}

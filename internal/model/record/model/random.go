@@ -23,7 +23,7 @@ func (g *Generator) Change(old bool) Change {
 	if !old {
 		ops = append(ops, record.Restore, record.Restore, record.Withdraw, record.Seen)
 	}
-	c := Change{Commit: record.Commit{Old: old}, Op: pick(g, ops...)}
+	c := Change{Commit: record.Commit{Old: old, Exact: !old && g.Rand.IntN(4) > 0}, Op: pick(g, ops...)}
 	switch c.Op {
 	case record.Put, record.Patch:
 		c.Values = g.row(c.Op == record.Patch)
@@ -36,6 +36,12 @@ func (g *Generator) Change(old bool) Change {
 		c.Target = pick(g, g.Origins...)
 	case record.Restore:
 		g.restore(&c)
+	}
+	if c.Op == record.Patch || c.Op == record.Delete || c.Op == record.Restore {
+		if !old && g.Rand.IntN(3) == 0 {
+			c.Scope = record.ScopeOf(pick(g, g.Origins...), pick(g, g.Origins...), g.Origins[len(g.Origins)-1])
+		}
+		c.Scope.Undoes = !old && c.Op != record.Patch && g.Rand.IntN(3) == 0
 	}
 	return c
 }
@@ -60,22 +66,30 @@ func (g *Generator) restore(c *Change) {
 		if g.Rand.IntN(3) == 0 {
 			row[StampField] = pick(g, "put", "import")
 		}
+		omitting, answered := pick(g, "put", "import"), g.row(false)
 		for field, value := range row {
-			v.Value = value
-			source[field], c.Values[field] = v, ""
+			if v.Value, v.Answered = value, nil; field == StampField && row[field] == omitting {
+				v.Answered = map[string]bool{}
+			}
+			source[field], c.Values[field] = v.answer(maps.Keys(answered)), ""
 		}
 		if len(source) > 0 {
 			c.Sources = append(c.Sources, source)
 		}
 	}
 	for _, value := range pick(g, []string{"false"}, []string{"true"}, []string{Withdrawn}, []string{"true", "false"}, []string{"false", Withdrawn}) {
-		mark := Cell{Origin: pick(g, g.Origins...), Value: value, Pinned: g.Rand.IntN(3) == 0}
+		mark := Cell{Origin: pick(g, g.Origins...), Value: value, Pinned: g.Rand.IntN(3) == 0, Behind: g.behind()}
 		c.Sources = slices.Insert(c.Sources, g.Rand.IntN(len(c.Sources)+1), map[string]Cell{record.DeletedField: mark})
 	}
 }
 
+func (g *Generator) behind() record.Dot {
+	return pick(g, record.Dot{}, record.Dot{}, record.Dot{}, pick(g, g.Origins...))
+}
+
 func (g *Generator) cell() Cell {
 	v := Cell{Origin: pick(g, g.Origins...), Flagged: g.Rand.IntN(5) == 0, Pinned: g.Rand.IntN(3) == 0}
+	v.Undone, v.Behind = g.Rand.IntN(6) == 0, g.behind()
 	for range g.Rand.IntN(3) {
 		by := pick(g, g.Origins...)
 		v.Hiders = clone(v.Hiders)
@@ -92,7 +106,7 @@ func (c Change) Edit(id string) (record.Edit, error) {
 	case record.Withdraw:
 		return record.NewWithdraw([]byte(id), c.Target), nil
 	case record.Restore:
-		var r record.Restoration
+		r := record.Restoration{Scope: c.Scope}
 		for field := range c.Values {
 			if field == StampField {
 				r.Stamps = true
@@ -105,14 +119,18 @@ func (c Change) Edit(id string) (record.Edit, error) {
 		}
 		return r.Edit([]byte(id))
 	}
-	return Edit{c.Op, c.Values, c.Listed}.Edit(id)
+	e, err := Edit{c.Op, c.Values, c.Listed}.Edit(id)
+	if !c.Op.Whole() {
+		e = e.Within(c.Scope)
+	}
+	return e, err
 }
 
 func shareOf(source map[string]Cell) (s record.Share) {
 	byName := func(a, b string) int { return record.NameOf(a).Compare(record.NameOf(b)) }
 	for _, field := range slices.SortedFunc(maps.Keys(source), byName) {
 		v := source[field]
-		if s.Origin, s.Pinned = v.Origin, v.Pinned; v.Flagged {
+		if s.Origin, s.Pinned, s.Undone, s.Behind = v.Origin, v.Pinned, v.Undone, v.Behind; v.Flagged {
 			s.Mark = record.MarkDisplaced
 		}
 		for w, seq := range v.Hiders {
@@ -123,6 +141,10 @@ func shareOf(source map[string]Cell) (s record.Share) {
 			s.Mark = map[string]record.Mark{"false": record.MarkLive, "true": record.MarkDeleted, Withdrawn: record.MarkWithdrawn}[v.Value]
 		case StampField:
 			s.Stamp = map[string]record.Op{"put": record.Put, "import": record.Import}[v.Value]
+			s.Omits = v.Answered != nil
+			for name := range v.Answered {
+				s.Source = s.Answer(record.AppendField(nil, record.NameOf(name), record.Text{}))
+			}
 		default:
 			s.Fields = record.AppendField(s.Fields, record.NameOf(field), textOf(v.Value))
 		}

@@ -1,0 +1,117 @@
+package record
+
+import "slices"
+
+// An undo can't know what others are doing meanwhile. So it leaves values in the record that count only if it turns out
+// to need them. Until then their sources are idle: they are not shown, are in no conflict and hide nothing.
+
+// idleness is what must be known of all of a record's sources to say which are idle.
+type idleness struct {
+	stands map[Dot]bool // for each origin that a source is behind, whether it has one that is neither behind nor undone
+
+	// These are of the sources that are not undone, and not behind an origin that stands.
+	stamped, live, hidden bool
+	firstHiders           map[Writer]uint64 // nil unless some source may be idle
+
+	edited    imports      // the undone ones that someone has edited
+	rows      map[Dot]bool // the origins of the undone stamps that are idle
+	rowCounts bool         // and whether there is another
+}
+
+func (s *Source) mayIdle() bool { return s.Undone || s.Behind != Dot{} }
+
+// mayBeEdited is false for a stamp that no patch has seen.
+func (s *Source) mayBeEdited() bool { return !s.Omits || len(s.Answered) > 0 }
+
+// Idle reports whether a source counts for nothing. An undone row counts only for an edit that has no other record.
+func (d *idleness) Idle(s *Source) bool {
+	switch {
+	case d.stands[s.Behind], s.Undone && d.stamped:
+		return true
+	case !s.Undone || !d.live:
+		return false
+	case s.Stamp == 0: // it goes with its row
+		return len(d.rows) > 0 && !d.rowCounts
+	}
+	first, hides := d.firstHiders[s.Origin.Writer] // a record of old commits has no stamp
+	return !s.mayBeEdited() || hides && first <= s.Origin.Seq || d.edited.hide(s.Hiders)
+}
+
+// note takes a source, once stands is complete.
+func (d *idleness) note(s *Source) {
+	switch {
+	case d.stands[s.Behind]:
+	case !s.Undone:
+		d.stamped, d.live, d.hidden = d.stamped || s.Stamp != 0, d.live || s.Mark == MarkLive, d.hidden || len(s.Hiders) > 0
+		for w, seq := range s.Hiders.All() {
+			if first, ok := d.firstHiders[w]; d.firstHiders != nil && (!ok || seq < first) {
+				d.firstHiders[w] = seq
+			}
+		}
+	case s.Stamp == Import && s.mayBeEdited():
+		d.edited.add(s.Origin)
+	}
+}
+
+// Survey returns the stamps of a record. each passes on its shares, in any order. It is called again if some may be idle.
+func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
+	pass := func(f func(Share)) {
+		if err == nil {
+			err = each(func(s Share) error { f(s); return nil })
+		}
+	}
+	st, mayIdle, stands := new(Stamps), false, map[Dot]bool{}
+	pass(func(s Share) {
+		st.note(&s.Source)
+		st.add(&s.Source)
+		if mayIdle = mayIdle || s.mayIdle(); (s.Behind != Dot{}) {
+			stands[s.Behind] = false
+		}
+	})
+	if !mayIdle {
+		return st, err
+	}
+	pass(func(s Share) {
+		if _, wanted := stands[s.Origin]; wanted && !s.mayIdle() && s.Holds() {
+			stands[s.Origin] = true
+		}
+	})
+	st = &Stamps{idleness: idleness{stands: stands, firstHiders: map[Writer]uint64{}, rows: map[Dot]bool{}}}
+	pass(func(s Share) { st.note(&s.Source) })
+	pass(func(s Share) {
+		if s.Stamp != 0 && !st.Idle(&s.Source) {
+			st.add(&s.Source)
+			st.rowCounts = st.rowCounts || s.Undone
+		} else if s.Stamp != 0 && s.Undone {
+			st.rows[s.Origin] = true
+		}
+	})
+	return st, err
+}
+
+// Active reports whether a share holds something that counts.
+func (st *Stamps) Active(s Share) bool { return s.Holds() && !st.Idle(&s.Source) }
+
+// ActiveShares is Shares without those that are idle or empty.
+func (s State) ActiveShares() ([]Share, error) {
+	shares, err := s.Shares()
+	st := new(Stamps)
+	if slices.ContainsFunc(shares, func(s Share) bool { return s.mayIdle() }) {
+		st = StampsOf(shares)
+	}
+	return slices.DeleteFunc(shares, func(s Share) bool { return !st.Active(s) }), err
+}
+
+// active returns a judged table with its idle sources emptied.
+func (t table) active() table {
+	if !slices.ContainsFunc(t.sources, func(s source) bool { return s.idle }) {
+		return t
+	}
+	left := table{slices.Clone(t.sources), slices.DeleteFunc(slices.Clone(t.cells), func(c cell) bool { return t.sources[c.source].idle })}
+	for i := range left.sources {
+		if left.sources[i].idle {
+			left.sources[i].clear()
+		}
+	}
+	return left
+}
