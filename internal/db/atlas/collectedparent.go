@@ -21,15 +21,17 @@ const maxSearchedAshore = 20 * MaxSearched
 
 // tellsOfPast reports whether a record that has this state now was live in an earlier version just if it is now.
 func tellsOfPast(state record.State, past *history.Past) bool {
-	if state.Crowded() {
-		return false
-	}
-	unchanged := true // the last commit to edit a record leaves its dot
-	state.Dots(func(d record.Dot) { unchanged = unchanged && past.Has(d) })
 	isLiveMark := func(v record.Value) bool { return string(v.JSON) == "false" && past.Has(v.Dot) }
-	return unchanged || slices.ContainsFunc(state.Values(), func(f record.Conflict) bool {
+	return isUnchangedSince(state, past) || slices.ContainsFunc(state.Values(), func(f record.Conflict) bool {
 		return f.Field == record.DeletedField && slices.ContainsFunc(f.Values, isLiveMark)
 	})
+}
+
+// isUnchangedSince reports whether a record is known to have had this state in an earlier version.
+func isUnchangedSince(state record.State, past *history.Past) bool {
+	unchanged := !state.Crowded() // the last commit to edit a record leaves its dot
+	state.Dots(func(d record.Dot) { unchanged = unchanged && past.Has(d) })
+	return unchanged
 }
 
 // mayBeTwig reports whether a dot is from after a fork of its writer, so that a Past can't tell whether it has that one.

@@ -69,7 +69,7 @@ func (in Inside) PrepareParent(ctx context.Context, parent history.Version) erro
 
 // CommitUnchecked commits edits whether or not they make sense, or the head can then be read.
 func (in Inside) CommitUnchecked(ctx context.Context, parent history.Version, edits [][]byte) (chunk.Hash, error) {
-	return in.db.commitSmall(ctx, parent, history.Header{Kind: history.Edit}, "", edits)
+	return in.db.commitSmall(ctx, parent, history.Header{Kind: history.Edit, Exact: true}, "", edits)
 }
 
 func (in Inside) CommitOnCollected(ctx context.Context, edits io.Reader, parent history.Version) (Written, error) {

@@ -49,6 +49,7 @@ type unsureEdit struct {
 	lineEdit
 	firstLine uint64
 	firstOp   record.Op
+	amended   bool // the edit is no longer its line's
 }
 
 // foldOn folds the input afresh, unless what it did before still stands. A boat
@@ -69,7 +70,9 @@ func (f *editFolder) foldOn(ctx context.Context, parent history.Version) error {
 func (f *editFolder) fold(ctx context.Context) error {
 	var opened *view
 	f.view = sync.OnceValues(func() (_ *view, err error) {
-		opened, err = f.db.view(ctx, *cmp.Or(f.trusted, &f.parent))
+		if opened, err = f.db.view(ctx, *cmp.Or(f.trusted, &f.parent)); err == nil {
+			opened.forCommit = true
+		}
 		return opened, err
 	})
 	f.amends = f.in.amends.NewWriter()
@@ -139,26 +142,25 @@ func (f *editFolder) group(key []byte, rows [][]byte) (err error) {
 		}
 		e.lineEdit = then
 	}
-	if patched {
-		err = f.amend(e.line, e.Append(nil))
+	if e.amended = patched; e.firstOp == record.Put {
+		return f.keep(e)
 	}
-	if e.firstOp == record.Put {
-		f.keep(e.lineEdit)
-	} else {
-		e.key, e.Edit = bytes.Clone(key), e.Clone()
-		f.unsure, f.size = append(f.unsure, e), f.size+e.size
-	}
-	return err
+	e.key, e.Edit = bytes.Clone(key), e.Clone()
+	f.unsure, f.size = append(f.unsure, e), f.size+e.size
+	return nil
 }
 
 func noSuchRecord(id []byte) error {
 	return op.BadInput("there is no record %q to patch or delete", id)
 }
 
-func (f *editFolder) keep(e lineEdit) {
+func (f *editFolder) keep(e unsureEdit) error {
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.in.edits, f.in.bytes = f.in.edits+1, f.in.bytes+int64(e.size)
+	if f.mu.Unlock(); !e.amended {
+		return nil
+	}
+	return f.amend(e.line, e.Append(nil))
 }
 
 // amend puts an edit in place of a line's own, or drops the line if edit is nil.
@@ -181,9 +183,21 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	for i, e := range edits {
 		keys[i] = e.key
 	}
+	rows, err := v.rowsAlone(ctx, keys)
+	if err != nil {
+		return err
+	}
+	var failed error
 	// No state is kept, as it may be far larger than its edit.
-	priors := make([]struct{ live, doubted, outgrown, crowded, deleted bool }, len(edits))
+	priors := make([]struct {
+		live, doubted, crowded, deleted bool
+		bad                             error
+	}, len(edits))
 	past, ledger := history.NewPast(ctx, f.db.reader, f.parent), history.NewLedger(ctx, f.db.reader, v.base)
+	var collected *history.Past
+	if f.later {
+		collected = past
+	}
 	err = v.visit(ctx, keys, func(i int, state record.State) {
 		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
 		doubted := f.later && !tellsOfPast(state, past)
@@ -193,8 +207,18 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		if doubted {
 			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
 		}
-		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
+		e, bad := complete(edits[i].Edit, state, collected)
+		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
+			e, failed = withinRow(e, row, v.eachShareOf(ctx, keys[i], state))
+		}
+		if !bytes.Equal(e.Fields, edits[i].Fields) {
+			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true
+		}
+		if priors[i].bad = bad; bad == nil && e.Op == record.Patch {
+			priors[i].bad = cmp.Or(CheckGrowth(state, e), e.TooLarge())
+		}
 	})
+	err = cmp.Or(err, failed)
 	doubted := map[string]bool{}
 	for i, prior := range priors {
 		if err == nil && prior.crowded && prior.deleted {
@@ -216,15 +240,15 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		switch prior := priors[i]; {
 		case e.firstOp != record.Put && (!prior.live || absent[string(e.ID)]):
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
-		case prior.outgrown:
-			f.bad.note(e.line, errOutgrown(e.ID))
+		case prior.bad != nil:
+			f.bad.note(e.line, prior.bad)
 		case e.Op == record.Patch && prior.crowded:
-			if err := f.holdShares(ctx, e.key); err != nil {
-				return err
-			}
-			f.keep(e.lineEdit)
+			err = cmp.Or(f.holdShares(ctx, e.key), f.keep(e))
 		default:
-			f.keep(e.lineEdit)
+			err = f.keep(e)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -275,14 +299,10 @@ func outgrows(state record.State, patch record.Edit) bool {
 	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > max(record.MaxSize, len(state.AppendJSON(nil, patch.ID)))
 }
 
-func errOutgrown(id []byte) error {
-	return op.BadInput("record %q would be larger than %d MiB", id, record.MaxSize>>20)
-}
-
 // CheckGrowth refuses a patch for its record's size, as a commit would.
 func CheckGrowth(state record.State, patch record.Edit) error {
 	if outgrows(state, patch) {
-		return errOutgrown(patch.ID)
+		return op.BadInput("record %q would be larger than %d MiB", patch.ID, record.MaxSize>>20)
 	}
 	return nil
 }

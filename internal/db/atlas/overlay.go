@@ -19,6 +19,10 @@ type coverage struct {
 	put      bool // all of that state is removed, for good
 	imported bool // or it is hidden, until that import is taken back
 	writes   bool // some edit is more than a delete of all that state
+	replaces bool // some import may have removed values of that state
+	// deletedAlone is set if a row was deleted by itself. What lies under it is then read if the store holds it.
+	// Otherwise the record counts as deleted until it is settled, as no query could be answered at sea.
+	deletedAlone bool
 }
 
 // cover adds some edits of one document to c, or all of them. It reports whether one is a restore or a withdraw.
@@ -30,10 +34,18 @@ func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 	for i := range steps {
 		s, holding := &steps[i], steps[i].Part == nextPart || v.holding[steps[i].Part]
 		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
-		c.writes = c.writes || !holding || s.Edit.Op != record.Delete
+		isScoped := s.Edit.Op == record.Delete && len(s.Edit.Fields) > 0
+		c.writes, c.deletedAlone = c.writes || !holding || s.Edit.Op != record.Delete || isScoped, c.deletedAlone || isScoped
+		c.replaces = c.replaces || v.forCommit && v.mayReplace(s)
 		c.imported = c.imported || holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps))
 	}
 	return undoes
+}
+
+// mayReplace reports whether a step is an import that may remove values of the base.
+func (v *view) mayReplace(s *settle.Step) bool {
+	isSettled := func(w record.Writer) bool { return v.settled.Seq(w) > 0 || v.settled.Err() != nil }
+	return s.Edit.Op == record.Import && (s.Old || slices.ContainsFunc(record.EffectOf(s.Commit, s.Edit).Listed, isSettled))
 }
 
 func isUndoing(s settle.Step) bool {
@@ -80,15 +92,23 @@ func (v *view) cancels(withdraw, imp *settle.Step) bool {
 // stands reports whether an import still hides all that it saw after the other steps, and the base decides nothing else.
 func (v *view) stands(imp *settle.Step, steps []settle.Step) bool {
 	own := record.StampsOf(record.Written(imp.Commit, imp.Edit))
-	// A stamp in the base may decide whether a restored value is displaced.
-	unsure := func(s record.Share) bool { return len(s.Hiders) > 0 && !own.Displaces(s.Source) }
+	// The base may decide whether a restored value is displaced, or idle.
+	unsure := func(s record.Share) bool {
+		return len(s.Hiders) > 0 && !own.Displaces(s.Source) || s.Behind != record.Dot{}
+	}
 	return !slices.ContainsFunc(steps, func(s settle.Step) bool {
 		if !isUndoing(s) || s.Part != nextPart && v.batch.Saw(imp, s.Dot) {
 			return false
 		}
 		r, isRestore := s.Edit.Restoration()
-		return !isRestore || r.Stamps || slices.ContainsFunc(r.Shares, unsure)
+		return !isRestore || mayUncover(s.Edit) || slices.ContainsFunc(r.Shares, unsure)
 	})
+}
+
+// mayUncover reports whether a restore may let the base decide what a record shows, although an import had hidden that.
+func mayUncover(restore record.Edit) bool {
+	effect := record.EffectOf(record.Commit{}, restore)
+	return effect.Stamps || effect.Undoes || len(effect.Origins) > 0
 }
 
 // readsBase reports whether an edit on the head can make a document need its state in the base.

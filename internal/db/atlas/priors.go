@@ -103,7 +103,7 @@ func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Versi
 		// A withdraw on the head is read with its import, as if neither had been made.
 		if e.Op != record.Seen && (!holding || readsBase(e) && e.Op != record.Withdraw) {
 			key := string(index.DocKey(nil, e.ID))
-			wanted[key] = wanted[key] || e.Op == record.Restore && record.EffectOf(record.Commit{}, e).Stamps
+			wanted[key] = wanted[key] || e.Op == record.Restore && mayUncover(e)
 		}
 		if len(wanted) < lookupKeys {
 			return nil

@@ -43,6 +43,8 @@ type view struct {
 	heldOnly bool
 	// piecemeal has states fail with a tooLarge, for a caller that reads through InPieces.
 	piecemeal bool
+	// forCommit has a coverage say what only a commit needs to know.
+	forCommit bool
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -248,6 +250,27 @@ func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, siz
 	return e, size, nil
 }
 
+func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
+
+// readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
+func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
+	var keys prolly.Keys
+	for _, e := range batch {
+		if !e.needsBase && wanted(e) {
+			keys = append(keys, e.key)
+		}
+	}
+	if len(keys) > 0 && !v.db.cfg.Ashore {
+		keys, _, err = v.db.heldKeys(Offline(ctx), v.base, keys)
+	}
+	for _, key := range keys {
+		if i, ok := slices.BinarySearchFunc(batch, key, func(e edited, key []byte) int { return bytes.Compare(e.key, key) }); ok {
+			batch[i].needsBase = true
+		}
+	}
+	return err
+}
+
 func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 	for _, e := range batch {
 		if e.needsBase {
@@ -270,6 +293,9 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	}
 	update := v.batch.NewUpdater()
 	err := v.eachEdited(only, func(batch []edited) error {
+		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
+			return err
+		}
 		priors, err := v.db.queueStates(ctx, v.base, keysNeedingBase(batch))
 		defer priors.close()
 		if err != nil {

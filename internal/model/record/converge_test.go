@@ -42,7 +42,7 @@ type world struct {
 
 func newWorld(seed uint64) *world {
 	return &world{Generator: model.Generator{
-		Rand: rand.New(rand.NewPCG(seed, 1)), Values: map[string][]string{"sex": {"1", `"1"`}, "x": {"1", "2", "3"}, "Y": {"1"}},
+		Rand: rand.New(rand.NewPCG(seed, 1)), Values: map[string][]string{"sex": {"1", `"1"`}, "x": {"1", "2", "3"}, "Y": {"1"}, record.LatitudeField: {"1"}},
 		Origins: []record.Dot{{Time: 1, Seq: 1}},
 	}}
 }
@@ -133,7 +133,7 @@ func TestRandomEdits(t *testing.T) {
 			few := w.some(w.all())
 			for _, set := range []commitSet{few, few | w.some(w.all()), w.all()} {
 				state, err := w.check(set)
-				if err = cmp.Or(err, checkResolving(state)); err != nil {
+				if err = cmp.Or(err, checkResolving(state, false), checkResolving(state, true)); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}
@@ -167,7 +167,7 @@ func TestRandomEdits(t *testing.T) {
 }
 
 // checkResolving ends each of a state's conflicts as Peer.Resolve does, and expects just that one to go.
-func checkResolving(state record.State) error {
+func checkResolving(state record.State, exact bool) error {
 	for n := 1; state.HasConflict(); n++ {
 		conflicts := state.Conflicts()
 		first := conflicts[0]
@@ -179,7 +179,18 @@ func checkResolving(state record.State) error {
 		if first.Field != record.DeletedField {
 			patch.Values[first.Field] = string(first.Values[0].JSON)
 		}
-		state = must(record.Apply(nil, state, must(patch.Edit("r")), record.Commit{Dot: dot(100 + n)}, always))
+		edit, isRow := state.Keeping([]byte("r"))
+		if !isRow || first.Field != record.DeletedField {
+			edit = must(patch.Edit("r"))
+		}
+		// Values and marks that were drawn at random may be idle for any reason, so an edit may wake some that it doesn't name.
+		mayWake := slices.ContainsFunc(must(state.Shares()), func(s record.Share) bool {
+			return s.Undone || s.Behind != record.Dot{} || exact && s.Mark == record.MarkWithdrawn
+		})
+		state = must(record.Apply(nil, state, edit, record.Commit{Dot: dot(100 + n), Exact: exact}, always))
+		if mayWake && !slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool { return c.Field == first.Field }) {
+			continue
+		}
 		if left := state.Conflicts(); len(left) != len(conflicts)-1 || len(left) > 0 && left[0].Field != conflicts[1].Field {
 			return fmt.Errorf("resolving the first of %+v left %+v", conflicts, left)
 		}

@@ -25,6 +25,9 @@ type Effect struct {
 // EffectOf returns what e does in commit c.
 func EffectOf(c Commit, e Edit) Effect {
 	f := Effect{Op: e.Op, Old: c.Old, Exact: c.Exact, Origin: c.Origin()}
+	if c.Exact && e.Op.Whole() {
+		e = e.WithWholePosition(nil)
+	}
 	var data []byte
 	switch e.Op {
 	case Put:

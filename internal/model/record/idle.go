@@ -115,3 +115,22 @@ func (t table) active() table {
 	}
 	return left
 }
+
+// Keeping returns the edit that keeps a record which is an undone row and edits of it. It writes the values again, so
+// that they count from then on, whatever else comes. For any other record ok is false, and a patch of no field will do.
+func (s State) Keeping(id []byte) (_ Edit, ok bool) {
+	if !s.HasConflict() {
+		return Edit{}, false
+	}
+	shares, _ := s.ActiveShares() // a crowded record can't be written again
+	for i := range shares {
+		if ok, shares[i].Undone = ok || shares[i].Undone, false; shares[i].Mark != MarkLive {
+			shares[i].Source = shares[i].Unmark()
+		}
+	}
+	if !ok {
+		return Edit{}, false
+	}
+	e, err := Restoration{Shares: shares}.Edit(id)
+	return e, err == nil
+}

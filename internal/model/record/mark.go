@@ -17,7 +17,6 @@ const (
 	MarkDisplaced // an old commit's Import replaced it, and the source's values are not shown
 	MarkWithdrawn // an Import was taken back; it is not live
 	markOmitting  // stands in a mark byte for MarkLive, if the source omits and has no other extras
-	markExtras    // stands in a mark byte if the mark follows, with the source's extras
 )
 
 // Stands reports whether the mark is a value of DeletedField.
@@ -30,11 +29,11 @@ const (
 	importBit     = 0x10
 	originBit     = 0x20 // the origin and the part follow
 	pinnedBit     = 0x40
-	hidersBit     = 0x80 // the hiders follow
-	bothStampBits = putBit | importBit
+	hidersBit     = 0x80               // the hiders follow
+	bothStampBits = putBit | importBit // the extras follow
 )
 
-// The bits of the byte that follows markExtras. Its low bits are the mark.
+// The bits of the byte that starts the extras. Its low bits are the stamp.
 const (
 	omitsBit    = 0x08 // the answered fields follow
 	undoneBit   = 0x10
@@ -58,7 +57,7 @@ func (s *Source) extras() byte {
 
 func (s *Source) appendExtras(dst []byte) []byte {
 	b := s.extras()
-	if dst = append(dst, b|byte(s.Mark)); s.Omits {
+	if dst = append(dst, b|byte(s.Stamp)); s.Omits {
 		dst = wire.AppendBytes(dst, s.Answered)
 	}
 	if b&behindBit != 0 {
@@ -72,7 +71,7 @@ func (s *Source) appendExtras(dst []byte) []byte {
 
 func (s *Source) readExtras(r *wire.Reader) {
 	b := r.Byte()
-	if s.Mark, s.Omits, s.Undone, s.Copy = Mark(b&markBits), b&omitsBit != 0, b&undoneBit != 0, b&copyBit != 0; s.Omits {
+	if s.Stamp, s.Omits, s.Undone, s.Copy = Op(b&markBits), b&omitsBit != 0, b&undoneBit != 0, b&copyBit != 0; s.Omits {
 		s.Answered = r.Bytes()
 	}
 	if b&behindBit != 0 {
@@ -81,7 +80,7 @@ func (s *Source) readExtras(r *wire.Reader) {
 	if b&originalBit != 0 {
 		s.Original = readOrigin(r)
 	}
-	if len(s.Answered) > MaxAnswered || !areNames(s.Answered) || b&originalBit != 0 && !s.Copy {
+	if len(s.Answered) > MaxAnswered || !areNames(s.Answered) || b&originalBit != 0 && !s.Copy || s.Stamp != 0 && !s.Stamp.Whole() {
 		r.Fail()
 	}
 }
@@ -103,7 +102,7 @@ func (s *Source) markByte() byte {
 	if extras := s.extras(); extras == omitsBit && s.Mark == MarkLive && len(s.Answered) == 0 {
 		b = byte(markOmitting)
 	} else if extras != 0 {
-		b = byte(markExtras)
+		b |= bothStampBits
 	}
 	switch s.Stamp {
 	case Put:
@@ -117,7 +116,7 @@ func (s *Source) markByte() byte {
 // appendMark appends the mark byte, the extras and the hiders. The origin is for the caller to store.
 func (s *Source) appendMark(dst []byte) []byte {
 	b := s.markByte()
-	if dst = append(dst, b); Mark(b&markBits) == markExtras {
+	if dst = append(dst, b); b&bothStampBits == bothStampBits {
 		dst = s.appendExtras(dst)
 	}
 	if len(s.Hiders) > 0 {
@@ -136,13 +135,10 @@ func (s *Source) readMark(r *wire.Reader) (stored bool) {
 	case importBit:
 		s.Stamp = Import
 	case bothStampBits:
-		r.Fail()
-	}
-	switch s.Mark {
-	case markOmitting:
-		s.Mark, s.Omits = MarkLive, true
-	case markExtras:
 		s.readExtras(r)
+	}
+	if s.Mark == markOmitting {
+		s.Mark, s.Omits = MarkLive, true
 	}
 	if b&hidersBit != 0 {
 		if s.Hiders = r.Bytes(); !s.Hiders.valid() {
@@ -176,7 +172,7 @@ func (s *Source) appendLone(dst []byte) []byte {
 	switch b := s.markByte(); {
 	case Mark(b) == MarkLive, Mark(b) == MarkDeleted: // the state's flags say which
 		return dst
-	case b&(originBit|hidersBit) == 0 && Mark(b&markBits) != markExtras:
+	case b&(originBit|hidersBit) == 0 && b&bothStampBits != bothStampBits:
 		return append(dst, b)
 	}
 	return s.appendAfterDot(dst)

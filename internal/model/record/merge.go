@@ -29,7 +29,7 @@ func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State,
 	}
 	var buf [2*maxDotSize + 2]byte
 	history, fields := own.appendLone(buf[:0]), e.Fields
-	if e.Op != Put {
+	if e.Op != Put || LackingCoordinate(fields) != nil {
 		fields = EffectOf(c, e).Fields
 	}
 	dst = slices.Grow(dst[:0], 2+len(history)+len(fields))

@@ -87,7 +87,7 @@ func separate(given []Share) (shares []Share, marked bool) {
 			shares = append(shares, Share{Source: Source{Origin: s.Origin, Part: 1, Mark: s.Mark, Pinned: s.Pinned, Behind: s.Behind}})
 		}
 		marked = marked || s.Mark.Stands()
-		if s.Source = s.Unmark(); !s.Empty() {
+		if s.Source = s.Unmark(); s.tidy(len(s.Fields) > 0) {
 			shares = append(shares, s)
 		}
 	}

@@ -65,9 +65,10 @@ func (st *Stamps) displaces(mark Mark, hiders Hiders) bool {
 // Deletes reports whether the mark of s is in conflict with a live one. A withdrawn mark is so in two cases. If the record
 // has no stamp and no hider, it was no more than the row that was taken back, and someone has edited that. If it has a
 // stamp of the mark's origin, that row is there by way of a commit which the withdraw had not seen, such as a copy.
-// A delete is not, if it only took back a row that is idle.
+// Otherwise no mark is that only took back a row which is idle.
 func (st *Stamps) Deletes(s *Source) bool {
-	return s.Mark == MarkDeleted && !st.rows[s.Origin] || s.Mark == MarkWithdrawn && (!st.stamped && !st.hidden || st.imported(s.Origin))
+	return s.Mark == MarkWithdrawn && st.imported(s.Origin) ||
+		(s.Mark == MarkDeleted || s.Mark == MarkWithdrawn && !st.stamped && !st.hidden) && !st.rows[s.Origin]
 }
 
 func (st *Stamps) byOrigin() []stamp {

@@ -120,6 +120,11 @@ func (c Change) written() Cells {
 	} else if c.Op.Whole() && !c.Old {
 		values[StampField] = c.Op.String()
 	}
+	for field := range c.Values {
+		if other := record.OtherCoordinate(field); other != "" && values[field] != "" && c.Exact && c.Op.Whole() {
+			values[other] = cmp.Or(values[other], "null")
+		}
+	}
 	for field, value := range values {
 		v := Cell{Origin: origin, Value: value}
 		if field == StampField && c.Exact {
@@ -160,8 +165,10 @@ func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot})
 
 // isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
 func (c Change) isCopyOf(o Change) bool {
-	isKnown := !o.isCopy() || o.Exact || o.Op != record.Restore && o.Op != record.Withdraw
-	return c.Exact && c.isCopy() && c.Origin() == o.Origin() && isKnown
+	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
+		o.Original = record.Dot{}
+	}
+	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
 }
 
 // makeLike takes from a change's values what those of its copy have lost, and hides them as far.
@@ -300,10 +307,11 @@ func (r Cells) Active() Cells {
 	active := clone(front)
 	maps.DeleteFunc(active, func(p Place, v Cell) bool {
 		isIdle, isRow := idle[Place{StampField, p.Dot, p.Part}]
-		return isIdle || v.Undone && !isRow && (stamped || front.live() && len(rows) > 0 && !rowCounts) ||
-			p.Field == record.DeletedField && v.Value == "true" && rows[v.Origin]
+		return isIdle || v.Undone && !isRow && (stamped || front.live() && len(rows) > 0 && !rowCounts)
 	})
-	return active
+	return active.without(func(field string, v Cell) bool {
+		return field == record.DeletedField && rows[v.Origin] && (v.Value == "true" || v.Value == Withdrawn && !active.isImport(v.Origin))
+	})
 }
 
 // hides reports whether a stamp's origin, or an earlier one of its writer, is among a value's hiders.
@@ -401,10 +409,16 @@ func conflictsFrom(conflicts []record.Conflict) map[string][]string {
 	return found
 }
 
+func (r Cells) lackedBy(other Cells) Cells {
+	left := clone(r)
+	maps.DeleteFunc(left, func(p Place, v Cell) bool { return reflect.DeepEqual(other[p], v) })
+	return left
+}
+
 // Check compares a real record with r: its shares, what its state shows, and its conflicts.
 func (r Cells) Check(state record.State, shares []record.Share, conflicts []record.Conflict) error {
 	if got := CellsOf(shares); !reflect.DeepEqual(got, r) {
-		return fmt.Errorf("the record holds\n%.20v, want\n%.20v", got, r)
+		return fmt.Errorf("the record holds\n%.20v, want\n%.20v", got.lackedBy(r), r.lackedBy(got))
 	}
 	shown := map[string]string{}
 	for it := record.Iterate(state.AppendShown(nil)); it.Next(); {

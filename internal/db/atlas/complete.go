@@ -1,0 +1,89 @@
+package atlas
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
+	"tidewater/internal/store/prolly"
+)
+
+// A line says less than its edit must. The rest comes from its record, here, so that every interface writes the same.
+
+// complete returns a patch or a delete as it is to be committed on a live record. collected is nil, unless
+// the state is a later one than that of the commit's parent, whose past it then is.
+func complete(e record.Edit, state record.State, collected *history.Past) (record.Edit, error) {
+	if e.Op != record.Patch {
+		return e, nil
+	}
+	if len(e.Fields) == 0 && collected == nil {
+		if kept, ok := state.Keeping(e.ID); ok {
+			return kept, nil
+		}
+	}
+	if other := record.LackingCoordinate(e.Fields); other != nil && collected != nil && !wasAsItIs(state, other, collected) {
+		return e, op.BadInput("the %s of record %q at that root is no longer known, as the root has been collected; give both coordinates",
+			other, e.ID)
+	}
+	return e.WithWholePosition(state), nil
+}
+
+// wasAsItIs reports whether a field is known to have had the same values in an earlier version.
+func wasAsItIs(state record.State, field record.Name, past *history.Past) bool {
+	for _, f := range state.Values() {
+		if f.Field == field.String() {
+			return !slices.ContainsFunc(f.Values, func(v record.Value) bool { return v.Displaced || !past.Has(v.Dot) })
+		}
+	}
+	return isUnchangedSince(state, past)
+}
+
+// rowsAlone returns those of some documents that show a pending import's row, while the store lacks whatever lies under it.
+func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys) (map[string]coverage, error) {
+	rows := map[string]coverage{}
+	return rows, v.eachEdited(keys, func(batch []edited) error {
+		isRow := func(e edited) bool { return e.imported && !e.put }
+		err := v.readBaseIfHeld(ctx, batch, isRow)
+		for _, e := range batch {
+			if isRow(e) && !e.needsBase {
+				rows[string(e.key)] = e.coverage
+			}
+		}
+		return err
+	})
+}
+
+// withinRow returns a patch or a delete that acts only on the sources of a row, and on nothing that lies under it.
+func withinRow(e record.Edit, row coverage, eachShare func(func(record.Share) error) error) (record.Edit, error) {
+	if e.Op == record.Restore || len(e.Scope().Origins) > 0 {
+		return e, nil
+	}
+	var origins []record.Dot
+	effect := record.EffectOf(record.Commit{}, e)
+	err := eachShare(func(s record.Share) error {
+		if s.Holds() && (e.Op == record.Delete || s.Mark.Stands() || s.Omits || len(effect.On(s).Fields) < len(s.Fields)) {
+			origins = append(origins, s.Origin)
+		}
+		return nil
+	})
+	scope := record.ScopeOf(origins...)
+	scope.Undoes = !row.replaces // or another's patch of the row that it replaced would be left as a record by itself
+	return e.Within(scope), err
+}
+
+// eachShareOf returns the way to the shares of a document with the given state.
+func (v *view) eachShareOf(ctx context.Context, key []byte, state record.State) func(func(record.Share) error) error {
+	return func(f func(record.Share) error) error {
+		if state.Crowded() {
+			return v.withCrowd(ctx, key, func(c *settle.Crowd) error { return c.Each(f) })
+		}
+		shares, err := state.ActiveShares()
+		for i := 0; i < len(shares) && err == nil; i++ {
+			err = f(shares[i])
+		}
+		return err
+	}
+}
