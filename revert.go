@@ -24,7 +24,7 @@ type RevertOptions struct {
 // RevertResult describes the commit that undoes another. Edits counts the records that it changed, and may be 0.
 type RevertResult struct {
 	CommitResult
-	LeftAlone      []LeftAlone `json:"left_alone"` // the first thousand
+	LeftAlone      []LeftAlone `json:"left_alone"`
 	LeftAloneCount int64       `json:"left_alone_count"`
 	// OutOfReach is how many of those were left because no station is in reach. The same revert in port undoes them.
 	OutOfReach int64 `json:"out_of_reach,omitempty"`

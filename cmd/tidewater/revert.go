@@ -24,8 +24,11 @@ func (a *app) revertCommand() *cobra.Command {
 made it; log lists them. What it replaced comes back, with its conflicts and credits.
 
 Fields that have been written since are left alone, and listed on stderr. A record is
-left whole if it has been put, imported or deleted since, and so is one that the commit
-added or deleted if any of its fields has been written. Undo the later commits first.
+left whole if it has been replaced or deleted since, and so is one that the commit
+added if any of its fields has been written. Undo the later commits first.
+
+Where another commit made the same change, or a conflicting one, only this commit's
+values go, and the record is listed. Revert the other too to get back what both replaced.
 
 A revert always makes a commit, even if there is nothing to undo. Revert that to redo.
 Its message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
@@ -70,9 +73,6 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		} else {
 			a.hint("Left alone, as written since: %s: %s", printable(left.ID), printable(strings.Join(left.Fields, ", ")))
 		}
-	}
-	if more := r.LeftAloneCount - int64(len(r.LeftAlone)); more > 0 {
-		a.hint("So were fields of %s more.", count(more, "record"))
 	}
 	none := either(r.LeftAloneCount == 0, "There was nothing to undo.", "Nothing was undone.")
 	a.hint("%s", either(r.Edits == 0, none, "Reverted "+count(r.Edits, "record")+"."))

@@ -64,7 +64,7 @@ func TestWrite(t *testing.T) {
 			station.Settle(boat.Head())
 			for i, w := range written {
 				want := c.Header
-				want.Before, want.After = uint32(i), uint32(len(written)-1-i)
+				want.Exact, want.Before, want.After = true, uint32(i), uint32(len(written)-1-i)
 				got := Must(station.ReadCommit(t.Context(), w.Tip(), nil))
 				if got.Header != want || got.Edits != c.edits[i] || got.Marked != c.marked || got.Commit != w.Commit {
 					t.Errorf("commit %d arrived as %+v, marked: %v", i, got.Commit, got.Marked)

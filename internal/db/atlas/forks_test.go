@@ -277,7 +277,7 @@ func (s *saga) compare(p *Peer, root history.Root, id []byte, state record.State
 	defer crowd.Close()
 	var shares []record.Share
 	Check(s.t, crowd.Each(func(share record.Share) error {
-		share.Fields, share.Hiders = bytes.Clone(share.Fields), bytes.Clone(share.Hiders)
+		share = share.Clone()
 		shares = append(shares, share)
 		return nil
 	}))

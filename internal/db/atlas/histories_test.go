@@ -106,10 +106,12 @@ func (s *story) commit(p *Peer, on replica) replica {
 	}
 	tip := p.OwnWriter().Tip
 	dot := record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}
-	for id, c := range edits {
-		c.Dot, c.Exact = dot, true
-		edits[id] = c
-	}
+	Must(p.ReadCommit(ctx, tip, func(e record.Edit) error { // a line gets a scope if its record's base is not aboard
+		c := edits[string(e.ID)]
+		c.Dot, c.Exact, c.Scope = dot, true, e.Scope()
+		edits[string(e.ID)] = c
+		return nil
+	}))
 	next := replica{on.version.With(tip), on.holds | 1<<len(s.commits)}
 	s.commits, s.edits.Origins = append(s.commits, pastCommit{edits, tip, on.holds}), append(s.edits.Origins, dot)
 	if name := Must(p.Inside().HashOf(ctx, next.version)); name != root {
@@ -118,14 +120,15 @@ func (s *story) commit(p *Peer, on replica) replica {
 	return next
 }
 
-// write commits edits as lines, unless one has an op that only commands make.
+// write commits edits as lines, unless one is more than a line can say, or might be completed.
 func (s *story) write(p *Peer, on history.Version, edits map[string]model.Change) (chunk.Hash, error) {
 	var real [][]byte
 	var text bytes.Buffer
 	plain := true
 	for _, id := range slices.Sorted(maps.Keys(edits)) {
 		e := Must(edits[id].Edit(id))
-		real, plain = append(real, e.Append(nil)), plain && e.Op < record.Import && len(e.Plain()) == len(e.Fields)
+		isLine := e.Op < record.Import && len(e.Plain()) == len(e.Fields) && (e.Op != record.Patch || len(e.Fields) > 0)
+		real, plain = append(real, e.Append(nil)), plain && isLine
 		text.Write(append(e.AppendJSON(nil), '\n'))
 	}
 	if plain {

@@ -179,6 +179,14 @@ func saw(ctx context.Context, db *atlas.DB, forks forks, past *history.Past, a, 
 	}), nil
 }
 
+// scopeOf returns the origins whose marks an edit may remove.
+func scopeOf(e record.Edit) record.Scope {
+	if e.Op == record.Withdraw {
+		return record.ScopeOf(e.Withdrawn())
+	}
+	return e.Scope()
+}
+
 // AbsentFrom returns those ids that had no live record in a version. It reads about atOnce edits at a time.
 func AbsentFrom(ctx context.Context, db *atlas.DB, version history.Version, ids map[string]bool,
 	atOnce uint64) (map[string]bool, error) {
@@ -190,23 +198,30 @@ func AbsentFrom(ctx context.Context, db *atlas.DB, version history.Version, ids 
 	if err != nil {
 		return nil, err
 	}
+	// Any other edit may leave an earlier live mark standing, and be taken back by itself.
+	isFinal := func(c Change) bool { return c.Edit.Op != record.Import && len(scopeOf(c.Edit).Origins) == 0 }
 	byID, err := searchBack(ctx, db, parts, backSearch{forks: forks, ids: ids, atOnce: atOnce, isFinal: func(Change) bool { return true }})
+	isScoped := func(c Change) bool { return len(scopeOf(c.Edit).Origins) > 0 }
+	if err == nil && slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(byID))...), isScoped) {
+		byID, err = searchBack(ctx, db, parts, backSearch{forks: forks, ids: ids, atOnce: atOnce, isFinal: isFinal})
+	}
 	if err != nil {
 		return nil, err
 	}
 	absent := maps.Clone(ids)
 	for id, all := range byID {
-		unbeaten := slices.DeleteFunc(slices.Clone(all), func(c Change) bool { return c.Edit.Op == record.Delete })
+		unbeaten := slices.DeleteFunc(slices.Clone(all), func(c Change) bool { return c.Edit.Simplified().Op == record.Delete })
 		for _, d := range all {
-			if d.Edit.Op != record.Delete {
+			if d.Edit.Simplified().Op != record.Delete {
 				continue
 			}
+			scope := scopeOf(d.Edit)
 			// An edit beats every delete that had not seen it.
 			past := history.NewPast(ctx, db.Reader(), d.Parent)
 			unbeaten = slices.DeleteFunc(unbeaten, func(c Change) bool {
 				saw, sawErr := saw(ctx, db, forks, past, d, c)
 				err = cmp.Or(err, sawErr)
-				return saw
+				return saw && scope.Has(c.Origin())
 			})
 		}
 		absent[id] = len(unbeaten) == 0

@@ -131,7 +131,7 @@ func TestOldCorrectionConflictsWithARemoval(t *testing.T) {
 		voyage{}.play(h)
 		h.correct(withoutX...)
 		h.sync(h.a)
-		h.shows(one(corrected), inX...)
+		h.shows(one(corrected), "h.x null null 1") // the put has a null of its own
 	}
 	stories["old_put_of_a_boat_that_calls_later"] = func(h *harbour) {
 		voyage{}.play(h)

@@ -258,15 +258,14 @@ func TestJournalGap_BetweenTheDamageAndTheCall(t *testing.T) {
 	}
 }
 
-// See "What is left" in journal/journal-gaps.md.
-func TestJournalGap_OriginalsBesideCopiesAreListedAsAConflict(t *testing.T) {
+func TestJournalGap_OriginalsBesideCopiesBringNothingBack(t *testing.T) {
 	for name, leave := range map[string]func(backup, other *Peer){
 		"a call":               func(backup, _ *Peer) { callFromSea(backup, backup.Sea.Peers[0]) },
 		"a swap":               Swap,
 		"the folder is copied": func(backup, _ *Peer) { backup.Cfg.Place = "elsewhere"; backup.Restart() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			shows(t, callsAfter(t, leave), map[string]string{"ours": Doc("ours", "") + " _deleted=false|true"})
+			shows(t, callsAfter(t, leave), map[string]string{"ours": ""})
 		})
 	}
 }

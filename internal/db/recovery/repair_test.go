@@ -250,7 +250,7 @@ func TestRepair_PatchOfALostRecord(t *testing.T) {
 			other.CommitLines(Put("h", `"x":5`))
 			Swap(other, boat)
 			boat.CommitLines(Patch("h", `"y":6`))
-		}, want: Doc("h", `"x":5,"y":6,"z":3`)},
+		}, want: Doc("h", `"x":5,"y":6,"z":3`) + " z=3|null"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			station, boat, other := newVoyage(t, Put("h", `"x":0`))

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -33,7 +34,7 @@ func sightWithout(boat *Peer, lost history.Info) map[string]string {
 					states[string(e.ID)] = Must(boat.Get(ctx, base, string(e.ID)))
 				}
 				past := history.NewPast(ctx, boat.Reader(), c.Parent)
-				states[string(e.ID)], err = record.Apply(nil, states[string(e.ID)], e, record.Commit{Dot: d, Original: c.Original}, past.Has)
+				states[string(e.ID)], err = record.Apply(nil, states[string(e.ID)], e, record.Commit{Dot: d, Original: c.Original, Exact: true}, past.Has)
 			}
 			return err
 		}))
@@ -300,10 +301,10 @@ func (c *cruise) judge() {
 			}
 			continue
 		}
-		stands, valueStands := true, d.op != record.Delete
+		stands, valueStands, deleted := true, d.op != record.Delete, false
 		for _, later := range c.deeds {
 			if later.id == d.id && later.seen[d] && later.isIn(past) {
-				stands = false
+				stands, deleted = false, deleted || later.op == record.Delete
 				replaces := later.op == record.Put || later.op == record.Patch && later.field == d.field || later.op == record.Import && later.by == d.by
 				valueStands = valueStands && !replaces
 			}
@@ -314,6 +315,10 @@ func (c *cruise) judge() {
 				return f.Field == field && slices.ContainsFunc(f.Values, func(v record.Value) bool { return string(v.JSON) == json })
 			})
 		}
+		// A row that was deleted at sea keeps its values too, but they are idle if it lay over another record.
+		valueStands = valueStands && !(deleted && slices.ContainsFunc(Must(state.Shares()), func(s record.Share) bool {
+			return s.Undone && bytes.Contains(s.Fields, record.AppendField(nil, record.NameOf(d.field), record.Text{Bytes: []byte(d.value)}))
+		}))
 		if stands && !has(record.DeletedField, fmt.Sprint(d.op == record.Delete)) || valueStands && !has(d.field, d.value) {
 			c.t.Errorf("the edit %s has vanished from %s: %s", d.value, d.id, state.AppendJSON(nil, nil))
 		}

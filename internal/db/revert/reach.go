@@ -234,7 +234,7 @@ func (r *reader) states(ctx context.Context, key []byte, read reading, room *cel
 			return undoing{}, err
 		}
 	}
-	return undoing{before: states[before], after: states[after], now: states[now]}, nil
+	return undoing{before: states[before], after: states[after], now: states[now], crowded: crowded}, nil
 }
 
 // mayWithdraw reports whether an edit is this member's import that removed nothing, and no later commit has edited
@@ -244,7 +244,7 @@ func (t *target) mayWithdraw(e edit, shown record.State) bool {
 	if !t.own || !e.removesNothing || c.Kind == history.Old {
 		return false
 	}
-	shares, _ := shown.Shares() // a crowded record has none to give
+	shares, _ := shown.ActiveShares() // a crowded record has none to give
 	return slices.ContainsFunc(shares, func(s record.Share) bool {
 		for range s.Hiders.All() {
 			return false

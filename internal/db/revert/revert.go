@@ -38,7 +38,7 @@ type Options struct {
 type Result struct {
 	Root    chunk.Hash
 	Records int64 // that it changed
-	// Left has the first MaxListed records in which some of the command stays, in order of id.
+	// Left has the records in which some of the command stays, in order of id.
 	Left       []Left
 	LeftCount  int64
 	OutOfReach int64 // of those
@@ -49,9 +49,6 @@ type Left struct {
 	ID     string
 	Fields []string
 }
-
-// MaxListed bounds Result.Left.
-const MaxListed = 1000
 
 // OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
 const OutOfReachField = "_out_of_reach"
@@ -142,9 +139,7 @@ func (r *reverter) undoAll(ctx context.Context) error {
 // record adds a verdict to the commit and to the result.
 func (r *reverter) record(id []byte, v verdict) error {
 	if v.left != nil {
-		if r.result.LeftCount++; len(r.result.Left) < MaxListed {
-			r.result.Left = append(r.result.Left, Left{string(id), slices.Clone(v.left)})
-		}
+		r.result.Left, r.result.LeftCount = append(r.result.Left, Left{string(id), slices.Clone(v.left)}), r.result.LeftCount+1
 	}
 	if slices.Equal(v.left, waitsForPort.left) {
 		r.result.OutOfReach++
@@ -170,7 +165,7 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	// Restored values get this commit's dot, by which credits go, so its message takes over theirs.
+	// Restored values keep their own credits. The message has them too, for people, and for a copy of this commit.
 	finder := credit.Finder{Reader: r.db.Reader(), FindRuns: r.db.FindRuns, Past: history.NewPast(ctx, r.db.Reader(), r.head)}
 	credits, err := finder.PassOn(ctx, r.credits, text)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -30,6 +31,17 @@ type cell struct {
 	value     record.Text
 	displaced bool
 	origin    record.Dot
+	// removal is set for a null that is never shown: a whole write's for a field that it lacks, or a revert's.
+	// A state has it only beside another value, as the field is otherwise as good as absent.
+	removal bool
+}
+
+func isMark(name record.Name) bool { return bytes.Equal(name, markField) }
+
+func (c cell) isMark() bool { return isMark(c.field) }
+
+func (c cell) isLiveMark() bool {
+	return c.isMark() && record.Mark(c.value.Bytes[0]) == record.MarkLive
 }
 
 func compareValues(a, b cell) int {
@@ -63,41 +75,83 @@ func compareBools(a, b bool) int {
 // A state is a record at one root.
 type state struct {
 	stored record.State
-	shares []record.Share // of a crowded record, only those with a mark, and without their values
+	stamps *record.Stamps
+	spares []record.Share // those that are idle behind a rival
+	shares []record.Share // those that count. Of a crowded record, only those with a mark, and without their values
 	cells  []cell         // in order, and distinct
 }
 
 // readState takes apart a record that is not crowded. Its cells are put in room's memory.
 func readState(stored record.State, room []cell) (state, error) {
 	shares, err := stored.Shares()
-	s, stamps := state{stored: stored, shares: shares, cells: room[:0]}, record.StampsOf(shares)
+	s := state{stored: stored, stamps: record.StampsOf(shares), shares: shares[:0], cells: room[:0]}
 	for _, share := range shares {
-		displaced := stamps.Displaces(share.Source)
-		for it := record.Iterate(share.Fields); it.Next(); {
-			s.cells = append(s.cells, cell{it.Name, it.Value, displaced, share.Origin})
+		if s.live() && share.Mark != record.MarkLive && !s.stamps.Deletes(&share.Source) {
+			share.Source = share.Unmark() // it only took back another row
 		}
-		if share.Stamp != 0 {
-			s.cells = append(s.cells, cell{stampField, byteValue(byte(share.Stamp)), displaced, share.Origin})
+		if s.stamps.Active(share) && (s.live() || !share.Undone) {
+			s.shares, s.cells = append(s.shares, share), slices.AppendSeq(s.cells, s.cellsIn(share))
+		} else if !share.Undone && hasValues(share) {
+			s.spares = append(s.spares, share)
 		}
-		s.addMark(share.Source)
 	}
-	s.sort()
+	if s.sort(); len(s.shares) > 1 {
+		s.findRemovals()
+	}
 	return s, err
+}
+
+// cellsIn yields the cells of one of the state's shares.
+func (s state) cellsIn(share record.Share) iter.Seq[cell] {
+	return func(yield func(cell) bool) {
+		displaced, more := s.stamps.Displaces(share.Source), true
+		for it := record.Iterate(share.Fields); more && it.Next(); {
+			more = yield(cell{it.Name, it.Value, displaced, share.Origin, share.Mark == record.MarkDisplaced && it.Value.IsNull()})
+		}
+		if more && share.Stamp != 0 {
+			more = yield(cell{stampField, byteValue(byte(share.Stamp)), displaced, share.Origin, false})
+		}
+		if more && share.Mark.Stands() {
+			yield(markCell(share.Source))
+		}
+	}
+}
+
+// findRemovals adds the null of a whole write to each field that has one, and drops the removals that stand alone.
+func (s *state) findRemovals() {
+	var omissions []cell
+	var origins []record.Dot
+	kept := s.cells[:0]
+	for rest := (state{cells: s.cells}); len(rest.cells) > 0; {
+		name := rest.cells[0].field
+		cells := rest.cellsOf(name)
+		if rest.cells, origins = rest.cells[len(cells):], origins[:0]; !slices.ContainsFunc(cells, func(c cell) bool { return !c.removal }) {
+			continue
+		}
+		for _, c := range cells {
+			kept, origins = append(kept, c), append(origins, c.origin)
+		}
+		if null, ok := s.stamps.Omission(name, origins); ok && isField(name) {
+			omissions = append(omissions, cell{field: name, displaced: true, origin: null.Origin, removal: true})
+		}
+	}
+	s.cells = append(kept, omissions...)
+	s.sort()
 }
 
 // readCrowd is readState for a record that may not fit in memory. It keeps the marks, and a digest of all else.
 func readCrowd(stored record.State, eachShare func(func(record.Share) error) error) (state, error) {
-	s := state{stored: stored}
+	s := state{stored: stored, stamps: new(record.Stamps)}
 	var sum uint64
 	var hasLive bool
 	err := eachShare(func(share record.Share) error {
 		if hasValues(share) {
 			sum += digest(share)
 		}
-		if live := share.Mark == record.MarkLive; share.Mark.Stands() && !(live && hasLive) {
+		if live := share.Mark == record.MarkLive; share.Mark.Stands() && !(live && (hasLive || !stored.Live())) {
 			mark := record.Source{Dot: share.Dot, Origin: share.Origin, Mark: share.Mark, Pinned: share.Pinned}
 			s.shares, hasLive = append(s.shares, record.Share{Source: mark}), hasLive || live
-			s.addMark(mark)
+			s.cells = append(s.cells, markCell(mark))
 		}
 		return nil
 	})
@@ -125,14 +179,12 @@ func digest(share record.Share) uint64 {
 
 func byteValue(b byte) record.Text { return record.Text{Bytes: []byte{b}} }
 
-// addMark gives a live mark no origin. Every patch writes one, so it says nothing of who made the record.
-func (s *state) addMark(source record.Source) {
+// markCell gives a live mark no origin. Every patch writes one, so it says nothing of who made the record.
+func markCell(source record.Source) cell {
 	if source.Mark == record.MarkLive {
 		source.Origin = record.Dot{}
 	}
-	if source.Mark.Stands() {
-		s.cells = append(s.cells, cell{field: markField, value: byteValue(byte(source.Mark)), origin: source.Origin})
-	}
+	return cell{field: markField, value: byteValue(byte(source.Mark)), origin: source.Origin}
 }
 
 func (s *state) sort() {
@@ -149,9 +201,9 @@ func (s *state) sort() {
 
 func (s state) live() bool { return s.stored.Live() }
 
-// blank reports whether the record was never written, or only by imports that were withdrawn.
+// blank reports whether the record was never written, or only by commits that were undone.
 func (s state) blank() bool {
-	return !slices.ContainsFunc(s.cells, func(c cell) bool { return !c.isWithdrawnMark() })
+	return !s.live() && !slices.ContainsFunc(s.cells, func(c cell) bool { return !c.isMark() })
 }
 
 // unwithdrawn returns the cells but for withdrawn marks, which are all that an undoing at sea leaves of an import.
@@ -160,7 +212,7 @@ func (s state) unwithdrawn() state {
 }
 
 func (c cell) isWithdrawnMark() bool {
-	return bytes.Equal(c.field, markField) && record.Mark(c.value.Bytes[0]) == record.MarkWithdrawn
+	return c.isMark() && record.Mark(c.value.Bytes[0]) == record.MarkWithdrawn
 }
 
 // cellsOf returns the cells of one field.
@@ -173,22 +225,51 @@ func (s state) cellsOf(field record.Name) []cell {
 	return s.cells[first:end]
 }
 
-// names is a set of fields, in order.
-type names []record.Name
-
-func (n names) has(name record.Name) bool {
-	_, found := slices.BinarySearchFunc(n, name, record.Name.Compare)
+// has reports whether the state has a cell, displaced or not.
+func (s state) has(c cell) bool {
+	_, found := slices.BinarySearchFunc(s.cells, c, compareCells)
+	if c.displaced = !c.displaced; !found {
+		_, found = slices.BinarySearchFunc(s.cells, c, compareCells)
+	}
 	return found
 }
 
-func (n names) where(keep func(record.Name) bool) names {
-	return slices.DeleteFunc(slices.Clone(n), func(name record.Name) bool { return !keep(name) })
+// lackedBy returns the cells of a field that another state doesn't have.
+func (s state) lackedBy(other state, field record.Name) []cell {
+	return slices.DeleteFunc(slices.Clone(s.cellsOf(field)), other.has)
 }
 
-func unite(sets ...names) names {
-	all := slices.Concat(sets...)
-	slices.SortFunc(all, record.Name.Compare)
-	return slices.CompactFunc(all, func(a, b record.Name) bool { return bytes.Equal(a, b) })
+// sharesOf returns shares that write some of the state's cells again.
+func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
+	for _, share := range s.shares {
+		kept := record.Share{Source: share.Unmark()}
+		kept.Stamp, kept.Behind = 0, record.Dot{}
+		for c := range s.cellsIn(share) {
+			switch {
+			case c.removal || !wanted(c):
+			case c.isMark():
+				kept.Mark = share.Mark
+			case isField(c.field):
+				kept.Fields = record.AppendField(kept.Fields, c.field, c.value)
+			default:
+				kept.Stamp = share.Stamp
+			}
+		}
+		if kept.Holds() {
+			shares = append(shares, kept)
+		}
+	}
+	for _, c := range s.cells {
+		if c.removal && wanted(c) {
+			shares = append(shares, removal(c.origin, names{c.field}))
+		}
+	}
+	return shares
+}
+
+// removal returns a share of nulls that are never shown, but are in conflict with any value.
+func removal(origin record.Dot, fields names) record.Share {
+	return record.Share{Source: record.Source{Origin: origin, Mark: record.MarkDisplaced}, Fields: fields.list()}
 }
 
 // disagreeing returns the fields in which one state has a cell that the other lacks.
@@ -224,12 +305,10 @@ func looksAlike(a, b state, field record.Name) bool {
 
 func sameValue(a, b cell) bool { return compareValues(a, b) == 0 }
 
-// strings returns the names in the order in which people read them.
-func (n names) strings() []string {
-	list := make([]string, len(n))
-	for i, name := range n {
-		list[i] = name.String()
-	}
-	slices.Sort(list)
-	return list
+// after returns the state that a restore on its root would leave, as far as it can be told.
+func (s state) after(r *record.Restoration) state {
+	e, _ := r.Edit(nil)
+	stored, _ := record.Apply(nil, s.stored, e, record.Commit{Dot: record.Dot{Seq: 1}}, func(record.Dot) bool { return true })
+	next, _ := readState(stored, nil)
+	return next
 }

@@ -13,7 +13,8 @@ type undoing struct {
 	origin        record.Dot
 	// pin keeps imports from removing what comes back. It is set if the target is another member's,
 	// whose next import would otherwise replace those values in silence, as they may be its own earlier row.
-	pin bool
+	pin     bool
+	crowded bool // in any of the three states
 }
 
 // An outcome is what a revert does with one record.
@@ -23,25 +24,66 @@ type outcome struct {
 	left    names               // where it stays, as far as that is known
 }
 
-// undo takes back the change from before to after, wherever the record is still as the target left it.
+// undo takes back the change from before to after, wherever that still stands.
 func (u undoing) undo() outcome {
 	changed, since := disagreeing(u.before, u.after), u.writtenSince()
 	switch {
-	case since.has(markField) || since.has(stampField):
-		return u.leaveWhole(changed, since)
-	case len(since) > 0 && u.before.live() != u.after.live(): // to delete a record, or bring it back, touches every field
-		return u.leaveWhole(changed, since)
-	case u.before.blank():
-		return outcome{restore: deletion(u.origin, u.pin)}
-	case changed.has(crowdField):
+	case len(changed) == 0:
+		return outcome{}
+	case u.crowded:
+		return u.undoCrowded(changed, since)
+	}
+	r := u.restoration(changed, since)
+	if r == nil || !u.before.live() && len(r.Scope.Origins) > 0 {
+		o := u.leaveWhole(changed, since)
+		o.restore = r
+		return o
+	} else if len(since) == 0 && len(u.doubled(changed)) == 0 {
+		return outcome{restore: r}
+	}
+	u.now = u.now.after(r)
+	left := changed.where(u.stillShows)
+	if changed.has(markField) && (u.before.live() != u.now.live() || len(u.before.lackedBy(u.now, markField)) > 0 && u.now.live()) {
+		left = append(left, markField)
+	}
+	return outcome{restore: r, listed: len(left) > 0, left: left}
+}
+
+// restoration returns what is to be written, or nil.
+func (u undoing) restoration(changed, since names) *record.Restoration {
+	if doubled := u.doubled(changed).where(func(name record.Name) bool { return !since.has(name) }); len(doubled) > 0 {
+		u.before, u.pin = u.now, false // the two become one, which a revert of the other then finds
+		return u.restoring(doubled, nil)
+	}
+	if r := u.undoRow(changed); r != nil {
+		return r
+	}
+	switch {
+	case len(since) == 0 && u.before.blank():
+		return u.deletion()
+	case len(since) == 0:
+		return u.restoring(changed, nil)
+	case !u.before.live(), u.after.live() && !u.now.live(): // to delete a record, or bring it back, touches every field
+		return nil
+	case !u.after.live(), since.has(markField), since.has(stampField), slices.ContainsFunc(since, u.stands):
+		return u.takeBack(changed, since)
+	}
+	restored := changed.where(func(name record.Name) bool { return !since.has(name) }).withoutLoneCoordinate(changed, since)
+	if len(restored) == 0 { // a mark alone would only contest a concurrent delete
+		return nil
+	}
+	return u.restoring(restored, since)
+}
+
+// undoCrowded can only undo a change of marks, as the values are too many for an edit.
+func (u undoing) undoCrowded(changed, since names) outcome {
+	switch {
+	case len(since) == 0 && u.before.blank():
+		return outcome{restore: u.deletion()}
+	case since.has(markField), len(since) > 0 && u.before.live() != u.after.live(), changed.has(crowdField):
 		return u.leaveWhole(changed, since)
 	}
-	left := since.where(changed.has).where(u.stillShows)
-	o := outcome{listed: len(left) > 0, left: left}
-	if restored := changed.where(func(name record.Name) bool { return !since.has(name) }); len(restored) > 0 {
-		o.restore = u.restoring(restored)
-	}
-	return o
+	return outcome{restore: u.restoring(changed, nil)}
 }
 
 // writtenSince returns the fields in which the record is not as the target left it.
@@ -66,24 +108,59 @@ func (u undoing) writtenSince() names {
 	return unite(since, disagreeing(u.before, u.after).where(absent))
 }
 
-// deletion leaves the record's values under its tombstone, so that a concurrent edit finds a whole record.
-// The mark has the target's origin, so that an import which replaces the target's rows removes it too.
-func deletion(origin record.Dot, pin bool) *record.Restoration {
-	mark := record.Source{Origin: origin, Mark: record.MarkDeleted, Pinned: pin}
-	return &record.Restoration{Shares: []record.Share{{Source: mark}}}
+// deletion leaves the record's values under its tombstone, undone: a concurrent edit finds a whole record, and another row
+// with that id finds nothing. The mark has their origin, so that an import which replaces them removes it too.
+func (u undoing) deletion() *record.Restoration {
+	mark := record.Source{Origin: u.origin, Mark: record.MarkDeleted, Pinned: u.pin}
+	for _, stamp := range u.added(stampField) {
+		mark.Origin = stamp.origin
+	}
+	for _, s := range u.before.shares { // the target may have redone what another member had undone
+		mark.Pinned = mark.Pinned || s.Pinned && s.Mark == record.MarkDeleted
+	}
+	// To redo an undone row is to write it again, for which a crowded one is too large.
+	return &record.Restoration{Shares: []record.Share{{Source: mark}}, Scope: record.Scope{Undoes: !u.crowded}}
 }
 
 // restoring brings back the marks from before, and the given fields.
-func (u undoing) restoring(fields names) *record.Restoration {
+func (u undoing) restoring(fields, since names) *record.Restoration {
+	fields = fields.withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
-	for _, share := range u.before.shares {
-		share = share.Only(fields.has)
-		if share.Pinned = share.Pinned || u.pin; !r.Stamps {
-			share.Stamp = 0
+	answered := u.writtenOver(since, fields).list()
+	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
+		s.Pinned = s.Pinned || u.pin
+		r.Shares = append(r.Shares, record.Share{Source: s.Answer(answered), Fields: s.Fields})
+	}
+	r.Shares = append(r.Shares, u.removals(r.Names, r.Stamps)...)
+	for _, spare := range u.now.spares { // a rival that is undone already may have replaced values that the target never saw
+		of := state{stamps: u.now.stamps, shares: []record.Share{spare}}
+		for _, s := range of.sharesOf(func(c cell) bool { return !c.isMark() && fields.has(c.field) && !u.before.has(c) }) {
+			s.Behind = spare.Behind
+			r.Shares = append(r.Shares, s)
 		}
-		r.Shares = append(r.Shares, share)
 	}
 	return r
+}
+
+// writtenOver returns the fields that keep what has been written since. A stamp that comes back has no null for those.
+func (u undoing) writtenOver(since, restored names) names {
+	return since.where(func(name record.Name) bool { return isField(name) && !restored.has(name) })
+}
+
+// removals returns nulls for those of some fields that the record lacked before, so that a concurrent value is a conflict.
+// They have the origin of its row, and so go when an import replaces that. A stamp that comes back may have them itself.
+func (u undoing) removals(fields names, withStamps bool) []record.Share {
+	row := record.Source{Origin: u.origin}
+	for i, s := range u.before.shares {
+		if s.Stamp != 0 && !u.before.stamps.Displaces(s.Source) || i == 0 {
+			row = s.Source
+		}
+	}
+	fields = fields.where(func(name record.Name) bool { return len(u.before.cellsOf(name)) == 0 })
+	if len(fields) == 0 || withStamps && row.Omits && len(row.Answered) == 0 {
+		return nil
+	}
+	return []record.Share{removal(row.Origin, fields)}
 }
 
 // stillShows reports whether the target changed a field's values, and they are not back as they were.

@@ -34,10 +34,11 @@ type played struct {
 // A person is a member with a head.
 type person struct {
 	*world
-	id   byte
-	head uint64
-	old  bool   // its commits have no header
-	left string // what its last revert listed
+	id      byte
+	head    uint64
+	old     bool   // its commits have no header
+	inexact bool   // they are those of folder version 7
+	left    string // what its last revert listed
 }
 
 func newWorld(t *testing.T) (a, b *person) {
@@ -65,7 +66,7 @@ func (p *person) writer(imports bool) record.Writer {
 func (p *person) commit(parent uint64, e record.Edit) int {
 	n := len(p.commits)
 	dot := record.Dot{Time: int64(n + 1), Writer: p.writer(e.Op == record.Import), Seq: uint64(n + 1)}
-	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old}, e, parent, p})
+	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old, Exact: !p.old && !p.inexact}, e, parent, p})
 	p.head |= 1 << n
 	return n
 }
@@ -91,7 +92,7 @@ func (p *person) imports(fields string) int {
 func (p *person) revert(n int) int {
 	target := p.commits[n]
 	read := func(root uint64) state { return must(readState(p.at(root), nil)) }
-	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p}.undo()
+	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false}.undo()
 	if p.left = strings.Join(o.left.strings(), " "); o.listed != (p.left != "") {
 		p.t.Errorf("it lists the fields %q, and the record: %t", p.left, o.listed)
 	}
@@ -265,7 +266,7 @@ func TestUndo(t *testing.T) {
 			n := a.patch("x=20")
 			swap(a, b)
 			a.revert(n)
-		}, "x=20|10,20", "x"},
+		}, "x=10", "x"},
 		"patch_beside_a_delete": {func(a, b *person) {
 			a.put("x=1")
 			swap(a, b)
@@ -273,7 +274,61 @@ func TestUndo(t *testing.T) {
 			n := a.patch("x=2")
 			swap(a, b)
 			a.revert(n)
-		}, "_deleted=|false,true x=2", "_deleted"},
+		}, "_deleted=|false,true x=1", ""},
+		"delete_beside_a_patch": {func(a, b *person) {
+			a.put("x=1")
+			swap(a, b)
+			b.patch("x=2")
+			n := a.delete()
+			swap(a, b)
+			a.revert(n)
+		}, "x=2", ""},
+		"added_field_beside_anothers_value": {func(a, b *person) {
+			a.imports("x=1")
+			n := a.patch("y=1")
+			swap(a, b)
+			a.revert(n)
+			b.patch("y=2")
+			swap(a, b)
+		}, "x=1 y=2|2,null", ""},
+		"that_value_brings_back_no_undone_one": {func(a, b *person) {
+			a.imports("x=1")
+			first := a.patch("y=1")
+			swap(a, b)
+			a.revert(first)
+			second := b.patch("y=2")
+			swap(a, b)
+			a.revert(second)
+		}, "x=1", "y"},
+		"put_beside_anothers_removal": {func(a, b *person) {
+			a.put("x=1 y=1")
+			n := a.put("x=2 y=1")
+			swap(a, b)
+			a.revert(n)
+			b.put("x=1")
+			swap(a, b)
+		}, "x=1 y=1|1,null", ""},
+		"choice_against_a_puts_removal": {func(a, b *person) {
+			a.put("x=1 y=1")
+			swap(a, b)
+			b.patch("y=2")
+			a.put("x=1")
+			swap(a, b)
+			a.revert(a.patch("y=2"))
+		}, "x=1 y=2|2,null", ""},
+		"one_of_two_reverts_of_a_delete": {func(a, b *person) {
+			a.put("x=1")
+			n := a.delete()
+			swap(a, b)
+			own, _ := a.revert(n), b.revert(n)
+			swap(a, b)
+			a.revert(own)
+		}, "x=1", "_deleted"},
+		"creation_beside_anothers_with_that_id": {func(a, b *person) {
+			b.put("x=7")
+			a.revert(a.imports("x=1 y=1"))
+			swap(a, b)
+		}, "x=7", ""},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)
@@ -302,6 +357,49 @@ func TestUndo(t *testing.T) {
 				t.Errorf("the record is %q and the list %q, want %q and %q", a.sees(), a.left, c.sees, c.left)
 			}
 		})
+	}
+}
+
+func TestUndoBothOfTwoCommits(t *testing.T) {
+	type step func(*person) int
+	put := func(fields string) step { return func(p *person) int { return p.put(fields) } }
+	patch := func(fields string) step { return func(p *person) int { return p.patch(fields) } }
+	imports := func(fields string) step { return func(p *person) int { return p.imports(fields) } }
+	revertLast := func(p *person) int { return p.revert(1) }
+	for name, c := range map[string]struct {
+		start         []step
+		first, second step
+	}{
+		"same_patch":        {[]step{put("x=1")}, patch("x=7 y=7"), patch("x=7 y=7")},
+		"differing_patches": {[]step{put("x=1")}, patch("x=7"), patch("x=8 y=8")},
+		"deletes":           {[]step{put("x=1")}, (*person).delete, (*person).delete},
+		"puts":              {[]step{put("x=1 y=1")}, put("x=7"), put("x=7 z=7")},
+		"put_and_patch":     {[]step{put("x=1 y=1")}, put("x=7 y=1"), patch("x=7")},
+		"new_rows":          {nil, imports("x=1"), imports("x=1")},
+		"new_puts":          {nil, put("x=1"), put("x=2")},
+		"reverts_of_delete": {[]step{put("x=1"), (*person).delete}, revertLast, revertLast},
+		"reverts_of_patch":  {[]step{put("x=1"), patch("x=2 y=2")}, revertLast, revertLast},
+	} {
+		for _, way := range []string{"in_order", "in_reverse", "apart"} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				a, b := newWorld(t)
+				for _, s := range c.start {
+					s(a)
+				}
+				swap(a, b)
+				want, first, second := a.sees(), c.first(a), c.second(b)
+				if swap(a, b); way == "in_reverse" {
+					first, second = second, first
+				}
+				if a.revert(first); way != "apart" {
+					swap(a, b)
+				}
+				b.revert(second)
+				if swap(a, b); a.sees() != want {
+					t.Errorf("the record is %q, want %q", a.sees(), want)
+				}
+			})
+		}
 	}
 }
 
@@ -339,7 +437,8 @@ func (p *person) any(dice *rand.Rand) int {
 func randomWorld(t *testing.T, dice *rand.Rand) (a, b *person, either func() *person) {
 	a, b = newWorld(t)
 	either = func() *person { return []*person{a, b}[dice.IntN(2)] }
-	for range 8 {
+	for n := range 8 {
+		a.inexact = n < 3
 		if either().act(dice); dice.IntN(3) == 0 {
 			swap(a, b)
 		}

@@ -94,7 +94,7 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing) (v verdict
 		return verdict{left: []string{record.DeletedField}}
 	}
 	v.credits = u.restoredDots(o.restore)
-	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && r.isOthers(ctx, u.now.stored)
+	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && len(o.restore.Scope.Origins) == 0 && r.isOthers(ctx, u.now.stored)
 	return v
 }
 
@@ -118,12 +118,12 @@ func (u undoing) restoredDots(r *record.Restoration) (dots []record.Dot) {
 			keeps = !names(r.Names).has(it.Name)
 		}
 		if keeps {
-			has[s.Dot] = true
+			has[s.Credit()] = true
 		}
 	}
 	for _, s := range r.Shares {
-		if hasValues(s) && !has[s.Dot] {
-			dots, has[s.Dot] = append(dots, s.Dot), true
+		if d := s.Credit(); hasValues(s) && !has[d] && d != (record.Dot{}) {
+			dots, has[d] = append(dots, d), true
 		}
 	}
 	return dots

@@ -526,7 +526,7 @@ paths:
                   out_of_reach: {type: integer, description: "How many of those records were left because no station is in reach. The same request in port undoes them."}
                   left_alone:
                     type: array
-                    description: The first thousand records with fields that have been written since, and were not touched. One that is out of reach has only the field _out_of_reach, and then _undone if it was undone before. One whose values and conflicts are too large to bring back also has _crowded.
+                    description: The records with fields that have been written since, and were not touched. One that is out of reach has only the field _out_of_reach, and then _undone if it was undone before. One whose values and conflicts are too large to bring back also has _crowded.
                     items: {type: object, required: [id, fields], properties: {id: {type: string}, fields: {type: array, items: {type: string}}}}
         default: *error
   /api/tag:

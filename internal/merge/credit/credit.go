@@ -2,7 +2,7 @@
 //
 // They are the last lines of the import's commit message. So they are signed, reach
 // every peer and are never collected, and they add nothing to a root or a record. A
-// record is of the data set for as long as it has a value or a stamp with that commit's dot.
+// record is of the data set for as long as it has a value or a stamp that this commit wrote, or that a revert brought back.
 package credit
 
 import (

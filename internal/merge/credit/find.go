@@ -82,7 +82,7 @@ type Tally map[record.Writer]map[uint64]int64
 
 // Add counts one record.
 func (t Tally) Add(s record.State) {
-	s.Dots(func(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) })
+	s.Credits(func(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) })
 }
 
 // AddDot counts one record for one commit.

@@ -35,8 +35,12 @@ const KinKeySize = DotKeySize + 4
 
 // writtenBy notes in a new source, which has its origin, whether its commit is an exact copy.
 func (s *Source) writtenBy(c *Commit) {
-	if s.Copy = c.Exact && c.Origin() != c.untwinned(); s.Copy && s.Origin != c.Origin() {
-		s.Original = c.Origin()
+	if s.Copy = c.Exact && c.Origin() != c.untwinned(); !s.Copy {
+		return
+	}
+	// The commit that had the credit may never arrive. The copy's message stands in for it.
+	if s.Credited, s.Original = false, c.Origin(); s.Original == s.Origin {
+		s.Original = Dot{}
 	}
 }
 

@@ -33,8 +33,10 @@ const (
 	bothStampBits = putBit | importBit // the extras follow
 )
 
-// The bits of the byte that starts the extras. Its low bits are the stamp.
+// The bits of the byte that starts the extras.
 const (
+	stampBits   = byte(Put | Import)
+	creditedBit = 0x02
 	omitsBit    = 0x08 // the answered fields follow
 	undoneBit   = 0x10
 	behindBit   = 0x20 // that origin follows
@@ -52,7 +54,7 @@ func bitIf(set bool, bit byte) byte {
 // extras returns the bits of what only exact commits give a source.
 func (s *Source) extras() byte {
 	return bitIf(s.Omits, omitsBit) | bitIf(s.Undone, undoneBit) | bitIf(s.Behind != Dot{}, behindBit) |
-		bitIf(s.Copy, copyBit) | bitIf(s.Original != Dot{}, originalBit)
+		bitIf(s.Copy, copyBit) | bitIf(s.Credited, creditedBit) | bitIf(s.Original != Dot{}, originalBit)
 }
 
 func (s *Source) appendExtras(dst []byte) []byte {
@@ -71,16 +73,16 @@ func (s *Source) appendExtras(dst []byte) []byte {
 
 func (s *Source) readExtras(r *wire.Reader) {
 	b := r.Byte()
-	if s.Stamp, s.Omits, s.Undone, s.Copy = Op(b&markBits), b&omitsBit != 0, b&undoneBit != 0, b&copyBit != 0; s.Omits {
+	if s.Stamp, s.Omits, s.Undone, s.Copy = Op(b&stampBits), b&omitsBit != 0, b&undoneBit != 0, b&copyBit != 0; s.Omits {
 		s.Answered = r.Bytes()
 	}
 	if b&behindBit != 0 {
 		s.Behind = readOrigin(r)
 	}
-	if b&originalBit != 0 {
+	if s.Credited = b&creditedBit != 0; b&originalBit != 0 {
 		s.Original = readOrigin(r)
 	}
-	if len(s.Answered) > MaxAnswered || !areNames(s.Answered) || b&originalBit != 0 && !s.Copy || s.Stamp != 0 && !s.Stamp.Whole() {
+	if len(s.Answered) > MaxAnswered || !areNames(s.Answered) || b&originalBit != 0 && s.Copy == s.Credited || s.Stamp != 0 && !s.Stamp.Whole() {
 		r.Fail()
 	}
 }

@@ -80,7 +80,8 @@ func (r Restoration) Edit(id []byte) (Edit, error) {
 func separate(given []Share) (shares []Share, marked bool) {
 	live := false
 	for _, s := range given {
-		s.Dot, s.Origin, s.Part, s.Copy, s.Original = Dot{}, s.Origin.untwinned(), 1, false, Dot{}
+		s.keepCredit()
+		s.Dot, s.Origin, s.Part = Dot{}, s.Origin.untwinned(), 1
 		if s.Mark == MarkLive && !live {
 			shares, live = append(shares, Share{Source: Source{Part: 1, Mark: MarkLive, Pinned: true, Behind: s.Behind}}), true
 		} else if s.Mark.Stands() && s.Mark != MarkLive {

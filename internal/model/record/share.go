@@ -95,6 +95,12 @@ func (s Share) Holds() bool { return len(s.Fields) > 0 || s.Stamp != 0 || s.Mark
 // Empty reports whether a state leaves the share out: later commits have removed all of it, and it is no copy's.
 func (s Share) Empty() bool { return !s.tidy(len(s.Fields) > 0) }
 
+// Clone returns a copy that shares no memory with s.
+func (s Share) Clone() Share {
+	s.Fields, s.Hiders, s.Answered = slices.Clone(s.Fields), slices.Clone(s.Hiders), slices.Clone(s.Answered)
+	return s
+}
+
 // Only returns s with just some of its fields.
 func (s Share) Only(keep func(Name) bool) Share {
 	return Share{s.Source, appendIf(nil, s.Fields, func(name Name, _ Text) bool { return keep(name) })}

@@ -27,7 +27,9 @@ type Source struct {
 	// Behind, unless it is zero, is an origin. The source is idle for as long as that has one.
 	Behind Dot
 	// Copy is set if the commit is an exact copy. Original is then that commit's origin, unless Origin is.
-	Copy     bool
+	Copy bool
+	// Credited is set if any other Restore has kept the values' credit. It is that of Original, or else of Origin.
+	Credited bool
 	Original Dot
 }
 

@@ -56,8 +56,7 @@ func Summarize(each func(func(Share) error) error) (State, error) {
 		}
 		z.buf = s.appendAfterDot(s.Dot.append(z.buf[:0]))
 		if weight += len(z.buf) - 1 + len(s.Fields); weight <= MaxState {
-			s.Fields, s.Hiders, s.Answered = bytes.Clone(s.Fields), bytes.Clone(s.Hiders), bytes.Clone(s.Answered)
-			whole = append(whole, s)
+			whole = append(whole, s.Clone())
 		}
 		return nil
 	})

@@ -1,0 +1,142 @@
+package revert
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewater/internal/model/record"
+)
+
+// The target's values may still stand, beside or under those of a rival: a commit that did not replace them. They are then
+// taken away by their origins, and the rival's are not written again, as it may be being reverted too. What the target had
+// replaced comes back behind the rival, and so counts only if that goes.
+
+// added returns the cells of a field that the target wrote.
+func (u undoing) added(name record.Name) []cell {
+	return slices.DeleteFunc(u.after.lackedBy(u.before, name), func(c cell) bool { return c.removal })
+}
+
+// stands reports whether the target wrote to a field, and all of that is still there, shown or not.
+func (u undoing) stands(name record.Name) bool {
+	added := u.added(name)
+	return len(added) > 0 && !slices.ContainsFunc(added, func(c cell) bool { return !u.now.has(c) })
+}
+
+// rival returns the last cell that a field has got since the target, and a removal only if it has got no other.
+func (u undoing) rival(name record.Name) (_ cell, ok bool) {
+	got := u.now.lackedBy(u.after, name)
+	if len(got) == 0 {
+		return cell{}, false
+	}
+	return slices.MaxFunc(got, func(a, b cell) int { return cmp.Or(compareBools(b.removal, a.removal), a.origin.Compare(b.origin)) }), true
+}
+
+// undoRow takes back a whole write that had replaced nothing, from a record that has another. Whatever it hid shows
+// again, so nothing need be written but a mark. It returns nil for any other target.
+func (u undoing) undoRow(changed names) *record.Restoration {
+	_, hasRival := u.rival(stampField)
+	replaced := func(name record.Name) bool {
+		return slices.ContainsFunc(u.before.lackedBy(u.after, name), func(c cell) bool { return !c.removal })
+	}
+	if !u.stands(stampField) || !u.now.live() || !u.before.live() && !hasRival || u.before.live() && slices.ContainsFunc(changed, replaced) {
+		return nil
+	}
+	stamps := u.added(stampField)
+	if len(u.now.cellsOf(stampField)) == len(stamps) && len(u.before.cellsOf(stampField)) > 0 { // the other has been undone
+		isOthers := func(c cell) bool { return isField(c.field) && !c.removal && (!u.after.has(c) || u.before.has(c)) }
+		if slices.ContainsFunc(u.now.cells, isOthers) {
+			return nil
+		}
+		return u.deletion()
+	}
+	mark := record.Source{Origin: stamps[0].origin, Mark: record.MarkWithdrawn}
+	if !u.before.live() {
+		mark.Mark, mark.Pinned = record.MarkDeleted, u.pin
+	}
+	return &record.Restoration{Shares: []record.Share{{Source: mark}}, Scope: record.Scope{Origins: u.scope(changed, nil).Origins, Undoes: true}}
+}
+
+// scope returns that of what the target wrote to some fields, and of more origins.
+func (u undoing) scope(fields names, origins []record.Dot) record.Scope {
+	for _, name := range fields {
+		for _, c := range u.added(name) {
+			origins = append(origins, c.origin)
+		}
+	}
+	return record.ScopeOf(origins...)
+}
+
+// takeBack is undo for a record that has been written since. It returns nil if nothing of the target can go.
+func (u undoing) takeBack(changed, since names) *record.Restoration {
+	behind := map[string]record.Dot{}
+	taken := changed.where(func(name record.Name) (ok bool) {
+		behind[string(name)], ok = u.mayTakeBack(name, since)
+		return ok
+	}).withoutLoneCoordinate(changed, since)
+	if len(taken) == 0 {
+		return nil
+	}
+	r := &record.Restoration{Names: taken.where(isField), Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin})}
+	// A scope goes by origins, so it may reach cells that are to stay.
+	r.Shares = u.now.sharesOf(func(c cell) bool {
+		return r.Scope.Has(c.origin) && (taken.has(c.field) || c.isMark()) && !c.isLiveMark() &&
+			!(taken.has(c.field) && !c.removal && u.after.has(c) && !u.before.has(c))
+	})
+	for _, rival := range record.ScopeOf(slices.Collect(maps.Values(behind))...).Origins {
+		for _, s := range u.before.sharesOf(func(c cell) bool {
+			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && !u.now.has(c) && !u.wasUndone(c.field)
+		}) {
+			s.Behind, s.Pinned = rival, s.Pinned || u.pin && rival == record.Dot{}
+			r.Shares = append(r.Shares, record.Share{Source: s.Answer(u.writtenOver(since, taken).list()), Fields: s.Fields})
+		}
+	}
+	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }), r.Stamps)...)
+	if u.now.live() {
+		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
+	}
+	return r
+}
+
+// mayTakeBack reports whether the target's change of a field can go. behind is the rival, if it has one.
+func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, ok bool) {
+	rival, hasRival := u.rival(name)
+	row, hasRow := u.rival(stampField)
+	isWhole, removed := len(u.added(stampField)) > 0, len(u.added(name)) == 0
+	switch {
+	case !u.after.live():
+		if rival, _ = u.rival(markField); u.now.live() {
+			rival = cell{}
+		}
+		return rival.origin, u.stands(markField) && (isMark(name) || !u.now.live() && !since.has(name))
+	case isWhole && since.has(stampField):
+		return row.origin, !isMark(name) && u.stands(stampField) && (u.stands(name) || removed && (hasRow || !hasRival))
+	case isMark(name), removed:
+		return record.Dot{}, !since.has(name) && !since.has(stampField)
+	}
+	// If the row that the target had edited is gone, so are the values that it had replaced.
+	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
+	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
+}
+
+// wasUndone reports whether all that a field has got since the target is a revert's removal of what the target had replaced.
+func (u undoing) wasUndone(name record.Name) bool {
+	rival, ok := u.rival(name)
+	_, hasRow := u.rival(stampField)
+	return ok && rival.removal && !hasRow
+}
+
+// doubled returns those of the changed fields that the target, which is then a revert, and a concurrent one both wrote.
+func (u undoing) doubled(changed names) names {
+	var own, others []record.Name
+	known := map[record.Dot]bool{}
+	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
+	for _, s := range u.now.shares {
+		if by := s.Kin().Commit; s.Part > 0 && by == u.origin {
+			own = append(own, heldBy(s)...)
+		} else if s.Part > 0 && !known[by] {
+			others = append(others, heldBy(s)...)
+		}
+	}
+	return changed.where(unite(own).has).where(unite(others).has)
+}

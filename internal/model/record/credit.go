@@ -1,0 +1,43 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Credit returns the commit whose message has the credit of the source's values.
+func (s *Source) Credit() Dot {
+	if s.Credited {
+		return cmp.Or(s.Original, s.Origin)
+	}
+	return s.Dot.untwinned()
+}
+
+// keepCredit readies a source of a state to be written by another commit.
+func (s *Source) keepCredit() {
+	credit := s.Credit()
+	if s.Copy, s.Credited, s.Original = false, credit != (Dot{}), credit; credit == s.Origin {
+		s.Original = Dot{}
+	}
+}
+
+// Credits calls f with each distinct commit that the record has values of. A summary has only its greatest dot.
+func (s State) Credits(f func(Dot)) {
+	plain := true
+	s.Sources(func(src Source) { plain = plain && src.Part == 0 && !src.Undone && !src.Copy })
+	if plain {
+		s.Dots(f)
+		return
+	}
+	var dots []Dot
+	shares, _ := s.ActiveShares()
+	for _, share := range shares {
+		if share.Part == 0 || share.Stamp != 0 || len(appendSet(nil, share.Fields)) > 0 {
+			dots = append(dots, share.Credit())
+		}
+	}
+	slices.SortFunc(dots, Dot.Compare)
+	for _, d := range slices.Compact(dots) {
+		f(d)
+	}
+}
