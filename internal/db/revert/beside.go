@@ -77,11 +77,23 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 	if len(taken) == 0 {
 		return nil
 	}
-	r := &record.Restoration{Names: taken.where(isField), Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin})}
+	r := &record.Restoration{Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin})}
+	named, stamps := taken, u.scope(names{stampField}, nil)
+	goes := func(c cell) bool {
+		if c.removal { // it goes with its stamp
+			return r.Stamps && stamps.Has(c.origin)
+		}
+		return taken.has(c.field) && u.after.has(c) && !u.before.has(c)
+	}
+	for _, c := range u.now.cells {
+		if c.removal && goes(c) && !named.has(c.field) {
+			named = unite(named, names{c.field})
+		}
+	}
+	r.Names = named.where(isField)
 	// A scope goes by origins, so it may reach cells that are to stay.
 	r.Shares = u.now.sharesOf(func(c cell) bool {
-		return r.Scope.Has(c.origin) && (taken.has(c.field) || c.isMark()) && !c.isLiveMark() &&
-			!(taken.has(c.field) && !c.removal && u.after.has(c) && !u.before.has(c))
+		return r.Scope.Has(c.origin) && (named.has(c.field) || c.isMark()) && !c.isLiveMark() && !goes(c)
 	})
 	for _, rival := range record.ScopeOf(slices.Collect(maps.Values(behind))...).Origins {
 		for _, s := range u.before.sharesOf(func(c cell) bool {
@@ -110,7 +122,10 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 		}
 		return rival.origin, u.stands(markField) && (isMark(name) || !u.now.live() && !since.has(name))
 	case isWhole && since.has(stampField):
-		return row.origin, !isMark(name) && u.stands(stampField) && (u.stands(name) || removed && (hasRow || !hasRival))
+		// Edits of the row need one to stand on.
+		rowRemains := len(u.before.cellsOf(stampField)) == 0 || len(u.before.lackedBy(u.after, stampField)) > 0 ||
+			len(u.now.cellsOf(stampField)) > len(u.added(stampField))
+		return row.origin, !isMark(name) && rowRemains && u.stands(stampField) && (u.stands(name) || removed && (hasRow || !hasRival))
 	case isMark(name), removed:
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
 	}

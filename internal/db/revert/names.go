@@ -45,7 +45,7 @@ func (n names) list() (list []byte) {
 
 // heldBy returns, in no order, the fields that a share has a cell of.
 func heldBy(s record.Share) (held []record.Name) {
-	for c := range (state{stamps: new(record.Stamps)}).cellsIn(s) {
+	for _, c := range alone(s).cells {
 		held = append(held, c.field)
 	}
 	return held

@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // rows returns the edits by which an import adds records that it has not had before.
@@ -172,7 +171,11 @@ func TestRevertInPartsIsUndoneWhole(t *testing.T) {
 	p := NewSea(t, 4).Add()
 	imports(p, padded(70, "x")...)
 	first := p.All(p.Head())
-	wrong := imports(p, padded(70, "y")...)
+	puts := func(f func(record.Edit) error) error { // an import that replaces nothing is undone without its rows
+		return rows(padded(70, "y")...)(func(e record.Edit) error { e.Op = record.Put; return f(e) })
+	}
+	wrong := Must(p.Write(t.Context(), atlas.Command{Parent: p.Head(), Writer: atlas.ImportWriter,
+		Header: history.Header{Kind: history.Import}, Edits: puts, DraftOptions: atlas.DraftOptions{InParts: true}}))
 	second := p.All(p.Head())
 	undone := undo(p, last(wrong)).Root
 	if c, _ := commitOf(p, undone); c.Before == 0 || !maps.Equal(p.All(p.Head()), first) {
@@ -333,8 +336,9 @@ func TestRevertOfACrowdedRecord(t *testing.T) {
 	}
 }
 
-// leavesTooManyToList reverts a commit whose records have all been patched since.
-func leavesTooManyToList(p *Peer) revert.Result {
+func TestRevertListsAllThatItLeft(t *testing.T) {
+	t.Parallel()
+	p := NewSea(t, 8).Add()
 	each := func(edit func(id, fields string) string) (edits []string) {
 		for i := range 1005 {
 			edits = append(edits, edit(fmt.Sprintf("%04d", i), `"x":1`))
@@ -343,22 +347,7 @@ func leavesTooManyToList(p *Peer) revert.Result {
 	}
 	root := p.CommitLines(each(Put)...)
 	p.CommitLines(each(Patch)...)
-	return undo(p, root)
-}
-
-// See journal/bugs/breaking-the-fixes-to-undo-and-rescue.md.
-func TestKnownBugARevertCannotListAllThatItLeft(t *testing.T) {
-	knownbug.Expect(t, "it lists 1000 of", func(t *testing.T) {
-		if r := leavesTooManyToList(NewSea(t, 8).Add()); int64(len(r.Left)) != r.LeftCount {
-			t.Errorf("it lists %d of %d", len(r.Left), r.LeftCount)
-		}
-	})
-}
-
-func TestRevertListsOnlyTheFirstThousand(t *testing.T) {
-	t.Parallel()
-	p := NewSea(t, 8).Add()
-	r := leavesTooManyToList(p)
+	r := undo(p, root)
 	if r.Records != 0 || r.LeftCount != 1005 || len(r.Left) != 1005 || r.Left[0].ID != "0000" {
 		t.Errorf("it changes %d records, and lists %d of %d", r.Records, len(r.Left), r.LeftCount)
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -32,7 +33,7 @@ type cell struct {
 	displaced bool
 	origin    record.Dot
 	// removal is set for a null that is never shown: a whole write's for a field that it lacks, or a revert's.
-	// A state has it only beside another value, as the field is otherwise as good as absent.
+	// A state has one only beside another value, as the field is otherwise as good as absent.
 	removal bool
 }
 
@@ -117,7 +118,10 @@ func (s state) cellsIn(share record.Share) iter.Seq[cell] {
 	}
 }
 
-// findRemovals adds the null of a whole write to each field that has one, and drops the removals that stand alone.
+// maxOmitters bounds the nulls that a field gets back. One is enough for a conflict, until its whole write is undone.
+const maxOmitters = 16
+
+// findRemovals adds to each field the nulls of whole writes, and drops the removals that stand alone.
 func (s *state) findRemovals() {
 	var omissions []cell
 	var origins []record.Dot
@@ -131,8 +135,10 @@ func (s *state) findRemovals() {
 		for _, c := range cells {
 			kept, origins = append(kept, c), append(origins, c.origin)
 		}
-		if null, ok := s.stamps.Omission(name, origins); ok && isField(name) {
-			omissions = append(omissions, cell{field: name, displaced: true, origin: null.Origin, removal: true})
+		for _, origin := range s.stamps.Omitters(name, origins, maxOmitters) {
+			if isField(name) {
+				omissions = append(omissions, cell{field: name, displaced: true, origin: origin, removal: true})
+			}
 		}
 	}
 	s.cells = append(kept, omissions...)
@@ -239,6 +245,16 @@ func (s state) lackedBy(other state, field record.Name) []cell {
 	return slices.DeleteFunc(slices.Clone(s.cellsOf(field)), other.has)
 }
 
+// alone returns a state of just some shares, which displace nothing.
+func alone(shares ...record.Share) state {
+	s := state{stamps: new(record.Stamps), shares: shares}
+	for _, share := range shares {
+		s.cells = slices.AppendSeq(s.cells, s.cellsIn(share))
+	}
+	s.sort()
+	return s
+}
+
 // sharesOf returns shares that write some of the state's cells again.
 func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 	for _, share := range s.shares {
@@ -259,9 +275,24 @@ func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 			shares = append(shares, kept)
 		}
 	}
+	removals := map[record.Dot]names{}
 	for _, c := range s.cells {
 		if c.removal && wanted(c) {
-			shares = append(shares, removal(c.origin, names{c.field}))
+			removals[c.origin] = append(removals[c.origin], c.field)
+		}
+	}
+	for _, origin := range slices.SortedFunc(maps.Keys(removals), record.Dot.Compare) {
+		shares = append(shares, removal(origin, removals[origin]))
+	}
+	return shares
+}
+
+// sparesOf is sharesOf for the spares.
+func (s state) sparesOf(wanted func(cell) bool) (shares []record.Share) {
+	for _, spare := range s.spares {
+		for _, share := range alone(spare).sharesOf(func(c cell) bool { return !c.isMark() && wanted(c) }) {
+			share.Behind = spare.Behind
+			shares = append(shares, share)
 		}
 	}
 	return shares

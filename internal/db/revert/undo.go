@@ -43,7 +43,10 @@ func (u undoing) undo() outcome {
 	}
 	u.now = u.now.after(r)
 	left := changed.where(u.stillShows)
-	if changed.has(markField) && (u.before.live() != u.now.live() || len(u.before.lackedBy(u.now, markField)) > 0 && u.now.live()) {
+	if !u.after.live() { // it had changed every field
+		left = since.where(func(name record.Name) bool { return isField(name) && !u.isAsBefore(u.now, name) })
+	}
+	if u.before.live() != u.now.live() || changed.has(markField) && u.now.live() && len(u.before.lackedBy(u.now, markField)) > 0 {
 		left = append(left, markField)
 	}
 	return outcome{restore: r, listed: len(left) > 0, left: left}
@@ -62,6 +65,9 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 	case len(since) == 0 && u.before.blank():
 		return u.deletion()
 	case len(since) == 0:
+		if len(u.before.spares)+len(u.after.spares) > 0 {
+			changed = unite(changed, disagreeing(alone(u.before.spares...), alone(u.after.spares...)))
+		}
 		return u.restoring(changed, nil)
 	case !u.before.live(), u.after.live() && !u.now.live(): // to delete a record, or bring it back, touches every field
 		return nil
@@ -132,12 +138,11 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 		r.Shares = append(r.Shares, record.Share{Source: s.Answer(answered), Fields: s.Fields})
 	}
 	r.Shares = append(r.Shares, u.removals(r.Names, r.Stamps)...)
-	for _, spare := range u.now.spares { // a rival that is undone already may have replaced values that the target never saw
-		of := state{stamps: u.now.stamps, shares: []record.Share{spare}}
-		for _, s := range of.sharesOf(func(c cell) bool { return !c.isMark() && fields.has(c.field) && !u.before.has(c) }) {
-			s.Behind = spare.Behind
-			r.Shares = append(r.Shares, s)
-		}
+	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
+	if len(u.now.spares) > 0 { // a rival that is undone already may have replaced values that the target never saw
+		known, own := alone(u.after.spares...), u.scope(fields, nil)
+		left := u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && !known.has(c) && !u.before.has(c) })
+		r.Shares = append(r.Shares, slices.DeleteFunc(left, func(s record.Share) bool { return !own.Has(s.Behind) })...)
 	}
 	return r
 }
@@ -165,10 +170,12 @@ func (u undoing) removals(fields names, withStamps bool) []record.Share {
 
 // stillShows reports whether the target changed a field's values, and they are not back as they were.
 func (u undoing) stillShows(name record.Name) bool {
-	asBefore := func(s state) bool { // a conflict may have the same values, and show another
-		return looksAlike(u.before, s, name) && u.before.stored.Lookup(name).Equal(s.stored.Lookup(name))
-	}
-	return isField(name) && !asBefore(u.after) && !asBefore(u.now)
+	return isField(name) && !u.isAsBefore(u.after, name) && !u.isAsBefore(u.now, name)
+}
+
+// isAsBefore compares what is shown too, as a conflict may have the same values, and show another.
+func (u undoing) isAsBefore(s state, name record.Name) bool {
+	return looksAlike(u.before, s, name) && u.before.stored.Lookup(name).Equal(s.stored.Lookup(name))
 }
 
 // leaveWhole writes nothing, and says what keeps the record from being as it was. One that is as it was already,

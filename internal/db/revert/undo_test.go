@@ -55,6 +55,17 @@ func (w *world) at(root uint64) (s record.State) {
 	return s
 }
 
+// String tells each commit, and what its author then saw.
+func (w *world) String() (story string) {
+	for n, c := range w.commits {
+		story += fmt.Sprintf("\n%d: %d on %b %s: %v", n, c.by.id, c.parent, c.edit.Simplified().AppendJSON(nil), w.view(c.parent|1<<n))
+		for _, s := range must(w.at(c.parent | 1<<n).Shares()) {
+			story += fmt.Sprintf("\n\tof %d, mark %d, %v, undone %t, behind %d: %q", s.Origin.Time-1, s.Mark, s.Stamp, s.Undone, s.Behind.Time-1, s.Fields)
+		}
+	}
+	return story
+}
+
 // writer gives imports a writer of their own, as a peer does.
 func (p *person) writer(imports bool) record.Writer {
 	if imports {
@@ -123,6 +134,19 @@ func (w *world) view(root uint64) map[string]string {
 		fields[c.Field] += "|" + strings.Join(slices.Sorted(maps.Keys(values)), ",")
 	}
 	return fields
+}
+
+// values returns the values that count at a root, each with its field and origin, but for nulls.
+func (w *world) values(root uint64) map[string]bool {
+	all := map[string]bool{}
+	for _, field := range w.at(root).Values() {
+		for _, v := range field.Values {
+			if field.Field != record.DeletedField && string(v.JSON) != "null" {
+				all[fmt.Sprintf("%s=%s of commit %d", field.Field, v.JSON, v.Origin.Time-1)] = true
+			}
+		}
+	}
+	return all
 }
 
 func (p *person) sees() string {
@@ -282,7 +306,7 @@ func TestUndo(t *testing.T) {
 			n := a.delete()
 			swap(a, b)
 			a.revert(n)
-		}, "x=2", ""},
+		}, "x=2", "x"},
 		"added_field_beside_anothers_value": {func(a, b *person) {
 			a.imports("x=1")
 			n := a.patch("y=1")
@@ -395,7 +419,13 @@ func TestUndoBothOfTwoCommits(t *testing.T) {
 					swap(a, b)
 				}
 				b.revert(second)
-				if swap(a, b); a.sees() != want {
+				if swap(a, b); way == "apart" && strings.HasPrefix(name, "reverts") {
+					if a.left == "" || b.left == "" { // their values have one origin, so each was left to the other
+						t.Error("the record was not listed")
+					}
+					a.revert(first)
+				}
+				if a.sees() != want {
 					t.Errorf("the record is %q, want %q", a.sees(), want)
 				}
 			})
@@ -466,7 +496,7 @@ func TestUndoNewestFirstLeadsBack(t *testing.T) {
 				p := either()
 				reverts = append(reverts, step{p.sees(), p.revert(s.commit)})
 				if swap(a, b); p.sees() != s.was || p.left != "" {
-					t.Fatalf("seed %d: undoing commit %d gives %q and lists %q, want %q", seed, s.commit, p.sees(), p.left, s.was)
+					t.Fatalf("seed %d: undoing commit %d gives %q and lists %q, want %q%v", seed, s.commit, p.sees(), p.left, s.was, p.world)
 				}
 			}
 			steps = reverts
@@ -481,8 +511,25 @@ func TestUndoOfAnyCommitRestoresOrLists(t *testing.T) {
 		n := a.any(dice)
 		parent := a.commits[n].parent
 		before, after, was := a.view(parent), a.view(parent|1<<n), a.view(a.head)
+		written := !slices.Equal(a.at(a.head), a.at(parent|1<<n))
+		own, others := a.values(parent|1<<n), a.values(a.head)
+		maps.DeleteFunc(own, func(v string, _ bool) bool { return before != nil && a.values(parent)[v] })
+		spares := alone(must(readState(a.at(a.head), nil)).spares...) // which an earlier revert has left to this one
 		a.revert(n)
-		is := a.view(a.head)
+		is, left := a.view(a.head), a.values(a.head)
+		for v := range others {
+			if is != nil && !own[v] && !left[v] {
+				t.Fatalf("seed %d: the revert of commit %d takes away %s%v", seed, n, v, a.world)
+			}
+		}
+		for _, c := range spares.cells {
+			delete(left, fmt.Sprintf("%s=%s of commit %d", c.field, c.value.Bytes, c.origin.Time-1))
+		}
+		for v := range left {
+			if is != nil && !others[v] && !a.values(parent)[v] {
+				t.Fatalf("seed %d: the revert of commit %d brings %s%v", seed, n, v, a.world)
+			}
+		}
 		for _, field := range []string{"x", "y", "z"} {
 			// Whether a conflict has a null depends on the other fields' writers too.
 			at := func(view map[string]string) string {
@@ -490,11 +537,12 @@ func TestUndoOfAnyCommitRestoresOrLists(t *testing.T) {
 				values := slices.DeleteFunc(strings.Split(others, ","), func(v string) bool { return v == "" || v == "null" || v == shown })
 				return fmt.Sprint(view != nil, shown, values)
 			}
-			if at(is) != at(was) && at(is) != at(before) {
-				t.Fatalf("seed %d: %s was %s before commit %d, and the revert makes it %s", seed, field, at(before), n, at(is))
+			// If the record has been written since, it may be left with only what others wrote.
+			if at(is) != at(was) && at(is) != at(before) && (!written || (is == nil) != (was == nil) && a.left == "") {
+				t.Fatalf("seed %d: %s was %s before commit %d, and the revert makes it %s%v", seed, field, at(before), n, at(is), a.world)
 			}
 			if at(before) != at(after) && at(is) != at(before) && a.left == "" {
-				t.Fatalf("seed %d: %s is %s and not %s, and nothing is listed", seed, field, at(is), at(before))
+				t.Fatalf("seed %d: %s is %s and not %s, and nothing is listed of commit %d%v", seed, field, at(is), at(before), n, a.world)
 			}
 		}
 	}

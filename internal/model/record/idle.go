@@ -7,7 +7,8 @@ import "slices"
 
 // idleness is what must be known of all of a record's sources to say which are idle.
 type idleness struct {
-	stands map[Dot]bool // for each origin that a source is behind, whether it has one that is neither behind nor undone
+	// stands says of each origin that a source is behind whether it has one that is not behind, undone or the mark that undid it.
+	stands map[Dot]bool
 
 	// These are of the sources that are not undone, and not behind an origin that stands.
 	stamped, live, hidden bool
@@ -71,8 +72,15 @@ func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 	if !mayIdle {
 		return st, err
 	}
+	undone := map[Dot]bool{}
 	pass(func(s Share) {
-		if _, wanted := stands[s.Origin]; wanted && !s.mayIdle() && s.Holds() {
+		if _, wanted := stands[s.Origin]; wanted && s.Undone {
+			undone[s.Origin] = true
+		}
+	})
+	pass(func(s Share) {
+		takesBack := len(s.Fields) == 0 && s.Stamp == 0 && (s.Mark == MarkWithdrawn || undone[s.Origin])
+		if _, wanted := stands[s.Origin]; wanted && !s.mayIdle() && s.Holds() && !takesBack {
 			stands[s.Origin] = true
 		}
 	})

@@ -130,3 +130,16 @@ func (st *Stamps) Omission(name Name, origins []Dot) (_ Value, ok bool) {
 	s, ok := st.omitter(name, origins)
 	return Value{JSON: []byte("null"), Dot: s.dot, Origin: s.origin, Displaced: true}, ok
 }
+
+// Omitters takes the origins of a field's values. It returns those of the last few stamps that omit the field.
+func (st *Stamps) Omitters(name Name, origins []Dot, most int) (omitters []Dot) {
+	slices.SortFunc(origins, Dot.Compare)
+	for _, s := range st.byOrigin() {
+		if _, has := slices.BinarySearchFunc(origins, s.origin, Dot.Compare); !has && s.leavesOut(name) {
+			if omitters = append(omitters, s.origin); len(omitters) == most {
+				break
+			}
+		}
+	}
+	return omitters
+}

@@ -283,10 +283,18 @@ func (r Cells) live() bool {
 	return r.has(func(field string, v Cell) bool { return field == record.DeletedField && v.Value == "false" })
 }
 
+// stands reports whether an origin has a value that is not behind another, undone, or the mark that took it back.
+func (r Cells) stands(origin record.Dot) bool {
+	undone := r.has(func(_ string, v Cell) bool { return v.Origin == origin && v.Undone })
+	return r.has(func(field string, v Cell) bool {
+		return v.Origin == origin && !v.Undone && v.Behind == record.Dot{} && (field != record.DeletedField || v.Value != Withdrawn && !undone)
+	})
+}
+
 // Active returns the record without its idle values, and without the deletes that only took back idle rows.
 func (r Cells) Active() Cells {
 	front := r.without(func(_ string, v Cell) bool {
-		return v.Behind != record.Dot{} && r.has(func(_ string, o Cell) bool { return o.Origin == v.Behind && !o.Undone && o.Behind == record.Dot{} })
+		return v.Behind != record.Dot{} && r.stands(v.Behind)
 	})
 	others := front.without(func(_ string, v Cell) bool { return v.Undone })
 	stamped := others.has(func(field string, _ Cell) bool { return field == StampField })
