@@ -75,7 +75,7 @@ func TestFile_Changed(t *testing.T) {
 		"with one more edit":  {change: replacing(`{"op":"patch"`, Put("d", "")+"\n"+`{"op":"patch"`), refusal: "more edits"},
 		"an id twice":         {change: replacing(`"id":"old"`, `"id":"b"`), refusal: "another edit of record"},
 		"a bad edit":          {change: replacing(`"set":{"n":2}`, `"set":{"_n":2}`), refusal: "line 8"},
-		"a header":            {change: replacing(`"header":"01"`, `"header":"ff"`), refusal: "line 2"},
+		"a header":            {change: replacing(`"header":"11"`, `"header":"ff"`), refusal: "line 2"},
 		"twice in a row":      {change: func(file string) string { return file + file }, refusal: "each file by itself"},
 		"after other edits":   {change: func(file string) string { return Put("d", "") + "\n" + file }, refusal: "by itself"},
 		"of a later version":  {change: replacing(`"format":1`, `"format":2,"more":1`), refusal: "upgrade"},
@@ -148,7 +148,7 @@ func TestSides(t *testing.T) {
 		"concurrent": {lines: []string{sideLine(`{"side":0}`, Patch("a", `"n":1`)), sideLine(`{"side":1}`, Patch("a", `"n":2`))},
 			want: Doc("a", `"n":2`) + " n=1|2"},
 		"on an older root":       {lines: []string{sideLine(`{"side":0,"root":"OLDER"}`, Patch("a", `"n":1`))}, want: Doc("a", `"n":1`) + " n=0|1"},
-		"an import":              {lines: []string{sideLine(`{"side":0,"import":""}`, Put("a", `"m":1`))}, want: Doc("a", `"m":1`) + " n=0|null"},
+		"an import":              {lines: []string{sideLine(`{"side":0,"import":""}`, Put("a", `"m":1`))}, want: Doc("a", `"m":1`) + " m=1|null n=0|null"},
 		"a delete after a patch": {lines: []string{Patch("a", `"n":1`), sideLine(`{"side":0,"after":true}`, Remove("a"))}},
 		"long lines":             {lines: []string{Put("a", long), sideLine(`{"side":0}`, Patch("a", long))}, want: Doc("a", long)},
 

@@ -173,7 +173,7 @@ func TestRescue_Stories(t *testing.T) {
 			Check(t, recovery.Repair(ctx, boat.DB, recovery.RepairOptions{}))
 			station.CommitLines(Put("h", `"y":7`))
 			Check(t, boat.Advance(ctx, station.Settle()))
-		}, Doc("h", `"x":2,"y":7`) + " _deleted=false|true"},
+		}, Doc("h", `"x":2,"y":7`) + " _deleted=false|true x=2|null"},
 		"a row is imported and taken back at sea": {func(station, boat, _ *Peer) {
 			station.CommitLines(Put("h", `"x":0`))
 			boat.Call(station)

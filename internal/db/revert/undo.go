@@ -121,11 +121,15 @@ func (u undoing) deletion() *record.Restoration {
 	for _, stamp := range u.added(stampField) {
 		mark.Origin = stamp.origin
 	}
-	for _, s := range u.before.shares { // the target may have redone what another member had undone
-		mark.Pinned = mark.Pinned || s.Pinned && s.Mark == record.MarkDeleted
+	marks := u.before.sharesOf(func(c cell) bool { return u.before.blank() && !c.isWithdrawnMark() })
+	for i := range marks {
+		marks[i].Pinned = marks[i].Pinned || u.pin
+	}
+	if len(marks) == 0 {
+		marks = []record.Share{{Source: mark}}
 	}
 	// To redo an undone row is to write it again, for which a crowded one is too large.
-	return &record.Restoration{Shares: []record.Share{{Source: mark}}, Scope: record.Scope{Undoes: !u.crowded}}
+	return &record.Restoration{Shares: marks, Scope: record.Scope{Undoes: !u.crowded}}
 }
 
 // restoring brings back the marks from before, and the given fields.

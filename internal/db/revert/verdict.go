@@ -90,7 +90,7 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing) (v verdict
 		return v
 	}
 	var err error
-	if v.edit, err = o.restore.Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
+	if v.edit, err = o.restore.WithCredits().Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
 		return verdict{left: []string{record.DeletedField}}
 	}
 	v.credits = u.restoredDots(o.restore)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/extsort"
 )
@@ -14,54 +15,63 @@ func (c *Crowd) alike() (*Crowd, error) {
 		return c, nil
 	}
 	defer c.Close()
-	byKin := c.space.NewSet()
-	defer byKin.Close()
-	w := byKin.NewWriter()
-	err := c.Each(func(s record.Share) error { return w.Add(s.AppendKey(s.Kin().AppendKey(nil)), s.AppendValue(nil)) })
-	if err = cmp.Or(err, w.Close()); err != nil {
+	least := c.space.NewSet()
+	defer least.Close()
+	if err := c.findLeast(least); err != nil {
 		return nil, err
 	}
-	scout, it := byKin.Read(nil, nil), byKin.Read(nil, nil)
-	defer scout.Close()
-	defer it.Close()
-	return newCrowd(c.space, func(add func(record.Share) error) (err error) {
-		for more := scout.Next(); more && err == nil; {
-			var kin kinSurvey
-			for more, err = kin.read(scout); err == nil && kin.shares > 0 && it.Next(); kin.shares-- {
-				err = kin.pass(it, add)
+	return newCrowd(c.space, func(add func(record.Share) error) error {
+		return c.Each(func(s record.Share) (err error) {
+			if s.Copy {
+				return eachCopy(least, s.CopyKey(), func(kin record.Share) error { return add(s.Like(kin)) })
 			}
-		}
-		return cmp.Or(err, scout.Err(), it.Err())
+			kin := s.Kin().AppendKey(nil)
+			s, err = s.LikeCopies(func(f func(record.Share) error) error { return eachCopy(least, kin, f) })
+			return cmp.Or(err, add(s))
+		})
 	})
 }
 
-// A kinSurvey is what one pass over the shares of a kin finds.
-type kinSurvey struct {
-	shares int
-	least  *record.Share // what all its copies have left, if it has any
-}
-
-// read reads the kin that scout stands on, and reports whether another follows.
-func (k *kinSurvey) read(scout *extsort.Iter) (more bool, err error) {
-	name := bytes.Clone(scout.Key()[:record.KinKeySize])
-	for more = true; more && err == nil && bytes.HasPrefix(scout.Key(), name); more = scout.Next() {
-		err = k.pass(scout, func(s record.Share) error {
-			if k.shares++; s.Copy {
-				k.least = &s
-			}
-			return nil
-		})
-	}
-	return more, err
-}
-
-// pass passes f the share that it stands on, made like the copies so far. f may keep it.
-func (k *kinSurvey) pass(it *extsort.Iter, f func(record.Share) error) error {
-	s, err := record.ReadShare(it.Key()[record.KinKeySize:], bytes.Clone(it.Value()))
-	if err != nil {
+// findLeast adds to a set, for each key of the crowd's copies, what all of those have left.
+func (c *Crowd) findLeast(set *extsort.Set) error {
+	copies := c.space.NewSet()
+	defer copies.Close()
+	w := copies.NewWriter()
+	if err := cmp.Or(c.Each(func(s record.Share) error { return addCopy(w, s) }), w.Close()); err != nil {
 		return err
-	} else if k.least != nil {
-		s = s.Like(*k.least)
 	}
-	return f(s)
+	var least record.Share
+	w = set.NewWriter()
+	err := eachCopy(copies, nil, func(s record.Share) (err error) {
+		if least.Copy && bytes.Equal(s.CopyKey(), least.CopyKey()) {
+			s = s.Like(least)
+		} else {
+			err = addCopy(w, least)
+		}
+		least = s.Clone()
+		return err
+	})
+	return cmp.Or(err, addCopy(w, least), w.Close())
+}
+
+// addCopy adds a share under its CopyKey, if it is a copy's.
+func addCopy(w *extsort.Writer, s record.Share) error {
+	if !s.Copy {
+		return nil
+	}
+	return w.Add(s.CopyKey(), s.AppendValue(wire.AppendBytes(nil, s.AppendKey(nil))))
+}
+
+// eachCopy passes f the shares that addCopy has added, whose keys have a prefix. Each is valid during its call.
+func eachCopy(set *extsort.Set, prefix []byte, f func(record.Share) error) (err error) {
+	it := set.Read(prefix, nil)
+	defer it.Close()
+	for err == nil && it.Next() && bytes.HasPrefix(it.Key(), prefix) {
+		var s record.Share
+		in := wire.NewReader(it.Value())
+		if s, err = record.ReadShare(in.Bytes(), in.Rest()); err == nil {
+			err = f(s)
+		}
+	}
+	return cmp.Or(err, it.Err())
 }

@@ -223,8 +223,8 @@ func (r *replacers) leave(s record.Share) record.Share {
 		return slices.ContainsFunc(list, func(by replacer) bool { return r.sight.Saw(by.part, by.seq, dot) })
 	}
 	if some(r.puts) || !s.Pinned && (some(r.byWriter[s.Origin.Writer]) || some(r.byOrigin[s.Origin])) {
-		s.Mark, s.Stamp, s.Fields = record.Unmarked, 0, nil
-		return s
+		s.Mark, s.Stamp = record.Unmarked, 0
+		return s.Only(func(record.Name) bool { return false })
 	}
 	if some(r.oldImports) {
 		s.Source = s.Displace()

@@ -13,12 +13,16 @@ func (s *Source) Credit() Dot {
 	return s.Dot.untwinned()
 }
 
-// keepCredit readies a source of a state to be written by another commit.
-func (s *Source) keepCredit() {
-	credit := s.Credit()
-	if s.Copy, s.Credited, s.Original = false, credit != (Dot{}), credit; credit == s.Origin {
-		s.Original = Dot{}
+// WithCredits returns r with each share that is from a state keeping its credit.
+func (r Restoration) WithCredits() Restoration {
+	r.Shares = slices.Clone(r.Shares)
+	for i := range r.Shares {
+		s, credit := &r.Shares[i], r.Shares[i].Credit()
+		if s.Copy, s.Lost, s.Credited, s.Original = false, nil, credit != (Dot{}), credit; credit == s.Origin {
+			s.Original = Dot{}
+		}
 	}
+	return r
 }
 
 // Credits calls f with each distinct commit that the record has values of. A summary has only its greatest dot.

@@ -91,9 +91,9 @@ func (f *Effect) on(s *Source) loss {
 func (f *Effect) On(s Share) Share {
 	switch f.on(&s.Source) {
 	case losesAll:
-		s.Fields = nil
+		return s.leaving(nil)
 	case losesNamed:
-		s.Fields = appendNamed(nil, s.Fields, f.Fields, false)
+		return s.leaving(appendNamed(nil, s.Fields, f.Fields, false))
 	}
 	return s
 }

@@ -139,6 +139,6 @@ func (s State) Keeping(id []byte) (_ Edit, ok bool) {
 	if !ok {
 		return Edit{}, false
 	}
-	e, err := Restoration{Shares: shares}.Edit(id)
+	e, err := Restoration{Shares: shares}.WithCredits().Edit(id)
 	return e, err == nil
 }

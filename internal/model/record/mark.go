@@ -40,7 +40,7 @@ const (
 	omitsBit    = 0x08 // the answered fields follow
 	undoneBit   = 0x10
 	behindBit   = 0x20 // that origin follows
-	copyBit     = 0x40
+	copyBit     = 0x40 // what it has lost follows
 	originalBit = 0x80 // that origin follows
 )
 
@@ -68,6 +68,9 @@ func (s *Source) appendExtras(dst []byte) []byte {
 	if b&originalBit != 0 {
 		dst = s.Original.append(dst)
 	}
+	if s.Copy {
+		dst = wire.AppendBytes(dst, s.Lost)
+	}
 	return dst
 }
 
@@ -82,7 +85,11 @@ func (s *Source) readExtras(r *wire.Reader) {
 	if s.Credited = b&creditedBit != 0; b&originalBit != 0 {
 		s.Original = readOrigin(r)
 	}
-	if len(s.Answered) > MaxAnswered || !areNames(s.Answered) || b&originalBit != 0 && s.Copy == s.Credited || s.Stamp != 0 && !s.Stamp.Whole() {
+	if s.Copy {
+		s.Lost = r.Bytes()
+	}
+	if len(s.Lost)%digestSize != 0 || len(s.Answered) > MaxAnswered || !areNames(s.Answered) ||
+		b&originalBit != 0 && s.Copy == s.Credited || s.Stamp != 0 && !s.Stamp.Whole() {
 		r.Fail()
 	}
 }

@@ -17,7 +17,7 @@ func Apply(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State,
 	case e.Op == Seen:
 		return append(dst[:0], old...), nil
 	case e.Op == Restore:
-		return applyRestore(dst, old, e, c, past)
+		return applyToShares(dst, old, e, c, past)
 	case len(old) > 0 && (e.Op != Put || !old.within(past)):
 		return applyOver(dst, old, e, c, past)
 	}
@@ -54,6 +54,8 @@ func applyOver(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (St
 	t, ok := decodeTable(space.table(), old)
 	if !ok {
 		return nil, old.whyUndecoded()
+	} else if t.hasCopy() {
+		return applyToShares(dst, old, e, c, past)
 	}
 	var own Source
 	own.set(&c, e)
@@ -76,6 +78,24 @@ func applyOver(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (St
 	var out [fewCells]cell
 	t.cells = writeFields(out[:0], t.cells, effect.Fields, self, losses)
 	return t.encode(dst), nil
+}
+
+// applyToShares is Apply for any edit and any state, and is slower.
+func applyToShares(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State, error) {
+	shares, err := old.Shares()
+	if err != nil {
+		return nil, err
+	}
+	effect := EffectOf(c, e)
+	shares = slices.DeleteFunc(shares, func(s Share) bool { return s.Dot == c.Dot })
+	for i := range shares {
+		if past(shares[i].Dot) {
+			shares[i] = effect.On(shares[i])
+		}
+	}
+	shares = append(shares, Written(c, e)...)
+	slices.SortFunc(shares, func(a, b Share) int { return a.compare(&b.Source) })
+	return union(dst, shares), nil
 }
 
 // withSource adds src to the table's sources unless it is there, and returns its index.

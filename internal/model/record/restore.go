@@ -80,8 +80,9 @@ func (r Restoration) Edit(id []byte) (Edit, error) {
 func separate(given []Share) (shares []Share, marked bool) {
 	live := false
 	for _, s := range given {
-		s.keepCredit()
-		s.Dot, s.Origin, s.Part = Dot{}, s.Origin.untwinned(), 1
+		if s.Dot, s.Origin, s.Part = (Dot{}), s.Origin.untwinned(), 1; s.Copy {
+			s.Copy, s.Original, s.Lost = false, Dot{}, nil
+		}
 		if s.Mark == MarkLive && !live {
 			shares, live = append(shares, Share{Source: Source{Part: 1, Mark: MarkLive, Pinned: true, Behind: s.Behind}}), true
 		} else if s.Mark.Stands() && s.Mark != MarkLive {
@@ -162,21 +163,4 @@ func restored(c Commit, e Edit) []Share {
 		r.Shares[i].writtenBy(&c)
 	}
 	return r.Shares
-}
-
-func applyRestore(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (State, error) {
-	shares, err := old.Shares()
-	if err != nil {
-		return nil, err
-	}
-	effect := EffectOf(c, e)
-	shares = slices.DeleteFunc(shares, func(s Share) bool { return s.Dot == c.Dot })
-	for i := range shares {
-		if past(shares[i].Dot) {
-			shares[i] = effect.On(shares[i])
-		}
-	}
-	shares = append(shares, restored(c, e)...)
-	slices.SortFunc(shares, func(a, b Share) int { return a.compare(&b.Source) })
-	return union(dst, shares), nil
 }

@@ -97,13 +97,13 @@ func (s Share) Empty() bool { return !s.tidy(len(s.Fields) > 0) }
 
 // Clone returns a copy that shares no memory with s.
 func (s Share) Clone() Share {
-	s.Fields, s.Hiders, s.Answered = slices.Clone(s.Fields), slices.Clone(s.Hiders), slices.Clone(s.Answered)
+	s.Fields, s.Hiders, s.Answered, s.Lost = slices.Clone(s.Fields), slices.Clone(s.Hiders), slices.Clone(s.Answered), slices.Clone(s.Lost)
 	return s
 }
 
 // Only returns s with just some of its fields.
 func (s Share) Only(keep func(Name) bool) Share {
-	return Share{s.Source, appendIf(nil, s.Fields, func(name Name, _ Text) bool { return keep(name) })}
+	return s.leaving(appendIf(nil, s.Fields, func(name Name, _ Text) bool { return keep(name) }))
 }
 
 // Common is Merge for a share that both roots hold: what neither has removed.

@@ -28,6 +28,8 @@ type Source struct {
 	Behind Dot
 	// Copy is set if the commit is an exact copy. Original is then that commit's origin, unless Origin is.
 	Copy bool
+	// Lost has the digests of the fields that a copy no longer has.
+	Lost digests
 	// Credited is set if any other Restore has kept the values' credit. It is that of Original, or else of Origin.
 	Credited bool
 	Original Dot
@@ -108,7 +110,7 @@ func (s Source) common(o *Source) Source {
 		s = s.Unmark()
 	}
 	s.Stamp, s.Pinned, s.Hiders = min(s.Stamp, o.Stamp), s.Pinned || o.Pinned, s.Hiders.Union(o.Hiders)
-	s.Omits, s.Undone = s.Omits && o.Omits, s.Undone || o.Undone
+	s.Omits, s.Undone, s.Lost = s.Omits && o.Omits, s.Undone || o.Undone, s.Lost.union(o.Lost)
 	return s.Answer(o.Answered)
 }
 

@@ -151,10 +151,13 @@ func Outcome(changes []Change, saw func(later, earlier int) bool) Cells {
 			}
 		}
 	}
-	for _, c := range changes {
-		for _, kin := range changes {
-			if c.isCopyOf(kin) {
-				cells.makeLike(kin, c)
+	for size := -1; size != len(cells); {
+		size = len(cells)
+		for _, c := range changes {
+			for _, kin := range changes {
+				if c.isCopyOf(kin) {
+					cells.makeLike(kin, c)
+				}
 			}
 		}
 	}
@@ -171,11 +174,27 @@ func (c Change) isCopyOf(o Change) bool {
 	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
 }
 
-// makeLike takes from a change's values what those of its copy have lost, and hides them as far.
+func (r Cells) fieldsOf(dot record.Dot, part uint32) map[string]string {
+	fields := map[string]string{}
+	for p, v := range r {
+		if p.Dot == dot && p.Part == part && p.Field[0] != '_' {
+			fields[p.Field] = v.Value
+		}
+	}
+	return fields
+}
+
+// makeLike takes from a change's values what those of its copy have lost, and hides them as far, if they are the same values.
 func (r Cells) makeLike(c, copied Change) {
 	parts := map[uint32]bool{}
 	for place := range copied.written() {
-		parts[place.Part] = true
+		has, had := r.fieldsOf(c.Dot, place.Part), copied.written().fieldsOf(copied.Dot, place.Part)
+		if c.Exact && c.isCopy() {
+			has = c.written().fieldsOf(c.Dot, place.Part)
+		} else { // it may have lost some already
+			maps.DeleteFunc(had, func(field, _ string) bool { return has[field] == "" })
+		}
+		parts[place.Part] = maps.Equal(has, had)
 	}
 	for place, v := range r {
 		if place.Dot != c.Dot || !parts[place.Part] {
@@ -204,8 +223,8 @@ func Outcomes(commits map[int]map[string]Change, saw func(later, earlier int) bo
 	}
 	records := map[string]Cells{}
 	for id, ns := range numbers {
-		if r := Outcome(changes[id], func(i, j int) bool { return saw(ns[i], ns[j]) }); len(r) > 0 {
-			records[id] = r
+		if slices.ContainsFunc(changes[id], func(c Change) bool { return c.Op != record.Seen }) {
+			records[id] = Outcome(changes[id], func(i, j int) bool { return saw(ns[i], ns[j]) })
 		}
 	}
 	return records
@@ -425,7 +444,7 @@ func (r Cells) lackedBy(other Cells) Cells {
 
 // Check compares a real record with r: its shares, what its state shows, and its conflicts.
 func (r Cells) Check(state record.State, shares []record.Share, conflicts []record.Conflict) error {
-	if got := CellsOf(shares); !reflect.DeepEqual(got, r) {
+	if got := CellsOf(shares); len(got.lackedBy(r))+len(r.lackedBy(got)) > 0 {
 		return fmt.Errorf("the record holds\n%.20v, want\n%.20v", got.lackedBy(r), r.lackedBy(got))
 	}
 	shown := map[string]string{}
