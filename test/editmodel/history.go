@@ -55,6 +55,9 @@ type Edit struct {
 	Row      Row
 	listed   []string          // the writers whose values an import removes
 	restored map[string][]cell // for each field that a restore names
+	// Scope, unless it is nil, has the origins of the only values that the edit acts on.
+	Scope  []*Commit
+	Undoes bool // it leaves those values undone
 }
 
 // A Commit is one command's edits, by id.
@@ -69,6 +72,13 @@ type Commit struct {
 	Original *Commit // itself, unless it is a copy
 	Past     Set
 	Edits    map[string]Edit
+
+	copiesSeen map[string]Set // by id, the originals of the copies in its past that edit that record
+}
+
+// covers reports whether the commit has seen another's edit of a record, or a copy of that.
+func (c *Commit) covers(other *Commit, id string) bool {
+	return c.Past.Has(other) || c.copiesSeen[id].Has(other.Original)
 }
 
 // Version returns the commit and its past.
@@ -111,6 +121,12 @@ type History struct {
 // Add numbers a commit, and keeps it.
 func (h *History) Add(c Commit) *Commit {
 	c.N, c.Original = len(h.commits), cmp.Or(c.Original, &c)
+	c.copiesSeen = map[string]Set{}
+	for _, seen := range where(h.Commits(c.Past), func(d *Commit) bool { return d != d.Original }) {
+		for id := range seen.Edits {
+			c.copiesSeen[id] = c.copiesSeen[id].With(seen.Original)
+		}
+	}
 	h.commits = append(h.commits, &c)
 	return &c
 }
@@ -136,8 +152,8 @@ func (h *History) Root(s Set) Root {
 	if _, ok := h.roots[s]; !ok {
 		last := h.commits[s.bits().BitLen()-1]
 		root := maps.Clone(h.Root(s.Minus(Only(last))))
-		for id, e := range last.Edits {
-			root[id] = root[id].after(last, e)
+		for id := range last.Edits {
+			root[id] = root[id].after(last, id, h.Commits(s))
 		}
 		h.roots[s] = root
 	}

@@ -100,7 +100,7 @@ type RowPlan struct {
 
 // PlanRow decides on one row of an import.
 func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
-	m, record, seen := f.recall(id), f.Root(f.Head)[id], Edit{Op: Seen, Row: row}
+	m, record, seen := f.recall(id), f.Root(f.Head)[id].active(), Edit{Op: Seen, Row: row}
 	otherTable := o.MadeIDs && slices.ContainsFunc(m.last, func(c *Commit) bool { return c.Table != o.Table })
 	differs := slices.ContainsFunc(m.last, func(c *Commit) bool { return !maps.Equal(c.Edits[id].Row, row) })
 	if !o.Replace && len(m.last) > 0 && !m.doubt && !differs {

@@ -56,8 +56,11 @@ func (h *History) CheckImport(c *Commit, id string, row Row, replace bool) error
 	case replace || !wrote:
 		return nil
 	}
-	for _, v := range was {
-		isValue := isField(v.field) || v.field == Mark && v.value == Deleted
+	for _, v := range where(was.counting(), isValue) {
+		// The revert of a row says nothing against another row with its id, but it does against a correction of that one.
+		undoesAnother := was.any(func(s cell) bool { return s.undone && s.origin == v.origin }) &&
+			(v.origin.Kind != ByImport || v.origin.Member != c.Member)
+		isValue := isField(v.field) || v.field == Mark && v.value == Deleted && !undoesAnother
 		isOperators := v.by.Kind == ByRevert && v.by.Original.Member != c.Member && v.by.Target.Member == c.Member
 		if isValue && (v.origin.Kind != ByImport || v.origin.Member != c.Member || isOperators) && !is.Has(v.field, v.value) {
 			return fmt.Errorf("the import hid the edit %s=%s of %s", v.field, v.value, id)
@@ -109,6 +112,10 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 		standing := latest(where(rivals, func(d *Commit) bool { return d.writes(id, field) && d.Edits[id].Op != Delete }))
 		standing = append(standing, where(rivals, func(d *Commit) bool { return d.Edits[id].Op == Delete })...)
 		switch {
+		case !comesOrGoes && h.takesOnlyOwn(c, target, id, field) && h.hasRivals(c, target, id):
+			if !isBack && before.state(field) != after.state(field) && listed == nil {
+				return fmt.Errorf("the revert left %s of %s to another commit, and didn't say so: it is %v", field, id, is)
+			}
 		case changed && slices.ContainsFunc(standing, func(d *Commit) bool { return d.contests(id, field, comesOrGoes) }):
 			return fmt.Errorf("the revert undid another commit's %s of %s: it was %v, and is %v", field, id, was, is)
 		case changed && !isBack:
@@ -120,11 +127,29 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	return nil
 }
 
+// hasRivals reports whether revert c has seen an edit of a record that its target's root lacks.
+func (h *History) hasRivals(c, target *Commit, id string) bool {
+	return slices.ContainsFunc(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool { return d.Edits[id].Op != "" && d.Edits[id].Op != Seen })
+}
+
+// takesOnlyOwn reports whether revert c takes from a field only values that its target brought, and brings only
+// values that were there before the target, or before another commit that is undone.
+func (h *History) takesOnlyOwn(c, target *Commit, id, field string) bool {
+	at := func(s Set) Record {
+		return where(h.Root(s)[id].counting().cellsOf(field), func(v cell) bool { return v.value != "" })
+	}
+	brought := at(c.Version()).lackedBy(at(c.Past)).lackedBy(at(target.Past))
+	for _, d := range where(h.Commits(c.Past), func(d *Commit) bool { return h.undone(c.Past).Has(d.Original) }) {
+		brought = brought.lackedBy(at(d.Past))
+	}
+	return len(brought) == 0 && len(at(c.Past).lackedBy(at(c.Version())).lackedBy(at(target.Version()).lackedBy(at(target.Past)))) == 0
+}
+
 // Without returns a record as it would be if some commits of a set had not edited it.
 func (h *History) Without(s, blank Set, id string) (r Record) {
 	for _, c := range h.Commits(s.Minus(blank)) {
-		if e, ok := c.Edits[id]; ok {
-			r = r.after(c, e)
+		if _, ok := c.Edits[id]; ok {
+			r = r.after(c, id, h.Commits(s.Minus(blank)))
 		}
 	}
 	return r
@@ -152,7 +177,7 @@ func (h *History) CheckNothingVanished(s Set, id string, shown View) error {
 	for _, c := range commits {
 		for field, value := range c.Edits[id].Row {
 			if value != "" && !shown.Has(field, value) && !slices.ContainsFunc(commits, func(d *Commit) bool {
-				return d.Past.Has(c) && d.mayTake(c, id, field, shown.Shown != nil)
+				return d.covers(c, id) && d.mayTake(c, id, field, shown.Shown != nil)
 			}) {
 				return fmt.Errorf("%s=%s of %s has vanished, which is %v", field, value, id, shown)
 			}
@@ -167,11 +192,22 @@ func (c *Commit) mayTake(earlier *Commit, id, field string, exists bool) bool {
 	case Import:
 		return earlier.Kind == ByImport && c.Kind == ByImport && earlier.Original.Member == c.Original.Member
 	case Delete:
-		return !exists
+		return !exists || e.Undoes && slices.Contains(e.Scope, earlier.Original)
 	case Withdraw:
 		return c.Target == earlier.Original
 	case Restore:
-		return !exists || c.writes(id, field)
+		return !exists || c.writes(id, field) || e.Undoes && (e.Scope == nil || slices.Contains(e.Scope, earlier.Original))
 	}
 	return c.writes(id, field)
+}
+
+// CheckScope judges the scope of a patch or a delete of a record. It may spare only values that are not shown.
+func (r Record) CheckScope(e Edit) error {
+	r = r.active()
+	for _, v := range r {
+		if _, set := e.Row[v.field]; (set || e.Op == Delete && isField(v.field)) && !r.displaces(v) && !slices.Contains(e.Scope, v.origin) {
+			return fmt.Errorf("the %s spares %s=%s", e.Op, v.field, v.value)
+		}
+	}
+	return nil
 }

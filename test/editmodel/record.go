@@ -31,6 +31,9 @@ type cell struct {
 	flagged      bool              // an old import has displaced it
 	pinned       bool              // no import removes it
 	hiders       map[string]uint64 // for each writer, the number of its first import that saw the value
+	answered     []string          // for a stamp, the fields that later edits have written
+	undone       bool              // it is of a row that was taken back
+	behind       *Commit           // it is idle while that origin has a value
 }
 
 func (c cell) compare(o cell) int {
@@ -52,15 +55,19 @@ type Root map[string]Record
 // fate returns what an edit leaves of a value that its commit has seen. It looks at no other value, which is why the
 // order of commits doesn't matter.
 func fate(c *Commit, e Edit, v cell) (_ cell, stays bool) {
-	switch e.Op {
-	case Import:
+	switch {
+	case e.Op == "", e.Op == Seen, e.Scope != nil && !slices.Contains(e.Scope, v.origin), e.Op == Withdraw && (v.origin != c.Target || v.pinned):
+		return v, true
+	case e.Op == Import:
 		return fateUnderImport(c, e, v)
-	case Withdraw:
-		return v, v.origin != c.Target || v.pinned
+	case v.field == Mark:
+		return v, e.Op == Patch && len(e.Row) > 0 && v.value != Live && (!c.Old || c != c.Original)
 	}
-	_, set := e.Row[v.field]
-	_, named := e.restored[v.field]
-	return v, !(e.Op == Put || v.field == Mark || set || named)
+	named := distinct(slices.Collect(maps.Keys(e.Row)), slices.Collect(maps.Keys(e.restored)))
+	if v.undone = v.undone || e.Undoes || e.Op == Withdraw; v.field == stamp {
+		v.answered = distinct(v.answered, where(named, isField))
+	}
+	return v, e.Op != Put && !slices.Contains(named, v.field)
 }
 
 func fateUnderImport(c *Commit, e Edit, v cell) (_ cell, stays bool) {
@@ -107,26 +114,37 @@ func written(c *Commit, e Edit) (cells []cell) {
 	return cells
 }
 
-// after is the merge rule.
-func (r Record) after(c *Commit, e Edit) (next Record) {
-	if e.Op == Seen {
+// after is the merge rule. A copy is also acted on by those of a root's earlier commits that have seen another copy.
+func (r Record) after(c *Commit, id string, root []*Commit) Record {
+	if c.Edits[id].Op == Seen {
 		return r
 	}
-	for _, v := range r {
-		stays := true
-		if c.Past.Has(v.by) {
-			v, stays = fate(c, e, v)
-		}
-		if stays {
-			next = append(next, v)
-		}
+	added := Record(written(c, c.Edits[id]))
+	for _, earlier := range where(root, func(d *Commit) bool { return c != c.Original && d.N <= c.N }) {
+		added = added.under(earlier, id)
 	}
-	next = append(next, written(c, e)...)
+	next := append(r.under(c, id), added...)
 	slices.SortStableFunc(next, cell.compare)
 	return next
 }
 
-func (r Record) cellsOf(field string) []cell {
+// under returns what a commit's edit leaves of the cells.
+func (r Record) under(c *Commit, id string) (left Record) {
+	for _, v := range r {
+		stays := true
+		if c.covers(v.by, id) {
+			v, stays = fate(c, c.Edits[id], v)
+		}
+		if stays {
+			left = append(left, v)
+		}
+	}
+	return left
+}
+
+func (r Record) any(is func(cell) bool) bool { return slices.ContainsFunc(r, is) }
+
+func (r Record) cellsOf(field string) Record {
 	return where(r, func(v cell) bool { return v.field == field })
 }
 
@@ -148,13 +166,30 @@ func distinct(names ...[]string) []string {
 
 func (r Record) displaces(v cell) bool {
 	return v.flagged || slices.ContainsFunc(r.cellsOf(stamp), func(s cell) bool {
-		first, hides := v.hiders[s.origin.Dot.Writer]
-		return hides && s.value == string(Import) && s.origin.Dot.Seq >= first
+		return s.value == string(Import) && s.hides(v)
 	})
 }
 
-func (r Record) live() bool {
-	return slices.ContainsFunc(r, func(v cell) bool { return v.field == Mark && v.value == Live })
+// hides reports whether a stamp's origin, or an earlier one of its writer, is among a value's hiders.
+func (c cell) hides(v cell) bool {
+	first, hides := v.hiders[c.origin.Dot.Writer]
+	return hides && c.origin.Dot.Seq >= first
+}
+
+func (c cell) isLiveMark() bool { return c.field == Mark && c.value == Live }
+
+func (r Record) live() bool { return r.active().any(cell.isLiveMark) }
+
+// omitters returns the origins whose whole writes have a null for a field.
+func (r Record) omitters(field string) (origins []*Commit) {
+	for _, s := range r.cellsOf(stamp) {
+		if !r.any(func(v cell) bool {
+			return v.origin == s.origin && (v.field == field || slices.Contains(v.answered, field))
+		}) {
+			origins = append(origins, s.origin)
+		}
+	}
+	return origins
 }
 
 // A View is all that a user can see of a record. Both parts are nil if it doesn't exist.
@@ -168,6 +203,7 @@ func (r Record) View() View {
 	if !r.live() {
 		return View{}
 	}
+	r = r.active()
 	view := View{Row{}, map[string][]string{}}
 	for _, v := range r {
 		if isField(v.field) && !r.displaces(v) {
@@ -186,22 +222,20 @@ func (r Record) View() View {
 // values returns the different values of a field, with null if that is one.
 func (r Record) values(field string) (values []string) {
 	stamps, cells := r.cellsOf(stamp), r.cellsOf(field)
-	wasImported := len(stamps) > 0 || slices.ContainsFunc(r, func(v cell) bool { return len(v.hiders) > 0 })
 	shown, onlyImports := false, true
 	for _, v := range cells {
 		isImports := slices.ContainsFunc(stamps, func(s cell) bool { return s.origin == v.origin && s.value == string(Import) })
-		if v.field != Mark || v.value != withdrawn {
-			values = append(values, v.value)
-		} else if !wasImported || isImports { // someone has edited a row that was taken back, or it has come again
-			values = append(values, Deleted)
+		if v.field == Mark && v.value == withdrawn {
+			v.value = Deleted
 		}
+		values = append(values, v.value)
 		shown = shown || !r.displaces(v)
 		onlyImports = onlyImports && isImports
 	}
 	leftOut := slices.ContainsFunc(stamps, func(s cell) bool {
 		return !slices.ContainsFunc(cells, func(v cell) bool { return v.origin == s.origin })
 	})
-	if !shown || field != Mark && onlyImports && leftOut {
+	if !shown || field != Mark && (onlyImports && leftOut || r.omitters(field) != nil) {
 		values = append(values, "")
 	}
 	return distinct(values)

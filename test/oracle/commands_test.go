@@ -9,6 +9,7 @@ import (
 
 	. "tidewater"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	model "tidewater/test/editmodel"
 	. "tidewater/test/harness"
@@ -88,6 +89,24 @@ func (w *world) commitOld(f *folder, s step, kind model.Kind) {
 	w.newCommit(f, Must(db.Write(Patient, command))[0].Hash.String(), c)
 }
 
+// readScopes gives a commit's patches and deletes the scopes that they got, which depend on what was aboard.
+// One must have all that the record showed in the fields that the edit writes.
+func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
+	Must(f.Core().DB.ReadCommit(offline, tip, func(real record.Edit) error {
+		id, scope := string(real.ID), real.Scope()
+		if real.Op == record.Restore || len(scope.Origins) == 0 {
+			return nil
+		}
+		e := c.Edits[id]
+		e.Undoes, e.Scope = scope.Undoes, slices.DeleteFunc(w.Commits(w.Originals(c.Past)), func(d *model.Commit) bool {
+			return !slices.ContainsFunc(scope.Origins, func(o record.Dot) bool { return modelDot(o) == d.Dot })
+		})
+		w.met[string(e.Op)+" has a scope"]++
+		c.Edits[id] = e
+		return w.Root(c.Past)[id].CheckScope(e)
+	}))
+}
+
 // opsOf reads what a command chose to write.
 func (w *world) opsOf(f *folder, root string) map[string]model.Op {
 	names := map[record.Op]model.Op{
@@ -138,7 +157,7 @@ func (w *world) resolve(f *folder, s step) {
 	field, conflicts := sortedIDs(s.rows[id])[0], f.View(id).Conflicts
 	e, value := model.Edit{Op: model.Patch, Row: s.rows[id]}, s.rows[id][field]
 	if field == model.Mark {
-		e = model.Edit{Op: map[string]model.Op{model.Live: model.Patch, model.Deleted: model.Delete}[value]}
+		e = map[string]model.Edit{model.Live: w.Root(f.Head)[id].Keeping(), model.Deleted: {Op: model.Delete}}[value]
 	}
 	result, err := f.Resolve(w.context(f, s), Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)})
 	if !w.refused(f, s, err, conflicts[field] == nil || field != model.Mark && conflicts[model.Mark] != nil) {

@@ -99,9 +99,6 @@ func (v *view) withCrowd(ctx context.Context, key []byte, f func(*settle.Crowd) 
 		return states[0], err
 	}
 	err := v.eachEdited(prolly.Keys{key}, func(batch []edited) error {
-		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
-			return err
-		}
 		state, err := prior(batch[0].needsBase)
 		if err == nil {
 			crowd, err = v.db.merger.Gather(ctx, v.batch, v.base, key, state, batch[0].sets)

@@ -19,9 +19,9 @@ type coverage struct {
 	put      bool // all of that state is removed, for good
 	imported bool // or it is hidden, until that import is taken back
 	writes   bool // some edit is more than a delete of all that state
-	replaces bool // some import may have removed values of that state
-	// deletedAlone is set if a row was deleted by itself. What lies under it is then read if the store holds it.
-	// Otherwise the record counts as deleted until it is settled, as no query could be answered at sea.
+	replaces bool // some edit may have removed values of that state
+	// deletedAlone is set if a row was deleted by itself, so that what lies under it decides. A read by id needs that.
+	// A query, which reads all pending edits, does without unless the store holds it, or none could be answered at sea.
 	deletedAlone bool
 }
 
@@ -31,21 +31,31 @@ func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 	if undoes && all && !v.conflicts {
 		steps = v.withoutWithdrawn(steps)
 	}
+	alone, again := slices.ContainsFunc(steps, deletesAlone), false
 	for i := range steps {
 		s, holding := &steps[i], steps[i].Part == nextPart || v.holding[steps[i].Part]
 		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
-		isScoped := s.Edit.Op == record.Delete && len(s.Edit.Fields) > 0
-		c.writes, c.deletedAlone = c.writes || !holding || s.Edit.Op != record.Delete || isScoped, c.deletedAlone || isScoped
-		c.replaces = c.replaces || v.forCommit && v.mayReplace(s)
-		c.imported = c.imported || holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps))
+		c.writes = c.writes || !holding || s.Edit.Op != record.Delete || deletesAlone(*s)
+		c.replaces = c.replaces || (v.forCommit || alone) && v.mayReplace(s)
+		if holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps)) {
+			c.imported = true
+			again = again || alone && !slices.ContainsFunc(steps, func(d settle.Step) bool { return deletesAlone(d) && !v.batch.Saw(s, d.Dot) })
+		}
 	}
+	c.deletedAlone = c.deletedAlone || alone && !again
 	return undoes
 }
 
-// mayReplace reports whether a step is an import that may remove values of the base.
+func deletesAlone(s settle.Step) bool { return s.Edit.Op == record.Delete && len(s.Edit.Fields) > 0 }
+
+// mayReplace reports whether a step may remove values or marks of the base.
 func (v *view) mayReplace(s *settle.Step) bool {
+	if s.Edit.Op != record.Import {
+		scope := s.Edit.Scope()
+		return len(scope.Origins) == 0 || slices.ContainsFunc(scope.Origins, v.settled.Has) || deletesAlone(*s) && !scope.Undoes
+	}
 	isSettled := func(w record.Writer) bool { return v.settled.Seq(w) > 0 || v.settled.Err() != nil }
-	return s.Edit.Op == record.Import && (s.Old || slices.ContainsFunc(record.EffectOf(s.Commit, s.Edit).Listed, isSettled))
+	return s.Old || slices.ContainsFunc(record.EffectOf(s.Commit, s.Edit).Listed, isSettled)
 }
 
 func isUndoing(s settle.Step) bool {

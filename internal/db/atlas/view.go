@@ -167,6 +167,7 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 			} else if n == 0 {
 				continue
 			}
+			e.needsBase = e.needsBase || only != nil && e.mayUncoverBase()
 			if batch, size = append(batch, e), size+n; len(batch) == lookupKeys || size >= lookupBytes {
 				if err := f(batch); err != nil {
 					return err
@@ -283,7 +284,12 @@ func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 // overlay passes f the state of each document with pending edits, in order. The
 // state is valid during the call. A deleted one may lack its fields.
 func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
-	return v.eachState(ctx, only, func(e edited, state record.State) error { return f(e.key, state) })
+	return v.eachState(ctx, only, func(e edited, state record.State) error {
+		if !e.needsBase && e.mayUncoverBase() && !e.replaces && !state.Live() {
+			return nil // the row is gone, and the base's record shows as it did
+		}
+		return f(e.key, state)
+	})
 }
 
 // eachState is overlay for a caller that wants the edits too.

@@ -184,8 +184,9 @@ func checkResolving(state record.State, exact bool) error {
 			edit = must(patch.Edit("r"))
 		}
 		// Values and marks that were drawn at random may be idle for any reason, so an edit may wake some that it doesn't name.
+		// It may also leave a fork with only the values of a copy of its twin.
 		mayWake := slices.ContainsFunc(must(state.Shares()), func(s record.Share) bool {
-			return s.Undone || s.Behind != record.Dot{} || exact && s.Mark == record.MarkWithdrawn
+			return s.Undone || s.Copy || s.Behind != record.Dot{} || exact && s.Mark == record.MarkWithdrawn
 		})
 		state = must(record.Apply(nil, state, edit, record.Commit{Dot: dot(100 + n), Exact: exact}, always))
 		if mayWake && !slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool { return c.Field == first.Field }) {

@@ -84,7 +84,7 @@ func (j *judge) shows(versions []version, value string) bool {
 	if len(winners) != 1 {
 		return len(winners) > 1
 	}
-	return !slices.ContainsFunc(versions, func(x version) bool { return x.value != value && !j.ranking.learn(winners[0].by, x.by) })
+	return !slices.ContainsFunc(versions, func(x version) bool { return x.by != winners[0].by && !j.ranking.learn(winners[0].by, x.by) })
 }
 
 func describe(versions []version) string {
@@ -204,7 +204,7 @@ func (j *judge) checkConflicts(c *history.Call) {
 			j.Unsure++
 			continue
 		}
-		if got.garbled || printed[key] || !v.live || !got.fits[v] && !j.sameConflict(got, v.fields[got.Field]) {
+		if got.garbled || printed[key] || !v.live || !got.fits[v] && !j.sameConflict(got, v) {
 			j.fail(Conflicts, fmt.Sprintf("the conflict %.600s should be %s, ranked as shown elsewhere", line, describe(v.fields[got.Field])), c)
 			return
 		}
@@ -217,7 +217,7 @@ func (j *judge) checkConflicts(c *history.Call) {
 		}
 		id, v := r.id, r.at(s)
 		for field, versions := range v.fields {
-			if v.live && differ(versions) && !printed[[2]string{id, field}] {
+			if v.live && v.differs(field) && !printed[[2]string{id, field}] {
 				j.fail(Conflicts, fmt.Sprintf("no conflict is listed for %s of %q: %s", field, id, describe(versions)), c)
 				return
 			}
@@ -226,7 +226,8 @@ func (j *judge) checkConflicts(c *history.Call) {
 }
 
 // sameConflict compares the values, and learns the order of their commits from their times.
-func (j *judge) sameConflict(got *conflict, versions []version) bool {
+func (j *judge) sameConflict(got *conflict, v *view) bool {
+	versions, omitted := v.fields[got.Field], v.omitted[got.Field]
 	writers, times := map[string][]*commit{}, map[string]time.Time{}
 	for _, x := range versions {
 		writers[x.value] = append(writers[x.value], x.by)
@@ -234,9 +235,16 @@ func (j *judge) sameConflict(got *conflict, versions []version) bool {
 	for _, x := range got.Values {
 		times[string(x.Value)] = x.Time
 	}
-	if len(writers) < 2 || !slices.Equal(slices.Sorted(maps.Keys(writers)), slices.Sorted(maps.Keys(times))) {
+	isListed := func(value string) bool { _, is := times[value]; return is }
+	if len(times) < 2 || omitted && !isListed(null) || !eachHasOne(versions, isListed) {
 		return false
 	}
+	for value := range times {
+		if writers[value] == nil && !(omitted && value == null) {
+			return false
+		}
+	}
+	maps.DeleteFunc(writers, func(value string, _ []*commit) bool { return !isListed(value) || omitted && value == null })
 	for a, as := range writers {
 		for b, bs := range writers {
 			if len(as) == 1 && len(bs) == 1 && times[a].After(times[b]) && !j.ranking.learn(as[0], bs[0]) {

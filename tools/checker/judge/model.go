@@ -13,11 +13,14 @@ import (
 
 // The model states the merge rule without dots, logs or trees: a commit's value for a field
 // stands at a root unless another commit there, which had it in its past, wrote that field
-// or put the record.
+// or put the record. A put also has a null, which is never shown, for each field that it lacks.
+// Only a patch of no field ends a conflict with a delete. An edit of one coordinate writes both.
 
 const (
-	null    = "null"
-	deleted = "_deleted"
+	null      = "null"
+	deleted   = "_deleted"
+	latitude  = "decimalLatitude"
+	longitude = "decimalLongitude"
 )
 
 // A set of commits has one bit for each. Sets are never changed once made; nil is unknown.
@@ -50,6 +53,7 @@ type edit struct {
 	by     *commit
 	put    bool
 	values map[string]string
+	found  []string // see implied
 }
 
 type fields map[string]json.RawMessage
@@ -97,7 +101,7 @@ func (c *commit) add(number int, line string) {
 		if !in.Doc.allowed() {
 			c.unreadable = cmp.Or(c.unreadable, number)
 		}
-		c.edits[in.Doc.id()] = &edit{c, true, in.Doc.text()}
+		c.edits[in.Doc.id()] = &edit{by: c, put: true, values: in.Doc.text()}
 		c.edits[in.Doc.id()].values[deleted] = "false"
 	case "patch":
 		e := c.existing(number, in.ID)
@@ -106,7 +110,7 @@ func (c *commit) add(number int, line string) {
 			e.values[name] = null
 		}
 	case "delete":
-		*c.existing(number, in.ID) = edit{c, false, map[string]string{deleted: "true"}}
+		*c.existing(number, in.ID) = edit{by: c, values: map[string]string{deleted: "true"}}
 	default:
 		c.unreadable = cmp.Or(c.unreadable, number)
 	}
@@ -116,7 +120,7 @@ func (c *commit) add(number int, line string) {
 func (c *commit) existing(line int, id string) *edit {
 	if c.edits[id] == nil {
 		c.needs[id] = line
-		c.edits[id] = &edit{c, false, map[string]string{deleted: "false"}}
+		c.edits[id] = &edit{by: c, values: map[string]string{deleted: "false"}}
 	}
 	if c.edits[id].values[deleted] == "true" {
 		c.misplaced = cmp.Or(c.misplaced, line)
@@ -128,12 +132,15 @@ func (c *commit) existing(line int, id string) *edit {
 type version struct {
 	by    *commit
 	value string
+	// maybe is set for each of the values that a patch may have found shown in the coordinate that it didn't give.
+	maybe bool
 }
 
 // A view is a record at some root.
 type view struct {
-	fields map[string][]version
-	live   bool
+	fields  map[string][]version
+	omitted map[string]bool // the fields that have a put's null too
+	live    bool
 	// unsure is true if the past of a commit that matters here was never learned.
 	unsure bool
 }
@@ -171,29 +178,96 @@ func (r *record) at(s set) *view {
 }
 
 func merge(edits []*edit) *view {
-	v := &view{fields: map[string][]version{}}
+	v := &view{fields: map[string][]version{}, omitted: map[string]bool{}}
 	for _, e := range edits {
 		if e.by.past == nil && len(edits) > 1 {
 			return &view{unsure: true}
 		}
 	}
+	stands := func(e *edit, name string) bool {
+		return !slices.ContainsFunc(edits, func(later *edit) bool { return later.replaces(e, name) })
+	}
 	for _, e := range edits {
 		for name, value := range e.values {
-			if !(e.put && value == null) && !slices.ContainsFunc(edits, func(later *edit) bool { return later.replaces(e, name) }) {
-				v.fields[name] = append(v.fields[name], version{e.by, value})
+			if e.gives(name) && stands(e, name) {
+				v.fields[name] = append(v.fields[name], version{by: e.by, value: value})
 			}
 		}
+		if name := e.impliedCoordinate(); name != "" && stands(e, name) {
+			values := e.implied(edits)
+			for _, value := range values {
+				v.fields[name] = append(v.fields[name], version{e.by, value, len(values) > 1})
+			}
+		}
+	}
+	for name := range v.fields {
+		v.omitted[name] = slices.ContainsFunc(edits, func(e *edit) bool { return e.put && !e.writes(name) && stands(e, name) })
 	}
 	v.live = slices.ContainsFunc(v.fields[deleted], func(x version) bool { return x.value == "false" })
 	return v
 }
 
 func (e *edit) replaces(earlier *edit, field string) bool {
-	return e != earlier && has(e.by.past, earlier.by) && (e.put || e.values[field] != "")
+	if e == earlier || !has(e.by.past, earlier.by) {
+		return false
+	}
+	leavesDelete := field == deleted && earlier.values[deleted] == "true" && len(e.values) > 1
+	return e.put || e.writes(field) && !leavesDelete
 }
 
-func differ(versions []version) bool {
-	return slices.ContainsFunc(versions, func(x version) bool { return x.value != versions[0].value })
+// gives reports whether the edit's lines have a field. A put drops its nulls.
+func (e *edit) gives(field string) bool {
+	return e.values[field] != "" && !(e.put && e.values[field] == null)
+}
+
+func (e *edit) writes(field string) bool { return e.gives(field) || field == e.impliedCoordinate() }
+
+// impliedCoordinate returns the other coordinate, if the edit gives only one.
+func (e *edit) impliedCoordinate() string {
+	switch hasLatitude := e.gives(latitude); {
+	case hasLatitude == e.gives(longitude):
+		return ""
+	case hasLatitude:
+		return longitude
+	}
+	return latitude
+}
+
+// implied returns the values that the edit may have written to that coordinate. edits has all those in its past.
+func (e *edit) implied(edits []*edit) []string {
+	if e.found != nil {
+		return e.found
+	}
+	name := e.impliedCoordinate()
+	past := slices.DeleteFunc(slices.Clone(edits), func(o *edit) bool { return e.put || o == e || !has(e.by.past, o.by) })
+	for _, o := range past {
+		switch {
+		case !o.writes(name), slices.ContainsFunc(past, func(later *edit) bool { return later.replaces(o, name) }):
+		case o.gives(name):
+			e.found = append(e.found, o.values[name])
+		default:
+			e.found = append(e.found, o.implied(past)...)
+		}
+	}
+	if slices.Sort(e.found); e.found == nil {
+		e.found = []string{null}
+	}
+	e.found = slices.Compact(e.found)
+	return e.found
+}
+
+// differs reports whether a field is in conflict, whatever its patches have found.
+func (v *view) differs(field string) bool {
+	return !slices.ContainsFunc(v.fields[field], func(x version) bool {
+		return (!v.omitted[field] || x.value == null) && eachHasOne(v.fields[field], func(value string) bool { return value == x.value })
+	})
+}
+
+// eachHasOne reports whether each of the versions' commits has one that is wanted.
+func eachHasOne(versions []version, wanted func(value string) bool) bool {
+	return !slices.ContainsFunc(versions, func(x version) bool {
+		return !slices.ContainsFunc(versions, func(y version) bool { return y.by == x.by && wanted(y.value) })
+	})
 }
 
 // A ranking is what the answers have given away about the order of dots, which depends on

@@ -1,0 +1,53 @@
+package editmodel
+
+// isBehind reports whether a value is behind an origin that still has one. The mark that took that back is none.
+func (r Record) isBehind(v cell) bool {
+	undone := v.behind != nil && r.any(func(o cell) bool { return o.origin == v.behind && o.undone })
+	return v.behind != nil && r.any(func(o cell) bool {
+		return o.origin == v.behind && !o.undone && o.behind == nil && (o.field != Mark || o.value != withdrawn && !undone)
+	})
+}
+
+// active returns the cells that count. An undone row does only for an edit of it that has no other record.
+func (r Record) active() Record {
+	front := Record(where(r, func(v cell) bool { return !r.isBehind(v) }))
+	others := Record(where(front, func(v cell) bool { return !v.undone }))
+	stamped, live := len(others.cellsOf(stamp)) > 0, others.any(cell.isLiveMark)
+	edited := Record(where(front.cellsOf(stamp), func(s cell) bool { return s.undone && len(s.answered) > 0 }))
+	isIdleRow := func(s cell) bool {
+		hidden := edited.any(func(e cell) bool { return e.value == string(Import) && e.hides(s) })
+		return s.undone && (r.isBehind(s) || stamped || live && (len(s.answered) == 0 || hidden || others.any(s.hides)))
+	}
+	idleRows := Record(where(r.cellsOf(stamp), isIdleRow))
+	rowCounts := r.cellsOf(stamp).any(func(s cell) bool { return s.undone && !isIdleRow(s) })
+	left := Record(where(front, func(v cell) bool {
+		for _, s := range where(front.cellsOf(stamp), func(s cell) bool { return v.undone && s.by == v.by && s.origin == v.origin && s.flagged == v.flagged }) {
+			return !isIdleRow(s)
+		}
+		return !v.undone || !stamped && (!live || len(idleRows) == 0 || rowCounts)
+	}))
+	written := stamped || others.any(func(v cell) bool { return len(v.hiders) > 0 })
+	return where(left, func(v cell) bool {
+		ofOrigin := func(s cell) bool { return s.origin == v.origin }
+		switch {
+		case !live || v.field != Mark || v.value == Live:
+			return true
+		case v.value == withdrawn && left.cellsOf(stamp).any(func(s cell) bool { return ofOrigin(s) && s.value == string(Import) }):
+			return true // someone has edited the row that it took back, or that has come again
+		}
+		return (v.value == Deleted || !written) && !idleRows.any(ofOrigin)
+	})
+}
+
+// Keeping returns the edit that ends a record's conflict with a delete, and keeps it. An undone row is written again.
+func (r Record) Keeping() Edit {
+	if r = r.active(); !r.any(func(v cell) bool { return v.undone }) {
+		return Edit{Op: Patch}
+	}
+	e := newRestore(Mark)
+	for _, v := range where(r, func(v cell) bool { return v.field != Mark || v.value == Live }) {
+		v.undone = false
+		e.restore(v)
+	}
+	return e
+}

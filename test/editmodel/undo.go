@@ -1,0 +1,324 @@
+package editmodel
+
+import (
+	"maps"
+	"slices"
+)
+
+// isRemoval reports whether the cell is a null that is never shown.
+func (c cell) isRemoval() bool { return c.flagged && c.value == "" }
+
+// counting returns what a revert compares: the active cells, with the null of each whole write beside a field's values.
+// A removal with no value beside it is as good as none, and a deleted record has no undone row.
+func (r Record) counting() Record {
+	live := r.live()
+	r = where(r.active(), func(v cell) bool { return live || !v.undone })
+	all := Record(where(r, func(v cell) bool { return r.cellsOf(v.field).any(func(o cell) bool { return !o.isRemoval() }) }))
+	for _, field := range where(all.fields(), isField) {
+		for _, origin := range r.omitters(field) {
+			all = append(all, cell{field: field, origin: origin, flagged: true})
+		}
+	}
+	return all
+}
+
+// spares returns the values that are idle behind a rival.
+func (r Record) spares() Record {
+	return where(r, func(v cell) bool { return v.field != Mark && !v.undone && r.isBehind(v) })
+}
+
+// An identity is what two states must share of a value, to agree in it.
+type identity struct {
+	origin       *Commit
+	field, value string
+	displaced    bool
+}
+
+func (c cell) identity() identity {
+	if c.isLiveMark() { // all live marks are alike
+		c.origin = nil
+	}
+	return identity{origin: c.origin, field: c.field, value: c.value}
+}
+
+func (r Record) has(v cell) bool {
+	return r.any(func(o cell) bool { return o.identity() == v.identity() })
+}
+
+func (r Record) lackedBy(other Record) Record {
+	return where(r, func(v cell) bool { return !other.has(v) })
+}
+
+func (r Record) identities(field string) map[identity]bool {
+	all := map[identity]bool{}
+	for _, v := range r.cellsOf(field) {
+		id := v.identity()
+		id.displaced = r.displaces(v)
+		all[id] = true
+	}
+	return all
+}
+
+func disagreeing(a, b Record) []string {
+	return where(distinct(a.fields(), b.fields()), func(field string) bool {
+		return !maps.Equal(a.identities(field), b.identities(field))
+	})
+}
+
+func newRestore(fields ...string) Edit {
+	e := Edit{Op: Restore, restored: map[string][]cell{}}
+	for _, field := range fields {
+		e.restored[field] = nil
+	}
+	return e
+}
+
+func (e Edit) restore(cells ...cell) {
+	for _, v := range cells {
+		v.pinned = (v.pinned || v.isLiveMark())
+		e.restored[v.field] = append(e.restored[v.field], v)
+	}
+}
+
+// states are one record before a revert's target, after it, and at the head.
+type states struct {
+	before, after, now Record    // what counts of each
+	whole              [3]Record // and all of each
+	origin             *Commit
+	pin                bool
+}
+
+// writtenSince returns the fields in which a record is not as the target left it. An old put has no stamp, and leaves
+// no trace of a field that it removes. If no value that the target left remains, there may have been such a put.
+func (s states) writtenSince() []string {
+	since := disagreeing(s.after, s.now)
+	remains := s.after.any(func(v cell) bool {
+		id := v.identity()
+		id.displaced = s.after.displaces(v)
+		return isField(v.field) && s.now.identities(v.field)[id]
+	})
+	if len(since) == 0 || len(s.now.cellsOf(stamp)) > 0 || remains {
+		return since
+	}
+	removed := func(field string) bool { return isField(field) && len(s.after.cellsOf(field)) == 0 }
+	return distinct(since, where(disagreeing(s.before, s.after), removed))
+}
+
+func exists(r Record) bool { return r.any(cell.isLiveMark) }
+
+func isValue(v cell) bool { return !v.isRemoval() }
+
+// added returns what the target wrote to a field.
+func (s states) added(field string) Record {
+	return where(s.after.cellsOf(field).lackedBy(s.before), isValue)
+}
+
+func (s states) stands(field string) bool {
+	return s.added(field) != nil && s.added(field).lackedBy(s.now) == nil
+}
+
+// rival returns the last value that a field has got since, or else the last removal. It has no field if there is none.
+func (s states) rival(field string) (last cell) {
+	got := s.now.cellsOf(field).lackedBy(s.after)
+	if got.any(isValue) {
+		got = where(got, isValue)
+	}
+	for _, v := range got {
+		if last.field == "" || v.origin.Dot.compare(last.origin.Dot) > 0 {
+			last = v
+		}
+	}
+	return last
+}
+
+// scope returns the origins of what the target wrote to some fields.
+func (s states) scope(fields ...string) (origins []*Commit) {
+	for _, field := range fields {
+		for _, v := range s.added(field) {
+			origins = append(origins, v.identity().origin)
+		}
+	}
+	return origins
+}
+
+func (s states) undo() Undoing {
+	changed, since := disagreeing(s.before, s.after), s.writtenSince()
+	isSince := func(field string) bool { return slices.Contains(since, field) }
+	untouched := where(changed, func(field string) bool { return !isSince(field) })
+	doubled, u := where(untouched, s.isDoubled), Undoing{Left: since}
+	switch row := s.undoRow(changed); {
+	case changed == nil:
+		return Undoing{}
+	case doubled != nil:
+		s.before, s.whole[0], s.pin = s.now, s.whole[2], false
+		return Undoing{Edit: s.restoring(doubled, nil), Left: doubled}
+	case row.Op != "":
+		u.Edit = row
+	case since == nil && s.wasBlank():
+		u.Edit = s.deletion()
+	case since == nil:
+		u.Edit = s.restoring(distinct(changed, disagreeing(s.whole[0].spares().unhidden(), s.whole[1].spares().unhidden())), nil)
+	case !exists(s.before), exists(s.after) && !exists(s.now):
+	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands):
+		u.Edit = s.takeBack(changed, since)
+	case untouched != nil: // a mark alone would only contest a concurrent delete
+		u.Edit = s.restoring(untouched, since)
+	}
+	return u
+}
+
+func (r Record) unhidden() Record {
+	r = slices.Clone(r)
+	for i := range r {
+		r[i].hiders = nil
+	}
+	return r
+}
+
+// isDoubled reports whether the target is a revert, and a concurrent one has restored a field too.
+func (s states) isDoubled(field string) bool {
+	live := s.whole[2].live()
+	restored := Record(where(s.whole[2].active().cellsOf(field), func(v cell) bool { return v.restored && (live || !v.undone) }))
+	return restored.any(func(v cell) bool { return v.by.Original == s.origin }) && restored.any(func(v cell) bool {
+		return v.by.Original != s.origin && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
+	})
+}
+
+func (s states) wasBlank() bool {
+	return !s.before.any(func(v cell) bool { return v.field != Mark || v.value == Live })
+}
+
+// deletion leaves the values undone, so that a concurrent edit finds a whole record.
+func (s states) deletion() Edit {
+	e, mark := newRestore(), cell{field: Mark, value: Deleted, origin: s.origin, pinned: s.pin}
+	for _, v := range s.added(stamp) {
+		mark.origin = v.origin
+	}
+	for _, v := range where(s.before, func(v cell) bool { return s.wasBlank() && v.value == Deleted }) {
+		v.pinned = v.pinned || s.pin
+		e.restore(v)
+	}
+	if e.Undoes = true; len(e.restored) == 0 {
+		e.restore(mark)
+	}
+	return e
+}
+
+// undoRow takes back a whole write that had replaced nothing, from a record that has another.
+func (s states) undoRow(changed []string) Edit {
+	replaced := s.before.lackedBy(s.after).any(isValue)
+	if !s.stands(stamp) || !exists(s.now) || exists(s.before) && replaced || !exists(s.before) && s.rival(stamp).field == "" {
+		return Edit{}
+	}
+	if s.now.cellsOf(stamp).lackedBy(s.added(stamp)) == nil && s.before.cellsOf(stamp) != nil { // the other has been undone
+		if s.now.any(func(v cell) bool { return isField(v.field) && isValue(v) && !s.added(v.field).has(v) }) {
+			return Edit{}
+		}
+		return s.deletion()
+	}
+	e, mark := newRestore(), cell{field: Mark, value: withdrawn, origin: s.added(stamp)[0].origin}
+	if !exists(s.before) {
+		mark.value, mark.pinned = Deleted, s.pin
+	}
+	e.restore(mark)
+	e.Scope, e.Undoes = s.scope(changed...), true
+	return e
+}
+
+// again returns a cell as a revert writes it again. A stamp has no null for the fields that are left as they have become.
+func again(v cell, pin bool, left []string) cell {
+	if v.isRemoval() {
+		v = cell{field: v.field, origin: v.origin, flagged: true}
+	} else if v.field == stamp {
+		v.answered = distinct(v.answered, where(left, isField))
+	}
+	v.pinned, v.behind = v.pinned || pin, nil
+	return v
+}
+
+// restoring brings back the marks and some fields.
+func (s states) restoring(fields, since []string) Edit {
+	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
+	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
+		e.restore(again(v, s.pin, since))
+	}
+	e.restore(s.removals(fields, slices.Contains(fields, stamp))...)
+	e.restore(where(s.whole[0].spares(), isNamed)...)
+	for _, v := range where(s.whole[2].spares().lackedBy(s.whole[1].spares()).lackedBy(s.before), isNamed) {
+		if slices.Contains(s.scope(fields...), v.behind) {
+			e.restore(v)
+		}
+	}
+	return e
+}
+
+// removals returns a null for each of the fields that the record lacked before, unless its row comes back with those.
+func (s states) removals(fields []string, withStamps bool) (nulls []cell) {
+	row, live := cell{origin: s.origin}, s.whole[0].live()
+	for i, v := range where(s.whole[0].active(), func(v cell) bool { return live || !v.undone }) {
+		if i == 0 || v.field == stamp && !s.before.displaces(v) {
+			row = v
+		}
+	}
+	for _, field := range where(fields, isField) {
+		if s.before.cellsOf(field) == nil && !(withStamps && row.field == stamp && len(row.answered) == 0) {
+			nulls = append(nulls, cell{field: field, origin: row.origin, flagged: true})
+		}
+	}
+	return nulls
+}
+
+// takeBack takes away the target's values where they stand beside others. What it had replaced comes back behind those.
+func (s states) takeBack(changed, since []string) Edit {
+	behind := map[string]*Commit{}
+	taken := where(changed, func(field string) (ok bool) { behind[field], ok = s.mayTakeBack(field, since); return ok })
+	if taken == nil {
+		return Edit{}
+	}
+	isTaken := func(field string) bool { return slices.Contains(taken, field) }
+	goes := func(v cell) bool {
+		if v.isRemoval() {
+			return isTaken(stamp) && slices.Contains(s.scope(stamp), v.origin)
+		}
+		return isTaken(v.field) && s.added(v.field).has(v)
+	}
+	named := distinct(taken, Record(where(s.now, goes)).fields(), []string{Mark})
+	e := newRestore(named...)
+	e.Scope = append(s.scope(taken...), s.origin)
+	for _, v := range s.now {
+		if slices.Contains(named, v.field) && slices.Contains(e.Scope, v.origin) && !v.isLiveMark() && !goes(v) {
+			e.restore(again(v, false, nil))
+		}
+	}
+	for _, v := range s.before.lackedBy(s.after).lackedBy(s.now) {
+		if wasUndone := s.rival(v.field).isRemoval() && s.rival(stamp).field == ""; isTaken(v.field) && !wasUndone {
+			v = again(v, s.pin && behind[v.field] == nil, where(since, func(field string) bool { return !isTaken(field) }))
+			v.behind = behind[v.field]
+			e.restore(v)
+		}
+	}
+	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }), isTaken(stamp))...)
+	if exists(s.now) {
+		e.restore(cell{field: Mark, value: Live})
+	}
+	return e
+}
+
+// mayTakeBack reports whether the target's change of a field can go, and returns its rival.
+func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bool) {
+	rival, row, stampsChanged := s.rival(field), s.rival(stamp), slices.Contains(since, stamp)
+	switch isSince := slices.Contains(since, field); {
+	case !exists(s.after) && exists(s.now):
+		return nil, s.stands(Mark) && field == Mark
+	case !exists(s.after):
+		return s.rival(Mark).origin, s.stands(Mark) && (field == Mark || !isSince)
+	case s.added(stamp) != nil && stampsChanged:
+		rowRemains := s.before.cellsOf(stamp) == nil || s.before.cellsOf(stamp).lackedBy(s.after) != nil ||
+			s.now.cellsOf(stamp).lackedBy(s.added(stamp)) != nil
+		removalStands := s.added(field) == nil && (row.field != "" || rival.field == "")
+		return row.origin, field != Mark && rowRemains && s.stands(stamp) && (s.stands(field) || removalStands)
+	case field == Mark, s.added(field) == nil:
+		return nil, !isSince && !stampsChanged
+	}
+	return rival.origin, s.stands(field) && (s.after.cellsOf(stamp).lackedBy(s.now) == nil || rival.field != "" && isValue(rival))
+}
