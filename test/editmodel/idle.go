@@ -1,10 +1,10 @@
 package editmodel
 
-// isBehind reports whether a value is behind an origin that still has one. The mark that took that back is none.
+// isBehind reports whether a value is behind an origin that still has one. A removal is none, and nor is the mark that took it back.
 func (r Record) isBehind(v cell) bool {
 	undone := v.behind != nil && r.any(func(o cell) bool { return o.origin == v.behind && o.undone })
 	return v.behind != nil && r.any(func(o cell) bool {
-		return o.origin == v.behind && !o.undone && o.behind == nil && (o.field != Mark || o.value != withdrawn && !undone)
+		return o.origin == v.behind && !o.undone && o.behind == nil && !o.isRemoval() && (o.field != Mark || o.value != withdrawn && !undone)
 	})
 }
 

@@ -19,7 +19,7 @@ func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 		return Undoing{}
 	}
 	before, after, now := f.Root(target.Past)[id], f.Root(target.Version())[id], f.Root(f.Head)[id]
-	u := states{before.counting(), after.counting(), now.counting(), [3]Record{before, after, now}, target.Original, f.pins(target)}.undo()
+	u := states{before.counting(), after.counting(), now.counting(), [3]Record{before, after, now}, target.Original, f.pins(target), f.Head}.undo()
 	u.MayWithdraw = e.Op == Import && len(e.listed) == 0 && !target.Old && target.Member == f.Member &&
 		!slices.ContainsFunc(f.Commits(f.Head), func(c *Commit) bool {
 			later, edits := c.Edits[id]

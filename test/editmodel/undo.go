@@ -75,7 +75,7 @@ func newRestore(fields ...string) Edit {
 
 func (e Edit) restore(cells ...cell) {
 	for _, v := range cells {
-		v.pinned = (v.pinned || v.isLiveMark())
+		v.pinned = v.pinned || v.isLiveMark()
 		e.restored[v.field] = append(e.restored[v.field], v)
 	}
 }
@@ -86,6 +86,7 @@ type states struct {
 	whole              [3]Record // and all of each
 	origin             *Commit
 	pin                bool
+	head               Set
 }
 
 // writtenSince returns the fields in which a record is not as the target left it. An old put has no stamp, and leaves
@@ -178,7 +179,7 @@ func (r Record) unhidden() Record {
 // isDoubled reports whether the target is a revert, and a concurrent one has restored a field too.
 func (s states) isDoubled(field string) bool {
 	live := s.whole[2].live()
-	restored := Record(where(s.whole[2].active().cellsOf(field), func(v cell) bool { return v.restored && (live || !v.undone) }))
+	restored := Record(where(s.whole[2].active().cellsOf(field), func(v cell) bool { return (v.restored || v.pinned) && (live || !v.undone) }))
 	return restored.any(func(v cell) bool { return v.by.Original == s.origin }) && restored.any(func(v cell) bool {
 		return v.by.Original != s.origin && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
 	})
@@ -195,7 +196,9 @@ func (s states) deletion() Edit {
 		mark.origin = v.origin
 	}
 	for _, v := range where(s.before, func(v cell) bool { return s.wasBlank() && v.value == Deleted }) {
-		v.pinned = v.pinned || s.pin
+		if v.pinned = v.pinned || s.pin; s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
+			v.origin = mark.origin
+		}
 		e.restore(v)
 	}
 	if e.Undoes = true; len(e.restored) == 0 {
@@ -207,7 +210,8 @@ func (s states) deletion() Edit {
 // undoRow takes back a whole write that had replaced nothing, from a record that has another.
 func (s states) undoRow(changed []string) Edit {
 	replaced := s.before.lackedBy(s.after).any(isValue)
-	if !s.stands(stamp) || !exists(s.now) || exists(s.before) && replaced || !exists(s.before) && s.rival(stamp).field == "" {
+	isDeleted := s.wasBlank() && !exists(s.now)
+	if !s.stands(stamp) || !isDeleted && (!exists(s.now) || exists(s.before) && replaced || !exists(s.before) && s.rival(stamp).field == "") {
 		return Edit{}
 	}
 	if s.now.cellsOf(stamp).lackedBy(s.added(stamp)) == nil && s.before.cellsOf(stamp) != nil { // the other has been undone
@@ -217,7 +221,7 @@ func (s states) undoRow(changed []string) Edit {
 		return s.deletion()
 	}
 	e, mark := newRestore(), cell{field: Mark, value: withdrawn, origin: s.added(stamp)[0].origin}
-	if !exists(s.before) {
+	if !exists(s.before) && !isDeleted {
 		mark.value, mark.pinned = Deleted, s.pin
 	}
 	e.restore(mark)
@@ -232,7 +236,9 @@ func again(v cell, pin bool, left []string) cell {
 	} else if v.field == stamp {
 		v.answered = distinct(v.answered, where(left, isField))
 	}
-	v.pinned, v.behind = v.pinned || pin, nil
+	if v.pinned = v.pinned || pin; v.field == Mark {
+		v.behind = nil
+	}
 	return v
 }
 
@@ -292,9 +298,7 @@ func (s states) takeBack(changed, since []string) Edit {
 	}
 	for _, v := range s.before.lackedBy(s.after).lackedBy(s.now) {
 		if wasUndone := s.rival(v.field).isRemoval() && s.rival(stamp).field == ""; isTaken(v.field) && !wasUndone {
-			v = again(v, s.pin && behind[v.field] == nil, where(since, func(field string) bool { return !isTaken(field) }))
-			v.behind = behind[v.field]
-			e.restore(v)
+			e.restore(s.under(behind[v.field], again(v, false, where(since, func(field string) bool { return !isTaken(field) }))))
 		}
 	}
 	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }), isTaken(stamp))...)
@@ -304,14 +308,37 @@ func (s states) takeBack(changed, since []string) Edit {
 	return e
 }
 
+// under returns a value that comes back, as a rival would have left it.
+func (s states) under(rival *Commit, v cell) cell {
+	hides := exists(s.now) && s.now.has(cell{field: stamp, value: string(Import), origin: rival})
+	for _, o := range where(s.whole[2].active(), func(o cell) bool { return o.origin == rival && (exists(s.now) || !o.undone) }) {
+		if o.restored {
+			o.by = o.origin
+		}
+		switch saw := s.head.Has(o.by) && (o.by.Past.Has(v.origin) || v.by != nil && o.by.Past.Has(v.by)); {
+		case !saw && exists(s.now):
+		case hides && (v.pinned || v.origin.Kind != ByImport || v.origin.Member != o.by.Member):
+			v, _ = fateUnderImport(rival, Edit{}, v)
+		default:
+			v.behind = rival
+			return v
+		}
+	}
+	v.pinned = v.pinned || s.pin
+	return v
+}
+
 // mayTakeBack reports whether the target's change of a field can go, and returns its rival.
 func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bool) {
 	rival, row, stampsChanged := s.rival(field), s.rival(stamp), slices.Contains(since, stamp)
+	rowStands := s.after.cellsOf(stamp).lackedBy(s.now) == nil
 	switch isSince := slices.Contains(since, field); {
+	case !exists(s.after) && !rowStands && row.field == "":
+		return nil, false
 	case !exists(s.after) && exists(s.now):
 		return nil, s.stands(Mark) && field == Mark
 	case !exists(s.after):
-		return s.rival(Mark).origin, s.stands(Mark) && (field == Mark || !isSince)
+		return s.rival(Mark).origin, s.stands(Mark) && (field == Mark || rival.field == "")
 	case s.added(stamp) != nil && stampsChanged:
 		rowRemains := s.before.cellsOf(stamp) == nil || s.before.cellsOf(stamp).lackedBy(s.after) != nil ||
 			s.now.cellsOf(stamp).lackedBy(s.added(stamp)) != nil
@@ -320,5 +347,5 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	case field == Mark, s.added(field) == nil:
 		return nil, !isSince && !stampsChanged
 	}
-	return rival.origin, s.stands(field) && (s.after.cellsOf(stamp).lackedBy(s.now) == nil || rival.field != "" && isValue(rival))
+	return rival.origin, s.stands(field) && (rowStands || rival.field != "" && isValue(rival))
 }

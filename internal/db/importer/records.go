@@ -133,7 +133,7 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 
 // isOwnImport reports whether a record has nothing but what this member's imports wrote.
 func (rs *records) isOwnImport(ctx context.Context, r *row, state record.State) bool {
-	shares, err := state.Shares()
+	shares, err := state.ActiveShares()
 	return err == nil && !slices.ContainsFunc(shares, func(s record.Share) bool {
 		return !r.past.replaces(s.Source) && !rs.isOwnOldImport(ctx, s.Source)
 	})
@@ -148,7 +148,7 @@ func (rs *records) readPendingRows(ctx context.Context, rows []*row) error {
 	}
 	states, _, err := rs.opened.With(atlas.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
 	for i, state := range states {
-		if shares, _ := state.Shares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
+		if shares, _ := state.ActiveShares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
 			if rs.noteReplaced(rows[i], shares); rows[i].surplus && rows[i].past.lone {
 				rows[i].withdraws = &shares[0].Origin
 			}
@@ -186,7 +186,7 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 		r.replaced = sketch{}
 		return
 	}
-	shares, err := state.Shares()
+	shares, err := state.ActiveShares()
 	if err != nil { // it is crowded
 		if r.contested = true; !r.past.known {
 			err = rs.opened.EachShare(rs.within(ctx), r.key, func(s record.Share) error { rs.noteShare(ctx, r, s); return nil })

@@ -9,7 +9,7 @@ import (
 )
 
 // The target's values may still stand, beside or under those of a rival: a commit that did not replace them. They are then
-// taken away by their origins, and the rival's are not written again, as it may be being reverted too. What the target had
+// taken away by their origins, and the rival's are not written again, as it may be being reverted too. What both had
 // replaced comes back behind the rival, and so counts only if that goes.
 
 // added returns the cells of a field that the target wrote.
@@ -39,6 +39,9 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 	replaced := func(name record.Name) bool {
 		return slices.ContainsFunc(u.before.lackedBy(u.after, name), func(c cell) bool { return !c.removal })
 	}
+	if u.stands(stampField) && u.before.blank() && !u.now.live() { // its values would come back with any other row of that id
+		return u.undone(changed, record.Source{Mark: record.MarkWithdrawn})
+	}
 	if !u.stands(stampField) || !u.now.live() || !u.before.live() && !hasRival || u.before.live() && slices.ContainsFunc(changed, replaced) {
 		return nil
 	}
@@ -50,10 +53,16 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 		}
 		return u.deletion()
 	}
-	mark := record.Source{Origin: stamps[0].origin, Mark: record.MarkWithdrawn}
+	mark := record.Source{Mark: record.MarkWithdrawn}
 	if !u.before.live() {
 		mark.Mark, mark.Pinned = record.MarkDeleted, u.pin
 	}
+	return u.undone(changed, mark)
+}
+
+// undone leaves the target's row undone, under a mark with its origin.
+func (u undoing) undone(changed names, mark record.Source) *record.Restoration {
+	mark.Origin = u.added(stampField)[0].origin
 	return &record.Restoration{Shares: []record.Share{{Source: mark}}, Scope: record.Scope{Origins: u.scope(changed, nil).Origins, Undoes: true}}
 }
 
@@ -99,8 +108,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		for _, s := range u.before.sharesOf(func(c cell) bool {
 			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && !u.now.has(c) && !u.wasUndone(c.field)
 		}) {
-			s.Behind, s.Pinned = rival, s.Pinned || u.pin && rival == record.Dot{}
-			r.Shares = append(r.Shares, record.Share{Source: s.Answer(u.writtenOver(since, taken).list()), Fields: s.Fields})
+			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(u.writtenOver(since, taken).list()), Fields: s.Fields})
 		}
 	}
 	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }), r.Stamps)...)
@@ -110,17 +118,41 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 	return r
 }
 
+// under returns the source of a share that comes back, as the rival with an origin would have left it. That may be zero.
+func (u undoing) under(rival record.Dot, s record.Share) record.Source {
+	hides := u.now.has(cell{field: stampField, value: byteValue(byte(record.Import)), origin: rival})
+	for _, by := range u.now.shares {
+		if by.Origin != rival {
+			continue
+		} else if by.Part > 0 {
+			by.Dot = by.Origin
+		}
+		switch saw := !u.now.live() || u.sight.saw(by.Dot, s.Origin) || s.Dot.Seq > 0 && u.sight.saw(by.Dot, s.Dot); {
+		case !saw:
+		case hides && u.now.live() && (s.Pinned || !u.sight.imported(by.Dot, s.Origin.Writer)):
+			s.Source = s.Hide(record.HiderOf(rival))
+		default:
+			s.Behind = rival
+			return s.Source
+		}
+	}
+	s.Pinned = s.Pinned || u.pin
+	return s.Source
+}
+
 // mayTakeBack reports whether the target's change of a field can go. behind is the rival, if it has one.
 func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, ok bool) {
 	rival, hasRival := u.rival(name)
 	row, hasRow := u.rival(stampField)
 	isWhole, removed := len(u.added(stampField)) > 0, len(u.added(name)) == 0
+	// If the row that the target had edited is gone, so are the values that it had replaced.
+	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
 	switch {
 	case !u.after.live():
 		if rival, _ = u.rival(markField); u.now.live() {
 			rival = cell{}
 		}
-		return rival.origin, u.stands(markField) && (isMark(name) || !u.now.live() && !since.has(name))
+		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
 	case isWhole && since.has(stampField):
 		// Edits of the row need one to stand on.
 		rowRemains := len(u.before.cellsOf(stampField)) == 0 || len(u.before.lackedBy(u.after, stampField)) > 0 ||
@@ -129,8 +161,6 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	case isMark(name), removed:
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
 	}
-	// If the row that the target had edited is gone, so are the values that it had replaced.
-	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
 	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
 }
 
@@ -141,15 +171,17 @@ func (u undoing) wasUndone(name record.Name) bool {
 	return ok && rival.removal && !hasRow
 }
 
-// doubled returns those of the changed fields that the target, which is then a revert, and a concurrent one both wrote.
+// doubled returns those of the changed fields to which the target and a concurrent commit both wrote under earlier origins.
 func (u undoing) doubled(changed names) names {
 	var own, others []record.Name
 	known := map[record.Dot]bool{}
 	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
 	for _, s := range u.now.shares {
-		if by := s.Kin().Commit; s.Part > 0 && by == u.origin {
+		if s.Part == 0 && !s.Pinned {
+			continue // it has an origin of its own
+		} else if by := s.Kin().Commit; by == u.origin {
 			own = append(own, heldBy(s)...)
-		} else if s.Part > 0 && !known[by] {
+		} else if !known[by] {
 			others = append(others, heldBy(s)...)
 		}
 	}

@@ -1,7 +1,8 @@
 // Package revert commits the undoing of a command: a commit, an import or another revert.
 //
-// Each record that the command edits is read before it, after it and at the head, and those three states alone decide
-// what is written (undo.go). No later commit is read, so the cost doesn't grow with what has happened since.
+// Each record that the command edits is read before it, after it and at the head, and those three states decide
+// what is written (undo.go). No later commit's edits are read, so the cost doesn't grow with what has happened since.
+// Where the command's values stand beside another's, that one's parent is looked up too (beside.go).
 // At sea a record may be out of reach; reach.go says what can be done for it even so.
 package revert
 
@@ -87,6 +88,7 @@ type reverter struct {
 	head    history.Version
 	reader  *reader
 	authors *atlas.Authors
+	rivals  *rivals
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer
@@ -103,6 +105,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	}
 	r := &reverter{db: db, target: t, options: o, head: head, authors: atlas.NewAuthors(db), credits: credit.Tally{}}
 	r.reader, r.edits = &reader{db: db, target: t, head: head, probe: o.Probe}, db.Config().Space.NewSet()
+	r.rivals = &rivals{db: db, head: head, authors: r.authors}
 	defer r.reader.close()
 	defer r.edits.Close()
 	r.writer = r.edits.NewWriter()

@@ -87,10 +87,7 @@ func readState(stored record.State, room []cell) (state, error) {
 	shares, err := stored.Shares()
 	s := state{stored: stored, stamps: record.StampsOf(shares), shares: shares[:0], cells: room[:0]}
 	for _, share := range shares {
-		if s.live() && share.Mark != record.MarkLive && !s.stamps.Deletes(&share.Source) {
-			share.Source = share.Unmark() // it only took back another row
-		}
-		if s.stamps.Active(share) && (s.live() || !share.Undone) {
+		if share, active := s.stamps.Active(share, s.live()); active && (s.live() || !share.Undone) {
 			s.shares, s.cells = append(s.shares, share), slices.AppendSeq(s.cells, s.cellsIn(share))
 		} else if !share.Undone && hasValues(share) {
 			s.spares = append(s.spares, share)
@@ -259,7 +256,9 @@ func alone(shares ...record.Share) state {
 func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 	for _, share := range s.shares {
 		kept := record.Share{Source: share.Unmark()}
-		kept.Stamp, kept.Behind = 0, record.Dot{}
+		if kept.Stamp = 0; !hasValues(share) {
+			kept.Behind = record.Dot{}
+		}
 		for c := range s.cellsIn(share) {
 			switch {
 			case c.removal || !wanted(c):
@@ -290,10 +289,7 @@ func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 // sparesOf is sharesOf for the spares.
 func (s state) sparesOf(wanted func(cell) bool) (shares []record.Share) {
 	for _, spare := range s.spares {
-		for _, share := range alone(spare).sharesOf(func(c cell) bool { return !c.isMark() && wanted(c) }) {
-			share.Behind = spare.Behind
-			shares = append(shares, share)
-		}
+		shares = append(shares, alone(spare).sharesOf(func(c cell) bool { return !c.isMark() && wanted(c) })...)
 	}
 	return shares
 }

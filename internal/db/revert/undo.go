@@ -15,6 +15,7 @@ type undoing struct {
 	// whose next import would otherwise replace those values in silence, as they may be its own earlier row.
 	pin     bool
 	crowded bool // in any of the three states
+	sight   sight
 }
 
 // An outcome is what a revert does with one record.
@@ -121,9 +122,13 @@ func (u undoing) deletion() *record.Restoration {
 	for _, stamp := range u.added(stampField) {
 		mark.Origin = stamp.origin
 	}
+	undone := map[record.Dot]bool{}
+	u.before.stored.Sources(func(s record.Source) { undone[s.Origin] = undone[s.Origin] || s.Undone })
 	marks := u.before.sharesOf(func(c cell) bool { return u.before.blank() && !c.isWithdrawnMark() })
 	for i := range marks {
-		marks[i].Pinned = marks[i].Pinned || u.pin
+		if marks[i].Pinned = marks[i].Pinned || u.pin; undone[marks[i].Origin] { // that row may be gone
+			marks[i].Origin = mark.Origin
+		}
 	}
 	if len(marks) == 0 {
 		marks = []record.Share{{Source: mark}}

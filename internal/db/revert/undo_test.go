@@ -55,6 +55,14 @@ func (w *world) at(root uint64) (s record.State) {
 	return s
 }
 
+func (w *world) saw(rival, earlier record.Dot) bool {
+	return w.commits[rival.Time-1].parent>>(earlier.Time-1)&1 == 1
+}
+
+func (w *world) imported(rival record.Dot, writer record.Writer) bool {
+	return writer == w.commits[rival.Time-1].by.writer(true)
+}
+
 // String tells each commit, and what its author then saw.
 func (w *world) String() (story string) {
 	for n, c := range w.commits {
@@ -103,7 +111,7 @@ func (p *person) imports(fields string) int {
 func (p *person) revert(n int) int {
 	target := p.commits[n]
 	read := func(root uint64) state { return must(readState(p.at(root), nil)) }
-	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false}.undo()
+	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false, p.world}.undo()
 	if p.left = strings.Join(o.left.strings(), " "); o.listed != (p.left != "") {
 		p.t.Errorf("it lists the fields %q, and the record: %t", p.left, o.listed)
 	}
@@ -351,6 +359,26 @@ func TestUndo(t *testing.T) {
 		"creation_beside_anothers_with_that_id": {func(a, b *person) {
 			b.put("x=7")
 			a.revert(a.imports("x=1 y=1"))
+			swap(a, b)
+		}, "x=7", ""},
+		"put_beside_one_that_never_saw_what_it_replaced": {func(a, b *person) {
+			a.put("x=1")
+			n := a.put("x=2")
+			b.put("x=3")
+			swap(a, b)
+			a.revert(n)
+		}, "x=3|1,3", "x"},
+		"creation_of_a_record_that_is_deleted": {func(a, b *person) {
+			b.imports("x=7")
+			n := a.imports("x=1 y=1")
+			a.delete()
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=7", ""},
+		"two_creations_beside_anothers": {func(a, b *person) {
+			b.imports("x=7")
+			a.revert(a.put("x=1"))
+			a.revert(a.put("x=2"))
 			swap(a, b)
 		}, "x=7", ""},
 		"delete_over_an_undone_creation": {func(a, _ *person) {

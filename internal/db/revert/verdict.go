@@ -71,8 +71,12 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 		if err != nil {
 			return verdict{}, err
 		}
-		u.origin, u.pin = r.target.origin(e), r.target.mayBeAnothers()
-		return r.restore(ctx, id, u), nil
+		sight := &recordSight{rivals: r.rivals, ctx: ctx}
+		u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
+		if v := r.restore(ctx, id, u); !atlas.NotAboard(ctx, sight.err) {
+			return v, sight.err
+		}
+		return waitsForPort, nil
 	}
 	if r.target.mayWithdraw(e, read.stored[now]) {
 		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil

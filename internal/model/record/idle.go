@@ -7,7 +7,7 @@ import "slices"
 
 // idleness is what must be known of all of a record's sources to say which are idle.
 type idleness struct {
-	// stands says of each origin that a source is behind whether it has one that is not behind, undone or the mark that undid it.
+	// stands says of each origin that a source is behind whether it has one that is neither behind nor undone.
 	stands map[Dot]bool
 
 	// These are of the sources that are not undone, and not behind an origin that stands.
@@ -54,6 +54,14 @@ func (d *idleness) note(s *Source) {
 	}
 }
 
+// makesStand is false for what an undo leaves under an origin: nulls that are never shown, and the mark that undid its row.
+func (s Share) makesStand(undone bool) bool {
+	if s.Mark == MarkDisplaced {
+		s.Fields = appendSet(nil, s.Fields)
+	}
+	return len(s.Fields) > 0 || s.Stamp != 0 || s.Mark.Stands() && s.Mark != MarkWithdrawn && !undone
+}
+
 // Survey returns the stamps of a record. each passes on its shares, in any order. It is called again if some may be idle.
 func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 	pass := func(f func(Share)) {
@@ -79,8 +87,7 @@ func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 		}
 	})
 	pass(func(s Share) {
-		takesBack := len(s.Fields) == 0 && s.Stamp == 0 && (s.Mark == MarkWithdrawn || undone[s.Origin])
-		if _, wanted := stands[s.Origin]; wanted && !s.mayIdle() && s.Holds() && !takesBack {
+		if _, wanted := stands[s.Origin]; wanted && !s.mayIdle() && s.makesStand(undone[s.Origin]) {
 			stands[s.Origin] = true
 		}
 	})
@@ -97,17 +104,27 @@ func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 	return st, err
 }
 
-// Active reports whether a share holds something that counts.
-func (st *Stamps) Active(s Share) bool { return s.Holds() && !st.Idle(&s.Source) }
+// Active returns what counts of a share, and whether that is anything. A mark doesn't, if it only took back another row.
+func (st *Stamps) Active(s Share, live bool) (_ Share, ok bool) {
+	if live && s.Mark != MarkLive && !st.Deletes(&s.Source) {
+		s.Source = s.Unmark()
+	}
+	return s, s.Holds() && !st.Idle(&s.Source)
+}
 
-// ActiveShares is Shares without those that are idle or empty.
+// ActiveShares is Shares without what is idle or empty.
 func (s State) ActiveShares() ([]Share, error) {
 	shares, err := s.Shares()
-	st := new(Stamps)
-	if slices.ContainsFunc(shares, func(s Share) bool { return s.mayIdle() }) {
+	st, active := new(Stamps), shares[:0]
+	if slices.ContainsFunc(shares, func(s Share) bool { return s.mayIdle() || s.Mark == MarkWithdrawn }) {
 		st = StampsOf(shares)
 	}
-	return slices.DeleteFunc(shares, func(s Share) bool { return !st.Active(s) }), err
+	for _, share := range shares {
+		if share, ok := st.Active(share, s.Live()); ok {
+			active = append(active, share)
+		}
+	}
+	return active, err
 }
 
 // active returns a judged table with its idle sources emptied.

@@ -115,8 +115,11 @@ func (c Change) written() Cells {
 		return cells
 	}
 	values, origin := Edit{Op: c.Op, Values: c.Values}.Written(), c.Origin()
+	undoesRow := c.Scope.Undoes && len(c.Scope.Origins) > 0
 	if c.Op == record.Withdraw {
 		values[record.DeletedField], origin = Withdrawn, c.Target
+	} else if undoesRow {
+		origin = c.Scope.Origins[0]
 	} else if c.Op.Whole() && !c.Old {
 		values[StampField] = c.Op.String()
 	}
@@ -126,7 +129,7 @@ func (c Change) written() Cells {
 		}
 	}
 	for field, value := range values {
-		v := Cell{Origin: origin, Value: value}
+		v := Cell{Origin: origin, Value: value, Pinned: undoesRow}
 		if field == StampField && c.Exact {
 			v.Answered = map[string]bool{}
 		}
@@ -168,7 +171,7 @@ func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot})
 
 // isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
 func (c Change) isCopyOf(o Change) bool {
-	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
+	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw || o.Scope.Undoes && len(o.Scope.Origins) > 0) { // their sources don't say that they are copies
 		o.Original = record.Dot{}
 	}
 	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
@@ -302,11 +305,12 @@ func (r Cells) live() bool {
 	return r.has(func(field string, v Cell) bool { return field == record.DeletedField && v.Value == "false" })
 }
 
-// stands reports whether an origin has a value that is not behind another, undone, or the mark that took it back.
+// stands reports whether an origin has a value that is not behind another, undone, a flagged null, or the mark that took it back.
 func (r Cells) stands(origin record.Dot) bool {
 	undone := r.has(func(_ string, v Cell) bool { return v.Origin == origin && v.Undone })
 	return r.has(func(field string, v Cell) bool {
-		return v.Origin == origin && !v.Undone && v.Behind == record.Dot{} && (field != record.DeletedField || v.Value != Withdrawn && !undone)
+		return v.Origin == origin && !v.Undone && v.Behind == record.Dot{} && !(v.Flagged && v.Value == "null") &&
+			(field != record.DeletedField || v.Value != Withdrawn && !undone)
 	})
 }
 
