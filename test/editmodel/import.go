@@ -118,7 +118,7 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	agrees := slices.ContainsFunc(record, func(v cell) bool { return v.pinned || !slices.Contains(m.writers, v.origin.Dot.Writer) })
 	if p.Unchanged && agrees { // it leaves a trace, which outlasts a revert of what it agrees with
 		p.Edit = Edit{Op: Import, Row: row, listed: m.writers}
-	} else if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
+	} else if p.Unchanged && !slices.ContainsFunc(f.Root(f.Head)[id], func(v cell) bool { return !f.Settled.Has(v.by) }) {
 		p.Edit = seen
 	}
 	for _, v := range record {

@@ -247,7 +247,7 @@ func (rs *records) isOthers(ctx context.Context, s record.Source) (others, known
 // lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.
 func (rs *records) lacksCredit(ctx context.Context, state record.State) bool {
 	has := rs.credit == credit.Credit{}
-	state.Dots(func(d record.Dot) {
+	state.Credits(func(d record.Dot) {
 		has = has || askOnce(&rs.credits, d, func() bool { return rs.mayHaveCredit(ctx, d) })
 	})
 	return !has

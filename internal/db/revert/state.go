@@ -289,7 +289,10 @@ func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 // sparesOf is sharesOf for the spares.
 func (s state) sparesOf(wanted func(cell) bool) (shares []record.Share) {
 	for _, spare := range s.spares {
-		shares = append(shares, alone(spare).sharesOf(func(c cell) bool { return !c.isMark() && wanted(c) })...)
+		for _, share := range alone(spare).sharesOf(func(c cell) bool { return !c.isMark() && wanted(c) }) {
+			share.Behind = spare.Behind
+			shares = append(shares, share)
+		}
 	}
 	return shares
 }

@@ -3,8 +3,6 @@ package api
 import (
 	"strings"
 	"testing"
-
-	"tidewater/test/knownbug"
 )
 
 // Two edits move a record from 50, 0. The second is the one that is shown.
@@ -58,16 +56,14 @@ func TestResolvePosition(t *testing.T) {
 	}
 }
 
-// Each field merges by itself, so a script that moves a record must write both coordinates.
-func TestKnownBugCommitsOfOneCoordinateEachAreMixed(t *testing.T) {
-	knownbug.Expect(t, "which nobody reported", func(t *testing.T) {
-		s := newSite(t, newStation(t, 1), Options{})
-		base := s.get("/api/status").Get("root").Str
-		for _, set := range []string{`{"decimalLatitude":51}`, `{"decimalLongitude":1}`} {
-			s.post("/api/commit", `{"parent":"`+base+`","edits":[{"op":"patch","id":"r0000","set":`+set+`}]}`)
-		}
-		if s.get("/api/record?id=r0000").Get("doc.[decimalLatitude,decimalLongitude]").Raw == "[51,1]" {
-			t.Error("the record is at 51, 1, which nobody reported")
-		}
-	})
+func TestCommitsOfOneCoordinateEachAreAConflict(t *testing.T) {
+	s := newSite(t, newStation(t, 1), Options{})
+	base := s.get("/api/status").Get("root").Str
+	for _, set := range []string{`{"decimalLatitude":51}`, `{"decimalLongitude":1}`} {
+		s.post("/api/commit", `{"parent":"`+base+`","edits":[{"op":"patch","id":"r0000","set":`+set+`}]}`)
+	}
+	if s.get("/api/record?id=r0000").Get("doc.[decimalLatitude,decimalLongitude]").Raw == "[51,1]" {
+		t.Error("the record is at 51, 1, which nobody reported")
+	}
+	want(t, s.get("/api/conflicts"), "count", "2")
 }

@@ -212,7 +212,7 @@ func TestResolvingReplacesOnlyWhatALongListHad(t *testing.T) {
 		d.on(empty, PutA(strings.Join(fields, ",")), fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"b","x":%d,"y":%[1]d}}`, side))
 	}
 	d.list(ConflictQuery{})
-	d.on(empty, `{"op":"put","doc":{"occurrenceID":"b","x":2}}`)
+	d.on(empty, `{"op":"put","doc":{"occurrenceID":"b","x":2,"y":1}}`)
 	d.refusesToResolve("b", "x", "1")
 	Must(d.Resolve(Patient, Resolution{ID: "b", Field: "y", Value: json.RawMessage("1")}))
 	d.list(ConflictQuery{})

@@ -97,14 +97,14 @@ func correctsOnACollectedRoot(t *testing.T, put string) (SyncResult, sight) {
 
 func TestASyncShowsTheFieldThatAnImportOnACollectedRootBroughtBack(t *testing.T) {
 	t.Parallel()
-	if r, seen := correctsOnACollectedRoot(t, PutA(`"x":2`)); r.Conflicts != 1 || !seen.inConflict("a", "y") {
+	if r, seen := correctsOnACollectedRoot(t, PutA(`"x":2`)); r.Conflicts != 2 || !seen.inConflict("a", "y") || !seen.inConflict("b", "w") {
 		t.Errorf("the sync reports %+v", r)
 	}
 }
 
 func TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence(t *testing.T) {
 	t.Parallel()
-	if r, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); r.Conflicts != 1 || !seen.inConflict("a", "y") {
+	if r, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); r.Conflicts != 2 || !seen.inConflict("a", "y") || !seen.inConflict("b", "w") {
 		t.Errorf("y is back, and the sync reports %+v", r)
 	}
 }

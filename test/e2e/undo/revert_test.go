@@ -49,12 +49,15 @@ func TestRevertOfAResolutionBringsTheConflictBack(t *testing.T) {
 func TestUndoingOneSideOfAConflictKeepsTheOther(t *testing.T) {
 	d := newDesk(t)
 	base := d.on("", PutA(`"x":0`))
-	for _, side := range []string{d.on(base, SetA(`"x":1`)), d.on(base, SetA(`"x":2`))} {
-		if r := d.undo(side); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
-			t.Errorf("it lists %v", r.LeftAlone)
-		}
-		holdsValues(t, d.Peer, "a.x=1 a.x=2")
+	first, second := d.on(base, SetA(`"x":1`)), d.on(base, SetA(`"x":2`))
+	if r := d.undo(first); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
+		t.Errorf("it lists %v", r.LeftAlone)
 	}
+	holdsValues(t, d.Peer, "a.x=2")
+	if r := d.undo(second); r.LeftAloneCount > 0 {
+		t.Errorf("undoing the other too lists %v", r.LeftAlone)
+	}
+	holdsValues(t, d.Peer, "a.x=0")
 }
 
 func TestUndoingAnImportKeepsAConflictThatItLeftAsItWas(t *testing.T) {
@@ -440,7 +443,8 @@ func TestARevertLeavesAFieldThatAPutRemovedBesideOtherEdits(t *testing.T) {
 			before := d.on("", PutA(`"x":1,"y":1`))
 			root := d.on("", PutA(`"y":1`))
 			c.later(d, before, root)
-			if r := d.undo(root); fmt.Sprint(r.LeftAlone) != c.left || (r.Edits == 1) != (c.left == "[]") {
+			was, r := fmt.Sprint(sightOf(d.Peer).docs), d.undo(root)
+			if changed := fmt.Sprint(sightOf(d.Peer).docs) != was; fmt.Sprint(r.LeftAlone) != c.left || changed != (c.left == "[]") {
 				t.Errorf("it reports %+v", r)
 			}
 		})
@@ -689,12 +693,12 @@ func TestRevertLeavesAloneWhatAnotherMemberHasWritten(t *testing.T) {
 	for _, l := range result.LeftAlone {
 		left = append(left, fmt.Sprint(l.ID, l.Fields))
 	}
-	if want := []string{IDOf(1) + "[count]", IDOf(2) + "[count]", IDOf(3) + "[_deleted]"}; !slices.Equal(left, want) || result.Edits != 3 {
+	if want := []string{IDOf(1) + "[count]", IDOf(2) + "[count]", IDOf(3) + "[count]"}; !slices.Equal(left, want) || result.Edits != 5 {
 		t.Errorf("it made %d edits, and left alone %q", result.Edits, left)
 	}
 	var diff bytes.Buffer
 	Check(t, f.Stations[0].Diff(Patient, base, manager.MustSync().Root, &diff))
-	if strings.Count(diff.String(), "\n") != 3 || strings.Contains(diff.String(), `"note"`) {
+	if strings.Count(diff.String(), "\n") != 3 || strings.Count(diff.String(), `"count":8`) != 2 || strings.Contains(diff.String(), `"note"`) {
 		t.Errorf("what still differs is:\n%s", &diff)
 	}
 }
@@ -712,7 +716,7 @@ func TestRevertUndoesNoMoreThanWasNamed(t *testing.T) {
 	deleter.MustSync()
 	editor.MustSync()
 	result := Must(editor.Revert(Patient, RevertOptions{Root: slip}))
-	if result.Edits != 0 || fmt.Sprint(result.LeftAlone) != "[{"+IDOf(1)+" [_deleted]}]" {
+	if result.Edits != 1 || result.LeftAloneCount > 0 || !sightOf(editor.Peer).inConflict(IDOf(1), "_deleted") {
 		t.Errorf("against a deletion it made %d edits, and left alone %q", result.Edits, result.LeftAlone)
 	}
 }
