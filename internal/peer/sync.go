@@ -285,6 +285,7 @@ func (p *Peer) Partner(ctx context.Context, with link.Target) (peer member.Membe
 // count as unknown.
 func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
 	noteErr := p.Importer.NoteUnchecked(ctx, p.NewestRoot)
+	caller.NoWait = caller.NoWait && !p.Importer.HasOldPending(ctx) // nobody else would check them
 	result, err := p.portCall(ctx, caller, station, calls)
 	if err != nil || !result.Settled {
 		return result, err
@@ -325,6 +326,9 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	report.Include(*calls)
 	if *calls = report; report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
+	}
+	if err := p.DB.NoteCaughtUp(); err != nil {
+		return SyncResult{}, err
 	}
 	p.Note(baseFromKey, report.Station)
 	if !report.CutOff { // or else its root is as old as that station's

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
@@ -117,7 +118,7 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	db.journal = journal
 	var open *openRun
 	failed := false
-	for ; len(entries) > 0; entries = entries[1:] {
+	for entries = ownEntries(entries); len(entries) > 0; entries = entries[1:] {
 		entry, err := decodeJournalEntry(entries[0])
 		if err != nil {
 			break
@@ -140,6 +141,29 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
 	}
 	return err
+}
+
+// ownEntries takes for lost each entry whose writer and number don't follow from the first's, and leaves those at the
+// end out. A journal of folder 7 has no generation, so after a power cut it may show the entries of an earlier one.
+func ownEntries(entries [][]byte) [][]byte {
+	var first record.Dot
+	own, end := 0, len(entries)
+	for i, data := range entries {
+		entry, err := decodeJournalEntry(data)
+		if err != nil {
+			continue
+		}
+		start := record.Dot{Writer: entry.Writer, Seq: entry.Seq - uint64(i)}
+		if first.Seq == 0 && entry.Seq > 0 {
+			first = start
+		}
+		if entry.Seq == 0 || start == first {
+			own, end = i+1, len(entries)
+		} else {
+			entries[i], end = nil, own
+		}
+	}
+	return entries[:end]
 }
 
 // reopenRun makes the journal's run the open one again.
@@ -171,11 +195,14 @@ func (db *DB) startRunAfter(ctx context.Context, parent history.Version, last ow
 	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
 	// The note is claimed even for a writer that ends here, so that notes don't pile up.
 	continues := last.Tip.Seq > 0 && db.continuity.claim(last.Tip)
+	if !db.cfg.Ashore {
+		ctx = Briefly(ctx)
+	}
 	for _, v := range []history.Version{parent, db.state.Head} {
 		if continues {
 			var err error
-			if continues, err = db.endsIn(ctx, v, last.Tip); err != nil {
-				return run, err
+			if continues, err = db.endsIn(ctx, v, last.Tip); err != nil && !errors.Is(err, op.ErrUnreachable) {
+				return run, err // a log that is out of reach only ends the writer
 			}
 		}
 	}
@@ -185,6 +212,12 @@ func (db *DB) startRunAfter(ctx context.Context, parent history.Version, last ow
 		run.Nonce = history.NewNonce(db.cfg.Now())
 	}
 	return run, nil
+}
+
+// IsLastWriter reports whether this folder wrote its last commit, or its last import, as w.
+func (db *DB) IsLastWriter(w record.Writer) bool {
+	s, _ := db.snapshot()
+	return w == s.Own.Tip.Writer || w == s.Imports.Tip.Writer
 }
 
 // endsIn reports whether tip is the one last commit of its writer in v.
@@ -320,6 +353,9 @@ func (db *DB) seal() error {
 
 // putOpen stores a journal's commits as a run, and shelves it as part of b.
 func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
+	if db.cfg.Salvage {
+		return errors.New("commits can't be signed without the folder's identity")
+	}
 	run := open.run
 	if len(open.edits) > 0 {
 		block := chunk.New(editblock.Encode(open.edits))
