@@ -24,7 +24,7 @@ var scenes = map[string]struct {
 		return f.Stations[0]
 	}, "y 1:boat null:other"},
 	"import_beside_a_crowd": {func(t *testing.T, f *Fleet, boat *TestPeer) *TestPeer {
-		desk{boat.Peer, t}.bring("", DocA(`"y":1`))
+		desk{boat.Peer, t}.bring("", DocA(`"y":1,"pad":"`+strings.Repeat("x", 900_000)+`"`))
 		desk{f.Stations[0].Peer, t}.crowd(f.Stations[0].MustSync().Root, "")
 		return f.Stations[0]
 	}, "y 1:boat null:other"},
