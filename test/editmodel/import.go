@@ -163,3 +163,13 @@ func (f Folder) PlanAdd(id string, row Row) (edits []Edit, isFree bool) {
 	}
 	return edits, !record.live()
 }
+
+// Replacing returns the import of a record that is added at sea. It may list only the writers of deletes that have a scope.
+func (f Folder) Replacing(id string, e Edit, writers []string) (_ Edit, ok bool) {
+	e.listed = where(writers, func(w string) bool {
+		return slices.ContainsFunc(f.Commits(f.Head.Minus(f.Settled)), func(c *Commit) bool {
+			return c.Dot.Writer == w && c.Edits[id].Op == Delete && c.Edits[id].Scope != nil
+		})
+	})
+	return e, len(e.listed) == len(writers)
+}

@@ -190,6 +190,9 @@ func (h *History) CheckNothingVanished(s Set, id string, shown View) error {
 func (c *Commit) mayTake(earlier *Commit, id, field string, exists bool) bool {
 	switch e := c.Edits[id]; e.Op {
 	case Import:
+		if c.Kind == ByEdit { // a record is added again
+			return slices.Contains(e.listed, earlier.Original.Dot.Writer)
+		}
 		return earlier.Kind == ByImport && c.Kind == ByImport && earlier.Original.Member == c.Original.Member
 	case Delete:
 		return !exists || e.Undoes && slices.Contains(e.Scope, earlier.Original)

@@ -107,11 +107,9 @@ func written(c *Commit, e Edit) (cells []cell) {
 	origin := c.Original
 	if e.Op == Withdraw {
 		origin = c.Target
-	} else if e.Undoes {
-		origin = slices.MinFunc(e.Scope, func(a, b *Commit) int { return a.Dot.compare(b.Dot) })
 	}
 	for field, value := range row {
-		cells = append(cells, cell{field: field, value: value, by: c, origin: origin, pinned: e.Undoes})
+		cells = append(cells, cell{field: field, value: value, by: c, origin: origin})
 	}
 	return cells
 }

@@ -179,7 +179,7 @@ func (r Record) unhidden() Record {
 // isDoubled reports whether the target is a revert, and a concurrent one has restored a field too.
 func (s states) isDoubled(field string) bool {
 	live := s.whole[2].live()
-	restored := Record(where(s.whole[2].active().cellsOf(field), func(v cell) bool { return (v.restored || v.pinned) && (live || !v.undone) }))
+	restored := Record(where(s.whole[2].active().cellsOf(field), func(v cell) bool { return v.restored && (live || !v.undone) }))
 	return restored.any(func(v cell) bool { return v.by.Original == s.origin }) && restored.any(func(v cell) bool {
 		return v.by.Original != s.origin && !s.whole[1].any(func(o cell) bool { return o.by.Original == v.by.Original })
 	})

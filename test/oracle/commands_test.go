@@ -95,6 +95,16 @@ func (w *world) commitOld(f *folder, s step, kind model.Kind) {
 func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 	Must(f.Core().DB.ReadCommit(offline, tip, func(real record.Edit) error {
 		id, scope := string(real.ID), real.Scope()
+		if _, listed := record.CutReplaced(real.Fields); real.Op == record.Import && c.Kind == model.ByEdit {
+			var writers []string
+			for _, writer := range listed {
+				writers = append(writers, string(writer[:]))
+			}
+			var ok bool
+			if c.Edits[id], ok = f.Replacing(id, c.Edits[id], writers); !ok {
+				w.Fatalf("the import of %s lists the writers %v", id, listed)
+			}
+		}
 		if real.Op == record.Restore || len(scope.Origins) == 0 {
 			return nil
 		}

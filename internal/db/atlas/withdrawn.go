@@ -2,9 +2,12 @@ package atlas
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"slices"
 
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
@@ -32,4 +35,25 @@ func (s *Snapshot) Withdrawn(keys prolly.Keys, origins []record.Dot) ([]bool, er
 		}
 		return nil
 	})
+}
+
+// Deleters returns the writers whose pending commits have deleted a document's row by itself. It leaves out any
+// that may also have values in the base, unless that is this folder's.
+func (db *DB) Deleters(ctx context.Context, version history.Version, id []byte) (writers []record.Writer, err error) {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	own, _ := db.snapshot()
+	err = v.eachEdited(prolly.Keys{index.DocKey(nil, id)}, func(batch []edited) error {
+		steps, err := v.batch.Steps(nil, id, batch[0].rows)
+		for _, s := range steps {
+			if deletesAlone(s) && !slices.Contains(writers, s.Writer) && (s.Writer == own.Own.Tip.Writer || v.settled.Seq(s.Writer) == 0) {
+				writers = append(writers, s.Writer)
+			}
+		}
+		return cmp.Or(err, v.settled.Err())
+	})
+	return writers[max(len(writers)-record.MaxReplaced, 0):], err
 }

@@ -20,8 +20,9 @@ const addTimeout = time.Second
 
 // Add commits one line, the put of a record that is new. It refuses an id whose record it can see.
 //
-// It writes an import that lists no writer. That removes nothing: if the id is taken after all, the other record's
-// values become conflicts, and a revert can withdraw the edit at sea. The commit is an ordinary one, and not in the ledger.
+// It writes an import that lists no writer, but for one that has just deleted that id. That removes nothing else: if the id
+// is taken after all, the other record's values become conflicts, and a revert can withdraw the edit at sea.
+// The commit is an ordinary one, and not in the ledger.
 func Add(ctx context.Context, db *atlas.DB, line io.Reader, message string) (root chunk.Hash, err error) {
 	e, err := readOnePut(line)
 	if err != nil {
@@ -39,6 +40,13 @@ func Add(ctx context.Context, db *atlas.DB, line io.Reader, message string) (roo
 		return root, err
 	case state.Live():
 		return root, op.BadInput("there is already a record %q, so nothing was added; edit that one, or give this one another id", e.ID)
+	case err != nil: // the id may be that of a row which was deleted at sea
+		deleters, err := db.Deleters(atlas.Offline(ctx), head, e.ID)
+		if err != nil && !errors.Is(err, op.ErrUnreachable) {
+			return root, err
+		}
+		e.Op = record.Import
+		e = e.Replacing(deleters...)
 	case state == nil: // a deleted record gets a put, as an import would conflict with the delete
 		e.Op = record.Import
 	}

@@ -171,17 +171,15 @@ func (u undoing) wasUndone(name record.Name) bool {
 	return ok && rival.removal && !hasRow
 }
 
-// doubled returns those of the changed fields to which the target and a concurrent commit both wrote under earlier origins.
+// doubled returns those of the changed fields that the target, which is then a revert, and a concurrent one both wrote.
 func (u undoing) doubled(changed names) names {
 	var own, others []record.Name
 	known := map[record.Dot]bool{}
 	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
 	for _, s := range u.now.shares {
-		if s.Part == 0 && !s.Pinned {
-			continue // it has an origin of its own
-		} else if by := s.Kin().Commit; by == u.origin {
+		if by := s.Kin().Commit; s.Part > 0 && by == u.origin {
 			own = append(own, heldBy(s)...)
-		} else if !known[by] {
+		} else if s.Part > 0 && !known[by] {
 			others = append(others, heldBy(s)...)
 		}
 	}

@@ -24,7 +24,7 @@ func (s *Source) Kin() Kin {
 	switch {
 	case s.Copy:
 		return Kin{cmp.Or(s.Original, s.Origin), s.Part}
-	case s.Part == 0 && s.Mark != MarkWithdrawn && !s.Pinned:
+	case s.Part == 0 && s.Mark != MarkWithdrawn:
 		return Kin{s.Origin, s.Part}
 	}
 	return Kin{s.Dot.untwinned(), s.Part}

@@ -104,9 +104,6 @@ func (s *Source) set(c *Commit, e Edit) {
 	switch {
 	case e.Op == Delete:
 		s.Mark = MarkDeleted
-		if scope := e.Scope(); scope.Undoes && len(scope.Origins) > 0 { // it says nothing against another row, only against a correction
-			s.Origin, s.Pinned = scope.Origins[0], true
-		}
 	case e.Op == Withdraw:
 		s.Origin, s.Mark = e.Withdrawn(), MarkWithdrawn
 	case e.Op.Whole() && !c.Old:

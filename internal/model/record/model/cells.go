@@ -115,11 +115,8 @@ func (c Change) written() Cells {
 		return cells
 	}
 	values, origin := Edit{Op: c.Op, Values: c.Values}.Written(), c.Origin()
-	undoesRow := c.Scope.Undoes && len(c.Scope.Origins) > 0
 	if c.Op == record.Withdraw {
 		values[record.DeletedField], origin = Withdrawn, c.Target
-	} else if undoesRow {
-		origin = c.Scope.Origins[0]
 	} else if c.Op.Whole() && !c.Old {
 		values[StampField] = c.Op.String()
 	}
@@ -129,7 +126,7 @@ func (c Change) written() Cells {
 		}
 	}
 	for field, value := range values {
-		v := Cell{Origin: origin, Value: value, Pinned: undoesRow}
+		v := Cell{Origin: origin, Value: value}
 		if field == StampField && c.Exact {
 			v.Answered = map[string]bool{}
 		}
@@ -171,7 +168,7 @@ func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot})
 
 // isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
 func (c Change) isCopyOf(o Change) bool {
-	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw || o.Scope.Undoes && len(o.Scope.Origins) > 0) { // their sources don't say that they are copies
+	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
 		o.Original = record.Dot{}
 	}
 	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
