@@ -155,7 +155,7 @@ func (s states) undo() Undoing {
 		return Undoing{Edit: s.restoring(doubled, nil), Left: doubled}
 	case row.Op != "":
 		u.Edit = row
-	case since == nil && s.wasBlank():
+	case since == nil && isBlank(s.before):
 		u.Edit = s.deletion()
 	case since == nil:
 		u.Edit = s.restoring(distinct(changed, disagreeing(s.whole[0].spares().unhidden(), s.whole[1].spares().unhidden())), nil)
@@ -185,8 +185,8 @@ func (s states) isDoubled(field string) bool {
 	})
 }
 
-func (s states) wasBlank() bool {
-	return !s.before.any(func(v cell) bool { return v.field != Mark || v.value == Live })
+func isBlank(r Record) bool {
+	return !r.any(func(v cell) bool { return v.field != Mark || v.value == Live })
 }
 
 // deletion leaves the values undone, so that a concurrent edit finds a whole record.
@@ -195,7 +195,7 @@ func (s states) deletion() Edit {
 	for _, v := range s.added(stamp) {
 		mark.origin = v.origin
 	}
-	for _, v := range where(s.before, func(v cell) bool { return s.wasBlank() && v.value == Deleted }) {
+	for _, v := range where(s.before, func(v cell) bool { return isBlank(s.before) && v.value == Deleted }) {
 		if v.pinned = v.pinned || s.pin; s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
 			v.origin = mark.origin
 		}
@@ -210,7 +210,7 @@ func (s states) deletion() Edit {
 // undoRow takes back a whole write that had replaced nothing, from a record that has another.
 func (s states) undoRow(changed []string) Edit {
 	replaced := s.before.lackedBy(s.after).any(isValue)
-	isDeleted := s.wasBlank() && !exists(s.now)
+	isDeleted := isBlank(s.before) && !exists(s.now)
 	if !s.stands(stamp) || !isDeleted && (!exists(s.now) || exists(s.before) && replaced || !exists(s.before) && s.rival(stamp).field == "") {
 		return Edit{}
 	}
@@ -246,6 +246,9 @@ func again(v cell, pin bool, left []string) cell {
 func (s states) restoring(fields, since []string) Edit {
 	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
+		if v.field == stamp && isBlank(s.after) { // the row as it first was may have been edited
+			v.answered = distinct(v.answered, []string{Mark})
+		}
 		e.restore(again(v, s.pin, since))
 	}
 	e.restore(s.removals(fields, slices.Contains(fields, stamp))...)

@@ -142,6 +142,9 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 	fields = fields.withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
 	answered := u.writtenOver(since, fields).list()
+	if u.after.blank() { // an edit of the row as it first was may yet arrive, and must find it whole if it is undone again
+		answered = names{markField}.list()
+	}
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
 		s.Pinned = s.Pinned || u.pin
 		r.Shares = append(r.Shares, record.Share{Source: s.Answer(answered), Fields: s.Fields})

@@ -381,6 +381,14 @@ func TestUndo(t *testing.T) {
 			a.revert(a.put("x=2"))
 			swap(a, b)
 		}, "x=7", ""},
+		"redone_creation_beside_an_edit_keeps_the_whole_record": {func(a, b *person) {
+			n := a.imports("x=1 y=1")
+			swap(a, b)
+			b.patch("x=5")
+			a.revert(a.revert(n))
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=5|1,5 y=1", ""},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)

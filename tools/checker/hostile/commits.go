@@ -87,7 +87,7 @@ func (t *thief) write(run commits.Run, k key) draft {
 	block := chunk.New(editblock.EncodeFast(edits))
 	run.Author, run.Blocks = k.public, []chunk.Hash{block.Hash}
 	// Twins often get the same time, and so the same dot.
-	run.Commits = []commits.Commit{{Time: time.Now().Truncate(time.Second).UnixMilli(), Message: name, Edits: uint64(len(edits))}}
+	run.Commits = []commits.Commit{{Header: commits.Header{Kind: commits.Edit, Exact: true}, Time: time.Now().Truncate(time.Second).UnixMilli(), Message: name, Edits: uint64(len(edits))}}
 	run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, digest.Sum())
 	signed := run.Sign(k)
 	return draft{run, signed, block, call}
