@@ -57,7 +57,12 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 	if !u.before.live() {
 		mark.Mark, mark.Pinned = record.MarkDeleted, u.pin
 	}
-	return u.undone(changed, mark)
+	r := u.undone(changed, mark)
+	staysLive := func(s record.Share) bool { return s.Mark == record.MarkLive && !r.Scope.Has(s.Origin) }
+	if u.before.live() && !slices.ContainsFunc(u.after.shares, staysLive) { // a later commit of the target has patched the row
+		r.Shares = append(r.Shares, record.Share{Source: record.Source{Mark: record.MarkLive}})
+	}
+	return r
 }
 
 // undone leaves the target's row undone, under a mark with its origin.
