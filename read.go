@@ -320,7 +320,7 @@ func (p *Peer) stale(root string) *Stale {
 		return nil
 	}
 	if s := p.core.WorkingStation(); s != nil {
-		if !s.IsCutOff() {
+		if !s.IsStale() {
 			return nil
 		}
 		return &Stale{}
