@@ -71,8 +71,12 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 		if err != nil {
 			return verdict{}, err
 		}
-		u.origin, u.pin = r.target.origin(e), r.target.mayBeAnothers()
-		return r.restore(ctx, id, u), nil
+		sight := &recordSight{rivals: r.rivals, ctx: ctx}
+		u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
+		if v := r.restore(ctx, id, u); !atlas.NotAboard(ctx, sight.err) {
+			return v, sight.err
+		}
+		return waitsForPort, nil
 	}
 	if r.target.mayWithdraw(e, read.stored[now]) {
 		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
@@ -90,11 +94,11 @@ func (r *reverter) restore(ctx context.Context, id []byte, u undoing) (v verdict
 		return v
 	}
 	var err error
-	if v.edit, err = o.restore.Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
+	if v.edit, err = o.restore.WithCredits().Edit(id); err != nil { // a crowded record may have more marks than an edit can hold
 		return verdict{left: []string{record.DeletedField}}
 	}
 	v.credits = u.restoredDots(o.restore)
-	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && r.isOthers(ctx, u.now.stored)
+	v.deletesOthers = r.options.Ask && u.now.live() && !u.before.live() && len(o.restore.Scope.Origins) == 0 && r.isOthers(ctx, u.now.stored)
 	return v
 }
 
@@ -118,12 +122,12 @@ func (u undoing) restoredDots(r *record.Restoration) (dots []record.Dot) {
 			keeps = !names(r.Names).has(it.Name)
 		}
 		if keeps {
-			has[s.Dot] = true
+			has[s.Credit()] = true
 		}
 	}
 	for _, s := range r.Shares {
-		if hasValues(s) && !has[s.Dot] {
-			dots, has[s.Dot] = append(dots, s.Dot), true
+		if d := s.Credit(); hasValues(s) && !has[d] && d != (record.Dot{}) {
+			dots, has[d] = append(dots, d), true
 		}
 	}
 	return dots
