@@ -101,7 +101,7 @@ type RowPlan struct {
 
 // PlanRow decides on one row of an import.
 func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
-	m, record, seen := f.recall(id), f.Root(f.Head)[id], Edit{Op: Seen, Row: row}
+	m, record, seen := f.recall(id), f.Root(f.Head)[id].active(), Edit{Op: Seen, Row: row}
 	otherTable := o.MadeIDs && slices.ContainsFunc(m.last, func(c *Commit) bool { return c.Table != o.Table })
 	differs := slices.ContainsFunc(m.last, func(c *Commit) bool { return !maps.Equal(c.Edits[id].Row, row) })
 	if !o.Replace && len(m.last) > 0 && !m.doubt && !differs {
@@ -119,7 +119,7 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	agrees := slices.ContainsFunc(record, func(v cell) bool { return v.pinned || !slices.Contains(m.writers, v.origin.Dot.Writer) })
 	if p.Unchanged && agrees { // it leaves a trace, which outlasts a revert of what it agrees with
 		p.Edit = Edit{Op: Import, Row: row, listed: m.writers}
-	} else if p.Unchanged && !slices.ContainsFunc(record, func(v cell) bool { return !f.Settled.Has(v.by) }) {
+	} else if p.Unchanged && !slices.ContainsFunc(f.Root(f.Head)[id], func(v cell) bool { return !f.Settled.Has(v.by) }) {
 		p.Edit = seen
 	}
 	for _, v := range record {
@@ -162,4 +162,14 @@ func (f Folder) PlanAdd(id string, row Row) (edits []Edit, isFree bool) {
 		edits = append(edits, Edit{Op: Put, Row: row})
 	}
 	return edits, !record.live()
+}
+
+// Replacing returns the import of a record that is added at sea. It may list only the writers of deletes that have a scope.
+func (f Folder) Replacing(id string, e Edit, writers []string) (_ Edit, ok bool) {
+	e.listed = where(writers, func(w string) bool {
+		return slices.ContainsFunc(f.Commits(f.Head.Minus(f.Settled)), func(c *Commit) bool {
+			return c.Dot.Writer == w && c.Edits[id].Op == Delete && c.Edits[id].Scope != nil
+		})
+	})
+	return e, len(e.listed) == len(writers)
 }

@@ -1,7 +1,8 @@
 // Package revert commits the undoing of a command: a commit, an import or another revert.
 //
-// Each record that the command edits is read before it, after it and at the head, and those three states alone decide
-// what is written (undo.go). No later commit is read, so the cost doesn't grow with what has happened since.
+// Each record that the command edits is read before it, after it and at the head, and those three states decide
+// what is written (undo.go). No later commit's edits are read, so the cost doesn't grow with what has happened since.
+// Where the command's values stand beside another's, that one's parent is looked up too (beside.go).
 // At sea a record may be out of reach; reach.go says what can be done for it even so.
 package revert
 
@@ -38,7 +39,7 @@ type Options struct {
 type Result struct {
 	Root    chunk.Hash
 	Records int64 // that it changed
-	// Left has the first MaxListed records in which some of the command stays, in order of id.
+	// Left has the records in which some of the command stays, in order of id.
 	Left       []Left
 	LeftCount  int64
 	OutOfReach int64 // of those
@@ -49,9 +50,6 @@ type Left struct {
 	ID     string
 	Fields []string
 }
-
-// MaxListed bounds Result.Left.
-const MaxListed = 1000
 
 // OutOfReachField is listed in place of the fields of a record that can only be reverted in port.
 const OutOfReachField = "_out_of_reach"
@@ -90,6 +88,7 @@ type reverter struct {
 	head    history.Version
 	reader  *reader
 	authors *atlas.Authors
+	rivals  *rivals
 
 	edits   *extsort.Set // by id
 	writer  *extsort.Writer
@@ -106,6 +105,7 @@ func attempt(ctx context.Context, db *atlas.DB, t *target, o Options) (Result, e
 	}
 	r := &reverter{db: db, target: t, options: o, head: head, authors: atlas.NewAuthors(db), credits: credit.Tally{}}
 	r.reader, r.edits = &reader{db: db, target: t, head: head, probe: o.Probe}, db.Config().Space.NewSet()
+	r.rivals = &rivals{db: db, head: head, authors: r.authors}
 	defer r.reader.close()
 	defer r.edits.Close()
 	r.writer = r.edits.NewWriter()
@@ -142,9 +142,7 @@ func (r *reverter) undoAll(ctx context.Context) error {
 // record adds a verdict to the commit and to the result.
 func (r *reverter) record(id []byte, v verdict) error {
 	if v.left != nil {
-		if r.result.LeftCount++; len(r.result.Left) < MaxListed {
-			r.result.Left = append(r.result.Left, Left{string(id), slices.Clone(v.left)})
-		}
+		r.result.Left, r.result.LeftCount = append(r.result.Left, Left{string(id), slices.Clone(v.left)}), r.result.LeftCount+1
 	}
 	if slices.Equal(v.left, waitsForPort.left) {
 		r.result.OutOfReach++
@@ -170,7 +168,7 @@ func (r *reverter) commit(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	// Restored values get this commit's dot, by which credits go, so its message takes over theirs.
+	// Restored values keep their own credits. The message has them too, for people, and for a copy of this commit.
 	finder := credit.Finder{Reader: r.db.Reader(), FindRuns: r.db.FindRuns, Past: history.NewPast(ctx, r.db.Reader(), r.head)}
 	credits, err := finder.PassOn(ctx, r.credits, text)
 	if err != nil {
