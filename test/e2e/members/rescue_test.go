@@ -166,3 +166,25 @@ func TestRescue_FiltersWhatIsSetAsideAsItsAuthorWould(t *testing.T) {
 		}
 	}
 }
+
+func TestRescue_ThenTheHandedOverOriginalSettles(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 2, 4)
+	wreck, station := f.Join("boat"), f.Stations[0]
+	wreck.MustCommit(Put(1), Put(2))
+	handedOver := wreck.LastRun()
+	wreck.MustCommit(Remove(1), Patch(2, `"tag":"corrected"`))
+	station.MustCommit(editsOf(wreck, Filter{}))
+	rescued := station.MustSync().Root
+	f.Relay(f.Stations[1], wreck, handedOver)
+	Eventually(t, "the original settled", func() bool { return station.MustSync().Root != rescued })
+	showsWithoutConflict(station, wreck.All(""))
+}
+
+func showsWithoutConflict(p *TestPeer, want []string) {
+	p.T.Helper()
+	var conflicts strings.Builder
+	if Check(p.T, p.Conflicts(Patient, "", &conflicts)); conflicts.Len() > 0 || !slices.Equal(p.All(""), want) {
+		p.T.Errorf("the head has %v, want %v; its conflicts are %s", p.All(""), want, &conflicts)
+	}
+}
