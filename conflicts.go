@@ -108,7 +108,8 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 		if errors.Is(err, ErrPartial) && found {
 			err = nil
 		} else if errors.Is(err, ErrPartial) && q.ID != "" {
-			if state, getErr := p.core.DB.Get(ctx, named.Version, q.ID); getErr == nil {
+			if state, whole, getErr := p.core.DB.GetWhole(ctx, named.Version, q.ID); getErr == nil {
+				lacked = !whole
 				err = write(index.DocKey(nil, []byte(q.ID)), state)
 			}
 		}
@@ -239,11 +240,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		p.core.NoteKeptCredits(ctx, false) // the kept areas have moved to that root
 	}
 	p.core.NoteWrite()
-	var ended peer.ShownConflicts
-	for field := range set {
-		ended = append(ended, peer.ShownConflict{Field: peer.ShownKeyOf(r.ID, field)})
-	}
-	p.core.NoteShown(op.User(ctx), ended, chunk.Hash{}, false)
+	p.core.NoteShown(op.User(ctx), peer.ResolvedConflict(r.ID, cmp.Or(r.Field, record.LatitudeField)), chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
 }
 
@@ -292,7 +289,7 @@ func (p *Peer) mayReplace(ctx context.Context, version history.Version, r Resolu
 	switch {
 	case err != nil || !found:
 		return false, err
-	case deleted && field != record.DeletedField: // any edit would end that conflict too
+	case deleted && field != record.DeletedField: // the choice would count as an edit against the delete
 		return true, op.BadInput("record %q was also deleted; resolve %s first, to keep or to delete it", r.ID, record.DeletedField)
 	case unseen && len(listed) == 0:
 		return true, op.BadInput("this peer no longer knows which values of field %q of record %q you were shown; list its conflict again, and give the root that is listed with it", field, r.ID)

@@ -16,7 +16,7 @@ import (
 
 // A Selection is the records that a correction is for.
 type Selection struct {
-	Filter Filter `json:"filter"` // it must have a condition
+	Filter Filter `json:"filter"` // it must have a condition, and no list that is empty but not nil
 	// Parent is the root to read and commit on, if not the head. Give that of a dry run to correct exactly what it saw.
 	Parent  string `json:"parent,omitempty"`
 	Message string `json:"message,omitempty"`
@@ -36,6 +36,9 @@ type CorrectionResult struct {
 	Root    string `json:"root"`    // the commit's, which is made even if nothing matches. A dry run gives the one that it read
 	Records int64  `json:"records"` // that match
 	Changed int64  `json:"changed"` // those of them that show otherwise afterwards
+	// Conflicted counts the changes that are in conflict with a value which their record did not show. A record that
+	// matches only by one side of a conflict stays until its delete is resolved.
+	Conflicted int64 `json:"conflicted,omitempty"`
 	// Sample has the first ten changes of a dry run.
 	Sample []RecordChange `json:"sample,omitempty"`
 	Stale  *Stale         `json:"stale,omitempty"`
@@ -48,6 +51,9 @@ type RecordChange struct {
 	ID     string          `json:"id"`
 	Before json.RawMessage `json:"before"`
 	After  json.RawMessage `json:"after"`
+	// Unshown has, by field, up to ten values that are in conflict with that of Before.
+	Unshown    map[string][]json.RawMessage `json:"unshown,omitempty"`
+	Conflicted bool                         `json:"conflicted,omitempty"` // see CorrectionResult.Conflicted
 }
 
 // Update implements FullDB.
@@ -99,13 +105,27 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	if s.Filter.IDFrom == "\x00" { // the least id, as an empty variable in a script gives
 		s.Filter.IDFrom = ""
 	}
-	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" { // an empty list is no condition either
+	if conditions, _ := json.Marshal(s.Filter); string(conditions) == "{}" {
 		return CorrectionResult{}, op.BadInput("no filter was given, and that would mean every record; say which are meant")
+	}
+	if name := emptyList(s.Filter); name != "" {
+		return CorrectionResult{}, op.BadInput("the filter's list %s is empty, so nothing was changed; "+
+			"leave it nil if it is to be no condition", name)
 	}
 	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
 	ctx = op.Begin(ctx)
 	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
 	return p.corrected(ctx, options, done, err)
+}
+
+// emptyList names a list of a filter that has come out empty. To take that for no condition would select more than was meant.
+func emptyList(f Filter) string {
+	for i, list := range [][]string{f.Species, f.Taxon, f.Dataset, f.Where} {
+		if list != nil && len(list) == 0 {
+			return []string{"Species", "Taxon", "Dataset", "Where"}[i]
+		}
+	}
+	return ""
 }
 
 // importUpdate is Import with Update.
@@ -132,9 +152,9 @@ func (p *Peer) corrected(ctx context.Context, o bulk.Options, done bulk.Result, 
 		return CorrectionResult{}, p.core.Explain(ctx, err)
 	}
 	result := CorrectionResult{Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Stale: p.stale(o.Parent)}
-	result.Unclassified = done.Unclassified
+	result.Conflicted, result.Unclassified = done.Conflicted, done.Unclassified
 	for _, c := range done.Sample {
-		result.Sample = append(result.Sample, RecordChange{c.ID, c.Before, c.After})
+		result.Sample = append(result.Sample, RecordChange{c.ID, c.Before, c.After, c.Unshown, c.Conflicted})
 	}
 	if o.DryRun {
 		return result, nil

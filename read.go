@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -129,7 +130,7 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	state, err := p.core.DB.Get(ctx, named.Version, id)
+	state, whole, err := p.getWithConflicts(ctx, named.Version, id)
 	if err != nil {
 		return Record{}, p.core.Explain(ctx, err, named.Version)
 	}
@@ -139,7 +140,30 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	var writers atlas.Sample
 	writers.Add(state)
 	p.core.NoteAuthors(writers)
-	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root), Conflicted: state.HasConflict()}, nil
+	return Record{
+		Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root),
+		Conflicted: state.HasConflict(), ConflictsUnknown: !whole,
+	}, nil
+}
+
+// getWithConflicts returns a record's state, and whether that has all its conflicts. What lies under a pending
+// import is fetched if a station answers soon, as the row itself needs none.
+func (p *Peer) getWithConflicts(ctx context.Context, version history.Version, id string) (record.State, bool, error) {
+	state, whole, err := p.core.DB.GetWhole(atlas.Offline(ctx), version, id)
+	switch {
+	case errors.Is(err, op.ErrUnreachable):
+		return p.core.DB.GetWhole(ctx, version, id)
+	case err != nil || whole:
+		return state, whole, err
+	}
+	if op.Timeout(ctx) > 0 {
+		ctx = op.Within(ctx, atlas.LookupTimeout)
+	}
+	ctx = op.Within(p.core.OfflineIfAtSea(ctx, ""), atlas.LookupTimeout)
+	if fetched, whole, err := p.core.DB.GetWhole(ctx, version, id); err == nil {
+		return fetched, whole, nil
+	}
+	return state, false, nil
 }
 
 func checkID(id string) error {

@@ -130,6 +130,10 @@ type Plan struct {
 	FetchedBytes int64  `json:"fetched_bytes"`
 }
 
+// An UnconfirmedError is an ErrUnconfirmed. If it has a Parent, give that with the write that was agreed to, which then
+// takes only the records that were counted.
+type UnconfirmedError = atlas.UnconfirmedError
+
 // Record is one record at one root.
 type Record struct {
 	Root  string          `json:"root"`
@@ -137,6 +141,9 @@ type Record struct {
 	Stale *Stale          `json:"stale,omitempty"` // set beside ErrNotFound too
 	// Conflicted says that the record has values which Doc doesn't show. An edit of their field replaces them too.
 	Conflicted bool `json:"conflicted,omitempty"`
+	// ConflictsUnknown says that Doc is a pending import's row, and any other record with its id is out of reach.
+	// An edit replaces none of that record's values.
+	ConflictsUnknown bool `json:"conflicts_unknown,omitempty"`
 }
 
 // CommitOptions are the optional parts of a commit.

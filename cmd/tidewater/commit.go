@@ -32,7 +32,7 @@ it asks before it deletes or replaces ten or more records of other members.`,
 		Example: `  tidewater commit edits.ndjson -m "Tuesday's trawls"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return a.askingFirst(args[0], &options.Ask, func() error {
+			return a.askingFirst(args[0], &options.Ask, &options.Parent, func() error {
 				in, err := a.openInput(args[0])
 				if err != nil {
 					return err
@@ -73,7 +73,7 @@ func (a *app) commitEdits(edits []edit, options tidewater.CommitOptions) error {
 			return err
 		}
 	}
-	return a.askingFirst("", &options.Ask, func() error {
+	return a.askingFirst("", &options.Ask, &options.Parent, func() error {
 		return a.commit(func(context.Context) io.Reader { return bytes.NewReader(lines.Bytes()) }, options)
 	})
 }

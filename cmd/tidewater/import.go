@@ -50,7 +50,7 @@ docs/formats.md has the details.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			again := false
-			return a.askingFirst(args[0], &f.how.Ask, func() error {
+			return a.askingFirst(args[0], &f.how.Ask, nil, func() error {
 				for _, table := range []string{f.Events, f.Measurements} {
 					if again && table != "" && !canBeReadTwice(table) {
 						return op.BadInput("%s can't be read again after that question, so nothing was written; save it as a file, and give that", table)

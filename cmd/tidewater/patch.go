@@ -45,6 +45,9 @@ func patchEdit(id string, assignments, unset []string) (edit, error) {
 		if err != nil {
 			return e, err
 		}
+		if earlier, twice := e.Set[field]; twice && string(earlier) != string(value) {
+			return e, op.BadInput("the field %q is given two values, so nothing was changed; keep one", field)
+		}
 		e.Set[field] = value
 	}
 	return e, checkUTF8(append(unset, id)...)

@@ -2,16 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater"
-	"tidewater/internal/base/op"
 	"tidewater/internal/db/revert"
 )
 
@@ -46,7 +42,7 @@ After you revert an import of your own, importing the file again adds its rows.`
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			o.Root = args[0]
-			return a.askingFirst("", &o.Ask, func() error { return a.revert(o) })
+			return a.askingFirst("", &o.Ask, nil, func() error { return a.revert(o) })
 		},
 	}
 	// It lets a commit from before there were headers be undone. It is off, as the root may have been printed by a later command
@@ -80,25 +76,4 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
 	}
 	return a.reportLine(r, "%s", r.Root)
-}
-
-// askingFirst runs a write, which must pass on *ask as its option Ask. If there is a terminal, and the write
-// would delete or replace many records of other members, it asks and runs it again. So its file,
-// if it has one, must be one that can be read twice.
-func (a *app) askingFirst(file string, ask *bool, write func() error) error {
-	*ask = isTerminal(a.stdin) && isTerminal(a.stderr) && (file == "" || canBeReadTwice(file))
-	err := write()
-	if !errors.Is(err, tidewater.ErrUnconfirmed) {
-		return err
-	}
-	if !a.confirm(fmt.Sprintf("Warning: %v. Go on?", err)) {
-		return op.BadInput("nothing was written")
-	}
-	*ask = false
-	return write()
-}
-
-func canBeReadTwice(file string) bool {
-	info, err := os.Stat(file)
-	return err == nil && info.Mode().IsRegular()
 }

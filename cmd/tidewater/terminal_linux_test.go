@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,11 @@ import (
 
 // atTerminal runs a command with a terminal as its stdin and stderr, on which typed is typed.
 func (f folder) atTerminal(typed string, args ...string) (stdout, screen string) {
+	return f.answering(nil, typed, args...)
+}
+
+// answering is atTerminal, but calls meanwhile, unless that is nil, while the first question is on the screen.
+func (f folder) answering(meanwhile func(), typed string, args ...string) (stdout, screen string) {
 	check := func(err error) {
 		if err != nil {
 			f.t.Fatal(err)
@@ -32,9 +38,17 @@ func (f folder) atTerminal(typed string, args ...string) (stdout, screen string)
 	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true, Setctty: true}
 	check(cmd.Start())
 	terminal.Close()
+	var shown []byte
+	display := bufio.NewReader(keyboard)
+	if meanwhile != nil {
+		shown, err = display.ReadBytes('?')
+		check(err)
+		meanwhile()
+	}
 	_, err = keyboard.WriteString(typed)
 	check(err)
-	shown, _ := io.ReadAll(keyboard) // which ends with an error, once the command has gone
+	rest, _ := io.ReadAll(display) // which ends with an error, once the command has gone
+	shown = append(shown, rest...)
 	if err := cmd.Wait(); !strings.Contains(string(shown), "nothing was written") {
 		check(err)
 	}

@@ -21,7 +21,10 @@ import (
 const correctionHelp = `It is one commit, which one revert undoes. It replaces only the values that it
 read: what another member writes meanwhile becomes a conflict. With --dry-run it
 shows the first changes and names the root that it read. Give that as --root to
-change exactly the records that it counted.`
+change exactly the records that it counted.
+
+It makes no choice in a conflict. An update replaces only the value that is shown.
+A record that matches only by one side of a conflict stays until you resolve its delete.`
 
 func (a *app) updateCommand() *cobra.Command {
 	var u tidewater.Update
@@ -80,20 +83,32 @@ func addSelectionFlags(cmd *cobra.Command, s *tidewater.Selection) {
 func (a *app) correct(s *tidewater.Selection, verb string,
 	run func(context.Context, tidewater.FullDB) (tidewater.CorrectionResult, error)) error {
 	var r tidewater.CorrectionResult
-	if err := a.askingFirst("", &s.Ask, func() (err error) { r, err = ask(a, run); return err }); err != nil {
+	if err := a.askingFirst("", &s.Ask, &s.Parent, func() (err error) { r, err = ask(a, run); return err }); err != nil {
 		return err
 	}
 	a.stale = r.Stale
 	a.noteUnclassified(r.Unclassified)
 	if a.explainNothing(s.Filter, r.Records); !s.DryRun {
 		a.hint("%s %sd%s.", count(r.Records, "record"), verb, alreadySo(r))
+		if r.Conflicted > 0 {
+			a.note("%s", leftInConflict(r, verb))
+		}
 		return a.reportLine(r, "%s", r.Root)
 	}
 	return a.report(r, func(w io.Writer) {
 		fmt.Fprintf(w, "This would %s %s at root %s%s. Nothing was written.\n",
 			verb, count(r.Records, "record"), short(r.Root), alreadySo(r))
 		describeChanges(w, r.Sample, r.Changed)
+		if r.Conflicted > 0 {
+			fmt.Fprintln(w, leftInConflict(r, verb))
+		}
 	})
+}
+
+func leftInConflict(r tidewater.CorrectionResult, verb string) string {
+	return fmt.Sprintf(either(verb == "delete",
+		"Left in conflict, and not yet deleted, as only one side of a conflict matches: %s. See tidewater conflicts.",
+		"Left in conflict, as only the value that is shown is replaced: %s. See tidewater conflicts."), count(r.Conflicted, "record"))
 }
 
 func alreadySo(r tidewater.CorrectionResult) string {
@@ -115,6 +130,13 @@ func describeChanges(w io.Writer, sample []tidewater.RecordChange, all int64) {
 				fmt.Fprintf(w, "    %s: %.200s -> %.200s\n",
 					printable(field), printable(cmp.Or(was, "unset")), printable(cmp.Or(is, "unset")))
 			}
+		}
+		for _, field := range slices.Sorted(maps.Keys(c.Unshown)) {
+			fmt.Fprintf(w, "    %s is in conflict: %.200s", printable(field), printable(cmp.Or(before[field].Raw, "null")))
+			for _, value := range c.Unshown[field] {
+				fmt.Fprintf(w, " or %.200s", printable(string(value)))
+			}
+			fmt.Fprintln(w)
 		}
 	}
 	if more := all - int64(len(sample)); more > 0 {

@@ -82,20 +82,40 @@ func (p *Peer) dropUser(b *chunk.Batch, user string) {
 	b.Delete(noteOf(longListKey, user))
 }
 
-// A ShownConflict is the hashes of a record's field and of its values. Without values, the conflict has been resolved.
+// A ShownConflict is the hashes of a record's field and of its values.
 type ShownConflict struct {
 	Field  uint64
 	Values []uint64
 }
 
+// resolved is the only value of a conflict that the user has ended. If there is another, it has a value that they never saw.
+const resolved = 0
+
+// ResolvedConflict returns the note of a conflict that has been ended.
+func ResolvedConflict(id, field string) ShownConflicts {
+	return ShownConflicts{{ShownKeyOf(id, field), []uint64{resolved}}}
+}
+
+func (c ShownConflict) isResolved() bool { return slices.Equal(c.Values, []uint64{resolved}) }
+
 type ShownConflicts []ShownConflict
 
-func ShownKeyOf(id, field string) uint64 { return xxh3.HashStringSeed(field, xxh3.HashString(id)) }
+// ShownKeyOf gives both coordinates one key, as a position is chosen whole.
+func ShownKeyOf(id, field string) uint64 {
+	if field == record.LongitudeField {
+		field = record.LatitudeField
+	}
+	return xxh3.HashStringSeed(field, xxh3.HashString(id))
+}
 
 // ShownValueOf tells apart the edits that have met a delete, though each is listed as false: to choose the delete would take them all.
+// So it does the reports of one coordinate, which may differ in the other.
 func ShownValueOf(field string, v record.Value) uint64 {
-	if field == record.DeletedField {
+	switch {
+	case field == record.DeletedField:
 		return xxh3.Hash(binary.BigEndian.AppendUint64(v.Dot.Writer[:], v.Dot.Seq))
+	case record.OtherCoordinate(field) != "":
+		return xxh3.Hash(slices.Concat(v.Origin.AppendKey(nil), []byte(field), v.JSON))
 	}
 	return xxh3.Hash(v.JSON)
 }
@@ -113,7 +133,7 @@ func (s *ShownConflicts) Add(id, field string, v record.Value) {
 }
 
 // NoteShown puts the conflicts of a root at the start of a user's note. If the list was shared, those that are
-// there keep their values. A full disk is no reason to fail a read, so it reports nothing.
+// there keep their values until they are resolved. A full disk is no reason to fail a read, so it reports nothing.
 func (p *Peer) NoteShown(user string, latest ShownConflicts, root chunk.Hash, shared bool) {
 	if len(latest) == 0 {
 		return
@@ -124,7 +144,9 @@ func (p *Peer) NoteShown(user string, latest ShownConflicts, root chunk.Hash, sh
 	kept := map[uint64][]uint64{}
 	if shared {
 		for _, c := range earlier {
-			kept[c.Field] = c.Values
+			if !c.isResolved() {
+				kept[c.Field] = c.Values
+			}
 		}
 	}
 	var all ShownConflicts

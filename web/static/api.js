@@ -57,11 +57,13 @@ export async function post(path, body = {}) {
 
 /**
  * Calls write({ ask: true }), and write({}) if the peer says that it would replace much of others' work and the user agrees.
- * Resolves to undefined if the user declines.
+ * If that has become more or less while the question waited, it asks again. Resolves to undefined if the user declines.
  */
-export const askingFirst = (verb, write) => write({ ask: true }).catch(async error => {
+export const askingFirst = (verb, write, agreed) => write({ ask: true }).catch(async error => {
   if (error.code !== 'confirm') throw error;
-  return await ask(`Careful: ${error.message}.`, verb) ? write({}) : undefined;
+  if (error.message === agreed) return write({});
+  if (!await ask(`Careful: ${error.message}.`, verb)) return undefined;
+  return error.parent ? write({ parent: error.parent }) : askingFirst(verb, write, error.message);
 });
 
 export async function upload(path, params, body, signal) {

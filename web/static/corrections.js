@@ -46,13 +46,13 @@ export class Corrections {
     const [path, body] = [how === 'delete' ? 'delete' : 'update', { filter: filterOf(this.#search) }];
     if (how === 'unset') body.unset = [name];
     if (how === 'set') body.set = { [name]: await this.#typed(name, value.trim()) };
-    const { root, records, changed, sample } = await api.post(path, { ...body, dry_run: true });
+    const { root, records, changed, conflicted, sample } = await api.post(path, { ...body, dry_run: true });
     const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];
     if (request !== this.#previewed) return; // the form has changed meanwhile
     request.push(path, { ...body, parent: root, message: how === 'delete' ? 'Delete a search' : `Correct ${name}` });
     $('#correction').replaceChildren(
       el('h3', {}, `${count(records, 'record')} found, of which this changes ${changed.toLocaleString('en')}.`),
-      ...flaws.map(flaw => el('p', { className: 'error', role: 'alert' }, flaw)),
+      ...[...flaws, ...leftInConflict(path, conflicted)].map(flaw => el('p', { className: 'error', role: 'alert' }, flaw)),
       changesTable(sample),
     );
     this.#go.textContent = `${how === 'delete' ? 'Delete' : 'Change'} ${count(changed, 'record')}`;
@@ -70,9 +70,18 @@ export class Corrections {
     const done = await api.askingFirst('Delete anyway', options => api.post(path, { ...body, ...options }));
     if (!done) return;
     $('#corrector').close();
-    notify(`${count(done.changed, 'record')} ${path === 'delete' ? 'deleted' : 'changed'}. “Changes” can undo it.`);
+    const what = `${count(done.changed, 'record')} ${path === 'delete' ? 'deleted' : 'changed'}. “Changes” can undo it.`;
+    notify([what, ...leftInConflict(path, done.conflicted)].join(' '));
     this.onCorrected();
   }
+}
+
+function leftInConflict(path, n) {
+  const why =
+    path === 'delete'
+      ? 'and not yet deleted, as only one side of a conflict matches'
+      : 'as only the value that is shown is replaced';
+  return n ? [`Left in conflict, ${why}: ${count(n, 'record')}.`] : [];
 }
 
 // In a body, a filter has a condition in the place of the parameter absences.
@@ -90,5 +99,11 @@ export function changesTable(sample = []) {
           .filter(name => stringify(before[name]) !== stringify(after[name]))
           .map(name => [id, labelOf(name), plain(before[name]), plain(after[name])])
       : [[id, '', plain(before.scientificName), 'Deleted']];
-  return el('div', { className: 'wide-table' }, table(['Record', 'Field', 'Before', 'After'], sample.flatMap(rows)));
+  const conflicts = ({ id, before, unshown = {} }) =>
+    Object.entries(unshown).map(([name, values]) => {
+      const sides = [before[name], ...values].map(value => plain(value) || 'empty');
+      return [id, labelOf(name), `In conflict: ${sides.join(' or ')}`, ''];
+    });
+  const all = sample.flatMap(change => [...rows(change), ...conflicts(change)]);
+  return el('div', { className: 'wide-table' }, table(['Record', 'Field', 'Before', 'After'], all));
 }

@@ -13,9 +13,12 @@ export const differences = (a, b) =>
   [...new Set([...Object.keys(a), ...Object.keys(b)])].filter(name => !same(own(a, name), own(b, name)));
 
 export class Draft {
-  /** `doc` and its `conflicts` were read at `root`, which a new record lacks. The rest is as `stored` gives it. */
-  constructor({ doc, root, conflicts = [], deleted = false, changes = [], overtaken = [] }) {
-    Object.assign(this, { doc, root, conflicts, deleted });
+  /**
+   * `doc` and its `conflicts` were read at `root`, which a new record lacks. If it may have others, `unlisted` says
+   * whether an edit has those 'spared' or 'replaced'. The rest is as `stored` gives it.
+   */
+  constructor({ doc, root, conflicts = [], unlisted, deleted = false, changes = [], overtaken = [] }) {
+    Object.assign(this, { doc, root, conflicts, unlisted, deleted });
     /** By field, { text } for what was typed, or { value } for what needs no reading. A value of null unsets. */
     this.changes = new Map(changes);
     /** The changed fields that have got another value since the user began. */
@@ -72,12 +75,12 @@ export class Draft {
   }
 
   /** Moves to a newer reading of the record. What the user has changed stays, and the rest follows. Returns the fields that differ. */
-  rebase({ doc, root, conflicts }) {
+  rebase({ doc, root, conflicts, unlisted }) {
     const differing = differences(this.doc, doc);
     const kept = differing
       .filter(name => this.#writes(name))
       .map(name => [name, this.changes.get(name) ?? { value: this.old(name) ?? null }]);
-    Object.assign(this, { doc, root, conflicts, deleted: false });
+    Object.assign(this, { doc, root, conflicts, unlisted, deleted: false });
     kept.forEach(([name, change]) => this.changes.set(name, change));
     for (const [name] of kept) {
       this.overtaken.add(name);

@@ -9,14 +9,14 @@ import { addedPrefix, coordinates, labelOf } from './fields.js';
 import { closeHistory, drawHistory } from './history.js';
 import { RecordForm } from './recordform.js';
 import { Stored } from './stored.js';
-import { describeChange, describeConflict, overtaken, replaced, shortcomings } from './warnings.js';
+import { describeChange, describeConflicts, overtaken, replaced, shortcomings } from './warnings.js';
 
 const complain = complainIn('#editor-error');
 
 async function read(id, timeout = '5s') {
-  const { doc, root, conflicted } = await api.get('record', { id, timeout });
-  const { conflicts } = conflicted ? await api.get('conflicts', { id, root, partial: true }) : { conflicts: [] };
-  return { doc, root, conflicts };
+  const { doc, root, conflicted, conflicts_unknown: unknown } = await api.get('record', { id, timeout });
+  const { conflicts = [], unseen } = conflicted ? await api.get('conflicts', { id, root, partial: true }) : {};
+  return { doc, root, conflicts, unlisted: unknown ? 'spared' : unseen && 'replaced' };
 }
 
 export class Editor {
@@ -150,7 +150,7 @@ export class Editor {
     const draft = this.#draft;
     const late =
       draft.deleted && !this.#editing ? ['This record has been deleted since you opened it.'] : overtaken(draft);
-    const notes = [this.#doubt, ...(late.length ? late : [this.#news]), ...draft.conflicts.map(describeConflict)];
+    const notes = [this.#doubt, ...(late.length ? late : [this.#news]), ...describeConflicts(draft)];
     $('#editor-note').textContent = notes.filter(Boolean).join('\n');
     $('#edit').hidden = draft.deleted;
     $('#delete').hidden = draft.adds;
@@ -305,7 +305,7 @@ export class Editor {
     const question = () =>
       draft.deleted
         ? []
-        : ['Delete this record? Its history stays.', ...changed(), ...draft.conflicts.map(describeConflict)];
+        : ['Delete this record? Its history stays.', ...changed(), ...describeConflicts(draft)];
     if (!(await this.#agreed(draft, question, 'Delete'))) return;
     if (draft.deleted) return this.#close();
     await this.#commit(draft, {

@@ -19,16 +19,28 @@ export const overtaken = draft =>
     ? ['This record has been deleted since you opened it. To save brings it back.']
     : [...draft.overtaken].map(name => `${describeChange(draft, name)} To save replaces that.`);
 
-export const describeConflict = ({ field, values }) =>
+const describeConflict = ({ field, values }) =>
   field === '_deleted'
     ? 'This record was deleted in one place, and corrected in another.'
     : `${labelOf(field)} is in conflict: ${values.map(side => `${quote(side.value)} (${author(side)})`).join(' or ')}.`;
 
-/** What a save would replace that the form doesn't show. Any edit keeps a record that another has deleted. */
+const unlistedConflicts = {
+  spared: 'Another record may have this id, and is out of reach. Your edits replace none of its values.',
+  replaced: 'This record has conflicts that are not aboard. To save a field replaces all its values.',
+};
+
+export const describeConflicts = ({ conflicts, unlisted }) =>
+  [...conflicts.map(describeConflict), unlistedConflicts[unlisted]].filter(Boolean);
+
+/** What a save would replace that the form doesn't show. */
 export function replaced(draft) {
   const { written } = draft;
-  const ended = draft.conflicts.filter(({ field }) => field === '_deleted' || written.has(field));
-  return [...overtaken(draft), ...ended.map(conflict => `${describeConflict(conflict)} To save ends that conflict.`)];
+  const ended = draft.conflicts.filter(({ field }) => written.has(field));
+  return [
+    ...overtaken(draft),
+    ...ended.map(conflict => `${describeConflict(conflict)} To save ends that conflict.`),
+    ...(draft.unlisted === 'replaced' ? [unlistedConflicts.replaced] : []),
+  ];
 }
 
 /** The flaws that a record would gain. It is checked whole, as a position or a date may be in several fields. */

@@ -178,9 +178,15 @@ type askKey struct{}
 // if it would delete or replace many records that other members have written to.
 func AskFirst(ctx context.Context) context.Context { return context.WithValue(ctx, askKey{}, true) }
 
-type unconfirmed struct{ error }
+// An UnconfirmedError is such a refusal.
+type UnconfirmedError struct {
+	Reason error
+	// Parent, unless it is empty, is the root whose records were counted. Consent is to a commit on that root.
+	Parent string
+}
 
-func (u unconfirmed) Unwrap() []error { return []error{u.error, ErrUnconfirmed} }
+func (u UnconfirmedError) Error() string   { return u.Reason.Error() }
+func (u UnconfirmedError) Unwrap() []error { return []error{u.Reason, ErrUnconfirmed} }
 
 // Confirm does what AskFirst says, for at most n edits, of different records. Those out of reach aren't counted.
 func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, n int64) error {
@@ -246,9 +252,9 @@ func Unconfirmed(deleted, replaced int) error {
 	case deleted+replaced < manyRecords:
 		return nil
 	case replaced == 0:
-		return unconfirmed{op.BadInput("this deletes %d records that other members have written", deleted)}
+		return UnconfirmedError{Reason: op.BadInput("this deletes %d records that other members have written", deleted)}
 	case deleted == 0:
-		return unconfirmed{op.BadInput("this replaces %d records that other members have written", replaced)}
+		return UnconfirmedError{Reason: op.BadInput("this replaces %d records that other members have written", replaced)}
 	}
-	return unconfirmed{op.BadInput("this deletes %d and replaces %d records that other members have written", deleted, replaced)}
+	return UnconfirmedError{Reason: op.BadInput("this deletes %d and replaces %d records that other members have written", deleted, replaced)}
 }

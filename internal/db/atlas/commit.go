@@ -83,6 +83,22 @@ func (l *Lines) Close() {
 // Commit commits the lines on the root that ref stands for, or on the head if ref is empty. If that root has been
 // collected, as that of a boat that is rescued may be, the edits are checked against the head and that root's commits.
 func (l *Lines) Commit(ctx context.Context, ref string) (Written, error) {
+	w, err := l.commitOn(ctx, ref)
+	refusal, asks := errors.AsType[UnconfirmedError](err)
+	if !asks {
+		return w, err
+	}
+	if refusal.Parent = ref; ref == "" {
+		named, err := l.folder.db.Name(ctx, l.folder.parent)
+		if err != nil {
+			return w, err
+		}
+		refusal.Parent = named.Hash.String()
+	}
+	return w, refusal
+}
+
+func (l *Lines) commitOn(ctx context.Context, ref string) (Written, error) {
 	db := l.folder.db
 	if ref == "" {
 		return l.commit(ctx, nil)

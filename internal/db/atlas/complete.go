@@ -64,7 +64,7 @@ func withinRow(e record.Edit, row coverage, eachShare func(func(record.Share) er
 	var origins []record.Dot
 	effect := record.EffectOf(record.Commit{}, e)
 	err := eachShare(func(s record.Share) error {
-		if s.Holds() && (e.Op == record.Delete || s.Mark.Stands() || s.Omits || len(effect.On(s).Fields) < len(s.Fields)) {
+		if s.Holds() && (e.Op == record.Delete || isPatched(s, effect)) {
 			origins = append(origins, s.Origin)
 		}
 		return nil
@@ -72,6 +72,11 @@ func withinRow(e record.Edit, row coverage, eachShare func(func(record.Share) er
 	scope := record.ScopeOf(origins...)
 	scope.Undoes = !row.replaces // or another's patch of the row that it replaced would be left as a record by itself
 	return e.Within(scope), err
+}
+
+// isPatched reports whether a patch may change a share.
+func isPatched(s record.Share, patch record.Effect) bool {
+	return s.Mark.Stands() || s.Omits || len(patch.On(s).Fields) < len(s.Fields)
 }
 
 // eachShareOf returns the way to the shares of a document with the given state.

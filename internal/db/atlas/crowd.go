@@ -99,7 +99,7 @@ func (v *view) withCrowd(ctx context.Context, key []byte, f func(*settle.Crowd) 
 		return states[0], err
 	}
 	err := v.eachEdited(prolly.Keys{key}, func(batch []edited) error {
-		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
+		if err := v.readBaseIfHeld(ctx, batch, v.wantsHeldBase); err != nil {
 			return err
 		}
 		state, err := prior(batch[0].needsBase)

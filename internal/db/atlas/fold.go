@@ -30,6 +30,8 @@ type editFolder struct {
 	trusted *history.Version
 	// later says that the parent is collected, and that trusted comes after it.
 	later bool
+	// inBulk says that the edits were worked out from what the records show, and nobody has looked at their conflicts.
+	inBulk bool
 
 	folded, read bool // on parent; and that took reading it
 
@@ -71,7 +73,7 @@ func (f *editFolder) fold(ctx context.Context) error {
 	var opened *view
 	f.view = sync.OnceValues(func() (_ *view, err error) {
 		if opened, err = f.db.view(ctx, *cmp.Or(f.trusted, &f.parent)); err == nil {
-			opened.forCommit = true
+			opened.forCommit, opened.underRows = true, true
 		}
 		return opened, err
 	})
@@ -210,6 +212,9 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		e, bad := complete(edits[i].Edit, state, collected)
 		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
 			e, failed = withinRow(e, row, v.eachShareOf(ctx, keys[i], state))
+		}
+		if failed == nil {
+			e, failed = v.sparing(ctx, e, f.unchosen(edits[i].Edit, e, state), state)
 		}
 		if !bytes.Equal(e.Fields, edits[i].Fields) {
 			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true

@@ -9,12 +9,14 @@ import (
 )
 
 // LinesOf is ReadLines for valid edits that a command works out itself. It calls edits once.
+// Its patches replace only the values that are shown.
 func (db *DB) LinesOf(edits Edits, message string) (*Lines, error) {
 	l, err := db.newLines(message)
 	if err != nil {
 		return nil, err
 	}
 	l.reads.Store(true)
+	l.folder.inBulk = true
 	pieces, byID := l.folder.in.pieces.NewWriter(), l.folder.in.byID.NewWriter()
 	var line uint64
 	var piece, key, row []byte

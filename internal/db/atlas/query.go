@@ -29,6 +29,8 @@ type Query struct {
 	Range  index.Range // to read; 0 lets the planner choose
 	After  []byte      // a key from an earlier answer at the same root, to go on after
 	Limit  int64       // unless it is 0, about how many matches the caller will take before it stops
+	// UnderRows has the states of a pending import's rows come with their conflicts, where that takes no call from a boat.
+	UnderRows bool
 }
 
 // Reading says how a query was answered.

@@ -57,7 +57,7 @@ func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ c
 		s.close()
 		return ctx, nil, err
 	}
-	s.conflicts = s.Range == index.Conflicts
+	s.conflicts, s.underRows = s.Range == index.Conflicts, q.UnderRows
 	return ctx, s, nil
 }
 

@@ -35,6 +35,8 @@ type view struct {
 	tombstones []prolly.Selector
 	// conflicts is set if conflicts are wanted. Otherwise a state may lack what a pending import displaces.
 	conflicts bool
+	// underRows has what lies under a pending import read if that takes no call from a boat.
+	underRows bool
 	// within, unless it is nil, has the only documents whose pending edits are wanted, where none are named.
 	within prolly.Spans
 	// pieces, unless it is nil, has a read walk only those pieces of its selection that have matches.
@@ -250,7 +252,9 @@ func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, siz
 	return e, size, nil
 }
 
-func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
+func (v *view) wantsHeldBase(e edited) bool {
+	return (e.deletedAlone || v.underRows && e.imported) && !e.put
+}
 
 // readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
 func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
@@ -293,7 +297,7 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	}
 	update := v.batch.NewUpdater()
 	err := v.eachEdited(only, func(batch []edited) error {
-		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
+		if err := v.readBaseIfHeld(ctx, batch, v.wantsHeldBase); err != nil {
 			return err
 		}
 		priors, err := v.db.queueStates(ctx, v.base, keysNeedingBase(batch))

@@ -2,10 +2,14 @@
 //
 // Each command reads one root, works out plain patches and deletes, and makes one ordinary commit on that root. So it
 // replaces only the values that it read, whatever is written meanwhile becomes a conflict, and one revert undoes it.
+// Of a conflict it has read only the value that is shown, so the others stay.
 package bulk
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"slices"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
@@ -29,16 +33,19 @@ type Result struct {
 	Changed int64      // those of them that show otherwise afterwards
 	Sample  []Change   // the first of those, for a dry run
 
-	Unclassified bool // see atlas.DB.LacksTaxa
+	Conflicted   int64 // the changes that are in conflict with a value which wasn't shown
+	Unclassified bool  // see atlas.DB.LacksTaxa
 }
 
 // A Change is a record as JSON, before and after. After is nil if it is deleted.
 type Change struct {
 	ID            string
 	Before, After []byte
+	Unshown       map[string][]json.RawMessage // by field, the first values that are in conflict with those of Before
+	Conflicted    bool                         // it is counted in Result.Conflicted
 }
 
-// sampleSize bounds Result.Sample.
+// sampleSize bounds Result.Sample, and each list of Change.Unshown.
 const sampleSize = 10
 
 // A correction collects the edits of one command.
@@ -46,6 +53,7 @@ type correction struct {
 	Options
 	version history.Version
 	emit    func(record.Edit) error
+	unshown func(id []byte, state record.State, f func(record.Name, record.Value)) error
 	result  Result
 	scratch []byte
 }
@@ -64,6 +72,9 @@ func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context
 		return Result{}, err
 	}
 	c := &correction{Options: o, version: root.Version, result: Result{Root: root.Hash}}
+	c.unshown = func(id []byte, state record.State, f func(record.Name, record.Value)) error {
+		return db.EachUnshown(trees, c.version, id, state, f)
+	}
 	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(trees, c) }
 	if o.DryRun {
 		err = edits(func(record.Edit) error { return nil })
@@ -84,15 +95,10 @@ func Update(ctx context.Context, db *atlas.DB, f index.Filter, fields []byte, o 
 	return eachMatch(ctx, db, f, o, func(c *correction, id []byte, s record.State) error { return c.patch(id, s, fields) })
 }
 
-// Delete deletes each record that matches.
-func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Result, error) {
-	return eachMatch(ctx, db, f, o, (*correction).delete)
-}
-
 func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 	edit func(*correction, []byte, record.State) error) (Result, error) {
 	return run(ctx, db, o, func(ctx context.Context, c *correction) error {
-		_, err := db.Query(ctx, c.version, atlas.Query{Filter: f}, func(key []byte, state record.State) error {
+		_, err := db.Query(ctx, c.version, atlas.Query{Filter: f, UnderRows: true}, func(key []byte, state record.State) error {
 			c.result.Records++
 			return edit(c, index.ID(key), state)
 		})
@@ -101,11 +107,30 @@ func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 	})
 }
 
-func (c *correction) delete(id []byte, state record.State) error {
-	if c.countChange() {
-		c.result.Sample = append(c.result.Sample, Change{ID: string(id), Before: state.AppendJSON(nil, id)})
+// count adds an edit to the result. It reports whether that contests one of the record's unshown values.
+func (c *correction) count(e record.Edit, state record.State, contests func(record.Name, record.Value) bool) (bool, error) {
+	sampled, change := c.countChange(), Change{}
+	if sampled {
+		change = Change{ID: string(e.ID), Before: state.AppendJSON(nil, e.ID), Unshown: map[string][]json.RawMessage{}}
 	}
-	return c.emit(record.Edit{Op: record.Delete, ID: id})
+	err := c.unshown(e.ID, state, func(name record.Name, v record.Value) {
+		change.Conflicted = change.Conflicted || contests(name, v)
+		values := change.Unshown[name.String()]
+		isListed := slices.ContainsFunc(values, func(listed json.RawMessage) bool { return bytes.Equal(listed, v.JSON) })
+		if sampled && !isListed && len(values) < sampleSize {
+			change.Unshown[name.String()] = append(values, bytes.Clone(v.JSON))
+		}
+	})
+	if change.Conflicted {
+		c.result.Conflicted++
+	}
+	if sampled && e.Op == record.Patch {
+		change.After = record.AppendJSON(nil, e.ID, record.Patched(state.AppendShown(nil), e.Fields))
+	}
+	if sampled {
+		c.result.Sample = append(c.result.Sample, change)
+	}
+	return change.Conflicted, err
 }
 
 // countChange reports whether the change belongs in the sample.

@@ -1,27 +1,24 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
 )
 
-var latitude, longitude = record.NameOf(record.LatitudeField), record.NameOf(record.LongitudeField)
-
-// patch writes fields to a live record.
+// patch writes those of some fields that a live record shows otherwise.
 func (c *correction) patch(id []byte, state record.State, fields []byte) error {
-	e, err := withWholePosition(record.Edit{Op: record.Patch, ID: id, Fields: fields}, state)
-	if err == nil {
-		err = cmp.Or(e.Validate(), atlas.CheckGrowth(state, e))
+	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) == 0 {
+		return nil
 	}
-	if err != nil {
+	e := record.Edit{Op: record.Patch, ID: id, Fields: c.scratch}.WithWholePosition(state)
+	if err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e)); err != nil {
 		return err
 	}
-	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) > 0 && c.countChange() {
-		after := record.AppendJSON(nil, id, record.Patched(state.AppendShown(nil), fields))
-		c.result.Sample = append(c.result.Sample, Change{string(id), state.AppendJSON(nil, id), after})
+	_, err := c.count(e, state, func(name record.Name, v record.Value) bool { return record.Contradicts(e.Fields, name, v) })
+	if err != nil {
+		return err
 	}
 	return c.emit(e)
 }
@@ -34,22 +31,4 @@ func appendDiffering(dst, fields []byte, state record.State) []byte {
 		}
 	}
 	return dst
-}
-
-// withWholePosition adds to a patch that sets one coordinate the other, as it is. Another member's move then makes a
-// conflict, and never a position that nobody reported.
-func withWholePosition(e record.Edit, state record.State) (record.Edit, error) {
-	var others []record.Name
-	sets := false
-	for it := record.Iterate(e.Fields); it.Next(); {
-		if bytes.Equal(it.Name, latitude) {
-			others, sets = append(others, longitude), !it.Value.IsNull()
-		} else if bytes.Equal(it.Name, longitude) {
-			others, sets = append(others, latitude), !it.Value.IsNull()
-		}
-	}
-	if len(others) != 1 || !sets || state.Lookup(others[0]).IsNull() {
-		return e, nil
-	}
-	return record.Fold(e, record.Edit{Op: record.Patch, ID: e.ID, Fields: record.AppendField(nil, others[0], state.Lookup(others[0]))})
 }

@@ -23,6 +23,27 @@ func TestCorrections(t *testing.T) {
 	want(t, s.get(diff+"&date_from=2020-05-04"), "changes.#.id", `["r0003","r0009"]`)
 }
 
+func TestASlipInABodyChangesNothing(t *testing.T) {
+	s := newSite(t, newStation(t, 10), Options{})
+	root := s.get("/api/status").Get("root").Raw
+	const first = `"filter":{"id_to":"r0004"}`
+	for _, c := range []struct{ path, members, complaint string }{
+		{"delete", first + `,"parent":""`, "parent is empty"},
+		{"delete", first + `,"Parent":null`, "Parent is empty"},
+		{"update", first + `,"set":{"n":1},"parent":""`, "parent is empty"},
+		{"commit", `"edits":[{"op":"delete","id":"r0001"}],"parent":""`, "parent is empty"},
+		{"resolve", `"id":"r0001","field":"n","value":1,"root":""`, "root is empty"},
+		{"tag", `"name":"season","root":""`, "root is empty"},
+		{"update", first + `,"set":{"sex":"female","sex":"male"}`, `"sex" twice`},
+	} {
+		if answer, _ := s.do(400, "POST", "/api/"+c.path, "{"+c.members+"}"); !strings.Contains(answer.Get("description").Str, c.complaint) {
+			t.Errorf("%s of %s says %s", c.path, c.members, answer)
+		}
+	}
+	want(t, s.get("/api/status"), "root", root)
+	want(t, s.post("/api/update", `{`+first+`,"set":{"ph":7,"pH":8,"root":""}}`), "changed", "4")
+}
+
 func TestSyncFile(t *testing.T) {
 	station := newStation(t, 1)
 	boat := newBoat(t, station)

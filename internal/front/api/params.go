@@ -133,6 +133,9 @@ func decode(body io.Reader, v any) error {
 	if name := repeatedMember(text); name != "" {
 		return op.BadInput("the request's body has %q twice; keep one", name)
 	}
+	if name := emptyRoot(text); name != "" {
+		return errEmpty(name)
+	}
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
 	err = d.Decode(v)
@@ -148,15 +151,36 @@ func decode(body io.Reader, v any) error {
 }
 
 // repeatedMember returns a name that an object has twice, if any. The decoder would keep the last, whatever their case.
+// Only the fields of an update's set differ by case.
 func repeatedMember(object []byte) (repeated string) {
-	seen := map[string]bool{}
-	gjson.ParseBytes(object).ForEach(func(name, _ gjson.Result) bool {
-		folded := strings.ToLower(name.Str)
-		if seen[folded] {
-			repeated = name.Str
-		}
-		seen[folded] = true
-		return repeated == ""
-	})
+	var search func(object gjson.Result, isSet bool)
+	search = func(object gjson.Result, isSet bool) {
+		seen := map[string]bool{}
+		object.ForEach(func(name, value gjson.Result) bool {
+			key := name.Str
+			if !isSet {
+				key = strings.ToLower(key)
+			}
+			if seen[key] {
+				repeated = name.Str
+			} else if !isSet && key == "set" && value.IsObject() {
+				search(value, true)
+			}
+			seen[key] = true
+			return repeated == ""
+		})
+	}
+	search(gjson.ParseBytes(object), false)
 	return repeated
+}
+
+// emptyRoot returns the name of a member that should be a root and has no value, which would mean the head.
+func emptyRoot(object []byte) (empty string) {
+	gjson.ParseBytes(object).ForEach(func(name, value gjson.Result) bool {
+		if (strings.EqualFold(name.Str, "parent") || strings.EqualFold(name.Str, "root")) && value.String() == "" {
+			empty = name.Str
+		}
+		return empty == ""
+	})
+	return empty
 }

@@ -217,6 +217,7 @@ func checkParams(r *http.Request, known []string) (context.Context, error) {
 func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	var tooLarge *http.MaxBytesError
 	var headings *dwc.HeadingError
+	var refusal tidewater.UnconfirmedError
 	switch {
 	case errors.As(err, &headings):
 		writeError(w, http.StatusBadRequest, map[string]any{"code": "bad_input", "description": err.Error(), "suggested_map": headings.SuggestedMap})
@@ -224,6 +225,8 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
 	case errors.Is(err, tidewater.ErrNotFound):
 		refuse(w, http.StatusNotFound, "not_found", err.Error())
+	case errors.As(err, &refusal) && refusal.Parent != "":
+		writeError(w, http.StatusConflict, map[string]any{"code": "confirm", "description": err.Error(), "parent": refusal.Parent})
 	case errors.Is(err, tidewater.ErrUnconfirmed):
 		refuse(w, http.StatusConflict, "confirm", err.Error())
 	case errors.Is(err, errNeedsToken):

@@ -95,14 +95,16 @@ func errorClasses() []error {
 // remoteError is an error of the serving peer.
 type remoteError struct {
 	Message string
-	Classes uint // bit i is set if it matches errorClasses()[i]
+	Classes uint   // bit i is set if it matches errorClasses()[i]
+	Parent  string // of a tidewater.UnconfirmedError
 }
 
 func toRemote(err error) *remoteError {
 	if err == nil {
 		return nil
 	}
-	e := &remoteError{Message: err.Error()}
+	refusal, _ := errors.AsType[tidewater.UnconfirmedError](err)
+	e := &remoteError{Message: err.Error(), Parent: refusal.Parent}
 	for i, class := range errorClasses() {
 		if errors.Is(err, class) {
 			e.Classes |= 1 << i
@@ -120,6 +122,14 @@ func (e *remoteError) Is(target error) bool {
 		}
 	}
 	return false
+}
+
+func (e *remoteError) As(target any) bool {
+	refusal, ok := target.(*tidewater.UnconfirmedError)
+	if ok = ok && e.Is(tidewater.ErrUnconfirmed); ok {
+		*refusal = tidewater.UnconfirmedError{Reason: e, Parent: e.Parent}
+	}
+	return ok
 }
 
 func appendHeader(dst []byte, kind byte, size int) []byte {

@@ -72,6 +72,12 @@ func TestUpdate(t *testing.T) {
 		if _, err := a.Update(Patient, setting(Filter{Species: []string{}}, "n", "1")); !errors.Is(err, ErrBadInput) {
 			t.Fatal(err)
 		}
+		for _, f := range []Filter{{Species: []string{}}, {Taxon: []string{}}, {Dataset: []string{}}, {Where: []string{}}} {
+			f.BBox = West.BBox
+			if done, err := a.Delete(Patient, Selection{Filter: f}); !errors.Is(err, ErrBadInput) {
+				t.Errorf("%#v deleted %d records, and gave %v", f, done.Records, err)
+			}
+		}
 	})
 }
 

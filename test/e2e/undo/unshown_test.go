@@ -1,0 +1,214 @@
+package undo_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+var onlyA = Filter{IDFrom: "a", IDTo: "b"}
+
+// apart makes each edit on the root of a put of some fields.
+func (d desk) apart(fields string, edits ...string) (base string) {
+	base = d.on("", PutA(fields))
+	for _, edit := range edits {
+		d.on(base, edit)
+		nextMillisecond()
+	}
+	return base
+}
+
+// nextMillisecond waits until a commit would be later than the last, and so be the one that is shown.
+func nextMillisecond() { time.Sleep(2 * time.Millisecond) }
+
+// hasConflicts checks those of record a, as "field=value|value", with the shown value first.
+func hasConflicts(t *testing.T, p *Peer, want string) {
+	t.Helper()
+	var lines bytes.Buffer
+	Check(t, p.ExplainConflicts(Patient, ConflictQuery{ID: "a", Unshown: true}, &lines))
+	var got []string
+	for _, c := range decodeLines[Conflict](&lines) {
+		var values []string
+		for _, v := range c.Values {
+			values = append(values, string(v.Value))
+		}
+		got = append(got, c.Field+"="+strings.Join(slices.Compact(values), "|"))
+	}
+	if strings.Join(got, " ") != want {
+		t.Errorf("the conflicts are %s, want %s", got, want)
+	}
+}
+
+func TestUpdateReplacesOnlyTheValueThatIsShown(t *testing.T) {
+	t.Parallel()
+	scenes := map[string]struct {
+		play    func(d desk)
+		unshown string
+	}{
+		"of_two_patches":    {func(d desk) { d.apart(`"x":0`, SetA(`"x":1`), SetA(`"x":2`)) }, "1"},
+		"beside_an_unset":   {func(d desk) { d.apart(`"x":0`, SetA(`"x":null`), SetA(`"x":2`)) }, "null"},
+		"beside_a_put":      {func(d desk) { d.apart(`"x":0`, PutA(`"y":1`), SetA(`"x":2`)) }, "null"},
+		"of_a_large_record": {func(d desk) { d.crowd(d.apart(`"x":0`, SetA(`"x":1`)), `"x":2,`) }, "1"},
+	}
+	for name, scene := range scenes {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			scene.play(d)
+			u := setting(onlyA, "x", "7")
+			u.DryRun = true
+			if preview := Must(d.Update(Patient, u)); preview.Conflicted != 1 || fmt.Sprintf("%s", preview.Sample[0].Unshown["x"]) != "["+scene.unshown+"]" {
+				t.Errorf("the preview has %d in conflict, with %s", preview.Conflicted, preview.Sample[0].Unshown)
+			}
+			u.DryRun = false
+			done := Must(d.Update(Patient, u))
+			hasConflicts(t, d.Peer, "x=7|"+scene.unshown)
+			if name != "of_a_large_record" {
+				d.undo(done.Root)
+				hasConflicts(t, d.Peer, "x=2|"+scene.unshown)
+			}
+			Must(d.Import(Patient, strings.NewReader(DocA(`"x":8`)), ImportOptions{Update: true}))
+			hasConflicts(t, d.Peer, "x=8|"+scene.unshown)
+		})
+	}
+}
+
+func TestUpdateWritesNothingWhereNothingChanges(t *testing.T) {
+	d := newDesk(t)
+	d.apart(`"x":0,"y":0`, deleteA, SetA(`"x":1`), SetA(`"x":2`))
+	Must(d.Update(Patient, setting(onlyA, "x", "2")))
+	if last := Must(d.Log(Patient, "", 1))[0]; last.Edits != 0 {
+		t.Errorf("it wrote %d edits", last.Edits)
+	}
+	u := setting(onlyA, "y", "0")
+	u.Set["z"], u.Parent = []byte("1"), Must(d.Status(Patient)).Root
+	d.on("", SetA(`"y":5`))
+	Must(d.Update(Patient, u))
+	hasConflicts(t, d.Peer, "_deleted=false|true x=2|1")
+}
+
+func TestDeleteByFilterMakesNoChoice(t *testing.T) {
+	t.Parallel()
+	const names = `scientificName="Gadus ogac"|"Gadus morhua"`
+	for name, c := range map[string]struct {
+		filter Filter
+		stays  int64
+	}{
+		"one_side_matches":          {Filter{Species: []string{"Gadus ogac"}}, 1},
+		"one_side_is_in_the_taxon":  {Filter{Taxon: []string{"Gadus ogac"}}, 1},
+		"both_are_in_the_taxon":     {Filter{Taxon: []string{"Gadus"}}, 0},
+		"the_filter_is_not_of_them": {onlyA, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.apart(`"x":0`, SetA(`"scientificName":"Gadus morhua"`), SetA(`"scientificName":"Gadus ogac"`))
+			done := Must(d.Delete(Patient, Selection{Filter: c.filter}))
+			if _, err := d.Get(Patient, "a", ""); done.Conflicted != c.stays || (err == nil) != (c.stays == 1) {
+				t.Fatalf("it did %+v, and the record gives %v", done, err)
+			} else if c.stays == 1 {
+				hasConflicts(t, d.Peer, "_deleted=false|true "+names)
+			}
+			d.undo(done.Root)
+			hasConflicts(t, d.Peer, names)
+		})
+	}
+}
+
+func TestPatchOfOneCoordinateLeavesTheOtherInConflict(t *testing.T) {
+	d := newDesk(t)
+	d.apart(`"decimalLatitude":55,"decimalLongitude":3`, SetA(`"decimalLongitude":4`), SetA(`"decimalLongitude":-3`))
+	d.on("", SetA(`"decimalLatitude":56`))
+	hasConflicts(t, d.Peer, "decimalLongitude=-3|4 decimalLatitude=56|55")
+	d.on("", SetA(`"decimalLatitude":56,"decimalLongitude":4`))
+	hasConflicts(t, d.Peer, "")
+}
+
+func TestResolveRefusesWhatHasComeSince(t *testing.T) {
+	t.Parallel()
+	at := func(lat, lon int) string { return fmt.Sprintf(`"decimalLatitude":%d,"decimalLongitude":%d`, lat, lon) }
+	refuses := func(d desk, r Resolution, shared bool) {
+		if _, err := d.Resolve(Patient, r); !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), "since") {
+			d.t.Fatalf("it gives %v", err)
+		}
+		Check(d.t, d.ExplainConflicts(Patient, ConflictQuery{Shared: shared}, io.Discard))
+		Must(d.Resolve(Patient, r))
+		hasConflicts(d.t, d.Peer, "")
+	}
+	for name, moves := range map[string][]string{
+		"another_longitude":            {at(56, 3), at(57, 3), at(57, 9)},
+		"listed_coordinates_in_a_pair": {at(56, 3), at(57, 4), at(57, 3)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			base := d.apart(at(55, 3), SetA(moves[0]), SetA(moves[1]))
+			Check(t, d.Conflicts(Patient, "", io.Discard))
+			d.on(base, SetA(moves[2]))
+			refuses(d, Resolution{ID: "a", Field: "decimalLatitude", Value: json.RawMessage("56")}, false)
+		})
+	}
+	for _, shared := range []bool{false, true} {
+		t.Run(fmt.Sprint("the_last_choice/shared_", shared), func(t *testing.T) {
+			d := newDesk(t)
+			base := d.apart(`"x":0`, SetA(`"x":1`), SetA(`"x":2`))
+			Check(t, d.ExplainConflicts(Patient, ConflictQuery{Shared: shared}, io.Discard))
+			r := Resolution{ID: "a", Field: "x", Value: json.RawMessage("1")}
+			Must(d.Resolve(Patient, r))
+			d.on(base, SetA(`"x":3`))
+			refuses(d, r, shared)
+		})
+	}
+}
+
+func TestConflictsOfAPendingImport(t *testing.T) {
+	t.Parallel()
+	start := func(t *testing.T) (*Fleet, *TestPeer) {
+		t.Parallel()
+		f := NewFleet(t, 1, 4)
+		f.Load(400)
+		return f, f.Join("boat")
+	}
+	t.Run("over_an_edit_aboard", func(t *testing.T) {
+		f, boat := start(t)
+		desk{boat.Peer, t}.bring("", DocA(`"x":1,"y":1`))
+		boat.MustSync()
+		f.Stations[0].MustCommit(SetA(`"x":111`))
+		f.Stations[0].MustSync()
+		boat.MustSync()
+		desk{boat.Peer, t}.bring("", DocA(`"x":1,"y":2`))
+		if r := Must(boat.Get(Patient, "a", "")); !r.Conflicted || r.ConflictsUnknown {
+			t.Errorf("the record is %+v", r)
+		}
+		if done := Must(boat.Update(Patient, setting(onlyA, "x", "7"))); done.Conflicted != 1 {
+			t.Errorf("the update did %+v", done)
+		}
+		boat.MustSync()
+		hasConflicts(t, boat.Peer, "x=7|111")
+	})
+	t.Run("over_a_record_ashore", func(t *testing.T) {
+		f, boat := start(t)
+		f.Stations[0].MustCommit(PutA(`"x":1`))
+		f.Stations[0].MustSync()
+		boat.MustSync()
+		f.CutOff(true)
+		trip{TestPeer: boat}.imports(DocA(`"x":2`))
+		if r := Must(boat.Get(Hasty, "a", "")); r.Conflicted || !r.ConflictsUnknown {
+			t.Errorf("at sea the record is %+v", r)
+		}
+		if err := boat.ExplainConflicts(Hasty, ConflictQuery{ID: "a"}, io.Discard); !errors.Is(err, ErrPartial) {
+			t.Errorf("at sea its conflicts give %v", err)
+		}
+		f.CutOff(false)
+		Eventually(t, "a station answered", func() bool { return !Must(boat.Get(Patient, "a", "")).ConflictsUnknown })
+		if r := Must(boat.Get(Patient, "a", "")); !r.Conflicted {
+			t.Errorf("in port the record is %+v", r)
+		}
+	})
+}
