@@ -114,6 +114,7 @@ paths:
                   root: &hash {$ref: "#/components/schemas/Root"}
                   doc: &record {$ref: "#/components/schemas/Record"}
                   conflicted: {type: boolean, description: "The record has values that doc doesn't show. /api/conflicts lists them."}
+                  conflicts_unknown: {type: boolean, description: "It is a pending import's row, and any other record with its id is out of reach."}
                   stale: &stale {$ref: "#/components/schemas/Stale"}
         default: *error
   /api/checklist:
@@ -602,12 +603,21 @@ paths:
                   root: *hash
                   records: {type: integer, description: How many match.}
                   changed: {type: integer, description: How many of those show otherwise afterwards.}
+                  conflicted: {type: integer, description: How many of those changes are left in conflict with a value that was not shown.}
                   stale: *stale
                   unclassified: *unclassified
                   sample:
                     type: array
                     description: The first ten changes of a dry run.
-                    items: {type: object, required: [id, before, after], properties: {id: {type: string}, before: {type: object}, after: {type: object, nullable: true}}}
+                    items:
+                      type: object
+                      required: [id, before, after]
+                      properties:
+                        id: {type: string}
+                        before: {type: object}
+                        after: {type: object, nullable: true}
+                        unshown: {type: object, description: "By field, up to ten values that are in conflict with that of before."}
+                        conflicted: {type: boolean, description: The change is left in conflict with one of those.}
         default: *error
   /api/delete:
     post:
@@ -852,6 +862,7 @@ components:
             properties:
               code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, other_atlas, too_large, failed, unreachable]}
               description: *string
+              parent: {type: string, description: "With confirm, the root whose records were counted. Give it with the write that the user agrees to."}
               suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}
   schemas:
     Flaws:
