@@ -11,6 +11,7 @@ export class Corrections {
   onCorrected = () => {};
   #form = $('#corrector form');
   #go = $('#corrector .primary');
+  #cancel = $('#corrector .close');
   #search;
   #previewed; // [path, body]
 
@@ -19,7 +20,8 @@ export class Corrections {
     this.#form.oninput = () => this.#forget();
     this.#form.onsubmit = busy($('#corrector [type=submit]'), () => this.#preview(), complain);
     this.#go.onclick = busy(this.#go, () => this.#write(), complain);
-    $('#corrector .close').onclick = () => $('#corrector').close();
+    this.#cancel.onclick = () => $('#corrector').close();
+    $('#corrector').addEventListener('cancel', event => this.#cancel.disabled && event.preventDefault());
   }
 
   open(search) {
@@ -45,6 +47,8 @@ export class Corrections {
     const name = [...labels].find(([, label]) => label === field.trim())?.[0] ?? field.trim();
     const [path, body] = [how === 'delete' ? 'delete' : 'update', { filter: filterOf(this.#search) }];
     if (how === 'unset') body.unset = [name];
+    if (how === 'set' && !value.trim()) throw new Error('The value is only spaces. To empty the field, choose “Remove a field”.');
+    if (how !== 'delete' && !name) throw new Error('Name the field.');
     if (how === 'set') body.set = { [name]: await this.#typed(name, value.trim()) };
     const { root, records, changed, conflicted, sample } = await api.post(path, { ...body, dry_run: true });
     const flaws = sample?.[0]?.after ? await newFlaws(sample[0].before, sample[0].after) : [];
@@ -65,9 +69,25 @@ export class Corrections {
     return valueOf(name, text, records[0]?.[name] ?? (isNumeral(text) && !/(ID|Number)$/.test(name) ? new Exact(text) : undefined));
   }
 
+  /** Sends a previewed correction, unless another tab or an earlier try has made it. */
+  async #send(path, body) {
+    const left = await api.post(path, { ...body, parent: undefined, dry_run: true });
+    if (!left.changed) {
+      this.#forget();
+      throw new Error('This has been done since the preview, so nothing was written.');
+    }
+    return api.askingFirst('Delete anyway', options => api.post(path, { ...body, ...options })).catch(error => {
+      if (error.code) throw error;
+      this.#forget();
+      this.onCorrected();
+      throw new Error(`${error.message} The change may have been saved. Preview again to see what is left.`);
+    });
+  }
+
   async #write() {
     const [path, body] = this.#previewed;
-    const done = await api.askingFirst('Delete anyway', options => api.post(path, { ...body, ...options }));
+    this.#cancel.disabled = true; // a write that has been sent can't be called back
+    const done = await this.#send(path, body).finally(() => (this.#cancel.disabled = false));
     if (!done) return;
     $('#corrector').close();
     const what = `${count(done.changed, 'record')} ${path === 'delete' ? 'deleted' : 'changed'}. “Changes” can undo it.`;

@@ -26,6 +26,7 @@ export class Editor {
   #unstored = false; // the browser had no room for its last change
   #editing = false;
   #maybeSaved = false; // the record is new, but another page or a request whose answer was lost may have saved it
+  #sent; // the draft that was last sent, whose answer may have been lost
   #news = ''; // what the last readings of it have found
   #doubt = ''; // why the last one failed
   #typedPosition = false;
@@ -294,7 +295,7 @@ export class Editor {
     const idle = () => draft.root && !draft.dirty;
     const question = async () => (idle() ? [] : [...replaced(draft), ...(await shortcomings(draft))]);
     if (!(await this.#agreed(draft, question, 'Save anyway'))) return;
-    if (idle()) return this.#close();
+    if (idle()) return draft === this.#sent ? this.#saved(draft, 'Saved.') : this.#close();
     if (draft.adds) return this.#commit(draft, { edits: [draft.edit], message: 'Added on the map', add: true });
     return this.#commit(draft, { edits: [draft.edit], message: 'Corrected on the map', parent: draft.root });
   }
@@ -307,7 +308,7 @@ export class Editor {
         ? []
         : ['Delete this record? Its history stays.', ...changed(), ...describeConflicts(draft)];
     if (!(await this.#agreed(draft, question, 'Delete'))) return;
-    if (draft.deleted) return this.#close();
+    if (draft.deleted) return draft === this.#sent ? this.#saved(draft, 'Saved.') : this.#close();
     await this.#commit(draft, {
       edits: [{ op: 'delete', id: draft.id }],
       message: 'Deleted on the map',
@@ -316,10 +317,14 @@ export class Editor {
   }
 
   async #commit(draft, request) {
-    this.#maybeSaved = true;
+    [this.#maybeSaved, this.#sent] = [true, draft];
     const { root } = await api.post('commit', request);
+    this.#saved(draft, `Saved, as commit ${root.slice(0, 10)}.`);
+  }
+
+  #saved(draft, notice) {
     if (draft === this.#draft) this.#close();
-    notify(`Saved, as commit ${root.slice(0, 10)}.`);
+    notify(notice);
     this.onSaved();
   }
 }
