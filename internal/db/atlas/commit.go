@@ -176,6 +176,7 @@ func (l *Lines) findCollected(ctx context.Context, parent history.Version) error
 }
 
 func (l *Lines) commit(ctx context.Context, parent *history.Version) (Written, error) {
+	l.folder.lineages = new(Lineages)
 	if err := l.prepare(ctx, parent); err != nil {
 		return Written{}, err
 	}

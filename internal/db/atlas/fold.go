@@ -32,6 +32,8 @@ type editFolder struct {
 	later bool
 	// inBulk says that the edits were worked out from what the records show, and nobody has looked at their conflicts.
 	inBulk bool
+	// lineages is nil if the edits were committed before, and so are complete.
+	lineages *Lineages
 
 	folded, read bool // on parent; and that took reading it
 
@@ -186,6 +188,9 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		keys[i] = e.key
 	}
 	rows, err := v.rowsAlone(ctx, keys)
+	if err == nil {
+		err = f.findLineages(ctx, v, edits)
+	}
 	if err != nil {
 		return err
 	}
@@ -210,11 +215,14 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
 		}
 		e, bad := complete(edits[i].Edit, state, collected)
+		if bad == nil && f.lineages != nil {
+			e, bad = f.lineages.complete(e, state)
+		}
 		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
 			e, failed = withinRow(e, row, v.eachShareOf(ctx, keys[i], state))
 		}
-		if failed == nil {
-			e, failed = v.sparing(ctx, e, f.unchosen(edits[i].Edit, e, state), state)
+		if failed == nil && state.HasConflict() {
+			e, failed = v.sparing(ctx, e, f.unchosen(edits[i].Edit, e), state)
 		}
 		if !bytes.Equal(e.Fields, edits[i].Fields) {
 			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true
@@ -295,13 +303,22 @@ func (f *editFolder) holdShares(ctx context.Context, key []byte) error {
 	return v.withCrowd(ctx, key, func(*settle.Crowd) error { return nil })
 }
 
-// outgrows reports whether a patch would take a record past the size limit, or further past it.
+// correctionSlack is how much a patch may lengthen a record that merges have taken past the size limit. It leaves room
+// for any correction of a name or a remark, so that one such record doesn't block an update of thousands.
+const correctionSlack = 4 << 10
+
+// outgrows reports whether a patch would take a record past the size limit, or much further past it. A choice
+// among the record's own values never does.
 func outgrows(state record.State, patch record.Edit) bool {
 	if len(state)+len(patch.Fields) < record.MaxSize/8 {
 		return false
 	}
-	patched, err := record.Apply(nil, state, patch, record.Commit{Dot: record.Dot{Seq: 1}}, func(record.Dot) bool { return true })
-	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > max(record.MaxSize, len(state.AppendJSON(nil, patch.ID)))
+	limit := record.MaxSize
+	if size := len(state.AppendJSON(nil, patch.ID)); size > limit {
+		limit = max(size, min(size+correctionSlack, record.MaxShown))
+	}
+	patched, err := record.Apply(nil, state, patch.Within(record.Scope{}), record.Commit{Dot: record.Dot{Seq: 1}}, func(record.Dot) bool { return true })
+	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > limit && !state.HoldsAll(patch.Plain())
 }
 
 // CheckGrowth refuses a patch for its record's size, as a commit would.

@@ -77,7 +77,7 @@ func eachUnshown(state record.State, withCrowd func(func(*settle.Crowd) error) e
 // sparing returns a patch that leaves alone the unshown values of some of its fields. A scope is one of origins, so the
 // patch's other fields conflict with what those origins wrote too.
 func (v *view) sparing(ctx context.Context, e record.Edit, unchosen []byte, state record.State) (record.Edit, error) {
-	if !state.HasConflict() || len(unchosen) == 0 {
+	if len(unchosen) == 0 {
 		return e, nil
 	}
 	withCrowd := func(f func(*settle.Crowd) error) error { return v.withCrowd(ctx, index.DocKey(nil, e.ID), f) }
@@ -111,14 +111,11 @@ func (v *view) sparing(ctx context.Context, e record.Edit, unchosen []byte, stat
 }
 
 // unchosen returns those fields of a completed patch whose conflicts the author of its line has not chosen to end.
-func (f *editFolder) unchosen(line, completed record.Edit, state record.State) []byte {
+func (f *editFolder) unchosen(line, completed record.Edit) []byte {
 	if completed.Op != record.Patch {
 		return nil
 	} else if f.inBulk {
 		return completed.Plain()
 	}
-	if other := record.LackingCoordinate(line.Plain()); other != nil {
-		return record.AppendField(nil, other, state.Lookup(other))
-	}
-	return nil
+	return record.Without(completed.Plain(), line.Plain())
 }

@@ -51,11 +51,12 @@ const sampleSize = 10
 // A correction collects the edits of one command.
 type correction struct {
 	Options
-	version history.Version
-	emit    func(record.Edit) error
-	unshown func(id []byte, state record.State, f func(record.Name, record.Value)) error
-	result  Result
-	scratch []byte
+	version  history.Version
+	emit     func(record.Edit) error
+	unshown  func(id []byte, state record.State, f func(record.Name, record.Value)) error
+	complete func(record.Edit, record.State) (record.Edit, error) // as the commit would
+	result   Result
+	scratch  []byte
 }
 
 // run has plan work out a correction's edits, and commits them. It commits even none, so that a revert of the root
@@ -74,6 +75,10 @@ func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context
 	c := &correction{Options: o, version: root.Version, result: Result{Root: root.Hash}}
 	c.unshown = func(id []byte, state record.State, f func(record.Name, record.Value)) error {
 		return db.EachUnshown(trees, c.version, id, state, f)
+	}
+	var lineages atlas.Lineages
+	c.complete = func(e record.Edit, state record.State) (record.Edit, error) {
+		return lineages.Complete(trees, db, c.version, e, state)
 	}
 	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(trees, c) }
 	if o.DryRun {
@@ -124,7 +129,8 @@ func (c *correction) count(e record.Edit, state record.State, contests func(reco
 	if change.Conflicted {
 		c.result.Conflicted++
 	}
-	if sampled && e.Op == record.Patch {
+	if sampled && e.Op == record.Patch && err == nil {
+		e, err = c.complete(e, state)
 		change.After = record.AppendJSON(nil, e.ID, record.Patched(state.AppendShown(nil), e.Fields))
 	}
 	if sampled {

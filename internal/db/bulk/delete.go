@@ -21,7 +21,7 @@ func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Resul
 	return eachMatch(ctx, db, f, o, func(c *correction, id []byte, state record.State) error {
 		e := record.Edit{Op: record.Delete, ID: id}
 		stays, err := c.count(e, state, func(name record.Name, v record.Value) bool {
-			other := state.Showing(name, v)
+			other := state.Showing(record.AppendField(nil, name, record.TextOfJSON(v.JSON)))
 			return !matcher.Match(id, other) || len(f.Taxon) > 0 && !staysInTaxa(ctx, db, c.version, f.Taxon, id, state, other)
 		})
 		if err != nil {

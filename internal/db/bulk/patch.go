@@ -12,7 +12,7 @@ func (c *correction) patch(id []byte, state record.State, fields []byte) error {
 	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) == 0 {
 		return nil
 	}
-	e := record.Edit{Op: record.Patch, ID: id, Fields: c.scratch}.WithWholePosition(state)
+	e := withGivenEvents(record.Edit{Op: record.Patch, ID: id, Fields: c.scratch}.WithWholePosition(state), fields)
 	if err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e)); err != nil {
 		return err
 	}
@@ -31,4 +31,18 @@ func appendDiffering(dst, fields []byte, state record.State) []byte {
 		}
 	}
 	return dst
+}
+
+// withGivenEvents adds to a patch of one of a record's events all those that were given, as they say where it is to be.
+func withGivenEvents(e record.Edit, given []byte) record.Edit {
+	with, moves := e, false
+	for it := record.Iterate(given); it.Next(); {
+		if atlas.IsEventField(it.Name) {
+			with, moves = with.With(it.Name, it.Value), moves || record.Names(e.Fields, it.Name)
+		}
+	}
+	if moves {
+		return with
+	}
+	return e
 }

@@ -109,3 +109,17 @@ func TestDiffWithFilter(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordThatHasMergedPastTheLimitIsStillCorrected(t *testing.T) {
+	d := newDesk(t)
+	text := func(n int) string { return `"` + strings.Repeat("x", n) + `"` }
+	d.apart(`"place":"Dogger"`, SetA(`"p":`+text(600_000)+`,"note":`+text(9000)), SetA(`"q":`+text(600_000)+`,"note":""`))
+	Must(d.Resolve(Patient, Resolution{ID: "a", Field: "note", Value: []byte(text(9000))}))
+	if done := Must(d.Update(Patient, setting(onlyA, "place", `"Dogger Bank"`))); done.Changed != 1 {
+		t.Errorf("the update did %+v", done)
+	}
+	hasConflicts(t, d.Peer, "")
+	if _, err := d.Update(Patient, setting(onlyA, "more", text(9000))); !errors.Is(err, ErrBadInput) {
+		t.Errorf("a large new value gives %v", err)
+	}
+}

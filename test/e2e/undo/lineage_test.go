@@ -1,0 +1,89 @@
+package undo_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+func haul(id, dataset, event, parent, higher string) string {
+	return fmt.Sprintf(`{"occurrenceID":%q,"datasetName":%q,"eventID":%q,"parentEventID":%q,"higherEventIDs":[%s]}`, id, dataset, event, parent, higher)
+}
+
+func eventsOf(doc []byte) string {
+	return gjson.GetBytes(doc, "[eventID,parentEventID,higherEventIDs].@flatten").Raw
+}
+
+var hauls = []string{
+	haul("a", "survey", "haul1", "st1", `"test","2020"`),
+	haul("b", "survey", "haul2", "st2", `"real","2021"`),
+	haul("c", "another", "haul2", "st2", `"theirs"`),
+	haul("d", "survey", "haul3", "st3", `"real"`),
+	haul("e", "survey", "haul4", "st3", `"test"`),
+}
+
+func TestAMovedRecordTakesTheEventsAboveItsNewPlace(t *testing.T) {
+	t.Parallel()
+	for set, want := range map[string]string{
+		`"parentEventID":"st2"`:  `["haul1","st2","real","2021"]`,
+		`"parentEventID":"real"`: `["haul1","real","2021"]`,
+		`"parentEventID":"2020"`: `["haul1","2020"]`,
+		`"parentEventID":null`:   `["haul1"]`,
+		`"eventID":"haul2"`:      `["haul2","st2","real","2021"]`,
+		`"eventID":"new"`:        `["new","st1","test","2020"]`,
+		`"parentEventID":"new","higherEventIDs":["test","2020"]`: `["haul1","new","test","2020"]`,
+		`"parentEventID":"new"`:                                  "",
+		`"parentEventID":"st3"`:                                  "",
+	} {
+		t.Run(set, func(t *testing.T) {
+			d := newDesk(t)
+			base := d.bring("", hauls...)
+			check := func(how string, err error, doc func() []byte) {
+				if want == "" && !errors.Is(err, ErrBadInput) || want != "" && err != nil {
+					t.Errorf("%s gives %v", how, err)
+				} else if want != "" && eventsOf(doc()) != want {
+					t.Errorf("%s gives %s, want %s", how, doc(), want)
+				}
+			}
+			u := Update{Selection: Selection{Filter: onlyA, DryRun: true}}
+			Check(t, json.Unmarshal([]byte("{"+set+"}"), &u.Set))
+			done, err := d.Update(Patient, u)
+			check("a dry run", err, func() []byte { return done.Sample[0].After })
+			u.DryRun = false
+			done, err = d.Update(Patient, u)
+			check("an update", err, func() []byte { return Must(d.Get(Patient, "a", done.Root)).Doc })
+			patched, err := d.Commit(Patient, strings.NewReader(SetA(set)), CommitOptions{Parent: base})
+			check("a patch", err, func() []byte { return Must(d.Get(Patient, "a", patched.Root)).Doc })
+		})
+	}
+	for name, c := range map[string]struct {
+		kept  string // the end of the ids, if the hauls are settled
+		atSea bool
+	}{"in_port": {"b", false}, "at_sea_among_pending_rows": {"", true}, "at_sea_in_a_kept_area": {"f", true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 4)
+			f.Load(400)
+			boat, ctx := f.Join("boat"), Patient
+			desk{boat.Peer, t}.bring("", hauls...)
+			if c.kept != "" {
+				boat.MustSync()
+				Must(boat.Keep(Patient, Filter{IDTo: c.kept}))
+			}
+			if f.CutOff(c.atSea); c.atSea {
+				ctx = Hasty
+			}
+			Must(boat.Commit(ctx, strings.NewReader(SetA(`"parentEventID":"st2"`)), CommitOptions{}))
+			if got := eventsOf(Must(boat.Get(Hasty, "a", "")).Doc); got != `["haul1","st2","real","2021"]` {
+				t.Errorf("its events are %s", got)
+			}
+		})
+	}
+}
