@@ -169,6 +169,7 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 			} else if n == 0 {
 				continue
 			}
+			e.needsBase = e.needsBase || only != nil && e.mayUncoverBase()
 			if batch, size = append(batch, e), size+n; len(batch) == lookupKeys || size >= lookupBytes {
 				if err := f(batch); err != nil {
 					return err
@@ -252,8 +253,10 @@ func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, siz
 	return e, size, nil
 }
 
+func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
+
 func (v *view) wantsHeldBase(e edited) bool {
-	return (e.deletedAlone || v.underRows && e.imported) && !e.put
+	return e.mayUncoverBase() || v.underRows && e.imported && !e.put
 }
 
 // readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
@@ -287,7 +290,12 @@ func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 // overlay passes f the state of each document with pending edits, in order. The
 // state is valid during the call. A deleted one may lack its fields.
 func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
-	return v.eachState(ctx, only, func(e edited, state record.State) error { return f(e.key, state) })
+	return v.eachState(ctx, only, func(e edited, state record.State) error {
+		if !e.needsBase && e.mayUncoverBase() && !e.replaces && !state.Live() {
+			return nil // the row is gone, and the base's record shows as it did
+		}
+		return f(e.key, state)
+	})
 }
 
 // eachState is overlay for a caller that wants the edits too.
