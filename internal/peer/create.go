@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/folderlock"
 	"tidewater/internal/base/op"
 	"tidewater/internal/net/link"
 	"tidewater/internal/net/member"
@@ -24,7 +25,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := open(dir, self, o)
+	p, err := open(dir, self, o, true)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +39,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 
 // createAlone saves a new atlas's key and first identity in an unused folder. Its lock keeps two commands from replacing each other's.
 func createAlone(dir string, segmentBits int) (*member.Identity, error) {
-	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "store", "scratch") }
+	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "roster.copy", "store", "scratch") }
 	if err := unused(); err != nil {
 		return nil, err
 	}
@@ -49,11 +50,11 @@ func createAlone(dir string, segmentBits int) (*member.Identity, error) {
 	for info, err := os.Lstat(path); err == nil && (info.Size() > 0 || !info.Mode().IsRegular()); info, err = os.Lstat(path) {
 		path += "~" // that file is someone else's, and to lock it would empty it
 	}
-	lock, err := vfs.Default.Lock(path)
-	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
-		return nil, err
-	} else if err != nil {
+	lock, err := folderlock.Take(vfs.Default, dir, filepath.Base(path))
+	if errors.Is(err, folderlock.ErrHeld) {
 		return nil, op.BadInput("another command is setting up %s, and nothing was changed: use another folder", dir)
+	} else if err != nil {
+		return nil, err
 	}
 	defer os.Remove(path) // one that is left over stops nobody
 	defer lock.Close()
@@ -81,7 +82,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	}
 	self, resumed := self.Resume(dir)
 	undo := Undoer(dir)
-	p, err := open(dir, self, o)
+	p, err := open(dir, self, o, true)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +126,7 @@ func checkUnused(dir string, names ...string) error {
 func Undoer(dir string) func() error {
 	absent := func(path string) bool { _, err := os.Lstat(path); return errors.Is(err, fs.ErrNotExist) }
 	isNew := absent(dir)
-	made := slices.DeleteFunc([]string{"identity", "roster", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
+	made := slices.DeleteFunc([]string{"identity", "roster", "roster.copy", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
 	return func() (err error) {
 		for _, name := range made {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
