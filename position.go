@@ -51,7 +51,7 @@ func (r Resolution) chosen() (map[string]json.RawMessage, error) {
 
 // otherCoordinate returns the coordinate that goes with the one that a resolution has chosen.
 func (p *Peer) otherCoordinate(ctx context.Context, version history.Version, r Resolution) ([]byte, error) {
-	state, err := p.core.DB.Get(ctx, version, r.ID)
+	state, _, err := p.core.DB.GetWhole(ctx, version, r.ID) // if it isn't whole, EachConflict fails
 	if err != nil {
 		return nil, err
 	}

@@ -40,9 +40,18 @@ func noteOf(key, user string) string {
 	return key + "/" + user
 }
 
+// readToRewrite reads a note that b may replace. If it is damaged, b says that what it told of is forgotten.
+func readToRewrite[T any](p *Peer, b *chunk.Batch, key string) (T, bool) {
+	note, ok, err := history.ReadMeta[T](p.Store, key)
+	if err != nil {
+		b.Set(forgottenKey, history.Marshal(true))
+	}
+	return note, ok
+}
+
 // noteUser puts a user first in their list, and drops the last if there are too many. It reports whether that changes anything.
 func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
-	users, _, _ := history.ReadMeta[[]string](p.Store, usersKey)
+	users, _ := readToRewrite[[]string](p, b, usersKey)
 	if user == "" || slices.Index(users, user) == 0 {
 		return false
 	}
@@ -57,10 +66,10 @@ func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
 
 // dropUser adds a user's notes to those of the earlier users, which have the values that all of them were shown.
 func (p *Peer) dropUser(b *chunk.Batch, user string) {
-	theirs, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
-	earlier, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, earlierUsers))
+	theirs, _ := readToRewrite[ShownConflicts](p, b, noteOf(shownKey, user))
+	earlier, _ := readToRewrite[ShownConflicts](p, b, noteOf(shownKey, earlierUsers))
 	all := slices.DeleteFunc(theirs, func(c ShownConflict) bool { return len(c.Values) == 0 })
-	_, forgets, _ := p.Store.Meta(noteOf(longListKey, user))
+	_, forgets := readToRewrite[chunk.Hash](p, b, noteOf(longListKey, user))
 	at := map[uint64]int{}
 	for i, c := range all {
 		at[c.Field] = i
@@ -140,7 +149,8 @@ func (p *Peer) NoteShown(user string, latest ShownConflicts, root chunk.Hash, sh
 	}
 	p.shownMu.Lock()
 	defer p.shownMu.Unlock()
-	earlier, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
+	var b chunk.Batch
+	earlier, _ := readToRewrite[ShownConflicts](p, &b, noteOf(shownKey, user))
 	kept := map[uint64][]uint64{}
 	if shared {
 		for _, c := range earlier {
@@ -162,9 +172,8 @@ func (p *Peer) NoteShown(user string, latest ShownConflicts, root chunk.Hash, sh
 		}
 		taken[c.Field] = true
 	}
-	var b chunk.Batch
 	moved := p.noteUser(&b, user)
-	last, some, _ := history.ReadMeta[chunk.Hash](p.Store, noteOf(longListKey, user))
+	last, some := readToRewrite[chunk.Hash](p, &b, noteOf(longListKey, user))
 	// Of two long lists, only one's root is kept.
 	if forgets = forgets || len(latest) == MaxShown && some && last != root; forgets {
 		b.Set(forgottenKey, history.Marshal(true))
@@ -183,10 +192,13 @@ func (p *Peer) NoteShown(user string, latest ShownConflicts, root chunk.Hash, sh
 func (p *Peer) LastShown(ctx context.Context, id, field string) (values []uint64, listed bool) {
 	if values, listed = p.lastShownTo(ctx, op.User(ctx), id, field); listed {
 		return values, true
-	} else if _, forgotten, _ := p.Store.Meta(forgottenKey); forgotten {
+	} else if _, forgotten, err := p.Store.Meta(forgottenKey); forgotten || err != nil {
 		return nil, true
 	}
-	users, _, _ := history.ReadMeta[[]string](p.Store, usersKey)
+	users, _, err := history.ReadMeta[[]string](p.Store, usersKey)
+	if err != nil {
+		return nil, true
+	}
 	for _, user := range append(users, "", earlierUsers) {
 		if theirs, ok := p.lastShownTo(ctx, user, id, field); ok && listed {
 			values = slices.DeleteFunc(values, func(v uint64) bool { return !slices.Contains(theirs, v) })
@@ -199,14 +211,17 @@ func (p *Peer) LastShown(ctx context.Context, id, field string) (values []uint64
 
 // lastShownTo returns the values that were listed of a conflict to one user, if it was. They are none if that can't be told any more.
 func (p *Peer) lastShownTo(ctx context.Context, user, id, field string) (values []uint64, listed bool) {
-	all, _, _ := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
+	all, _, err := history.ReadMeta[ShownConflicts](p.Store, noteOf(shownKey, user))
+	if err != nil {
+		return nil, true
+	}
 	key := ShownKeyOf(id, field)
 	if i := slices.IndexFunc(all, func(c ShownConflict) bool { return c.Field == key }); i >= 0 {
 		return all[i].Values, true
 	}
-	root, some, _ := history.ReadMeta[chunk.Hash](p.Store, noteOf(longListKey, user))
+	root, some, err := history.ReadMeta[chunk.Hash](p.Store, noteOf(longListKey, user))
 	if !some {
-		return nil, false
+		return nil, err != nil
 	}
 	named, release, err := p.DB.ResolveToRead(ctx, root.String())
 	defer release()

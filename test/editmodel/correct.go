@@ -1,20 +1,60 @@
 package editmodel
 
+import (
+	"fmt"
+	"slices"
+)
+
 // ID is the field by which a correction picks one record.
 const ID = "occurrenceID"
 
 // Correct returns the edits of an update or a deletion by filter: e, for each record that shows value in field.
-// It also counts those that will show otherwise.
-func (r Root) Correct(field, value string, e Edit) (edits map[string]Edit, changed int64) {
+// A patch has only the values that its record shows otherwise. It also counts the records that match.
+func (r Root) Correct(field, value string, e Edit) (edits map[string]Edit, matches int64) {
 	edits = map[string]Edit{}
 	for id, record := range r {
 		if shown := record.View().Shown; shown != nil && (shown[field] == value || field == ID && id == value) {
-			if edits[id] = e; e.Op == Delete || len(e.Row.without(shown)) > 0 {
-				changed++
+			if matches++; e.Op == Delete {
+				edits[id] = Edit{Op: Delete, PickedBy: field}
+			} else if row := e.Row.without(shown); len(row) > 0 {
+				edits[id] = Edit{Op: Patch, Row: row, PickedBy: field}
 			}
 		}
 	}
-	return edits, changed
+	return edits, matches
+}
+
+// CheckCorrection judges the scope of an edit in bulk, which must make no choice in a conflict, and spare nothing else.
+func (r Record) CheckCorrection(e Edit) error {
+	view, spared := r.View(), map[*Commit]bool{}
+	if r = r.active(); e.Op == Delete && view.Conflicts[e.PickedBy] != nil {
+		if e.Scope == nil {
+			return fmt.Errorf("the delete chooses a value of %s in %v", e.PickedBy, view)
+		} else if len(e.Scope) == 0 {
+			return nil
+		}
+	}
+	for field, value := range e.Row {
+		isUnshown := func(other string) bool { return other != value && other != view.Shown[field] }
+		for _, v := range where(r.cellsOf(field), func(v cell) bool { return isUnshown(v.value) }) {
+			if spared[v.origin] = true; e.Scope == nil || slices.Contains(e.Scope, v.origin) {
+				return fmt.Errorf("the patch replaces %s=%s, which %v doesn't show", field, v.value, view)
+			}
+		}
+		for _, s := range r.cellsOf(stamp) {
+			leftOut := !r.cellsOf(field).any(func(v cell) bool { return v.origin == s.origin })
+			spared[s.origin] = spared[s.origin] || leftOut && isUnshown("") && view.Has(field, "")
+		}
+	}
+	if e.Scope == nil {
+		return nil
+	}
+	for origin, is := range spared {
+		if is {
+			e.Scope = append(slices.Clip(e.Scope), origin)
+		}
+	}
+	return r.CheckScope(e)
 }
 
 // without returns the values that another row lacks.
@@ -35,7 +75,7 @@ func (r Root) Fill(rows map[string]Row) (edits map[string]Edit, refused bool) {
 	for id, row := range rows {
 		shown := r[id].View().Shown
 		if refused = refused || shown == nil; len(row.without(shown)) > 0 {
-			edits[id] = Edit{Op: Patch, Row: row.without(shown)}
+			edits[id] = Edit{Op: Patch, Row: row.without(shown), PickedBy: ID}
 		}
 	}
 	return edits, refused

@@ -55,6 +55,8 @@ type Edit struct {
 	Row      Row
 	listed   []string          // the writers whose values an import removes
 	restored map[string][]cell // for each field that a restore names
+	// PickedBy is the field by which a correction in bulk found the record.
+	PickedBy string
 	// Scope, unless it is nil, has the origins of the only values that the edit acts on.
 	Scope  []*Commit
 	Undoes bool // it leaves those values undone

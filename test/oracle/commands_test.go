@@ -103,7 +103,9 @@ func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 			return !slices.ContainsFunc(scope.Origins, func(o record.Dot) bool { return modelDot(o) == d.Dot })
 		})
 		w.met[string(e.Op)+" has a scope"]++
-		c.Edits[id] = e
+		if c.Edits[id] = e; e.PickedBy != "" {
+			return nil // noteCorrection judges it
+		}
 		return w.Root(c.Past)[id].CheckScope(e)
 	}))
 }

@@ -7,6 +7,7 @@ import (
 
 	. "tidewater"
 	model "tidewater/test/editmodel"
+	. "tidewater/test/harness"
 )
 
 // correction returns what follows the verb of a correction in bulk.
@@ -52,14 +53,14 @@ func (w *world) correct(f *folder, s step) {
 	for field, value := range e.Row {
 		u.Set[storedName(field)] = storedValue(field, value)
 	}
-	edits, changed := w.Root(past).Correct(field, value, e)
+	edits, matches := w.Root(past).Correct(field, value, e)
 	var result CorrectionResult
 	for _, u.DryRun = range []bool{true, false} {
 		var err error
 		if result, err = run(); w.refused(f, s, err, false) {
 			return
-		} else if result.Records != int64(len(edits)) || result.Changed != changed {
-			w.Fatalf("it reports %+v, and the model edits %v and changes %d", result, sortedIDs(edits), changed)
+		} else if result.Records != matches || result.Changed != int64(len(edits)) {
+			w.Fatalf("it reports %+v, and the model edits %v of %d", result, sortedIDs(edits), matches)
 		}
 	}
 	w.noteCorrection(f, s, result.Root, model.Commit{Kind: model.ByEdit, Past: past, Edits: edits})
@@ -83,7 +84,11 @@ func (w *world) fill(f *folder, s step) {
 
 func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 	w.met[fmt.Sprintf("%s edits %d records", s.verb, len(c.Edits))]++
-	if w.newCommit(f, root, c); f == w.shore { // which settles it by itself
+	made := w.newCommit(f, root, c)
+	for id, e := range made.Edits {
+		Check(w, w.Root(made.Past)[id].CheckCorrection(e))
+	}
+	if f == w.shore { // which settles it by itself
 		w.settle("")
 	}
 }

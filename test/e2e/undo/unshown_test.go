@@ -12,6 +12,7 @@ import (
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -167,6 +168,19 @@ func TestResolveRefusesWhatHasComeSince(t *testing.T) {
 	}
 }
 
+func TestResolveRefusesIfTheNoteOfTheListIsDamaged(t *testing.T) {
+	d := newDesk(t)
+	base := d.apart(`"x":0`, SetA(`"x":1`), SetA(`"x":2`))
+	d.list(ConflictQuery{})
+	d.on(base, SetA(`"x":3`))
+	var damage chunk.Batch
+	damage.Set("shown-conflicts", []byte{0xff})
+	Check(t, CoreOf(d.Peer).Store.Apply(&damage))
+	d.refusesToResolve("a", "x", "1")
+	d.list(ConflictQuery{})
+	Must(d.Resolve(Patient, Resolution{ID: "a", Field: "x", Value: json.RawMessage("1")}))
+}
+
 func TestConflictsOfAPendingImport(t *testing.T) {
 	t.Parallel()
 	start := func(t *testing.T) (*Fleet, *TestPeer) {
@@ -191,6 +205,18 @@ func TestConflictsOfAPendingImport(t *testing.T) {
 		}
 		boat.MustSync()
 		hasConflicts(t, boat.Peer, "x=7|111")
+	})
+	t.Run("over_a_position", func(t *testing.T) {
+		f, boat := start(t)
+		desk{boat.Peer, t}.bring("", DocA(`"x":1`))
+		desk{f.Stations[0].Peer, t}.bring("", DocA(`"x":2,"decimalLatitude":11,"decimalLongitude":12`))
+		boat.MustSync()
+		Must(boat.Import(Patient, strings.NewReader(DocA(`"x":2`)), ImportOptions{Corrects: true}))
+		f.CutOff(true)
+		Must(boat.Resolve(Hasty, Resolution{ID: "a", Field: "decimalLatitude", Value: json.RawMessage("11")}))
+		if doc := Must(boat.Get(Hasty, "a", "")).Doc; !bytes.Contains(doc, []byte(`"decimalLongitude":12`)) {
+			t.Errorf("the record is %s", doc)
+		}
 	})
 	t.Run("over_a_record_ashore", func(t *testing.T) {
 		f, boat := start(t)
