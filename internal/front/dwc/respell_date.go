@@ -2,7 +2,6 @@ package dwc
 
 import (
 	"cmp"
-	"strconv"
 	"strings"
 
 	"tidewater/internal/base/op"
@@ -89,7 +88,7 @@ func (s *respeller) readDate(r *row, c cell) (string, error) {
 func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
 	if s.DateFormat == keptDates {
 		return "", nil, nil
-	} else if days, ok := serialDays(c.text); ok {
+	} else if days, ok := spelling.SerialDays(c.text); ok {
 		return s.readSerial(r, c, days), nil, nil
 	}
 	d, format := s.dates.parse(r, c)
@@ -146,18 +145,9 @@ func refuseOrder(q *quote, h *habit) error {
 		"or none to leave such dates as text", q, d.In(spelling.DayFirst), d.In(spelling.MonthFirst), h.mixed())
 }
 
-// serialDays reads a spreadsheet's number for a day from 1927 to 2064. Earlier ones look like years.
-func serialDays(text string) (float64, bool) {
-	if len(text) < 5 || !spelling.Digits(text[:5]) || len(text) > 5 && text[5] != '.' && text[5] != ',' {
-		return 0, false
-	}
-	days, err := strconv.ParseFloat(spelling.Decimal(text, true), 64)
-	return days, err == nil && days >= 10_000 && days < 60_000
-}
-
 func (s *respeller) readSerial(r *row, c cell, days float64) string {
 	if s.DateFormat == serialDates {
-		return workbook{dayZero: excelDayZero}.date(days)
+		return workbook{dayZero: spelling.DayZero}.date(days)
 	}
 	if r.fields[c.field].name == "eventDate" && !r.header.exported {
 		s.dates.serials, s.dates.serial = s.dates.serials+1, cmp.Or(s.dates.serial, r.quote(c))

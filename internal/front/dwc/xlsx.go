@@ -24,8 +24,6 @@ const (
 	maxStrings   = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
 )
 
-var excelDayZero = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
-
 // A workbookTable is one sheet of an Excel workbook (ECMA-376).
 // journal/entry-and-credit.md says why no library reads it.
 type workbookTable struct {
@@ -226,7 +224,7 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 			Target string `xml:"Target,attr"`
 		} `xml:"Relationship"`
 	}
-	book := workbook{dayZero: excelDayZero}
+	book := workbook{dayZero: spelling.DayZero}
 	if err := cmp.Or(readXML(t.files, workbookFile, &index), readXML(t.files, "xl/_rels/workbook.xml.rels", &links)); err != nil {
 		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
 	}
