@@ -74,7 +74,10 @@ docs/formats.md has the details.`,
 	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of another version, sheet or data set")
 	// Off, as it adds no record. Turn it on to correct some columns from a sheet. See journal/corrections-in-bulk.md.
 	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist; an empty cell changes nothing")
-	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, such as the root that the sheet was exported from")
+	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, in place of the root that an export names")
+	// Both off, as a wrong one loses digits or an edit. Give one when a refusal asks for it. See journal/sheets-three-ways.md.
+	flags.StringSliceVar(&f.how.Edited, "edited", nil, "with --update, write the cells of these `COLUMNS` that look like a program's work, such as rounded ones")
+	flags.StringSliceVar(&f.how.Untouched, "untouched", nil, "with --update, keep the records' values for such cells of these `COLUMNS`")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and

@@ -54,7 +54,9 @@ func (c cellCounts) list() (all []Unwritten) {
 	for u := range maps.Values(c) {
 		all = append(all, *u)
 	}
-	slices.SortFunc(all, func(a, b Unwritten) int { return cmp.Or(cmp.Compare(a.Field, b.Field), cmp.Compare(a.Reason, b.Reason)) })
+	slices.SortFunc(all, func(a, b Unwritten) int {
+		return cmp.Or(cmp.Compare(a.Field, b.Field), cmp.Compare(a.Reason, b.Reason))
+	})
 	return all
 }
 

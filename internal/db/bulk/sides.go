@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -27,6 +28,7 @@ type sides struct {
 
 type side struct {
 	root     chunk.Hash
+	version  history.Version
 	snapshot *atlas.Snapshot
 	release  func()
 }
@@ -60,11 +62,11 @@ func (s *sheet) openSides(ctx context.Context, c *correction) error {
 	if err != nil {
 		return err
 	}
-	s.sides.parent = &side{c.result.Root, snapshot, snapshot.Close}
+	s.sides.parent = &side{c.result.Root, c.version, snapshot, snapshot.Close}
 	for i := 0; i < len(s.roots) && c.Parent == ""; i++ {
-		export := &side{c.result.Root, snapshot, func() {}}
+		export := &side{c.result.Root, c.version, snapshot, func() {}}
 		if s.roots[i] != c.result.Root.String() {
-			if export, err = openSide(fetch.AsBestEffort(ctx, nil), s.db, s.roots[i]); err != nil {
+			if export, err = s.openSide(fetch.AsBestEffort(ctx, nil), s.roots[i]); err != nil {
 				return s.sides.unreadable(s.roots[i], err)
 			}
 		}
@@ -73,27 +75,37 @@ func (s *sheet) openSides(ctx context.Context, c *correction) error {
 	return nil
 }
 
-func openSide(ctx context.Context, db *atlas.DB, name string) (*side, error) {
-	root, release, err := db.ResolveToRead(ctx, name)
+// explain says so if a read has failed because its version is collected. The read may have spent the command's time.
+func (s *sheet) explain(ctx context.Context, err error, version history.Version) error {
+	ctx, cancel := op.Limit(ctx, atlas.LookupTimeout)
+	defer cancel()
+	return s.db.Explain(ctx, err, version)
+}
+
+func (s *sheet) openSide(ctx context.Context, name string) (*side, error) {
+	root, release, err := s.db.ResolveToRead(ctx, name)
 	defer release() // the snapshot holds it
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := db.Snapshot(ctx, root.Version, atlas.SnapshotOptions{})
+	snapshot, err := s.db.Snapshot(ctx, root.Version, atlas.SnapshotOptions{})
 	if err != nil {
-		return nil, db.Explain(ctx, err, root.Version)
+		return nil, s.explain(ctx, err, root.Version)
 	}
 	hash, err := chunk.ParseHash(name)
-	return &side{hash, snapshot, snapshot.Close}, err
+	return &side{hash, root.Version, snapshot, snapshot.Close}, err
 }
+
+// ErrExportUnread matches the failure of a sheet whose export's root is unknown, collected or out of reach.
+var ErrExportUnread = errors.New("nothing was changed")
 
 func (s *sides) unreadable(root string, err error) error {
 	if !errors.Is(err, op.ErrBadInput) && !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, atlas.ErrCollected) {
 		return err
 	}
-	return fmt.Errorf("the file was exported at root %.12s, which must be read to tell your changes from later edits, so nothing was "+
-		"changed; try with a station in reach, or make the changes in a new export, or give --root %.12s to write every value that "+
-		"differs from the head's, even over later edits: %w", root, s.parent.root.String(), err)
+	return fmt.Errorf("the file was exported at root %.12s, which must be read to tell your changes from later edits, so %w; "+
+		"try with a station in reach, or make the changes in a new export, or give --root %.12s to write every value that "+
+		"differs from the head's, even over later edits: %w", root, ErrExportUnread, s.parent.root.String(), err)
 }
 
 func (s *sides) roots() (roots []chunk.Hash) {
@@ -181,7 +193,7 @@ func (s *sheet) states(ctx context.Context, keys prolly.Keys) (was, now []record
 		}
 		states, failed := export.snapshot.States(fetch.AsBestEffort(ctx, nil), some)
 		if failed != nil {
-			return nil, nil, s.sides.unreadable(export.root.String(), failed)
+			return nil, nil, s.sides.unreadable(export.root.String(), s.explain(ctx, failed, export.version))
 		}
 		for n, i := range places[at] {
 			if states[n].Live() || !added[i] { // else somebody has added a row for a newer record

@@ -14,7 +14,7 @@ import (
 const fileType = "application/octet-stream"
 
 var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
-	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns"}
+	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns", "edited", "untouched"}
 
 func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
@@ -33,6 +33,13 @@ func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 		"update": &how.Update, "event_records": &o.EventRecords,
 	} {
 		if *flag, err = boolOf(p, name); err != nil {
+			return err
+		}
+	}
+	for name, columns := range map[string]*[]string{"edited": &how.Edited, "untouched": &how.Untouched} {
+		if !p.Has(name) {
+			continue
+		} else if *columns, err = dwc.ParseFields(p.Get(name)); err != nil {
 			return err
 		}
 	}

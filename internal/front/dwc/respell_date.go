@@ -3,6 +3,7 @@ package dwc
 import (
 	"cmp"
 	"strings"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
@@ -59,6 +60,9 @@ func (d *dateReader) readings(text string, format spelling.DateFormat) spelling.
 
 func (s *respeller) observeDate(r *row, c cell) error {
 	d, _ := s.dates.parse(r, c)
+	if s.header.exported && d.Fits == 0 && len(c.text) == len(time.DateOnly) && c.text[4] == '-' && c.text > "1900" {
+		s.habit(r, c).iso = true
+	}
 	if d.Worded || d.NoCentury || d.Fits != spelling.DayFirst && d.Fits != spelling.MonthFirst {
 		return nil
 	}
@@ -76,7 +80,7 @@ func (s *respeller) observeDate(r *row, c cell) error {
 // readDate leaves what is no date as it is. So it does a doubtful one, unless searches by time would miss the record.
 func (s *respeller) readDate(r *row, c cell) (string, error) {
 	iso, doubt, err := s.settleDate(r, c)
-	if doubt != nil && r.fields[c.field].name == "eventDate" && !r.header.exported {
+	if doubt != nil && r.fields[c.field].name == "eventDate" && !r.header.mayBeAsWritten() {
 		err = doubt
 	}
 	if literal := r.fields[c.field].value; iso == "" && literal[0] == '"' && plain(literal) == c.text {
@@ -117,8 +121,11 @@ func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
 		return d.In(format.Order), nil, nil
 	}
 	h := s.habit(r, c)
-	if r.header.exported {
-		return "", nil, nil
+	if r.header.mayBeAsWritten() { // if so, its records may each have an order of their own
+		if err = s.survey(func() bool { return h.iso }); h.iso {
+			return "", nil, err
+		}
+		return d.In(h.orders), nil, err
 	}
 	// Another column than eventDate is read to its end, as it is left alone, and not refused, if it has both orders.
 	err = s.survey(func() bool { return h.orders != 0 && r.fields[c.field].name == "eventDate" })
@@ -149,7 +156,7 @@ func (s *respeller) readSerial(r *row, c cell, days float64) string {
 	if s.DateFormat == serialDates {
 		return workbook{dayZero: spelling.DayZero}.date(days)
 	}
-	if r.fields[c.field].name == "eventDate" && !r.header.exported {
+	if r.fields[c.field].name == "eventDate" && !r.header.mayBeAsWritten() {
 		s.dates.serials, s.dates.serial = s.dates.serials+1, cmp.Or(s.dates.serial, r.quote(c))
 	}
 	return ""

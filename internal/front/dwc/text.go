@@ -44,7 +44,7 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	if err != nil {
 		return err
 	}
-	h.delimiter, h.exported = split.delimiter, split.delimiter == "," && slices.Contains(headings, rootColumn)
+	h.delimiter = split.delimiter
 	numbered := hasRowNumbers(h.cols)
 	headings = slices.Clone(headings)
 	var r row

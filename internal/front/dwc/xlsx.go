@@ -91,6 +91,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	} else if err != nil {
 		return err
 	}
+	h.workbook = true
 	var first, last int64 // of the rows that make records
 	var r row
 	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.n}, len(above)+1
@@ -109,6 +110,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		if err := cmp.Or(checkNotHeadings(l.cells, headings.cells, l.at), r.addSheetCells(raw, padded, forID, sum)); err != nil {
 			return err
 		}
+		book.amendMonths(&r, raw)
 		return f(r)
 	})
 	return cmp.Or(err, remarks.refusal)
@@ -288,7 +290,7 @@ func (t workbookTable) numberStyles() ([]numberStyle, error) {
 		case slices.ContainsFunc(literal.FindAllString(f.Code, -1), elapsed.MatchString):
 			own[f.ID] = asDuration
 		case strings.ContainsAny(literal.ReplaceAllString(f.Code, ""), "dmyhsDMYHS"):
-			own[f.ID] = asDate
+			own[f.ID] = dateStyle(literal.ReplaceAllString(f.Code, ""))
 		}
 	}
 	all := make([]numberStyle, len(styles.Cells))
@@ -296,6 +298,8 @@ func (t workbookTable) numberStyles() ([]numberStyle, error) {
 		switch style, isOwn := own[f.ID]; {
 		case isOwn:
 			all[i] = style
+		case f.ID == 17:
+			all[i] = asMonth
 		case f.ID == 46:
 			all[i] = asDuration
 		case f.ID >= 14 && f.ID <= 22 || f.ID >= 27 && f.ID <= 36 || f.ID >= 45 && f.ID <= 47 || f.ID >= 50 && f.ID <= 58:

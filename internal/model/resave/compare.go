@@ -145,6 +145,9 @@ func compare(c Cell, was string, in reading) likeness {
 	if sameTruth(text, old) {
 		return likeness{relation: respelt}
 	}
+	if c.Text == "" && isNumber(c.Value) {
+		in.mark = spelling.Point
+	}
 	if like, both := compareNumbers(text, old, isText(was), in.mark); both {
 		return like
 	} else if like, both := compareNumbers(value, old, isText(was), spelling.Point); both { // such as 55°30'N
