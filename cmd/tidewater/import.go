@@ -41,7 +41,8 @@ A row is also refused if you have imported another data set's record with its id
 Every import makes a commit, even if no record changes, and prints its root.
 
 With --update, each row corrects the record with its occurrenceID, and leaves its
-other fields alone. An unknown id is refused.
+other fields alone. An unknown id is refused. Of an export, only the cells that you
+have changed are written: later edits stay, or are conflicts with your changes.
 
 docs/formats.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip

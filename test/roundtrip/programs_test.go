@@ -21,8 +21,8 @@ type route struct {
 // of columns, the language, whether quoted cells are text, and whether to look for dates and the like.
 const (
 	american, british, german = 1033, 2057, 1031
-	// localDates has the column of eventDate shown in the short form of the settings, as Excel shows it.
-	localDates = "3/5"
+	// With localDates, days are shown in the short form of the settings, as Excel shows them.
+	localDates, isoDates = true, false
 
 	commas     = "csv:Text - txt - csv (StarCalc):44,34,76,1,,0,false,true,true"
 	semicolons = "csv:Text - txt - csv (StarCalc):59,34,76,1,,0,false,true,true"
@@ -30,12 +30,12 @@ const (
 
 var routes = []route{
 	{"calc-us.csv", dwc.CSV, calc("en-US", american, localDates, commas)},
-	{"calc-us.xlsx", dwc.CSV, calc("en-US", american, "", "xlsx")},
+	{"calc-us.xlsx", dwc.CSV, calc("en-US", american, isoDates, "xlsx")},
 	{"calc-gb.csv", dwc.CSV, calc("en-GB", british, localDates, commas)},
-	{"calc-gb.xlsx", dwc.CSV, calc("en-GB", british, "", "xlsx")},
-	{"calc-de-commas.csv", dwc.CSV, calc("de-DE", american, "", commas)},
+	{"calc-gb.xlsx", dwc.CSV, calc("en-GB", british, isoDates, "xlsx")},
+	{"calc-de-commas.csv", dwc.CSV, calc("de-DE", american, isoDates, commas)},
 	{"calc-de-semicolons.csv", dwc.CSV, calc("de-DE", american, localDates, semicolons)},
-	{"calc-de-points-as-text.csv", dwc.CSV, calc("de-DE", german, "", semicolons)},
+	{"calc-de-points-as-text.csv", dwc.CSV, calc("de-DE", german, isoDates, semicolons)},
 	{"pandas.csv", dwc.CSV, pandas("to_csv(sys.argv[2])")},
 	{"pandas.xlsx", dwc.CSV, pandas("to_excel(sys.argv[2], index=False)")},
 	{"r.csv", dwc.CSV, func(t *testing.T, dir, in, out string) {
@@ -48,18 +48,38 @@ var routes = []route{
 	}},
 }
 
-func calc(locale string, language int, formats, filter string) func(t *testing.T, dir, in, out string) {
+func calc(locale string, language int, local bool, filter string) func(t *testing.T, dir, in, out string) {
 	const settings = `<oor:items xmlns:oor="http://openoffice.org/2001/registry"><item oor:path="/org.openoffice.Setup/L10N">` +
 		`<prop oor:name="ooSetupSystemLocale" oor:op="fuse"><value>%s</value></prop></item></oor:items>`
 	return func(t *testing.T, dir, in, out string) {
 		user := filepath.Join(dir, "profile", "user")
 		check(t, os.MkdirAll(user, 0o700))
 		check(t, os.WriteFile(filepath.Join(user, "registrymodifications.xcu"), fmt.Appendf(nil, settings, locale), 0o600))
-		run(t, dir, "soffice", "-env:UserInstallation=file://"+filepath.Dir(user), "--headless",
-			fmt.Sprintf("--infilter=CSV:44,34,76,1,%s,%d,false,true", formats, language), "--convert-to", filter, "--outdir", "saved", in)
+		convert := func(filter, folder string, open ...string) {
+			run(t, dir, "soffice", append([]string{"-env:UserInstallation=file://" + filepath.Dir(user), "--headless",
+				"--convert-to", filter, "--outdir", folder}, open...)...)
+		}
+		open := []string{fmt.Sprintf("--infilter=CSV:44,34,76,1,,%d,false,true", language), in}
+		if local {
+			convert("xlsx", ".", open...)
+			run(t, dir, *python, "-c", showLocalDates, "export.xlsx")
+			open = []string{"export.xlsx"}
+		}
+		convert(filter, "saved", open...)
 		check(t, os.Rename(filepath.Join(dir, "saved", "export"+filepath.Ext(out)), filepath.Join(dir, out)))
 	}
 }
+
+// showLocalDates gives a workbook's days the standard's format 14, which each locale shows in its own way.
+const showLocalDates = `
+import sys, openpyxl
+book = openpyxl.load_workbook(sys.argv[1])
+for row in book.active:
+    for cell in row:
+        if cell.number_format.lower().endswith("dd"):
+            cell.number_format = "mm-dd-yy"
+book.save(sys.argv[1])
+`
 
 func pandas(save string) func(t *testing.T, dir, in, out string) {
 	return func(t *testing.T, dir, in, out string) {

@@ -59,8 +59,9 @@ func TestSavedFiles(t *testing.T) {
 	}
 }
 
-// inDoubt lists the saved files that must be refused.
-var inDoubt = []string{}
+// inDoubt lists the saved files that must be refused. GDAL has read the text "12,5" as 12, and pandas has saved the
+// text "=1+1" as a formula with no result.
+var inDoubt = []string{"1-ogr.geojson", "1-ogr-by-geopackage.geojson", "1-pandas.xlsx"}
 
 func TestPrograms(t *testing.T) {
 	if *seeds == 0 {

@@ -156,5 +156,9 @@ func (s *sheet) write(c *correction, e *entry, changes map[string]string) error 
 	if !e.hasMoved() || !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), e.isContested) {
 		return c.patch(e.id, e.now, patch.Fields)
 	}
-	return op.BadInput("SCOPE %q", e.id)
+	s.contested++
+	emit := c.emit
+	defer func() { c.emit = emit }()
+	c.emit = func(edit record.Edit) error { return emit(edit.Within(record.ScopeOf(e.seen()...))) }
+	return c.patch(e.id, e.now, patch.Fields)
 }

@@ -38,9 +38,10 @@ type sheet struct {
 	headings map[string]string // by the rows' name for each column; empty if all rows are exact JSON
 	table    resave.Table
 
-	fields  map[string]string // the records' name for each column, where it is another; "" if it is no field
-	sides   sides
-	earlier earlierImports
+	fields   map[string]string // the records' name for each column, where it is another; "" if it is no field
+	sides    sides
+	earlier  earlierImports
+	triedIDs int // by checkID
 	report
 }
 
@@ -54,27 +55,19 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOption
 	if err := s.in.Read(ctx, rows, s.parse); err != nil {
 		return SheetResult{}, err
 	}
-	var made *correction
-	done, err := run(ctx, db, o.withoutParent(s.namesItsExport(ctx)), func(ctx context.Context, c *correction) error {
-		made = c
-		return s.plan(ctx, c)
-	})
+	if s.table.Export = s.roots != nil; s.namesItsExport(ctx) {
+		s.Parent = ""
+	}
+	done, err := run(ctx, db, s.Options, s.plan)
 	if err != nil {
 		return SheetResult{}, err
 	}
 	if roots := s.sides.roots(); len(roots) > 0 && o.DryRun {
 		done.Root = roots[0]
 	} else if len(roots) > 0 && done.Changed > 0 {
-		noteImport(ctx, db, roots, made.version, done.Root)
+		noteImport(ctx, db, roots, s.sides.parent.version, done.Root)
 	}
 	return SheetResult{done, s.contested, s.unwritten.list()}, nil
-}
-
-func (o Options) withoutParent(without bool) Options {
-	if without {
-		o.Parent = ""
-	}
-	return o
 }
 
 // parse sorts a row under its document's key. The edit is worked out later.
@@ -126,7 +119,7 @@ func (s *sheet) plan(ctx context.Context, c *correction) error {
 		return nil
 	})
 	if err = cmp.Or(err, w.Close()); err == nil {
-		err = s.eachEntry(ctx, differing, func(e *entry) error { return s.decide(c, e) })
+		err = s.eachEntry(ctx, differing, func(e *entry) error { return cmp.Or(s.checkID(ctx, e), s.decide(c, e)) })
 	}
 	return cmp.Or(err, s.refusal())
 }

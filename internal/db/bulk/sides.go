@@ -46,6 +46,12 @@ func (s *sheet) addRoot(root string) error {
 	return nil
 }
 
+// placeOf returns the index of a row's export. A row that names none is of the first.
+func (s *sheet) placeOf(root string) int {
+	at, _ := slices.BinarySearch(s.roots, root)
+	return at
+}
+
 // namesItsExport reports whether the parent that the user has given is a root that the rows name, as a dry run's is.
 func (s *sheet) namesItsExport(ctx context.Context) bool {
 	if s.Parent == "" || len(s.roots) == 0 {
@@ -178,7 +184,7 @@ func (s *sheet) states(ctx context.Context, keys prolly.Keys) (was, now []record
 			return op.BadInput("the row of record %q names no _root, and the others name several, so nothing was changed; "+
 				"give it that of its export, or import it by itself", index.ID(keys[i]))
 		}
-		at, _ := slices.BinarySearch(s.roots, string(root))
+		at := s.placeOf(string(root))
 		places[at] = append(places[at], i)
 		return nil
 	})

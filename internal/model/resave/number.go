@@ -159,7 +159,7 @@ func hasThousandths(text string) bool {
 
 // isSameFloat reports whether x is y as a program prints the float that it has made of it.
 func isSameFloat(x, y numeral) bool {
-	if x.value != y.value {
+	if x.value != y.value || x.fraction == "" {
 		return false
 	}
 	printed, _ := parseNumeral(strconv.FormatFloat(y.value, 'e', max(len(x.digits())-1, 0), 64))

@@ -20,8 +20,8 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 	if IsError(text) {
 		return "", errors.New("a spreadsheet's error; mend the formula, or empty the cell to keep the record's value")
 	}
-	if truth, ok := truthOf(text); ok && (Plain(like) == "true" || Plain(like) == "false") {
-		return asKindOf(strconv.FormatBool(truth), like), nil
+	if truth, ok := truthOf(text); ok && (col.truths || Plain(like) == "true" || Plain(like) == "false") {
+		return asKindOf(strconv.FormatBool(truth), cmp.Or(like, c.Value)), nil
 	}
 	if date, err := t.readDate(name, c, Plain(like), in.order); date != "" || err != nil {
 		return quoted(date), err

@@ -24,6 +24,7 @@ type Hints struct {
 // A Table is what the cells of one file show of the programs that have saved it. The zero value is ready for use.
 type Table struct {
 	Hints
+	Export bool // its cells began as the records' values
 	// Edited and Untouched list the columns whose doubts the user has settled.
 	Edited, Untouched []string
 
@@ -45,9 +46,13 @@ type habits struct {
 
 type column struct {
 	habits
-	forms     map[form]*tally
-	cells     int
-	edits     int
+	forms map[form]*tally
+	cells int
+	edits int
+	// sample is an exported value that is a number or a boolean, if all of them are.
+	sample    string
+	mixed     bool
+	truths    bool // a boolean is respelt
 	pointZero bool // a whole number has gained ".0"
 	disputed  bool // the caller has a doubt of its own
 	// fitting has, by order, some of the dates that are as exported if they are read in it.
@@ -102,6 +107,7 @@ func (t *Table) Observe(name string, c Cell, was string) (differs bool) {
 
 func (t *Table) observe(name string, c Cell, was string) relation {
 	col, like := t.column(name), t.compare(name, c, was, reading{t.Mark, t.Dates.Order & dayOrMonth})
+	col.observeKind(was)
 	switch col.cells++; like.relation {
 	case identical:
 		eachForm(was, col.keep)
@@ -125,6 +131,9 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 	}
 	text := spelling.Trim(c.text())
 	col.pointZero = col.pointZero || like.relation != edited && strings.HasSuffix(text, ".0") && !strings.Contains(was, ".")
+	if _, isTruth := truthOf(text); isTruth && like.relation == respelt && len(was) > len(`"T"`) {
+		col.truths = true
+	}
 	if like.doubt && like.relation != edited {
 		col.observeFit(c, was)
 	}
@@ -132,6 +141,16 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 	col.add(shown)
 	t.add(shown)
 	return like.relation
+}
+
+func (c *column) observeKind(was string) {
+	switch {
+	case was == "" || c.mixed:
+	case isText(was) || isStructure(was) || c.sample != "" && isNumber(was) != isNumber(c.sample):
+		c.sample, c.mixed = "", true
+	case c.sample == "":
+		c.sample = strings.Clone(was)
+	}
 }
 
 func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
@@ -275,6 +294,9 @@ func (t *Table) decide(field, name string, c Cell, was, kind string) (v Verdict,
 		}
 	} else if like.relation != edited {
 		return v, nil
+	}
+	if t.Export && kind == "" { // its empty cells are of their column's kind
+		kind = col.sample
 	}
 	v.Value, err = t.read(name, c, kind, in)
 	return v, err
