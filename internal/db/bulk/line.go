@@ -25,7 +25,6 @@ type Cells struct {
 	Headings map[string]string   `json:"headings,omitempty"` // that the names were made of
 	Numbers  []string            `json:"numbers,omitempty"`  // see resave.Cell
 	Point    []float64           `json:"point,omitempty"`    // the longitude and latitude of its geometry, in WGS 84
-	Feature  bool                `json:"feature,omitempty"`  // it is JSON, but may have been through a GIS
 }
 
 // AppendLineStart opens a row's object with its root, which may be empty, and its cells. It may append nothing.

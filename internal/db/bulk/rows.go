@@ -76,7 +76,7 @@ func (s *sheet) parse(p *record.Parser, _ uint64, text []byte, last atlas.Sorted
 	if err != nil {
 		return record.Edit{}, last, err
 	}
-	e, err := p.Doc(text)
+	e, err := p.LargeDoc(text)
 	sorted := atlas.SortedRow{Key: index.DocKey(last.Key[:0], e.ID), Value: appendRow(last.Value[:0], root, cells, e.Fields)}
 	if err == nil && (s.Untyped || root != "" || cells != nil) {
 		err = s.survey(sorted.Value)

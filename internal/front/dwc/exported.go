@@ -109,6 +109,18 @@ func (h *header) mayBeAsWritten() bool {
 	return h.exported && !h.workbook && (h.delimiter == "," || h.delimiter == "")
 }
 
+// restoreLongLists reads an export's lists and objects as such if, as text with escaped quotes, they would not fit a record.
+func (r *row) restoreLongLists() {
+	if r.size+len(r.fields)*len(`"":,`) < maxRecord {
+		return
+	}
+	for _, f := range r.fields {
+		if text := plain(f.value); text != f.value && f.name != idField && gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+			r.amended = append(r.amended, field{f.name, compact(text)})
+		}
+	}
+}
+
 // checkPoint looks, outside an update, at a row whose geometry is elsewhere than its coordinates. In an export somebody
 // has changed one of the two, and only the atlas that it came from knows which.
 func (r *row) checkPoint(sum *Summary) error {

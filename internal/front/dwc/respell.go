@@ -146,6 +146,7 @@ func (s *respeller) start(r *row) error {
 	}
 	if r.header.exported { // its coordinates are whole, and may have been corrected since they had companions
 		s.positions.beside = [2]companions{}
+		r.restoreLongLists()
 	}
 	if r.header.exported && s.update {
 		return nil

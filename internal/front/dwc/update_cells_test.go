@@ -107,6 +107,7 @@ func TestUpdateColumn(t *testing.T) {
 		"an_end_is_changed": {field: date, was: `"2021-03-04/2021-03-06"|"2021-03-04/2021-03-06"`, cells: "2021-03-04|2021-03-04/2021-03-07",
 			want: `"2021-03-04"|"2021-03-04/2021-03-07"`},
 		"garbled":       {field: "locality", was: `"Tromsø"|"Bodø"|"Città"`, cells: "TromsÃ¸|BodÃ¸ øst|CittÃ\u00a0", want: `"Tromsø"|"Bodø øst"|"Città"`},
+		"letters_lost":  {field: "locality", was: `"Łeba"|"Łeba"`, cells: "?eba|?eba port?", want: `"Łeba"|"Łeba port?"`},
 		"spaces_mended": {field: "scientificName", was: `"Abra  alba"|"Abra "|"Abra "`, cells: "Abra alba|Abra|Abra ", want: `"Abra alba"|"Abra"|"Abra "`},
 		"females_in_R":  {field: "sex", was: `"F"|"F"`, cells: "FALSE|M", want: `"F"|"M"`},
 		"percentages":   {field: "organismQuantity", was: `"25%"|"5%"|"5%"`, cells: "0.25|0.05|0.3", want: `"25%"|"5%"|"30%"`},

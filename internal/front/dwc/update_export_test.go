@@ -219,6 +219,13 @@ func TestUpdateRefusesAnIDThatHasLostItsZeros(t *testing.T) {
 	wantRefusal(t, err, `more like record "007"`)
 }
 
+func TestUpdateRefusesTextThatAGISHasReadAsANumber(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","individualCount":"30 or so"}`)
+	layer, _ := d.export(GeoJSON)
+	_, err := d.try("a.geojson", strings.Replace(layer, `"30 or so"`, "30", 1), tidewater.ImportOptions{}, Options{})
+	wantRefusal(t, err, "only the number")
+}
+
 func TestUpdateFromAnArchive(t *testing.T) {
 	const list = `[{"measurementType":"length ","measurementValue":41.50,"n":1},{"measurementType":"weight","measurementValue":700}]`
 	d := newDesk(t, `{"occurrenceID":"a","eventID":"h","locality":"Mull","measurements":`+list+`}`,
@@ -300,4 +307,18 @@ func TestImportOfAResavedExport(t *testing.T) {
 		`a,3/4/2021,"3,25",W,"1,125",prop,Skua,`+root+"\nb,3/14/2021,,,,,,"+root+"\n"), Options{})
 	wantRecords(t, got, `{"occurrenceID":"a","eventDate":"2021-03-04","decimalLongitude":3.25,"EW":"W","minimumDepthInMeters":1.125,"root":"prop"}`,
 		`{"occurrenceID":"b","eventDate":"2021-03-14"}`)
+}
+
+func TestAnExportWithALongListComesBack(t *testing.T) {
+	record := `{"occurrenceID":"a","casts":[` + strings.Repeat(`{"a":"b"},`, 90_000) + `{}]}`
+	d := newDesk(t, record)
+	for _, f := range []Format{CSV, Archive} {
+		content, _ := d.export(f)
+		if got, _ := converted(t, writeFile(t, "a"+f.Extension(), content), Options{}); strings.TrimSpace(got[0]) != record {
+			t.Errorf("%s gives %.100s", f, got[0])
+		}
+		if r := d.update("a"+f.Extension(), content); r.Changed != 0 {
+			t.Errorf("%s changes the record", f)
+		}
+	}
 }

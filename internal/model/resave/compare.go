@@ -2,7 +2,7 @@
 //
 // A cell is compared with the value that was exported (this file, number.go, moment.go, text.go). It may be identical,
 // mean the same, have lost something that programs lose, or be an edit. What a loss means is told by the whole column
-// (table.go), so a Table sees every cell twice: first to observe it, and then to decide it. An edit is read in the
+// (table.go, verdict.go), so a Table sees every cell twice: first to observe it, and then to decide it. An edit is read in the
 // spelling that the untouched cells show (read.go). journal/sheets-three-ways.md has the reasons.
 //
 // All values are JSON text, and "" is no value.
@@ -31,10 +31,10 @@ func (c Cell) text() string { return cmp.Or(c.Text, Plain(c.Value)) }
 
 // Plain returns a value as an export's cell has it.
 func Plain(value string) string {
-	if isText(value) {
-		return gjson.Parse(value).Str
+	if !isText(value) {
+		return value
 	}
-	return value
+	return gjson.Parse(value).Str
 }
 
 func isText(value string) bool { return strings.HasPrefix(value, `"`) }
@@ -105,6 +105,8 @@ var (
 	madeFraction = &loss{"a percentage has become a fraction", programIfAnySign}
 	lostDigits   = &loss{"a long number is rounded off", program}
 	lostDecimals = &loss{"decimals are cut", either}
+	lostWords    = &loss{"only the number that a text starts with is left", either}
+	lostLength   = &loss{"a long text is cut off", program}
 	lostPoint    = &loss{"a decimal point was taken to set off thousands", personIfNoSign}
 	gainedDay    = &loss{"a month or a year has gained its first day", programIfColumn}
 	gainedClock  = &loss{"a day has gained the time 00:00", program}
@@ -144,6 +146,8 @@ func compare(c Cell, was string, in reading) likeness {
 	text, old = spelling.Trim(text), spelling.Trim(old)
 	if sameTruth(text, old) {
 		return likeness{relation: respelt}
+	} else if !mayBeSpelled(text) || !mayBeSpelled(old) {
+		return likeness{}
 	}
 	if c.Text == "" && isNumber(c.Value) {
 		in.mark = spelling.Point
@@ -169,6 +173,10 @@ func eachForm(value string, f func(form, extent)) {
 
 // maxSpelled is the length of the longest text that is tried as a number or a date.
 const maxSpelled = 100
+
+func mayBeSpelled(text string) bool {
+	return len(text) <= maxSpelled && strings.ContainsAny(text, "0123456789")
+}
 
 // best returns the closer of two likenesses.
 func best(a, b likeness) likeness {

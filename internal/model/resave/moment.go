@@ -70,7 +70,7 @@ var halvesOfDay = strings.NewReplacer("vorm.", "AM", "nachm.", "PM")
 
 // readings returns what a text may be in ISO 8601, by the order of its parts. Where that doesn't matter it is 0.
 func readings(text string, century int) map[spelling.Order]string {
-	if len(text) > maxSpelled || !strings.ContainsAny(text, "0123456789") {
+	if !mayBeSpelled(text) {
 		return nil
 	} else if isoMoment().MatchString(text) {
 		return map[spelling.Order]string{0: text}
@@ -242,8 +242,26 @@ func compareCode(text, old string) likeness {
 	return lost(madeDate, "", unbounded)
 }
 
-// compareShown finds what Excel's formats d-mmm and mm:ss.0 leave of a moment.
+var hours = lazyRegexp(`^(\d{1,4}):(\d{1,6})(?::(\d\d?))?(?: AM| vorm\.)?$`)
+
+// secondsIn returns the duration that a spreadsheet makes of a text such as 26:30 or 1:2, or -1.
+func secondsIn(text string) (seconds int) {
+	m := hours().FindStringSubmatch(text)
+	if m == nil || m[1] == "12" && strings.Contains(text, " ") {
+		return -1
+	}
+	for _, part := range m[1:] {
+		n, _ := strconv.Atoi(part)
+		seconds = 60*seconds + n
+	}
+	return seconds
+}
+
+// compareShown finds what the formats [h]:mm:ss, d-mmm and mm:ss.0 show of a value.
 func compareShown(text, old string) likeness {
+	if seconds := secondsIn(text); seconds >= 0 && seconds == secondsIn(old) {
+		return likeness{relation: respelt}
+	}
 	was, ok := parseMoment(old)
 	if !ok || was.time().IsZero() {
 		return likeness{}

@@ -52,14 +52,18 @@ type amount struct {
 }
 
 func readAmount(text string) amount {
-	if len(text) > maxSpelled {
+	if !mayBeSpelled(text) {
 		return amount{}
 	}
 	bare := strings.TrimFunc(text, func(r rune) bool { return r == '%' || unicode.In(r, unicode.Sc, unicode.Zs) })
 	if bare == "" {
 		return amount{}
 	}
-	return amount{spelling.ReadNumber(bare), bare, spelling.Trim(strings.Replace(text, bare, "", 1))}
+	signed := bare
+	if end := len(bare) - 1; end > 0 && (bare[0] == '(' && bare[end] == ')' || bare[end] == '-') { // as accountants' formats show a minus
+		signed = "-" + strings.TrimPrefix(bare[:end], "(")
+	}
+	return amount{spelling.ReadNumber(signed), bare, spelling.Trim(strings.Replace(text, bare, "", 1))}
 }
 
 // readExported is readAmount for a record's value, in which a point is the decimal mark if it can be.
@@ -76,7 +80,7 @@ func compareNumbers(text, old string, wasText bool, mark spelling.Mark) (like li
 	cell, was := readAmount(text), readExported(old)
 	if cell.With(0) == "" || was.With(0) == "" {
 		return like, false
-	} else if cell.unit != was.unit && cell.unit != "" || wasText && hasZeros(cell.bare) {
+	} else if cell.unit != was.unit && cell.unit != "" && cell.unit+was.unit != "%" || wasText && hasZeros(cell.bare) {
 		return like, true // no program adds those
 	}
 	for _, m := range []spelling.Mark{spelling.Point, spelling.Comma} {
@@ -97,6 +101,11 @@ func compareAmounts(number, unit string, was amount, wasText bool) likeness {
 		return likeness{}
 	case was.Ambiguous() && (equal || x.value == other.value):
 		return lost(guessed, "", extent{})
+	case unit == "%" && was.unit == "":
+		if y.roundsTo(x.value/100, heldDigits-y.magnitude()) && x.value != 0 {
+			return likeness{relation: respelt}
+		}
+		return likeness{}
 	case unit == "" && was.unit == "%":
 		if y.roundsTo(100*x.value, heldDigits-y.magnitude()) {
 			return lost(madeFraction, "", extent{})
@@ -108,8 +117,6 @@ func compareAmounts(number, unit string, was amount, wasText bool) likeness {
 		return likeness{relation: respelt}
 	case hasThousandths(was.bare) && x.fraction == "" && y.roundsTo(x.value/1000, 6):
 		return lost(lostPoint, "", extent{})
-	case was.Shows() == spelling.Comma && x.fraction == "" && x.value == math.Trunc(y.value): // as C reads 12,5
-		return lost(lostDecimals, "", unbounded)
 	}
 	return compareRounded(x, y)
 }
@@ -145,6 +152,15 @@ func spellingOf(n numeral, a amount) (_ form, _ extent, has bool) {
 		return form{madeNumber, "+" + strings.Trim(a.bare, "+0123456789")}, whole, true
 	}
 	return form{madeNumber, trailingZeros}, extent{len(n.fraction), len(n.fraction)}, strings.HasSuffix(n.fraction, "0")
+}
+
+var leadingNumber = lazyRegexp(`^[-+]?\d+(\.\d+)?`)
+
+// isLeadingNumber reports whether a value is what GDAL makes of a text in a column of numbers: 12 of "12,5", 0 of "many".
+func isLeadingNumber(value, text string) bool {
+	x, ok := parseNumeral(value)
+	y, _ := strconv.ParseFloat(leadingNumber().FindString(text), 64)
+	return ok && x.value == y
 }
 
 func hasZeros(text string) bool {

@@ -14,6 +14,9 @@ import (
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
+// cellLimit is a little under the 32,767 characters that a cell of Excel holds.
+const cellLimit = 32_700
+
 func compareTexts(text, old string) likeness {
 	cell, was := lineEnds.Replace(spelling.Trim(text)), lineEnds.Replace(spelling.Trim(old))
 	switch {
@@ -25,6 +28,8 @@ func compareTexts(text, old string) likeness {
 		return likeness{relation: lossy, form: padded}
 	case isGarbled(text, old) || hasLostLetters(cell, was):
 		return lost(garbled, "", unbounded)
+	case len(cell) >= cellLimit && strings.HasPrefix(was, cell) && utf8.RuneCountInString(cell) <= cellLimit+100:
+		return lost(lostLength, "", unbounded)
 	case isComputed(cell, was):
 		return lost(computed, "", unbounded)
 	}
@@ -91,6 +96,21 @@ func hasLostLetters(text, old string) bool {
 		func(now, was rune) bool { return now == was || isLost(now) && was >= utf8.RuneSelf })
 }
 
+// withLostLetters gives an edited text back the letters that its unchanged words have lost so.
+func withLostLetters(text, old string) string {
+	const maxBytes = 4 << 10 // as each word is tried against each
+	if isASCII(old) || len(text)+len(old) > maxBytes || !strings.ContainsFunc(text, isLost) {
+		return text
+	}
+	words, before := strings.Split(text, " "), strings.Fields(old)
+	for i, word := range words {
+		if at := slices.IndexFunc(before, func(was string) bool { return hasLostLetters(word, was) }); at >= 0 && word != "?" {
+			words[i] = before[at]
+		}
+	}
+	return strings.Join(words, " ")
+}
+
 var beyondASCII = lazyRegexp(`[^\x00-\x7f]+`)
 
 // ungarble mends an edited text. What was typed into it is not garbled, and is no UTF-8 in the code page.
@@ -128,7 +148,7 @@ func partlyGarbledBy(text, old string) *charmap.Charmap {
 // IsError reports whether a cell is a spreadsheet's word for a formula that failed.
 func IsError(text string) bool { return record.IsFormulaError(text) || localError().MatchString(text) }
 
-var localError = lazyRegexp(`^((Err|Fehler):5\d\d|#(NV|WERT!|BEZUG!|ZAHL!))$`)
+var localError = lazyRegexp(`^((Err|Fehler):5\d\d|#(NV|WERT!|BEZUG!|ZAHL!|##+))$`)
 
 // isComputed reports whether a spreadsheet has taken a text such as =1+1 or -dead for a formula.
 func isComputed(cell, was string) bool {
