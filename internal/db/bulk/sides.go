@@ -30,7 +30,8 @@ type side struct {
 	root     chunk.Hash
 	version  history.Version
 	snapshot *atlas.Snapshot
-	release  func()
+	// states is nil for the parent. A collected root is known as such only under the context that has resolved it.
+	states func(prolly.Keys) ([]record.State, error)
 }
 
 // maxRoots bounds the exports that one sheet may be put together from, as all of them are open at once.
@@ -68,9 +69,9 @@ func (s *sheet) openSides(ctx context.Context, c *correction) error {
 	if err != nil {
 		return err
 	}
-	s.sides.parent = &side{c.result.Root, c.version, snapshot, snapshot.Close}
+	s.sides.parent = &side{root: c.result.Root, version: c.version, snapshot: snapshot}
 	for i := 0; i < len(s.roots) && c.Parent == ""; i++ {
-		export := &side{c.result.Root, c.version, snapshot, func() {}}
+		export := s.sides.parent
 		if s.roots[i] != c.result.Root.String() {
 			if export, err = s.openSide(fetch.AsBestEffort(ctx, nil), s.roots[i]); err != nil {
 				return s.sides.unreadable(s.roots[i], err)
@@ -99,7 +100,10 @@ func (s *sheet) openSide(ctx context.Context, name string) (*side, error) {
 		return nil, s.explain(ctx, err, root.Version)
 	}
 	hash, err := chunk.ParseHash(name)
-	return &side{hash, root.Version, snapshot, snapshot.Close}, err
+	return &side{hash, root.Version, snapshot, func(keys prolly.Keys) ([]record.State, error) {
+		states, err := snapshot.States(ctx, keys)
+		return states, s.explain(ctx, err, root.Version)
+	}}, err
 }
 
 // ErrExportUnread matches the failure of a sheet whose export's root is unknown, collected or out of reach.
@@ -123,10 +127,12 @@ func (s *sides) roots() (roots []chunk.Hash) {
 
 func (s *sides) close() {
 	for _, export := range s.exports {
-		export.release()
+		if export != s.parent {
+			export.snapshot.Close()
+		}
 	}
 	if s.parent != nil {
-		s.parent.release()
+		s.parent.snapshot.Close()
 	}
 }
 
@@ -190,16 +196,16 @@ func (s *sheet) states(ctx context.Context, keys prolly.Keys) (was, now []record
 	})
 	was = slices.Clone(now)
 	for at, export := range s.sides.exports {
-		if err != nil || export.root == s.sides.parent.root {
+		if err != nil || export == s.sides.parent {
 			continue
 		}
 		some := make(prolly.Keys, len(places[at]))
 		for n, i := range places[at] {
 			some[n] = keys[i]
 		}
-		states, failed := export.snapshot.States(fetch.AsBestEffort(ctx, nil), some)
+		states, failed := export.states(some)
 		if failed != nil {
-			return nil, nil, s.sides.unreadable(export.root.String(), s.explain(ctx, failed, export.version))
+			return nil, nil, s.sides.unreadable(export.root.String(), failed)
 		}
 		for n, i := range places[at] {
 			if states[n].Live() || !added[i] { // else somebody has added a row for a newer record

@@ -235,7 +235,7 @@ func (t *Table) reading(col *column, text string) reading {
 
 func (t *Table) compare(name string, c Cell, was string, in reading) likeness {
 	like := t.remembered(comparison{c, was, in})
-	if like.relation == edited && t.Feature && isText(was) && isLeadingNumber(c.Value, Plain(was)) {
+	if (like.relation == edited || like.loss == lostDecimals) && t.Feature && isText(was) && isLeadingNumber(c.Value, Plain(was)) {
 		return lost(lostWords, "", unbounded)
 	}
 	if like.loss == madeDate && spelling.IsDateTerm(name) { // where people complete dates too

@@ -30,7 +30,12 @@ type Boat struct {
 	X  *exchange.Exchange
 	// Names, unless it is nil, has the names that go with swapped commits.
 	Names *directory.Directory
-	// Casual calls that bring no commits don't ask for a fresh root, and so spare the sequencer.
+	// HearNews, unless it is nil, brings the roster up to date if a station is in reach. It comes before each swap.
+	HearNews func(context.Context)
+	// BaseIsDisowned, unless it is nil, reports whether the head's base came from a station that is now known to be revoked.
+	BaseIsDisowned func() bool
+	// Casual calls and swaps are those that no person has asked for. A manual boat refuses such a swap.
+	// If such a call brings no commits, it doesn't ask for a fresh root, and so spares the sequencer.
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
@@ -47,6 +52,8 @@ type Report struct {
 	Commits, Edits int64 // handed over
 	Reached        bool  // a station began the call, and so may hold part of the upload even if the call failed
 	Left           bool  // the call ended at the hand-over, so there is no Result
+	// Revoked has the commits of revoked members that the call has brought ashore, as others build on them.
+	Revoked []chunk.Hash
 
 	parts    []history.Part  // handed over
 	unlisted []history.Part  // handed over by earlier calls of the same sync
@@ -60,11 +67,12 @@ type call struct {
 	heirs      []history.Part // those of the parts that are only shown, and need not settle
 	more       bool           // other runs are left for later calls
 	hello      exchange.Hello
-	uploaded   atomic.Bool // to some station
-	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
-	last       member.ID   // the station of the last attempt
-	begun      bool        // by some station
-	slow       []member.ID // the stations that it has left because they said so
+	uploaded   atomic.Bool         // to some station
+	cutAt      member.ID           // that station, if the link then broke, so that it may not have read it all
+	last       member.ID           // the station of the last attempt
+	begun      bool                // by some station
+	slow       []member.ID         // the stations that it has left because they said so
+	wasAshore  map[chunk.Hash]bool // the runs that had settled before the call
 	handedOver bool
 	lost       bool              // no station has some commits of the bases
 	lacks      []history.Stretch // then, all of theirs that are not settled ashore
@@ -90,6 +98,11 @@ var errBaseLost = errors.New("this peer's root holds commits that no station has
 var errReadersBaseLost = errors.New("this reader's root holds commits that no station's root has, as when the stations have been restored from a backup, " +
 	"so it can't move on. Sync again once the boats that made those commits have synced, or join in a new folder")
 
+// IsBaseLost reports whether a sync has failed because the stations lack part of the head's base.
+func IsBaseLost(err error) bool {
+	return errors.Is(err, errBaseLost) || errors.Is(err, errReadersBaseLost)
+}
+
 // lostNotices is how often a call without a timeout hears that its base is lost before it ends. A boat with the commits may be about to attend.
 const lostNotices = 3
 
@@ -107,6 +120,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		if sum.Commits > 0 { // an earlier call handed them over
 			report.Commits, report.Edits = sum.Commits, sum.Edits
 			report.follow(sum)
+			report.Revoked = append(sum.Revoked, report.Revoked...)
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another sequencer's root meanwhile; the next root will hold both.
@@ -121,7 +135,12 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 
 // Newest returns the root that a sync would get. It hands nothing over, and leaves the head where it is.
 func (b Boat) Newest(ctx context.Context, first member.ID) (chunk.Hash, error) {
-	c := b.newCall(b.DB.Head().Bases, nil, nil, nil)
+	return b.NewestWith(ctx, first, b.DB.Head().Bases...)
+}
+
+// NewestWith is Newest for a root that need only hold the given ones.
+func (b Boat) NewestWith(ctx context.Context, first member.ID, bases ...chunk.Hash) (chunk.Hash, error) {
+	c := b.newCall(bases, nil, nil, nil)
 	report, err := c.run(ctx, first, false)
 	if err == nil {
 		_, err = c.settled(ctx, report)
@@ -174,7 +193,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		return false, err
 	})
 	answered := err == nil && !report.Root.Hash.IsZero() // a casual call may get a root with no notice
-	if lacks, _ := c.DB.LostBase(c.DB.Head()); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
+	if lacks, _ := c.DB.LostBase(history.Version{Bases: c.hello.Bases}); len(lacks) > 0 && (answered || c.handedOver && !c.lost) {
 		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
 	}
 	switch {
@@ -323,8 +342,8 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 	return held, c.X.Store.PutInReserve(root.Chunk())
 }
 
-// disown gives up the commits that stations refuse. It fails if this peer wrote some of them.
-func (b Boat) disown(ctx context.Context, refused []exchange.Refusal) error {
+// setAside sets aside the commits that stations refuse. It fails if this peer wrote some of them.
+func (b Boat) setAside(ctx context.Context, refused []exchange.Refusal) error {
 	if len(refused) == 0 {
 		return nil
 	}
@@ -333,7 +352,7 @@ func (b Boat) disown(ctx context.Context, refused []exchange.Refusal) error {
 		writers[i] = r.Writer
 	}
 	b.X.Log.Warn("a station refused commits", "writer", refused[0].Writer, "reason", refused[0].Reason, "runs", len(refused))
-	own, err := b.DB.Disown(ctx, writers...)
+	own, err := b.DB.SetAside(ctx, writers...)
 	if err == nil && len(own) > 0 {
 		err = fmt.Errorf("the commits of writer %s can't be settled: %s", own[0], refused[slices.Index(writers, own[0])].Reason)
 	}
@@ -432,6 +451,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			slow.Store(true)
 		}
 		if n.Held != nil {
+			if !c.begun {
+				c.wasAshore = setOf(n.Held.Settled)
+			}
 			c.begun = true
 			up.hear(n.Held)
 		}
@@ -469,7 +491,8 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.Lost {
 			c.lost, c.lacks, c.toldLost = true, n.Lacks, c.toldLost+1
-			if c.endless && c.toldLost >= lostNotices {
+			// The first notice starts the settling of whatever this boat has of the base.
+			if c.endless && c.toldLost >= lostNotices || c.toldLost > 1 && c.BaseIsDisowned != nil && c.BaseIsDisowned() {
 				return exchange.Result{}, errStaysLost
 			} else if c.endless {
 				_ = c.DB.NoteLostBase(c.lacks) // for status meanwhile; the call's end notes it again
