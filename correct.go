@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -128,7 +129,8 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 	result := ImportResult{Root: r.Root, Records: r.Records}
 	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed, Contested: done.Contested}
 	for _, u := range done.Unwritten {
-		result.Unwritten = append(result.Unwritten, UnwrittenCells(u))
+		result.Unwritten = cmp.Or(result.Unwritten, new(Unwritten))
+		result.Unwritten.Cells = append(result.Unwritten.Cells, UnwrittenCells(u))
 	}
 	if o.DryRun {
 		result.Preview = &r

@@ -182,9 +182,9 @@ type ImportOptions struct {
 	// Untyped says that the values were a table's cells, so that "5" stands for the number where the record has one.
 	Untyped bool `json:"untyped,omitempty"`
 	// Edited and Untouched settle the columns whose cells a program or a person may have changed, as a refusal names them.
-	// Such cells are written in the first, and not in the second.
-	Edited    []string `json:"edited,omitempty"`
-	Untouched []string `json:"untouched,omitempty"`
+	// Such cells are written in the first, and not in the second. Each lists fields as a line of CSV does.
+	Edited    string `json:"edited,omitempty"`
+	Untouched string `json:"untouched,omitempty"`
 }
 
 // A FileName is the version, sheet and data set of a table. Without Replace or Corrects, an import is refused if
@@ -237,11 +237,16 @@ type ImportResult struct {
 	NotRemoved int64 `json:"not_removed,omitempty"`
 	// Preview comes with the dry run of an update.
 	Preview *CorrectionResult `json:"preview,omitempty"`
-	// Unwritten lists the cells of an update that differ from their records, and were not taken for changes.
-	Unwritten []UnwrittenCells `json:"unwritten,omitempty"`
+	// Unwritten comes with an update that has left such cells.
+	Unwritten *Unwritten `json:"unwritten,omitempty"`
 	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
 	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
 	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
+}
+
+// Unwritten lists the cells of an update that differ from their records, and were not taken for changes.
+type Unwritten struct {
+	Cells []UnwrittenCells `json:"cells"`
 }
 
 // UnwrittenCells counts the cells of one column that were not written for one reason, and shows the first.

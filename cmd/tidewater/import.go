@@ -19,8 +19,8 @@ import (
 
 type importFlags struct {
 	dwc.Options
-	mapping []string
-	how     tidewater.ImportOptions
+	mapping, edited, untouched []string
+	how                        tidewater.ImportOptions
 }
 
 func (a *app) importCommand() *cobra.Command {
@@ -78,8 +78,8 @@ docs/formats.md has the details.`,
 	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist; an empty cell changes nothing")
 	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, in place of the root that an export names")
 	// Both off, as a wrong one loses digits or an edit. Give one when a refusal asks for it. See journal/sheets-three-ways.md.
-	flags.StringSliceVar(&f.how.Edited, "edited", nil, "with --update, write the cells of these `COLUMNS` that look like a program's work, such as rounded ones")
-	flags.StringSliceVar(&f.how.Untouched, "untouched", nil, "with --update, keep the records' values for such cells of these `COLUMNS`")
+	flags.StringArrayVar(&f.edited, "edited", nil, "with --update, write the cells of these `COLUMNS` that look like a program's work, such as rounded ones")
+	flags.StringArrayVar(&f.untouched, "untouched", nil, "with --update, keep the records' values for such cells of these `COLUMNS`")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and
@@ -109,6 +109,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if f.Map, err = dwc.ParseMap(f.mapping); err != nil {
 		return err
 	}
+	f.how.Edited, f.how.Untouched = strings.Join(f.edited, ","), strings.Join(f.untouched, ",")
 	f.Stdin = a.stdin
 	if path == "-" {
 		in, err := a.openInput(path)

@@ -132,8 +132,8 @@ func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, u
 		if failed != nil {
 			err = cmp.Or(err, op.BadInput("nothing was changed, as %q of record %q is %.80s, %w", field, e.id, resave.Plain(c.Value), failed))
 		}
-		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !slices.Contains(s.Edited, field) {
-			v = resave.Verdict{Loss: "R writes NA for an empty cell", Cell: "NA", Doubt: !slices.Contains(s.Untouched, field)}
+		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !slices.Contains(s.table.Edited, field) {
+			v = resave.Verdict{Loss: "R writes NA for an empty cell", Cell: "NA", Doubt: !slices.Contains(s.table.Untouched, field)}
 		}
 		if s.noteLoss(e, field, v); v.Value != "" {
 			changes[field] = v.Value

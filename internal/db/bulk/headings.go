@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"maps"
@@ -59,7 +60,7 @@ func (s *sheet) findFields(ctx context.Context) error {
 		}
 		s.fields = s.matchHeadings(known)
 	}
-	return s.checkOptions()
+	return s.readOptions()
 }
 
 func shown(state record.State) []byte {
@@ -113,18 +114,25 @@ func (s *sheet) fieldOf(column string) string {
 	return column
 }
 
-func (s *sheet) checkOptions() error {
+// readOptions hands the table the columns that the user has settled.
+func (s *sheet) readOptions() error {
+	edited, errEdited := csv.NewReader(strings.NewReader(s.Edited)).ReadAll()
+	untouched, err := csv.NewReader(strings.NewReader(s.Untouched)).ReadAll()
+	if err = cmp.Or(errEdited, err); err != nil {
+		return op.BadInput("--edited and --untouched take names with commas between them: %w", err)
+	}
+	s.table.Edited, s.table.Untouched = slices.Concat(edited...), slices.Concat(untouched...)
 	columns := map[string]bool{}
 	for name := range s.headings {
 		columns[s.fieldOf(name)] = true
 	}
-	for _, name := range slices.Concat(s.Edited, s.Untouched) {
+	for _, name := range slices.Concat(s.table.Edited, s.table.Untouched) {
 		switch {
 		case s.isExact():
 			return op.BadInput("--edited and --untouched are for tables; every value of JSON that differs is written")
 		case !columns[name] && !(columns[geometryColumn] && record.OtherCoordinate(name) != ""):
 			return op.BadInput("--edited or --untouched names %q, and the file has no values in such a column", name)
-		case slices.Contains(s.Edited, name) && slices.Contains(s.Untouched, name):
+		case slices.Contains(s.table.Edited, name) && slices.Contains(s.table.Untouched, name):
 			return op.BadInput("both --edited and --untouched name %q; choose one", name)
 		}
 	}

@@ -42,9 +42,9 @@ func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []
 		// It was changed back, or this is another copy of the export. Nothing in the file tells which.
 		switch was, now := valueIn(e.was, field), valueIn(e.now, field); {
 		case was == now || was == "":
-		case !e.showsOwn(field) || slices.Contains(s.Untouched, field):
+		case !e.showsOwn(field) || slices.Contains(s.table.Untouched, field):
 			s.unwritten.add(e.id, field, laterEdit, was, now)
-		case slices.Contains(s.Edited, field):
+		case slices.Contains(s.table.Edited, field):
 			changes[field] = was
 		default:
 			s.doubts.add(e.id, field, changedBack, was, now)

@@ -17,7 +17,8 @@ type SheetOptions struct {
 	Options
 	Untyped bool // the rows come from a table's cells
 	// Edited and Untouched name the columns whose doubtful cells were changed on purpose, and those whose were not.
-	Edited, Untouched []string
+	// Each is a line of CSV.
+	Edited, Untouched string
 }
 
 // A SheetResult describes the correction that a sheet has made. The Root of a dry run is its export's, if it has one.
@@ -50,7 +51,6 @@ type sheet struct {
 // replaces only what the sheet has shown. Rows that name no root are compared with the head.
 func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOptions) (SheetResult, error) {
 	s := &sheet{SheetOptions: o, db: db, in: db.NewInput(), headings: map[string]string{}}
-	s.table.Edited, s.table.Untouched = o.Edited, o.Untouched
 	defer s.in.Close()
 	if err := s.in.Read(ctx, rows, s.parse); err != nil {
 		return SheetResult{}, err

@@ -18,7 +18,7 @@ var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "me
 
 func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	how := tidewater.ImportOptions{Message: p.Get("message"), Parent: p.Get("parent")}
+	how := tidewater.ImportOptions{Message: p.Get("message"), Parent: p.Get("parent"), Edited: p.Get("edited"), Untouched: p.Get("untouched")}
 	o := dwc.Options{
 		Stdin: r.Body, Name: p.Get("name"), Sheet: p.Get("sheet"), Dataset: p.Get("dataset"), IDPrefix: p.Get("id_prefix"),
 		Credit:   tidewater.Credit{Title: p.Get("title"), Licence: p.Get("licence"), Citation: p.Get("citation")},
@@ -33,13 +33,6 @@ func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 		"update": &how.Update, "event_records": &o.EventRecords,
 	} {
 		if *flag, err = boolOf(p, name); err != nil {
-			return err
-		}
-	}
-	for name, columns := range map[string]*[]string{"edited": &how.Edited, "untouched": &how.Untouched} {
-		if !p.Has(name) {
-			continue
-		} else if *columns, err = dwc.ParseFields(p.Get(name)); err != nil {
 			return err
 		}
 	}

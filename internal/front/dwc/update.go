@@ -104,13 +104,13 @@ func (j *join) noteEventValues(r *row) {
 }
 
 // noteUnwritten adds what the database has said of an update's cells.
-func (s *Summary) noteUnwritten(cells []tidewater.UnwrittenCells) {
-	if len(cells) == 0 {
+func (s *Summary) noteUnwritten(left *tidewater.Unwritten) {
+	if left == nil {
 		return
 	}
 	n := s.count(unwritten)
 	n.Count = 0
-	for _, u := range cells {
+	for _, u := range left.Cells {
 		example := fmt.Sprintf("%s of %q stays %q, and the file has %q: %s", clip(u.Field, 80), clip(u.ID, 80), u.Value, u.Cell, u.Reason)
 		if n.Count += u.Count; u.Count > 1 {
 			example += fmt.Sprintf(" (and %d more)", u.Count-1)

@@ -57,7 +57,7 @@ func wantRefusal(t *testing.T, err error, words string) {
 
 func TestUpdateColumn(t *testing.T) {
 	const depth, date, lat, code = "minimumDepthInMeters", "eventDate", "decimalLatitude", "catalogNumber"
-	edited, untouched := tidewater.ImportOptions{Edited: []string{lat}}, tidewater.ImportOptions{Untouched: []string{lat}}
+	edited, untouched := tidewater.ImportOptions{Edited: lat}, tidewater.ImportOptions{Untouched: lat}
 	for name, c := range map[string]struct {
 		field, was, cells string
 		want              string // if not as it was
@@ -69,7 +69,7 @@ func TestUpdateColumn(t *testing.T) {
 		"zeros_gone":            {field: code, was: `"007"|"008"|"9"`, cells: "7|8|10", want: `"007"|"008"|"10"`},
 		"zeros_kept_elsewhere":  {field: code, was: `"007"|"008"`, cells: "7|008", want: `"7"|"008"`},
 		"zeros_of_one_cell":     {field: code, was: `"007"|"8"`, cells: "7|8", refusal: `--edited "catalogNumber"`},
-		"zeros_meant":           {field: code, was: `"007"|"008"`, cells: "7|8", want: `"7"|"8"`, how: tidewater.ImportOptions{Edited: []string{code}}},
+		"zeros_meant":           {field: code, was: `"007"|"008"`, cells: "7|8", want: `"7"|"8"`, how: tidewater.ImportOptions{Edited: code}},
 		"zeros_typed_again":     {field: code, was: `"01"|"02"|"03"|"04"|"05"|"06"|"07"`, cells: "1|2|3|4|5|6|07", refusal: "in doubt: 6"},
 		"rounded":               {field: lat, was: "55.123456|55.1034|55.25", cells: "55.12|55.1|55.25", refusal: `"55.123456", and the file has "55.12"`},
 		"rounded_to_a_zero":     {field: lat, was: "55.1034|55.25", cells: "55.1|55.25", refusal: "--untouched"},

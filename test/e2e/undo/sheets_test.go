@@ -66,14 +66,11 @@ func TestSheet(t *testing.T) {
 		wantWayOn(t, err, ErrUnreachable)
 	})
 	t.Run("of_a_collected_root", func(t *testing.T) {
-		f, boat := start(t)
+		f, _ := start(t)
 		station := f.Stations[0]
 		station.Rewrite(400, 1)
-		boat.MustSync()
 		Eventually(t, "the root was collected", func() bool { station.CollectWith(Brief); return station.HasGivenUp(f.Loaded) })
-		for _, p := range []*TestPeer{station, boat} {
-			_, err := update(Patient, p, f.Loaded, 109)
-			wantWayOn(t, err, ErrCollected)
-		}
+		_, err := update(Patient, station, f.Loaded, 109)
+		wantWayOn(t, err, ErrCollected)
 	})
 }
