@@ -30,6 +30,9 @@ func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e 
 	if e.row, err = joinRows(e.id, sorted); err == nil && e.hasMoved() {
 		e.own, err = s.earlier.of(key)
 	}
+	if s.wkt != "" && e.Point == nil {
+		e.takePointFrom(s.wkt)
+	}
 	return e, err
 }
 

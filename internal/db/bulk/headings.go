@@ -19,9 +19,7 @@ import (
 const maxNames = 1 << 17
 
 func (s *sheet) addHeadings(r row) error {
-	if r.Point != nil {
-		s.headings[geometryColumn] = geometryColumn
-	}
+	s.hasPoints = s.hasPoints || r.Point != nil
 	for it := record.Iterate(r.fields); it.Next(); {
 		if name := it.Name.String(); s.headings[name] == "" {
 			s.headings[name] = cmp.Or(r.Headings[name], name)
@@ -40,7 +38,7 @@ var errAllFound = errors.New("every heading names a field")
 func (s *sheet) findFields(ctx context.Context) error {
 	unfound, known := map[string]bool{}, map[string]bool{}
 	for name, heading := range s.headings {
-		if !record.IsTerm(heading) && name != geometryColumn {
+		if !record.IsTerm(heading) {
 			unfound[heading] = true
 		}
 	}
@@ -101,6 +99,8 @@ func (s *sheet) matchHeadings(known map[string]bool) map[string]string {
 			fields[name], free[stem] = free[stem][0], free[stem][1:]
 		} else if resave.IsRowNumbers(s.headings[name]) && s.headings["Y"] == "" {
 			fields[name] = ""
+		} else if slices.Contains([]string{"wkt", "wktgeom", "geom", "geometry"}, stem) {
+			s.wkt = name
 		}
 	}
 	return fields
@@ -122,7 +122,7 @@ func (s *sheet) readOptions() error {
 		return op.BadInput("--edited and --untouched take names with commas between them: %w", err)
 	}
 	s.table.Edited, s.table.Untouched = slices.Concat(edited...), slices.Concat(untouched...)
-	columns := map[string]bool{}
+	columns := map[string]bool{geometryColumn: s.hasPoints || s.wkt != ""}
 	for name := range s.headings {
 		columns[s.fieldOf(name)] = true
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/paulmach/orb/encoding/wkt"
+
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/record"
@@ -47,6 +49,21 @@ func (e *entry) isAt(place [2]float64, within float64) bool {
 }
 
 func degrees(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
+
+// takePointFrom makes a cell the row's point, if it is the WKT of one in degrees.
+func (r *row) takePointFrom(column string) {
+	var rest []byte
+	for it := record.Iterate(r.fields); it.Next(); {
+		if it.Name.String() == column {
+			if p, err := wkt.UnmarshalPoint(string(it.Value.Bytes)); err == nil && math.Abs(p.Lon()) <= 180 && math.Abs(p.Lat()) <= 90 {
+				r.Point = p[:]
+				continue
+			}
+		}
+		rest = record.AppendField(rest, it.Name, it.Value)
+	}
+	r.fields = rest
+}
 
 // pointCells returns the two coordinates of an entry's point, and those that were exported.
 func (e *entry) pointCells() (cells [2]resave.Cell, was [2]string) {

@@ -34,12 +34,14 @@ type sheet struct {
 	db *atlas.DB
 	in atlas.Input
 
-	mu       sync.Mutex        // guards the next three while the lines are parsed
-	roots    []string          // that the rows name
-	headings map[string]string // by the rows' name for each column; empty if all rows are exact JSON
-	table    resave.Table
+	mu        sync.Mutex        // guards the next four while the lines are parsed
+	roots     []string          // that the rows name
+	headings  map[string]string // by the rows' name for each column; empty if all rows are exact JSON
+	hasPoints bool
+	table     resave.Table
 
 	fields   map[string]string // the records' name for each column, where it is another; "" if it is no field
+	wkt      string            // the column in which a GIS has saved an export's points, if any
 	sides    sides
 	earlier  earlierImports
 	triedIDs int // by checkID
@@ -94,7 +96,9 @@ func (s *sheet) survey(sorted []byte) error {
 }
 
 // isExact reports whether the rows are JSON as somebody has written it, so that every difference is meant.
-func (s *sheet) isExact() bool { return !s.Untyped && s.roots == nil && len(s.headings) == 0 }
+func (s *sheet) isExact() bool {
+	return !s.Untyped && s.roots == nil && len(s.headings) == 0 && !s.hasPoints
+}
 
 func (s *sheet) plan(ctx context.Context, c *correction) error {
 	defer s.sides.close()

@@ -43,7 +43,6 @@ func (s *respeller) describe(r *row) {
 		Mark: decimalMarks[s.Decimal], Dates: s.dates.given, KeepDates: s.DateFormat == keptDates,
 		Semicolons: r.header.delimiter == ";", Workbook: r.header.workbook,
 	}
-	r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return len(f.value) <= len(`"<NA>"`) && resave.IsBlank(plain(f.value)) })
 	values := r.fields.values()
 	for _, c := range r.texts {
 		value := values(c.name)
@@ -72,7 +71,9 @@ func put[V any](m *map[string]V, key string, value V) {
 
 // startUpdate starts the line of a row that is to update a record.
 func (r *row) startUpdate(line []byte) []byte {
-	r.written.Feature = r.feature
+	if r.written.Feature = r.feature; r.header != nil || r.feature || r.root != "" { // any other JSON is exact
+		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return len(f.value) <= len(`"<NA>"`) && resave.IsBlank(plain(f.value)) })
+	}
 	if lon, ok := r.point.number("decimalLongitude"); ok {
 		lat, _ := r.point.number("decimalLatitude")
 		if r.written.Point = []float64{lon, lat}; !r.placed { // the record may be on another datum than the point

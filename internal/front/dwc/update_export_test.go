@@ -277,6 +277,19 @@ func TestMovedPoint(t *testing.T) {
 		must(t, err)
 		d.want(lat, "56.75|35.5")
 	})
+	t.Run("saved_as_a_table", func(t *testing.T) {
+		d, _ := start(t)
+		_, root := d.export(CSV)
+		d.update("a.csv", "WKT,fid,id,occurrenceID,decimalLatitude,_root\nPOINT (4.5 56.75),1,a,a,55.5,"+root+"\n")
+		for field, values := range map[string]string{lat: "56.75|35.5", "WKT": "|", "fid": "|", "id": "|"} {
+			d.want(field, values)
+		}
+	})
+	t.Run("beside_an_emptied_property", func(t *testing.T) {
+		d, layer := start(t)
+		d.update("a.geojson", layer, from, to, `"male"`, `""`)
+		d.want("sex", `"male"|`)
+	})
 	t.Run("only_the_coordinates", func(t *testing.T) {
 		d, layer := start(t)
 		d.update("a.geojson", layer, ":55.5", ":57")

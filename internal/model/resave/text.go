@@ -65,7 +65,7 @@ func garble(text string, page *charmap.Charmap) string {
 }
 
 // isLost reports whether a character is what programs put for one that they can't read or write.
-func isLost(r rune) bool { return r == '?' || r == utf8.RuneError || r >= 0x80 && r < 0xa0 }
+func isLost(r rune) bool { return r == '?' || r == 0 || r == utf8.RuneError || r >= 0x80 && r < 0xa0 }
 
 func isASCII(text string) bool { return len(text) == utf8.RuneCountInString(text) }
 
