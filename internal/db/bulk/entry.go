@@ -138,7 +138,7 @@ func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, u
 		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !slices.Contains(s.table.Edited, field) {
 			v = resave.Verdict{Loss: "R writes NA for an empty cell", Cell: "NA", Doubt: !slices.Contains(s.table.Untouched, field)}
 		}
-		if s.noteLoss(e, field, v); v.Value != "" {
+		if s.noteLoss(e, field, v); v.Value != "" && v.Value != was {
 			changes[field] = v.Value
 		} else {
 			untouched = append(untouched, field)
@@ -152,16 +152,17 @@ func (s *sheet) write(c *correction, e *entry, changes map[string]string) error 
 	for field, value := range changes {
 		set = append(append(record.AppendString(append(set, ','), []byte(field)), ':'), value...)
 	}
-	patch, err := new(record.Parser).Edit(slices.Concat([]byte(`{"op":"patch","id":"x","set":{`), set[1:], []byte("}}")))
+	patch, err := s.parser.Edit(slices.Concat([]byte(`{"op":"patch","id":"x","set":{`), set[1:], []byte("}}")))
 	if err != nil {
 		return op.BadInput("record %q: %w", e.id, err)
 	}
-	if !e.hasMoved() || !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), e.isContested) {
+	scope, contested := e.scopeOf(changes)
+	if !contested {
 		return c.patch(e.id, e.now, patch.Fields)
 	}
 	s.contested++
 	emit := c.emit
 	defer func() { c.emit = emit }()
-	c.emit = func(edit record.Edit) error { return emit(edit.Within(record.ScopeOf(e.seen()...))) }
+	c.emit = func(edit record.Edit) error { return emit(edit.Within(scope)) }
 	return c.patch(e.id, e.now, patch.Fields)
 }

@@ -37,7 +37,7 @@ var errAllFound = errors.New("every heading names a field")
 // R changes "depth (m)". It then checks that the options name columns.
 func (s *sheet) findFields(ctx context.Context) error {
 	unfound, known := map[string]bool{}, map[string]bool{}
-	for name, heading := range s.headings {
+	for _, heading := range s.headings {
 		if !record.IsTerm(heading) {
 			unfound[heading] = true
 		}
@@ -96,7 +96,9 @@ func (s *sheet) matchHeadings(known map[string]bool) map[string]string {
 			stem = first // a program has numbered the second of two like headings
 		}
 		if len(free[stem]) > 0 {
-			fields[name], free[stem] = free[stem][0], free[stem][1:]
+			at := max(slices.Index(free[stem], name), 0)
+			fields[name] = free[stem][at]
+			free[stem] = slices.Delete(free[stem], at, at+1)
 		} else if resave.IsRowNumbers(s.headings[name]) && s.headings["Y"] == "" {
 			fields[name] = ""
 		} else if slices.Contains([]string{"wkt", "wktgeom", "geom", "geometry"}, stem) {

@@ -71,8 +71,12 @@ func (e *entry) showsOwn(field string) bool {
 	}
 	now := valueIn(e.now, field)
 	return now != valueIn(e.was, field) && slices.ContainsFunc(e.values(field), func(v record.Value) bool {
-		return string(v.JSON) == now && slices.ContainsFunc(e.own, func(own ownEdit) bool { return own.origin == v.Origin })
+		return string(v.JSON) == now && e.isOwn(v.Origin)
 	})
+}
+
+func (e *entry) isOwn(origin record.Dot) bool {
+	return slices.ContainsFunc(e.own, func(own ownEdit) bool { return own.origin == origin })
 }
 
 // seen returns the origins of the values that the sheet may replace: those of the export, and of its earlier imports.
@@ -97,22 +101,35 @@ func (e *entry) values(field string) []record.Value {
 	return e.held[field]
 }
 
-// laterValues returns what others have written to a field since the export, with "" for a removal.
-func (e *entry) laterValues(field string) (later []string) {
-	seen, now, accounted := e.seen(), valueIn(e.now, field), false
+// laterValues returns what others have written to a field since the export, or brought back. A removal has no JSON.
+func (e *entry) laterValues(field string) (later []record.Value) {
+	seen, was, now, accounted := e.seen(), valueIn(e.was, field), valueIn(e.now, field), false
 	for _, v := range e.values(field) {
-		value := string(v.JSON)
-		if accounted = accounted || value == now; value != "null" && !slices.Contains(seen, v.Origin) {
-			later = append(later, value)
+		shown := string(v.JSON) == now
+		restored := shown && now != was && !e.isOwn(v.Origin) // which keeps its first origin
+		if accounted = accounted || shown; restored || string(v.JSON) != "null" && !slices.Contains(seen, v.Origin) {
+			later = append(later, v)
 		}
 	}
-	if !accounted && now != valueIn(e.was, field) {
-		later = append(later, now)
+	if !accounted && now != was {
+		later = append(later, record.Value{JSON: []byte(now)})
 	}
 	return later
 }
 
-// isContested reports whether to write a field would replace a value that the sheet has never shown.
-func (e *entry) isContested(field string) bool {
-	return slices.ContainsFunc(e.laterValues(field), func(value string) bool { return value != valueIn(e.was, field) })
+// scopeOf reports whether a plain patch of some fields would replace a value that the sheet has never shown, and
+// returns the scope that spares those.
+func (e *entry) scopeOf(changes map[string]string) (_ record.Scope, contested bool) {
+	if !e.hasMoved() {
+		return record.Scope{}, false
+	}
+	origins := e.seen()
+	for field := range changes {
+		for _, v := range e.laterValues(field) {
+			if string(v.JSON) != valueIn(e.was, field) {
+				origins, contested = slices.DeleteFunc(origins, func(origin record.Dot) bool { return origin == v.Origin }), true
+			}
+		}
+	}
+	return record.ScopeOf(origins...), contested
 }

@@ -45,6 +45,7 @@ type sheet struct {
 	sides    sides
 	earlier  earlierImports
 	triedIDs int // by checkID
+	parser   record.Parser
 	report
 }
 

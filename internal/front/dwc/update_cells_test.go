@@ -77,6 +77,7 @@ func TestUpdateColumn(t *testing.T) {
 		"rounded_on_purpose":    {field: lat, was: "55.123456|56.123456", cells: "55.1|56.1", want: "55.1|56.1", how: edited},
 		"rounded_by_a_format":   {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", want: "55.123456|57.1", how: untouched},
 		"one_rounded":           {field: lat, was: "55.123456|56.123456", cells: "55.1|56.123456", want: "55.1|56.123456"},
+		"one_made_whole":        {field: depth, was: "12.4|3.5", cells: "12|3.5", want: "12|3.5"},
 		"unknown_column":        {field: depth, was: "1", cells: "2", how: edited, refusal: "no values in such a column"},
 		"pandas":                {field: "individualCount", was: "4|5|", cells: "4.0|6.0|", want: "4|6|"},
 		"nulls":                 {field: "sex", was: `"f"|"m"|"f"|`, cells: "null|NULL|NA|null"},

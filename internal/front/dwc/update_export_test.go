@@ -138,6 +138,17 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 		d.wantConflicts(count)
 		d.want("sex", "")
 	})
+	for _, field := range []string{count, "lifeStage"} {
+		t.Run("reverted_"+field, func(t *testing.T) {
+			d := newDesk(t, hauledCod)
+			d.patch("a", quoted(field)+":8")
+			sheet, root := d.export(CSV)
+			_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: root})
+			must(t, err)
+			d.update("a.csv", sheet, ",8,", ",9,")
+			d.wantConflicts(field)
+		})
+	}
 	t.Run("deleted", func(t *testing.T) {
 		d := newDesk(t, hauledCod, hauledBream)
 		sheet, _ := d.export(CSV)
@@ -194,10 +205,10 @@ func TestUpdateAgain(t *testing.T) {
 		d, sheet, _ := start(t)
 		_, err := d.try("a.csv", sheet, tidewater.ImportOptions{}, Options{})
 		wantRefusal(t, err, `--edited "individualCount"`)
-		_, err = d.try("a.csv", sheet, tidewater.ImportOptions{Untouched: []string{count}}, Options{})
+		_, err = d.try("a.csv", sheet, tidewater.ImportOptions{Untouched: count}, Options{})
 		must(t, err)
 		d.want(count, "9|5")
-		_, err = d.try("a.csv", sheet, tidewater.ImportOptions{Edited: []string{count}}, Options{})
+		_, err = d.try("a.csv", sheet, tidewater.ImportOptions{Edited: count}, Options{})
 		must(t, err)
 		d.update("a.csv", sheet)
 		d.want(count, "777|5")

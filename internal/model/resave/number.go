@@ -12,6 +12,9 @@ import (
 // A spreadsheet holds 15 digits of a number, and saves those that it shows: about ten, or six and an exponent.
 const heldDigits, shownDigits, shownWithExponent = 15, 10, 6
 
+// fewestDigits is the least that a narrow column, or a format that counts digits, is taken to leave.
+const fewestDigits = 4
+
 // A numeral is a JSON number in its parts.
 type numeral struct {
 	value           float64
@@ -197,7 +200,11 @@ func compareRounded(x, y numeral) likeness {
 	for decimals+1 < y.decimals() && y.roundsTo(x.value, decimals+1) { // 55.1 may be 55.103 to two places
 		decimals++
 	}
-	return lost(lostDecimals, "", extent{decimals, decimals + y.magnitude()})
+	digits := decimals + y.magnitude()
+	if digits < fewestDigits && !x.scientific {
+		digits = 0
+	}
+	return lost(lostDecimals, "", extent{decimals, digits})
 }
 
 // isRoundedOff reports whether x is all that a program holds or shows of y when no format is set.

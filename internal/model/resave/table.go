@@ -189,7 +189,7 @@ func (h *habits) add(o habits) {
 const manyDates = 5
 
 func (c *column) observeFit(cell Cell, was string) {
-	if !numberedDate().MatchString(cell.text()) {
+	if c.shown != 0 || !numberedDate().MatchString(cell.text()) {
 		return
 	}
 	for _, order := range []spelling.Order{spelling.DayFirst, spelling.MonthFirst} {
