@@ -91,9 +91,9 @@ func (f *Effect) on(s *Source) loss {
 func (f *Effect) On(s Share) Share {
 	switch f.on(&s.Source) {
 	case losesAll:
-		s.Fields = nil
+		return s.leaving(nil)
 	case losesNamed:
-		s.Fields = appendNamed(nil, s.Fields, f.Fields, false)
+		return s.leaving(appendNamed(nil, s.Fields, f.Fields, false))
 	}
 	return s
 }
@@ -104,6 +104,9 @@ func (s *Source) set(c *Commit, e Edit) {
 	switch {
 	case e.Op == Delete:
 		s.Mark = MarkDeleted
+		if scope := e.Scope(); scope.Undoes && len(scope.Origins) > 0 { // it says nothing against another row, only against a correction
+			s.Origin, s.Pinned = scope.Origins[0], true
+		}
 	case e.Op == Withdraw:
 		s.Origin, s.Mark = e.Withdrawn(), MarkWithdrawn
 	case e.Op.Whole() && !c.Old:

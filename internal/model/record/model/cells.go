@@ -115,8 +115,11 @@ func (c Change) written() Cells {
 		return cells
 	}
 	values, origin := Edit{Op: c.Op, Values: c.Values}.Written(), c.Origin()
+	undoesRow := c.Scope.Undoes && len(c.Scope.Origins) > 0
 	if c.Op == record.Withdraw {
 		values[record.DeletedField], origin = Withdrawn, c.Target
+	} else if undoesRow {
+		origin = c.Scope.Origins[0]
 	} else if c.Op.Whole() && !c.Old {
 		values[StampField] = c.Op.String()
 	}
@@ -126,7 +129,7 @@ func (c Change) written() Cells {
 		}
 	}
 	for field, value := range values {
-		v := Cell{Origin: origin, Value: value}
+		v := Cell{Origin: origin, Value: value, Pinned: undoesRow}
 		if field == StampField && c.Exact {
 			v.Answered = map[string]bool{}
 		}
@@ -151,10 +154,13 @@ func Outcome(changes []Change, saw func(later, earlier int) bool) Cells {
 			}
 		}
 	}
-	for _, c := range changes {
-		for _, kin := range changes {
-			if c.isCopyOf(kin) {
-				cells.makeLike(kin, c)
+	for size := -1; size != len(cells); {
+		size = len(cells)
+		for _, c := range changes {
+			for _, kin := range changes {
+				if c.isCopyOf(kin) {
+					cells.makeLike(kin, c)
+				}
 			}
 		}
 	}
@@ -165,17 +171,33 @@ func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot})
 
 // isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
 func (c Change) isCopyOf(o Change) bool {
-	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
+	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw || o.Scope.Undoes && len(o.Scope.Origins) > 0) { // their sources don't say that they are copies
 		o.Original = record.Dot{}
 	}
 	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
 }
 
-// makeLike takes from a change's values what those of its copy have lost, and hides them as far.
+func (r Cells) fieldsOf(dot record.Dot, part uint32) map[string]string {
+	fields := map[string]string{}
+	for p, v := range r {
+		if p.Dot == dot && p.Part == part && p.Field[0] != '_' {
+			fields[p.Field] = v.Value
+		}
+	}
+	return fields
+}
+
+// makeLike takes from a change's values what those of its copy have lost, and hides them as far, if they are the same values.
 func (r Cells) makeLike(c, copied Change) {
 	parts := map[uint32]bool{}
 	for place := range copied.written() {
-		parts[place.Part] = true
+		has, had := r.fieldsOf(c.Dot, place.Part), copied.written().fieldsOf(copied.Dot, place.Part)
+		if c.Exact && c.isCopy() {
+			has = c.written().fieldsOf(c.Dot, place.Part)
+		} else { // it may have lost some already
+			maps.DeleteFunc(had, func(field, _ string) bool { return has[field] == "" })
+		}
+		parts[place.Part] = maps.Equal(has, had)
 	}
 	for place, v := range r {
 		if place.Dot != c.Dot || !parts[place.Part] {
@@ -204,8 +226,8 @@ func Outcomes(commits map[int]map[string]Change, saw func(later, earlier int) bo
 	}
 	records := map[string]Cells{}
 	for id, ns := range numbers {
-		if r := Outcome(changes[id], func(i, j int) bool { return saw(ns[i], ns[j]) }); len(r) > 0 {
-			records[id] = r
+		if slices.ContainsFunc(changes[id], func(c Change) bool { return c.Op != record.Seen }) {
+			records[id] = Outcome(changes[id], func(i, j int) bool { return saw(ns[i], ns[j]) })
 		}
 	}
 	return records
@@ -283,10 +305,19 @@ func (r Cells) live() bool {
 	return r.has(func(field string, v Cell) bool { return field == record.DeletedField && v.Value == "false" })
 }
 
+// stands reports whether an origin has a value that is not behind another, undone, a flagged null, or the mark that took it back.
+func (r Cells) stands(origin record.Dot) bool {
+	undone := r.has(func(_ string, v Cell) bool { return v.Origin == origin && v.Undone })
+	return r.has(func(field string, v Cell) bool {
+		return v.Origin == origin && !v.Undone && v.Behind == record.Dot{} && !(v.Flagged && v.Value == "null") &&
+			(field != record.DeletedField || v.Value != Withdrawn && !undone)
+	})
+}
+
 // Active returns the record without its idle values, and without the deletes that only took back idle rows.
 func (r Cells) Active() Cells {
 	front := r.without(func(_ string, v Cell) bool {
-		return v.Behind != record.Dot{} && r.has(func(_ string, o Cell) bool { return o.Origin == v.Behind && !o.Undone && o.Behind == record.Dot{} })
+		return v.Behind != record.Dot{} && r.stands(v.Behind)
 	})
 	others := front.without(func(_ string, v Cell) bool { return v.Undone })
 	stamped := others.has(func(field string, _ Cell) bool { return field == StampField })
@@ -417,7 +448,7 @@ func (r Cells) lackedBy(other Cells) Cells {
 
 // Check compares a real record with r: its shares, what its state shows, and its conflicts.
 func (r Cells) Check(state record.State, shares []record.Share, conflicts []record.Conflict) error {
-	if got := CellsOf(shares); !reflect.DeepEqual(got, r) {
+	if got := CellsOf(shares); len(got.lackedBy(r))+len(r.lackedBy(got)) > 0 {
 		return fmt.Errorf("the record holds\n%.20v, want\n%.20v", got.lackedBy(r), r.lackedBy(got))
 	}
 	shown := map[string]string{}

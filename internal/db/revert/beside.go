@@ -1,0 +1,189 @@
+package revert
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewater/internal/model/record"
+)
+
+// The target's values may still stand, beside or under those of a rival: a commit that did not replace them. They are then
+// taken away by their origins, and the rival's are not written again, as it may be being reverted too. What both had
+// replaced comes back behind the rival, and so counts only if that goes.
+
+// added returns the cells of a field that the target wrote.
+func (u undoing) added(name record.Name) []cell {
+	return slices.DeleteFunc(u.after.lackedBy(u.before, name), func(c cell) bool { return c.removal })
+}
+
+// stands reports whether the target wrote to a field, and all of that is still there, shown or not.
+func (u undoing) stands(name record.Name) bool {
+	added := u.added(name)
+	return len(added) > 0 && !slices.ContainsFunc(added, func(c cell) bool { return !u.now.has(c) })
+}
+
+// rival returns the last cell that a field has got since the target, and a removal only if it has got no other.
+func (u undoing) rival(name record.Name) (_ cell, ok bool) {
+	got := u.now.lackedBy(u.after, name)
+	if len(got) == 0 {
+		return cell{}, false
+	}
+	return slices.MaxFunc(got, func(a, b cell) int { return cmp.Or(compareBools(b.removal, a.removal), a.origin.Compare(b.origin)) }), true
+}
+
+// undoRow takes back a whole write that had replaced nothing, from a record that has another. Whatever it hid shows
+// again, so nothing need be written but a mark. It returns nil for any other target.
+func (u undoing) undoRow(changed names) *record.Restoration {
+	_, hasRival := u.rival(stampField)
+	replaced := func(name record.Name) bool {
+		return slices.ContainsFunc(u.before.lackedBy(u.after, name), func(c cell) bool { return !c.removal })
+	}
+	if u.stands(stampField) && u.before.blank() && !u.now.live() { // its values would come back with any other row of that id
+		return u.undone(changed, record.Source{Mark: record.MarkWithdrawn})
+	}
+	if !u.stands(stampField) || !u.now.live() || !u.before.live() && !hasRival || u.before.live() && slices.ContainsFunc(changed, replaced) {
+		return nil
+	}
+	stamps := u.added(stampField)
+	if len(u.now.cellsOf(stampField)) == len(stamps) && len(u.before.cellsOf(stampField)) > 0 { // the other has been undone
+		isOthers := func(c cell) bool { return isField(c.field) && !c.removal && (!u.after.has(c) || u.before.has(c)) }
+		if slices.ContainsFunc(u.now.cells, isOthers) {
+			return nil
+		}
+		return u.deletion()
+	}
+	mark := record.Source{Mark: record.MarkWithdrawn}
+	if !u.before.live() {
+		mark.Mark, mark.Pinned = record.MarkDeleted, u.pin
+	}
+	return u.undone(changed, mark)
+}
+
+// undone leaves the target's row undone, under a mark with its origin.
+func (u undoing) undone(changed names, mark record.Source) *record.Restoration {
+	mark.Origin = u.added(stampField)[0].origin
+	return &record.Restoration{Shares: []record.Share{{Source: mark}}, Scope: record.Scope{Origins: u.scope(changed, nil).Origins, Undoes: true}}
+}
+
+// scope returns that of what the target wrote to some fields, and of more origins.
+func (u undoing) scope(fields names, origins []record.Dot) record.Scope {
+	for _, name := range fields {
+		for _, c := range u.added(name) {
+			origins = append(origins, c.origin)
+		}
+	}
+	return record.ScopeOf(origins...)
+}
+
+// takeBack is undo for a record that has been written since. It returns nil if nothing of the target can go.
+func (u undoing) takeBack(changed, since names) *record.Restoration {
+	behind := map[string]record.Dot{}
+	taken := changed.where(func(name record.Name) (ok bool) {
+		behind[string(name)], ok = u.mayTakeBack(name, since)
+		return ok
+	}).withoutLoneCoordinate(changed, since)
+	if len(taken) == 0 {
+		return nil
+	}
+	r := &record.Restoration{Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin})}
+	named, stamps := taken, u.scope(names{stampField}, nil)
+	goes := func(c cell) bool {
+		if c.removal { // it goes with its stamp
+			return r.Stamps && stamps.Has(c.origin)
+		}
+		return taken.has(c.field) && u.after.has(c) && !u.before.has(c)
+	}
+	for _, c := range u.now.cells {
+		if c.removal && goes(c) && !named.has(c.field) {
+			named = unite(named, names{c.field})
+		}
+	}
+	r.Names = named.where(isField)
+	// A scope goes by origins, so it may reach cells that are to stay.
+	r.Shares = u.now.sharesOf(func(c cell) bool {
+		return r.Scope.Has(c.origin) && (named.has(c.field) || c.isMark()) && !c.isLiveMark() && !goes(c)
+	})
+	for _, rival := range record.ScopeOf(slices.Collect(maps.Values(behind))...).Origins {
+		for _, s := range u.before.sharesOf(func(c cell) bool {
+			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && !u.now.has(c) && !u.wasUndone(c.field)
+		}) {
+			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(u.writtenOver(since, taken).list()), Fields: s.Fields})
+		}
+	}
+	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }), r.Stamps)...)
+	if u.now.live() {
+		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
+	}
+	return r
+}
+
+// under returns the source of a share that comes back, as the rival with an origin would have left it. That may be zero.
+func (u undoing) under(rival record.Dot, s record.Share) record.Source {
+	hides := u.now.has(cell{field: stampField, value: byteValue(byte(record.Import)), origin: rival})
+	for _, by := range u.now.shares {
+		if by.Origin != rival {
+			continue
+		} else if by.Part > 0 {
+			by.Dot = by.Origin
+		}
+		switch saw := !u.now.live() || u.sight.saw(by.Dot, s.Origin) || s.Dot.Seq > 0 && u.sight.saw(by.Dot, s.Dot); {
+		case !saw:
+		case hides && u.now.live() && (s.Pinned || !u.sight.imported(by.Dot, s.Origin.Writer)):
+			s.Source = s.Hide(record.HiderOf(rival))
+		default:
+			s.Behind = rival
+			return s.Source
+		}
+	}
+	s.Pinned = s.Pinned || u.pin
+	return s.Source
+}
+
+// mayTakeBack reports whether the target's change of a field can go. behind is the rival, if it has one.
+func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, ok bool) {
+	rival, hasRival := u.rival(name)
+	row, hasRow := u.rival(stampField)
+	isWhole, removed := len(u.added(stampField)) > 0, len(u.added(name)) == 0
+	// If the row that the target had edited is gone, so are the values that it had replaced.
+	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
+	switch {
+	case !u.after.live():
+		if rival, _ = u.rival(markField); u.now.live() {
+			rival = cell{}
+		}
+		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)
+	case isWhole && since.has(stampField):
+		// Edits of the row need one to stand on.
+		rowRemains := len(u.before.cellsOf(stampField)) == 0 || len(u.before.lackedBy(u.after, stampField)) > 0 ||
+			len(u.now.cellsOf(stampField)) > len(u.added(stampField))
+		return row.origin, !isMark(name) && rowRemains && u.stands(stampField) && (u.stands(name) || removed && (hasRow || !hasRival))
+	case isMark(name), removed:
+		return record.Dot{}, !since.has(name) && !since.has(stampField)
+	}
+	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
+}
+
+// wasUndone reports whether all that a field has got since the target is a revert's removal of what the target had replaced.
+func (u undoing) wasUndone(name record.Name) bool {
+	rival, ok := u.rival(name)
+	_, hasRow := u.rival(stampField)
+	return ok && rival.removal && !hasRow
+}
+
+// doubled returns those of the changed fields to which the target and a concurrent commit both wrote under earlier origins.
+func (u undoing) doubled(changed names) names {
+	var own, others []record.Name
+	known := map[record.Dot]bool{}
+	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
+	for _, s := range u.now.shares {
+		if s.Part == 0 && !s.Pinned {
+			continue // it has an origin of its own
+		} else if by := s.Kin().Commit; by == u.origin {
+			own = append(own, heldBy(s)...)
+		} else if !known[by] {
+			others = append(others, heldBy(s)...)
+		}
+	}
+	return changed.where(unite(own).has).where(unite(others).has)
+}
