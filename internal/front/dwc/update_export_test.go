@@ -138,7 +138,8 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 		d.wantConflicts(count)
 		d.want("sex", "")
 	})
-	for _, field := range []string{count, "lifeStage"} {
+	// The revert of an added field leaves no value, so that no concurrent patch conflicts with it.
+	for field, conflicts := range map[string]string{count: count, "lifeStage": ""} {
 		t.Run("reverted_"+field, func(t *testing.T) {
 			d := newDesk(t, hauledCod)
 			d.patch("a", quoted(field)+":8")
@@ -146,7 +147,8 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 			_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: root})
 			must(t, err)
 			d.update("a.csv", sheet, ",8,", ",9,")
-			d.wantConflicts(field)
+			d.want(field, "9")
+			d.wantConflicts(conflicts)
 		})
 	}
 	t.Run("deleted", func(t *testing.T) {
