@@ -49,15 +49,15 @@ A dry run of an export names the export's root. The page gives that root back as
 MEASURED
 
 ## Costs
-- **Time.** 300,000 rows of 12 columns, on the only station, with settling. Three runs each, in turn, on 32 cores with a load of 50, so the times are rough.
+- **Time.** 300,000 rows of 12 columns, on the only station, with settling. Three runs each, in turn, on 32 cores with a load of 60, so the times are rough.
 
   | The export | Before, s | After, s |
   |---|---|---|
-  | untouched | 2.5 to 2.9 | 7.7 to 8.8 |
-  | with one column changed throughout | 4.2 to 5.3 | 14.9 to 19.7 |
-  | and all its dates respelt | 4.2 to 5.0 | 25.1 to 26.4 |
+  | untouched | 2.3 to 3.3 | 7.4 to 9.4 |
+  | with one column changed throughout | 4.3 to 7.5 | 13.4 to 14.3 |
+  | and all its dates respelt | 3.9 to 7.6 | 13.5 to 18.7 |
 
-  That was before a table remembered its comparisons of dates, which is meant to help the last.
+  The last took 25 s before a table remembered its comparisons, and told words from dates at a glance. NDJSON now goes through the reader too, which was not timed.
 - The export's root must be readable, even for a file that changes nothing.
 - GeoJSON grows by 75 bytes a feature, for `_root`.
 
@@ -65,4 +65,5 @@ MEASURED
 - Two copies of one export, imported by one folder, that change the same cell: the second is taken for a correction of the first.
 - A file with no root whose point and coordinates disagree: whichever differs from the head is taken, so a second import moves the record back.
 - An edit in an archive's table of events: that row may also be a record of its own, whose values its occurrences never had. It is listed, and not written.
+- A cell that is changed after the edit that had added its field was reverted: that leaves no value to conflict with, as for any concurrent patch.
 - A lone `007` that is made `7` on purpose in a spreadsheet, which would have done so anyway. It is listed, and `--edited` writes it.

@@ -31,6 +31,7 @@ type renamer struct {
 	factors map[string]float64 // of the scales that mapped names in JSON have
 	// updates has rows keep their root, and their cells as they are written.
 	updates bool
+	root    string // of the unpacked export that the table lies in, for an update
 }
 
 func newRenamer(mapping map[string]string) *renamer {
@@ -62,7 +63,7 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 		name, mapped := r.lookup(heading)
 		if !mapped && heading == rootColumn && r.updates {
 			name = rootColumn
-		} else if !mapped && heading != rootColumn && heading != creditsColumn {
+		} else if !mapped && heading != rootColumn && heading != creditsColumn && (heading != linkColumn || !r.updates) {
 			usual := standardName(heading)
 			name = freeName(usual, i, taken)
 			if holder, ok := holders[usual]; ok && claim(heading) > claim(holder) {

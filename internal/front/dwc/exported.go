@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -102,6 +104,14 @@ func citedRoot(key json.Token, value json.RawMessage) string {
 		return asRoot(gjson.GetBytes(value, "root").Str)
 	}
 	return ""
+}
+
+// rootBeside returns the root of the exported archive whose table of occurrences a path names, if it does.
+func rootBeside(path string) string {
+	if name := filepath.Base(path); strings.TrimSuffix(name, filepath.Ext(name)) != occurrenceType.file {
+		return ""
+	}
+	return readMetadata(os.DirFS(filepath.Dir(path)), "eml.xml").root
 }
 
 // mayBeAsWritten reports whether a table is an export whose container shows no sign of another program.

@@ -162,7 +162,9 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
-	rename.updates = o.update
+	if rename.updates = o.update; o.update {
+		rename.root = rootBeside(path)
+	}
 	data, err := src.dataset(rename, o.Measurements != "")
 	if book, ok := data.occurrences.(workbookTable); ok && err == nil {
 		err = book.checkLaterSheets()

@@ -80,13 +80,24 @@ func (s *respeller) observeDate(r *row, c cell) error {
 // readDate leaves what is no date as it is. So it does a doubtful one, unless searches by time would miss the record.
 func (s *respeller) readDate(r *row, c cell) (string, error) {
 	iso, doubt, err := s.settleDate(r, c)
-	if doubt != nil && r.fields[c.field].name == "eventDate" && !r.header.mayBeAsWritten() {
-		err = doubt
+	if doubt != nil && r.fields[c.field].name == "eventDate" {
+		err = s.refuseDate(r, c, doubt)
 	}
 	if literal := r.fields[c.field].value; iso == "" && literal[0] == '"' && plain(literal) == c.text {
 		return literal, err
 	}
 	return quoted(cmp.Or(iso, c.text)), err
+}
+
+// refuseDate returns a doubt, unless the cell may be just what an export's record had.
+func (s *respeller) refuseDate(r *row, c cell, doubt error) error {
+	if h := s.habit(r, c); r.header.mayBeAsWritten() {
+		asWritten := func() bool { return h.iso || !r.header.crlf }
+		if err := s.survey(asWritten); err != nil || asWritten() {
+			return err
+		}
+	}
+	return doubt
 }
 
 func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
@@ -122,10 +133,9 @@ func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
 	}
 	h := s.habit(r, c)
 	if r.header.mayBeAsWritten() { // if so, its records may each have an order of their own
-		if err = s.survey(func() bool { return h.iso }); h.iso {
+		if err = s.survey(func() bool { return h.iso }); h.iso || err != nil {
 			return "", nil, err
 		}
-		return d.In(h.orders), nil, err
 	}
 	// Another column than eventDate is read to its end, as it is left alone, and not refused, if it has both orders.
 	err = s.survey(func() bool { return h.orders != 0 && r.fields[c.field].name == "eventDate" })

@@ -75,6 +75,7 @@ type header struct {
 	delimiter string
 	dates     spelling.DateFormat
 	workbook  bool
+	crlf      bool   // its lines end as Excel's do, and not as an export's
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
 	root      string // that the file names for all its rows
 }

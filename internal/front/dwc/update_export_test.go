@@ -4,6 +4,8 @@ import (
 	"archive/zip"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -85,6 +87,18 @@ func TestUpdateFindsTheRoot(t *testing.T) {
 		d.patch("a", `"individualCount":40`)
 		d.update("a.geojson", `{"features":[{"properties":`+hauledCod+`}],"root":"`+root+`"}`)
 		d.want(count, "40")
+	})
+	t.Run("beside_an_unpacked_table", func(t *testing.T) {
+		d, dir := newDesk(t, hauledCod), t.TempDir()
+		content, _ := exported(t, d, tidewater.Query{}, Archive, Layout{Publication: Publication{Core: eventCore}})
+		archive, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
+		must(t, err)
+		must(t, os.CopyFS(dir, archive))
+		d.patch("a", `"individualCount":40`)
+		r, err := Import(t.Context(), d, filepath.Join(dir, "occurrence.txt"), tidewater.ImportOptions{Update: true}, Options{})
+		if must(t, err); r.Changed != 0 {
+			t.Error("it has changed the record")
+		}
 	})
 	t.Run("of_each_row", func(t *testing.T) {
 		d := newDesk(t, hauledCod, hauledBream)
@@ -333,6 +347,7 @@ func TestImportOfAResavedExport(t *testing.T) {
 		`a,3/4/2021,"3,25",W,"1,125",prop,Skua,`+root+"\nb,3/14/2021,,,,,,"+root+"\n"), Options{})
 	wantRecords(t, got, `{"occurrenceID":"a","eventDate":"2021-03-04","decimalLongitude":3.25,"EW":"W","minimumDepthInMeters":1.125,"root":"prop"}`,
 		`{"occurrenceID":"b","eventDate":"2021-03-14"}`)
+	refused(t, "a.csv", "occurrenceID,eventDate,_root\r\na,3/4/2021,"+root+"\r\n", Options{}, "--date-format")
 }
 
 func TestAnExportWithALongListComesBack(t *testing.T) {
