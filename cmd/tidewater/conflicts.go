@@ -20,7 +20,8 @@ func (a *app) conflictsCommand() *cobra.Command {
   {"id", "field", "values": [{"value", "writer", "time", "name"}]}
 
 Queries show the first value. Unset is null, and a delete against an edit has
-the field _deleted. End a conflict with resolve, or any later edit of the field.
+the field _deleted. End a conflict with resolve, or a patch that names the field.
+An update leaves it open, and so does a patch of only the other coordinate.
 
 On a terminal, with --explain, or for one record's ID, each value also has "peer",
 and "yours" if it is. Each line then has "root", for resolve --root, and the first

@@ -30,8 +30,8 @@ With --combine, name only the field: a list, such as measurements, in which the
 edits changed different things. It commits a list with all of them.
 
 With --root, it replaces only the values at that root, and any later one stays in
-conflict. Without, it refuses if a value has come since conflicts last listed the field
-in this terminal. Scripts that run side by side under one account must give --root.
+conflict. Without, it refuses if a value has come since the field was last listed or
+resolved in this terminal. Scripts that run side by side under one account must give --root.
 
 ` + valueHelp,
 		Example: `  tidewater resolve haul-7/1 "scientificName=Gadus morhua"
