@@ -178,6 +178,10 @@ func (c *Client) Status(ctx context.Context) (tidewater.Status, error) {
 	return call[tidewater.Status](ctx, c, "status", none{})
 }
 
+func (c *Client) OwnStatus(ctx context.Context) (tidewater.Status, error) {
+	return call[tidewater.Status](ctx, c, "own-status", none{})
+}
+
 func (c *Client) Invite(ctx context.Context, role string) (string, error) {
 	return call[string](ctx, c, "invite", role)
 }
@@ -200,6 +204,10 @@ func (c *Client) SetCopies(ctx context.Context, copies int) error {
 
 func (c *Client) Retire(ctx context.Context, peer string) error {
 	return errorOf(call[none](ctx, c, "retire", peer))
+}
+
+func (c *Client) Missing(ctx context.Context) ([]string, error) {
+	return call[[]string](ctx, c, "missing", none{})
 }
 
 func (c *Client) Collect(ctx context.Context) (tidewater.CollectResult, error) {

@@ -1,6 +1,7 @@
 package members_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -205,4 +206,61 @@ func TestALostStationIsRetiredByTheHolderOfTheKey(t *testing.T) {
 	f.Drop(f.Stations[0])
 	f.Drop(f.Stations[0])
 	f.Stations[0].Shows("", want)
+}
+
+func TestRetire_HandsOnTheLastCalls(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	founder, boat := f.Stations[0], f.Join("boat")
+	boat.MustSync()
+	id := boat.Core().Self.ID().String()
+	Stop(boat)
+	founder.Reopen(founder.Options()) // so that it is telling nobody of that call
+	lastCall := func(s *TestPeer) time.Time {
+		members := Must(s.Members(Patient))
+		return members[slices.IndexFunc(members, func(m MemberInfo) bool { return m.Peer == id })].Called
+	}
+	next := f.Join("station").MustServe(ServeOptions{ManualSync: true})
+	f.Stations = append(f.Stations, next)
+	f.AwaitAllCopies()
+	want := lastCall(founder)
+	Check(t, founder.Retire(Patient, ""))
+	f.Drop(founder)
+	if got := lastCall(next); got.IsZero() || !got.Equal(want) {
+		t.Errorf("the boat's last call was at %v, and is given as %v", want, got)
+	}
+}
+
+func TestRetire_SettlesTheCommitsThatItCarries(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 5, 5)
+	f.Load(20)
+	boat := f.Join("boat")
+	f.AwaitAllCopies()
+	north, south, leaving := f.Stations[:3], f.Stations[3:], f.Stations[4]
+	Stop(south...)
+	boat.MustCommit(Put(100))
+	boat.MustSync()
+	Stop(north...)
+	Start(south...)
+	boat.MustCommit(Put(101)) // on a root that the south has not heard of
+	var file bytes.Buffer
+	Must(boat.SyncToFile(Patient, &file))
+	Stop(boat)
+	Must(leaving.SyncFromFile(Patient, &file))
+
+	ended := make(chan error, 1)
+	go func() { ended <- leaving.Retire(Patient, "") }()
+	Eventually(t, "the station had left the roster", func() bool {
+		return len(ended) > 0 || leaving.Core().WorkingStation().Custody().Retired()
+	})
+	Start(north...)
+	Check(t, <-ended)
+	if carried := Must(leaving.Status(Patient)).Carried; carried > 0 {
+		t.Fatalf("it may be switched off, and carries %d commits", carried)
+	}
+	f.Drop(leaving)
+	if north[0].MustSync(); !north[0].Has(IDOf(101)) {
+		t.Error("the carried commit is lost")
+	}
 }
