@@ -43,6 +43,8 @@ type view struct {
 	heldOnly bool
 	// piecemeal has states fail with a tooLarge, for a caller that reads through InPieces.
 	piecemeal bool
+	// forCommit has a coverage say what only a commit needs to know.
+	forCommit bool
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -165,6 +167,7 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 			} else if n == 0 {
 				continue
 			}
+			e.needsBase = e.needsBase || only != nil && e.mayUncoverBase()
 			if batch, size = append(batch, e), size+n; len(batch) == lookupKeys || size >= lookupBytes {
 				if err := f(batch); err != nil {
 					return err
@@ -248,6 +251,27 @@ func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, siz
 	return e, size, nil
 }
 
+func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
+
+// readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
+func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
+	var keys prolly.Keys
+	for _, e := range batch {
+		if !e.needsBase && wanted(e) {
+			keys = append(keys, e.key)
+		}
+	}
+	if len(keys) > 0 && !v.db.cfg.Ashore {
+		keys, _, err = v.db.heldKeys(Offline(ctx), v.base, keys)
+	}
+	for _, key := range keys {
+		if i, ok := slices.BinarySearchFunc(batch, key, func(e edited, key []byte) int { return bytes.Compare(e.key, key) }); ok {
+			batch[i].needsBase = true
+		}
+	}
+	return err
+}
+
 func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 	for _, e := range batch {
 		if e.needsBase {
@@ -260,7 +284,12 @@ func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 // overlay passes f the state of each document with pending edits, in order. The
 // state is valid during the call. A deleted one may lack its fields.
 func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
-	return v.eachState(ctx, only, func(e edited, state record.State) error { return f(e.key, state) })
+	return v.eachState(ctx, only, func(e edited, state record.State) error {
+		if !e.needsBase && e.mayUncoverBase() && !e.replaces && !state.Live() {
+			return nil // the row is gone, and the base's record shows as it did
+		}
+		return f(e.key, state)
+	})
 }
 
 // eachState is overlay for a caller that wants the edits too.
@@ -270,6 +299,9 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	}
 	update := v.batch.NewUpdater()
 	err := v.eachEdited(only, func(batch []edited) error {
+		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
+			return err
+		}
 		priors, err := v.db.queueStates(ctx, v.base, keysNeedingBase(batch))
 		defer priors.close()
 		if err != nil {

@@ -136,7 +136,7 @@ func (rs *records) lookUp(ctx context.Context, rows []*row, replace bool) error 
 
 // isOwnImport reports whether a record has nothing but what this member's imports wrote.
 func (rs *records) isOwnImport(ctx context.Context, r *row, state record.State) bool {
-	shares, err := state.Shares()
+	shares, err := state.ActiveShares()
 	return err == nil && !slices.ContainsFunc(shares, func(s record.Share) bool {
 		return !r.past.replaces(s.Source) && !rs.isOwnOldImport(ctx, s.Source)
 	})
@@ -151,7 +151,7 @@ func (rs *records) readPendingRows(ctx context.Context, rows []*row) error {
 	}
 	states, _, err := rs.opened.With(atlas.SnapshotOptions{}).HeldStates(ctx, keysOf(rows))
 	for i, state := range states {
-		if shares, _ := state.Shares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
+		if shares, _ := state.ActiveShares(); len(shares) == 1 && shares[0].Stamp == record.Import && rows[i].past.replaces(shares[0].Source) {
 			if rs.noteReplaced(rows[i], shares); rows[i].surplus && rows[i].past.lone {
 				rows[i].withdraws = &shares[0].Origin
 			}
@@ -189,7 +189,7 @@ func (rs *records) compare(ctx context.Context, r *row, state record.State, show
 		r.replaced = sketch{}
 		return
 	}
-	shares, err := state.Shares()
+	shares, err := state.ActiveShares()
 	if err != nil { // it is crowded
 		err = rs.opened.EachShare(rs.within(ctx), r.key, func(s record.Share) error { rs.noteShare(ctx, r, s); return nil })
 		r.unchecked = r.unchecked || err != nil
@@ -250,7 +250,7 @@ func (rs *records) isOthers(ctx context.Context, s record.Source) (others, known
 // lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.
 func (rs *records) lacksCredit(ctx context.Context, state record.State) bool {
 	has := rs.credit == credit.Credit{}
-	state.Dots(func(d record.Dot) {
+	state.Credits(func(d record.Dot) {
 		has = has || askOnce(&rs.credits, d, func() bool { return rs.mayHaveCredit(ctx, d) })
 	})
 	return !has
