@@ -2,8 +2,10 @@ package tidewater
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"unicode/utf8"
@@ -110,16 +112,26 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 
 // importUpdate is Import with Update.
 func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions) (ImportResult, error) {
-	if !o.Update {
+	if !o.Update && o.Parent == "" {
+		return ImportResult{}, op.BadInput("--edited and --untouched go only with --update")
+	} else if !o.Update {
 		return ImportResult{}, op.BadInput("--root goes only with --update, as any other import is made on the head")
 	} else if o.Replace {
 		return ImportResult{}, op.BadInput("--update keeps a record's other fields and --replace removes them; choose one")
 	}
 	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
-	done, err := bulk.UpdateRows(ctx, p.core.DB, rows, o.Untyped, options)
-	r, err := p.corrected(ctx, options, done, err)
+	done, err := bulk.UpdateRows(ctx, p.core.DB, rows,
+		bulk.SheetOptions{Options: options, Untyped: o.Untyped, Edited: o.Edited, Untouched: o.Untouched})
+	if errors.Is(err, bulk.ErrExportUnread) { // which says more than Explain would
+		return ImportResult{}, err
+	}
+	r, err := p.corrected(ctx, options, done.Result, err)
 	result := ImportResult{Root: r.Root, Records: r.Records}
-	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed}
+	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed, Contested: done.Contested}
+	for _, u := range done.Unwritten {
+		result.Unwritten = cmp.Or(result.Unwritten, new(Unwritten))
+		result.Unwritten.Cells = append(result.Unwritten.Cells, UnwrittenCells(u))
+	}
 	if o.DryRun {
 		result.Preview = &r
 	}

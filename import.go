@@ -17,7 +17,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return ImportResult{}, err
 	}
-	if o.Update || o.Parent != "" {
+	if o.Update || o.Parent != "" || len(o.Edited)+len(o.Untouched) > 0 {
 		return p.importUpdate(ctx, records, o)
 	}
 	options := importer.Options{

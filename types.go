@@ -175,11 +175,16 @@ type ImportOptions struct {
 	// Corrects says that the records are corrections, whichever table or data set had their ids before.
 	Corrects bool `json:"corrects,omitempty"`
 	// Update sets only the fields that each line has, in the record with its id, which must exist. It makes an ordinary
-	// commit of the values that differ, as FullDB.Update does. The next two go only with it.
+	// commit of the values that differ, as FullDB.Update does. A line whose first member is "_root" is compared with that
+	// root, so that only what was changed since its export is written. The rest go only with Update.
 	Update bool   `json:"update,omitempty"`
 	Parent string `json:"parent,omitempty"` // as in Selection
 	// Untyped says that the values were a table's cells, so that "5" stands for the number where the record has one.
 	Untyped bool `json:"untyped,omitempty"`
+	// Edited and Untouched settle the columns whose cells a program or a person may have changed, as a refusal names them.
+	// Such cells are written in the first, and not in the second. Each lists fields as a line of CSV does.
+	Edited    string `json:"edited,omitempty"`
+	Untouched string `json:"untouched,omitempty"`
 }
 
 // A FileName is the version, sheet and data set of a table. Without Replace or Corrects, an import is refused if
@@ -232,9 +237,26 @@ type ImportResult struct {
 	NotRemoved int64 `json:"not_removed,omitempty"`
 	// Preview comes with the dry run of an update.
 	Preview *CorrectionResult `json:"preview,omitempty"`
+	// Unwritten comes with an update that has left such cells.
+	Unwritten *Unwritten `json:"unwritten,omitempty"`
 	// TakenAsCorrected counts rows that replace ones with another name, position or date, where at least half of the ids
 	// that the input shares with an earlier import do. If it is another table, revert it, and give it other ids.
 	TakenAsCorrected int64 `json:"taken_as_corrected,omitempty"`
+}
+
+// Unwritten lists the cells of an update that differ from their records, and were not taken for changes.
+type Unwritten struct {
+	Cells []UnwrittenCells `json:"cells"`
+}
+
+// UnwrittenCells counts the cells of one column that were not written for one reason, and shows the first.
+type UnwrittenCells struct {
+	Field  string `json:"field"`
+	Reason string `json:"reason"`
+	Count  int64  `json:"count"`
+	ID     string `json:"id"`
+	Cell   string `json:"cell"`  // the start of its text
+	Value  string `json:"value"` // and of the record's
 }
 
 // ImportCounts say what an import did with its records.

@@ -19,8 +19,8 @@ import (
 
 type importFlags struct {
 	dwc.Options
-	mapping []string
-	how     tidewater.ImportOptions
+	mapping, edited, untouched []string
+	how                        tidewater.ImportOptions
 }
 
 func (a *app) importCommand() *cobra.Command {
@@ -42,7 +42,8 @@ be another table with the same ids. The error names the options that say what it
 Every import makes a commit, even if no record changes, and prints its root.
 
 With --update, each row corrects the record with its occurrenceID, and leaves its
-other fields alone. An unknown id is refused.
+other fields alone. An unknown id is refused. Of an export, only the cells that you
+have changed are written: later edits stay, or are conflicts with your changes.
 
 docs/formats.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip
@@ -75,7 +76,10 @@ docs/formats.md has the details.`,
 	flags.BoolVar(&f.how.Corrects, "corrects", false, "take the file for a correction of what you imported under its ids, however it differs")
 	// Off, as it adds no record. Turn it on to correct some columns from a sheet. See journal/corrections-in-bulk.md.
 	flags.BoolVar(&f.how.Update, "update", false, "set only the file's columns, in records that exist; an empty cell changes nothing")
-	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, such as the root that the sheet was exported from")
+	flags.Var((*text)(&f.how.Parent), "root", "with --update, compare with and commit on `PARENT`, in place of the root that an export names")
+	// Both off, as a wrong one loses digits or an edit. Give one when a refusal asks for it. See journal/sheets-three-ways.md.
+	flags.StringArrayVar(&f.edited, "edited", nil, "with --update, write the cells of these `COLUMNS` that look like a program's work, such as rounded ones")
+	flags.StringArrayVar(&f.untouched, "untouched", nil, "with --update, keep the records' values for such cells of these `COLUMNS`")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and
@@ -105,6 +109,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if f.Map, err = dwc.ParseMap(f.mapping); err != nil {
 		return err
 	}
+	f.how.Edited, f.how.Untouched = strings.Join(f.edited, ","), strings.Join(f.untouched, ",")
 	f.Stdin = a.stdin
 	if path == "-" {
 		in, err := a.openInput(path)

@@ -93,7 +93,7 @@ export class Importer {
         ...notes.map(note =>
           el(
             'details',
-            { open: ['flaw', 'not_data'].includes(note.kind) },
+            { open: ['flaw', 'not_data', 'unwritten', 'event_differs', 'point_elsewhere'].includes(note.kind) },
             el('summary', {}, `${inPageTerms(withoutFlags(note.meaning))}: ${note.count.toLocaleString('en')}`),
             ...note.examples.map(example => el('p', { className: 'id' }, example)),
           ),

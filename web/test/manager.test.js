@@ -85,6 +85,26 @@ test('a sheet corrects a column, and an archive gets its title', { skip }, async
   assert.match(station.run(['import', '--dry-run', await download(page, 'Download the archive')]), /credit: Cod of 2020/);
 });
 
+test('a rounded export is settled in the dialog, and a later edit stays', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(put('a', { sex: 'male', decimalLatitude: 55.1234 }));
+  const { root } = JSON.parse(station.run(['status', '--json']));
+  station.run(['patch', 'a', 'sex=female']);
+  await station.serve();
+  const page = await open(station.url, laptop);
+  await press(page, 'Import');
+  await page.getByText('Options').click();
+  await page.getByLabel('Only update these columns').check();
+  const buffer = Buffer.from(`occurrenceID,sex,decimalLatitude,_root\na,male,55.1,${root}\n`);
+  await page.locator('#importer [type=file]').setInputFiles({ name: 'a.csv', mimeType: '', buffer });
+  await shows(page, '#preview .error', '“Columns changed on purpose” decimalLatitude');
+  await page.getByLabel('Columns changed on purpose').fill('decimalLatitude');
+  await page.getByLabel('Columns changed on purpose').blur();
+  await press(page, 'Import these records');
+  await shows(page, '#notice', '1 changed');
+  assert.deepEqual(JSON.parse(station.run(['get', 'a'])), put('a', { sex: 'female', decimalLatitude: 55.1 }).doc);
+});
+
 test('a boat with no station', { skip }, async t => {
   const { station, open, boat } = await shore(t);
   await station.serve();

@@ -31,13 +31,13 @@ func TestUpdateRows_shrunk_records(t *testing.T) {
 		for n := range rows {
 			sheet = append(sheet, fmt.Sprintf(`{"_root":%q,"occurrenceID":%q,"label":%q}`, exported, id(n), label(n)))
 		}
-		_, err := UpdateRows(t.Context(), p.DB, Lines(sheet...), true, Options{})
+		_, err := UpdateRows(t.Context(), p.DB, Lines(sheet...), SheetOptions{Untyped: true})
 		return err
 	}
 
 	Check(t, update(all, id))
 	if err := update(bulky, func(int) string { return "old" }); !errors.Is(err, op.ErrBadInput) {
-		t.Errorf("an untouched export, over later edits, gave %v", err)
+		t.Errorf("the untouched export, after the changed one, gave %v", err)
 	}
 	records := p.All(p.Head())
 	for n := range all {

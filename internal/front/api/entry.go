@@ -14,11 +14,11 @@ import (
 const fileType = "application/octet-stream"
 
 var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
-	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns"}
+	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns", "edited", "untouched"}
 
 func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	how := tidewater.ImportOptions{Message: p.Get("message"), Parent: p.Get("parent")}
+	how := tidewater.ImportOptions{Message: p.Get("message"), Parent: p.Get("parent"), Edited: p.Get("edited"), Untouched: p.Get("untouched")}
 	o := dwc.Options{
 		Stdin: r.Body, Name: p.Get("name"), Sheet: p.Get("sheet"), Dataset: p.Get("dataset"), IDPrefix: p.Get("id_prefix"),
 		Credit:   tidewater.Credit{Title: p.Get("title"), Licence: p.Get("licence"), Citation: p.Get("citation")},

@@ -239,7 +239,9 @@ paths:
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
         - {name: update, in: query, description: "Set only the file's columns, in records that exist. A dry run then has a preview, as that of /api/update.", schema: {type: boolean}}
-        - {name: parent, in: query, description: "With update, the root to compare with and commit on.", schema: {type: string}}
+        - {name: parent, in: query, description: "With update, the root to compare with and commit on, in place of the one that an export names.", schema: {type: string}}
+        - {name: edited, in: query, description: "With update, the columns whose doubtful cells are to be written, with commas between them.", schema: {type: string}}
+        - {name: untouched, in: query, description: "Likewise, those whose doubtful cells are not.", schema: {type: string}}
         - {name: event_records, in: query, schema: {type: boolean}}
         - {name: id_columns, in: query, description: Fields with commas between them., schema: {type: string}}
         - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}

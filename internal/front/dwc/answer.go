@@ -126,7 +126,7 @@ func (a *Answer) Close() error { return a.lines.Close() }
 // Layout adjusts the formats that have a choice.
 type Layout struct {
 	Width      int  // of the terminal, for a table; 0 for no limit
-	RootColumn bool // name the root and the credits in the last columns of a CSV file, which has nowhere else for them
+	RootColumn bool // name the root in every row, where other programs keep it, and in CSV the credits too
 
 	Publication Publication // for an archive
 }
@@ -146,9 +146,9 @@ func (a *Answer) Write(w io.Writer, l Layout) error {
 	case CSV:
 		err = a.writeCSV(out, l.RootColumn)
 	case GeoJSON:
-		err = a.writeGeoJSON(out)
+		err = a.writeGeoJSON(out, l.RootColumn)
 	case GeoParquet:
-		err = a.writeGeoParquet(out)
+		err = a.writeGeoParquet(out, l.RootColumn)
 	case Archive:
 		err = a.writeArchive(out, l.Publication)
 	}

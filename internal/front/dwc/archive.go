@@ -69,7 +69,10 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	}
 	d := m.readMetadata(files, dir)
 	open := func(t metaTable) table {
-		return archiveTable{metaTable: t, archive: s.name, descriptor: metaFile, files: files, dir: dir, rename: rename, exported: d.exported}
+		return archiveTable{
+			metaTable: t, archive: s.name, descriptor: metaFile, files: files, dir: dir, rename: rename,
+			exported: d.exported, root: d.root,
+		}
 	}
 	tables := append([]metaTable{m.Core}, m.Extensions...)
 	at := occurrenceTable(tables)
@@ -158,6 +161,7 @@ type archiveTable struct {
 	dir        string
 	rename     *renamer
 	exported   bool
+	root       string // that it was exported from
 
 	// Of a Data Package:
 	missing   []string // the texts that stand for no value
@@ -215,7 +219,7 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	if err != nil {
 		return err
 	}
-	h := &header{delimiter: split.delimiter, exported: t.exported}
+	h := &header{delimiter: split.delimiter, exported: t.exported, root: t.root}
 	h.dates, _ = spelling.ParseDateFormat(t.DateFormat) // it is only a hint, and dates that need one are refused without
 	if h.cols, err = t.rename.columns(name, t.names(), sum); err != nil {
 		return err
@@ -231,7 +235,7 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 			r.coreID = toUTF8(t.CoreIDInGuide.of(cells))
 		}
 		for i, col := range h.cols {
-			if cell := t.Fields[i].of(cells); slices.Contains(t.missing, cell) {
+			if cell := t.Fields[i].written(cells); slices.Contains(t.missing, t.Fields[i].of(cells)) {
 				continue
 			} else if err := col.add(&r, cell, split.delimiter == ";", sum); err != nil {
 				return err
@@ -321,4 +325,12 @@ func (f metaField) of(cells []string) string {
 		return f.Default
 	}
 	return cmp.Or(strings.TrimSpace(cells[*f.Index]), f.Default)
+}
+
+// written is of, but keeps the space around a cell.
+func (f metaField) written(cells []string) string {
+	if f.Index != nil && int(*f.Index) < len(cells) && filled(cells[*f.Index]) {
+		return cells[*f.Index]
+	}
+	return f.Default
 }

@@ -18,6 +18,8 @@ type column struct {
 	kind    kind
 	heading string
 	units   string // what a row of units has under the heading
+	mapped  bool   // by the user
+	updates bool   // as in renamer
 }
 
 // A renamer applies the user's mapping of columns, and remembers which parts
@@ -27,8 +29,9 @@ type renamer struct {
 	used    map[string]bool
 	named   map[string]bool    // the fields that tables have columns for
 	factors map[string]float64 // of the scales that mapped names in JSON have
-	// keepsRoot makes a field of an export's column of roots, which an update checks its rows against.
-	keepsRoot bool
+	// updates has rows keep their root, and their cells as they are written.
+	updates bool
+	root    string // of the unpacked export that the table lies in, for an update
 }
 
 func newRenamer(mapping map[string]string) *renamer {
@@ -58,9 +61,9 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 	for i, heading := range headings {
 		heading = strings.TrimSpace(toUTF8(heading))
 		name, mapped := r.lookup(heading)
-		if !mapped && heading == rootColumn && r.keepsRoot {
+		if !mapped && heading == rootColumn && r.updates {
 			name = rootColumn
-		} else if !mapped && heading != rootColumn && heading != creditsColumn {
+		} else if !mapped && heading != rootColumn && heading != creditsColumn && (heading != linkColumn || !r.updates) {
 			usual := standardName(heading)
 			name = freeName(usual, i, taken)
 			if holder, ok := holders[usual]; ok && claim(heading) > claim(holder) {
@@ -74,7 +77,7 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 				sum.note(renamedColumn, fmt.Sprintf("%s: %q is now %q", file, heading, name))
 			}
 		}
-		cols[i], r.named[name] = column{name: name, kind: kindOf(name), heading: heading}, true
+		cols[i], r.named[name] = column{name: name, kind: kindOf(name), heading: heading, mapped: mapped, updates: r.updates}, true
 	}
 	return cols, nil
 }
@@ -103,6 +106,9 @@ func hasColumn(cols []column, names ...string) bool {
 // add appends the literal reading of a cell to the row as this column's field, unless it is empty. That reading is
 // frozen (literal.go). With decimalComma, "1,5" is a number.
 func (c column) add(r *row, text string, decimalComma bool, sum *Summary) error {
+	if c.updates && c.name != "" && text != "" {
+		r.texts = append(r.texts, writtenCell{c, text})
+	}
 	text = strings.TrimSpace(text)
 	if c.name == "" || c.kind.isAbsent(text) {
 		return nil

@@ -28,7 +28,11 @@ func readMetadata(files fs.FS, eml string) dataset {
 	} else if err := readXML(files, eml, &doc); err != nil {
 		return dataset{unreadable: fmt.Errorf("%s: %w", eml, err)}
 	}
-	return dataset{name: packageName(doc.ID), exported: doc.System == citationKey, credit: tidewater.Credit{
+	root, isOwn := strings.CutPrefix(doc.ID, citationKey+":")
+	if !isOwn {
+		root = ""
+	}
+	return dataset{name: packageName(doc.ID), exported: doc.System == citationKey, root: asRoot(root), credit: tidewater.Credit{
 		Title: string(append(doc.Titles, "")[0]), Licence: string(cmp.Or(doc.Rights, doc.Licensed)), Citation: string(doc.Citation),
 	}}
 }

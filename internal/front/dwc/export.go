@@ -40,9 +40,13 @@ func (a *Answer) citation() string {
 	return string(text)
 }
 
-func (a *Answer) writeGeoJSON(w *bufio.Writer) error {
+func (a *Answer) writeGeoJSON(w *bufio.Writer, withRoot bool) error {
+	end := "}"
+	if withRoot {
+		end = "," + quoted(rootColumn) + ":" + quoted(a.Root) + end
+	}
 	fmt.Fprintf(w, `{"type":"FeatureCollection","root":%s,"tidewater":%s,"features":`, quoted(a.Root), a.citation())
-	if err := a.WriteFeatures(w); err != nil {
+	if err := a.writeFeatures(w, end); err != nil {
 		return err
 	}
 	_, err := w.WriteString("}\n")
@@ -50,10 +54,13 @@ func (a *Answer) writeGeoJSON(w *bufio.Writer) error {
 }
 
 // WriteFeatures writes the records as a JSON array of GeoJSON features.
-func (a *Answer) WriteFeatures(w io.Writer) error {
+func (a *Answer) WriteFeatures(w io.Writer) error { return a.writeFeatures(w, "}") }
+
+// writeFeatures ends the properties of each feature with a text.
+func (a *Answer) writeFeatures(w io.Writer, end string) error {
 	_, err := io.WriteString(w, "[")
 	if err == nil {
-		err = mapBlocks(a, features, writingTo(w))
+		err = mapBlocks(a, func(lines string, first bool) []byte { return features(lines, first, end) }, writingTo(w))
 	}
 	if err == nil {
 		_, err = io.WriteString(w, "\n]")
@@ -61,10 +68,11 @@ func (a *Answer) WriteFeatures(w io.Writer) error {
 	return err
 }
 
-func features(lines string, first bool) []byte {
+func features(lines string, first bool, end string) []byte {
 	text := make([]byte, 0, len(lines)*3/2)
 	for record, o := range recordsOf(lines) {
 		text = appendFeature(append(text, ",\n"...), o, record)
+		text = append(append(text[:len(text)-len("}}")], end...), '}')
 	}
 	if first {
 		return text[len(","):]

@@ -16,10 +16,13 @@ const rowGroupBytes = 64 << 20
 
 // writeGeoParquet writes GeoParquet 1.1 (https://geoparquet.org/releases/v1.1.0/):
 // one typed column a field, and a WKB point in the default CRS, which is WGS 84.
-func (a *Answer) writeGeoParquet(w io.Writer) error {
+func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 	columns, shapes, err := a.columns()
 	if err != nil {
 		return err
+	}
+	if withRoot {
+		columns = append(columns, rootColumn)
 	}
 	geometry := "geometry"
 	for slices.Contains(columns, geometry) {
@@ -52,6 +55,7 @@ type rowGroupWriter interface {
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
 func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) error {
 	rows, n, held := make([]parquet.Row, 32), 0, 0
+	root := quoted(a.Root)
 	write := func() error {
 		_, err := out.WriteRows(rows[:n])
 		n = 0
@@ -60,6 +64,9 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 	err := a.objects(func(o object) error {
 		row := rows[n][:0]
 		for i, value := range g.values(o) {
+			if g.columns[i] == rootColumn {
+				value = root
+			}
 			row = appendCell(row, parquetValue(value, types[i]))
 			held += len(value) + 1
 		}

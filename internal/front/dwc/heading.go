@@ -95,7 +95,7 @@ func readHeader(headings line, above []line, rename *renamer, check tableCheck, 
 			noteRemark(sum, l)
 		}
 	}
-	return &header{cols: cols}, nil
+	return &header{cols: cols, exported: hasRootColumn(cols) || rename.root != "", root: rename.root}, nil
 }
 
 func checkNotHeadings(cells, headings []string, at place) error {

@@ -99,7 +99,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		o.NoMadeDates, sum.parts, sum.Credit = true, true, o.Credit // an export's credits are its records' already
 		how.Message, how.Untyped = o.Credit.Message(message), src.format != formatNDJSON && src.format != formatJSON
 	}
-	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
+	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun && !o.update {
 		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
 		o.marked, o.sample = !o.update, how.DryRun
@@ -126,6 +126,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	if err != nil {
 		return Result{}, err
 	}
+	sum.noteUnwritten(res.Unwritten)
 	res.Summary = *sum
 	return res, nil
 }
@@ -161,7 +162,9 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet, src.datasetName = o.Sheet, o.Dataset
 	rename := newRenamer(o.Map)
-	rename.keepsRoot = o.update
+	if rename.updates = o.update; o.update {
+		rename.root = rootBeside(path)
+	}
 	data, err := src.dataset(rename, o.Measurements != "")
 	if book, ok := data.occurrences.(workbookTable); ok && err == nil {
 		err = book.checkLaterSheets()

@@ -21,18 +21,19 @@ type dataset struct {
 	extensions  []extension
 	// occurrenceCore says that a row's link names an occurrence, not an event.
 	occurrenceCore bool
-	described      bool // by a meta.xml
-	exported       bool // by Tidewater
+	described      bool   // by a meta.xml
+	exported       bool   // by Tidewater
+	root           string // that it was exported from
 }
 
 // respelt returns the data set with its cells read as their writers meant them.
-func (d dataset) respelt(s Spelling) dataset {
-	d.occurrences, d.extensions = respelt{d.occurrences, s}, slices.Clone(d.extensions)
+func (d dataset) respelt(s Spelling, update bool) dataset {
+	d.occurrences, d.extensions = respelt{d.occurrences, s, update}, slices.Clone(d.extensions)
 	if d.events != nil {
-		d.events = respelt{d.events, s}
+		d.events = respelt{d.events, s, update}
 	}
 	for i, x := range d.extensions {
-		d.extensions[i].table = respelt{x.table, s}
+		d.extensions[i].table = respelt{x.table, s, update}
 	}
 	return d
 }
@@ -67,6 +68,7 @@ type join struct {
 	scratch keyspace
 	sum     *Summary
 	oldest  bool // rows are to have their oldest form too
+	whole   bool // the occurrences have all their fields, as an export's do, and inherit none
 
 	// literal joins the literal reading of the same tables. It is loaded only if that can give other results.
 	literal *join
@@ -88,7 +90,8 @@ type event struct {
 func newJoin(d dataset, o Options, memory *scratch, sum *Summary) *join {
 	oldest := o.marked && o.namesADate() && d.events != nil
 	return &join{
-		dataset: d.respelt(o.Spelling), scratch: keyspace{memory, ""}, sum: sum, oldest: oldest,
+		dataset: d.respelt(o.Spelling, o.update), scratch: keyspace{memory, ""}, sum: sum, oldest: oldest,
+		whole:   o.update && d.exported,
 		literal: &join{dataset: d, scratch: keyspace{memory, literalKey}, sum: new(Summary), oldest: oldest},
 	}
 }
@@ -111,6 +114,10 @@ func (j *join) run(emit, orphan func(row) error) error {
 		}
 		if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
 			j.sum.noteAt(unknownEvent, r.at, "eventID", j.lineageOf)
+		}
+		if j.whole {
+			r.higherEvents = ""
+			j.noteEventValues(&r)
 		}
 		return emit(r)
 	})
@@ -328,7 +335,9 @@ func (j *join) complete(r *row, owner, link string) error {
 	}
 	owners := []string{owner}
 	for generation, e := range j.lineage {
-		r.fields = inherit(r.fields, e.fields, generation > 0, wholeNumber)
+		if !j.whole {
+			r.fields = inherit(r.fields, e.fields, generation > 0, wholeNumber)
+		}
 		owners = append(owners, ownedByEvent+e.link)
 	}
 	size := 0

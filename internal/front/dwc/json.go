@@ -35,7 +35,18 @@ func (s *source) checkNotFeatures() error {
 		"or give --format ndjson if its lines are records", s.name)
 }
 
-func (t jsonTable) each(_ *Summary, f func(row) error) error {
+func (t jsonTable) each(_ *Summary, f func(row) error) (err error) {
+	root := ""
+	if t.rename.updates { // a program that sorts keys puts it after the features
+		if root, err = t.rootOfFeatures(); err != nil {
+			return err
+		}
+	}
+	return t.read(&root, f)
+}
+
+// read is each. It sets root when it comes to a member that names one.
+func (t jsonTable) read(root *string, f func(row) error) error {
 	in, err := t.open()
 	if err != nil {
 		return err
@@ -43,7 +54,7 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 	defer in.Close()
 	limited := &io.LimitedReader{R: decodeBOM(bufio.NewReader(in)), N: maxRow}
 	d := json.NewDecoder(limited)
-	features, err := t.findArray(d)
+	features, err := t.findArray(d, root)
 	if errors.Is(err, op.ErrBadInput) {
 		return fmt.Errorf("%s: %w", t.file, err)
 	} else if err != nil {
@@ -55,6 +66,7 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 		if err := t.parseItem(&r, compact(item), features); err != nil {
 			return err
 		}
+		r.root = cmp.Or(r.root, *root)
 		return f(r)
 	}
 	if d, err = cutItems(d, limited, features, emit); err != nil {
@@ -72,7 +84,7 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 	_, err = d.Token() // the end of the array
 	if features && err == nil {
 		var again bool
-		if again, err = skipTo(d, "features"); again {
+		if again, err = skipTo(d, "features", root); again {
 			return op.BadInput("%s has two lists of features; make them one", t.file)
 		} else if errors.Is(err, op.ErrBadInput) {
 			return fmt.Errorf("%s: %w", t.file, err)
@@ -108,10 +120,10 @@ func (t jsonTable) parseItem(r *row, text string, feature bool) error {
 }
 
 // findArray moves into the array of records, and says whether they are features.
-func (t jsonTable) findArray(d *json.Decoder) (features bool, err error) {
+func (t jsonTable) findArray(d *json.Decoder, root *string) (features bool, err error) {
 	token, err := d.Token()
 	if token == json.Delim('{') {
-		if features, err = skipTo(d, "features"); features {
+		if features, err = skipTo(d, "features", root); features {
 			token, err = d.Token()
 		}
 	}
@@ -121,8 +133,9 @@ func (t jsonTable) findArray(d *json.Decoder) (features bool, err error) {
 	return features, err
 }
 
-// skipTo passes over an object's members up to the value of the one with a name, or else to its end.
-func skipTo(d *json.Decoder, name string) (found bool, err error) {
+// skipTo passes over an object's members up to the value of the one with a name, or else to its end. It sets
+// root if one of them names it.
+func skipTo(d *json.Decoder, name string, root *string) (found bool, err error) {
 	for d.More() {
 		key, err := d.Token()
 		if err != nil || key == name {
@@ -132,7 +145,7 @@ func skipTo(d *json.Decoder, name string) (found bool, err error) {
 		if err := d.Decode(&value); err != nil {
 			return false, err
 		}
-		if key == "crs" {
+		if *root = cmp.Or(*root, citedRoot(key, value)); key == "crs" {
 			if err := checkCRS(gjson.ParseBytes(value)); err != nil {
 				return false, op.BadInput("%w", err)
 			}
@@ -149,13 +162,17 @@ func (r *row) addFeature(feature string) {
 	}
 	geometry := gjson.Get(feature, "geometry")
 	at := geometry.Get("coordinates").Array()
-	r.fields, r.literal, r.amended = o, nil, nil
+	r.fields, r.literal, r.amended, r.point = o, nil, nil, nil
+	r.feature, r.placed = true, o.has("decimalLongitude") || o.has("decimalLatitude")
 	switch kind := geometry.Get("type").Str; {
-	case o.has("decimalLongitude") || o.has("decimalLatitude"):
 	case kind == "Point" && len(at) >= 2:
-		r.fields = o.set("decimalLongitude", at[0].Raw).set("decimalLatitude", at[1].Raw)
+		if r.point = (object{{"decimalLongitude", at[0].Raw}, {"decimalLatitude", at[1].Raw}}); !r.placed {
+			r.fields = append(o, r.point...)
+		}
 	case kind == "MultiPoint":
-		r.amended = onlyPoint(geometry.Get("coordinates").Raw)
-		r.amend()
+		if r.point = onlyPoint(geometry.Get("coordinates").Raw); !r.placed {
+			r.amended = r.point
+			r.amend()
+		}
 	}
 }

@@ -37,7 +37,7 @@ func readList(rest string, fails, features, cut bool) (seen []string) {
 		limited.R = io.MultiReader(limited.R, iotest.ErrReader(errors.New("a bad checksum")))
 	}
 	d := json.NewDecoder(limited)
-	_, err := jsonTable{}.findArray(d)
+	_, err := jsonTable{}.findArray(d, new(string))
 	if cut && err == nil {
 		d, err = cutItems(d, limited, features, func(item string) error { seen = append(seen, item); return nil })
 	}

@@ -93,9 +93,10 @@ func (p *passThrough) survey(line string) {
 // An ndjsonTable is NDJSON that has to be read: to check it, or to change its
 // names or ids. Values are never touched.
 type ndjsonTable struct {
-	file   string
-	open   func() (io.ReadCloser, error)
-	rename *renamer
+	file    string
+	open    func() (io.ReadCloser, error)
+	rename  *renamer
+	exports bool // its objects may have an export's own columns
 }
 
 func (t ndjsonTable) each(_ *Summary, f func(row) error) error {
@@ -133,7 +134,7 @@ func (t ndjsonTable) parse(r *row, line string) error {
 		return op.BadInput("%v: not a JSON object in UTF-8; NDJSON has one whole record on each line", r.at)
 	}
 	all := parseObject(r.fields, line)
-	if r.fields = all[:0]; len(all) > maxFields {
+	if r.fields, r.root = all[:0], ""; len(all) > maxFields {
 		return tooLarge(r.at)
 	}
 	for i := 0; i < len(all) && len(t.rename.mapping) > 0; i++ {
@@ -150,6 +151,13 @@ func (t ndjsonTable) parse(r *row, line string) error {
 	for _, f := range all {
 		if to, ok := t.rename.lookup(f.name); ok {
 			if f.name = to; to == "" {
+				continue
+			}
+		}
+		if t.exports {
+			if own, err := r.takeMember(f); err != nil {
+				return err
+			} else if own {
 				continue
 			}
 		}

@@ -64,7 +64,6 @@ type parquetReader struct {
 func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetReader, err error) {
 	p = &parquetReader{header: new(header), top: file.Root().Columns(), values: assembler{elements: schemaElements(file)}}
 	_, p.byArrow = file.Lookup("ARROW:schema")
-	_, p.exported = file.Lookup(citationKey)
 	names := make([]string, len(p.top))
 	for i, c := range p.top {
 		names[i] = c.Name()
@@ -80,6 +79,8 @@ func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetRea
 				t.file, clip(names[i], 80), kind)
 		}
 	}
+	cited, exported := file.Lookup(citationKey)
+	p.exported, p.root = exported || hasRootColumn(p.cols), citedRoot(citationKey, []byte(cited))
 	geo, _ := file.Lookup("geo")
 	p.shapes = findGeometry(geo, p.top, p.values.elements)
 	return p, p.shapes.check(t.file, p.cols)

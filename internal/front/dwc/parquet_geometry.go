@@ -82,6 +82,9 @@ func (g geometry) check(file string, cols []column) error {
 // place fills in what a row's geometry says. shape is its WKB, if it has that.
 func (g geometry) place(r *row, column string, shape []byte) {
 	placed := r.fields.has("decimalLongitude") || r.fields.has("decimalLatitude")
+	if r.placed = placed; g.literal || !datum.IsOther(g.crs) {
+		r.point = g.pointOf(r.fields.get(column), shape)
+	}
 	switch {
 	case g.literal:
 		r.fields = addGeometry(r.fields, shape)
@@ -103,6 +106,18 @@ func (g geometry) place(r *row, column string, shape []byte) {
 	default:
 		r.amended = append(addGeometry(slices.Clone(r.fields), shape)[len(r.fields):], field{column, ""})
 	}
+}
+
+// pointOf returns the coordinates of a geometry that is one point. It is native JSON, or else WKB.
+func (g geometry) pointOf(native string, shape []byte) object {
+	if g.native {
+		return onlyPoint(native)
+	}
+	fields := addGeometry(nil, shape)
+	if fields.has("decimalLongitude") {
+		return fields[:2]
+	}
+	return onlyPoint(fields.get("footprintWKT"))
 }
 
 var pointText = lazyRegexp(`^"(?:MULTI)?POINT(?: ?Z?M?) ?\(\(?(\S+) ([^\s,)]+)[^,]*"$`)

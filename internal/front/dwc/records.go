@@ -11,7 +11,6 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
-	"tidewater/internal/db/bulk"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -40,6 +39,9 @@ type recordWriter struct {
 func (rw *recordWriter) occurrence(r row) error {
 	if rw.ids.options.update {
 		return rw.part(r)
+	}
+	if err := r.checkPoint(rw.sum); err != nil {
+		return err
 	}
 	if r.literal != nil {
 		rw.addDate(r.literal)
@@ -125,9 +127,8 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 	}
 	if rw.ids.options.marked {
 		rw.mark(r, repeat, oldestID)
-	} else if rw.ids.options.update && r.fields.has(rootColumn) {
-		rw.line = bulk.AppendSource(rw.line, r.fields.text(rootColumn))
-		r.fields = r.fields.without(rootColumn)
+	} else if rw.ids.options.update {
+		rw.line = r.startUpdate(rw.line)
 	}
 	start := len(rw.line)
 	fields := r.fields.set(idField, quoted(toUTF8(id)))
@@ -140,6 +141,9 @@ func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) er
 	}
 	if rw.ids.options.sample && len(rw.sum.Sample) < sampleSize {
 		rw.sum.Sample = append(rw.sum.Sample, slices.Clone(rw.line[start:]))
+	}
+	if rw.ids.options.update {
+		fields = r.withoutOpen(fields)
 	}
 	rw.checker.add(fields, r.at, len(rw.line))
 	if rw.written++; rw.written%1024 == 0 {

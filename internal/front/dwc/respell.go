@@ -48,6 +48,7 @@ func (s Spelling) validate() error {
 type respelt struct {
 	literal table
 	Spelling
+	update bool // see update.go
 }
 
 // mayRespell reports whether a cell may mean something else than its literal reading.
@@ -74,6 +75,7 @@ type respeller struct {
 	marks     spelling.Mark // that the table's numbers and coordinates show
 	surveyed  bool          // the habits are those of the whole table
 	header    *header       // of the last row
+	own       ownFields
 	scales    []scale
 	positions positions
 	dates     dateReader
@@ -84,6 +86,7 @@ type respeller struct {
 type habit struct {
 	marks  spelling.Mark
 	orders spelling.Order
+	iso    bool // it has a day in ISO 8601 that a spreadsheet would have respelt
 	// relied is the first cell that was read by the habit so far. A later cell that breaks the habit makes it doubtful.
 	relied *quote
 	// For the refusal: the first cell that showed the habit, and the first that broke it.
@@ -132,12 +135,27 @@ func (t respelt) each(sum *Summary, f func(row) error) error {
 	return cmp.Or(err, s.positions.verdict(s.rows), s.dates.verdict(s.rows))
 }
 
-func (s *respeller) respell(r *row) error {
+// start learns what a row says of its table.
+func (s *respeller) start(r *row) error {
 	if s.rows++; s.header != r.header {
-		s.header, s.scales = r.header, findScales(r.header.cols)
+		s.header, s.own, s.scales = r.header, findOwnFields(r.header.cols), findScales(r.header.cols)
 		s.positions.beside = [2]companions{findCompanions(r.header, latitude), findCompanions(r.header, longitude)}
 	}
-	if err := s.observe(r); err != nil {
+	if err := s.own.takeRoot(r); err != nil {
+		return err
+	}
+	if r.header.exported { // its coordinates are whole, and may have been corrected since they had companions
+		s.positions.beside = [2]companions{}
+		r.restoreLongLists()
+	}
+	if r.header.exported && s.update {
+		return nil
+	}
+	return s.observe(r)
+}
+
+func (s *respeller) respell(r *row) error {
+	if err := s.start(r); err != nil {
 		return err
 	}
 	for _, c := range r.cells {
@@ -152,7 +170,7 @@ func (s *respeller) respell(r *row) error {
 			s.sum.noteRead(change, r.at, f.name, c.text, cmp.Or(value, "empty"))
 			r.change(c.field, value)
 		}
-		if c.kind.isNumeric() && strings.HasPrefix(value, `"`) {
+		if c.kind.isNumeric() && change != leftOpen && strings.HasPrefix(value, `"`) {
 			s.sum.noteAt(notNumber, r.at, r.fields[c.field].name, c.text)
 		}
 	}
@@ -161,16 +179,23 @@ func (s *respeller) respell(r *row) error {
 	} else if err := s.rescale(r); err != nil {
 		return err
 	}
-	r.amend()
+	if r.amend(); s.update {
+		s.describe(r)
+	}
 	return nil
 }
 
 // read returns a cell's value as JSON, or "" if it has none, and the kind of change that this may be.
 func (s *respeller) read(r *row, c cell) (value string, change oddity, err error) {
-	if r.header.exported && c.kind.isText() { // which comes back as the records had it
+	if r.header.exported && !s.update && c.kind.isText() { // which comes back as the records had it
 		return r.fields[c.field].value, respeltName, nil
 	}
-	switch c.text = spelling.Trim(c.text); {
+	if c.text = spelling.Trim(c.text); r.header.exported && s.update && !c.kind.isAbsent(c.text) {
+		if value, left := s.leaveOpen(r, c); left {
+			return value, leftOpen, nil
+		}
+	}
+	switch {
 	case c.kind.isAbsent(c.text):
 		return "", respeltName, nil
 	case c.kind == dated:

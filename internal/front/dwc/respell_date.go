@@ -2,8 +2,8 @@ package dwc
 
 import (
 	"cmp"
-	"strconv"
 	"strings"
+	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/index"
@@ -60,6 +60,9 @@ func (d *dateReader) readings(text string, format spelling.DateFormat) spelling.
 
 func (s *respeller) observeDate(r *row, c cell) error {
 	d, _ := s.dates.parse(r, c)
+	if s.header.exported && d.Fits == 0 && len(c.text) == len(time.DateOnly) && c.text[4] == '-' && c.text > "1900" {
+		s.habit(r, c).iso = true
+	}
 	if d.Worded || d.NoCentury || d.Fits != spelling.DayFirst && d.Fits != spelling.MonthFirst {
 		return nil
 	}
@@ -77,8 +80,8 @@ func (s *respeller) observeDate(r *row, c cell) error {
 // readDate leaves what is no date as it is. So it does a doubtful one, unless searches by time would miss the record.
 func (s *respeller) readDate(r *row, c cell) (string, error) {
 	iso, doubt, err := s.settleDate(r, c)
-	if doubt != nil && r.fields[c.field].name == "eventDate" && !r.header.exported {
-		err = doubt
+	if doubt != nil && r.fields[c.field].name == "eventDate" {
+		err = s.refuseDate(r, c, doubt)
 	}
 	if literal := r.fields[c.field].value; iso == "" && literal[0] == '"' && plain(literal) == c.text {
 		return literal, err
@@ -86,10 +89,21 @@ func (s *respeller) readDate(r *row, c cell) (string, error) {
 	return quoted(cmp.Or(iso, c.text)), err
 }
 
+// refuseDate returns a doubt, unless the cell may be just what an export's record had.
+func (s *respeller) refuseDate(r *row, c cell, doubt error) error {
+	if h := s.habit(r, c); r.header.mayBeAsWritten() {
+		asWritten := func() bool { return h.iso || !r.header.crlf }
+		if err := s.survey(asWritten); err != nil || asWritten() {
+			return err
+		}
+	}
+	return doubt
+}
+
 func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
 	if s.DateFormat == keptDates {
 		return "", nil, nil
-	} else if days, ok := serialDays(c.text); ok {
+	} else if days, ok := spelling.SerialDays(c.text); ok {
 		return s.readSerial(r, c, days), nil, nil
 	}
 	d, format := s.dates.parse(r, c)
@@ -118,8 +132,10 @@ func (s *respeller) settleDate(r *row, c cell) (iso string, doubt, err error) {
 		return d.In(format.Order), nil, nil
 	}
 	h := s.habit(r, c)
-	if r.header.exported {
-		return "", nil, nil
+	if r.header.mayBeAsWritten() { // if so, its records may each have an order of their own
+		if err = s.survey(func() bool { return h.iso }); h.iso || err != nil {
+			return "", nil, err
+		}
 	}
 	// Another column than eventDate is read to its end, as it is left alone, and not refused, if it has both orders.
 	err = s.survey(func() bool { return h.orders != 0 && r.fields[c.field].name == "eventDate" })
@@ -146,20 +162,11 @@ func refuseOrder(q *quote, h *habit) error {
 		"or none to leave such dates as text", q, d.In(spelling.DayFirst), d.In(spelling.MonthFirst), h.mixed())
 }
 
-// serialDays reads a spreadsheet's number for a day from 1927 to 2064. Earlier ones look like years.
-func serialDays(text string) (float64, bool) {
-	if len(text) < 5 || !spelling.Digits(text[:5]) || len(text) > 5 && text[5] != '.' && text[5] != ',' {
-		return 0, false
-	}
-	days, err := strconv.ParseFloat(spelling.Decimal(text, true), 64)
-	return days, err == nil && days >= 10_000 && days < 60_000
-}
-
 func (s *respeller) readSerial(r *row, c cell, days float64) string {
 	if s.DateFormat == serialDates {
-		return workbook{dayZero: excelDayZero}.date(days)
+		return workbook{dayZero: spelling.DayZero}.date(days)
 	}
-	if r.fields[c.field].name == "eventDate" && !r.header.exported {
+	if r.fields[c.field].name == "eventDate" && !r.header.mayBeAsWritten() {
 		s.dates.serials, s.dates.serial = s.dates.serials+1, cmp.Or(s.dates.serial, r.quote(c))
 	}
 	return ""

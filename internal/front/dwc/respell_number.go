@@ -76,7 +76,9 @@ func (s *respeller) readNumber(r *row, c cell) (string, error) {
 		return cmp.Or(n.With(spelling.Point), literal), nil
 	}
 	mark, err := s.decimalMark(r, c)
-	if err == nil && mark == 0 {
+	if mark == 0 && r.header.mayBeAsWritten() {
+		return literal, err
+	} else if err == nil && mark == 0 {
 		err = refuseNumber(r.quote(c), s.habit(r, c))
 	}
 	return n.With(mark), err
@@ -87,9 +89,14 @@ func (s *respeller) readQuantity(r *row, c cell, n spelling.Number, literal stri
 	digits, isText := strings.TrimPrefix(c.text, "-"), literal[0] == '"'
 	isCode := !startsAsValue(digits) || strings.ContainsAny(digits[:1], "+.") || strings.HasSuffix(digits, ".") ||
 		len(digits) > 1 && digits[0] == '0' && spelling.Digits(digits[1:2])
-	switch {
-	case n == spelling.Number{} || isCode || r.header.exported || !n.Ambiguous() && !isText:
+	if n == (spelling.Number{}) || isCode || !n.Ambiguous() && !isText {
 		return literal, nil
+	} else if r.header.mayBeAsWritten() {
+		if err := s.survey(func() bool { return s.marks&spelling.Point != 0 || !isText }); !isText || s.marks != spelling.Comma {
+			return literal, err
+		}
+	}
+	switch {
 	case n.Ambiguous():
 		mark, err := s.decimalMark(r, c)
 		if err != nil || mark != 0 {
@@ -115,13 +122,13 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	switch {
 	case s.Decimal != "":
 		return decimalMarks[s.Decimal], nil
-	case r.header.exported, c.kind.isQuantity() && valid && r.header.delimiter == ",":
+	case valid && r.header.mayBeAsWritten(), c.kind.isQuantity() && valid && r.header.delimiter == ",":
 		return spelling.Point, nil
 	case valid && r.header.delimiter == "," && s.marks == spelling.Point: // too common to read ahead for
 		h.relied = cmp.Or(h.relied, r.quote(c))
 		return spelling.Point, nil
 	}
-	if err := s.survey(func() bool { return h.marks != 0 }); err != nil {
+	if err := s.survey(func() bool { return h.marks != 0 && !r.header.mayBeAsWritten() }); err != nil {
 		return 0, err
 	}
 	switch {

@@ -36,11 +36,10 @@ func hemisphereHeading(axis, letters string) func() *regexp.Regexp {
 	return lazyRegexp("^((" + letters + ")" + word + "?|(decimal|gps)?" + axis + word + "|" + word + axis + ")$")
 }
 
-// findCompanions finds none in an export, whose coordinates are whole, and may have been corrected since they had any.
 func findCompanions(h *header, k kind) (found companions) {
 	cols := h.cols
 	at := slices.IndexFunc(cols, func(c column) bool { return c.kind == k })
-	if at < 0 || h.exported {
+	if at < 0 {
 		return found
 	}
 	// "lat_min" is minutes only beside "lat_deg". Elsewhere it is a minimum.

@@ -135,7 +135,9 @@ func TestRespellDates(t *testing.T) {
 		{name: "from Excel", rows: "eventDate|44269|44269.5", how: Spelling{DateFormat: "excel"}, want: `"2021-03-14" "2021-03-14T12:00:00"`},
 		{name: "left alone", rows: "eventDate|03/04/2020|14/3/21", how: Spelling{DateFormat: "none"}, want: `"03/04/2020" "14/3/21"`},
 		{name: "another term", rows: "dateIdentified|03/04/2020|2020/04/03", want: `"03/04/2020" "2020-04-03"`},
-		{name: "an export", rows: "eventDate,_root|03/04/2020,r|14/04/2020,r", want: `"03/04/2020" "2020-04-14"`},
+		{name: "an export", rows: "eventDate,_root|03/04/2020,r|14/04/2020,r|2020-05-06,r", want: `"03/04/2020" "2020-04-14" "2020-05-06"`},
+		{name: "an export in doubt", rows: "eventDate,_root|03/04/2020,r", want: `"03/04/2020"`},
+		{name: "a respelt export", rows: "eventDate,_root|03/04/2020,r|14/04/2020,r", want: `"2020-04-03" "2020-04-14"`},
 		{name: "no pattern", rows: "eventDate", how: Spelling{DateFormat: "German"}, refusal: "give a pattern"},
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/db/bulk"
 	"tidewater/internal/model/spelling"
 )
 
@@ -33,6 +34,15 @@ type row struct {
 
 	higherEvents string // see lineage.go
 
+	root    string // that it was exported from
+	point   object // the coordinates of its geometry, if that is one point
+	placed  bool   // it has coordinates apart from those
+	feature bool   // of GeoJSON
+
+	// Only for an update:
+	texts   []writtenCell
+	written bulk.Cells
+
 	literal    *row   // nil if that is the row itself
 	withStrays object // its lists as builds up to folder version 4 made them, where that is otherwise
 	idReading
@@ -43,7 +53,7 @@ func (r *row) next(at place, h *header) {
 	if r.slab == nil {
 		r.slab = new(slab)
 	}
-	*r = row{at: at, header: h, fields: r.fields[:0], cells: r.cells[:0], slab: r.slab}
+	*r = row{at: at, header: h, fields: r.fields[:0], cells: r.cells[:0], texts: r.texts[:0], slab: r.slab}
 }
 
 // A cell is the text behind one of a row's fields.
@@ -53,12 +63,21 @@ type cell struct {
 	kind  kind
 }
 
+// A writtenCell is a cell just as the file has it.
+type writtenCell struct {
+	column
+	text string
+}
+
 // A header is what a table says of all its rows.
 type header struct {
 	cols      []column
 	delimiter string
 	dates     spelling.DateFormat
-	exported  bool // by Tidewater, so that its cells hold what records held
+	workbook  bool
+	crlf      bool   // its lines end as Excel's do, and not as an export's
+	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
+	root      string // that the file names for all its rows
 }
 
 // A place is where a row came from.

@@ -289,11 +289,11 @@ func (s *source) table(rename *renamer, check tableCheck, again bool) (table, er
 	case formatText:
 		return textTable{s.name, s.open, rename, check}, nil
 	}
-	if !again {
+	if !again && !(rename.updates && s.format == formatJSON) {
 		s.replay.stop()
 	}
 	if s.format == formatJSON {
-		return jsonTable{ndjsonTable{s.name, s.open, rename}}, nil
+		return jsonTable{ndjsonTable{s.name, s.open, rename, true}}, nil
 	}
-	return ndjsonTable{s.name, s.open, rename}, nil
+	return ndjsonTable{s.name, s.open, rename, rename.updates}, nil
 }

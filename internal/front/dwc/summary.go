@@ -49,6 +49,9 @@ type oddity int
 const (
 	noPlace oddity = iota
 	noDate
+	unwritten
+	eventDiffers
+	pointElsewhere
 	notData
 	flawed
 	otherDatum
@@ -74,12 +77,17 @@ const (
 	renamedColumn
 	otherSheet
 	otherTable
+
+	leftOpen // is never noted; see update.go
 )
 
 func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
 		noPlace:         {"no_place", "No usable place, so no search by area finds them"},
 		noDate:          {"no_date", "No usable date, so no search by time finds them"},
+		unwritten:       {"unwritten", "Cells that differ from their records, and were not written"},
+		eventDiffers:    {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},
+		pointElsewhere:  {"point_elsewhere", "Points that are not at their record's decimalLatitude and decimalLongitude, which were taken"},
 		notData:         {"not_data", "Lines that are no records, such as titles, comments, units and totals, skipped"},
 		otherDatum:      {"other_datum", "Positions on another datum than WGS 84, imported as they are. Searches by area compare them unshifted"},
 		respeltNumber:   {"respelled_number", "Numbers in a local spelling, converted"},
@@ -119,7 +127,7 @@ const (
 
 // count counts one oddity, and returns its note if that wants an example.
 func (s *Summary) count(o oddity) *Note {
-	if s.parts && (o == noPlace || o == noDate || o == eventsElsewhere || o == replacedID) {
+	if o == leftOpen || s.parts && (o == noPlace || o == noDate || o == eventsElsewhere || o == replacedID) {
 		return nil
 	}
 	i, found := slices.BinarySearchFunc(s.Notes, o, func(n Note, o oddity) int { return cmp.Compare(n.oddity, o) })

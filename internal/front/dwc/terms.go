@@ -130,8 +130,6 @@ func kindOf(name string) kind {
 		return quantity
 	case "depth":
 		return numberText
-	case "eventDate", "dateIdentified", "modified", "georeferencedDate", "measurementDeterminedDate":
-		return dated
 	case "scientificName", "scientificNameAuthorship", "acceptedNameUsage", "parentNameUsage", "originalNameUsage",
 		"kingdom", "phylum", "class", "order", "superfamily", "family", "subfamily", "tribe", "subtribe", "genus",
 		"genericName", "subgenus", "specificEpithet", "infraspecificEpithet", "species":
@@ -144,6 +142,9 @@ func kindOf(name string) kind {
 		return code
 	case measurementsField:
 		return structure
+	}
+	if spelling.IsDateTerm(name) {
+		return dated
 	}
 	return textual
 }

@@ -33,6 +33,9 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	}
 	defer in.Close()
 	text := decodeBOM(bufio.NewReaderSize(in, textAhead))
+	head, _ := text.Peek(text.Size())
+	first, _, _ := bytes.Cut(head, []byte("\n"))
+	crlf := bytes.HasSuffix(first, []byte("\r"))
 	split, above := t.atHeadings(text)
 	headings, at, err := split.next()
 	if err == io.EOF {
@@ -44,7 +47,7 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	if err != nil {
 		return err
 	}
-	h.delimiter, h.exported = split.delimiter, split.delimiter == "," && slices.Contains(headings, rootColumn)
+	h.delimiter, h.crlf = split.delimiter, crlf
 	numbered := hasRowNumbers(h.cols)
 	headings = slices.Clone(headings)
 	var r row

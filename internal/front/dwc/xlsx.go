@@ -24,8 +24,6 @@ const (
 	maxStrings   = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
 )
 
-var excelDayZero = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
-
 // A workbookTable is one sheet of an Excel workbook (ECMA-376).
 // journal/entry-and-credit.md says why no library reads it.
 type workbookTable struct {
@@ -93,6 +91,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	} else if err != nil {
 		return err
 	}
+	h.workbook = true
 	var first, last int64 // of the rows that make records
 	var r row
 	remarks, before := remarks{cols: h.cols, sum: sum, end: headings.at.n}, len(above)+1
@@ -111,6 +110,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		if err := cmp.Or(checkNotHeadings(l.cells, headings.cells, l.at), r.addSheetCells(raw, padded, forID, sum)); err != nil {
 			return err
 		}
+		book.amendMonths(&r, raw)
 		return f(r)
 	})
 	return cmp.Or(err, remarks.statistics.refusal())
@@ -226,7 +226,7 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 			Target string `xml:"Target,attr"`
 		} `xml:"Relationship"`
 	}
-	book := workbook{dayZero: excelDayZero}
+	book := workbook{dayZero: spelling.DayZero}
 	if err := cmp.Or(readXML(t.files, workbookFile, &index), readXML(t.files, "xl/_rels/workbook.xml.rels", &links)); err != nil {
 		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
 	}
@@ -290,7 +290,7 @@ func (t workbookTable) numberStyles() ([]numberStyle, error) {
 		case slices.ContainsFunc(literal.FindAllString(f.Code, -1), elapsed.MatchString):
 			own[f.ID] = asDuration
 		case strings.ContainsAny(literal.ReplaceAllString(f.Code, ""), "dmyhsDMYHS"):
-			own[f.ID] = asDate
+			own[f.ID] = dateStyle(literal.ReplaceAllString(f.Code, ""))
 		}
 	}
 	all := make([]numberStyle, len(styles.Cells))
@@ -298,6 +298,8 @@ func (t workbookTable) numberStyles() ([]numberStyle, error) {
 		switch style, isOwn := own[f.ID]; {
 		case isOwn:
 			all[i] = style
+		case f.ID == 17:
+			all[i] = asMonth
 		case f.ID == 46:
 			all[i] = asDuration
 		case f.ID >= 14 && f.ID <= 22 || f.ID >= 27 && f.ID <= 36 || f.ID >= 45 && f.ID <= 47 || f.ID >= 50 && f.ID <= 58:

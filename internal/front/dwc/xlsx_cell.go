@@ -62,7 +62,47 @@ const (
 	asNumber numberStyle = iota
 	asDate               // or a time of day
 	asDuration
+	asMonth
+	asYear
 )
+
+// dateStyle returns the style of a date's format, less its literal text.
+func dateStyle(code string) numberStyle {
+	switch code = strings.ToLower(code); {
+	case strings.ContainsAny(code, "dhs") || !strings.Contains(code, "y"):
+		return asDate
+	case strings.Contains(code, "m"):
+		return asMonth
+	}
+	return asYear
+}
+
+func (b workbook) styleOf(c sheetCell) numberStyle {
+	if c.Style < 0 || c.Style >= len(b.styles) {
+		return asNumber
+	}
+	return b.styles[c.Style]
+}
+
+// amendMonths takes off the first day that a spreadsheet stores, and doesn't show, where a month was typed. Any other
+// day was typed too, and stays.
+func (b workbook) amendMonths(r *row, raw sheetRow) {
+	at := 0
+	for _, c := range raw.Cells {
+		given, _ := parseRef(c.Ref)
+		at = cmp.Or(given, at+1)
+		style, start := b.styleOf(c), "-01"
+		if style < asMonth || c.Type != "" && c.Type != "n" || at > len(r.header.cols) {
+			continue
+		} else if style == asYear {
+			start = "-01-01"
+		}
+		name := r.header.cols[at-1].name
+		if shown, ok := strings.CutSuffix(r.fields.text(name), start); ok && name != idField {
+			r.amended = append(r.amended, field{name, quoted(shown)})
+		}
+	}
+}
 
 // cells returns a row as the text that a CSV file should have had, and by index what ids see instead.
 func (b workbook) cells(r sheetRow) (cells []string, forID map[int]string, ok bool) {
@@ -71,9 +111,9 @@ func (b workbook) cells(r sheetRow) (cells []string, forID map[int]string, ok bo
 		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
 			return nil, nil, false
 		}
-		text, was, style := c.Value, "", asNumber
-		if c.Style >= 0 && c.Style < len(b.styles) {
-			style = b.styles[c.Style]
+		text, was, style := c.Value, "", b.styleOf(c)
+		if style >= asMonth { // see amendMonths
+			style = asDate
 		}
 		switch n, err := strconv.ParseFloat(c.Value, 64); {
 		case b.uncomputed(c):

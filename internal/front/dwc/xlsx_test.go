@@ -12,8 +12,9 @@ func TestCellsOfAWorkbookAreReadAsTheyAreShown(t *testing.T) {
 		return zipped(t, map[string]string{
 			workbookFile:                 `<workbook><sheets><sheet name="a" id="a"/></sheets></workbook>`,
 			"xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="a" Target="a.xml"/></Relationships>`,
-			"xl/styles.xml": `<styleSheet><numFmts><numFmt numFmtId="164" formatCode="[mm]:ss"/></numFmts>
-				<cellXfs><xf/><xf numFmtId="14"/><xf numFmtId="46"/><xf numFmtId="164"/></cellXfs></styleSheet>`,
+			"xl/styles.xml": `<styleSheet><numFmts><numFmt numFmtId="164" formatCode="[mm]:ss"/><numFmt numFmtId="165" formatCode="yyyy\-mm"/></numFmts>
+				<cellXfs><xf/><xf numFmtId="14"/><xf numFmtId="46"/><xf numFmtId="164"/>
+				<xf numFmtId="17"/><xf numFmtId="165"/></cellXfs></styleSheet>`,
 			"xl/a.xml": `<worksheet><row><c r="B1" t="str"><v>occurrenceID</v></c><c t="str"><v>x</v></c></row>
 				<row><c><v>0</v></c><c t="str"><v>a</v></c>` + cell + `</row></worksheet>`,
 		})
@@ -24,6 +25,10 @@ func TestCellsOfAWorkbookAreReadAsTheyAreShown(t *testing.T) {
 		`<c s="1"><v>15</v></c>`:                 `,"x":"1900-01-15"`,
 		`<c s="1"><v>59.5</v></c>`:               `,"x":"1900-02-28T12:00:00"`,
 		`<c s="1"><v>61</v></c>`:                 `,"x":"1900-03-01"`,
+		`<c s="4"><v>44256</v></c>`:              `,"x":"2021-03"`,
+		`<c s="5"><v>44256</v></c>`:              `,"x":"2021-03"`,
+		`<c s="4"><v>44269</v></c>`:              `,"x":"2021-03-14"`,
+		`<c s="1"><v>44256</v></c>`:              `,"x":"2021-03-01"`,
 		`<c><f>2+3</f><v>5</v></c>`:              `,"x":"5"`,
 		`<c t="str"><f>""</f><v/></c>`:           ``,
 		`<c t="b"/>`:                             ``,

@@ -103,6 +103,19 @@ func ToWGS84(name string, lon, lat float64) (_, _ float64) {
 	return lon, lat
 }
 
+// FromWGS84 is the inverse of ToWGS84.
+func FromWGS84(name string, lon, lat float64) (_, _ float64) {
+	x, y := lon, lat
+	for range 3 { // a shift hardly changes over its own length
+		gotLon, gotLat := ToWGS84(name, x, y)
+		if gotLon == lon && gotLat == lat {
+			break
+		}
+		x, y = math.Round(math.Remainder(x+lon-gotLon, 360)*1e6)/1e6, math.Round((y+lat-gotLat)*1e6)/1e6
+	}
+	return x, y
+}
+
 func degrees(radians float64) float64 { return math.Round(radians*180/math.Pi*1e6) / 1e6 }
 
 // apply moves a point on the ellipsoid, in radians, by way of coordinates from the Earth's centre.

@@ -42,6 +42,33 @@ func ParseDateFormat(pattern string) (f DateFormat, ok bool) {
 	return f, f.Order != 0
 }
 
+// IsDateTerm reports whether a field holds dates in ISO 8601.
+func IsDateTerm(name string) bool {
+	return slices.Contains([]string{"eventDate", "dateIdentified", "modified", "georeferencedDate", "measurementDeterminedDate"}, name)
+}
+
+// DayZero is the day from which spreadsheets count.
+var DayZero = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
+
+// SerialDays reads a spreadsheet's number for a day from 1927 to 2064. Earlier ones look like years.
+func SerialDays(text string) (float64, bool) {
+	if len(text) < 5 || !Digits(text[:5]) || len(text) > 5 && text[5] != '.' && text[5] != ',' {
+		return 0, false
+	}
+	days, err := strconv.ParseFloat(Decimal(text, true), 64)
+	return days, err == nil && days >= 10_000 && days < 60_000
+}
+
+// SerialDate returns such a number in ISO 8601, or "" for any other text.
+func SerialDate(text string) string {
+	days, ok := SerialDays(text)
+	if !ok {
+		return ""
+	}
+	at := DayZero.Add(time.Duration(days * 24 * float64(time.Hour))).Round(time.Second)
+	return strings.TrimSuffix(at.Format("2006-01-02T15:04:05"), "T00:00:00")
+}
+
 // A Date is a cell's readings in ISO 8601.
 type Date struct {
 	readings [3]string // by order

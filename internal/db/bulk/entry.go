@@ -1,0 +1,168 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/resave"
+)
+
+// An entry is one record three ways: in the sheet, as the sheet has shown it, and as the parent has it.
+type entry struct {
+	row
+	key, id  []byte
+	was, now record.State
+	own      []ownEdit // that earlier imports of the same export have made, oldest first
+
+	held map[string][]record.Value // see values
+}
+
+func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e *entry, err error) {
+	e = &entry{key: key, id: index.ID(key), was: was, now: now}
+	if !was.Live() && !now.Live() {
+		return nil, op.BadInput("there is no record %q to update, so nothing was changed; correct that id, or remove its row", e.id)
+	}
+	if e.row, err = joinRows(e.id, sorted); err == nil && e.hasMoved() {
+		e.own, err = s.earlier.of(key)
+	}
+	if s.wkt != "" && e.Point == nil {
+		e.takePointFrom(s.wkt)
+	}
+	return e, err
+}
+
+// hasMoved reports whether anybody may have written to the record since its export.
+func (e *entry) hasMoved() bool { return !bytes.Equal(e.was, e.now) }
+
+// valueIn returns a field as JSON, or "".
+func valueIn(state record.State, field string) string {
+	if !state.Live() {
+		return ""
+	}
+	return string(state.Field(field))
+}
+
+// writeExactly writes every value that differs in more than how a string is escaped.
+func (e *entry) writeExactly(c *correction) error {
+	var differing []byte
+	for it := record.Iterate(e.fields); it.Next(); {
+		shown := e.now.Lookup(it.Name)
+		if !it.Value.Equal(shown) && !(shown.Quoted && it.Value.Quoted && bytes.Equal(shown.Unescaped(nil), it.Value.Unescaped(nil))) {
+			differing = record.AppendField(differing, it.Name, it.Value)
+		}
+	}
+	if differing == nil {
+		return nil
+	}
+	return c.patch(e.id, e.now, differing)
+}
+
+// eachCell passes f the row's cells, with their fields and exported values.
+func (s *sheet) eachCell(e *entry, f func(field string, c resave.Cell, was string)) {
+	for it := record.Iterate(e.fields); it.Next(); {
+		column := it.Name.String()
+		c := resave.Cell{Value: string(it.Value.AppendJSON(nil)), Text: e.Texts[column], Number: slices.Contains(e.Numbers, column)}
+		if slices.ContainsFunc(e.Beside[column], e.differsIn) {
+			c.Text = ""
+		}
+		field := s.fieldOf(column)
+		was := valueIn(e.was, field)
+		isFeatureID := field == "id" && was == "" && resave.Plain(c.Value) == string(e.id) // which a GIS makes a column
+		if field != "" && !isFeatureID {
+			f(field, c, was)
+		}
+	}
+}
+
+func (e *entry) differsIn(column string) bool {
+	for it := record.Iterate(e.fields); it.Next(); {
+		if it.Name.String() == column {
+			return resave.Plain(string(it.Value.AppendJSON(nil))) != resave.Plain(valueIn(e.was, column))
+		}
+	}
+	return false
+}
+
+// observe shows the table an entry's cells, and reports whether there is anything to decide.
+func (s *sheet) observe(e *entry) bool {
+	differs := s.observePoint(e)
+	s.eachCell(e, func(field string, c resave.Cell, was string) {
+		differs = s.table.Observe(field, c, was) || differs
+		if e.showsOwn(field) && !resave.Same(c.Value, valueIn(e.now, field)) {
+			s.table.Dispute(field)
+		}
+	})
+	return differs || e.hasMoved()
+}
+
+// decide writes what somebody has changed in an entry's row.
+func (s *sheet) decide(c *correction, e *entry) error {
+	changes, untouched, err := s.changesIn(e, c.result.Records)
+	if err == nil {
+		untouched, err = s.decidePoint(e, changes, untouched)
+	}
+	if err != nil || len(changes) == 0 && !e.now.Live() {
+		return err
+	} else if !e.now.Live() {
+		return op.BadInput("record %q has been deleted since the file was exported, and its row is changed, so nothing was changed; "+
+			"remove that row, or revert the deletion", e.id)
+	}
+	sheetShows := maps.Clone(changes)
+	s.meetLaterEdits(e, changes, untouched)
+	if len(changes) == 0 {
+		return nil
+	}
+	for _, field := range []string{record.LatitudeField, record.LongitudeField} { // a position is the sheet's, whole
+		if other := record.OtherCoordinate(field); changes[field] != "" && changes[other] == "" && e.hasMoved() {
+			if value := cmp.Or(sheetShows[other], valueIn(e.was, other)); value != "" || valueIn(e.now, other) != "" {
+				changes[other] = cmp.Or(value, "null")
+			}
+		}
+	}
+	return s.write(c, e, changes)
+}
+
+// changesIn returns the values of a row's changed cells, and the fields of the others.
+func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, untouched []string, err error) {
+	changes = map[string]string{}
+	s.eachCell(e, func(field string, c resave.Cell, was string) {
+		v, failed := s.table.Decide(field, c, was, cmp.Or(was, valueIn(e.now, field)))
+		if failed != nil {
+			err = cmp.Or(err, op.BadInput("nothing was changed, as %q of record %q is %.80s, %w", field, e.id, resave.Plain(c.Value), failed))
+		}
+		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !slices.Contains(s.table.Edited, field) {
+			v = resave.Verdict{Loss: "R writes NA for an empty cell", Cell: "NA", Doubt: !slices.Contains(s.table.Untouched, field)}
+		}
+		if s.noteLoss(e, field, v); v.Value != "" && v.Value != was {
+			changes[field] = v.Value
+		} else {
+			untouched = append(untouched, field)
+		}
+	})
+	return changes, untouched, err
+}
+
+func (s *sheet) write(c *correction, e *entry, changes map[string]string) error {
+	var set []byte
+	for field, value := range changes {
+		set = append(append(record.AppendString(append(set, ','), []byte(field)), ':'), value...)
+	}
+	patch, err := s.parser.Edit(slices.Concat([]byte(`{"op":"patch","id":"x","set":{`), set[1:], []byte("}}")))
+	if err != nil {
+		return op.BadInput("record %q: %w", e.id, err)
+	}
+	scope, contested := e.scopeOf(changes)
+	if !contested {
+		return c.patch(e.id, e.now, patch.Fields)
+	}
+	s.contested++
+	emit := c.emit
+	defer func() { c.emit = emit }()
+	c.emit = func(edit record.Edit) error { return emit(edit.Within(scope)) }
+	return c.patch(e.id, e.now, patch.Fields)
+}

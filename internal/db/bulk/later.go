@@ -1,0 +1,135 @@
+package bulk
+
+import (
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/resave"
+)
+
+// Why a cell that differs from the parent's value is not written.
+const (
+	laterEdit   = "it is as exported, and a later edit stays"
+	writtenOnce = "it was imported before, and a later edit stays"
+	changedBack = "it is as exported, but an earlier import of this export has changed the record"
+	emptiedBack = "an earlier import of this export has set it, and only `update --unset` removes a field"
+)
+
+// meetLaterEdits takes out of a row's changes those that the parent has, or has had, and adds those that take back an
+// earlier import of the same export.
+func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []string) {
+	if !e.hasMoved() {
+		return
+	}
+	for _, own := range e.own {
+		for it := record.Iterate(own.fields); it.Next(); {
+			field := it.Name.String()
+			if valueIn(e.was, field) == "" && changes[field] == "" && e.showsOwn(field) && e.now.Lookup(it.Name).Equal(it.Value) {
+				s.unwritten.add(e.id, field, emptiedBack, "", valueIn(e.now, field))
+			}
+		}
+	}
+	for field, value := range changes {
+		switch now := valueIn(e.now, field); {
+		case now != valueIn(e.was, field) && resave.Same(value, now):
+			delete(changes, field)
+		case resave.Same(value, e.lastOwn(field)) && len(e.laterValues(field)) > 0:
+			s.unwritten.add(e.id, field, writtenOnce, value, now)
+			delete(changes, field)
+		}
+	}
+	for _, field := range untouched {
+		// It was changed back, or this is another copy of the export. Nothing in the file tells which.
+		switch was, now := valueIn(e.was, field), valueIn(e.now, field); {
+		case was == now || was == "":
+		case !e.showsOwn(field) || slices.Contains(s.table.Untouched, field):
+			s.unwritten.add(e.id, field, laterEdit, was, now)
+		case slices.Contains(s.table.Edited, field):
+			changes[field] = was
+		default:
+			s.doubts.add(e.id, field, changedBack, was, now)
+		}
+	}
+}
+
+// lastOwn returns what earlier imports of the export have last written to a field, or "".
+func (e *entry) lastOwn(field string) string {
+	for _, own := range slices.Backward(e.own) {
+		for it := record.Iterate(own.fields); it.Next(); {
+			if it.Name.String() == field {
+				return string(it.Value.AppendJSON(nil))
+			}
+		}
+	}
+	return ""
+}
+
+// showsOwn reports whether an earlier import of the export has given a field the value that it shows.
+func (e *entry) showsOwn(field string) bool {
+	if len(e.own) == 0 {
+		return false
+	}
+	now := valueIn(e.now, field)
+	return now != valueIn(e.was, field) && slices.ContainsFunc(e.values(field), func(v record.Value) bool {
+		return string(v.JSON) == now && e.isOwn(v.Origin)
+	})
+}
+
+func (e *entry) isOwn(origin record.Dot) bool {
+	return slices.ContainsFunc(e.own, func(own ownEdit) bool { return own.origin == origin })
+}
+
+// seen returns the origins of the values that the sheet may replace: those of the export, and of its earlier imports.
+func (e *entry) seen() (origins []record.Dot) {
+	if e.was.Live() {
+		e.was.Sources(func(s record.Source) { origins = append(origins, s.Origin) })
+	}
+	for _, own := range e.own {
+		origins = append(origins, own.origin)
+	}
+	return origins
+}
+
+// values returns all that the parent holds of a field.
+func (e *entry) values(field string) []record.Value {
+	if e.held == nil {
+		e.held = map[string][]record.Value{}
+		for _, all := range e.now.Values() {
+			e.held[all.Field] = all.Values
+		}
+	}
+	return e.held[field]
+}
+
+// laterValues returns what others have written to a field since the export, or brought back. A removal has no JSON.
+func (e *entry) laterValues(field string) (later []record.Value) {
+	seen, was, now, accounted := e.seen(), valueIn(e.was, field), valueIn(e.now, field), false
+	for _, v := range e.values(field) {
+		shown := string(v.JSON) == now
+		restored := shown && now != was && !e.isOwn(v.Origin) // which keeps its first origin
+		if accounted = accounted || shown; restored || string(v.JSON) != "null" && !slices.Contains(seen, v.Origin) {
+			later = append(later, v)
+		}
+	}
+	if !accounted && now != was {
+		later = append(later, record.Value{JSON: []byte(now)})
+	}
+	return later
+}
+
+// scopeOf reports whether a plain patch of some fields would replace a value that the sheet has never shown, and
+// returns the scope that spares those.
+func (e *entry) scopeOf(changes map[string]string) (_ record.Scope, contested bool) {
+	if !e.hasMoved() {
+		return record.Scope{}, false
+	}
+	origins := e.seen()
+	for field := range changes {
+		for _, v := range e.laterValues(field) {
+			if string(v.JSON) != valueIn(e.was, field) {
+				origins, contested = slices.DeleteFunc(origins, func(origin record.Dot) bool { return origin == v.Origin }), true
+			}
+		}
+	}
+	return record.ScopeOf(origins...), contested
+}

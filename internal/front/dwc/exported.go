@@ -1,0 +1,174 @@
+package dwc
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/spelling"
+	"tidewater/internal/store/chunk"
+)
+
+// This file knows an export again, after other programs have been at it.
+
+// ownColumn matches what programs make of _root and _credits, which many don't allow as names: X_root in R, F_root in
+// ArcGIS, ROOT or root elsewhere, and _root_x or _root.1 after a join.
+var ownColumn = lazyRegexp(`(?i)^(\pL|source|field|col)?[\W_]*(root|credits)[\W_]*([xy]|\d+)?[\W_]*$`)
+
+func isColumn(heading, own string) bool {
+	m := ownColumn().FindStringSubmatch(heading)
+	return m != nil && strings.EqualFold("_"+m[2], own)
+}
+
+// asRoot returns "" for a text that is no root's hash.
+func asRoot(text string) string {
+	if len(text) != 2*len(chunk.Hash{}) {
+		return ""
+	} else if _, err := chunk.ParseHash(strings.ToLower(text)); err != nil {
+		return ""
+	}
+	return strings.ToLower(text)
+}
+
+func hasRootColumn(cols []column) bool {
+	return slices.ContainsFunc(cols, func(c column) bool { return c.heading == rootColumn })
+}
+
+// ownFields are the fields that an export's own columns may have become.
+type ownFields struct{ roots, credits []string }
+
+func findOwnFields(cols []column) (own ownFields) {
+	if hasRootColumn(cols) {
+		return own // so any like it is the records'
+	}
+	for _, c := range cols {
+		if isColumn(c.heading, rootColumn) {
+			own.roots = append(own.roots, c.name)
+		} else if isColumn(c.heading, creditsColumn) {
+			own.credits = append(own.credits, c.name)
+		}
+	}
+	return own
+}
+
+// takeRoot finds the root that a table's row names, and has the export's own columns left out of it.
+func (own ownFields) takeRoot(r *row) error {
+	r.root = r.header.root
+	for _, name := range own.roots {
+		if root := asRoot(r.fields.text(name)); root != "" {
+			r.root, r.header.exported, r.amended = root, true, append(r.amended, field{name, ""})
+		}
+	}
+	for _, name := range own.credits {
+		if r.header.exported && own.roots != nil && r.fields.has(name) {
+			r.amended = append(r.amended, field{name, ""})
+		}
+	}
+	if named := r.fields.text(rootColumn); named != "" { // which only an update keeps
+		r.amended = append(r.amended, field{rootColumn, ""})
+		return r.setRoot(named)
+	}
+	return nil
+}
+
+func (r *row) setRoot(text string) error {
+	if r.root = asRoot(text); r.root == "" && text != "" {
+		return op.BadInput("%v: %s is %q, and not the root that the export wrote there; copy that from another row",
+			r.at, rootColumn, clip(text, 80))
+	}
+	return nil
+}
+
+// takeMember is takeRoot for one member of a JSON object. It reports whether that is the export's own.
+func (r *row) takeMember(f field) (own bool, err error) {
+	if f.name == rootColumn || len(f.value) == len(`""`)+2*len(chunk.Hash{}) && f.name != "root" &&
+		asRoot(plain(f.value)) != "" && isColumn(f.name, rootColumn) {
+		return true, r.setRoot(plain(f.value))
+	}
+	return f.name == creditsColumn, nil
+}
+
+// citedRoot returns the root in a member of a GeoJSON collection, if it has one.
+func citedRoot(key json.Token, value json.RawMessage) string {
+	switch key {
+	case "root":
+		return asRoot(gjson.ParseBytes(value).Str)
+	case citationKey:
+		return asRoot(gjson.GetBytes(value, "root").Str)
+	}
+	return ""
+}
+
+// rootBeside returns the root of the exported archive whose table of occurrences a path names, if it does.
+func rootBeside(path string) string {
+	if name := filepath.Base(path); strings.TrimSuffix(name, filepath.Ext(name)) != occurrenceType.file {
+		return ""
+	}
+	return readMetadata(os.DirFS(filepath.Dir(path)), "eml.xml").root
+}
+
+// mayBeAsWritten reports whether a table is an export whose container shows no sign of another program.
+func (h *header) mayBeAsWritten() bool {
+	return h.exported && !h.workbook && (h.delimiter == "," || h.delimiter == "")
+}
+
+// restoreLongLists reads an export's lists and objects as such if, as text with escaped quotes, they would not fit a record.
+func (r *row) restoreLongLists() {
+	if r.size+len(r.fields)*len(`"":,`) < maxRecord {
+		return
+	}
+	for _, f := range r.fields {
+		if text := plain(f.value); text != f.value && f.name != idField && gjson.Valid(text) && gjson.Parse(text).Type == gjson.JSON {
+			r.amended = append(r.amended, field{f.name, compact(text)})
+		}
+	}
+}
+
+// checkPoint looks, outside an update, at a row whose geometry is elsewhere than its coordinates. In an export somebody
+// has changed one of the two, and only the atlas that it came from knows which.
+func (r *row) checkPoint(sum *Summary) error {
+	if r.point == nil || !r.placed {
+		return nil
+	}
+	x, y, hasPoint := r.point.position()
+	decimals := 2 // to which the point may have been rounded
+	for _, f := range r.point {
+		_, fraction, _ := spelling.Plain(f.value)
+		decimals = min(max(decimals, len(fraction)), 4)
+	}
+	isAt := func(lon, lat float64, ok bool) bool {
+		return !ok || max(math.Abs(lon-x), math.Abs(lat-y)) <= math.Pow10(-decimals)
+	}
+	if !hasPoint || isAt(r.fields.position()) || isAt(r.fields.wgs84()) {
+		return nil
+	}
+	point := float(y, 64) + ", " + float(x, 64)
+	if r.root == "" {
+		sum.noteAt(pointElsewhere, r.at, "point", point)
+		return nil
+	}
+	return op.BadInput("%v: the point is at %s, and decimalLatitude and decimalLongitude say %s, %s; make them agree, "+
+		"or correct the atlas that this export is from with --update, which knows which was changed",
+		r.at, point, clip(r.fields.text("decimalLatitude"), 30), clip(r.fields.text("decimalLongitude"), 30))
+}
+
+// rootOfFeatures returns the root that a GeoJSON collection names outside its features. It reads no further than it must.
+func (t jsonTable) rootOfFeatures() (root string, err error) {
+	err = t.read(&root, func(r row) error {
+		if cmp.Or(root, r.root) != "" || !r.feature {
+			return errEnough
+		}
+		return nil
+	})
+	if err == errEnough {
+		err = nil
+	}
+	return root, err
+}

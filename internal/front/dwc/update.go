@@ -1,0 +1,121 @@
+package dwc
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/db/bulk"
+	"tidewater/internal/model/resave"
+	"tidewater/internal/model/spelling"
+)
+
+// In an update, only the database can tell which cells were changed, as it has the exported values. So each row goes
+// there with how it was written. The untouched cells of an export are also the best guide to its spelling, and must
+// never be refused, so its dates and doubtful numbers are left for the database to read.
+
+// leaveOpen returns the value of a cell that is left so.
+func (s *respeller) leaveOpen(r *row, c cell) (value string, left bool) {
+	name, text := r.fields[c.field].name, spelling.Trim(c.text)
+	switch n := spelling.ReadNumber(text); c.kind {
+	case dated:
+		_, isSerial := spelling.SerialDays(text)
+		return quoted(text), !isSerial || s.DateFormat != serialDates
+	case numberText:
+		return quoted(text), true
+	case numeric, whole:
+		thousands := c.kind == whole && r.header.delimiter == "," && strings.Contains(text, ",")
+		left = n.Ambiguous() && !thousands
+	case quantity:
+		left = n.Ambiguous() || n.Shows() == spelling.Comma
+	}
+	if left {
+		r.written.Numbers = append(r.written.Numbers, name)
+	}
+	return quoted(text), left
+}
+
+// describe notes how a table's row was written, now that it has been read.
+func (s *respeller) describe(r *row) {
+	w := &r.written
+	w.Hints = resave.Hints{
+		Mark: decimalMarks[s.Decimal], Dates: s.dates.given, KeepDates: s.DateFormat == keptDates,
+		Semicolons: r.header.delimiter == ";", Workbook: r.header.workbook,
+	}
+	values := r.fields.values()
+	for _, c := range r.texts {
+		value := values(c.name)
+		if value != "" && c.heading != c.name && !c.mapped && c.heading != "" {
+			put(&w.Headings, c.name, c.heading)
+		}
+		text := toUTF8(c.text)
+		if value == "" || text == plain(value) || slices.ContainsFunc(s.scales, func(sc scale) bool { return sc.name == c.name }) ||
+			!r.header.exported && spelling.ReadNumber(text).Ambiguous() {
+			continue // the value says all, or the text doesn't by itself
+		}
+		put(&w.Texts, c.name, text)
+		if c.kind.axis() != "" && s.positions.beside[c.kind-latitude] != (companions{}) {
+			b := s.positions.beside[c.kind-latitude]
+			put(&w.Beside, c.name, []string{b.hemisphere, b.minutes, b.seconds})
+		}
+	}
+}
+
+func put[V any](m *map[string]V, key string, value V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[key] = value
+}
+
+// startUpdate starts the line of a row that is to update a record.
+func (r *row) startUpdate(line []byte) []byte {
+	if r.written.Feature = r.feature; r.header != nil || r.feature || r.root != "" { // any other JSON is exact
+		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return len(f.value) <= len(`"<NA>"`) && resave.IsBlank(plain(f.value)) })
+	}
+	if lon, ok := r.point.number("decimalLongitude"); ok {
+		lat, _ := r.point.number("decimalLatitude")
+		if r.written.Point = []float64{lon, lat}; !r.placed { // the record may be on another datum than the point
+			r.fields = r.fields.without("decimalLongitude").without("decimalLatitude")
+		}
+	}
+	return bulk.AppendLineStart(line, r.root, r.written)
+}
+
+// withoutOpen returns the fields of an update's row that are read already, and so can be checked for flaws.
+func (r *row) withoutOpen(fields object) object {
+	if r.root == "" {
+		return fields
+	}
+	return slices.DeleteFunc(slices.Clone(fields), func(f field) bool {
+		return slices.Contains(r.written.Numbers, f.name) ||
+			f.name == "eventDate" && !usableDate(f.value) && spelling.ReadDate(plain(f.value), 0).Fits != 0
+	})
+}
+
+// noteEventValues notes where an exported archive's event says something else than one of its occurrences.
+func (j *join) noteEventValues(r *row) {
+	own := r.fields.values()
+	for i := 0; len(j.lineage) > 0 && i < len(j.lineage[0].fields); i++ {
+		if f := j.lineage[0].fields[i]; plain(own(f.name)) != plain(f.value) {
+			j.sum.noteAt(eventDiffers, r.at, f.name, plain(f.value))
+		}
+	}
+}
+
+// noteUnwritten adds what the database has said of an update's cells.
+func (s *Summary) noteUnwritten(left *tidewater.Unwritten) {
+	if left == nil {
+		return
+	}
+	n := s.count(unwritten)
+	n.Count = 0
+	for _, u := range left.Cells {
+		example := fmt.Sprintf("%s of %q stays %q, and the file has %q: %s", clip(u.Field, 80), clip(u.ID, 80), u.Value, u.Cell, u.Reason)
+		if n.Count += u.Count; u.Count > 1 {
+			example += fmt.Sprintf(" (and %d more)", u.Count-1)
+		}
+		n.Examples = append(n.Examples, example)
+	}
+}

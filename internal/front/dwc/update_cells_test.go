@@ -1,0 +1,151 @@
+package dwc
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+// A desk is an atlas whose exports are corrected.
+type desk struct {
+	*tidewater.Peer
+	t *testing.T
+}
+
+func newDesk(t *testing.T, records ...string) desk {
+	t.Parallel()
+	return desk{newPeer(t, records...), t}
+}
+
+func (d desk) export(f Format) (content, root string) {
+	return exported(d.t, d, tidewater.Query{}, f, Layout{RootColumn: true})
+}
+
+func (d desk) try(name, content string, how tidewater.ImportOptions, o Options) (Result, error) {
+	how.Update, o.Name, o.Stdin = true, name, strings.NewReader(content)
+	return Import(d.t.Context(), d, "-", how, o)
+}
+
+// values returns a field of every record, as JSON with bars between.
+func (d desk) values(name string) string {
+	lines, _ := d.export(NDJSON)
+	var values []string
+	for line := range strings.Lines(lines) {
+		values = append(values, parseObject(nil, line).get(name))
+	}
+	return strings.Join(values, "|")
+}
+
+func (d desk) want(name, values string) {
+	d.t.Helper()
+	if got := d.values(name); got != values {
+		d.t.Errorf("%s is %s, and not %s", name, got, values)
+	}
+}
+
+func wantRefusal(t *testing.T, err error, words string) {
+	t.Helper()
+	if !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), words) {
+		t.Fatalf("got %v, and no refusal that says %q", err, words)
+	}
+}
+
+func TestUpdateColumn(t *testing.T) {
+	const depth, date, lat, code = "minimumDepthInMeters", "eventDate", "decimalLatitude", "catalogNumber"
+	edited, untouched := tidewater.ImportOptions{Edited: lat}, tidewater.ImportOptions{Untouched: lat}
+	for name, c := range map[string]struct {
+		field, was, cells string
+		want              string // if not as it was
+		refusal           string
+		how               tidewater.ImportOptions
+		spelling          Spelling
+		onlyExports       bool
+	}{
+		"zeros_gone":            {field: code, was: `"007"|"008"|"9"`, cells: "7|8|10", want: `"007"|"008"|"10"`},
+		"zeros_kept_elsewhere":  {field: code, was: `"007"|"008"`, cells: "7|008", want: `"7"|"008"`},
+		"zeros_of_one_cell":     {field: code, was: `"007"|"8"`, cells: "7|8", refusal: `--edited "catalogNumber"`},
+		"zeros_meant":           {field: code, was: `"007"|"008"`, cells: "7|8", want: `"7"|"8"`, how: tidewater.ImportOptions{Edited: code}},
+		"zeros_typed_again":     {field: code, was: `"01"|"02"|"03"|"04"|"05"|"06"|"07"`, cells: "1|2|3|4|5|6|07", refusal: "in doubt: 6"},
+		"rounded":               {field: lat, was: "55.123456|55.1034|55.25", cells: "55.12|55.1|55.25", refusal: `"55.123456", and the file has "55.12"`},
+		"rounded_to_a_zero":     {field: lat, was: "55.1034|55.25", cells: "55.1|55.25", refusal: "--untouched"},
+		"rounded_to_digits":     {field: depth, was: "123.456789|3.65432", cells: "123.457|3.65432", refusal: "--untouched"},
+		"rounded_on_purpose":    {field: lat, was: "55.123456|56.123456", cells: "55.1|56.1", want: "55.1|56.1", how: edited},
+		"rounded_by_a_format":   {field: lat, was: "55.123456|56.123456", cells: "55.1|57.1", want: "55.123456|57.1", how: untouched},
+		"one_rounded":           {field: lat, was: "55.123456|56.123456", cells: "55.1|56.123456", want: "55.1|56.123456"},
+		"one_made_whole":        {field: depth, was: "12.4|3.5", cells: "12|3.5", want: "12|3.5"},
+		"unknown_column":        {field: depth, was: "1", cells: "2", how: edited, refusal: "no values in such a column"},
+		"pandas":                {field: "individualCount", was: "4|5|", cells: "4.0|6.0|", want: "4|6|"},
+		"nulls":                 {field: "sex", was: `"f"|"m"|"f"|`, cells: "null|NULL|NA|null"},
+		"NA_for_empty_cells":    {field: "countryCode", was: `"NO"|`, cells: "NO|NA", refusal: "R writes NA", onlyExports: true},
+		"Namibia":               {field: "countryCode", was: `"NO"||`, cells: "NO|NA|", want: `"NO"|"NA"|`},
+		"decimal_commas":        {field: depth, was: "1.125|12.5|3", cells: "1,125|12,5|2,250", want: "1.125|12.5|2.250"},
+		"one_decimal_comma":     {field: depth, was: "1.125", cells: "1,125", onlyExports: true},
+		"thousands":             {field: depth, was: "1125|1234.5|3", cells: "1,125|1,234.5|2,250", want: "1125|1234.5|2250"},
+		"a_thousand_times_less": {field: depth, was: `1125|"12,5"`, cells: "1.125|12,5", want: `1.125|"12,5"`, onlyExports: true},
+		"points_for_thousands":  {field: depth, was: "1.125|2.375|12.5", cells: "1125|2375|12.5", refusal: "thousands"},
+		"mark_in_doubt":         {field: depth, was: "1|2", cells: "1,125|2", refusal: "--decimal comma"},
+		"mark_given":            {field: depth, was: "1|2", cells: "1,125|2", want: "1.125|2", spelling: Spelling{Decimal: "comma"}},
+		"commas_in_any_column":  {field: "temp", was: `4.5|4.5|"4.5"|"4.5"`, cells: "4,5|4,7|4,5|4,8", want: `4.5|4.7|"4.5"|"4.8"`},
+		"american_dates": {field: date, was: `"2021-03-04"|"2021-03-14"|"2021-01-01"`, cells: "3/4/2021|3/14/2021|4/5/2021",
+			want: `"2021-03-04"|"2021-03-14"|"2021-04-05"`},
+		"day_and_month_swapped": {field: date, was: `"2021-03-04"|"2021-03-14"`, cells: "03/04/2021|14/03/2021", want: `"2021-04-03"|"2021-03-14"`},
+		"order_in_doubt":        {field: date, was: `"2021-03-04"`, cells: "03/04/2021", refusal: "--date-format"},
+		"order_given":           {field: date, was: `"2021-03-04"`, cells: "03/04/2021", spelling: Spelling{DateFormat: "MM/DD/YYYY"}},
+		"a_short_cruise": {field: date, was: `"2021-03-04"|"2021-03-05"|"2021-03-06"|"2021-03-07"|"2021-03-08"`,
+			cells: "3/4/2021|3/5/2021|3/6/2021|3/7/2021|3/8/2021", onlyExports: true},
+		"short_years":           {field: date, was: `"1965-03-14"|"1965-03-14"`, cells: "14.03.65|15.03.66", want: `"1965-03-14"|"1966-03-15"`, onlyExports: true},
+		"a_far_short_year":      {field: date, was: `"1965-03-14"`, cells: "14.03.21", refusal: "no century"},
+		"untidy_dates":          {field: date, was: `"25/12/2020"|"12/25/2020"|"03/04/20"`, cells: "25/12/2020|12/25/2020|03/04/20", onlyExports: true},
+		"months_gain_a_day":     {field: date, was: `"2021-03"|"2021-04"`, cells: "2021-03-01|2021-04-01"},
+		"one_month_gets_a_day":  {field: date, was: `"2021-03"|"2021-04"`, cells: "2021-03-01|2021-04", want: `"2021-03-01"|"2021-04"`},
+		"months_as_Excel_shows": {field: date, was: `"2021-03"|"2021-03"`, cells: "Mar-21|Apr-21", want: `"2021-03"|"2021-04"`},
+		"seconds_cut":           {field: date, was: `"2020-05-05 10:11:42"|"2020-05-05T10:11:42"`, cells: "2020-05-05 10:11|2020-05-05T10:11:42", refusal: "is cut"},
+		"an_end_is_changed": {field: date, was: `"2021-03-04/2021-03-06"|"2021-03-04/2021-03-06"`, cells: "2021-03-04|2021-03-04/2021-03-07",
+			want: `"2021-03-04"|"2021-03-04/2021-03-07"`},
+		"garbled":       {field: "locality", was: `"Tromsø"|"Bodø"|"Città"`, cells: "TromsÃ¸|BodÃ¸ øst|CittÃ\u00a0", want: `"Tromsø"|"Bodø øst"|"Città"`},
+		"letters_lost":  {field: "locality", was: `"Łeba"|"Łeba"`, cells: "?eba|?eba port?", want: `"Łeba"|"Łeba port?"`},
+		"spaces_mended": {field: "scientificName", was: `"Abra  alba"|"Abra "|"Abra "`, cells: "Abra alba|Abra|Abra ", want: `"Abra alba"|"Abra"|"Abra "`},
+		"females_in_R":  {field: "sex", was: `"F"|"F"`, cells: "FALSE|M", want: `"F"|"M"`},
+		"percentages":   {field: "organismQuantity", was: `"25%"|"5%"|"5%"`, cells: "0.25|0.05|0.3", want: `"25%"|"5%"|"30%"`},
+		"in_a_list": {field: "measurements", was: `[{"t":"a","v":1.50,"n":3},{"t":"b","v":2.50,"u":"NA"}]`,
+			cells: `[{"n":"3","t":"a","v":1.5},{"t":"c","v":2.5}]`, want: `[{"t":"a","v":1.50,"n":3},{"t":"c","v":2.50,"u":"NA"}]`},
+	} {
+		for _, rooted := range []bool{true, false} {
+			if !rooted && c.onlyExports {
+				continue
+			}
+			t.Run(fmt.Sprintf("%s/root=%v", name, rooted), func(t *testing.T) {
+				var records []string
+				for i, value := range strings.Split(c.was, "|") {
+					records = append(records, fmt.Sprintf(`{"occurrenceID":"r%d",%q:%s}`, i, c.field, cmp.Or(value, "null")))
+				}
+				d := newDesk(t, records...)
+				if _, err := d.try("a.csv", d.sheetOf(c.field, c.cells, rooted), c.how, Options{Spelling: c.spelling}); c.refusal != "" {
+					wantRefusal(t, err, c.refusal)
+				} else {
+					must(t, err)
+				}
+				d.want(c.field, cmp.Or(c.want, c.was))
+			})
+		}
+	}
+}
+
+func (d desk) sheetOf(field, cells string, rooted bool) string {
+	_, root := d.export(CSV)
+	rows := [][]string{{idField, field, rootColumn}}
+	for i, cell := range strings.Split(cells, "|") {
+		rows = append(rows, []string{fmt.Sprint("r", i), cell, root})
+	}
+	for i := 0; i < len(rows) && !rooted; i++ {
+		rows[i] = rows[i][:2]
+	}
+	var text strings.Builder
+	must(d.t, csv.NewWriter(&text).WriteAll(rows))
+	return text.String()
+}

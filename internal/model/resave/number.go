@@ -1,0 +1,253 @@
+package resave
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"tidewater/internal/model/spelling"
+)
+
+// A spreadsheet holds 15 digits of a number, and saves those that it shows: about ten, or six and an exponent.
+const heldDigits, shownDigits, shownWithExponent = 15, 10, 6
+
+// fewestDigits is the least that a narrow column, or a format that counts digits, is taken to leave.
+const fewestDigits = 4
+
+// A numeral is a JSON number in its parts.
+type numeral struct {
+	value           float64
+	whole, fraction string
+	exponent        int
+	scientific      bool
+}
+
+func parseNumeral(json string) (n numeral, ok bool) {
+	value, err := strconv.ParseFloat(json, 64)
+	digits, power, scientific := strings.Cut(strings.ToLower(strings.TrimPrefix(json, "-")), "e")
+	n = numeral{value: value, scientific: scientific}
+	n.whole, n.fraction, _ = strings.Cut(digits, ".")
+	n.exponent, _ = strconv.Atoi(power)
+	return n, err == nil && n.exponent > -300 && n.exponent < 300
+}
+
+func (n numeral) digits() string { return strings.Trim(n.whole+n.fraction, "0") }
+
+// decimals counts the places down to the last digit that is not zero.
+func (n numeral) decimals() int { return len(strings.TrimRight(n.fraction, "0")) - n.exponent }
+
+// magnitude counts the places from the first digit down to the point.
+func (n numeral) magnitude() int {
+	return len(strings.TrimLeft(n.whole+n.fraction, "0")) - len(n.fraction) + n.exponent
+}
+
+// roundsTo reports whether x is n to so many decimals.
+func (n numeral) roundsTo(x float64, decimals int) bool {
+	const floatError = 4e-16
+	return math.Abs(x-n.value) <= 0.5*math.Pow10(-decimals)+floatError*math.Abs(x)
+}
+
+// An amount is a cell that has a number, and perhaps the sign of a percentage or a currency.
+type amount struct {
+	spelling.Number
+	bare, unit string
+}
+
+func readAmount(text string) amount {
+	if !mayBeSpelled(text) {
+		return amount{}
+	}
+	bare := strings.TrimFunc(text, func(r rune) bool { return r == '%' || unicode.In(r, unicode.Sc, unicode.Zs) })
+	if bare == "" {
+		return amount{}
+	}
+	signed := bare
+	if end := len(bare) - 1; end > 0 && (bare[0] == '(' && bare[end] == ')' || bare[end] == '-') { // as accountants' formats show a minus
+		signed = "-" + strings.TrimPrefix(bare[:end], "(")
+	}
+	return amount{spelling.ReadNumber(signed), bare, spelling.Trim(strings.Replace(text, bare, "", 1))}
+}
+
+// readExported is readAmount for a record's value, in which a point is the decimal mark if it can be.
+func readExported(text string) amount {
+	a := readAmount(text)
+	if spelling.Decimal(a.bare, false) != "" {
+		a.WithComma = ""
+	}
+	return a
+}
+
+// compareNumbers also reports whether both are numbers.
+func compareNumbers(text, old string, wasText bool, mark spelling.Mark) (like likeness, both bool) {
+	cell, was := readAmount(text), readExported(old)
+	if cell.With(0) == "" || was.With(0) == "" {
+		return like, false
+	} else if cell.unit != was.unit && cell.unit != "" && cell.unit+was.unit != "%" || wasText && hasZeros(cell.bare) {
+		return like, true // no program adds those
+	}
+	for _, m := range []spelling.Mark{spelling.Point, spelling.Comma} {
+		if mark == 0 || mark == m {
+			like = best(like, compareAmounts(cell.With(m), cell.unit, was, wasText))
+		}
+	}
+	like.doubt = mark == 0 && cell.Ambiguous()
+	return like, true
+}
+
+func compareAmounts(number, unit string, was amount, wasText bool) likeness {
+	x, okX := parseNumeral(number)
+	y, okY := parseNumeral(was.With(spelling.Point))
+	other, _ := parseNumeral(was.With(spelling.Comma))
+	switch equal := x.value == y.value && x.digits() == y.digits(); {
+	case !okX || !okY:
+		return likeness{}
+	case was.Ambiguous() && (equal || x.value == other.value):
+		return lost(guessed, "", extent{})
+	case unit == "%" && was.unit == "":
+		if y.roundsTo(x.value/100, heldDigits-y.magnitude()) && x.value != 0 {
+			return likeness{relation: respelt}
+		}
+		return likeness{}
+	case unit == "" && was.unit == "%":
+		if y.roundsTo(100*x.value, heldDigits-y.magnitude()) {
+			return lost(madeFraction, "", extent{})
+		}
+		return likeness{}
+	case equal && wasText:
+		return compareSpellings(x, y, unit, was)
+	case equal, isSameFloat(x, y):
+		return likeness{relation: respelt}
+	case hasThousandths(was.bare) && x.fraction == "" && y.roundsTo(x.value/1000, 6):
+		return lost(lostPoint, "", extent{})
+	}
+	return compareRounded(x, y)
+}
+
+// compareSpellings is for a text that has come back as the same number. As a code it may be another.
+func compareSpellings(x, y numeral, unit string, was amount) likeness {
+	f, _, has := spellingOf(y, was)
+	switch {
+	case !has, unit != "", f.shape == trailingZeros && len(x.fraction) >= len(y.fraction):
+		return likeness{relation: respelt}
+	case f.shape == trailingZeros:
+		return lost(f.loss, f.shape, extent{len(x.fraction), len(x.fraction)})
+	}
+	return lost(f.loss, f.shape, extent{})
+}
+
+const trailingZeros = "1.10"
+
+// spellingOf returns what a text loses by becoming the number n.
+func spellingOf(n numeral, a amount) (_ form, _ extent, has bool) {
+	switch {
+	case a.unit == "%":
+		return form{madeFraction, ""}, whole, n.fraction == ""
+	case a.unit != "":
+		return form{madeNumber, a.unit}, extent{}, true
+	case hasZeros(a.bare):
+		return form{lostZeros, strings.Trim(a.bare, "0123456789")}, whole, true
+	case spelling.Decimal(a.bare, false) == "": // a program may show it as it was, so to keep it proves nothing
+		return form{tidied, "1,5"}, extent{}, true
+	case n.scientific:
+		return form{madeNumber, "1e5"}, extent{}, true
+	case a.bare[0] == '+':
+		return form{madeNumber, "+" + strings.Trim(a.bare, "+0123456789")}, whole, true
+	}
+	return form{madeNumber, trailingZeros}, extent{len(n.fraction), len(n.fraction)}, strings.HasSuffix(n.fraction, "0")
+}
+
+var leadingNumber = lazyRegexp(`^[-+]?\d+(\.\d+)?`)
+
+// isLeadingNumber reports whether a value is what GDAL makes of a text in a column of numbers: 12 of "12,5", 0 of "many".
+func isLeadingNumber(value, text string) bool {
+	x, ok := parseNumeral(value)
+	y, _ := strconv.ParseFloat(leadingNumber().FindString(text), 64)
+	return ok && x.value == y
+}
+
+func hasZeros(text string) bool {
+	return len(text) > 1 && text[0] == '0' && spelling.Digits(text[1:2])
+}
+
+// hasThousandths reports whether a number such as 1.125 is a thousand times more in a German spreadsheet.
+func hasThousandths(text string) bool {
+	whole, fraction, mark := spelling.Plain(text)
+	return mark == spelling.Point && len(fraction) == 3 && whole != ""
+}
+
+// isSameFloat reports whether x is y as a program prints the float that it has made of it.
+func isSameFloat(x, y numeral) bool {
+	if x.value != y.value || x.fraction == "" {
+		return false
+	}
+	printed, _ := parseNumeral(strconv.FormatFloat(y.value, 'e', max(len(x.digits())-1, 0), 64))
+	return len(x.digits()) > len(y.digits()) && x.digits() == printed.digits()
+}
+
+func compareRounded(x, y numeral) likeness {
+	if isRoundedOff(x, y) {
+		if x.scientific || y.roundsTo(x.value, heldDigits-y.magnitude()) {
+			return lost(lostDigits, "", unbounded)
+		}
+		width := max(len(x.whole+x.fraction), shownDigits) + 1 // a minus takes the room of a digit
+		return lost(lostDigits, "", extent{width, width})
+	}
+	decimals := x.decimals()
+	if !y.roundsTo(x.value, decimals) || decimals >= y.decimals() {
+		return likeness{}
+	}
+	for decimals+1 < y.decimals() && y.roundsTo(x.value, decimals+1) { // 55.1 may be 55.103 to two places
+		decimals++
+	}
+	digits := decimals + y.magnitude()
+	if digits < fewestDigits && !x.scientific {
+		digits = 0
+	}
+	return lost(lostDecimals, "", extent{decimals, digits})
+}
+
+// isRoundedOff reports whether x is all that a program holds or shows of y when no format is set.
+func isRoundedOff(x, y numeral) bool {
+	agree := func(digits int) bool { return y.roundsTo(x.value, digits-y.magnitude()) }
+	switch kept := len(x.digits()); {
+	case kept > heldDigits && x.fraction == "":
+		return x.whole == strconv.FormatFloat(math.Abs(y.value), 'f', 0, 64) ||
+			x.whole == strconv.FormatFloat(math.Abs(y.value), 'f', -1, 64)
+	case kept > heldDigits:
+		return agree(heldDigits)
+	case kept >= len(y.digits()):
+		return false
+	case x.scientific:
+		return agree(max(kept, shownWithExponent))
+	case y.fraction == "": // it is shown whole, but for what a float lacks. Excel cuts that off
+		return agree(heldDigits) || len(x.whole) == len(y.whole) && len(y.whole) > heldDigits && x.value*y.value > 0 &&
+			x.whole[:heldDigits] == y.whole[:heldDigits]
+	default:
+		return len(x.whole+x.fraction) >= shownDigits && agree(kept) || agree(max(kept, shownDigits))
+	}
+}
+
+func numberForms(text string, isText bool, f func(form, extent)) {
+	a := readExported(text)
+	if a.With(0) == "" || a.Ambiguous() {
+		return
+	}
+	n, ok := parseNumeral(a.With(spelling.Point))
+	if !ok {
+		return
+	}
+	if spelt, e, has := spellingOf(n, a); has && isText {
+		f(spelt, e)
+	}
+	if a.WithPoint == "" || a.unit != "" {
+		return // a program may have taken it for text
+	}
+	f(form{lostDecimals, ""}, extent{n.decimals(), len(n.digits())})
+	if width := min(len(n.whole+n.fraction), heldDigits); n.fraction != "" && width > shownDigits {
+		f(form{lostDigits, ""}, extent{width, width})
+	}
+	if hasThousandths(text) && n.whole != "0" && len(n.whole) <= 3 {
+		f(form{lostPoint, ""}, whole)
+	}
+}
