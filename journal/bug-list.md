@@ -1,0 +1,431 @@
+# The list of bugs
+
+Every bug that was known at `d98252e2`, or has been found since. "Found by" names the part that was tested, or the bug's id in the last table. A state links to the bug's account.
+The test of an open bug is expected to fail. [The known issues](../docs/known-issues.md) say what a user can do meanwhile.
+
+| | Fixed | Partly fixed | Open |
+|---|---|---|---|
+| Reproduced at `d98252e2` | 63 | 4 | 85 |
+| Found since | 32 | 5 | 19 |
+| The page | 9 | 0 | 18 |
+| From the documents, and not above | 8 | 9 | 94 |
+
+## Reproduced at `d98252e2`
+Each group has its worst first.
+
+### Commits and disks
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `stale-all-copies` | Above 24 stations, `all_copies` stays true after a station comes back empty, so replacing disks one at a time loses commits | stress | [Fixed](bugs/stale-all-copies.md) | `TestAllCopies_RestsOnNewAnswers`, `TestAllCopies_AskersShareARollCall` |
+| `retire-trusts-unread-commits` | `retire` exits 0, and `verify --all-copies` passes, while the remaining copy of a commit is damaged | operations | [Fixed](bugs/retire-trusts-unread-commits.md) | `TestRetire_MendsTheRemainingCopy`, `TestRetire_MendsTheLogOfACollectedRoot` |
+| `deleted-pack-passes-every-check` | A serving station whose pack file was deleted passes `repair`, `verify --all-copies` and `all_copies`, and goes on confirming writes into it | operations | [Fixed](bugs/deleted-pack-passes-every-check.md) | `TestDeletedPack_isWrittenBackWhileOpen`, `TestDeletedPack_thatIsNotOpenIsLost` |
+| `lost-lock-loses-commits` | If `store/LOCK` is lost while a command runs, a second one opens the folder too, and confirmed commits vanish | disks | [Fixed](bugs/lost-lock-loses-commits.md) | `TestOpen_hasOneWriter`, `TestDeletedFolder_takesNoWritesFromItsOldUser` |
+| `symlink-opens-a-folder-twice` | `tidewater.Open` through a symbolic link opens a folder twice, and confirmed commits are lost | leads | [Fixed](bugs/symlink-opens-a-folder-twice.md) | `TestOpen_hasOneWriter` |
+| `power-cut-replays-an-old-journal` | After a power cut, edits of an earlier, settled journal are committed anew, and silently overwrite later corrections | disks | [Fixed](bugs/power-cut-replays-an-old-journal.md) | `TestJournal_ignoresBlocksOfAnEarlierOne`, `TestOwnEntries` |
+| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_keepsOwnCommitsThatStandOnTheRoot`, `TestGoBack_hasOwnCommitsOnALaterRootSavedFirst` |
+| `revoked-station-cannot-be-rescued` | The pending commits of a revoked station can't be rescued once it has rebooted, or from a copy of its folder | operations | [Fixed](bugs/revoked-station-cannot-be-rescued.md) | `TestPendingEdits_ofAStationThatCannotCatchUp`, `test/e2e/repair` |
+| `damaged-identity-strands-commits` | Damage to a boat's `identity` leaves no command that can get its intact pending commits out | disks | [Fixed](bugs/damaged-identity-strands-commits.md) | `TestLostIdentity_strandsNoCommit`, `test/e2e/repair` |
+| `sharing-a-tag-moves-it` | `tag --share NAME` silently moves the peer's own tag NAME to the head, for good, and the tagged root is collected | guards | [Fixed](bugs/sharing-a-tag-moves-it.md) | `TestTag_is_not_moved/by_sharing_it`, `test/e2e/tags` |
+| `repair-leaves-notes-only-in-the-index` | After a lost pack is repaired, its notes are only in the index, and the next rebuild drops tags and kept queries without a word | disks | [Fixed](bugs/repair-leaves-notes-only-in-the-index.md) | `TestDeletedPack_thatIsNotOpenIsLost` |
+| `lost-pack-answers-as-empty-atlas` | A boat that has lost its pack answers from the empty root with exit 0, and the same file then undoes its corrections | disks | [Fixed](bugs/lost-pack-answers-as-empty-atlas.md) | `TestLostHead_isNoEmptyAtlas`, `TestLostHead_isNoEarlierOne` |
+| `lost-pack-passes-repair-in-port` | A boat that has lost one pack answers that the atlas is empty, with exit 0, also after `repair` in port | recorder | [Fixed](bugs/lost-pack-passes-repair-in-port.md) | `TestLostHead_isNoEmptyAtlas`, `test/e2e/repair` |
+| `restore-over-the-folder` | A backup that is unpacked over the stations' folders is not noticed: a stale root is `fresh`, and a shared tag gets a second root | operations | [Fixed](bugs/restore-over-the-folder.md) | `TestRestore_overTheFolder`, `test/e2e/restore` |
+| `shared-tag-moves-after-a-restore` | After a restore of all stations, a shared tag moves to another root, even on a boat that has used it, and nobody is told | operations | Open | None |
+| `one-bit-in-the-roster` | One flipped bit in `roster` keeps a boat's folder shut, and the error tells the crew to abandon its pending commits | disks | [Fixed](bugs/one-bit-in-the-roster.md) | `TestDamagedRoster_letsNoRevokedMemberIn`, `test/e2e/repair` |
+| `lost-sector-stops-put-at-sea` | After one lost sector at sea, `put` fails, and intact pending commits can't be saved to a file | disks | [Fixed](bugs/lost-sector-stops-put-at-sea.md) | `TestLostRoot_stopsNoPutOrRescueAtSea`, `test/e2e/repair` |
+| `one-survivor-lets-boats-onto-an-unreadable-head` | If one station was not restored, boats are moved to the unreadable head of backups of different times | operations | [Fixed](bugs/one-survivor-lets-boats-onto-an-unreadable-head.md) | `TestRestore_ofMostStationsMovesNoBoatToAnUnreadableHead`, `test/e2e/restore` |
+| `join-gets-an-unreadable-head` | `join` puts a new member on the unreadable head of stations that were all restored, while they refuse it to every `sync` | operations | [Fixed](bugs/join-gets-an-unreadable-head.md) | `test/e2e/restore/loss_test.go` |
+| `merge-root-needs-its-station` | The root that `merge` printed can't be read while that one station is down | K12 | Open | `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk` |
+| `commit-on-collected-root-unreadable` | A commit with `--root` on a collected root prints a root that other peers call collected | K106 | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
+| `collected-merge-exits-3` | Once a root that `merge` printed is collected, reads of it exit 3 for ever, and blame stations that are up | recorder | Open | None |
+| `back-to-refuses-a-tag` | `repair --back-to` refuses a tag, which is what the guide suggests for it | operations | [Fixed](bugs/back-to-refuses-a-tag.md) | `TestGoBack_toATag`, `test/e2e/restore` |
+
+### Sheets
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `sheet-rows-go-to-wrong-records` | `import --update` of a large export writes rows into the wrong records, and drops others, with exit 0 | edits | [Fixed](bugs/sheet-rows-go-to-wrong-records.md) | `TestUpdateRows_shrunk_records` |
+| `resaved-export-decimal-comma` | A CSV export that is saved again with decimal commas multiplies depths by 1,000 | files | [Fixed](bugs/resaved-export-decimal-comma.md) | `TestUpdateColumn/decimal_commas`, `TestImportOfAResavedExport` |
+| `resaved-export-dates` | A CSV export that Excel has saved again replaces good dates with text | files | [Fixed](bugs/resaved-export-dates.md) | `TestUpdateColumn/american_dates`, `TestUpdateColumn/order_in_doubt` |
+| `excel-garbles-an-exports-accents` | An export that is opened in Excel comes back with its accents garbled, and `--update` writes them | files | [Fixed](bugs/excel-garbles-an-exports-accents.md) | `TestUpdateColumn/garbled` |
+| `update-writes-rounded-cells` | `import --update` overwrites precise positions and times with what a spreadsheet's format has cut | K4 | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
+| `old-export-undoes-edits` | `import --update` of an older GeoJSON, GeoParquet or archive export undoes later edits in silence | files | [Fixed](bugs/old-export-undoes-edits.md) | `TestUpdateFindsTheRoot` |
+| `sheet-overwrites-later-edit-of-same-cell` | `import --update` of an export silently overwrites a later edit if the sheet changes the same cell | edits | [Fixed](bugs/sheet-overwrites-later-edit-of-same-cell.md) | `TestUpdateMeetsLaterEdits`, `TestUpdateAgain` |
+| `sheet-undoes-edit-of-untidy-cell` | `import --update` of a CSV export undoes later corrections of cells that were left alone, if their old value was untidy | edits | [Fixed](bugs/sheet-undoes-edit-of-untidy-cell.md) | `TestUpdateFindsTheRoot`, `TestUpdateColumn/untidy_dates` |
+| `respelt-cell-undoes-edit` | An untouched cell that pandas or a spreadsheet has respelt slips past the check of `_root`, and undoes a later edit | files | [Fixed](bugs/respelt-cell-undoes-edit.md) | `TestUpdateColumn/pandas` |
+| `r-renames-the-root-column` | An export that has been through R undoes later edits, and gives every record a field `X_root` | files | [Fixed](bugs/r-renames-the-root-column.md) | `TestUpdateFindsTheRoot/csv_by_R`, `TestImportOfAResavedExport` |
+| `resaved-export-flips-corrected-sign` | An export that is saved with semicolons or as `.xlsx` flips a corrected coordinate back | files | [Fixed](bugs/resaved-export-flips-corrected-sign.md) | `TestUpdateFindsTheRoot/csv_with_semicolons` |
+| `null-cell-overwrites` | With `import --update`, a cell `null` overwrites the record's value | files | [Fixed](bugs/null-cell-overwrites.md) | `TestUpdateColumn/nulls` |
+| `moved-geojson-point-is-ignored` | A point that was moved in a GIS is ignored in silence, also by `import --update` | leads | [Fixed](bugs/moved-geojson-point-is-ignored.md) | `TestMovedPoint` |
+| `excel-month-gains-a-day` | A workbook's month becomes the first day of that month | leads | [Fixed](bugs/excel-month-gains-a-day.md) | `TestCellsOfAWorkbookAreReadAsTheyAreShown`, `TestUpdateColumn/months_gain_a_day` |
+| `update-drops-meant-edit` | `import --update` drops an edit of `007` to `7`, and counts the row as unchanged | K5 | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
+
+### Edits
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `correction-at-sea-destroys-hidden-record` | At sea, `delete FILTERS` and `update` of one's own imported rows destroy another member's records that share their ids | edits | Open | None |
+| `revert-takes-anothers-import` | Undoing your own import or patch also takes away another member's later import of the same values, for good | edits | [Fixed](bugs/revert-takes-anothers-import.md) | `TestImportThatAgrees`, `TestRescue_LostBase` |
+| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar` |
+| `narrow-sheet-strips-fields` | A sheet of a few columns, imported without `--update`, strips all other fields from your own records | K2 | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
+| `same-correction-twice-cannot-be-undone` | A bulk delete or update that was made twice can't be undone: each `revert` leaves the records to the other | page | Open | None |
+| `record-hides-its-conflict` | At a pending import, `/api/record` lacks `conflicted` although the record has a conflict, so the page's Save drops a value unasked | page | [Fixed](bugs/record-hides-its-conflict.md) | `TestConflictsOfAPendingImport`, `web/test/unshown.test.js` |
+| `update-ends-unshown-conflict` | `update` ends a conflict whose other value its preview never showed | page | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
+| `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | Open | None |
+| `resolve-replaces-unlisted-values` | `resolve` without a root replaces values that have come since the conflict was listed | edits | [Fixed](bugs/resolve-replaces-unlisted-values.md) | `TestResolveRefusesWhatHasComeSince`, `TestResolveRefusesIfTheNoteOfTheListIsDamaged` |
+| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder` |
+| `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | Open | None |
+| `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | Open | None |
+| `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | Open | None |
+| `revert-ends-conflict-with-null` | A revert doesn't bring back a conflict with `null`, and doesn't list the field | K18 | Open | None |
+| `undone-rows-show-in-anothers-records` | The values of an import or put that was undone show in another member's new record with the same id | edits | Open | None |
+| `conflicts-of-a-record-at-sea-is-partial` | At sea, `conflicts ID` exits 0 and lists nothing for a record whose pending import has conflicts | edits | [Fixed](bugs/conflicts-of-a-record-at-sea-is-partial.md) | `TestConflictsOfAPendingImport/over_a_record_ashore` |
+| `patch-makes-position-of-placeless-record` | `patch` of one coordinate makes a position that nobody reported, if the record had no position | edits | Open | None |
+| `lone-coordinates-are-mixed` | Two commits of one coordinate each merge to a position that nobody reported | K21 | Open | None |
+| `dry-run-at-sea-omits-counts` | At sea, one new row makes `import --dry-run` leave out how many records will be changed and contested | page | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
+| `undone-import-leaves-a-stump` | An edit of a row whose import is undone at sea leaves a record with only the edited field | K37 | Open | None |
+| `revert-mixes-credits` | `revert` gives every record that it restores the titles and licences of all the others | edits | Open | None |
+| `patch-on-collected-root-revives-undone-record` | A patch on a collected root is taken for a record whose creation had been undone there, and revives a deleted record | edits | Open | None |
+| `revert-lists-only-1000` | A revert lists only the first 1,000 records that it left | K110 | Open | None |
+
+### Members
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `revoked-stations-go-on-settling` | Two revoked stations go on taking boats' commits, which never reach the atlas, and leave a boat unable to sync | guards | [Fixed](bugs/revoked-stations-go-on-settling.md) | `TestRevoke_StopsAPairOfStations`, `TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` |
+| `rescue-skips-what-the-next-sync-drops` | A rescue exits 0 and rescues nothing, if the rescuer had swapped with the revoked boat | edits | [Fixed](bugs/rescue-skips-what-the-next-sync-drops.md) | `TestRescue_ByABoatThatHadSwapped` |
+| `revoke-strands-swapped-commits` | Revoking a lost boat takes its earlier commits from the boat that carries them, and from a station that has taken them in | K20 | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
+| `swap-during-a-sync-is-never-carried-ashore` | A current member's commits that are swapped during the carrier's sync never get ashore, if they build on a revoked boat's | guards | [Fixed](bugs/swap-during-a-sync-is-never-carried-ashore.md) | `TestRevoke_KeepsWhatACarriedCommitBuildsOn` |
+| `revert-of-a-rescue` | `revert` of the root that a rescue printed undoes only its last commit, or else an unrelated commit | edits | [Fixed](bugs/revert-of-a-rescue.md) | `TestRescue_IsUndoneByOneRevert` |
+| `rescue-doubles-handed-over` | A rescue copies commits that the stations hold and then settle, so a deleted record comes back | recorder | [Fixed](bugs/rescue-doubles-handed-over.md) | `TestRescue_ThenTheHandedOverOriginalSettles` |
+| `rescue-in-parts-drops-deletes` | A rescue that is printed in parts, by ranges of ids, leaves out every delete | edits | [Fixed](bugs/rescue-in-parts-drops-deletes.md) | `TestRescue_FiltersKeepDeletes` |
+| `empty-list-drops-pending-deletes` | In Go, a `Filter` with an empty list silently leaves every delete out of `PendingEdits` and `Pending` | clients | [Fixed](bugs/empty-list-drops-pending-deletes.md) | `TestRescue_FiltersKeepDeletes` |
+| `revoked-boat-writes-in-harbour` | A revoked boat that is simply left running goes on writing to the atlas, through a boat in port | recorder | [Fixed](bugs/revoked-boat-writes-in-harbour.md) | `TestRevoke_StopsABoatThatLearnsOfIt`, `TestRevoke_ReachesABoatInPortBeforeItSwaps` |
+| `revoked-commits-enter-by-courier` | The station that revoked a boat takes in its later commits from another boat's file, and settles them | guards | [Fixed](bugs/revoked-commits-enter-by-courier.md) | `TestRevoke_ShutsOutACouriersFile` |
+| `boat-follows-a-revoked-station` | A boat follows a revoked station, and gives frozen answers that are not marked stale | guards | [Fixed](bugs/boat-follows-a-revoked-station.md) | `TestRevoke_StopsAPairOfStations`, `TestStale_BehindAStationThatIsCutOff` |
+| `manual-boat-is-swapped-unasked` | A boat with `--sync manual` is swapped with, unasked, by any `auto` boat nearby | guards | [Fixed](bugs/manual-boat-is-swapped-unasked.md) | `TestManualBoat_TakesOnlyASwapThatAPersonAskedFor` |
+| `pending-lists-settled-records` | At sea, `pending` lists a settled record as if it were deleted, once a file or swap has brought its commit back | K36 | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
+| `members-gives-an-old-last-call` | With one station down, `members` gives an older last call, with exit 0 | page | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
+| `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | Open | None |
+| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | Open | None |
+| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | None |
+
+### Files
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | None |
+| `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
+| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | None |
+| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | None |
+| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | None |
+| `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | Open | None |
+| `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | Open | None |
+| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | None |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | None |
+| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | None |
+| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | Open | None |
+| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | None |
+| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | Open | None |
+| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | Open | None |
+| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | Open | None |
+| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | None |
+| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | None |
+| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | None |
+| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | None |
+| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | None |
+| `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
+| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | Open | None |
+| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | Open | None |
+| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | Open | None |
+| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | None |
+| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | None |
+| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | None |
+| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | Open | None |
+| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | Open | None |
+| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | Open | None |
+
+### Answers
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `higher-homonym-puts-record-in-another-kingdom` | A homonym in `genus`, `family` or `phylum` puts a well-named record into another kingdom | files | [Fixed](bugs/higher-homonym-puts-record-in-another-kingdom.md) | `TestHomonym_means_one_taxon_in_each_record`, `test/e2e/ask` |
+| `shortened-epithet-means-the-genus` | `--taxon "Phoca v. vitulina"` finds, and deletes, the whole genus | leads | [Fixed](bugs/shortened-epithet-means-the-genus.md) | `TestTaxon_is_never_widened` |
+| `strain-number-passes-for-a-year` | `--taxon "Synechococcus sp. WH 8102"` finds, and deletes, every other strain | leads | [Fixed](bugs/strain-number-passes-for-a-year.md) | `TestTaxon_is_never_widened` |
+| `species-with-year-means-genus` | `--taxon "gadus morhua 1758"` finds the whole genus | K33 | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
+| `author-with-small-particle` | `--taxon` finds nothing if the author's name starts with a small word, as in "ten Hove, 1984" | clients | [Fixed](bugs/author-with-small-particle.md) | `TestTaxonKey` |
+| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | Open | None |
+| `classification-keeps-part-of-an-author` | `taxa import` files "Owenia Delle Chiaje, 1844" as "owenia delle", so that genus's records silently drop out of its family | clients | [Fixed](bugs/classification-keeps-part-of-an-author.md) | `TestWithin_author_of_a_genus` |
+| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | Open | None |
+| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | Open | None |
+| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | Open | None |
+| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | Open | None |
+| `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | Open | None |
+| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | None |
+| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | None |
+| `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | Open | None |
+| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | Open | None |
+| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | Open | None |
+| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | None |
+| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | None |
+| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | None |
+| `sorted-page-omits-other-datums` | A sorted page of `/api/query` doesn't say that its records are on another datum | leads | Open | None |
+| `update-takes-a-name-twice` | `/api/update` takes a field that is named twice, and writes the last value to every match | clients | [Fixed](bugs/update-takes-a-name-twice.md) | `TestASlipInABodyChangesNothing`, `corrections.txtar` |
+| `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | None |
+| `search-within-kept-one-fails` | At sea, searches that lie within a kept one exit 3, if the boat keeps only its matches | K107 | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
+| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | Open | None |
+| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | Open | None |
+| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | Open | None |
+| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | Open | None |
+| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | Open | None |
+| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | Open | None |
+| `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | None |
+| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | Open | None |
+
+### Stalls and crashes
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `lag-never-ends` | After a late vote, an idle station's checkpoint lag grows although it has all its copies | review | [Fixed](bugs/lag-never-ends.md) | `TestLag` |
+| `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | Open | None |
+| `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | Open | None |
+| `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | Open | None |
+| `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | Open | None |
+| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | Open | None |
+| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | None |
+| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | None |
+| `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | Open | None |
+| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | Open | None |
+| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | Open | None |
+| `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | None |
+
+## Found since
+| Bug | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|
+| `author-without-points-narrows-taxon` | `--taxon "Nephtys ciliata (OF Müller, 1776)"` finds 1 of 10 records, with exit 0 | fixes | [Fixed](bugs/author-without-points-narrows-taxon.md) | `TestTaxonKey` |
+| `boat-follows-a-cut-off-station` | A boat follows a station that is cut off, and its old answers are not marked stale | recorder | [Fixed](bugs/boat-follows-a-cut-off-station.md) | `TestStale_BehindAStationThatIsCutOff` |
+| `clade-or-ecotype-passes-for-an-author` | `delete --taxon "Orcinus orca Type B"` deletes Type A too, and likewise other clades, hybrids and `sp.` | clients | [Fixed](bugs/clade-or-ecotype-passes-for-an-author.md) | `TestTaxon_is_never_widened` |
+| `consent-covers-later-records` | A yes to "this deletes 12 records" deletes 512, with others' edits made meanwhile, and no conflict | clients | [Fixed](bugs/consent-covers-later-records.md) | `TestConsentCoversOnlyWhatWasCounted` |
+| `cultivar-or-variety-deletes-the-species` | `delete --taxon "Saccharina japonica 'Sanhai'"` deletes the whole species, and likewise four other forms | fixes | [Fixed](bugs/cultivar-or-variety-deletes-the-species.md) | `TestTaxonKey` |
+| `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | Open | None |
+| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | Open | None |
+| `empty-parent-deletes-at-the-head` | `/api/delete` takes `"parent": ""` for the head, and deletes records that the preview never had | clients | [Fixed](bugs/empty-parent-deletes-at-the-head.md) | `TestASlipInABodyChangesNothing` |
+| `export-with-long-list-cannot-be-imported` | The CSV or archive export of a record under 1 MiB is refused by `import` | clients | [Fixed](bugs/export-with-long-list-cannot-be-imported.md) | `TestAnExportWithALongListComesBack` |
+| `filtered-rescue-misses-set-aside-patches` | `pending --edits --species X` leaves out set-aside records that were patched to X | fixes | [Fixed](bugs/filtered-rescue-misses-set-aside-patches.md) | `TestRescue_FiltersWhatIsSetAsideAsItsAuthorWould` |
+| `first-builds-import-undoes-corrections` | After an upgrade from folder version 0, the same file overrides corrections and revives deleted records | operations | [Partly fixed](bugs/first-builds-import-undoes-corrections.md) | `TestOldLogInPort` |
+| `full-station-answers-from-a-frozen-head` | A station whose disk is full answers from a frozen head, and doesn't say that it is stale | recorder | [Fixed](bugs/full-station-answers-from-a-frozen-head.md) | `TestStale_OnAStationThatCannotSaveANewRoot` |
+| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | Open | None |
+| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | Open | None |
+| `go-empty-list-deletes-whole-area` | In Go, `Delete` with an area and an empty list of species deletes every species there | clients | [Fixed](bugs/go-empty-list-deletes-whole-area.md) | `TestUpdate/of_an_empty_list_is_refused` |
+| `hard-link-backup-shares-the-pack` | A backup made with hard links goes on changing, and edits that are tried on it settle in the atlas | operations | [Fixed](bugs/hard-link-backup-shares-the-pack.md) | `TestBackup_ofHardLinksStaysApart` |
+| `homonym-ignores-the-records-own-rank` | `delete --taxon Chromista` deletes a comb jelly whose record says phylum Ctenophora, kingdom Animalia | fixes | [Fixed](bugs/homonym-ignores-the-records-own-rank.md) | `TestHomonym_means_one_taxon_in_each_record` |
+| `huge-record-loses-uncontested-fields` | A record that merges beyond 16 MiB loses untouched fields from queries, filters and exports, and `resolve` can't bring them back | clients | [Partly fixed](bugs/huge-record-loses-uncontested-fields.md) | `TestRecordBeyondItsSummary`, `TestKnownBugFiltersMissFieldsBeyondASummary` |
+| `import-settles-in-halves` | A settled, fresh root holds only some parts of one import, and stays the head if the call is cut | clients | [Fixed](bugs/import-settles-in-halves.md) | `TestWholeInstalments` |
+| `large-record-blocks-corrections` | A record that has merged beyond 1 MiB can't have its conflict resolved to the longer value, and blocks bulk corrections | clients | [Fixed](bugs/large-record-blocks-corrections.md) | `TestARecordThatHasMergedPastTheLimitIsStillCorrected` |
+| `log-loses-its-stale-mark` | `log` and `history` answer from an old head with no stale mark, if a read of the disk fails first | recorder | [Fixed](bugs/log-loses-its-stale-mark.md) | `TestCheckStale_withoutAStatus`, `TestStale_withoutAStatus` |
+| `moved-event-is-deleted-with-old-cruise` | A haul that was moved to another cruise's station is still deleted with its old cruise | clients | [Fixed](bugs/moved-event-is-deleted-with-old-cruise.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
+| `no-wait-says-deferred-commits-are-handed-over` | `sync --no-wait` reports carried commits as handed over, though the station has not taken them | recorder | [Fixed](bugs/no-wait-says-deferred-commits-are-handed-over.md) | `TestNoWait_DoesNotCountACommitThatIsDeferred` |
+| `one-space-deletes-equal-values` | `delete --where 'haul!= 5'` deletes haul 5 too | clients | [Fixed](bugs/one-space-deletes-equal-values.md) | `TestWhere_stray_space` |
+| `only-station-untag-has-no-grace` | On an only station that isn't serving, a deleted tag's root is collected at once | operations | [Fixed](bugs/only-station-untag-has-no-grace.md) | `TestUntag_renews_the_root_on_an_only_station`, `test/e2e/tags` |
+| `patch-of-latitude-ends-longitude-conflict` | `patch` of a latitude silently ends an open conflict in the longitude | clients | [Fixed](bugs/patch-of-latitude-ends-longitude-conflict.md) | `TestPatchOfOneCoordinateLeavesTheOtherInConflict` |
+| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | Open | None |
+| `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | Open | None |
+| `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
+| `repair-gives-up-sent-commit-after-restore` | After a restore in place, `repair` gives up a commit that has left, without `--give-up`, and a deleted record comes back | operations | [Fixed](bugs/repair-gives-up-sent-commit-after-restore.md) | `TestRestore_overABoatTakesNoCommitForUnsent`, `test/e2e/restore` |
+| `rescue-of-old-put-adds-conflicts` | Rescuing a put of d98252e2 with the new build adds conflicts that the put itself doesn't have, and they stay when it arrives | fixes | Open | None |
+| `resolve-drops-unlisted-latitude` | `resolve` of a longitude drops a latitude that came after the conflict was listed | clients | [Fixed](bugs/resolve-drops-unlisted-latitude.md) | `TestResolveRefusesWhatHasComeSince` |
+| `resolve-of-event-leaves-its-conflict` | `resolve ID eventID=...` exits 0 and leaves `eventID` in conflict | fixes | Open | None |
+| `restore-over-a-boat-keeps-later-pack` | A backup that is unpacked over a boat's folder restores only its journal: tags and kept areas don't come back, and newer commits go | operations | [Partly fixed](bugs/restore-over-a-boat-keeps-later-pack.md) | `TestBackup_overLaterPacksIsReported` |
+| `restored-record-loses-all-fields` | A record that one member restores while another undoes its import is left with only its id, and no conflict | fixes | Open | None |
+| `retire-abandons-carried-commits` | `retire` exits 0 while the station still carries commits that no other station has | recorder | [Fixed](bugs/retire-abandons-carried-commits.md) | `TestRetire_SettlesTheCommitsThatItCarries` |
+| `retire-forgets-last-calls` | After `retire`, `members` gives older last calls or none, with exit 0 and every station up | operations | [Fixed](bugs/retire-forgets-last-calls.md) | `TestRetire_HandsOnTheLastCalls` |
+| `revert-of-a-side-revives-replaced-value` | Reverting one side of a conflict brings back the value from before it, if someone ends the conflict meanwhile | fixes | Open | None |
+| `revert-undoes-tail-of-rescued-import` | `revert` of one import that was rescued with a filter undoes only its last parts, and lists nothing | clients | [Fixed](bugs/revert-undoes-tail-of-rescued-import.md) | `TestRescue_OfPartsWithAGapIsUndoneWhole` |
+| `reverted-large-import-is-refused` | After a revert, the same file is refused if it has a record over 4 MiB | clients | [Fixed](bugs/reverted-large-import-is-refused.md) | `TestLargeRowComesAgainAfterItsRevert` |
+| `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
+| `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | Open | None |
+| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | None |
+| `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
+| `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | Open | None |
+| `unchanged-import-overrides-corrections` | An import that reports "0 changed, 3 unchanged" revives a deleted record and overrides a correction | fixes | [Partly fixed](bugs/unchanged-import-overrides-corrections.md) | `TestImportThatAgreesWithAnOldHead` |
+| `update-puts-agreed-fields-in-conflict` | `update` or a sheet that touches one conflicted field puts all its other fields in conflict too | fixes | Open | None |
+| `upgraded-no-wait-undoes-removal` | After an upgrade, `sync --no-wait` of a pending corrected import brings back a field that another member removed, with no conflict | operations | [Fixed](bugs/upgraded-no-wait-undoes-removal.md) | `TestNoWaitChecksAnOldImport` |
+| `way-back-doubles-commits` | After the way back, originals settle beside their copies: a deleted record and a removed field come back, the field with no conflict | fixes | [Fixed](bugs/way-back-doubles-commits.md) | `TestRevoke_OriginalsSettleAfterTheWayBack` |
+| `way-back-drops-swapped-commits` | The way back from a revoked station's root silently drops a current member's commits that the boat carried ashore | fixes | [Fixed](bugs/way-back-drops-swapped-commits.md) | `TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` |
+| `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
+| `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | Open | None |
+| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | None |
+| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | Open | None |
+| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | None |
+| `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
+
+## The page
+All were found by the tests of the page, at `d98252e2`.
+
+| Fault | What goes wrong | State | Test |
+|---|---|---|---|
+| P1 | A correction whose answer was lost is sent again, and no Undo takes both back | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
+| P2 | The form's Save ends a pending import's conflict unasked | [Fixed](bugs/record-hides-its-conflict.md) | `TestConflictsOfAPendingImport`, `web/test/unshown.test.js` |
+| P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
+| P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
+| P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | Open | None |
+| P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
+| P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | Open | None |
+| P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
+| P10 | A file that has changed since its preview gives "Tidewater is not answering" | Open | None |
+| P11 | A save after a lost answer closes the form without a word | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
+| P12 | The undone value of a bulk change that raced another edit stays on show | Open | None |
+| P13 | After Reset at sea, the old box's count, map, table and download pass for "Anywhere" | Open | None |
+| P14 | A paused station stays "Online" for over a minute, and Save freezes | Open | None |
+| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | Open | None |
+| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | Open | None |
+| P17 | A search for a data set by the title or id that Reports shows finds nothing | Open | None |
+| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | Open | None |
+| P19 | After a sort has failed, its arrow stands over unsorted rows | Open | None |
+| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | Open | None |
+| P21 | With a station down, Members gives an older last call | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
+| P22 | Show more during a change of search leaves a script error, and an earlier download still arrives | Open | None |
+| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | Open | None |
+| P24 | A link with a range of depths traps the Back button | Open | None |
+| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | Open | None |
+| P26 | Revoke is offered without an API token, and then refused | Open | None |
+| P27 | A box that ends on 180° has two counts, by the copy of the world that it is drawn on | Open | None |
+
+## From the documents, the journal and the tests
+These were compiled by reading `d98252e2`. An open one that has no test has not been reproduced since.
+
+| Id | What goes wrong | State | Test |
+|---|---|---|---|
+| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar` |
+| K2 | See `narrow-sheet-strips-fields` | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
+| K3 | See `put-removal-vanishes` | Open | None |
+| K4 | See `update-writes-rounded-cells` | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
+| K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
+| K6 | See `revert-brings-back-removed-field` | Open | None |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder` |
+| K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
+| K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
+| K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
+| K11 | A disk image, or a folder copied before folder version 3, passes for the original | Open | None |
+| K12 | See `merge-root-needs-its-station` | Open | `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk` |
+| K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | Open | `TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt` |
+| K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | Open | `TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain` |
+| K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | Open | `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` |
+| K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | Open | `TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt` |
+| K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
+| K18 | See `revert-ends-conflict-with-null` | Open | None |
+| K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |
+| K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
+| K21 | See `lone-coordinates-are-mixed` | Open | None |
+| K22 | See `unclassified-taxon-gives-a-part` | Open | None |
+| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | None |
+| K24 | See `bbox-ends-at-180` | Open | None |
+| K25 | See `later-sheet-passes-for-notes` | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
+| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | Open | None |
+| K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
+| K28 | See `descriptions-become-a-record` | Open | None |
+| K29 | See `split-row-becomes-two-records` | Open | None |
+| K30 | See `depth-at-3-nm-is-converted` | Open | None |
+| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | None |
+| K32 | See `geojson-line-is-dropped` | Open | None |
+| K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
+| K34 | See `diff-compares-json-escapes` | Open | None |
+| K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |
+| K36 | See `pending-lists-settled-records` | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
+| K37 | See `undone-import-leaves-a-stump` | Open | None |
+| K38 | Needless conflicts: after importing over an undone put or an undone rescued copy; after two members import different columns; after import, `--replace`, revert and redo, when the same file overrides a later patch and revives a deleted record | [Partly fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
+| K39 | Undoing your own edit by an earlier version has an unchanged row imported again, or the file refused (oracle seeds 5172, 5231, 92216) | [Fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
+| K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | Open | `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger` |
+| K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Partly fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea` |
+| K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | None |
+| K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | Open | None |
+| K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
+| K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | Open, and as promised | `TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync` |
+| K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
+| K47 | All stations of an earlier, smaller fleet take themselves for the whole, if each whole machine goes back | Open | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
+| K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
+| K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
+| K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
+| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | Open | None |
+| K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
+| K53 | A manual boat's first `status` after its link has broken says `online` | Open | None |
+| K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
+| K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
+| K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
+| K57 | A station is believed when it says that it has a copy, that a root is fresh, how many conflicts a sync has, or which commits a `log` or `history` has | Open | None |
+| K58 | A revoked member reads at a station that was away during the revocation, until that station reaches one that knows | Open | `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
+| K59 | A boat at sea serves a member that was revoked since it sailed | Open | None |
+| K60 | A used token passes at a boat that has not called since, which serves the thief and may pass its commits on | Open | `TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember` |
+| K61 | A hostile station that is first in line takes the lead, and delays each call by 7 s or keeps all commits from settling | Open | `TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` |
+| K62 | A hundred members' requests, or a few for many huge leaves, take a peer past 700 MiB. So do as many honest large uploads to a slow disk | Open | `TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory` |
+| K63 | With three or five witnesses, a hostile station and those that it has misled give a shared tag a second root | Open | None |
+| K64 | A hostile station splits the witnesses evenly over a shared tag | Open | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
+| K65 | A hostile station draws a search out for a few timeouts a segment, by reporting false progress, while no two honest custodians are in reach | Open | `TestKnownBugARelaysMadeUpStepsRenewATimeout` |
+| K66 | Stations that name a root and never deliver it keep another from catching up: ten cost it over 20 s | Open | `TestKnownBugStationsThatNeverDeliverDelayCatchingUp` |
+| K67 | There are no quotas on what a member writes, tags or asks | Open | None |
+| K68 | On loopback with no token, every account of the machine is the peer's user | Open | None |
+| K69 | A stranger who forges source addresses keeps boats from finding each other, and mDNS answers amplify 30 times | Open | None |
+| K70 | On 250 stations a paused sequencer cost 48 s (12 s the time before), and under steady load no large call got its root for a minute | Open | None |
+| K71 | In the rehearsal of K70, `verify --all-copies` exited 3 | Open | None |
+| K72 | All stations stop making copies for three minutes or more, after one is wiped just as a split heals (campaign seed 100040) | [Fixed](bugs/copies-that-stood-still.md) | `TestCopier_givesUpOnLostTopsAtTheFirstReplayThatFails`, `TestScenarios/held-back-replays` |
+| K73 | The checkpoint did not reach the head, in a test that ran for 133 s, after one of eight stations refused its top nodes | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
+| K74 | After a power cut of all stations, a new witness that most didn't see join, and that doesn't answer, stops all calls and reads | Open | `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` |
+| K75 | A station whose clock jumps forward by over 30 s, or whose machine sleeps as long, stops answering while too many others are down | Open | `TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown` |
+| K76 | From 40 stations on, a tenth can hold all four copies of a segment: 1.2% at 250, where it happened, and about 4% at 1,000 | Open | `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` |
+| K77 | While all copies of some segments were down among 250 stations, no small call settled for 44 s | Open | None |
+| K78 | While all copies of some segments are down, small calls that need them hold up the others, as their epoch is halved again and again | Open | `TestKnownBugSmallCallsThatNeedALostGroupAreHalved` |
+| K79 | While a segment is lost for good, a large call that doesn't need it waits behind those that do, 20 s for each half, and may exit 3 | Open | None |
+| K80 | Among hundreds of one-core stations, a fault in a burst doubles the calls' time | Open | `TestKnownBugABusyStationAmongHundredsIsReplaced` |
+| K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | Open | None |
+| K82 | See `borrowed-rows-are-closed` | Open | None |
+| K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | Open | None |
+| K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
+| K85 | A builder with faulty memory gets a hash wrong | Open | None |
+| K86 | `recompute` and a rebuild sort all edits on one station, which "will not do for billions of records". They are the only remedy for K50, K54, K84 and K85 | Open | None |
+| K87 | Stations that are all restored from backups of different times have a head that can't be read | Open | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
+| K88 | A station that is cut off doesn't serve a member whose join it missed, if that joined with an older build or at a station that it doesn't list | Open | `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
+| K89 | Joins that race with one token can split the witnesses, if stations differ on whether the first witness is in reach | Open | None |
+| K90 | `retire` exits 3 for as long as tags come faster than its calls return | Open | None |
+| K91 | After stations have traded addresses, `sync --peer` refuses a boat that gets such an address, until the process is restarted | Open | None |
+| K92 | `gc` fails if the disk's reserve is used up too, so the peer can't free itself | Open | `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` |
+| K93 | With no byte free, a boat's `sync` and `release` can fail, so its only copy of commits stays aboard | [Partly fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestOutgoing_withNoByteFree` |
+| K94 | Except on Linux, a full copy-on-write disk opens no folder, even to read | [Partly fixed: not on Windows](one-writer.md) | `TestADiskWithNoRoomToTakeTheLockOpensItsFolderOnce` |
+| K95 | With no byte free, `members` fails once there is a new name or shared tag | Open | `TestKnownBugADiskWithNoByteFreeCannotListTheMembers` |
+| K96 | Of three stations, one that is full and one that is down make `members` fail everywhere | Open | `TestKnownBugAFullWitnessAndOneThatIsDownLeaveTheMembersUnlisted` |
+| K97 | Exits come later than the timeout allows in most recorded runs, and were not traced: 30 in the last check, and before it one of 45 s for a timeout of 3 | Open | None |
+| K98 | A count or filter on a boat gets a second timeout if its station is cut off: 8 to 9 s for 3 | Open | `TestKnownBugARelaysRepeatedStepsRenewATimeout` |
+| K99 | A `sync` gets another timeout from work that is done again, when segments are lost for good | Open | `TestKnownBugALongSecondTryRenewsATimeout` |
+| K100 | `history` ends 2 s after its timeout on a station that is cut off, once old roots are collected | Open | None |
+| K101 | `verify --ashore` and `--all-copies` start again when they lose their station, and end late by the time of the repeated work | Open | None |
+| K102 | A boat's `history` exits 3 if one station freezes during it, with a timeout of about 10 s or less | Open | `TestKnownBugABoatsHistoryWaitsForAStationThatFallsSilent` |
+| K103 | After one failed epoch, a `sync` may exit 3 just before its commits settle | Open | None |
+| K104 | A write exits 1, and not 3, if the peer that serves its folder is paused | Open | `TestKnownBugAWriteToAStoppedPeerExits1` |
+| K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | Open | None |
+| K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
+| K107 | See `search-within-kept-one-fails` | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
+| K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | Open | None |
+| K109 | At sea an edit of a new record can't be undone | Open | None |
+| K110 | See `revert-lists-only-1000` | Open | None |
+| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | Open | None |
+| K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
+| K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | Open | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
+| K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | Open | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
+| K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
+| K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | Open | None |
+| K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | None |
+| K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
+| K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | Open | None |
+| K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | Open | None |
+| K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | Open | None |
+| K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | Open | None |
+| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | Open | None |
+| K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | Open | None |
+| K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | Open | `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` |
+| K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | Open | None |
+| K127 | The brief's stand-in, 1,000 machines with 200 million records, has never run | Open | None |
+| K128 | `TestTopNodes/follow_the_vote` failed under the race detector: see K73 | [Fixed, probably](bugs/lag-never-ends.md) | `TestLag` |
+| K129 | Its test failed in four busy runs, the last with epochs that kept failing for a lost chunk | Open | `TestSegmentsThatAreLostWithTheSequencerAreReplayed` |
+| K130 | Three tests were made to run alone after they had failed | Open | `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime`, `TestAStationsRepairOfWhatIsLostForGoodEndsInTime`, `TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote` |
+| K131 | A read with a timeout of 1 s exits 3 if the process stands still twice | Open | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
+| K132 | Its test counted two requests for one | Open | `TestAColdQueryTakesFewRequestsWhateverTheDepth` |
+| K133 | Two tests depend on a station that may be starved | Open | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`, `TestMangledOrdersCrashNoOwner` |
+| K134 | One test passes with no margin at 250 stations, and another was given fixed dice | Open | `TestSlowStation_costs`, `TestSampleFrames/faulty_source` |
+| K135 | New seeds of the oracle of edits fail about once in 50 to 200, and most failures were real bugs | [Partly fixed](edit-check.md) | `test/editcheck` |
+| K136 | Never raced: the tests of very many tips, any amount of carried commits, a small call's cost, large fleets and waiting requests | Open | None |
+| K137 | Tests skip without root (real full disks, the LAN, shaped links), QGIS or GDAL. `make test` doesn't fuzz | Open | None |
+| K138 | The last check's judge excuses too much for a paused process (also for promises 60, 75 and 114), and its check of an idle boat can pass with broken news | Open | None |
