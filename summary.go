@@ -86,7 +86,7 @@ func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) 
 
 // compile checks the query's filter, and says where to read.
 func (q Query) compile() (atlas.Query, error) {
-	query := atlas.Query{Filter: index.Filter(q.Filter), Limit: q.Limit}
+	query := atlas.Query{Filter: index.Filter(q.Filter), Limit: q.Limit, UnderRows: q.Credits}
 	if q.Scan {
 		query.Range = index.Documents
 	}

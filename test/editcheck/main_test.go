@@ -29,11 +29,7 @@ var (
 
 func TestMain(m *testing.M) { testnet.OwnCache{M: m}.Run() }
 
-func TestKnownBugRandomHistories(t *testing.T) { knownbug.Expect(t, "-history", playRandomHistories) }
-
-func TestKnownBugListedHistories(t *testing.T) { knownbug.Expect(t, "-history", playListedHistories) }
-
-func playRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -42,7 +38,7 @@ func playRandomHistories(t *testing.T) {
 	}
 }
 
-func playListedHistories(t *testing.T) {
+func TestListedHistories(t *testing.T) {
 	for line := range strings.Lines(string(Must(os.ReadFile("testdata/histories.txt")))) {
 		if name, steps, _ := strings.Cut(line, " "); name != "#" {
 			t.Run(name, func(t *testing.T) {
@@ -51,6 +47,19 @@ func playListedHistories(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownBugAnUndoneFieldShowsInARevivedRecord(t *testing.T) {
+	knownbug.Expect(t, "undone: q has b=3", func(t *testing.T) {
+		check(t, parseHistory("1 A put q:a=1; 2 A import q:a=2,b=3; 3 A revert 2; 4 A sync; 5 B sync; 9 B revert 1; 11 A patch q:a=4"))
+	})
+}
+
+func TestKnownBugOneOfTwoRevertsVanishesBesideAPatch(t *testing.T) {
+	knownbug.Expect(t, "lost: lon=null", func(t *testing.T) {
+		check(t, parseHistory("1 B import r:a=3,b=4; 5 B replace r:a=7,lat=8,lon=9; 6 B sync; 7 A sync; 10 A revert 5; "+
+			"13 B revert 5; 27 A patch r:lon=23"))
+	})
 }
 
 func TestReplay(t *testing.T) {

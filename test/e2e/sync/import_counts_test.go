@@ -41,3 +41,15 @@ func TestImportThatAgreesWithAnOldHead(t *testing.T) {
 		}
 	}
 }
+
+func TestPendingImportThatAgreesKeepsTheCredit(t *testing.T) {
+	t.Parallel()
+	f, credit := NewFleet(t, 1, 3), Credit{Title: "Skua survey", Licence: "CC-BY-NC"}
+	Must(f.Stations[0].Import(Patient, Sightings(0, 3), ImportOptions{Message: credit.Message("")}))
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Import(Patient, Sightings(0, 3), ImportOptions{}))
+	if got := Must(boat.Query(Patient, Query{Credits: true}, new(strings.Builder))).Credits; got.Joined() != credit {
+		t.Errorf("the credits are %+v", got)
+	}
+}
