@@ -131,6 +131,11 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	return p
 }
 
+// Rewrite returns the edit of a row that is written though it is unchanged, as a restored folder may be told to at sea.
+func (f Folder) Rewrite(id string, row Row) Edit {
+	return Edit{Op: Import, Row: row, listed: f.recall(id).writers}
+}
+
 // Overwrites counts the fields in which some rows may replace or remove a value that their member has imported.
 func (f Folder) Overwrites(rows map[string]Row) int {
 	fields := map[[2]string]bool{}

@@ -193,6 +193,7 @@ func (w *world) load(f *folder, s step) {
 	o := model.ImportOptions{Replace: s.has("replace"), Corrects: s.has("corrects"), Table: s.options["table"], MadeIDs: s.has("table")}
 	var text string
 	var unchanged int64
+	var doubted []string
 	var otherTable, others, theirs bool
 	allowed, atSea := map[string][]model.Edit{}, w.context(f, s) == offline
 	for _, id := range sortedIDs(s.rows) {
@@ -203,6 +204,9 @@ func (w *world) load(f *folder, s step) {
 		p := f.PlanRow(id, s.rows[id], o)
 		if allowed[id] = []model.Edit{p.Edit}; atSea {
 			allowed[id] = append(allowed[id], p.Blind)
+		}
+		if f.copied && atSea && o.Corrects && !o.Replace && p.Unchanged {
+			allowed[id], doubted = append(allowed[id], f.Rewrite(id, s.rows[id])), append(doubted, id)
 		}
 		theirs = theirs || p.Theirs
 		if text, otherTable, others = text+line, otherTable || p.OtherTable, others || p.Others; p.Unchanged {
@@ -227,13 +231,15 @@ func (w *world) load(f *folder, s step) {
 	if w.refused(f, s, err, behind || otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {
 		return
 	}
-	if n := result.ImportCounts; result.Unchecked > 0 && !atSea || n.Unchanged > unchanged || n.Unchanged+result.Unchecked < unchanged ||
-		n.New+n.Changed+n.Unchanged+result.Unchecked != result.Records {
+	if n := result.ImportCounts; result.Unchecked > 0 && !atSea || n.Unchanged > unchanged ||
+		n.Unchanged+result.Unchecked+int64(len(doubted)) < unchanged || n.New+n.Changed+n.Unchanged+result.Unchecked != result.Records {
 		w.Fatalf("it reports %+v with %+v, and the model has %d unchanged", result, n, unchanged)
 	}
 	c := w.newCommit(f, result.Root, model.Commit{Kind: model.ByImport, Table: o.Table, Edits: w.chosen(f, s, result.Root, allowed)})
 	for id, row := range s.rows {
-		Check(w, w.CheckImport(c, id, row, o.Replace))
+		if !slices.Contains(doubted, id) || c.Edits[id].Op != model.Import {
+			Check(w, w.CheckImport(c, id, row, o.Replace))
+		}
 	}
 	if f == w.shore { // which settles an import by itself
 		w.settle("")

@@ -39,7 +39,7 @@ func (w *world) sync(f *folder, s step) {
 			w.Fatalf("the station is at %s, and the sync reports %+v", root, result)
 		}
 		w.expectHead(f, w.shore.Head)
-		f.sent = f.Head
+		f.sent, f.copied = f.Head, false
 		for _, id := range ids {
 			conflicts, without := f.View(id).Conflicts, w.Without(f.Head, handed, id).View().Conflicts
 			caused := len(conflicts) > 0 && len(without) == 0
@@ -124,6 +124,7 @@ func (w *world) backUp(f *folder, _ step) { w.takeBackup(f) }
 
 func (w *world) restore(f *folder, s step) {
 	w.reopen(f, f.backup.putBack)
+	f.copied = true
 	f.Head, f.sent, f.givenUp = f.backup.was.Head, f.backup.was.sent, f.backup.was.givenUp
 	for _, path := range f.backup.notes {
 		if s.has("fork") {

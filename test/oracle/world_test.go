@@ -61,6 +61,7 @@ type folder struct {
 	sent    model.Set // that it may have given to another peer
 	givenUp model.Set // what it carries may still build on those, and is then of no use
 	backup  *backup
+	copied  bool     // restored, and has not synced since
 	wrote   []string // by its last command
 	left    []string
 }
