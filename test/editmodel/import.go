@@ -131,8 +131,8 @@ func (f Folder) PlanRow(id string, row Row, o ImportOptions) RowPlan {
 	return p
 }
 
-// Rewrite returns the edit of a row that is written though it is unchanged, as a restored folder may be told to at sea.
-func (f Folder) Rewrite(id string, row Row) Edit {
+// PlanRewrite returns the edit of a row that is written though it is unchanged, as a restored folder may be told to at sea.
+func (f Folder) PlanRewrite(id string, row Row) Edit {
 	return Edit{Op: Import, Row: row, listed: f.recall(id).writers}
 }
 

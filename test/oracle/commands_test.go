@@ -206,7 +206,7 @@ func (w *world) load(f *folder, s step) {
 			allowed[id] = append(allowed[id], p.Blind)
 		}
 		if f.copied && atSea && o.Corrects && !o.Replace && p.Unchanged {
-			allowed[id], doubted = append(allowed[id], f.Rewrite(id, s.rows[id])), append(doubted, id)
+			allowed[id], doubted = append(allowed[id], f.PlanRewrite(id, s.rows[id])), append(doubted, id)
 		}
 		theirs = theirs || p.Theirs
 		if text, otherTable, others = text+line, otherTable || p.OtherTable, others || p.Others; p.Unchanged {
