@@ -32,7 +32,7 @@ func (p *Peer) OwnStatus(ctx context.Context) (Status, error) {
 // status is Status without any use of a boat's link.
 func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	holdings, stranded := recovery.Stranded(ctx, p.core.DB)
-	root, damaged, err := p.nameForStatus(ctx, holdings)
+	root, damaged, err := p.nameHead(fetch.ForReading(ctx), holdings)
 	if err != nil {
 		return Status{}, err
 	}
@@ -113,12 +113,12 @@ func (p *Peer) status(ctx context.Context, askStations bool) (Status, error) {
 	return st, nil
 }
 
-// nameForStatus also reports whether the head's base is damaged. The name is then empty, unless it is a commit's.
-func (p *Peer) nameForStatus(ctx context.Context, h atlas.Holdings) (root string, damaged bool, err error) {
+// nameHead also reports whether the head's base is damaged. The name may then be empty.
+func (p *Peer) nameHead(ctx context.Context, h atlas.Holdings) (root string, damaged bool, err error) {
 	if damaged = p.core.DB.LacksBase(ctx, h); damaged {
 		ctx = atlas.Offline(ctx)
 	}
-	head, err := p.core.DB.Name(fetch.ForReading(ctx), h.Head)
+	head, err := p.core.DB.Name(ctx, h.Head)
 	if damaged && atlas.NotAboard(ctx, err) {
 		return "", true, nil
 	}

@@ -3,7 +3,6 @@ package tidewater
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 
 	"tidewater/internal/base/op"
@@ -36,7 +35,7 @@ func (r SyncResult) MarshalJSON() ([]byte, error) {
 type FileSyncResult struct {
 	Commits  int64  `json:"commits"` // in the file, whether this peer had them or not
 	Edits    int64  `json:"edits"`
-	Root     string `json:"root"`                // the head, afterwards
+	Root     string `json:"root"`                // the head, afterwards; it may be empty if that is damaged
 	Carried  int64  `json:"carried"`             // as in SyncResult
 	SetAside int64  `json:"set_aside,omitempty"` // likewise
 }
@@ -48,11 +47,7 @@ func (p *Peer) SyncToFile(ctx context.Context, w io.Writer) (FileSyncResult, err
 	if err != nil {
 		return FileSyncResult{}, err
 	}
-	result, err := p.fileSyncResult(ctx, given)
-	if errors.Is(err, op.ErrUnreachable) { // the file is whole, and only a damaged head has no name
-		return FileSyncResult{Commits: given.Commits, Edits: given.Edits}, nil
-	}
-	return result, err
+	return p.fileSyncResult(ctx, given)
 }
 
 // SyncFromFile implements FullDB.
@@ -75,8 +70,8 @@ func (p *Peer) fileSyncResult(ctx context.Context, file boat.Given) (FileSyncRes
 	if err != nil {
 		return FileSyncResult{}, err
 	}
-	head, err := p.core.DB.Name(ctx, holdings.Head)
+	root, _, err := p.nameHead(ctx, holdings)
 	return FileSyncResult{
-		Commits: file.Commits, Edits: file.Edits, Root: head.Hash.String(), Carried: backlog.Carried, SetAside: backlog.Aside,
+		Commits: file.Commits, Edits: file.Edits, Root: root, Carried: backlog.Carried, SetAside: backlog.Aside,
 	}, err
 }

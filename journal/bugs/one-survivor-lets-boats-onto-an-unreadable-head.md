@@ -8,6 +8,6 @@
 
 **Fix.** It is checked whenever most witnesses were restored, which is also when fresh roots are withheld.
 
-**Limit.** The check is made once. A station with a still later backup that starts after it brings its head unchecked.
+The check is made once, so it was feared that a station with a later backup could start after it. Among seven real stations that did not show: restored witnesses wait for the last one.
 
 **Test.** `TestRestore_ofMostStationsMovesNoBoatToAnUnreadableHead` in `test/e2e/restore`.

@@ -52,12 +52,16 @@ func boatWithWork(t *testing.T) (*Fleet, *TestPeer) {
 	return f, boat
 }
 
-// putsAtOnce has no timeout, so it would wait for ever if it needed a station.
-func putsAtOnce(p *TestPeer, n int) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute) // which the commit doesn't see as one
+// atOnce gives f no timeout, so it would wait for ever if it needed a station.
+func atOnce(p *TestPeer, f func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute) // which f doesn't see as one
 	defer cancel()
-	Must(p.Commit(ctx, strings.NewReader(Put(n)), CommitOptions{}))
+	f(ctx)
 	Check(p.T, ctx.Err())
+}
+
+func putsAtOnce(p *TestPeer, n int) {
+	atOnce(p, func(ctx context.Context) { Must(p.Commit(ctx, strings.NewReader(Put(n)), CommitOptions{})) })
 }
 
 func hasJust(p *TestPeer, sightings ...int) {
@@ -147,10 +151,10 @@ func TestLostRoot_stopsNoPutOrRescueAtSea(t *testing.T) {
 			putsAtOnce(boat, 4)
 			var file bytes.Buffer
 			if way == "edits" {
-				Check(t, boat.PendingEdits(Hasty, Filter{}, &file))
+				atOnce(boat, func(ctx context.Context) { Check(t, boat.PendingEdits(ctx, Filter{}, &file)) })
 				Must(office.Commit(Patient, &file, CommitOptions{}))
 			} else {
-				Must(boat.SyncToFile(Hasty, &file))
+				atOnce(boat, func(ctx context.Context) { Must(boat.SyncToFile(ctx, &file)) })
 				Must(office.SyncFromFile(Patient, &file))
 			}
 			office.MustSync()
