@@ -55,6 +55,7 @@ pandas, R and `ogr2ogr`, all as Debian has them. Those seeds were not used befor
 | A third of whose values are odd | 1,200 | 236: GDAL had made `12,5` or `30 m` a number (110) or dropped a time's zone (52), pandas had saved `=1+1` as a formula (56), or a German LibreOffice had read `1.125` as 1125 (18) |
 
 The 120 seeds before them found two faults: `WAHR` typed into an empty cell was written as text, and GDAL's `30` for `30 m` was taken for an edit.
+Cases that were written afterwards found a third: `55123456` for `55.123456`, which Excel is known to make where the point sets off thousands, was written.
 Excel itself was not run, nor was any program that writes Parquet. The tests act their parts.
 
 ## Costs

@@ -66,6 +66,8 @@ func (m moment) time() time.Time {
 
 const someDay = "2000-01-01"
 
+var wholeHour = lazyRegexp(`(\dT\d\d)(Z|[-+][\d:]+)?$`)
+
 var halvesOfDay = strings.NewReplacer("vorm.", "AM", "nachm.", "PM")
 
 // readings returns what a text may be in ISO 8601, by the order of its parts. Where that doesn't matter it is 0.
@@ -75,7 +77,7 @@ func readings(text string, century int) map[spelling.Order]string {
 	} else if isoMoment().MatchString(text) {
 		return map[spelling.Order]string{0: text}
 	}
-	text = halvesOfDay.Replace(text)
+	text = wholeHour().ReplaceAllString(halvesOfDay.Replace(text), "$1:00$2")
 	d := spelling.ReadDate(text, century)
 	if d.Fits == 0 {
 		d = spelling.ReadDate(someDay+" "+text, 0)
@@ -246,6 +248,10 @@ var hours = lazyRegexp(`^(\d{1,4}):(\d{1,6})(?::(\d\d?))?(?: AM| vorm\.)?$`)
 
 // secondsIn returns the duration that a spreadsheet makes of a text such as 26:30 or 1:2, or -1.
 func secondsIn(text string) (seconds int) {
+	if whole, _, mark := spelling.Plain(text); whole == "0" && mark != 0 { // a time that has lost its format
+		days, _ := strconv.ParseFloat(spelling.Decimal(text, true), 64)
+		return int(days*24*60*60 + 0.5)
+	}
 	m := hours().FindStringSubmatch(text)
 	if m == nil || m[1] == "12" && strings.Contains(text, " ") {
 		return -1

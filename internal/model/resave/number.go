@@ -91,7 +91,10 @@ func compareNumbers(text, old string, wasText bool, mark spelling.Mark) (like li
 			like = best(like, compareAmounts(cell.With(m), cell.unit, was, wasText))
 		}
 	}
-	like.doubt = mark == 0 && cell.Ambiguous()
+	if grouped := compareAmounts(cell.WithComma, cell.unit, was, wasText); like.relation == edited && grouped.loss == lostPoint {
+		return grouped, true // 3.6543 is then shown as 36.543
+	}
+	like.doubt = mark == 0 && cell.Ambiguous() && like.loss != lostPoint
 	return like, true
 }
 
@@ -118,8 +121,8 @@ func compareAmounts(number, unit string, was amount, wasText bool) likeness {
 		return compareSpellings(x, y, unit, was)
 	case equal, isSameFloat(x, y):
 		return likeness{relation: respelt}
-	case hasThousandths(was.bare) && x.fraction == "" && y.roundsTo(x.value/1000, 6):
-		return lost(lostPoint, "", extent{})
+	case pointShape(was.bare) != "" && hasLostPoint(x, y):
+		return lost(lostPoint, pointShape(was.bare), extent{})
 	}
 	return compareRounded(x, y)
 }
@@ -170,10 +173,20 @@ func hasZeros(text string) bool {
 	return len(text) > 1 && text[0] == '0' && spelling.Digits(text[1:2])
 }
 
-// hasThousandths reports whether a number such as 1.125 is a thousand times more in a German spreadsheet.
-func hasThousandths(text string) bool {
-	whole, fraction, mark := spelling.Plain(text)
-	return mark == spelling.Point && len(fraction) == 3 && whole != ""
+// pointShape returns "" unless a spreadsheet with decimal commas may take a number's point to set off thousands.
+// LibreOffice does so before just three digits, and Excel before more too.
+func pointShape(text string) string {
+	if whole, fraction, mark := spelling.Plain(text); mark == spelling.Point && whole != "" && len(fraction) >= 3 {
+		return strconv.Itoa(min(len(fraction), 4))
+	}
+	return ""
+}
+
+// hasLostPoint reports whether x is the whole number that y's digits make.
+func hasLostPoint(x, y numeral) bool {
+	digits, _ := parseNumeral(y.whole + y.fraction)
+	digits.value = math.Copysign(digits.value, y.value)
+	return x.value == digits.value || isRoundedOff(x, digits)
 }
 
 // isSameFloat reports whether x is y as a program prints the float that it has made of it.
@@ -247,7 +260,7 @@ func numberForms(text string, isText bool, f func(form, extent)) {
 	if width := min(len(n.whole+n.fraction), heldDigits); n.fraction != "" && width > shownDigits {
 		f(form{lostDigits, ""}, extent{width, width})
 	}
-	if hasThousandths(text) && n.whole != "0" && len(n.whole) <= 3 {
-		f(form{lostPoint, ""}, whole)
+	if shape := pointShape(text); shape != "" && n.whole != "0" && len(n.whole) <= 3 {
+		f(form{lostPoint, shape}, whole)
 	}
 }

@@ -24,7 +24,9 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 		return asKindOf(strconv.FormatBool(truth), cmp.Or(like, c.Value)), nil
 	}
 	if date, err := t.readDate(name, c, Plain(like), in.order); date != "" || err != nil {
-		return quoted(date), err
+		return quoted(col.withoutMidnight(date)), err
+	} else if day := col.withoutMidnight(text); day != text {
+		return quoted(day), nil
 	}
 	if number, err := t.readNumber(col, c, like, in.mark); number != "" || err != nil {
 		return number, err
@@ -43,6 +45,16 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 		return gjson.Get(text, "@ugly").Raw, nil
 	}
 	return c.Value, nil
+}
+
+// withoutMidnight takes the time 00:00 off an edited date, if all the days of its column have gained that.
+func (c *column) withoutMidnight(text string) string {
+	if n := c.forms[form{gainedClock, ""}]; n != nil && n.lost > 0 && n.kept == 0 {
+		if m, ok := parseMoment(text); ok && m.date != "" && m.clock == midnight && m.fraction == "" {
+			return m.date
+		}
+	}
+	return text
 }
 
 func asKindOf(value, like string) string {

@@ -159,7 +159,7 @@ func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
 	switch {
 	case l == garbled && t.page == nil:
 		t.page = garbledBy(c.text(), Plain(was))
-	case l == lostPoint && record.OtherCoordinate(name) != "":
+	case l == lostPoint && record.OtherCoordinate(name) != "" && !readAmount(c.text()).Ambiguous():
 		t.misread = true
 	case l == lostDigits: // it still has more decimals than a format leaves
 		if n, ok := parseNumeral(readAmount(c.text()).With(0)); ok {
