@@ -1,27 +1,24 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
 )
 
-var latitude, longitude = record.NameOf(record.LatitudeField), record.NameOf(record.LongitudeField)
-
-// patch writes fields to a live record.
+// patch writes those of some fields that a live record shows otherwise.
 func (c *correction) patch(id []byte, state record.State, fields []byte) error {
-	e, err := withWholePosition(record.Edit{Op: record.Patch, ID: id, Fields: fields}, state)
-	if err == nil {
-		err = cmp.Or(e.Validate(), atlas.CheckGrowth(state, e))
+	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) == 0 {
+		return nil
 	}
-	if err != nil {
+	e := withGivenEvents(record.Edit{Op: record.Patch, ID: id, Fields: c.scratch}.WithWholePosition(state), fields)
+	if err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e)); err != nil {
 		return err
 	}
-	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) > 0 && c.countChange() {
-		after := record.AppendJSON(nil, id, record.Patched(state.AppendShown(nil), fields))
-		c.result.Sample = append(c.result.Sample, Change{string(id), state.AppendJSON(nil, id), after})
+	_, err := c.count(e, state, func(name record.Name, v record.Value) bool { return record.Contradicts(e.Fields, name, v) })
+	if err != nil {
+		return err
 	}
 	return c.emit(e)
 }
@@ -36,20 +33,16 @@ func appendDiffering(dst, fields []byte, state record.State) []byte {
 	return dst
 }
 
-// withWholePosition adds to a patch that sets one coordinate the other, as it is. Another member's move then makes a
-// conflict, and never a position that nobody reported.
-func withWholePosition(e record.Edit, state record.State) (record.Edit, error) {
-	var others []record.Name
-	sets := false
-	for it := record.Iterate(e.Fields); it.Next(); {
-		if bytes.Equal(it.Name, latitude) {
-			others, sets = append(others, longitude), !it.Value.IsNull()
-		} else if bytes.Equal(it.Name, longitude) {
-			others, sets = append(others, latitude), !it.Value.IsNull()
+// withGivenEvents adds to a patch of one of a record's events all those that were given, as they say where it is to be.
+func withGivenEvents(e record.Edit, given []byte) record.Edit {
+	with, moves := e, false
+	for it := record.Iterate(given); it.Next(); {
+		if atlas.IsEventField(it.Name) {
+			with, moves = with.With(it.Name, it.Value), moves || record.Names(e.Fields, it.Name)
 		}
 	}
-	if len(others) != 1 || !sets || state.Lookup(others[0]).IsNull() {
-		return e, nil
+	if moves {
+		return with
 	}
-	return record.Fold(e, record.Edit{Op: record.Patch, ID: e.ID, Fields: record.AppendField(nil, others[0], state.Lookup(others[0]))})
+	return e
 }
