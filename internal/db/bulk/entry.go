@@ -29,6 +29,7 @@ func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e 
 	}
 	if e.row, err = joinRows(e.id, sorted); err == nil && e.hasMoved() {
 		e.own, err = s.earlier.of(key)
+		err = cmp.Or(err, s.sides.checkHeld(e))
 	}
 	if s.wkt != "" && e.Point == nil {
 		e.takePointFrom(s.wkt)
@@ -73,7 +74,7 @@ func (s *sheet) eachCell(e *entry, f func(field string, c resave.Cell, was strin
 		field := s.fieldOf(column)
 		was := valueIn(e.was, field)
 		isFeatureID := field == "id" && was == "" && resave.Plain(c.Value) == string(e.id) // which a GIS makes a column
-		if field != "" && !isFeatureID {
+		if !isFeatureID {
 			f(field, c, was)
 		}
 	}
@@ -117,8 +118,8 @@ func (s *sheet) decide(c *correction, e *entry) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	for _, field := range []string{record.LatitudeField, record.LongitudeField} { // a position is the sheet's, whole
-		if other := record.OtherCoordinate(field); changes[field] != "" && changes[other] == "" && e.hasMoved() {
+	for _, field := range []string{record.LatitudeField, record.LongitudeField} { // a position is whole, as this export's sheets have it
+		if other := record.OtherCoordinate(field); changes[field] != "" && changes[other] == "" && e.hasMoved() && !e.showsOwn(other) {
 			if value := cmp.Or(sheetShows[other], valueIn(e.was, other)); value != "" || valueIn(e.now, other) != "" {
 				changes[other] = cmp.Or(value, "null")
 			}
@@ -137,6 +138,9 @@ func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, u
 		}
 		if was == "" && c.Value == `"NA"` && s.roots != nil && int64(s.table.Cells(field)) == records && !slices.Contains(s.table.Edited, field) {
 			v = resave.Verdict{Loss: "R writes NA for an empty cell", Cell: "NA", Doubt: !slices.Contains(s.table.Untouched, field)}
+		}
+		if slices.Contains(s.rowNumbers, field) && !slices.Contains(s.table.Edited, field) {
+			v = resave.Verdict{Loss: "a program has numbered the rows", Cell: resave.Plain(c.Value)}
 		}
 		if s.noteLoss(e, field, v); v.Value != "" && v.Value != was {
 			changes[field] = v.Value

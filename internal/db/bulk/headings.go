@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
+	"tidewater/internal/model/spelling"
 )
 
 // maxNames bounds a sheet's columns, and the names of its records' fields that are tried for them.
@@ -56,7 +57,9 @@ func (s *sheet) findFields(ctx context.Context) error {
 		if err != nil && err != errAllFound {
 			return err
 		}
-		s.fields = s.matchHeadings(known)
+		if err := s.matchHeadings(ctx, known); err != nil {
+			return err
+		}
 	}
 	return s.readOptions()
 }
@@ -68,47 +71,99 @@ func shown(state record.State) []byte {
 	return state.AppendShown(nil)
 }
 
-// matchHeadings returns the field of each column whose name is not that. known has those of the records.
-func (s *sheet) matchHeadings(known map[string]bool) map[string]string {
+// A stray is an export's column whose heading is no field's name. A program has renamed or added it, or the user has.
+type stray struct {
+	agreeing      map[string]int // by each field that it may be, how many of its cells have that field's value
+	cells, digits int
+}
+
+// matchHeadings finds the field of each column whose name is not that. known has those of the records.
+func (s *sheet) matchHeadings(ctx context.Context, known map[string]bool) error {
+	strays := s.straysAmong(known)
+	if len(strays) == 0 {
+		return nil
+	}
+	rows := 0
+	err := s.eachEntry(ctx, s.in.Rows(), func(e *entry) error {
+		rows++
+		for it := record.Iterate(e.fields); it.Next(); {
+			if column := strays[it.Name.String()]; column != nil {
+				column.add(string(it.Value.AppendJSON(nil)), e.was)
+			}
+		}
+		return nil
+	})
+	taken := map[string]bool{}
+	for _, name := range slices.Sorted(maps.Keys(strays)) {
+		column, heading := strays[name], s.headings[name]
+		if field := column.field(heading, taken); field != "" {
+			s.fields[name], taken[field] = field, true
+		} else if resave.IsRowNumbers(heading) && column.digits == rows && s.headings["Y"] == "" {
+			s.rowNumbers = append(s.rowNumbers, name)
+		} else if slices.Contains([]string{"wkt", "wktgeom", "geom", "geometry"}, resave.Stem(heading)) {
+			s.wkt = name
+		}
+	}
+	return err
+}
+
+// straysAmong matches the headings that are fields' very names, and returns the other columns of an export.
+func (s *sheet) straysAmong(known map[string]bool) map[string]*stray {
 	isExport := s.roots != nil
-	fields, taken, stems := map[string]string{}, map[string]bool{}, map[string]bool{}
-	var lost []string
+	strays, taken, stems := map[string]*stray{}, map[string]bool{}, map[string]bool{}
+	s.fields = map[string]string{}
 	for name, heading := range s.headings {
 		switch stems[resave.Stem(heading)] = true; {
 		case known[heading] && (isExport || !known[name] && !record.IsTerm(name)):
-			fields[name], taken[heading] = heading, true
+			s.fields[name], taken[heading] = heading, true
 		case heading == name && record.IsTerm(name) || !isExport:
 			taken[name] = true
 		default:
-			lost = append(lost, name)
+			strays[name] = &stray{agreeing: map[string]int{}}
 		}
 	}
 	free := map[string][]string{}
 	for _, field := range slices.Sorted(maps.Keys(known)) {
-		if !taken[field] {
-			free[resave.Stem(field)] = append(free[resave.Stem(field)], field)
+		if stem := resave.Stem(field); !taken[field] && len(free[stem]) < maxAlike {
+			free[stem] = append(free[stem], field)
 		}
 	}
-	slices.Sort(lost)
-	for _, name := range lost {
+	for name, column := range strays {
 		stem := resave.Stem(s.headings[name])
 		if first := strings.TrimRight(stem, "0123456789"); len(free[stem]) == 0 && stems[first] {
 			stem = first // a program has numbered the second of two like headings
 		}
-		if len(free[stem]) > 0 {
-			at := max(slices.Index(free[stem], name), 0)
-			fields[name] = free[stem][at]
-			free[stem] = slices.Delete(free[stem], at, at+1)
-		} else if resave.IsRowNumbers(s.headings[name]) && s.headings["Y"] == "" {
-			fields[name] = ""
-		} else if slices.Contains([]string{"wkt", "wktgeom", "geom", "geometry"}, stem) {
-			s.wkt = name
+		for _, field := range free[stem] {
+			column.agreeing[field] = 0
 		}
 	}
-	return fields
+	return strays
 }
 
-// fieldOf returns "" for a column that a program has added.
+// maxAlike bounds the fields that are tried for one column.
+const maxAlike = 16
+
+func (c *stray) add(value string, was record.State) {
+	if c.cells++; spelling.Digits(resave.Plain(value)) {
+		c.digits++
+	}
+	for field := range c.agreeing {
+		if resave.MayBeUntouched(value, valueIn(was, field)) {
+			c.agreeing[field]++
+		}
+	}
+}
+
+// field returns the one that most of the column's cells agree with, or that R gives just this heading, or else "".
+func (c *stray) field(heading string, taken map[string]bool) string {
+	for _, field := range slices.Sorted(maps.Keys(c.agreeing)) {
+		if !taken[field] && (2*c.agreeing[field] >= c.cells || resave.IsNameInR(heading, field)) {
+			return field
+		}
+	}
+	return ""
+}
+
 func (s *sheet) fieldOf(column string) string {
 	if field, ok := s.fields[column]; ok {
 		return field

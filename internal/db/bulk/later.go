@@ -1,8 +1,10 @@
 package bulk
 
 import (
+	"maps"
 	"slices"
 
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
 )
@@ -29,11 +31,15 @@ func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []
 			}
 		}
 	}
+	isEvent := func(field string) bool { return atlas.IsEventField(record.NameOf(field)) }
+	if slices.ContainsFunc(slices.Collect(maps.Keys(changes)), isEvent) { // a record that is moved gets the events above with it
+		untouched = slices.DeleteFunc(untouched, func(field string) bool { return field != "eventID" && isEvent(field) && e.showsOwn(field) })
+	}
 	for field, value := range changes {
 		switch now := valueIn(e.now, field); {
 		case now != valueIn(e.was, field) && resave.Same(value, now):
 			delete(changes, field)
-		case resave.Same(value, e.lastOwn(field)) && len(e.laterValues(field)) > 0:
+		case e.isAnswered(field, value):
 			s.unwritten.add(e.id, field, writtenOnce, value, now)
 			delete(changes, field)
 		}
@@ -53,15 +59,28 @@ func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []
 }
 
 // lastOwn returns what earlier imports of the export have last written to a field, or "".
-func (e *entry) lastOwn(field string) string {
+func (e *entry) lastOwn(field string) (value string, origin record.Dot) {
 	for _, own := range slices.Backward(e.own) {
 		for it := record.Iterate(own.fields); it.Next(); {
 			if it.Name.String() == field {
-				return string(it.Value.AppendJSON(nil))
+				return string(it.Value.AppendJSON(nil)), own.origin
 			}
 		}
 	}
-	return ""
+	return "", origin
+}
+
+// isAnswered reports whether an earlier import has written a value, which is still in conflict or has since been edited.
+// Otherwise it was reverted. If a wrong clock hides that edit, the value is written again, as a conflict.
+func (e *entry) isAnswered(field, value string) bool {
+	last, origin := e.lastOwn(field)
+	if !resave.Same(value, last) {
+		return false
+	}
+	stands := slices.ContainsFunc(e.values(field), func(v record.Value) bool { return v.Origin == origin })
+	return slices.ContainsFunc(e.laterValues(field), func(v record.Value) bool {
+		return stands || v.Origin == record.Dot{} || v.Origin.Compare(origin) > 0
+	})
 }
 
 // showsOwn reports whether an earlier import of the export has given a field the value that it shows.
@@ -113,8 +132,17 @@ func (e *entry) laterValues(field string) (later []record.Value) {
 	}
 	if !accounted && now != was {
 		later = append(later, record.Value{JSON: []byte(now)})
+	} else if own, _ := e.lastOwn(field); now == "" && own != "" && own != "null" && e.isRemovedLater(field) {
+		later = append(later, record.Value{JSON: []byte("null")})
 	}
 	return later
+}
+
+// isRemovedLater reports whether a field is gone because somebody has unset it or left it out, and not by a revert.
+func (e *entry) isRemovedLater(field string) (removed bool) {
+	seen := e.seen()
+	e.now.Sources(func(s record.Source) { removed = removed || s.Stamp != 0 && !slices.Contains(seen, s.Origin) })
+	return removed || slices.ContainsFunc(e.values(field), func(v record.Value) bool { return !v.Displaced && !slices.Contains(seen, v.Origin) })
 }
 
 // scopeOf reports whether a plain patch of some fields would replace a value that the sheet has never shown, and

@@ -113,9 +113,16 @@ func (s *sheet) decidePoint(e *entry, changes map[string]string, untouched []str
 	}
 	if s.hasMovedPoint(e) {
 		typed, _, ok := position(e.was, changes)
-		if changes[axes[0]] == "" && changes[axes[1]] == "" {
+		onlyPoint := changes[axes[0]] == "" && changes[axes[1]] == ""
+		switch {
+		case onlyPoint && s.roots == nil && slices.Contains(untouched, axes[0]) && !slices.Contains(s.table.Edited, geometryColumn):
+			s.noteLoss(e, geometryColumn, resave.Verdict{
+				Loss: "the point is not at the row's coordinates, and may never have been", Doubt: !slices.Contains(s.table.Untouched, geometryColumn),
+				Cell: degrees(e.Point[1]) + ", " + degrees(e.Point[0]), Was: degrees(typed[1]) + ", " + degrees(typed[0]),
+			})
+		case onlyPoint:
 			e.followPoint(changes)
-		} else if !ok || !e.isAt(typed, samePlace) {
+		case !ok || !e.isAt(typed, samePlace):
 			return nil, op.BadInput("record %q has its point moved to %v, %v and its coordinates changed to another place, so nothing "+
 				"was changed; make them agree, or put one of them back", e.id, e.Point[1], e.Point[0])
 		}

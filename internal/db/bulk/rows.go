@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"sync"
 
@@ -40,12 +41,13 @@ type sheet struct {
 	hasPoints bool
 	table     resave.Table
 
-	fields   map[string]string // the records' name for each column, where it is another; "" if it is no field
-	wkt      string            // the column in which a GIS has saved an export's points, if any
-	sides    sides
-	earlier  earlierImports
-	triedIDs int // by checkID
-	parser   record.Parser
+	fields     map[string]string // the records' name for each column, where it is another; "" if it is no field
+	wkt        string            // the column in which a GIS has saved an export's points, if any
+	rowNumbers []string          // the columns in which a program has numbered an export's rows
+	sides      sides
+	earlier    earlierImports
+	triedIDs   int // by checkID
+	parser     record.Parser
 	report
 }
 
@@ -62,6 +64,10 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOption
 		s.Parent = ""
 	}
 	done, err := run(ctx, db, s.Options, s.plan)
+	if errors.Is(err, errBehind) && o.Parent != "" && len(s.roots) == 1 {
+		s = s.afresh(o)
+		done, err = run(ctx, db, s.Options, s.plan)
+	}
 	if err != nil {
 		return SheetResult{}, err
 	}
@@ -71,6 +77,14 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOption
 		noteImport(ctx, db, roots, s.sides.parent.version, done.Root)
 	}
 	return SheetResult{done, s.contested, s.unwritten.list()}, nil
+}
+
+// afresh returns the same rows, with nothing compared yet.
+func (s *sheet) afresh(o SheetOptions) *sheet {
+	return &sheet{
+		SheetOptions: o, db: s.db, in: s.in, roots: s.roots, headings: s.headings, hasPoints: s.hasPoints,
+		table: resave.Table{Hints: s.table.Hints, Export: s.table.Export},
+	}
 }
 
 // parse sorts a row under its document's key. The edit is worked out later.

@@ -22,8 +22,9 @@ import (
 
 // sides are the roots that a sheet is compared with.
 type sides struct {
-	parent  *side   // the head, unless the user has named another
-	exports []*side // none if the rows are compared with the parent alone
+	parent   *side // the head, unless the user has named another
+	inParent *history.Past
+	exports  []*side // none if the rows are compared with the parent alone
 }
 
 type side struct {
@@ -70,6 +71,7 @@ func (s *sheet) openSides(ctx context.Context, c *correction) error {
 		return err
 	}
 	s.sides.parent = &side{root: c.result.Root, version: c.version, snapshot: snapshot}
+	s.sides.inParent = history.NewPast(ctx, s.db.Reader(), c.version)
 	for i := 0; i < len(s.roots) && c.Parent == ""; i++ {
 		export := s.sides.parent
 		if s.roots[i] != c.result.Root.String() {
@@ -116,6 +118,21 @@ func (s *sides) unreadable(root string, err error) error {
 	return fmt.Errorf("the file was exported at root %.12s, which must be read to tell your changes from later edits, so %w; "+
 		"try with a station in reach, or make the changes in a new export, or give --root %.12s to write every value that "+
 		"differs from the head's, even over later edits: %w", root, ErrExportUnread, s.parent.root.String(), err)
+}
+
+var errBehind = errors.New("the file was exported with edits that this folder doesn't have yet")
+
+// checkHeld refuses an entry whose export is ahead of the parent, so that what differs is no later edit.
+func (s *sides) checkHeld(e *entry) error {
+	held := true
+	if e.was.Live() {
+		e.was.Dots(func(d record.Dot) { held = held && s.inParent.Has(d) })
+	}
+	if err := s.inParent.Err(); held || err != nil {
+		return err
+	}
+	return op.BadInput("%w, as of record %q, so nothing was changed; run sync and import it again, or give --root %.12s to commit on its root",
+		errBehind, e.id, cmp.Or(e.root, s.exports[0].root.String()))
 }
 
 func (s *sides) roots() (roots []chunk.Hash) {

@@ -45,11 +45,11 @@ func hasRootColumn(cols []column) bool {
 type ownFields struct{ roots, credits []string }
 
 func findOwnFields(cols []column) (own ownFields) {
-	if hasRootColumn(cols) {
-		return own // so any like it is the records'
-	}
+	exact := hasRootColumn(cols)
 	for _, c := range cols {
-		if isColumn(c.heading, rootColumn) {
+		if c.name == "" || c.name == rootColumn || exact && !strings.HasPrefix(c.heading, "_") { // beside that, it is the records'
+			continue
+		} else if isColumn(c.heading, rootColumn) {
 			own.roots = append(own.roots, c.name)
 		} else if isColumn(c.heading, creditsColumn) {
 			own.credits = append(own.credits, c.name)
@@ -59,10 +59,15 @@ func findOwnFields(cols []column) (own ownFields) {
 }
 
 // takeRoot finds the root that a table's row names, and has the export's own columns left out of it.
-func (own ownFields) takeRoot(r *row) error {
+func (own ownFields) takeRoot(r *row, update bool) error {
 	r.root = r.header.root
+	first := asRoot(r.fields.text(rootColumn))
 	for _, name := range own.roots {
 		if root := asRoot(r.fields.text(name)); root != "" {
+			if first = cmp.Or(first, root); update && root != first {
+				return op.BadInput("%v: the row names two roots, as when exports are joined, so it is unclear which of its cells are untouched; "+
+					"import the columns of each export with its own _root, or make the changes in one export", r.at)
+			}
 			r.root, r.header.exported, r.amended = root, true, append(r.amended, field{name, ""})
 		}
 	}

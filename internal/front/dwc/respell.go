@@ -141,7 +141,7 @@ func (s *respeller) start(r *row) error {
 		s.header, s.own, s.scales = r.header, findOwnFields(r.header.cols), findScales(r.header.cols)
 		s.positions.beside = [2]companions{findCompanions(r.header, latitude), findCompanions(r.header, longitude)}
 	}
-	if err := s.own.takeRoot(r); err != nil {
+	if err := s.own.takeRoot(r, s.update); err != nil {
 		return err
 	}
 	if r.header.exported { // its coordinates are whole, and may have been corrected since they had companions

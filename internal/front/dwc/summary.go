@@ -85,7 +85,7 @@ func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
 		noPlace:         {"no_place", "No usable place, so no search by area finds them"},
 		noDate:          {"no_date", "No usable date, so no search by time finds them"},
-		unwritten:       {"unwritten", "Cells that differ from their records, and were not written"},
+		unwritten:       {"unwritten", "Cells that differ from their records, and were not written (--edited COLUMNS writes those that were taken for a program's work)"},
 		eventDiffers:    {"event_differs", "Values in an export's table of events that its occurrences don't have, not written; correct the occurrences"},
 		pointElsewhere:  {"point_elsewhere", "Points that are not at their record's decimalLatitude and decimalLongitude, which were taken"},
 		notData:         {"not_data", "Lines that are no records, such as titles, comments, units and totals, skipped"},

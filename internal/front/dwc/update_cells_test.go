@@ -66,9 +66,18 @@ func TestUpdateColumn(t *testing.T) {
 		spelling          Spelling
 		onlyExports       bool
 	}{
-		"zeros_gone":            {field: code, was: `"007"|"008"|"9"`, cells: "7|8|10", want: `"007"|"008"|"10"`},
-		"zeros_kept_elsewhere":  {field: code, was: `"007"|"008"`, cells: "7|008", want: `"7"|"008"`},
-		"zeros_of_one_cell":     {field: code, was: `"007"|"8"`, cells: "7|8", refusal: `--edited "catalogNumber"`},
+		"zeros_gone":           {field: code, was: `"007"|"008"|"9"`, cells: "7|8|10", want: `"007"|"008"|"10"`},
+		"zeros_kept_elsewhere": {field: code, was: `"007"|"008"`, cells: "7|008", want: `"7"|"008"`},
+		"zeros_of_one_cell":    {field: code, was: `"007"|"8"`, cells: "7|8", refusal: `--edited "catalogNumber"`},
+		"zeros_added":          {field: "eventID", was: `"1.1"|"1.2"|7`, cells: "1.10|1.2|007", want: `"1.10"|"1.2"|"007"`},
+		"zeros_of_a_format":    {field: "eventID", was: `"1.1"|"1.25"|"2"`, cells: "1.10|1.25|2.00"},
+		"verbatim":             {field: "verbatimEventDate", was: `"2021-03-04"|"2021-03-05"`, cells: "4 March 2021|2021-03-05", want: `"4 March 2021"|"2021-03-05"`},
+		"verbatim_respelt":     {field: "verbatimEventDate", was: `"2021-03-04"|"2021-03-15"`, cells: "3/4/2021|3/15/2021"},
+		"five_swapped": {field: date, was: `"2021-03-04"|"2021-03-05"|"2021-03-06"|"2021-03-07"|"2021-03-08"|"2021-03-09"`,
+			cells: "3/4/2021|3/5/2021|3/6/2021|3/7/2021|3/8/2021|9/3/2021", refusal: "--date-format"},
+		"only_the_start_read":   {field: date, was: `"2021-03-04T10:00Z/2021-03-04T11:00Z"`, cells: "2021/03/04 10:00:00+00", refusal: "is cut"},
+		"codes_in_R":            {field: "station", was: `"12E"|"0x1F"`, cells: "12|31", refusal: "in doubt: 2"},
+		"a_letter_removed":      {field: "station", was: `"12E"|"13E"`, cells: "12|13E", want: `"12"|"13E"`},
 		"zeros_meant":           {field: code, was: `"007"|"008"`, cells: "7|8", want: `"7"|"8"`, how: tidewater.ImportOptions{Edited: code}},
 		"zeros_typed_again":     {field: code, was: `"01"|"02"|"03"|"04"|"05"|"06"|"07"`, cells: "1|2|3|4|5|6|07", refusal: "in doubt: 6"},
 		"rounded":               {field: lat, was: "55.123456|55.1034|55.25", cells: "55.12|55.1|55.25", refusal: `"55.123456", and the file has "55.12"`},
@@ -152,4 +161,24 @@ func (d desk) sheetOf(field, cells string, rooted bool) string {
 	var text strings.Builder
 	must(d.t, csv.NewWriter(&text).WriteAll(rows))
 	return text.String()
+}
+
+func TestASheetThatIsTypedMendsSpellings(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","eventDate":"25/12/2020","decimalLatitude":"55,5","decimalLongitude":"−3.5","eventID":"H7 "}`)
+	d.update("a.csv", "occurrenceID,eventDate,decimalLatitude,decimalLongitude,eventID\na,2020-12-25,55.5,-3.5,H7\n")
+	for field, value := range map[string]string{"eventDate": `"2020-12-25"`, "decimalLatitude": "55.5", "decimalLongitude": "-3.5", "eventID": `"H7"`} {
+		d.want(field, value)
+	}
+}
+
+func TestColumnsThatAreAddedToAnExport(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","cover":"kelp","Tag #":"T-1"}`)
+	_, root := d.export(CSV)
+	r := d.update("a.csv", "occurrenceID,% cover,Tag,FID,X,_root\na,17,yes,COD-4,1,"+root+"\n")
+	for field, value := range map[string]string{"cover": `"kelp"`, "% cover": `"17"`, "Tag #": `"T-1"`, "Tag": `"yes"`, "FID": `"COD-4"`, "X": ""} {
+		d.want(field, value)
+	}
+	if !strings.Contains(r.Summary.String(), "numbered the rows") {
+		t.Error(r.Summary)
+	}
 }

@@ -109,6 +109,8 @@ func TestUpdateFindsTheRoot(t *testing.T) {
 		d.patch("b", `"individualCount":9`)
 		d.update("a.csv", "occurrenceID,individualCount,_root\na,777,"+first+"\nb,6,"+second+"\n")
 		d.want(count, "8|9")
+		_, err := d.try("a.csv", "occurrenceID,individualCount,_root_x,_root_y\nb,5,"+first+","+second+"\n", tidewater.ImportOptions{}, Options{})
+		wantRefusal(t, err, "names two roots")
 	})
 	t.Run("or_says_how_to_go_on", func(t *testing.T) {
 		d := newDesk(t, hauledCod)
@@ -217,6 +219,46 @@ func TestUpdateAgain(t *testing.T) {
 		d.want(count, "9|5")
 		d.wantConflicts("")
 	})
+	t.Run("the_other_coordinate", func(t *testing.T) {
+		d := newDesk(t, hauledCod)
+		sheet, root := d.export(CSV)
+		d.update("a.csv", sheet, ",55.5,", ",57.1,")
+		d.update("a.csv", "occurrenceID,decimalLongitude,_root\na,-3.25,"+root+"\n")
+		d.want("decimalLatitude", "57.1")
+		d.want("decimalLongitude", "-3.25")
+	})
+	t.Run("filled_in", func(t *testing.T) {
+		d := newDesk(t, hauledCod, hauledBream)
+		sheet, _ := d.export(CSV)
+		sheet = strings.Replace(sheet, "a,,,55.5", "a,Gadus,,55.5", 1)
+		_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: d.update("a.csv", sheet).Root})
+		must(t, err)
+		d.update("a.csv", sheet)
+		d.want("scientificName", `"Gadus"|"Pagrus major "`)
+		d.patch("a", `"scientificName":null`)
+		d.update("a.csv", sheet)
+		d.want("scientificName", `|"Pagrus major "`)
+		d.update("a.csv", sheet, "Gadus", "Molva")
+		d.wantConflicts("scientificName")
+	})
+	t.Run("moved_to_another_event", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"a","eventID":"h1","parentEventID":"p1"}`, `{"occurrenceID":"b","eventID":"h2","parentEventID":"p2"}`)
+		sheet, _ := d.export(CSV)
+		for range 2 {
+			d.update("a.csv", sheet, "h1", "h2")
+			d.want("parentEventID", `"p2"|"p2"`)
+		}
+	})
+	t.Run("after_the_revert_of_its_conflict", func(t *testing.T) {
+		d := newDesk(t, hauledCod)
+		sheet, _ := d.export(CSV)
+		d.patch("a", `"individualCount":40`)
+		_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: d.update("a.csv", sheet, ",777,", ",9,").Root})
+		must(t, err)
+		d.wantConflicts("")
+		d.update("a.csv", sheet, ",777,", ",9,")
+		d.wantConflicts(count)
+	})
 	t.Run("changed_back", func(t *testing.T) {
 		d, sheet, _ := start(t)
 		_, err := d.try("a.csv", sheet, tidewater.ImportOptions{}, Options{})
@@ -316,6 +358,16 @@ func TestMovedPoint(t *testing.T) {
 		d, layer := start(t)
 		d.update("a.geojson", layer, from, to, `"male"`, `""`)
 		d.want("sex", `"male"|`)
+	})
+	t.Run("in_a_file_with_no_root", func(t *testing.T) {
+		d, layer := start(t)
+		layer = strings.NewReplacer(from, to, `"root"`, `"hash"`).Replace(layer)
+		rootless := Options{Map: map[string]string{rootColumn: ""}}
+		_, err := d.try("a.geojson", layer, tidewater.ImportOptions{}, rootless)
+		wantRefusal(t, err, `--edited "geometry"`)
+		_, err = d.try("a.geojson", layer, tidewater.ImportOptions{Edited: "geometry"}, rootless)
+		must(t, err)
+		d.want(lat, "56.75|35.5")
 	})
 	t.Run("only_the_coordinates", func(t *testing.T) {
 		d, layer := start(t)

@@ -100,28 +100,30 @@ const (
 )
 
 var (
-	lostZeros    = &loss{"leading zeros are gone", programIfAnySign}
-	madeNumber   = &loss{"text has become a number", program}
-	madeFraction = &loss{"a percentage has become a fraction", programIfAnySign}
-	lostDigits   = &loss{"a long number is rounded off", program}
-	lostDecimals = &loss{"decimals are cut", either}
-	lostWords    = &loss{"only the number that a text starts with is left", either}
-	lostLength   = &loss{"a long text is cut off", program}
-	lostPoint    = &loss{"a decimal point was taken to set off thousands", personIfNoSign}
-	gainedDay    = &loss{"a month or a year has gained its first day", programIfColumn}
-	gainedClock  = &loss{"a day has gained the time 00:00", program}
-	lostMidnight = &loss{"the time 00:00 is gone", program}
-	lostFraction = &loss{"a second's fraction is gone", program}
-	lostTime     = &loss{"a part of the date or time is cut", either}
-	lostZone     = &loss{"the time zone is gone", either}
-	gainedZone   = &loss{"a time has gained a zone", personIfLone}
-	movedZone    = &loss{"the same moment is in another zone", programIfColumn}
-	lostEnd      = &loss{"an interval's end is gone", personIfLone}
-	madeDate     = &loss{"a code has become a date", programIfAnySign}
-	tidied       = &loss{"only the spelling differs", program}
-	guessed      = &loss{"a value that was in doubt is settled", personIfNoSign}
-	garbled      = &loss{"accents are garbled", program}
-	computed     = &loss{"text was taken for a formula", program}
+	lostZeros     = &loss{"leading zeros are gone", programIfAnySign}
+	madeNumber    = &loss{"text has become a number", program}
+	madeNumberInR = &loss{"R reads that code as a number", either}
+	madeFraction  = &loss{"a percentage has become a fraction", programIfAnySign}
+	lostDigits    = &loss{"a long number is rounded off", program}
+	lostDecimals  = &loss{"decimals are cut", either}
+	lostWords     = &loss{"only the number that a text starts with is left", either}
+	lostLength    = &loss{"a long text is cut off", program}
+	lostPoint     = &loss{"a decimal point was taken to set off thousands", personIfNoSign}
+	gainedDay     = &loss{"a month or a year has gained its first day", programIfColumn}
+	gainedClock   = &loss{"a day has gained the time 00:00", program}
+	lostMidnight  = &loss{"the time 00:00 is gone", program}
+	lostFraction  = &loss{"a second's fraction is gone", program}
+	lostTime      = &loss{"a part of the date or time is cut", either}
+	lostZone      = &loss{"the time zone is gone", either}
+	gainedZone    = &loss{"a time has gained a zone", personIfLone}
+	movedZone     = &loss{"the same moment is in another zone", programIfColumn}
+	lostEnd       = &loss{"an interval's end is gone", personIfLone}
+	madeDate      = &loss{"a code has become a date", programIfAnySign}
+	madeLocal     = &loss{"a date is in a local spelling", program}
+	tidied        = &loss{"only the spelling differs", program}
+	guessed       = &loss{"a value that was in doubt is settled", personIfNoSign}
+	garbled       = &loss{"accents are garbled", program}
+	computed      = &loss{"text was taken for a formula", program}
 )
 
 // A reading says how to read a cell that has two. What is zero is open, and either will do.
@@ -152,10 +154,15 @@ func compare(c Cell, was string, in reading) likeness {
 	if c.Text == "" && isNumber(c.Value) {
 		in.mark = spelling.Point
 	}
-	if like, both := compareNumbers(text, old, isText(was), in.mark); both {
+	if like, both := compareNumbers(text, old, isText(was), in.mark); both && hasZeros(text) && (isText(was) || isText(c.Value)) {
+		return likeness{} // a code, to which no program adds zeros
+	} else if both {
 		return like
 	} else if like, both := compareNumbers(value, old, isText(was), spelling.Point); both { // such as 55°30'N
 		return like
+	}
+	if isNumberInR(text, old) {
+		return lost(madeNumberInR, "", extent{})
 	}
 	return best(compareDates(value, old, in.order), compareShown(text, old))
 }
@@ -195,4 +202,9 @@ func Same(value, old string) bool {
 		return ""
 	})
 	return same && changed == ""
+}
+
+// MayBeUntouched reports whether a program may have made a new value of an old one.
+func MayBeUntouched(value, old string) bool {
+	return compare(Cell{Value: value}, old, reading{}).relation != edited
 }

@@ -19,6 +19,17 @@ func Stem(heading string) string {
 	return stem
 }
 
+// IsNameInR reports whether R makes a heading of a field's name.
+func IsNameInR(heading, field string) bool {
+	dotted := strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) || r == '_' {
+			return r
+		}
+		return '.'
+	}, field)
+	return heading == dotted || heading == "X"+dotted && prefixedByR().MatchString(heading)
+}
+
 var prefixedByR = lazyRegexp(`^X[\d._]`)
 
 // IsRowNumbers reports whether a heading is one that pandas, R or a GIS gives the numbers that it has added to rows.

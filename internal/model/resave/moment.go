@@ -111,6 +111,8 @@ func compareDates(text, old string, order spelling.Order) (like likeness) {
 	iso := cmp.Or(was[0], was[spelling.DayFirst])
 	if start, _, isInterval := strings.Cut(old, "/"); isInterval && len(start) >= len(time.DateOnly) && text == start {
 		return lost(lostEnd, "", extent{})
+	} else if isInterval && len(start) >= len(time.DateOnly) && compareDates(text, start, order).relation != edited {
+		return lost(lostTime, "/", unbounded) // a program has read only its start
 	} else if iso == "" {
 		return compareCode(text, old)
 	}

@@ -83,8 +83,8 @@ func compareNumbers(text, old string, wasText bool, mark spelling.Mark) (like li
 	cell, was := readAmount(text), readExported(old)
 	if cell.With(0) == "" || was.With(0) == "" {
 		return like, false
-	} else if cell.unit != was.unit && cell.unit != "" && cell.unit+was.unit != "%" || wasText && hasZeros(cell.bare) {
-		return like, true // no program adds those
+	} else if cell.unit != was.unit && cell.unit != "" && cell.unit+was.unit != "%" {
+		return like, true // no program adds that
 	}
 	for _, m := range []spelling.Mark{spelling.Point, spelling.Comma} {
 		if mark == 0 || mark == m {
@@ -131,6 +131,8 @@ func compareAmounts(number, unit string, was amount, wasText bool) likeness {
 func compareSpellings(x, y numeral, unit string, was amount) likeness {
 	f, _, has := spellingOf(y, was)
 	switch {
+	case (!has || f.shape == trailingZeros) && unit == "" && !x.scientific && len(x.fraction) > len(y.fraction):
+		return lost(madeNumber, fewDecimals, brevity(x))
 	case !has, unit != "", f.shape == trailingZeros && len(x.fraction) >= len(y.fraction):
 		return likeness{relation: respelt}
 	case f.shape == trailingZeros:
@@ -139,7 +141,13 @@ func compareSpellings(x, y numeral, unit string, was amount) likeness {
 	return lost(f.loss, f.shape, extent{})
 }
 
-const trailingZeros = "1.10"
+// A text may lose its last zeros, or gain some.
+const trailingZeros, fewDecimals = "1.10", "1.1"
+
+// brevity is the extent of fewDecimals.
+func brevity(n numeral) extent {
+	return extent{maxSpelled - len(n.fraction), maxSpelled - len(n.fraction)}
+}
 
 // spellingOf returns what a text loses by becoming the number n.
 func spellingOf(n numeral, a amount) (_ form, _ extent, has bool) {
@@ -150,7 +158,7 @@ func spellingOf(n numeral, a amount) (_ form, _ extent, has bool) {
 		return form{madeNumber, a.unit}, extent{}, true
 	case hasZeros(a.bare):
 		return form{lostZeros, strings.Trim(a.bare, "0123456789")}, whole, true
-	case spelling.Decimal(a.bare, false) == "": // a program may show it as it was, so to keep it proves nothing
+	case spelling.Decimal(a.bare, false) == "" || !isASCII(a.bare): // a program may show it as it was, so to keep it proves nothing
 		return form{tidied, "1,5"}, extent{}, true
 	case n.scientific:
 		return form{madeNumber, "1e5"}, extent{}, true
@@ -167,6 +175,17 @@ func isLeadingNumber(value, text string) bool {
 	x, ok := parseNumeral(value)
 	y, _ := strconv.ParseFloat(leadingNumber().FindString(text), 64)
 	return ok && x.value == y
+}
+
+var codeInR = lazyRegexp(`^([\d.]+[DEdei]|0[xX][\da-fA-F]+)$`)
+
+// isNumberInR reports whether a text is what R makes of a code such as 12E, 0x1F or 2i, or of a number beside the last.
+func isNumberInR(text, old string) bool {
+	if !codeInR().MatchString(old) {
+		return text == old+"+0i"
+	}
+	hex, err := strconv.ParseInt(old, 0, 64)
+	return err == nil && text == strconv.FormatInt(hex, 10) || err != nil && (text == "0+"+old || text == strings.TrimRight(old, "DEde"))
 }
 
 func hasZeros(text string) bool {
@@ -244,6 +263,9 @@ func isRoundedOff(x, y numeral) bool {
 func numberForms(text string, isText bool, f func(form, extent)) {
 	a := readExported(text)
 	if a.With(0) == "" || a.Ambiguous() {
+		if isText && codeInR().MatchString(text) {
+			f(form{madeNumberInR, ""}, whole)
+		}
 		return
 	}
 	n, ok := parseNumeral(a.With(spelling.Point))
@@ -255,6 +277,9 @@ func numberForms(text string, isText bool, f func(form, extent)) {
 	}
 	if a.WithPoint == "" || a.unit != "" {
 		return // a program may have taken it for text
+	}
+	if isText && !n.scientific {
+		f(form{madeNumber, fewDecimals}, brevity(n))
 	}
 	f(form{lostDecimals, ""}, extent{n.decimals(), len(n.digits())})
 	if width := min(len(n.whole+n.fraction), heldDigits); n.fraction != "" && width > shownDigits {

@@ -119,7 +119,7 @@ func errMark(n spelling.Number) error {
 func (t *Table) readDate(name string, c Cell, old string, order spelling.Order) (string, error) {
 	text, col := Plain(c.Value), t.column(name)
 	was, wasISO := parseMoment(old)
-	if t.KeepDates || !isText(c.Value) || len(text) > maxSpelled {
+	if t.KeepDates || strings.HasPrefix(name, "verbatim") || !isText(c.Value) || len(text) > maxSpelled {
 		return "", nil
 	} else if name == "eventTime" || wasISO && was.date == "" {
 		if m, _ := parseMoment(readings(text, 0)[0]); m.date == "" {

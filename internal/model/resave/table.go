@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/charmap"
 
@@ -32,6 +33,7 @@ type Table struct {
 	columns map[string]*column
 	known   map[comparison]likeness
 	habits
+	tidied int              // of the signs, as people tidy too
 	points bool             // some identical cell has a decimal point
 	page   *charmap.Charmap // that has garbled some cell
 	// misread says that a coordinate has lost its point, which nobody means.
@@ -112,7 +114,9 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 	col.observeKind(was)
 	switch col.cells++; like.relation {
 	case identical:
-		eachForm(was, col.keep)
+		if eachForm(was, col.keep); isVerbatimDay(name, was) {
+			col.keep(form{madeLocal, ""}, whole)
+		}
 		if !t.points {
 			_, _, mark := spelling.Plain(c.text())
 			t.points = mark == spelling.Point
@@ -157,6 +161,8 @@ func (c *column) observeKind(was string) {
 
 func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
 	switch {
+	case l == tidied:
+		t.tidied++
 	case l == garbled && t.page == nil:
 		t.page = garbledBy(c.text(), Plain(was))
 	case l == lostPoint && record.OtherCoordinate(name) != "" && !readAmount(c.text()).Ambiguous():
@@ -212,13 +218,13 @@ func only[S ~byte](set S) S {
 func (t *Table) reading(col *column, text string) reading {
 	var fitting spelling.Order
 	for order, dates := range col.fitting {
-		if len(dates) == manyDates {
+		if len(dates) == manyDates && len(col.fitting) == 1 {
 			fitting |= order
 		}
 	}
 	in := reading{
 		mark:  cmp.Or(t.Mark, only(cmp.Or(col.marks, t.marks))),
-		order: cmp.Or(t.Dates.Order&dayOrMonth, only(cmp.Or(col.shown, fitting, col.typed, t.shown, t.typed))),
+		order: cmp.Or(t.Dates.Order&dayOrMonth, only(cmp.Or(col.shown, fitting|col.typed, t.shown, t.typed))),
 	}
 	if in.order == 0 && len(col.fitting[spelling.DayFirst]) > 0 && strings.Count(text, ".") >= 2 {
 		in.order = spelling.DayFirst // no program puts the month first among points
@@ -238,10 +244,25 @@ func (t *Table) compare(name string, c Cell, was string, in reading) likeness {
 	if (like.relation == edited || like.loss == lostDecimals) && t.Feature && isText(was) && isLeadingNumber(c.Value, Plain(was)) {
 		return lost(lostWords, "", unbounded)
 	}
+	if like.loss == lostEnd && t.Feature && strings.Contains(was, ":") { // as GDAL does
+		return lost(lostTime, "/", unbounded)
+	}
+	if like.relation == respelt && isVerbatimDay(name, was) {
+		return lost(madeLocal, "", extent{})
+	}
 	if like.loss == madeDate && spelling.IsDateTerm(name) { // where people complete dates too
 		like.loss = guessed
 	}
 	return like
+}
+
+// isVerbatimDay reports whether a value is a day that a spreadsheet may respell, in a field that is there for its spelling.
+func isVerbatimDay(name, value string) bool {
+	if !strings.HasPrefix(name, "verbatim") {
+		return false
+	}
+	day, err := time.Parse(time.DateOnly, Plain(value))
+	return err == nil && day.Year() >= 1900
 }
 
 type comparison struct {

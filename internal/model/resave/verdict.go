@@ -88,6 +88,8 @@ func (t *Table) authorOf(col *column, f form, left extent) author {
 		return either
 	case n.most.exceeds(left), by != program && by != programIfAnySign && col.edits >= byChance*max(n.lost, 1):
 		return person
+	case f.loss == tidied && !t.Export && t.signs == t.tidied && !t.Workbook: // a sheet that was typed to mend them
+		return person
 	case f.loss == lostPoint && t.misread:
 		return program
 	case f.loss == lostPoint && several: // as kilometres that are made metres look the same

@@ -56,6 +56,18 @@ func TestSheet(t *testing.T) {
 			t.Fatalf("they have %d and %d conflicts", conflictCount(boat), conflictCount(late))
 		}
 	})
+	t.Run("of_a_root_ahead_of_the_head", func(t *testing.T) {
+		f, boat := start(t)
+		f.Stations[0].MustCommit(Patch(0, `"count":108`))
+		ahead := f.Stations[0].MustSync().Root
+		_, err := update(Patient, boat, ahead, 109)
+		wantWayOn(t, err, ErrBadInput)
+		row := fmt.Sprintf(`{"_root":%q,"occurrenceID":%q,"count":109}`, ahead, IDOf(0))
+		done := Must(boat.Import(Patient, strings.NewReader(row), ImportOptions{Update: true, Parent: ahead}))
+		if boat.MustSync(); done.Changed != 1 || conflictCount(boat) != 0 {
+			t.Fatalf("it did %+v, with %d conflicts", done.ImportCounts, conflictCount(boat))
+		}
+	})
 	t.Run("of_a_root_out_of_reach", func(t *testing.T) {
 		f, boat := start(t)
 		f.Stations[0].Rewrite(400, 1)
