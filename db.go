@@ -125,6 +125,9 @@ type FullDB interface {
 	// SetCopies sets how many stations keep each part of the atlas: 3, 4 or [CopiesBySize]. It needs the atlas key.
 	// The stations then fetch their new shares in the background, and drop nothing until those are complete.
 	SetCopies(ctx context.Context, copies int) error
+	// AwaitCaughtUp returns once this peer may answer from its disk. One that is old or empty waits for the stations,
+	// and until then its Status may lack shared tags.
+	AwaitCaughtUp(ctx context.Context) error
 	// Missing says what no station in reach has of the newest root and its commits: what a lost station may have taken with it.
 	// It goes by the stations' notes, where Verify has their copies read.
 	Missing(ctx context.Context) ([]string, error)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/base/version"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
@@ -21,6 +22,9 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	p.core.CheckLink()
 	return p.status(ctx, true)
 }
+
+// AwaitCaughtUp implements FullDB.
+func (p *Peer) AwaitCaughtUp(ctx context.Context) error { return p.core.AwaitHead(op.Begin(ctx)) }
 
 // OwnStatus implements FullDB.
 func (p *Peer) OwnStatus(ctx context.Context) (Status, error) {

@@ -77,6 +77,9 @@ func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
 		}
 	}
 	root, err := p.core.DB.Merge(ctx, versions...)
+	if err == nil {
+		err = p.core.NoteMerge(ctx, root.Hash)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -82,7 +82,12 @@ func (a *app) deleteTag(name string, share bool) error {
 }
 
 func (a *app) listTags() error {
-	status, err := a.status()
+	status, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (tidewater.Status, error) {
+		if err := db.AwaitCaughtUp(ctx); err != nil {
+			return tidewater.Status{}, err
+		}
+		return db.OwnStatus(ctx)
+	})
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ func (p *Peer) repairLoop() {
 			lacking = err != nil
 		}
 		p.ClaimTags(p.Ctx)
+		p.tellMerges(p.Ctx)
 	}
 }
 

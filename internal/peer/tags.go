@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,12 +74,17 @@ func (p *Peer) moveTagBack(ctx context.Context, name string, old history.Named, 
 	return fmt.Errorf("root %s %w ashore, or lost in a restore, so tag %q stays on root %s", collected.Short(), atlas.ErrCollected, name, old.Hash.Short())
 }
 
-// Untag removes a tag, and withdraws its claim.
+// Untag removes a tag, and withdraws its claim. It also forgets the earlier root of a shared tag that has moved.
 func (p *Peer) Untag(ctx context.Context, name string) error {
 	ctx = op.Begin(ctx)
-	err := p.DB.Untag(name)
-	if err == nil {
+	moved, err := p.Directory.AcceptMove(name)
+	if err != nil {
+		return err
+	}
+	if err = p.DB.Untag(name); err == nil {
 		p.claimTagsInTime(ctx)
+	} else if moved && errors.Is(err, op.ErrBadInput) { // it has no tag of its own
+		return nil
 	}
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/db/atlas"
 )
 
 const (
@@ -73,6 +75,10 @@ func (p *Peer) Troubles() []string {
 	}
 	for _, name := range p.lateTags() {
 		lines = append(lines, lateTagError(name).Error())
+	}
+	moved, _ := p.Directory.Moved() // a use of any tag says if they can't be read
+	for _, name := range slices.Sorted(maps.Keys(moved)) {
+		lines = append(lines, atlas.MovedTagError(name, moved[name]).Error())
 	}
 	if lost, _ := p.DB.IsHeadLost(); lost {
 		lines = append(lines, headLost)

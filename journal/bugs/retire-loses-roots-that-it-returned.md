@@ -31,7 +31,7 @@ Both were found by the tester of that fix.
 **Cost.** Two fields of `stock`, in shore 6. Every station keeps those aliases for good, and gets them all if one differs. `all_copies` waits for that.
 
 ## Still open
-Without a tag, such a root can still be read only while the peer that named it is in reach, or has retired. It is lost with that peer's disk: `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk`.
+[The stations now hear of merges](merge-root-needs-its-station.md). Without a tag, a union can still be read only while the peer that named it is in reach, or has retired. It is lost with that peer's disk: `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk`.
 No record is lost. Copying each alias before its name is given out would make every read of a pending head wait for other stations, and a boat at sea can't. Copying them later, as upkeep, was not tried.
 
 A merge of both branches of a fork has no alias, as no version stands for it (`TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt`). That would take another kind of alias, with its own check, and was not tried. Nor have a member's tags beyond that allowance, which is over a thousand such roots.

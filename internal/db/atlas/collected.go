@@ -127,6 +127,15 @@ func (said verdict) refusal(root chunk.Hash) error {
 	return op.Unreachable("no peer in reach retains root %s, and too few stations answer to tell whether any other does; try again when they are in reach", root.Short())
 }
 
+// restsOnCollected reports whether a root was merged over one that the shore has collected. No witness need have had
+// the merge itself, so that is how most can say that it is gone.
+func (db *DB) restsOnCollected(ctx context.Context, merge history.Named) bool {
+	return merge.MadeOf != nil && slices.ContainsFunc(merge.MadeOf.Bases, func(base chunk.Hash) bool {
+		said := db.askVerdict(ctx, base)
+		return said.collected && !said.retained
+	})
+}
+
 // Explain turns the failure of a read at the versions into ErrCollected, if
 // the reason that nobody has their data is that the stations collected it.
 // A best-effort read says that itself once all in reach have denied having the rest. One that only ran out of time may have missed a boat's copy.

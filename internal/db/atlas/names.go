@@ -334,7 +334,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	}
 	found, err := db.Known(ctx, prefix)
 	known := len(found) > 0
-	if err == nil && !known && !db.reader.Alone() {
+	if err == nil && !known {
 		found, err = db.locate(ctx, prefix)
 	}
 	switch {
@@ -352,6 +352,8 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return db.collectedMerge(ctx, found[0])
 	case found[0].Collected && known:
 		return found[0], db.uncollected(ctx, found[0].Version)
+	case found[0].Collected && db.restsOnCollected(ctx, found[0]):
+		return found[0], collectedError(found[0].Hash)
 	case found[0].Collected:
 		for _, h := range found[0].Version.Bases {
 			said := db.askVerdict(ctx, h)
@@ -432,7 +434,11 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 // locate asks other peers for roots, and keeps the answers that prove true.
 func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	began := time.Now()
-	claims, err := db.cfg.Network.Locate(ctx, prefix)
+	ask := history.Aliases{Store: db.store}.Find // all that an only station has, while no boat is in port
+	if !db.reader.Alone() {
+		ask = db.cfg.Network.Locate
+	}
+	claims, err := ask(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -487,6 +493,9 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 func (db *DB) mergeAlias(ctx context.Context, claims []history.Named) (_ []history.Named, err error) {
 	if i := slices.IndexFunc(claims, func(n history.Named) bool { return n.Hash != claims[0].Hash }); i >= 0 {
 		return []history.Named{claims[0], claims[i]}, nil
+	}
+	if !slices.ContainsFunc(claims, func(n history.Named) bool { return !n.Collected }) && db.restsOnCollected(ctx, claims[0]) {
+		return nil, collectedError(claims[0].Hash)
 	}
 	tried := map[chunk.Hash]bool{}
 	for _, claim := range claims {

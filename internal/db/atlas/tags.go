@@ -61,6 +61,14 @@ type SharedTags interface {
 	Tags() map[string]chunk.Hash
 	// Seek asks ashore for a tag that Tags lacks. It fails unless the tag is then there, or is known not to exist.
 	Seek(ctx context.Context, name string) error
+	// Moved returns the tags that have changed their roots, each with its earlier one, until the user accepts that.
+	Moved() (map[string]chunk.Hash, error)
+}
+
+// MovedTagError says that a shared tag has changed its root.
+func MovedTagError(name string, was chunk.Hash) error {
+	return op.BadInput("the shared tag %q named root %s, but the stations have lost it, as in a restore, and it was shared for another; "+
+		"give a root's hash, or accept the change with `tag --delete %s`", name, was, name)
 }
 
 // tagOf returns the root that a name stands for: that of this peer's own tag or, with only the hash filled in, of a shared one.
@@ -72,11 +80,15 @@ func (db *DB) tagOf(ctx context.Context, ref string) (root history.Named, own, s
 		return tagged.Named, own, false, err
 	}
 	hash, shared := db.cfg.Shared.Tags()[ref]
-	switch {
+	moved, err := db.cfg.Shared.Moved()
+	switch was, hasMoved := moved[ref]; {
+	case err != nil:
 	case own && shared && hash != tagged.Hash:
 		err = op.BadInput("%q is this peer's own tag for root %s, and a shared tag for root %s; give one of those, or delete the own tag", ref, tagged.Hash, hash)
 	case own:
 		return tagged.Named, own, shared, nil
+	case hasMoved:
+		err = MovedTagError(ref, was)
 	case !shared && IsOffline(ctx):
 		err = op.Unreachable("no station is in reach, so it is not known whether there is a shared tag %q", ref)
 	case !shared:

@@ -178,6 +178,10 @@ func (c *Client) Status(ctx context.Context) (tidewater.Status, error) {
 	return call[tidewater.Status](ctx, c, "status", none{})
 }
 
+func (c *Client) AwaitCaughtUp(ctx context.Context) error {
+	return errorOf(call[none](ctx, c, "await-caught-up", none{}))
+}
+
 func (c *Client) OwnStatus(ctx context.Context) (tidewater.Status, error) {
 	return call[tidewater.Status](ctx, c, "own-status", none{})
 }

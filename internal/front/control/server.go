@@ -130,6 +130,7 @@ func routes(db tidewater.FullDB) http.Handler {
 	handle(mux, "sync", db.Sync)
 
 	handle(mux, "status", noArgs(db.Status))
+	handle(mux, "await-caught-up", noResult(func(ctx context.Context, _ none) error { return db.AwaitCaughtUp(ctx) }))
 	handle(mux, "own-status", noArgs(db.OwnStatus))
 	handle(mux, "invite", db.Invite)
 	handle(mux, "name", func(ctx context.Context, p pair) (none, error) { return none{}, db.Name(ctx, p.First, p.Second) })

@@ -191,6 +191,12 @@ func (d *Directory) save(news []Entry, replaces func(e, held Entry) bool) error 
 	if len(news) == 0 {
 		return nil
 	}
+	believed := map[string]bool{}
+	for _, e := range news {
+		if held := d.get(e.Key); e.moves(held) {
+			believed[e.Key] = d.wasBelieved(held)
+		}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var b chunk.Batch
@@ -203,6 +209,9 @@ func (d *Directory) save(news []Entry, replaces func(e, held Entry) bool) error 
 		if replaces(e, old) {
 			saved[e.Key] = e
 			b.Set(notePrefix+e.Key, history.Marshal(e))
+			if believed[e.Key] && !again && e.moves(old) {
+				noteMove(&b, old)
+			}
 		}
 	}
 	if err := d.x.Store.Apply(&b); err != nil {

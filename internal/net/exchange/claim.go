@@ -23,9 +23,11 @@ type Claim struct {
 	Withdrawn []string
 	Linger    time.Duration            `cbor:",omitempty"` // how long to wait for the stations beyond a majority
 	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
+	Merges    []history.Alias          `cbor:",omitempty"` // of the roots that the member has merged, which retain nothing
 }
 
-// MaxAliasBytes bounds the aliases that stations keep for one member's tags. That is room for over a thousand.
+// MaxAliasBytes bounds the aliases that stations keep for one member's tags, and those for its latest merges.
+// That is room for over a thousand.
 const MaxAliasBytes = 256 << 10
 
 // AddAliases adds as many aliases to c as the stations will keep.

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 )
@@ -20,6 +22,38 @@ func idOf(a history.Alias) chunk.Hash { return chunk.Sum(history.Marshal(a)) }
 
 // tagSource is the source of the alias of a claimed tag.
 func tagSource(by member.ID, id string) string { return fmt.Sprintf("tag/%s/%x", by.Hex(), id) }
+
+// mergeSource is the source of the aliases of a member's merges.
+func mergeSource(by member.ID) string { return "merge/" + by.Hex() }
+
+// A merged is a root that a member has merged, and when a station was told of that, in Unix seconds.
+type merged struct {
+	Alias history.Alias
+	Time  int64
+}
+
+// compare puts the newest first.
+func (m merged) compare(o merged) int {
+	if order := cmp.Or(cmp.Compare(o.Time, m.Time), m.Alias.Hash.Compare(o.Alias.Hash)); order != 0 {
+		return order
+	}
+	return idOf(m.Alias).Compare(idOf(o.Alias))
+}
+
+// latestMerges sorts a member's merges, and returns as many as the stations keep, with each root once.
+func latestMerges(merges []merged) (kept []merged) {
+	slices.SortFunc(merges, merged.compare)
+	room, met := exchange.MaxAliasBytes, map[chunk.Hash]bool{}
+	for _, m := range merges {
+		if met[m.Alias.Hash] {
+			continue
+		} else if room -= len(history.Marshal(m.Alias)); room < 0 {
+			break
+		}
+		kept, met[m.Alias.Hash] = append(kept, m), true
+	}
+	return kept
+}
 
 // aliasesAtOnce is how many aliases a station can store in a fraction of a second.
 const aliasesAtOnce = 1024

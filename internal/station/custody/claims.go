@@ -39,6 +39,7 @@ type claim struct {
 	Tags      map[string][]chunk.Hash
 	Withdrawn map[string]int64         // and when
 	Aliases   map[string]history.Alias `cbor:",omitempty"` // of those tags whose roots need one
+	Merges    []merged                 `cbor:",omitempty"`
 }
 
 // with returns the sum of two claims of one member. It forgets the oldest
@@ -68,12 +69,14 @@ func (c claim) with(o claim) claim {
 	for _, id := range newestFirst[min(len(newestFirst), maxWithdrawn):] {
 		delete(sum.Withdrawn, id)
 	}
+	sum.Merges = latestMerges(slices.Concat(c.Merges, o.Merges))
 	return sum
 }
 
 func (c claim) equal(o claim) bool {
 	return maps.Equal(c.Withdrawn, o.Withdrawn) && maps.EqualFunc(c.Tags, o.Tags, slices.Equal) &&
-		maps.EqualFunc(c.Aliases, o.Aliases, func(a, b history.Alias) bool { return idOf(a) == idOf(b) })
+		maps.EqualFunc(c.Aliases, o.Aliases, func(a, b history.Alias) bool { return idOf(a) == idOf(b) }) &&
+		slices.EqualFunc(c.Merges, o.Merges, func(a, b merged) bool { return a.compare(b) == 0 })
 }
 
 func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
@@ -88,6 +91,9 @@ func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim
 	c = claim{Member: from, Tags: asked.Tags, Aliases: asked.Aliases, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
+	}
+	for _, alias := range asked.Merges {
+		c.Merges = append(c.Merges, merged{alias, time.Now().Unix()})
 	}
 	if slices.ContainsFunc(slices.AppendSeq(asked.Withdrawn, maps.Keys(c.Tags)), func(id string) bool { return len(id) > maxTagID }) {
 		return c, false, op.BadInput("a tag's id is longer than %d bytes", maxTagID)
@@ -283,6 +289,16 @@ func (cu *Custodian) indexAliases(b *chunk.Batch, old, now claim) {
 	for id, alias := range now.Aliases {
 		if was, ok := old.Aliases[id]; !ok || idOf(was) != idOf(alias) {
 			aliases.Set(b, tagSource(now.Member.ID, id), alias)
+		}
+	}
+	for _, m := range old.Merges {
+		if _, kept := slices.BinarySearchFunc(now.Merges, m, merged.compare); !kept {
+			aliases.Delete(b, mergeSource(now.Member.ID), m.Alias)
+		}
+	}
+	for _, m := range now.Merges {
+		if _, had := slices.BinarySearchFunc(old.Merges, m, merged.compare); !had {
+			aliases.Set(b, mergeSource(now.Member.ID), m.Alias)
 		}
 	}
 }

@@ -79,6 +79,9 @@ func (cu *Custodian) sumTags() chunk.Hash {
 			}
 		}
 		b = fmt.Appendf(b, "%q", slices.Sorted(maps.Keys(c.Withdrawn)))
+		for _, m := range c.Merges {
+			b = append(b, m.Alias.Hash[:]...)
+		}
 	}
 	if sum := cu.sumHandedOn(); !sum.IsZero() {
 		b = append(b, sum[:]...)

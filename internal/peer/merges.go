@@ -1,0 +1,58 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/net/exchange"
+	"tidewater/internal/store/chunk"
+)
+
+// Only the peer that has merged a root knows what it is made of. It tells the stations, so that any peer can make it again.
+
+// untoldMergePrefix and a root name the alias of a merge that the stations have yet to hear of.
+const untoldMergePrefix = "untold-merge/"
+
+// mergeLinger is how long the stations beyond a majority are waited for. One that is slower fetches the claim by itself.
+const mergeLinger = 250 * time.Millisecond
+
+// NoteMerge has the stations told of a root that this peer has merged: now if it is in touch with them, or else at its next call.
+func (p *Peer) NoteMerge(ctx context.Context, root chunk.Hash) error {
+	named, _, err := history.Names{Store: p.Store}.Get(root)
+	if err != nil || named.MadeOf == nil {
+		return err
+	}
+	if alias, ok := history.AliasOf(ctx, p.Store, named); ok && len(history.Marshal(alias)) <= exchange.MaxAliasBytes {
+		p.Note(untoldMergePrefix+root.String(), alias)
+	}
+	if p.Online() || p.WorkingStation() != nil { // a station that is cut off still saves its own claim
+		ctx, cancel := op.Last(ctx)
+		defer cancel()
+		p.tellMerges(ctx)
+	}
+	return nil
+}
+
+// tellMerges sends as many of those aliases as the stations keep. If that fails, it is tried again.
+func (p *Peer) tellMerges(ctx context.Context) {
+	var told chunk.Batch
+	claim, room := exchange.Claim{Linger: mergeLinger}, exchange.MaxAliasBytes
+	_ = history.ScanMeta(p.Store, untoldMergePrefix, func(key string, alias history.Alias) error { // those that can be read
+		if room -= len(history.Marshal(alias)); room >= 0 {
+			claim.Merges = append(claim.Merges, alias)
+			told.Delete(key)
+		}
+		return nil
+	})
+	local := p.WorkingStation() != nil
+	if len(claim.Merges) == 0 || p.IsOnlyStation() && !local {
+		return
+	}
+	if _, err := p.Exchange.Claim(op.Afresh(ctx), claim, local); err != nil {
+		p.Log.Debug("the stations don't know of the merges yet", "error", err)
+		return
+	}
+	_ = p.Store.Apply(&told) // or they are told again
+}

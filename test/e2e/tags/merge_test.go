@@ -1,0 +1,84 @@
+package tags_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	. "tidewater/test/harness"
+)
+
+func TestMerge_OutlivesThePeerThatMadeIt(t *testing.T) {
+	t.Parallel()
+	for name, maker := range map[string]func(*Fleet) *TestPeer{
+		"station": func(f *Fleet) *TestPeer { return f.Stations[2] },
+		"boat":    func(f *Fleet) *TestPeer { return f.Join("boat") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 3, 5)
+			f.Load(20)
+			p, reader := maker(f), f.Join("reader")
+			_, merged, want := unionAndMerge(f, p)
+			p.MustSync()
+			f.AwaitAllCopies()
+			f.Stations[0].Reopen(f.Stations[0].Options(), f.Stations[0].Wipe)
+			f.AwaitAllCopies()
+			f.Drop(p)
+			reader.Shows(merged, want[merged])
+			Stop(reader)
+			Stop(f.Stations[1:]...)
+			f.Stations[0].Shows(merged, want[merged])
+		})
+	}
+}
+
+func TestMerge_AtSeaIsToldAtTheNextCall(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	boat := f.Join("boat")
+	base := boat.MustSync().Root
+	f.CutOff(true)
+	boat.Restart()
+	var roots []string
+	for n := range 3 {
+		roots = append(roots, Must(boat.Commit(Patient, strings.NewReader(Put(n)), CommitOptions{Parent: base})).Root)
+	}
+	merged := Must(boat.Merge(Patient, roots[:2]))
+	want := boat.All(merged)
+	f.CutOff(false)
+	boat.MustSync()
+	Stop(boat)
+	f.Join("reader").Shows(merged, want)
+	f.Stations[0].Shows(merged, want)
+}
+
+func TestMerge_IsCollectedOnEveryPeer(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 3, 5)
+	f.Load(20)
+	maker := f.Stations[2]
+	_, merged, _ := unionAndMerge(f, maker)
+	named, _, err := history.Names{Store: maker.Core().Store}.Get(Must(chunk.ParseHash(merged)))
+	base := Must(named, err).MadeOf.Bases[0].String()
+	f.Stations[0].Rewrite(20, 1)
+	o := maker.Options()
+	o.Retention = Brief
+	f.Reopen(o)
+	f.AwaitCollected(base)
+	Eventually(t, "its maker had collected it", func() bool { maker.MustCollect(); return maker.HasGivenUp(merged) })
+	boat := f.Join("boat")
+	read := func(when string) {
+		for i, p := range []*TestPeer{f.Stations[0], f.Stations[1], boat} {
+			if _, err := p.Ask(Patient, Query{Root: merged}); !errors.Is(err, ErrCollected) {
+				t.Errorf("while %s, a read on peer %d ends with: %v", when, i, err)
+			}
+		}
+	}
+	read("its maker is up")
+	Stop(maker)
+	read("its maker is gone")
+}
