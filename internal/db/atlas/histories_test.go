@@ -106,10 +106,12 @@ func (s *story) commit(p *Peer, on replica) replica {
 	}
 	tip := p.OwnWriter().Tip
 	dot := record.Dot{Time: p.Clock.Load(), Writer: tip.Writer, Seq: tip.Seq}
-	for id, c := range edits {
-		c.Dot = dot
-		edits[id] = c
-	}
+	Must(p.ReadCommit(ctx, tip, func(e record.Edit) error { // a line gets a scope if its record's base is not aboard
+		c := edits[string(e.ID)]
+		c.Dot, c.Exact, c.Scope = dot, true, e.Scope()
+		edits[string(e.ID)] = c
+		return nil
+	}))
 	next := replica{on.version.With(tip), on.holds | 1<<len(s.commits)}
 	s.commits, s.edits.Origins = append(s.commits, pastCommit{edits, tip, on.holds}), append(s.edits.Origins, dot)
 	if name := Must(p.Inside().HashOf(ctx, next.version)); name != root {
@@ -118,14 +120,15 @@ func (s *story) commit(p *Peer, on replica) replica {
 	return next
 }
 
-// write commits edits as lines, unless one has an op that only commands make.
+// write commits edits as lines, unless one is more than a line can say, or might be completed.
 func (s *story) write(p *Peer, on history.Version, edits map[string]model.Change) (chunk.Hash, error) {
 	var real [][]byte
 	var text bytes.Buffer
 	plain := true
 	for _, id := range slices.Sorted(maps.Keys(edits)) {
 		e := Must(edits[id].Edit(id))
-		real, plain = append(real, e.Append(nil)), plain && e.Op < record.Import
+		isLine := e.Op < record.Import && len(e.Plain()) == len(e.Fields) && (e.Op != record.Patch || len(e.Fields) > 0)
+		real, plain = append(real, e.Append(nil)), plain && isLine
 		text.Write(append(e.AppendJSON(nil), '\n'))
 	}
 	if plain {
@@ -201,7 +204,7 @@ func (s *story) read(p *Peer, r replica, from index.Range) map[string]record.Sta
 func (s *story) checkNothingVanished(r replica, live map[string]record.State) {
 	for id, rec := range s.records(r) {
 		state := live[id]
-		for place, v := range rec {
+		for place, v := range rec.Active() {
 			listed := slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool {
 				return c.Field == place.Field &&
 					slices.ContainsFunc(c.Values, func(o record.Value) bool { return o.Dot == place.Dot && string(o.JSON) == v.Value })

@@ -34,10 +34,11 @@ type played struct {
 // A person is a member with a head.
 type person struct {
 	*world
-	id   byte
-	head uint64
-	old  bool   // its commits have no header
-	left string // what its last revert listed
+	id      byte
+	head    uint64
+	old     bool   // its commits have no header
+	inexact bool   // they are those of folder version 7
+	left    string // what its last revert listed
 }
 
 func newWorld(t *testing.T) (a, b *person) {
@@ -54,6 +55,25 @@ func (w *world) at(root uint64) (s record.State) {
 	return s
 }
 
+func (w *world) saw(rival, earlier record.Dot) bool {
+	return w.commits[rival.Time-1].parent>>(earlier.Time-1)&1 == 1
+}
+
+func (w *world) imported(rival record.Dot, writer record.Writer) bool {
+	return writer == w.commits[rival.Time-1].by.writer(true)
+}
+
+// String tells each commit, and what its author then saw.
+func (w *world) String() (story string) {
+	for n, c := range w.commits {
+		story += fmt.Sprintf("\n%d: %d on %b %s: %v", n, c.by.id, c.parent, c.edit.Simplified().AppendJSON(nil), w.view(c.parent|1<<n))
+		for _, s := range must(w.at(c.parent | 1<<n).Shares()) {
+			story += fmt.Sprintf("\n\tof %d, mark %d, %v, undone %t, behind %d: %q", s.Origin.Time-1, s.Mark, s.Stamp, s.Undone, s.Behind.Time-1, s.Fields)
+		}
+	}
+	return story
+}
+
 // writer gives imports a writer of their own, as a peer does.
 func (p *person) writer(imports bool) record.Writer {
 	if imports {
@@ -65,7 +85,7 @@ func (p *person) writer(imports bool) record.Writer {
 func (p *person) commit(parent uint64, e record.Edit) int {
 	n := len(p.commits)
 	dot := record.Dot{Time: int64(n + 1), Writer: p.writer(e.Op == record.Import), Seq: uint64(n + 1)}
-	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old}, e, parent, p})
+	p.commits = append(p.commits, played{record.Commit{Dot: dot, Old: p.old, Exact: !p.old && !p.inexact}, e, parent, p})
 	p.head |= 1 << n
 	return n
 }
@@ -91,7 +111,7 @@ func (p *person) imports(fields string) int {
 func (p *person) revert(n int) int {
 	target := p.commits[n]
 	read := func(root uint64) state { return must(readState(p.at(root), nil)) }
-	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p}.undo()
+	o := undoing{read(target.parent), read(target.parent | 1<<n), read(p.head), target.Origin(), target.by != p, false, p.world}.undo()
 	if p.left = strings.Join(o.left.strings(), " "); o.listed != (p.left != "") {
 		p.t.Errorf("it lists the fields %q, and the record: %t", p.left, o.listed)
 	}
@@ -122,6 +142,19 @@ func (w *world) view(root uint64) map[string]string {
 		fields[c.Field] += "|" + strings.Join(slices.Sorted(maps.Keys(values)), ",")
 	}
 	return fields
+}
+
+// values returns the values that count at a root, each with its field and origin, but for nulls.
+func (w *world) values(root uint64) map[string]bool {
+	all := map[string]bool{}
+	for _, field := range w.at(root).Values() {
+		for _, v := range field.Values {
+			if field.Field != record.DeletedField && string(v.JSON) != "null" {
+				all[fmt.Sprintf("%s=%s of commit %d", field.Field, v.JSON, v.Origin.Time-1)] = true
+			}
+		}
+	}
+	return all
 }
 
 func (p *person) sees() string {
@@ -265,7 +298,7 @@ func TestUndo(t *testing.T) {
 			n := a.patch("x=20")
 			swap(a, b)
 			a.revert(n)
-		}, "x=20|10,20", "x"},
+		}, "x=10", "x"},
 		"patch_beside_a_delete": {func(a, b *person) {
 			a.put("x=1")
 			swap(a, b)
@@ -273,7 +306,89 @@ func TestUndo(t *testing.T) {
 			n := a.patch("x=2")
 			swap(a, b)
 			a.revert(n)
-		}, "_deleted=|false,true x=2", "_deleted"},
+		}, "_deleted=|false,true x=1", ""},
+		"delete_beside_a_patch": {func(a, b *person) {
+			a.put("x=1")
+			swap(a, b)
+			b.patch("x=2")
+			n := a.delete()
+			swap(a, b)
+			a.revert(n)
+		}, "x=2", "x"},
+		"added_field_beside_anothers_value": {func(a, b *person) {
+			a.imports("x=1")
+			n := a.patch("y=1")
+			swap(a, b)
+			a.revert(n)
+			b.patch("y=2")
+			swap(a, b)
+		}, "x=1 y=2|2,null", ""},
+		"that_value_brings_back_no_undone_one": {func(a, b *person) {
+			a.imports("x=1")
+			first := a.patch("y=1")
+			swap(a, b)
+			a.revert(first)
+			second := b.patch("y=2")
+			swap(a, b)
+			a.revert(second)
+		}, "x=1", "y"},
+		"put_beside_anothers_removal": {func(a, b *person) {
+			a.put("x=1 y=1")
+			n := a.put("x=2 y=1")
+			swap(a, b)
+			a.revert(n)
+			b.put("x=1")
+			swap(a, b)
+		}, "x=1 y=1|1,null", ""},
+		"choice_against_a_puts_removal": {func(a, b *person) {
+			a.put("x=1 y=1")
+			swap(a, b)
+			b.patch("y=2")
+			a.put("x=1")
+			swap(a, b)
+			a.revert(a.patch("y=2"))
+		}, "x=1 y=2|2,null", ""},
+		"one_of_two_reverts_of_a_delete": {func(a, b *person) {
+			a.put("x=1")
+			n := a.delete()
+			swap(a, b)
+			own, _ := a.revert(n), b.revert(n)
+			swap(a, b)
+			a.revert(own)
+		}, "x=1", "_deleted"},
+		"creation_beside_anothers_with_that_id": {func(a, b *person) {
+			b.put("x=7")
+			a.revert(a.imports("x=1 y=1"))
+			swap(a, b)
+		}, "x=7", ""},
+		"put_beside_one_that_never_saw_what_it_replaced": {func(a, b *person) {
+			a.put("x=1")
+			n := a.put("x=2")
+			b.put("x=3")
+			swap(a, b)
+			a.revert(n)
+		}, "x=3|1,3", "x"},
+		"creation_of_a_record_that_is_deleted": {func(a, b *person) {
+			b.imports("x=7")
+			n := a.imports("x=1 y=1")
+			a.delete()
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=7", ""},
+		"two_creations_beside_anothers": {func(a, b *person) {
+			b.imports("x=7")
+			a.revert(a.put("x=1"))
+			a.revert(a.put("x=2"))
+			swap(a, b)
+		}, "x=7", ""},
+		"redone_creation_beside_an_edit_keeps_the_whole_record": {func(a, b *person) {
+			n := a.imports("x=1 y=1")
+			swap(a, b)
+			b.patch("x=5")
+			a.revert(a.revert(n))
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=5|1,5 y=1", ""},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)
@@ -302,6 +417,55 @@ func TestUndo(t *testing.T) {
 				t.Errorf("the record is %q and the list %q, want %q and %q", a.sees(), a.left, c.sees, c.left)
 			}
 		})
+	}
+}
+
+func TestUndoBothOfTwoCommits(t *testing.T) {
+	type step func(*person) int
+	put := func(fields string) step { return func(p *person) int { return p.put(fields) } }
+	patch := func(fields string) step { return func(p *person) int { return p.patch(fields) } }
+	imports := func(fields string) step { return func(p *person) int { return p.imports(fields) } }
+	revertLast := func(p *person) int { return p.revert(1) }
+	for name, c := range map[string]struct {
+		start         []step
+		first, second step
+	}{
+		"same_patch":        {[]step{put("x=1")}, patch("x=7 y=7"), patch("x=7 y=7")},
+		"differing_patches": {[]step{put("x=1")}, patch("x=7"), patch("x=8 y=8")},
+		"deletes":           {[]step{put("x=1")}, (*person).delete, (*person).delete},
+		"puts":              {[]step{put("x=1 y=1")}, put("x=7"), put("x=7 z=7")},
+		"put_and_patch":     {[]step{put("x=1 y=1")}, put("x=7 y=1"), patch("x=7")},
+		"new_rows":          {nil, imports("x=1"), imports("x=1")},
+		"new_puts":          {nil, put("x=1"), put("x=2")},
+		"reverts_of_delete": {[]step{put("x=1"), (*person).delete}, revertLast, revertLast},
+		"reverts_of_patch":  {[]step{put("x=1"), patch("x=2 y=2")}, revertLast, revertLast},
+	} {
+		for _, way := range []string{"in_order", "in_reverse", "apart"} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				a, b := newWorld(t)
+				for _, s := range c.start {
+					s(a)
+				}
+				swap(a, b)
+				want, first, second := a.sees(), c.first(a), c.second(b)
+				if swap(a, b); way == "in_reverse" {
+					first, second = second, first
+				}
+				if a.revert(first); way != "apart" {
+					swap(a, b)
+				}
+				b.revert(second)
+				if swap(a, b); way == "apart" && strings.HasPrefix(name, "reverts") {
+					if a.left == "" || b.left == "" { // their values have one origin, so each was left to the other
+						t.Error("the record was not listed")
+					}
+					a.revert(first)
+				}
+				if a.sees() != want {
+					t.Errorf("the record is %q, want %q", a.sees(), want)
+				}
+			})
+		}
 	}
 }
 
@@ -339,7 +503,8 @@ func (p *person) any(dice *rand.Rand) int {
 func randomWorld(t *testing.T, dice *rand.Rand) (a, b *person, either func() *person) {
 	a, b = newWorld(t)
 	either = func() *person { return []*person{a, b}[dice.IntN(2)] }
-	for range 8 {
+	for n := range 8 {
+		a.inexact = n < 3
 		if either().act(dice); dice.IntN(3) == 0 {
 			swap(a, b)
 		}
@@ -367,7 +532,7 @@ func TestUndoNewestFirstLeadsBack(t *testing.T) {
 				p := either()
 				reverts = append(reverts, step{p.sees(), p.revert(s.commit)})
 				if swap(a, b); p.sees() != s.was || p.left != "" {
-					t.Fatalf("seed %d: undoing commit %d gives %q and lists %q, want %q", seed, s.commit, p.sees(), p.left, s.was)
+					t.Fatalf("seed %d: undoing commit %d gives %q and lists %q, want %q%v", seed, s.commit, p.sees(), p.left, s.was, p.world)
 				}
 			}
 			steps = reverts
@@ -382,8 +547,25 @@ func TestUndoOfAnyCommitRestoresOrLists(t *testing.T) {
 		n := a.any(dice)
 		parent := a.commits[n].parent
 		before, after, was := a.view(parent), a.view(parent|1<<n), a.view(a.head)
+		written := !slices.Equal(a.at(a.head), a.at(parent|1<<n))
+		own, others := a.values(parent|1<<n), a.values(a.head)
+		maps.DeleteFunc(own, func(v string, _ bool) bool { return before != nil && a.values(parent)[v] })
+		spares := alone(must(readState(a.at(a.head), nil)).spares...) // which an earlier revert has left to this one
 		a.revert(n)
-		is := a.view(a.head)
+		is, left := a.view(a.head), a.values(a.head)
+		for v := range others {
+			if is != nil && !own[v] && !left[v] {
+				t.Fatalf("seed %d: the revert of commit %d takes away %s%v", seed, n, v, a.world)
+			}
+		}
+		for _, c := range spares.cells {
+			delete(left, fmt.Sprintf("%s=%s of commit %d", c.field, c.value.Bytes, c.origin.Time-1))
+		}
+		for v := range left {
+			if is != nil && !others[v] && !a.values(parent)[v] {
+				t.Fatalf("seed %d: the revert of commit %d brings %s%v", seed, n, v, a.world)
+			}
+		}
 		for _, field := range []string{"x", "y", "z"} {
 			// Whether a conflict has a null depends on the other fields' writers too.
 			at := func(view map[string]string) string {
@@ -391,11 +573,12 @@ func TestUndoOfAnyCommitRestoresOrLists(t *testing.T) {
 				values := slices.DeleteFunc(strings.Split(others, ","), func(v string) bool { return v == "" || v == "null" || v == shown })
 				return fmt.Sprint(view != nil, shown, values)
 			}
-			if at(is) != at(was) && at(is) != at(before) {
-				t.Fatalf("seed %d: %s was %s before commit %d, and the revert makes it %s", seed, field, at(before), n, at(is))
+			// If the record has been written since, it may be left with only what others wrote.
+			if at(is) != at(was) && at(is) != at(before) && (!written || (is == nil) != (was == nil) && a.left == "") {
+				t.Fatalf("seed %d: %s was %s before commit %d, and the revert makes it %s%v", seed, field, at(before), n, at(is), a.world)
 			}
 			if at(before) != at(after) && at(is) != at(before) && a.left == "" {
-				t.Fatalf("seed %d: %s is %s and not %s, and nothing is listed", seed, field, at(is), at(before))
+				t.Fatalf("seed %d: %s is %s and not %s, and nothing is listed of commit %d%v", seed, field, at(is), at(before), n, a.world)
 			}
 		}
 	}

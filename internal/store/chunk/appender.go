@@ -33,6 +33,7 @@ type appender struct {
 	// would bring it back, and it may have dropped chunks that later writes rely on.
 	unindexed atomic.Bool
 	flushes   flushTimer
+	deferring atomic.Int32 // calls of Store.InMemory
 
 	syncing sync.Mutex // held across an fsync; taken before mu
 	mu      busyMutex
@@ -58,7 +59,7 @@ type tail struct {
 	// bytes that it will never write. suspect says that they must be written again.
 	suspect bool
 	holes   int  // known damage after synced
-	torn    bool // garbage follows pack.size, so nothing more may be added
+	torn    bool // garbage follows pack.size, or a backup shares the file, so nothing more may be added
 }
 
 // end returns where the next record goes. The caller holds mu.
@@ -72,7 +73,8 @@ func (a *appender) end() position {
 // lockFor takes mu, with the appender ready for add. It holds no lock if it fails.
 func (a *appender) lockFor(size int, useReserve bool) error {
 	a.mu.Lock()
-	for a.pack == nil || a.torn || a.end().offset >= a.packSize {
+	writes := a.deferring.Load() == 0
+	for a.pack == nil || a.torn || writes && a.end().offset >= a.packSize {
 		full := a.pack
 		a.mu.Unlock()
 		if err := a.roll(full); err != nil {
@@ -81,7 +83,7 @@ func (a *appender) lockFor(size int, useReserve bool) error {
 		a.mu.Lock()
 	}
 	err := a.broken
-	if err == nil && len(a.buf) >= writeSize {
+	if err == nil && writes && len(a.buf) >= writeSize {
 		err = a.flush()
 	}
 	if err == nil && !useReserve {
@@ -274,6 +276,9 @@ func (a *appender) roll(full *pack) error {
 	}
 	// The salt is drawn from a generator that the operating system seeds.
 	p := a.packs.describe(a.end().pack+1, rand.Uint32())
+	if err := a.receipt.announce(p.id); err != nil {
+		return err
+	}
 	file, err := a.packs.disk.Create(p.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		if err = p.open(); err != nil {
