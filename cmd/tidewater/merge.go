@@ -14,8 +14,8 @@ func (a *app) mergeCommand() *cobra.Command {
 		Short: "Compute the settled root of all that some roots hold",
 		Long: `Merge computes on this peer the settled root of all that the roots hold, and
 prints it. Their order doesn't matter. The head doesn't move. Once this peer has
-called at a station, any member can read that root for as long as the roots under
-it are retained. That holds for a member's last thousand or so merges.`,
+called at a station, any member can read that root until it, or a root under it,
+is collected. That holds for a member's last thousand or so merges.`,
 		Example: "  tidewater merge 9f3a61c2 04be77d1",
 		Args:    noEmptyArgs(cobra.MinimumNArgs(1)),
 		RunE: func(_ *cobra.Command, roots []string) error {

@@ -7,7 +7,7 @@
 **Cause.** Only a tag, or a retirement, told the stations what a merge is made of.
 
 **Fix.** `merge` notes the root's alias, and sends it in a claim: at once if the peer is in touch with a station, or else at its next call. Claims are on every station, and `all_copies` waits for that.
-The alias retains nothing. Any peer makes the root again for as long as the roots under it are retained.
+The alias retains nothing. Any peer makes the root again for a retention period, if the roots under it are retained.
 A test showed that an only station never looked at its own aliases, not even those of tags, while no boat was in port. It does now.
 
 The aliases that a retiring station hands on were the other place for these. They are kept for ever and belong to no member, so any reader could have filled the stations.

@@ -98,6 +98,7 @@ func (said verdict) with(root chunk.Hash, claims []history.Named) verdict {
 			if !claim.Collected && claim.Version.WellFormed() {
 				said.toMerge = &claim
 			}
+			said.collected = said.collected || claim.Collected && !claim.Hearsay
 		case claim.Collected:
 			said.collected = said.collected || !claim.Hearsay
 		case claim.Hearsay:

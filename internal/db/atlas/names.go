@@ -494,7 +494,7 @@ func (db *DB) mergeAlias(ctx context.Context, claims []history.Named) (_ []histo
 	if i := slices.IndexFunc(claims, func(n history.Named) bool { return n.Hash != claims[0].Hash }); i >= 0 {
 		return []history.Named{claims[0], claims[i]}, nil
 	}
-	if !slices.ContainsFunc(claims, func(n history.Named) bool { return !n.Collected }) && db.restsOnCollected(ctx, claims[0]) {
+	if !slices.ContainsFunc(claims, func(n history.Named) bool { return !n.Collected || n.Hearsay && !db.reader.Alone() }) {
 		return nil, collectedError(claims[0].Hash)
 	}
 	tried := map[chunk.Hash]bool{}

@@ -9,11 +9,12 @@ import (
 )
 
 // An Alias says what the name of a union or of a merge stands for. Only the peer that gave out such a name lists it,
-// so it leaves aliases with the stations when it tags the root, or retires. None is believed until it has been checked.
+// so it leaves aliases with the stations when it merges or tags the root, or retires. None is believed until it has been checked.
 type Alias struct {
 	Hash    chunk.Hash
 	Version Version
 	Merged  *Root `cbor:",omitempty"` // what Version settles to, if Hash is that
+	Expired bool  `cbor:",omitempty"` // the station that keeps it has found that merge older than its retention
 }
 
 // AliasOf returns the alias of a root, if it needs one and can have one. The stations know commits and their own roots.
@@ -43,6 +44,14 @@ func (Aliases) Set(b *chunk.Batch, source string, a Alias) { b.Set(a.key(source)
 func (s Aliases) Has(source string, a Alias) bool {
 	_, ok, err := ReadMeta[Alias](s.Store, a.key(source))
 	return ok && err == nil
+}
+
+// Expire marks an alias as that of a collected root, as part of b.
+func (s Aliases) Expire(b *chunk.Batch, source string, a Alias) {
+	if kept, _, _ := ReadMeta[Alias](s.Store, a.key(source)); !kept.Expired { // one that can't be read is written again
+		a.Expired = true
+		s.Set(b, source, a)
+	}
 }
 
 // Delete drops an alias as part of b.
@@ -85,7 +94,7 @@ func (s Aliases) check(ctx context.Context, a Alias) (named Named, ok bool) {
 	if !a.Version.WellFormed() || a.Version.IsSettled() || ctx.Err() != nil {
 		return named, false
 	}
-	named = Named{Hash: a.Hash, Version: a.Version, Hearsay: true}
+	named = Named{Hash: a.Hash, Version: a.Version, Hearsay: true, Collected: a.Expired}
 	for _, h := range a.Version.Bases {
 		base, known, _ := Names(s).Get(h)
 		if !known || !base.Version.IsSettled() || base.MergedHere() {

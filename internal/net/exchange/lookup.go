@@ -339,8 +339,7 @@ func isPending(n history.Named) bool {
 // known returns this peer's own answer. An old disk may lack that a root was taken back, so until
 // a station has caught up, its word that one is collected is hearsay.
 func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, error) {
-	caughtUp := x.CaughtUp.Load()
-	doubted := caughtUp != nil && !(*caughtUp)()
+	doubted := x.isCatchingUp()
 	found, err := x.library.Known(ctx, prefix)
 	found = slices.Clone(found) // the list is the library's
 	for i, n := range found {
@@ -349,6 +348,14 @@ func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, e
 	return found, err
 }
 
+func (x *Exchange) isCatchingUp() bool {
+	caughtUp := x.CaughtUp.Load()
+	return caughtUp != nil && !(*caughtUp)()
+}
+
+// isExpiredMerge reports whether an answer comes from a station's alias of a merge that it no longer offers.
+func isExpiredMerge(n history.Named) bool { return n.Collected && n.ToMerge() }
+
 // withAliases adds to a station's own answer what it has been told of other peers' unions and merges.
 func (x *Exchange) withAliases(ctx context.Context, prefix string, own []history.Named) []history.Named {
 	if !x.isStation() {
@@ -356,7 +363,7 @@ func (x *Exchange) withAliases(ctx context.Context, prefix string, own []history
 	}
 	aliases, _ := history.Aliases{Store: x.Store}.Find(ctx, prefix) // the other stations have them too
 	return append(own, slices.DeleteFunc(aliases, func(alias history.Named) bool {
-		return slices.ContainsFunc(own, func(n history.Named) bool {
+		return isExpiredMerge(alias) && x.isCatchingUp() || slices.ContainsFunc(own, func(n history.Named) bool {
 			return n.Hash == alias.Hash && (!n.Collected || n.Version.IsSettled() && n.MadeOf == nil)
 		})
 	})...)
@@ -410,7 +417,7 @@ func (x *Exchange) locate(ctx context.Context, req locateRequest, own []history.
 	limit := time.AfterFunc(x.locateLimit, cancel)
 	defer limit.Stop()
 	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Rosters.Roster().Witnesses()
-	collected := map[chunk.Hash]int{} // by how many witnesses
+	collected, expired := map[chunk.Hash]int{}, map[chunk.Hash]int{} // by how many witnesses
 	// A pending root is checked against its commits, so once half the stations have answered, a boat's word will do.
 	// Nor does a prefix wait for the rest, unless it is so short that one of their boats may well have another such root.
 	willDo := func(n history.Named) bool {
@@ -446,6 +453,9 @@ func (x *Exchange) locate(ctx context.Context, req locateRequest, own []history.
 			limit.Reset(share - time.Since(began))
 		}
 		for _, n := range named {
+			if isExpiredMerge(n) && slices.Contains(witnesses, from) {
+				expired[n.Hash]++
+			}
 			if n.Hearsay {
 				continue
 			}
@@ -482,6 +492,8 @@ func (x *Exchange) locate(ctx context.Context, req locateRequest, own []history.
 	for i, n := range found {
 		if r == everyone && n.Collected && n.Version.IsSettled() && collected[n.Hash] <= len(witnesses)/2 {
 			found[i].Hearsay = true
+		} else if r == everyone && isExpiredMerge(n) {
+			found[i].Hearsay = expired[n.Hash] <= len(witnesses)/2
 		}
 	}
 	return found

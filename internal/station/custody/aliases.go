@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
@@ -53,6 +54,21 @@ func latestMerges(merges []merged) (kept []merged) {
 		kept, met[m.Alias.Hash] = append(kept, m), true
 	}
 	return kept
+}
+
+// expireMerges has this station say of the members' old merges that they are collected. The caller holds records.
+func (cu *Custodian) expireMerges(retention time.Duration) error {
+	claims, err := cu.claims()
+	for _, c := range claims {
+		var b chunk.Batch
+		for _, m := range c.Merges {
+			if time.Since(time.Unix(m.Time+1, 0)) > retention {
+				history.Aliases{Store: cu.store}.Expire(&b, mergeSource(c.Member.ID), m.Alias)
+			}
+		}
+		_ = cu.store.Apply(&b) // a full disk must not stand in the way of the collection
+	}
+	return err
 }
 
 // aliasesAtOnce is how many aliases a station can store in a fraction of a second.

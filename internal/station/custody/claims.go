@@ -248,7 +248,7 @@ func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted
 	if err == nil {
 		_, err = gc.ExpireAmong(ctx, cu.db, retained, retention, append(claimed, wanted...))
 	}
-	return err
+	return cmp.Or(err, cu.expireMerges(retention))
 }
 
 // mergeClaims adds claims of different members to those that are here, durably.

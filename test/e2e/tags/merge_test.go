@@ -58,6 +58,12 @@ func TestMerge_AtSeaIsToldAtTheNextCall(t *testing.T) {
 
 func TestMerge_IsCollectedOnEveryPeer(t *testing.T) {
 	t.Parallel()
+	t.Run("with_the_root_under_it", func(t *testing.T) { collectMerge(t, false) })
+	t.Run("over_a_tagged_root", func(t *testing.T) { collectMerge(t, true) })
+}
+
+func collectMerge(t *testing.T, baseStays bool) {
+	t.Parallel()
 	f := NewFleet(t, 3, 5)
 	f.Load(20)
 	maker := f.Stations[2]
@@ -65,10 +71,21 @@ func TestMerge_IsCollectedOnEveryPeer(t *testing.T) {
 	named, _, err := history.Names{Store: maker.Core().Store}.Get(Must(chunk.ParseHash(merged)))
 	base := Must(named, err).MadeOf.Bases[0].String()
 	f.Stations[0].Rewrite(20, 1)
+	if baseStays {
+		Must(maker.Tag(Patient, "base", base))
+	}
 	o := maker.Options()
 	o.Retention = Brief
 	f.Reopen(o)
-	f.AwaitCollected(base)
+	if !baseStays {
+		f.AwaitCollected(base)
+	}
+	for _, s := range f.Stations {
+		Eventually(t, "a station had let the merge expire", func() bool {
+			s.MustCollect()
+			return Must(history.Aliases{Store: s.Core().Store}.Find(Patient, merged))[0].Collected
+		})
+	}
 	Eventually(t, "its maker had collected it", func() bool { maker.MustCollect(); return maker.HasGivenUp(merged) })
 	boat := f.Join("boat")
 	read := func(when string) {

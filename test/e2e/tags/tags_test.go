@@ -362,6 +362,9 @@ func TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany(t *testing.T) {
 	)
 	claim(slices.Repeat([]history.Alias{u}, exchange.MaxAliasBytes/len(history.Marshal(u))+1)...)
 	aliases := history.Aliases{Store: f.Stations[0].Core().Store}
+	var b chunk.Batch
+	aliases.Delete(&b, "merge/"+boat.Core().Self.ID().Hex(), m) // which leaves only what the liar has said
+	Check(t, aliases.Store.Apply(&b))
 	if found := Must(aliases.Find(Patient, "")); len(found) > 0 {
 		t.Fatalf("the station believes %v", found)
 	}
