@@ -114,6 +114,7 @@ paths:
                   root: &hash {$ref: "#/components/schemas/Root"}
                   doc: &record {$ref: "#/components/schemas/Record"}
                   conflicted: {type: boolean, description: "The record has values that doc doesn't show. /api/conflicts lists them."}
+                  conflicts_unknown: {type: boolean, description: "It is a pending import's row, and any other record with its id is out of reach."}
                   stale: &stale {$ref: "#/components/schemas/Stale"}
         default: *error
   /api/checklist:
@@ -239,7 +240,9 @@ paths:
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
         - {name: update, in: query, description: "Set only the file's columns, in records that exist. A dry run then has a preview, as that of /api/update.", schema: {type: boolean}}
-        - {name: parent, in: query, description: "With update, the root to compare with and commit on.", schema: {type: string}}
+        - {name: parent, in: query, description: "With update, the root to compare with and commit on, in place of the one that an export names.", schema: {type: string}}
+        - {name: edited, in: query, description: "With update, the columns whose doubtful cells are to be written, with commas between them.", schema: {type: string}}
+        - {name: untouched, in: query, description: "Likewise, those whose doubtful cells are not.", schema: {type: string}}
         - {name: event_records, in: query, schema: {type: boolean}}
         - {name: id_columns, in: query, description: Fields with commas between them., schema: {type: string}}
         - {name: corrects, in: query, description: Take the file for a correction of whatever was imported under its ids., schema: {type: boolean}}
@@ -602,12 +605,21 @@ paths:
                   root: *hash
                   records: {type: integer, description: How many match.}
                   changed: {type: integer, description: How many of those show otherwise afterwards.}
+                  conflicted: {type: integer, description: How many of those changes are left in conflict with a value that was not shown.}
                   stale: *stale
                   unclassified: *unclassified
                   sample:
                     type: array
                     description: The first ten changes of a dry run.
-                    items: {type: object, required: [id, before, after], properties: {id: {type: string}, before: {type: object}, after: {type: object, nullable: true}}}
+                    items:
+                      type: object
+                      required: [id, before, after]
+                      properties:
+                        id: {type: string}
+                        before: {type: object}
+                        after: {type: object, nullable: true}
+                        unshown: {type: object, description: "By field, up to ten values that are in conflict with that of before."}
+                        conflicted: {type: boolean, description: The change is left in conflict with one of those.}
         default: *error
   /api/delete:
     post:
@@ -852,6 +864,7 @@ components:
             properties:
               code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, other_atlas, too_large, failed, unreachable]}
               description: *string
+              parent: {type: string, description: "With confirm, the root whose records were counted. Give it with the write that the user agrees to."}
               suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}
   schemas:
     Flaws:
