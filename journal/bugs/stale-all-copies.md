@@ -9,4 +9,4 @@
 
 **Fix.** Pings can only make it false. True takes a [roll call](../proofs-of-safety.md#all_copies) that begins after the question.
 
-**Tests.** `TestAllCopies_RestsOnNewAnswers`, `TestAllCopies_AskersShareARollCall`.
+**Tests.** `TestAllCopies_RestsOnNewAnswers`, `TestAllCopies_RestsOnNewAnswersInALargeFleet`, `TestAllCopies_AskersShareARollCall`.

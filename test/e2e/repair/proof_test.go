@@ -200,28 +200,30 @@ func TestCollect_KeepsTheOnlySoundCopyOfARun(t *testing.T) {
 	}
 }
 
-func TestAllCopies_RestsOnNewAnswers(t *testing.T) {
-	t.Parallel()
-	for name, stations := range map[string]int{"small_fleet": 3, "large_fleet": member.SmallFleet + 1} {
-		t.Run(name, func(t *testing.T) {
-			f := NewFleet(t, stations, 5)
-			asked, other := f.Stations[stations-1], f.Stations[stations-2]
-			allCopies := func() bool { return Must(asked.Status(Patient)).AllCopies }
-			Eventually(t, "everything had all its copies", allCopies)
-			if Stop(other); allCopies() {
-				t.Error("all_copies is true just after a station has stopped")
-			}
-			Start(other)
-			Eventually(t, "everything had all its copies again", allCopies)
+func TestAllCopies_RestsOnNewAnswers(t *testing.T) { restsOnNewAnswers(t, 3) }
 
-			other.Core().Node.Handle(link.Method{Name: "roll"}, func(ctx context.Context, _ *link.Stream) error {
-				<-ctx.Done()
-				return ctx.Err()
-			})
-			if st := Must(asked.Status(Patient)); st.AllCopies || len(st.Waiting) == 0 {
-				t.Errorf("with a silent station, all_copies is %t, and it waits for %q", st.AllCopies, st.Waiting)
-			}
-		})
+func TestAllCopies_RestsOnNewAnswersInALargeFleet(t *testing.T) {
+	restsOnNewAnswers(t, member.SmallFleet+1)
+}
+
+func restsOnNewAnswers(t *testing.T, stations int) {
+	t.Parallel()
+	f := NewFleet(t, stations, 5)
+	asked, other := f.Stations[stations-1], f.Stations[stations-2]
+	allCopies := func() bool { return Must(asked.Status(Patient)).AllCopies }
+	Eventually(t, "everything had all its copies", allCopies)
+	if Stop(other); allCopies() {
+		t.Error("all_copies is true just after a station has stopped")
+	}
+	Start(other)
+	Eventually(t, "everything had all its copies again", allCopies)
+
+	other.Core().Node.Handle(link.Method{Name: "roll"}, func(ctx context.Context, _ *link.Stream) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	if st := Must(asked.Status(Patient)); st.AllCopies || len(st.Waiting) == 0 {
+		t.Errorf("with a silent station, all_copies is %t, and it waits for %q", st.AllCopies, st.Waiting)
 	}
 }
 
