@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -14,18 +16,45 @@ func (a *app) retireCommand() *cobra.Command {
 		Use:   "retire [PEER]",
 		Short: "Take a station off the roster",
 		Long: `Retire takes this station off the roster, and returns once the others have all
-its commits, retained roots, tags and names; then it may be switched off. With
-PEER, it takes off a station that is lost, and the others copy that station's
-share from each other.`,
+its commits, retained roots, tags and names, and have read their copies; then it
+may be switched off. With PEER, it takes off a station that is lost, and the others
+copy that station's share from each other. It lists what none of them has.`,
 		Example: `  tidewater retire
   tidewater retire 5c1e09a7d2b34f68`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			peer := optionalArg(args, 0)
-			if err := a.tell(func(ctx context.Context, db tidewater.FullDB) error { return db.Retire(ctx, peer) }); err != nil {
+			r, err := ask(a, func(ctx context.Context, db tidewater.FullDB) (retirement, error) { return retire(ctx, db, peer) })
+			if err != nil {
 				return err
 			}
-			return a.reportLine(object{"retired": true}, "Retired %s.", cmp.Or(peer, "this station"))
+			return a.report(r, func(w io.Writer) {
+				fmt.Fprintf(w, "Retired %s.\n", cmp.Or(peer, "this station"))
+				for _, what := range r.Missing {
+					fmt.Fprintln(w, "Missing:", printable(what))
+				}
+				describeCarried(w, 0, r.SetAside)
+			})
 		},
 	}
+}
+
+type retirement struct {
+	Retired  bool     `json:"retired"`
+	Missing  []string `json:"missing,omitempty"`   // what a lost station has left without a copy
+	SetAside int64    `json:"set_aside,omitempty"` // commits that stay in this folder, as no station takes them
+}
+
+// retire succeeds once the station has retired, even if what that leaves can't be found out.
+func retire(ctx context.Context, db tidewater.FullDB, peer string) (r retirement, err error) {
+	if err := db.Retire(ctx, peer); err != nil {
+		return r, err
+	}
+	if r.Retired = true; peer == "" {
+		status, _ := db.OwnStatus(ctx)
+		r.SetAside = status.SetAside
+	} else if r.Missing, err = db.Missing(ctx); err != nil {
+		r.Missing = []string{fmt.Sprintf("not known (%v); run `tidewater verify --all-copies`", err)}
+	}
+	return r, nil
 }
