@@ -8,7 +8,7 @@ and two reads that hid a conflict from someone who then edited.
 ## The rule
 A choice is a `resolve`, or an edit of one record that names the field. Whatever the product works out by itself spares the values that aren't shown:
 every patch of a correction in bulk, and every field that `atlas` adds to a patch. That is decided in one place, `view.sparing`, as the commit is checked,
-and takes no format beyond the [scope](exact-edits.md).
+and is written in the patch's [scope](exact-edits.md), as a list of spared values.
 
 | Option for an update | Why not |
 |---|---|
@@ -16,15 +16,16 @@ and takes no format beyond the [scope](exact-edits.md).
 | Show the values in the preview, and end them | The preview has ten records, and is optional |
 | Skip those records | The correction would be missing from them, with nothing to say so later |
 | Write a restore, which is exact by field | The spared values would get new dots, so that a concurrent `resolve` would not end them |
-| **A scope without the origins of the unshown values** | Chosen |
+| A scope without the origins of the unshown values | I built it first, as it takes no format, and thought its needless conflicts rare. But a put's origin holds every field, so an update of three fields made three conflicts of one, and a `resolve` could leave its own field open |
+| **A scope that lists each spared value, by origin and field** | Chosen |
 
-A scope is by origin, not by field. If one commit wrote the unshown value of `a` and the shown one of `b`, an update of both leaves a needless conflict in `b`.
-Nothing is lost by that. A scope costs some 25 bytes an origin, and only records in conflict get one.
+What a patch does to a source still depends on those two alone, so roots converge; the generators of the merge rule's property tests now make such patches.
+A spared value costs some 30 bytes. A scope has room for about 9,000, and a patch that would need more is refused.
 
 **A delete by filter** asks for whole records to go, so most of their conflicts are moot. My first plan spared every record in conflict, which leaves
-strays of a deleted test cruise. Now a record stays only if one unshown value would take it out of the filter: two members' different records with one id,
-or a disputed species. Its delete gets the empty scope, and so becomes a conflict of its own. Each value is tried by itself, so a
-hidden position outside a concave polygon can be missed; the record is then deleted as it showed.
+strays of a deleted test cruise. Now a record stays only if an unshown side would take it out of the filter: two members' different records with one id,
+or a disputed species. Its delete gets the empty scope, and so becomes a conflict of its own. Each value is tried by itself, and so are
+all those of one origin together. Other mixtures, which nobody wrote, are not.
 
 **An update writes only what differs.** Two equal corrections that are made apart each see a change, and both must be reverted. Made in turn, the second is an empty commit.
 

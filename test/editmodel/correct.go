@@ -26,7 +26,7 @@ func (r Root) Correct(field, value string, e Edit) (edits map[string]Edit, match
 
 // CheckCorrection judges the scope of an edit in bulk, which must make no choice in a conflict, and spare nothing else.
 func (r Record) CheckCorrection(e Edit) error {
-	view, spared := r.View(), map[*Commit]bool{}
+	view := r.View()
 	if r = r.active(); e.Op == Delete && view.Conflicts[e.PickedBy] != nil {
 		if e.Scope == nil {
 			return fmt.Errorf("the delete chooses a value of %s in %v", e.PickedBy, view)
@@ -36,23 +36,17 @@ func (r Record) CheckCorrection(e Edit) error {
 	}
 	for field, value := range e.Row {
 		isUnshown := func(other string) bool { return other != value && other != view.Shown[field] }
-		for _, v := range where(r.cellsOf(field), func(v cell) bool { return isUnshown(v.value) }) {
-			if spared[v.origin] = true; e.Scope == nil || slices.Contains(e.Scope, v.origin) {
+		for _, v := range r.cellsOf(field) {
+			isSpared := slices.Contains(e.Spared[v.origin], field)
+			if isUnshown(v.value) && !isSpared && (e.Scope == nil || slices.Contains(e.Scope, v.origin)) {
 				return fmt.Errorf("the patch replaces %s=%s, which %v doesn't show", field, v.value, view)
+			} else if isSpared && !r.cellsOf(field).any(func(o cell) bool { return o.origin == v.origin && isUnshown(o.value) }) {
+				return fmt.Errorf("the patch spares %s=%s of %v", field, v.value, view)
 			}
-		}
-		for _, s := range r.cellsOf(stamp) {
-			leftOut := !r.cellsOf(field).any(func(v cell) bool { return v.origin == s.origin })
-			spared[s.origin] = spared[s.origin] || leftOut && isUnshown("") && view.Has(field, "")
 		}
 	}
 	if e.Scope == nil {
 		return nil
-	}
-	for origin, is := range spared {
-		if is {
-			e.Scope = append(slices.Clip(e.Scope), origin)
-		}
 	}
 	return r.CheckScope(e)
 }

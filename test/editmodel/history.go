@@ -57,6 +57,8 @@ type Edit struct {
 	restored map[string][]cell // for each field that a restore names
 	// PickedBy is the field by which a correction in bulk found the record.
 	PickedBy string
+	// Spared has, for some origins, the fields in which a patch leaves their values alone.
+	Spared map[*Commit][]string
 	// Scope, unless it is nil, has the origins of the only values that the edit acts on.
 	Scope  []*Commit
 	Undoes bool // it leaves those values undone

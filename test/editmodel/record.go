@@ -64,6 +64,7 @@ func fate(c *Commit, e Edit, v cell) (_ cell, stays bool) {
 		return v, e.Op == Patch && len(e.Row) > 0 && v.value != Live && (!c.Old || c != c.Original)
 	}
 	named := distinct(slices.Collect(maps.Keys(e.Row)), slices.Collect(maps.Keys(e.restored)))
+	named = where(named, func(field string) bool { return !slices.Contains(e.Spared[v.origin], field) })
 	if v.undone = v.undone || e.Undoes || e.Op == Withdraw; v.field == stamp {
 		v.answered = distinct(v.answered, where(named, isField))
 	}

@@ -105,6 +105,11 @@ func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 				w.Fatalf("the import of %s lists the writers %v", id, listed)
 			}
 		}
+		if e := c.Edits[id]; len(scope.Spared) > 0 {
+			w.met["patch spares values"]++
+			e.Spared = w.spared(c.Past, scope)
+			c.Edits[id] = e
+		}
 		if real.Op == record.Restore || len(scope.Origins) == 0 {
 			return nil
 		}

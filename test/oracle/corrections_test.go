@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	. "tidewater"
+	"tidewater/internal/model/record"
 	model "tidewater/test/editmodel"
 	. "tidewater/test/harness"
 )
@@ -91,4 +92,17 @@ func (w *world) noteCorrection(f *folder, s step, root string, c model.Commit) {
 	if f == w.shore { // which settles it by itself
 		w.settle("")
 	}
+}
+
+// spared returns a scope's spared values as the model has them.
+func (w *world) spared(past model.Set, scope record.Scope) map[*model.Commit][]string {
+	fields := map[*model.Commit][]string{}
+	for _, origin := range w.Commits(w.Originals(past)) {
+		for _, s := range scope.Spared {
+			if modelDot(s.Origin) == origin.Dot {
+				fields[origin] = append(fields[origin], modelName(s.Name.String()))
+			}
+		}
+	}
+	return fields
 }

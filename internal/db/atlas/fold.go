@@ -222,7 +222,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 			e, failed = withinRow(e, row, v.eachShareOf(ctx, keys[i], state))
 		}
 		if failed == nil && state.HasConflict() {
-			e, failed = v.sparing(ctx, e, f.unchosen(edits[i].Edit, e), state)
+			e, failed = v.sparing(ctx, e, f.chosen(edits[i].Edit), state)
 		}
 		if !bytes.Equal(e.Fields, edits[i].Fields) {
 			edits[i].Edit, edits[i].size, edits[i].amended = e, e.Size(), true

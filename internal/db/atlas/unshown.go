@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/settle"
@@ -74,48 +75,40 @@ func eachUnshown(state record.State, withCrowd func(func(*settle.Crowd) error) e
 	return nil
 }
 
-// sparing returns a patch that leaves alone the unshown values of some of its fields. A scope is one of origins, so the
-// patch's other fields conflict with what those origins wrote too.
-func (v *view) sparing(ctx context.Context, e record.Edit, unchosen []byte, state record.State) (record.Edit, error) {
+// sparing returns a completed patch that leaves alone the unshown values of all fields but those that its author has
+// chosen. A position is spared whole, and the events above one that loses a choice go with it.
+func (v *view) sparing(ctx context.Context, e record.Edit, chosen []byte, state record.State) (record.Edit, error) {
+	if e.Op != record.Patch {
+		return e, nil
+	}
+	unchosen := record.Without(e.Plain(), chosen)
 	if len(unchosen) == 0 {
 		return e, nil
 	}
+	var spared []record.Spare
+	moved := map[record.Dot]bool{}
 	withCrowd := func(f func(*settle.Crowd) error) error { return v.withCrowd(ctx, index.DocKey(nil, e.ID), f) }
-	spared := map[record.Dot]bool{}
 	err := eachUnshown(state, withCrowd, func(name record.Name, value record.Value) {
-		if record.Contradicts(unchosen, name, value) {
-			spared[value.Origin] = true
+		if IsEventField(name) && record.Names(chosen, name) {
+			moved[value.Origin] = true
+		} else if record.Contradicts(unchosen, name, value) {
+			spared = append(spared, record.Spare{Origin: value.Origin, Name: name})
+			if other := record.OtherCoordinate(name.String()); other != "" {
+				spared = append(spared, record.Spare{Origin: value.Origin, Name: record.NameOf(other)})
+			}
 		}
 	})
-	if err != nil || len(spared) == 0 {
-		return e, err
+	scope := e.Scope().Sparing(slices.DeleteFunc(spared, func(s record.Spare) bool { return moved[s.Origin] && IsEventField(s.Name) })...)
+	if err == nil && !scope.Fits() {
+		err = op.BadInput("record %q has too many values in conflict to leave them so; resolve its conflicts first", e.ID)
 	}
-	var origins []record.Dot
-	effect := record.EffectOf(record.Commit{}, e)
-	add := func(s record.Share) error { // an idle one too, or its value could come back
-		if effect.Has(s.Origin) && !spared[s.Origin] && s.Holds() && isPatched(s, effect) {
-			origins = append(origins, s.Origin)
-		}
-		return nil
-	}
-	if state.Crowded() {
-		err = withCrowd(func(c *settle.Crowd) error { return c.Each(add) })
-	} else {
-		var shares []record.Share
-		shares, err = state.Shares()
-		for _, s := range shares {
-			_ = add(s) // it never fails
-		}
-	}
-	return e.Within(record.ScopeOf(origins...)), err
+	return e.Within(scope), err
 }
 
-// unchosen returns those fields of a completed patch whose conflicts the author of its line has not chosen to end.
-func (f *editFolder) unchosen(line, completed record.Edit) []byte {
-	if completed.Op != record.Patch {
+// chosen returns the fields in which the author of a line has chosen to end any conflict.
+func (f *editFolder) chosen(line record.Edit) []byte {
+	if f.inBulk {
 		return nil
-	} else if f.inBulk {
-		return completed.Plain()
 	}
-	return record.Without(completed.Plain(), line.Plain())
+	return line.Plain()
 }

@@ -112,21 +112,27 @@ func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 	})
 }
 
-// count adds an edit to the result. It reports whether that contests one of the record's unshown values.
-func (c *correction) count(e record.Edit, state record.State, contests func(record.Name, record.Value) bool) (bool, error) {
+// A contest takes a record's unshown values, and then says whether an edit stays in conflict with any.
+type contest interface {
+	add(record.Name, record.Value)
+	contests() bool
+}
+
+// count adds an edit to the result. It reports whether that is contested.
+func (c *correction) count(e record.Edit, state record.State, by contest) (bool, error) {
 	sampled, change := c.countChange(), Change{}
 	if sampled {
 		change = Change{ID: string(e.ID), Before: state.AppendJSON(nil, e.ID), Unshown: map[string][]json.RawMessage{}}
 	}
 	err := c.unshown(e.ID, state, func(name record.Name, v record.Value) {
-		change.Conflicted = change.Conflicted || contests(name, v)
+		by.add(name, v)
 		values := change.Unshown[name.String()]
 		isListed := slices.ContainsFunc(values, func(listed json.RawMessage) bool { return bytes.Equal(listed, v.JSON) })
 		if sampled && !isListed && len(values) < sampleSize {
 			change.Unshown[name.String()] = append(values, bytes.Clone(v.JSON))
 		}
 	})
-	if change.Conflicted {
+	if change.Conflicted = by.contests(); change.Conflicted {
 		c.result.Conflicted++
 	}
 	if sampled && e.Op == record.Patch && err == nil {

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Delete deletes each record that matches. If one would not match with another value of a conflict, to delete it would
+// Delete deletes each record that matches. If one would not match with another side of a conflict, to delete it would
 // be to choose. It then stays, and the delete is one more conflict.
 func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Result, error) {
 	butTaxa := f
@@ -20,10 +20,11 @@ func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Resul
 	}
 	return eachMatch(ctx, db, f, o, func(c *correction, id []byte, state record.State) error {
 		e := record.Edit{Op: record.Delete, ID: id}
-		stays, err := c.count(e, state, func(name record.Name, v record.Value) bool {
-			other := state.Showing(record.AppendField(nil, name, record.TextOfJSON(v.JSON)))
+		fails := func(fields []byte) bool {
+			other := state.Showing(fields)
 			return !matcher.Match(id, other) || len(f.Taxon) > 0 && !staysInTaxa(ctx, db, c.version, f.Taxon, id, state, other)
-		})
+		}
+		stays, err := c.count(e, state, &doubt{fails: fails})
 		if err != nil {
 			return err
 		} else if stays {
@@ -32,6 +33,35 @@ func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Resul
 		return c.emit(e)
 	})
 }
+
+// A doubt contests a delete if its record fails the filter with one unshown value, or with all those of one origin.
+type doubt struct {
+	fails        func(fields []byte) bool
+	sides        map[record.Dot]record.Edit
+	values, size int
+	found        bool
+}
+
+func (d *doubt) add(name record.Name, v record.Value) {
+	value := record.TextOfJSON(v.JSON)
+	d.values, d.size = d.values+1, d.size+len(v.JSON)
+	if d.found = d.found || d.values > maxTried || d.size > maxHeld || d.fails(record.AppendField(nil, name, value)); d.found {
+		return
+	} else if d.sides == nil {
+		d.sides = map[record.Dot]record.Edit{}
+	}
+	d.sides[v.Origin] = d.sides[v.Origin].With(name, value)
+}
+
+func (d *doubt) contests() bool {
+	for _, side := range d.sides {
+		d.found = d.found || d.fails(side.Fields)
+	}
+	return d.found
+}
+
+// Unshown values that are too many to try, or too large to hold, leave a record in doubt.
+const maxTried, maxHeld = 1024, 4 * record.MaxShown
 
 // staysInTaxa reports whether another reading of a record that is in some taxa is known to be in them too.
 func staysInTaxa(ctx context.Context, db *atlas.DB, v history.Version, taxa []string, id []byte, shown, other record.State) bool {

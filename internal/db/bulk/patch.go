@@ -16,12 +16,23 @@ func (c *correction) patch(id []byte, state record.State, fields []byte) error {
 	if err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e)); err != nil {
 		return err
 	}
-	_, err := c.count(e, state, func(name record.Name, v record.Value) bool { return record.Contradicts(e.Fields, name, v) })
-	if err != nil {
+	if _, err := c.count(e, state, &contradiction{fields: e.Fields}); err != nil {
 		return err
 	}
 	return c.emit(e)
 }
+
+// A contradiction contests a patch that gives a field another value than an unshown one.
+type contradiction struct {
+	fields []byte
+	found  bool
+}
+
+func (c *contradiction) add(name record.Name, v record.Value) {
+	c.found = c.found || record.Contradicts(c.fields, name, v)
+}
+
+func (c *contradiction) contests() bool { return c.found }
 
 // appendDiffering appends those of a patch's fields that the record shows otherwise.
 func appendDiffering(dst, fields []byte, state record.State) []byte {

@@ -133,6 +133,7 @@ type replacers struct {
 	byOrigin         map[record.Dot][]replacer    // the withdrawals that aren't exact
 	undoingByOrigin  map[record.Dot][]replacer    // the others
 	scoped           map[record.Dot][]*scopedEdit // the edits that list origins, under each
+	sparing          []*scopedEdit                // the others that spare some values
 	names            []string                     // the keys of byName in order, once all edits are added
 	hiding           map[int][]uint64             // by part, the numbers of all the imports that aren't old
 	size             int
@@ -152,13 +153,16 @@ func (b *Batch) newReplacers() *replacers {
 func (r *replacers) add(s Step) {
 	by, effect := replacer{s.Part, s.Seq}, record.EffectOf(s.Commit, s.Edit)
 	switch {
-	case len(effect.Origins) > 0:
+	case len(effect.Origins)+len(effect.Spared) > 0:
 		effect.Fields = slices.Clone(effect.Fields)
 		edit := &scopedEdit{by, effect}
 		for _, origin := range effect.Origins {
 			r.scoped[origin] = append(r.scoped[origin], edit)
 		}
-		r.size += len(effect.Fields) + rowOverhead*(1+len(effect.Origins))
+		if len(effect.Origins) == 0 {
+			r.sparing = append(r.sparing, edit)
+		}
+		r.size += len(s.Edit.Fields) + rowOverhead*(1+len(effect.Origins)+len(effect.Spared))
 	case effect.Op == record.Put:
 		r.puts = r.join(r.puts, by)
 	case effect.Op == record.Withdraw && effect.Exact:
@@ -245,7 +249,7 @@ func (r *replacers) leave(s record.Share) record.Share {
 		s.Source = s.Unmark()
 		s.Undone = true
 	}
-	for _, edit := range r.scoped[s.Origin] {
+	for _, edit := range slices.Concat(r.scoped[s.Origin], r.sparing) {
 		if r.sight.Saw(edit.part, edit.seq, dot) {
 			s = edit.On(s)
 		}

@@ -81,10 +81,18 @@ func (f *Effect) on(s *Source) loss {
 		if s.Undone = s.Undone || f.Undoes; f.Stamps {
 			s.Stamp = 0
 		}
-		*s = s.Answer(f.Fields)
+		*s = s.Answer(f.replacedOf(s.Origin))
 		return losesNamed
 	}
 	return losesNothing
+}
+
+// replacedOf returns those of the edit's fields that it doesn't spare in an origin.
+func (f *Effect) replacedOf(origin Dot) []byte {
+	if len(f.Spared) == 0 {
+		return f.Fields
+	}
+	return appendIf(nil, f.Fields, func(name Name, _ Text) bool { return !f.Spares(origin, name) })
 }
 
 // On returns what the edit leaves of a share that its commit has seen.
@@ -93,7 +101,7 @@ func (f *Effect) On(s Share) Share {
 	case losesAll:
 		return s.leaving(nil)
 	case losesNamed:
-		return s.leaving(appendNamed(nil, s.Fields, f.Fields, false))
+		return s.leaving(appendNamed(nil, s.Fields, f.replacedOf(s.Origin), false))
 	}
 	return s
 }

@@ -54,12 +54,13 @@ func applyOver(dst []byte, old State, e Edit, c Commit, past func(Dot) bool) (St
 	t, ok := decodeTable(space.table(), old)
 	if !ok {
 		return nil, old.whyUndecoded()
-	} else if t.hasCopy() {
+	}
+	effect := EffectOf(c, e)
+	if t.hasCopy() || len(effect.Spared) > 0 {
 		return applyToShares(dst, old, e, c, past)
 	}
 	var own Source
 	own.set(&c, e)
-	effect := EffectOf(c, e)
 	t, self := t.withSource(&own)
 	var buf [fewDots]loss
 	losses := buf[:0]

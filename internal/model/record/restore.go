@@ -57,7 +57,7 @@ func (r Restoration) Edit(id []byte) (Edit, error) {
 			names = append(names, it.Name)
 		}
 	}
-	scope := r.Scope.bytes()
+	scope := Scope{Origins: r.Scope.Origins, Undoes: r.Scope.Undoes}.bytes()
 	data := []byte{bitIf(stamps, namesStamps) | bitIf(scope != nil, hasScope)}
 	if scope != nil {
 		data = wire.AppendBytes(data, scope)

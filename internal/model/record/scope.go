@@ -2,6 +2,8 @@ package record
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"tidewater/internal/base/wire"
@@ -14,7 +16,38 @@ type Scope struct {
 	Origins []Dot
 	// Undoes has a delete or a restore leave those sources undone.
 	Undoes bool
+	// Spared are values that a patch leaves alone, although it acts on their sources. They ascend.
+	Spared []Spare
 }
+
+// A Spare is one origin's value of a field, or its omission of that.
+type Spare struct {
+	Origin Dot
+	Name   Name
+}
+
+func (s Spare) compare(o Spare) int {
+	return cmp.Or(s.Origin.Compare(o.Origin), bytes.Compare(s.Name, o.Name))
+}
+
+// maxScopeBytes has room for some 9,000 spared values.
+const maxScopeBytes = 256 << 10
+
+// Sparing returns the scope with more spared values.
+func (s Scope) Sparing(more ...Spare) Scope {
+	all := slices.SortedFunc(slices.Values(slices.Concat(s.Spared, more)), Spare.compare)
+	s.Spared = slices.CompactFunc(all, func(a, b Spare) bool { return a.compare(b) == 0 })
+	return s
+}
+
+// Spares reports whether an origin's value of a field is among the spared.
+func (s Scope) Spares(origin Dot, name Name) bool {
+	_, found := slices.BinarySearchFunc(s.Spared, Spare{origin, name}, Spare.compare)
+	return found
+}
+
+// Fits reports whether an edit can have the scope.
+func (s Scope) Fits() bool { return len(s.bytes()) <= maxScopeBytes }
 
 // MaxScope is the most origins in a scope.
 const MaxScope = 1024
@@ -34,13 +67,22 @@ func (s Scope) Has(origin Dot) bool {
 	return found || len(s.Origins) == 0
 }
 
+// Flags in a scope's first byte.
+const (
+	scopeUndoes = 1 << iota
+	scopeSpares
+)
+
 // bytes returns nothing for the zero Scope.
 func (s Scope) bytes() []byte {
-	b := []byte{0}
-	if s.Undoes {
-		b[0] = 1
-	} else if len(s.Origins) == 0 {
+	b := []byte{bitIf(s.Undoes, scopeUndoes) | bitIf(len(s.Spared) > 0, scopeSpares)}
+	if b[0] == 0 && len(s.Origins) == 0 {
 		return nil
+	} else if len(s.Spared) > 0 {
+		b = binary.AppendUvarint(b, uint64(len(s.Spared)))
+	}
+	for _, spare := range s.Spared {
+		b = wire.AppendBytes(spare.Origin.append(b), []byte(spare.Name))
 	}
 	for _, origin := range s.Origins {
 		b = origin.append(b)
@@ -51,7 +93,15 @@ func (s Scope) bytes() []byte {
 // readScope reads what bytes returned. Other bytes give a scope that doesn't have them.
 func readScope(b []byte) (s Scope) {
 	r := wire.NewReader(b)
-	for s.Undoes = r.Byte() == 1; r.Len() > 0 && r.Err() == nil && len(s.Origins) < MaxScope; {
+	flags := r.Byte()
+	if s.Undoes = flags&scopeUndoes != 0; flags&scopeSpares != 0 {
+		var spared []Spare
+		for n := min(r.Uvarint(), maxScopeBytes); n > 0 && r.Err() == nil; n-- {
+			spared = append(spared, Spare{readDot(&r).untwinned(), r.Bytes()})
+		}
+		s = s.Sparing(spared...)
+	}
+	for r.Len() > 0 && r.Err() == nil && len(s.Origins) < MaxScope {
 		s.Origins = append(s.Origins, readDot(&r).untwinned())
 	}
 	if len(s.Origins) > 1 {
@@ -62,7 +112,9 @@ func readScope(b []byte) (s Scope) {
 
 // Within returns a patch or a delete with the given scope in place of its own.
 func (e Edit) Within(s Scope) Edit {
-	s.Undoes = s.Undoes && e.Op == Delete
+	if s.Undoes = s.Undoes && e.Op == Delete; e.Op != Patch {
+		s.Spared = nil
+	}
 	e.Fields = withData(e.Plain(), s.bytes())
 	return e
 }
@@ -72,5 +124,5 @@ func (e Edit) Scope() Scope { return EffectOf(Commit{}, e).Scope }
 
 // hasValidScope reports whether the reserved field of a patch or a delete, if it has one, is as Within writes it.
 func (e Edit) hasValidScope() bool {
-	return len(e.Plain()) == len(e.Fields) || bytes.Equal(e.Within(e.Scope()).Fields, e.Fields)
+	return len(e.Plain()) == len(e.Fields) || e.Scope().Fits() && bytes.Equal(e.Within(e.Scope()).Fields, e.Fields)
 }

@@ -87,3 +87,16 @@ func TestAMovedRecordTakesTheEventsAboveItsNewPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestAChoiceOfEventEndsTheConflictsAboveIt(t *testing.T) {
+	d := newDesk(t)
+	base := d.bring("", hauls...)
+	d.on(base, SetA(`"eventID":"haul2"`))
+	nextMillisecond()
+	d.on(base, SetA(`"eventID":"haul3"`))
+	Must(d.Resolve(Patient, Resolution{ID: "a", Field: "eventID", Value: []byte(`"haul4"`)}))
+	hasConflicts(t, d.Peer, "")
+	if got := eventsOf(Must(d.Get(Patient, "a", "")).Doc); got != `["haul4","st3","test"]` {
+		t.Errorf("its events are %s", got)
+	}
+}

@@ -82,6 +82,37 @@ func TestUpdateReplacesOnlyTheValueThatIsShown(t *testing.T) {
 	}
 }
 
+func TestUpdateOfSeveralFieldsLeavesOnlyTheDisputedOneInConflict(t *testing.T) {
+	d := newDesk(t)
+	d.apart(`"x":0`, PutA(`"x":1,"y":0`), PutA(`"x":2,"y":0`))
+	u := setting(onlyA, "x", "3")
+	u.Set["y"], u.Set["z"] = []byte("3"), []byte("3")
+	done := Must(d.Update(Patient, u))
+	hasConflicts(t, d.Peer, "x=3|1")
+	d.undo(done.Root)
+	hasConflicts(t, d.Peer, "x=2|1")
+	holdsValues(t, d.Peer, "a.x=1 a.x=2 a.y=0")
+}
+
+func TestDeleteByFilterTriesEachSideWhole(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		unshown, shown string
+		filter         Filter
+	}{
+		"name_and_genus": {`"scientificName":"Molva molva","genus":"Molva"`, `"scientificName":"Gadus ogac","genus":"Gadus"`, Filter{Taxon: []string{"Gadus"}}},
+		"position":       {`"decimalLatitude":8,"decimalLongitude":8`, `"decimalLatitude":1,"decimalLongitude":1`, Filter{WKT: "POLYGON((0 0,10 0,0 10,0 0))"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.apart(`"x":0`, SetA(c.unshown), SetA(c.shown))
+			if done := Must(d.Delete(Patient, Selection{Filter: c.filter})); done.Conflicted != 1 || !Must(d.Get(Patient, "a", "")).Conflicted {
+				t.Errorf("it did %+v", done)
+			}
+		})
+	}
+}
+
 func TestUpdateWritesNothingWhereNothingChanges(t *testing.T) {
 	d := newDesk(t)
 	d.apart(`"x":0,"y":0`, deleteA, SetA(`"x":1`), SetA(`"x":2`))

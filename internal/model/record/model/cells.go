@@ -56,6 +56,11 @@ type Change struct {
 
 // fate returns what c leaves of a value that it has seen.
 func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
+	hasValues := len(c.Values) > 0
+	c.Values = maps.Clone(c.Values)
+	maps.DeleteFunc(c.Values, func(name, _ string) bool {
+		return slices.ContainsFunc(c.Scope.Spared, func(s record.Spare) bool { return s.Origin == v.Origin && s.Name.String() == name })
+	})
 	_, named := c.Values[field]
 	isMark, by := field == record.DeletedField, c.Origin()
 	switch {
@@ -67,7 +72,7 @@ func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
 		v.Undone = true
 		return v, c.Exact && !isMark
 	case c.Op == record.Patch && isMark:
-		return v, c.Exact && len(c.Values) > 0 && v.Value != "false"
+		return v, c.Exact && hasValues && v.Value != "false"
 	case c.Op != record.Import:
 		v.Undone = v.Undone || c.Scope.Undoes
 		return v.answer(maps.Keys(c.Values)), c.Op != record.Put && !isMark && !named

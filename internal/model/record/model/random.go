@@ -41,6 +41,11 @@ func (g *Generator) Change(old bool) Change {
 		if !old && g.Rand.IntN(3) == 0 {
 			c.Scope = record.ScopeOf(pick(g, g.Origins...), pick(g, g.Origins...), g.Origins[len(g.Origins)-1])
 		}
+		for _, field := range slices.Sorted(maps.Keys(c.Values)) {
+			if !old && c.Op == record.Patch && g.Rand.IntN(4) == 0 {
+				c.Scope = c.Scope.Sparing(record.Spare{Origin: pick(g, g.Origins...), Name: record.NameOf(field)})
+			}
+		}
 		c.Scope.Undoes = !old && c.Op != record.Patch && g.Rand.IntN(3) == 0
 	}
 	return c
