@@ -46,7 +46,16 @@ seemed to tell which, but two people may fix the same slip in their copies. So i
 A dry run of an export names the export's root. The page gives that root back as the parent, and the head's would have meant "write all its values".
 
 ## Measured
-MEASURED
+`go test ./test/roundtrip -run Programs -first 1000 -seeds 200` sends each seed's export through twelve routes: LibreOffice in American, British and German settings,
+pandas, R and `ogr2ogr`, all as Debian has them. Those seeds were not used before. No file wrote anything but its meant edits.
+
+| Records | Files | Refused |
+|---|---|---|
+| Ordinary | 1,200 | 0 |
+| A third of whose values are odd | 1,200 | 236: GDAL had made `12,5` or `30 m` a number (110) or dropped a time's zone (52), pandas had saved `=1+1` as a formula (56), or a German LibreOffice had read `1.125` as 1125 (18) |
+
+The 120 seeds before them found two faults: `WAHR` typed into an empty cell was written as text, and GDAL's `30` for `30 m` was taken for an edit.
+Excel itself was not run, nor was any program that writes Parquet. The tests act their parts.
 
 ## Costs
 - **Time.** 300,000 rows of 12 columns, on the only station, with settling. Three runs each, in turn, on 32 cores with a load of 60, so the times are rough.
