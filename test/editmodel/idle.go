@@ -1,11 +1,20 @@
 package editmodel
 
-// isBehind reports whether a value is behind an origin that still has one. A removal is none, and nor is the mark that took it back.
-func (r Record) isBehind(v cell) bool {
-	undone := v.behind != nil && r.any(func(o cell) bool { return o.origin == v.behind && o.undone })
-	return v.behind != nil && r.any(func(o cell) bool {
-		return o.origin == v.behind && !o.undone && o.behind == nil && !o.isRemoval() && (o.field != Mark || o.value != withdrawn && !undone)
+// stands reports whether an origin still has a value. A removal is none, and nor is the mark that took it back.
+func (r Record) stands(origin *Commit) bool {
+	undone := r.any(func(o cell) bool { return o.origin == origin && o.undone })
+	return r.any(func(o cell) bool {
+		return o.origin == origin && !o.undone && o.behind == nil && !o.isRemoval() && (o.field != Mark || o.value != withdrawn && !undone)
 	})
+}
+
+// isBehind reports whether a value is behind a rival that is not known to be undone: by its row, or by a second revert
+// that has brought the value back too.
+func (r Record) isBehind(v cell) bool {
+	return v.behind != nil && (r.stands(v.behind) || v.field != Mark && !r.any(func(o cell) bool {
+		isSecond := o.field != Mark && o.origin == v.origin && o.behind != nil && o.by.Original != v.by.Original
+		return o.origin == v.behind && o.undone || isSecond && !r.stands(o.behind)
+	}))
 }
 
 // active returns the cells that count. An undone row does only for an edit of it that has no other record.
@@ -13,10 +22,16 @@ func (r Record) active() Record {
 	front := Record(where(r, func(v cell) bool { return !r.isBehind(v) }))
 	others := Record(where(front, func(v cell) bool { return !v.undone }))
 	stamped, live := len(others.cellsOf(stamp)) > 0, others.any(cell.isLiveMark)
-	edited := Record(where(front.cellsOf(stamp), func(s cell) bool { return s.undone && len(s.answered) > 0 }))
+	hasMark := func(s cell) bool {
+		return s.undone && others.cellsOf(Mark).any(func(v cell) bool { return v.value != Live && v.origin == s.origin })
+	}
+	mayCount := func(s cell) bool {
+		return s.undone && len(s.answered) > 0 && (hasMark(s) || !r.cellsOf(stamp).any(hasMark))
+	}
+	edited := Record(where(front.cellsOf(stamp), mayCount))
 	isIdleRow := func(s cell) bool {
 		hidden := edited.any(func(e cell) bool { return e.value == string(Import) && e.hides(s) })
-		return s.undone && (r.isBehind(s) || stamped || live && (len(s.answered) == 0 || hidden || others.any(s.hides)))
+		return s.undone && (r.isBehind(s) || stamped || live && (!mayCount(s) || hidden || others.any(s.hides)))
 	}
 	idleRows := Record(where(r.cellsOf(stamp), isIdleRow))
 	rowCounts := r.cellsOf(stamp).any(func(s cell) bool { return s.undone && !isIdleRow(s) })

@@ -236,9 +236,7 @@ func again(v cell, pin bool, left []string) cell {
 	} else if v.field == stamp {
 		v.answered = distinct(v.answered, where(left, isField))
 	}
-	if v.pinned = v.pinned || pin; v.field == Mark {
-		v.behind = nil
-	}
+	v.pinned, v.behind = v.pinned || pin, nil
 	return v
 }
 
@@ -253,11 +251,6 @@ func (s states) restoring(fields, since []string) Edit {
 	}
 	e.restore(s.removals(fields, slices.Contains(fields, stamp))...)
 	e.restore(where(s.whole[0].spares(), isNamed)...)
-	for _, v := range where(s.whole[2].spares().lackedBy(s.whole[1].spares()).lackedBy(s.before), isNamed) {
-		if slices.Contains(s.scope(fields...), v.behind) {
-			e.restore(v)
-		}
-	}
 	return e
 }
 
@@ -301,7 +294,12 @@ func (s states) takeBack(changed, since []string) Edit {
 	}
 	for _, v := range s.before.lackedBy(s.after).lackedBy(s.now) {
 		if wasUndone := s.rival(v.field).isRemoval() && s.rival(stamp).field == ""; isTaken(v.field) && !wasUndone {
-			e.restore(s.under(behind[v.field], again(v, false, where(since, func(field string) bool { return !isTaken(field) }))))
+			e.restore(s.under(behind[v.field], again(v, false, since)))
+		}
+	}
+	for _, v := range s.whole[2].spares().lackedBy(s.before) { // which an earlier revert has left to this one
+		if isTaken(v.field) && slices.Contains(e.Scope, v.behind) {
+			e.restore(again(v, false, nil))
 		}
 	}
 	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }), isTaken(stamp))...)

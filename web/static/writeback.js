@@ -11,15 +11,15 @@ const timeout = '1s'; // all that is needed is aboard
 async function ownChange(root) {
   const [commit, previous] = (await api.get('log', { root, limit: 2, partial: true })).commits;
   if (commit?.root !== root || commit.kind !== 'edit' || commit.edits !== 1 || !previous) return;
-  const { changes, count } = await api.get('diff', { from: previous.root, to: root, limit: 1, timeout });
+  const { changes, count } = await api.get('diff', { from: previous.root, to: root, limit: 1 });
   if (count !== 1 || !changes[0].before || !changes[0].id.startsWith(addedPrefix)) return;
   const { changes: history } = await api.get('history', { id: changes[0].id, partial: true });
   if (history.every(edit => edit.yours) && history.some(edit => edit.root === root)) return changes[0];
 }
 
-/** Resolves to the record as it is now, which has no doc if it is deleted. */
+/** Resolves to the record as it is now, which has no doc if it is deleted. At sea, an id that was deleted is out of reach. */
 const current = id =>
-  api.get('record', { id, timeout }).catch(error => (error.code === 'not_found' ? {} : Promise.reject(error)));
+  api.get('record', { id, timeout }).catch(error => (['not_found', 'unreachable'].includes(error.code) ? {} : Promise.reject(error)));
 
 const alike = (a, b) => (a && b ? !differences(a, b).length : !a && !b);
 

@@ -93,7 +93,7 @@ test('at sea', { skip }, async t => {
     assert.match(stored(), /55\.50/);
   });
 
-  await part('a delete of an imported row waits for port, as it may have deleted a record ashore', async page => {
+  await part('a delete of an imported row waits for port, as a record ashore may lie under it', async page => {
     skua.run(['import', '-'], JSON.stringify(put('r1556').doc));
     skua.run(['commit', '-', '-m', 'a slip'], JSON.stringify({ op: 'delete', id: 'r1556' }));
     await undo(page, 'a slip');
@@ -155,7 +155,7 @@ test('at sea', { skip }, async t => {
   await t.test('in port, what was undone stays so', async () => {
     await station.serve();
     skua.run(['sync']);
-    assert.deepEqual([count('Abra'), count('Orcinus orca'), skua.run(['conflicts'])], ['0', '0', '']);
+    assert.deepEqual([count('Abra'), count('Orcinus orca'), JSON.parse(skua.run(['conflicts'])).id], ['0', '0', 'r1556']);
     assert.equal(count('Lamna nasus'), '1');
   });
 });

@@ -70,7 +70,7 @@ func openViews(ctx context.Context, db *DB, versions ...history.Version) (views 
 			release()
 			return nil, nil, err
 		}
-		v.piecemeal, v.within, views = true, allButTaxa, append(views, v)
+		v.piecemeal, v.asAboard, v.within, views = true, IsOffline(ctx), allButTaxa, append(views, v)
 	}
 	return views, release, nil
 }

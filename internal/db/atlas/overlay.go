@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
+	"tidewater/internal/base/op"
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -21,8 +24,9 @@ type coverage struct {
 	writes   bool // some edit is more than a delete of all that state
 	replaces bool // some edit may have removed values of that state
 	// deletedAlone is set if a row was deleted by itself, so that what lies under it decides. A read by id needs that.
-	// A query, which reads all pending edits, does without unless the store holds it, or none could be answered at sea.
+	// A query, which reads all pending edits, does without if it must, or none could be answered at sea.
 	deletedAlone bool
+	survives     bool // some edit is not of such a row
 }
 
 // cover adds some edits of one document to c, or all of them. It reports whether one is a restore or a withdraw.
@@ -37,6 +41,9 @@ func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
 		c.writes = c.writes || !holding || s.Edit.Op != record.Delete || deletesAlone(*s)
 		c.replaces = c.replaces || (v.forCommit || alone) && v.mayReplace(s)
+		c.survives = c.survives || alone && !slices.ContainsFunc(steps, func(d settle.Step) bool {
+			return deletesAlone(d) && (d.Dot == s.Dot || d.Edit.Scope().Has(s.Origin()))
+		})
 		if holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps)) {
 			c.imported = true
 			again = again || alone && !slices.ContainsFunc(steps, func(d settle.Step) bool { return deletesAlone(d) && !v.batch.Saw(s, d.Dot) })
@@ -161,4 +168,42 @@ func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bo
 		readable[place(key)] = true
 	}
 	return readable, err
+}
+
+func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
+
+// readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
+func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
+	var keys prolly.Keys
+	for _, e := range batch {
+		if !e.needsBase && wanted(e) {
+			keys = append(keys, e.key)
+		}
+	}
+	if len(keys) > 0 && !v.db.cfg.Ashore {
+		keys, _, err = v.db.heldKeys(Offline(ctx), v.base, keys)
+	}
+	for _, key := range keys {
+		if i, ok := slices.BinarySearchFunc(batch, key, func(e edited, key []byte) int { return bytes.Compare(e.key, key) }); ok {
+			batch[i].needsBase = true
+		}
+	}
+	return err
+}
+
+// uncoverTimeout is what a query at sea may lose to fetchUncovered.
+const uncoverTimeout = time.Second
+
+// fetchUncovered fetches what lies under those deleted rows of a batch that may have changed it.
+func (v *view) fetchUncovered(ctx context.Context, batch []edited) (err error) {
+	var keys prolly.Keys
+	for _, e := range batch {
+		if !e.needsBase && e.mayUncoverBase() && (e.replaces || e.survives) {
+			keys = append(keys, e.key)
+		}
+	}
+	if len(keys) > 0 && !v.db.cfg.Ashore {
+		_, err = v.priorPlaces(op.Within(fetch.AsBestEffort(ctx, nil), uncoverTimeout), keys)
+	}
+	return err
 }

@@ -19,6 +19,8 @@ type SnapshotOptions struct {
 	Conflicts bool
 	// Tombstones asks for the fields of a record that a pending commit has deleted.
 	Tombstones bool
+	// AsAboard takes a row that was deleted by itself for no record, unless the store holds what lies under it.
+	AsAboard bool
 }
 
 // Snapshot opens a version.
@@ -38,6 +40,7 @@ func (s *Snapshot) With(o SnapshotOptions) *Snapshot {
 }
 
 func (o SnapshotOptions) apply(v *view) *Snapshot {
+	v.asAboard = o.AsAboard
 	if v.conflicts, v.piecemeal, v.tombstones = o.Conflicts, true, nil; o.Tombstones {
 		v.tombstones = []prolly.Selector{prolly.Spans{{}}}
 	}

@@ -45,6 +45,7 @@ type view struct {
 	piecemeal bool
 	// forCommit has a coverage say what only a commit needs to know.
 	forCommit bool
+	asAboard  bool // see SnapshotOptions
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -167,7 +168,7 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 			} else if n == 0 {
 				continue
 			}
-			e.needsBase = e.needsBase || only != nil && e.mayUncoverBase()
+			e.needsBase = e.needsBase || only != nil && !v.asAboard && e.mayUncoverBase()
 			if batch, size = append(batch, e), size+n; len(batch) == lookupKeys || size >= lookupBytes {
 				if err := f(batch); err != nil {
 					return err
@@ -251,27 +252,6 @@ func (v *view) edited(groups *settle.Groups, sets []*extsort.Set) (e edited, siz
 	return e, size, nil
 }
 
-func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
-
-// readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
-func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
-	var keys prolly.Keys
-	for _, e := range batch {
-		if !e.needsBase && wanted(e) {
-			keys = append(keys, e.key)
-		}
-	}
-	if len(keys) > 0 && !v.db.cfg.Ashore {
-		keys, _, err = v.db.heldKeys(Offline(ctx), v.base, keys)
-	}
-	for _, key := range keys {
-		if i, ok := slices.BinarySearchFunc(batch, key, func(e edited, key []byte) int { return bytes.Compare(e.key, key) }); ok {
-			batch[i].needsBase = true
-		}
-	}
-	return err
-}
-
 func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 	for _, e := range batch {
 		if e.needsBase {
@@ -297,8 +277,11 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	if len(v.parts) == 0 {
 		return nil
 	}
-	update := v.batch.NewUpdater()
+	update, atSea := v.batch.NewUpdater(), IsOffline(ctx)
 	err := v.eachEdited(only, func(batch []edited) error {
+		if !atSea {
+			atSea = v.fetchUncovered(ctx, batch) != nil
+		}
 		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
 			return err
 		}

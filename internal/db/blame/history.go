@@ -360,7 +360,7 @@ const askAfterWaiting = 750 * time.Millisecond
 // get returns a record's state. What a record shows has no trace of a pending import that was withdrawn, but reading
 // that brings its settled state aboard, and with it all that the whole state needs.
 func get(ctx context.Context, db *atlas.DB, version history.Version, id string) (record.State, error) {
-	snapshot, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{})
+	snapshot, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{AsAboard: atlas.IsOffline(ctx)})
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 
 // The target's values may still stand, beside or under those of a rival: a commit that did not replace them. They are then
 // taken away by their origins, and the rival's are not written again, as it may be being reverted too. What both had
-// replaced comes back behind the rival, and so counts only if that goes.
+// replaced comes back behind the rival, and so counts only if that is undone.
 
 // added returns the cells of a field that the target wrote.
 func (u undoing) added(name record.Name) []cell {
@@ -113,7 +113,14 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		for _, s := range u.before.sharesOf(func(c cell) bool {
 			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && !u.now.has(c) && !u.wasUndone(c.field)
 		}) {
-			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(u.writtenOver(since, taken).list()), Fields: s.Fields})
+			r.Shares = append(r.Shares, record.Share{Source: u.under(rival, s).Answer(since.where(isField).list()), Fields: s.Fields})
+		}
+	}
+	// An earlier revert may have left it to this one to bring back what its own target had replaced.
+	for _, s := range u.now.sparesOf(func(c cell) bool { return taken.has(c.field) && !u.before.has(c) }) {
+		if r.Scope.Has(s.Behind) {
+			s.Behind = record.Dot{}
+			r.Shares = append(r.Shares, s)
 		}
 	}
 	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }), r.Stamps)...)

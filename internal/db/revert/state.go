@@ -256,9 +256,7 @@ func alone(shares ...record.Share) state {
 func (s state) sharesOf(wanted func(cell) bool) (shares []record.Share) {
 	for _, share := range s.shares {
 		kept := record.Share{Source: share.Unmark()}
-		if kept.Stamp = 0; !hasValues(share) {
-			kept.Behind = record.Dot{}
-		}
+		kept.Stamp, kept.Behind = 0, record.Dot{}
 		for c := range s.cellsIn(share) {
 			switch {
 			case c.removal || !wanted(c):

@@ -141,8 +141,8 @@ func (u undoing) deletion() *record.Restoration {
 func (u undoing) restoring(fields, since names) *record.Restoration {
 	fields = fields.withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
-	answered := u.writtenOver(since, fields).list()
-	if u.after.blank() { // an edit of the row as it first was may yet arrive, and must find it whole if it is undone again
+	answered := since.where(isField).list() // a stamp that comes back has no null for those
+	if u.after.blank() {                    // an edit of the row as it first was may yet arrive, and must find it whole if it is undone again
 		answered = names{markField}.list()
 	}
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
@@ -151,17 +151,7 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 	}
 	r.Shares = append(r.Shares, u.removals(r.Names, r.Stamps)...)
 	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
-	if len(u.now.spares) > 0 { // a rival that is undone already may have replaced values that the target never saw
-		known, own := alone(u.after.spares...), u.scope(fields, nil)
-		left := u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && !known.has(c) && !u.before.has(c) })
-		r.Shares = append(r.Shares, slices.DeleteFunc(left, func(s record.Share) bool { return !own.Has(s.Behind) })...)
-	}
 	return r
-}
-
-// writtenOver returns the fields that keep what has been written since. A stamp that comes back has no null for those.
-func (u undoing) writtenOver(since, restored names) names {
-	return since.where(func(name record.Name) bool { return isField(name) && !restored.has(name) })
 }
 
 // removals returns nulls for those of some fields that the record lacked before, so that a concurrent value is a conflict.

@@ -389,6 +389,24 @@ func TestUndo(t *testing.T) {
 			a.revert(n)
 			swap(a, b)
 		}, "_deleted=|false,true x=5|1,5 y=1", ""},
+		"one_side_while_another_chooses_the_other": {func(a, b *person) {
+			a.put("x=0")
+			swap(a, b)
+			b.patch("x=2")
+			n := a.patch("x=1")
+			swap(a, b)
+			b.patch("x=2")
+			a.revert(n)
+			swap(a, b)
+		}, "x=2", "x"},
+		"creation_beside_an_edit_shows_no_row_that_was_undone_before": {func(a, b *person) {
+			n := b.put("x=1")
+			b.revert(b.imports("x=2 y=3"))
+			swap(a, b)
+			b.patch("x=4")
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=4", ""},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)

@@ -7,27 +7,25 @@ import "slices"
 
 // idleness is what must be known of all of a record's sources to say which are idle.
 type idleness struct {
-	// stands says of each origin that a source is behind whether it has one that is neither behind nor undone.
-	stands map[Dot]bool
+	rivals
 
-	// These are of the sources that are not undone, and not behind an origin that stands.
+	// These are of the sources that are not undone, and not idle behind a rival.
 	stamped, live, hidden bool
 	firstHiders           map[Writer]uint64 // nil unless some source may be idle
+	deletes               map[Dot]bool      // the origins of their marks that aren't live; nil likewise
 
-	edited    imports      // the undone ones that someone has edited
+	marked    bool         // some undone row has the origin of such a mark
+	edited    imports      // the undone rows that may count
 	rows      map[Dot]bool // the origins of the undone stamps that are idle
 	rowCounts bool         // and whether there is another
 }
 
 func (s *Source) mayIdle() bool { return s.Undone || s.Behind != Dot{} }
 
-// mayBeEdited is false for a stamp that no patch has seen.
-func (s *Source) mayBeEdited() bool { return !s.Omits || len(s.Answered) > 0 }
-
 // Idle reports whether a source counts for nothing. An undone row counts only for an edit that has no other record.
 func (d *idleness) Idle(s *Source) bool {
 	switch {
-	case d.stands[s.Behind], s.Undone && d.stamped:
+	case d.waits(s), s.Undone && d.stamped:
 		return true
 	case !s.Undone || !d.live:
 		return false
@@ -35,31 +33,30 @@ func (d *idleness) Idle(s *Source) bool {
 		return len(d.rows) > 0 && !d.rowCounts
 	}
 	first, hides := d.firstHiders[s.Origin.Writer] // a record of old commits has no stamp
-	return !s.mayBeEdited() || hides && first <= s.Origin.Seq || d.edited.hide(s.Hiders)
+	return !d.mayCount(s) || hides && first <= s.Origin.Seq || d.edited.hide(s.Hiders)
 }
 
-// note takes a source, once stands is complete.
+// mayCount is false for an undone row that no patch has seen, or that was undone before the one that has its mark.
+func (d *idleness) mayCount(s *Source) bool {
+	return (!s.Omits || len(s.Answered) > 0) && (!d.marked || d.deletes[s.Origin])
+}
+
+// note takes a source, once the rivals are known.
 func (d *idleness) note(s *Source) {
-	switch {
-	case d.stands[s.Behind]:
-	case !s.Undone:
-		d.stamped, d.live, d.hidden = d.stamped || s.Stamp != 0, d.live || s.Mark == MarkLive, d.hidden || len(s.Hiders) > 0
-		for w, seq := range s.Hiders.All() {
-			if first, ok := d.firstHiders[w]; d.firstHiders != nil && (!ok || seq < first) {
-				d.firstHiders[w] = seq
-			}
+	if s.Undone || d.waits(s) {
+		return
+	}
+	d.stamped, d.live, d.hidden = d.stamped || s.Stamp != 0, d.live || s.Mark == MarkLive, d.hidden || len(s.Hiders) > 0
+	if d.deletes == nil {
+		return
+	} else if s.Mark.Stands() && s.Mark != MarkLive {
+		d.deletes[s.Origin] = true
+	}
+	for w, seq := range s.Hiders.All() {
+		if first, ok := d.firstHiders[w]; !ok || seq < first {
+			d.firstHiders[w] = seq
 		}
-	case s.Stamp == Import && s.mayBeEdited():
-		d.edited.add(s.Origin)
 	}
-}
-
-// makesStand is false for what an undo leaves under an origin: nulls that are never shown, and the mark that undid its row.
-func (s Share) makesStand(undone bool) bool {
-	if s.Mark == MarkDisplaced {
-		s.Fields = appendSet(nil, s.Fields)
-	}
-	return len(s.Fields) > 0 || s.Stamp != 0 || s.Mark.Stands() && s.Mark != MarkWithdrawn && !undone
 }
 
 // Survey returns the stamps of a record. each passes on its shares, in any order. It is called again if some may be idle.
@@ -69,30 +66,23 @@ func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 			err = each(func(s Share) error { f(s); return nil })
 		}
 	}
-	st, mayIdle, stands := new(Stamps), false, map[Dot]bool{}
+	st, mayIdle := new(Stamps), false
 	pass(func(s Share) {
 		st.note(&s.Source)
 		st.add(&s.Source)
-		if mayIdle = mayIdle || s.mayIdle(); (s.Behind != Dot{}) {
-			stands[s.Behind] = false
-		}
+		mayIdle = mayIdle || s.mayIdle()
 	})
 	if !mayIdle {
 		return st, err
 	}
-	undone := map[Dot]bool{}
-	pass(func(s Share) {
-		if _, wanted := stands[s.Origin]; wanted && s.Undone {
-			undone[s.Origin] = true
-		}
-	})
-	pass(func(s Share) {
-		if _, wanted := stands[s.Origin]; wanted && !s.mayIdle() && s.makesStand(undone[s.Origin]) {
-			stands[s.Origin] = true
-		}
-	})
-	st = &Stamps{idleness: idleness{stands: stands, firstHiders: map[Writer]uint64{}, rows: map[Dot]bool{}}}
+	st = &Stamps{idleness: idleness{rivals: findRivals(pass), firstHiders: map[Writer]uint64{}, deletes: map[Dot]bool{}, rows: map[Dot]bool{}}}
 	pass(func(s Share) { st.note(&s.Source) })
+	pass(func(s Share) { st.marked = st.marked || s.Undone && s.Stamp != 0 && st.deletes[s.Origin] })
+	pass(func(s Share) {
+		if s.Undone && s.Stamp == Import && !st.waits(&s.Source) && st.mayCount(&s.Source) {
+			st.edited.add(s.Origin)
+		}
+	})
 	pass(func(s Share) {
 		if s.Stamp != 0 && !st.Idle(&s.Source) {
 			st.add(&s.Source)

@@ -24,7 +24,7 @@ type Source struct {
 	Answered []byte
 	// Undone is set if the source is of a row that was taken back. It is idle, unless someone has edited that row.
 	Undone bool
-	// Behind, unless it is zero, is an origin. The source is idle for as long as that has one.
+	// Behind, unless it is zero, is the origin of a rival. The source is idle until that is undone.
 	Behind Dot
 	// Copy is set if the commit is an exact copy. Original is then that commit's origin, unless Origin is.
 	Copy bool

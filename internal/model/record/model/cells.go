@@ -34,6 +34,7 @@ type Cell struct {
 	Hiders          map[record.Writer]uint64
 	Undone          bool
 	Behind          record.Dot
+	By              record.Dot // of a value that is behind: its commit or, if that is an exact copy, the original
 	// Answered is nil, but for a stamp that omits.
 	Answered map[string]bool
 }
@@ -108,6 +109,11 @@ func (c Change) written() Cells {
 			if field == record.DeletedField && v.Value == "false" {
 				v.Origin, v.Pinned = c.Origin(), true
 			}
+			if v.Behind != (record.Dot{}) && c.Exact {
+				v.By = c.Origin()
+			} else if v.Behind != (record.Dot{}) {
+				v.By = record.Commit{Dot: c.Dot}.Origin()
+			}
 			cells[Place{field, c.Dot, uint32(i + 1)}] = v
 		}
 	}
@@ -164,55 +170,6 @@ func Outcome(changes []Change, saw func(later, earlier int) bool) Cells {
 	return cells
 }
 
-func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot}).Origin() }
-
-// isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
-func (c Change) isCopyOf(o Change) bool {
-	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
-		o.Original = record.Dot{}
-	}
-	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
-}
-
-func (r Cells) fieldsOf(dot record.Dot, part uint32) map[string]string {
-	fields := map[string]string{}
-	for p, v := range r {
-		if p.Dot == dot && p.Part == part && p.Field[0] != '_' {
-			fields[p.Field] = v.Value
-		}
-	}
-	return fields
-}
-
-// makeLike takes from a change's values what those of its copy have lost, and hides them as far, if they are the same values.
-func (r Cells) makeLike(c, copied Change) {
-	parts := map[uint32]bool{}
-	for place := range copied.written() {
-		has, had := r.fieldsOf(c.Dot, place.Part), copied.written().fieldsOf(copied.Dot, place.Part)
-		if c.Exact && c.isCopy() {
-			has = c.written().fieldsOf(c.Dot, place.Part)
-		} else { // it may have lost some already
-			maps.DeleteFunc(had, func(field, _ string) bool { return has[field] == "" })
-		}
-		parts[place.Part] = maps.Equal(has, had)
-	}
-	for place, v := range r {
-		if place.Dot != c.Dot || !parts[place.Part] {
-			continue
-		}
-		like, stays := r[Place{place.Field, copied.Dot, place.Part}]
-		if v.Flagged, v.Undone = v.Flagged || like.Flagged, v.Undone || like.Undone; like.Answered == nil {
-			v.Answered = nil
-		}
-		for w, seq := range like.Hiders {
-			v = v.hide(record.Dot{Writer: w, Seq: seq})
-		}
-		if r[place] = v.answer(maps.Keys(like.Answered)); !stays {
-			delete(r, place)
-		}
-	}
-}
-
 // Outcomes is Outcome for commits that each change some records, by id.
 func Outcomes(commits map[int]map[string]Change, saw func(later, earlier int) bool) map[string]Cells {
 	changes, numbers := map[string][]Change{}, map[string][]int{}
@@ -235,6 +192,9 @@ func CellsOf(shares []record.Share) Cells {
 	cells := Cells{}
 	for _, s := range shares {
 		v := Cell{Origin: s.Origin, Pinned: s.Pinned, Behind: s.Behind}
+		if s.Behind != (record.Dot{}) {
+			v.By = s.Kin().Commit
+		}
 		if s.Mark.Stands() {
 			v.Value = marks[s.Mark]
 			cells[Place{record.DeletedField, s.Dot, s.Part}] = v
@@ -285,67 +245,6 @@ func (r Cells) has(want func(field string, v Cell) bool) bool {
 		}
 	}
 	return false
-}
-
-func (r Cells) without(unwanted func(field string, v Cell) bool) Cells {
-	left := clone(r)
-	maps.DeleteFunc(left, func(p Place, v Cell) bool { return unwanted(p.Field, v) })
-	return left
-}
-
-// written reports whether the record is more than rows that were taken back, and edits of them.
-func (r Cells) written() bool {
-	return r.has(func(field string, v Cell) bool { return !v.Undone && (field == StampField || len(v.Hiders) > 0) })
-}
-
-func (r Cells) live() bool {
-	return r.has(func(field string, v Cell) bool { return field == record.DeletedField && v.Value == "false" })
-}
-
-// stands reports whether an origin has a value that is not behind another, undone, a flagged null, or the mark that took it back.
-func (r Cells) stands(origin record.Dot) bool {
-	undone := r.has(func(_ string, v Cell) bool { return v.Origin == origin && v.Undone })
-	return r.has(func(field string, v Cell) bool {
-		return v.Origin == origin && !v.Undone && v.Behind == record.Dot{} && !(v.Flagged && v.Value == "null") &&
-			(field != record.DeletedField || v.Value != Withdrawn && !undone)
-	})
-}
-
-// Active returns the record without its idle values, and without the deletes that only took back idle rows.
-func (r Cells) Active() Cells {
-	front := r.without(func(_ string, v Cell) bool {
-		return v.Behind != record.Dot{} && r.stands(v.Behind)
-	})
-	others := front.without(func(_ string, v Cell) bool { return v.Undone })
-	stamped := others.has(func(field string, _ Cell) bool { return field == StampField })
-	edited := front.without(func(field string, v Cell) bool {
-		return field != StampField || !v.Undone || v.Answered != nil && len(v.Answered) == 0
-	})
-	idle, rows, rowCounts := map[Place]bool{}, map[record.Dot]bool{}, false
-	for p, v := range r.without(func(field string, v Cell) bool { return field != StampField || !v.Undone }) {
-		_, inFront := front[p]
-		_, isEdited := edited[p]
-		hides := others.has(func(_ string, o Cell) bool { return v.hides(o) })
-		hidden := edited.has(func(_ string, o Cell) bool { return o.Value == "import" && o.hides(v) })
-		if idle[p] = !inFront || stamped || front.live() && (!isEdited || hides || hidden); idle[p] {
-			rows[v.Origin] = true
-		}
-		rowCounts = rowCounts || !idle[p]
-	}
-	active := clone(front)
-	maps.DeleteFunc(active, func(p Place, v Cell) bool {
-		isIdle, isRow := idle[Place{StampField, p.Dot, p.Part}]
-		return isIdle || v.Undone && !isRow && (stamped || front.live() && len(rows) > 0 && !rowCounts)
-	})
-	return active.without(func(field string, v Cell) bool {
-		return field == record.DeletedField && rows[v.Origin] && (v.Value == "true" || v.Value == Withdrawn && !active.isImport(v.Origin))
-	})
-}
-
-// hides reports whether a stamp's origin, or an earlier one of its writer, is among a value's hiders.
-func (v Cell) hides(o Cell) bool {
-	seq, ok := o.Hiders[v.Origin.Writer]
-	return ok && v.Origin.Seq >= seq
 }
 
 func (r Cells) displaced(v Cell) bool {
