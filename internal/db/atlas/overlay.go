@@ -172,6 +172,10 @@ func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bo
 
 func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
 
+func (v *view) wantsHeldBase(e edited) bool {
+	return e.mayUncoverBase() || v.underRows && e.imported && !e.put
+}
+
 // readBaseIfHeld has the wanted documents of a batch need their base, if that takes no call from a boat.
 func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
 	var keys prolly.Keys

@@ -26,7 +26,7 @@ func (db *DB) Uncut(ctx context.Context, version history.Version, id []byte, sta
 	state = slices.Clip(state)
 	err := db.EachConflict(ctx, version, string(id), func(field string, v record.Value) error {
 		if name := record.NameOf(field); field != record.DeletedField && name.Compare(last) > 0 {
-			state, last = record.AppendField(state, name, textOf(v.JSON)), name
+			state, last = record.AppendField(state, name, record.TextOfJSON(v.JSON)), name
 		}
 		if len(state) > maxUncut {
 			return fmt.Errorf("merged edits have made record %q larger than %d MiB, so it can't be read; "+
@@ -35,13 +35,4 @@ func (db *DB) Uncut(ctx context.Context, version history.Version, id []byte, sta
 		return nil
 	})
 	return state, err
-}
-
-func textOf(json []byte) record.Text {
-	if json[0] == '"' {
-		return record.Text{Bytes: json[1 : len(json)-1], Quoted: true}
-	} else if string(json) == "null" {
-		return record.Text{}
-	}
-	return record.Text{Bytes: json}
 }

@@ -32,9 +32,10 @@ func (db *DB) IsUnsent(w record.Writer, first uint64) bool {
 // commits, so it drops the notes that it came with. If the disk takes no writes, it believes none until it next opens.
 func (db *DB) claimUnsentNotes() {
 	place, found, err := history.ReadMeta[string](db.store, unsentPlaceKey)
-	if place == db.cfg.Place && err == nil {
+	if place == db.cfg.Place && err == nil && !db.cfg.Restored {
 		return
 	}
+	db.cfg.Restored = false // the notes from here on are this folder's own
 	var b chunk.Batch
 	b.Set(unsentPlaceKey, history.Marshal(db.cfg.Place))
 	if !found && err == nil { // the folder is new, or older than the notes
@@ -53,6 +54,9 @@ func (db *DB) noteLeaving(ctx context.Context, runs ...history.Info) {
 	}
 	if !unsent {
 		return
+	}
+	if db.cfg.BeforeLeaving != nil {
+		db.cfg.BeforeLeaving()
 	}
 	var b chunk.Batch
 	err := history.ScanMeta(db.store, unsentPrefix, func(key string, h chunk.Hash) error {

@@ -35,6 +35,8 @@ type view struct {
 	tombstones []prolly.Selector
 	// conflicts is set if conflicts are wanted. Otherwise a state may lack what a pending import displaces.
 	conflicts bool
+	// underRows has what lies under a pending import read if that takes no call from a boat.
+	underRows bool
 	// within, unless it is nil, has the only documents whose pending edits are wanted, where none are named.
 	within prolly.Spans
 	// pieces, unless it is nil, has a read walk only those pieces of its selection that have matches.
@@ -282,7 +284,7 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 		if !atSea {
 			atSea = v.fetchUncovered(ctx, batch) != nil
 		}
-		if err := v.readBaseIfHeld(ctx, batch, edited.mayUncoverBase); err != nil {
+		if err := v.readBaseIfHeld(ctx, batch, v.wantsHeldBase); err != nil {
 			return err
 		}
 		priors, err := v.db.queueStates(ctx, v.base, keysNeedingBase(batch))

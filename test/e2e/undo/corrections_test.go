@@ -72,6 +72,12 @@ func TestUpdate(t *testing.T) {
 		if _, err := a.Update(Patient, setting(Filter{Species: []string{}}, "n", "1")); !errors.Is(err, ErrBadInput) {
 			t.Fatal(err)
 		}
+		for _, f := range []Filter{{Species: []string{}}, {Taxon: []string{}}, {Dataset: []string{}}, {Where: []string{}}} {
+			f.BBox = West.BBox
+			if done, err := a.Delete(Patient, Selection{Filter: f}); !errors.Is(err, ErrBadInput) {
+				t.Errorf("%#v deleted %d records, and gave %v", f, done.Records, err)
+			}
+		}
 	})
 }
 
@@ -101,5 +107,19 @@ func TestDiffWithFilter(t *testing.T) {
 		if t.Log(name, received); !reflect.DeepEqual(got, c.want) || received > records*NoiseBytes/2 {
 			t.Errorf("%s: it is %+v, and took %d bytes", name, got, received)
 		}
+	}
+}
+
+func TestARecordThatHasMergedPastTheLimitIsStillCorrected(t *testing.T) {
+	d := newDesk(t)
+	text := func(n int) string { return `"` + strings.Repeat("x", n) + `"` }
+	d.apart(`"place":"Dogger"`, SetA(`"p":`+text(600_000)+`,"note":`+text(9000)), SetA(`"q":`+text(600_000)+`,"note":""`))
+	Must(d.Resolve(Patient, Resolution{ID: "a", Field: "note", Value: []byte(text(9000))}))
+	if done := Must(d.Update(Patient, setting(onlyA, "place", `"Dogger Bank"`))); done.Changed != 1 {
+		t.Errorf("the update did %+v", done)
+	}
+	hasConflicts(t, d.Peer, "")
+	if _, err := d.Update(Patient, setting(onlyA, "more", text(9000))); !errors.Is(err, ErrBadInput) {
+		t.Errorf("a large new value gives %v", err)
 	}
 }
