@@ -88,8 +88,12 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 	}
 	a.stale = r.Stale
 	a.noteUnclassified(r.Unclassified)
+	done := count(r.Records, "record")
+	if verb == "delete" {
+		done = count(r.Records-r.Conflicted, "record")
+	}
 	if a.explainNothing(s.Filter, r.Records); !s.DryRun {
-		a.hint("%s %sd%s.", count(r.Records, "record"), verb, alreadySo(r))
+		a.hint("%s %sd%s.", done, verb, alreadySo(r))
 		if r.Conflicted > 0 {
 			a.note("%s", leftInConflict(r, verb))
 		}
@@ -97,7 +101,7 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 	}
 	return a.report(r, func(w io.Writer) {
 		fmt.Fprintf(w, "This would %s %s at root %s%s. Nothing was written.\n",
-			verb, count(r.Records, "record"), short(r.Root), alreadySo(r))
+			verb, done, short(r.Root), alreadySo(r))
 		describeChanges(w, r.Sample, r.Changed)
 		if r.Conflicted > 0 {
 			fmt.Fprintln(w, leftInConflict(r, verb))
@@ -107,7 +111,7 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 
 func leftInConflict(r tidewater.CorrectionResult, verb string) string {
 	return fmt.Sprintf(either(verb == "delete",
-		"Left in conflict, and not yet deleted, as only one side of a conflict matches: %s. See tidewater conflicts.",
+		"Left in conflict, and not deleted, as only one side of a conflict matches: %s more. See tidewater conflicts.",
 		"Left in conflict, as only the value that is shown is replaced: %s. See tidewater conflicts."), count(r.Conflicted, "record"))
 }
 

@@ -90,7 +90,8 @@ export class Corrections {
     const done = await this.#send(path, body).finally(() => (this.#cancel.disabled = false));
     if (!done) return;
     $('#corrector').close();
-    const what = `${count(done.changed, 'record')} ${path === 'delete' ? 'deleted' : 'changed'}. “Changes” can undo it.`;
+    const [n, verb] = path === 'delete' ? [done.changed - (done.conflicted ?? 0), 'deleted'] : [done.changed, 'changed'];
+    const what = `${count(n, 'record')} ${verb}. “Changes” can undo it.`;
     notify([what, ...leftInConflict(path, done.conflicted)].join(' '));
     this.onCorrected();
   }
@@ -99,7 +100,7 @@ export class Corrections {
 function leftInConflict(path, n) {
   const why =
     path === 'delete'
-      ? 'and not yet deleted, as only one side of a conflict matches'
+      ? 'and not deleted, as only one side of a conflict matches'
       : 'as only the value that is shown is replaced';
   return n ? [`Left in conflict, ${why}: ${count(n, 'record')}.`] : [];
 }

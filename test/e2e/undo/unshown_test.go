@@ -269,3 +269,17 @@ func TestConflictsOfAPendingImport(t *testing.T) {
 		}
 	})
 }
+
+func TestARescuedUpdateStillSparesWhatItHadNotShown(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	desk{f.Stations[0].Peer, t}.apart(`"x":0`, SetA(`"x":1`), SetA(`"x":2`))
+	f.Stations[0].MustSync()
+	lost, rescuer := f.Join("boat"), f.Join("boat")
+	Must(lost.Update(Patient, setting(onlyA, "x", "7")))
+	var file bytes.Buffer
+	Check(t, lost.PendingEdits(Patient, Filter{}, &file))
+	Must(rescuer.Commit(Patient, &file, CommitOptions{}))
+	rescuer.MustSync()
+	hasConflicts(t, rescuer.Peer, "x=7|1")
+}
