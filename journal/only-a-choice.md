@@ -37,3 +37,8 @@ every pending row would make a large import cost each query a lookup a row. Corr
 ## The oracle
 Its model wrote a patch for every match, and let a scope spare only displaced values. It now expects only the changes, and `CheckCorrection` judges both ways:
 every unshown value must be spared, and nothing else may be.
+
+## The checker's judge
+It held that a patch of one coordinate replaces every position, and so failed runs under this rule. Which position was shown depends on clocks that it doesn't see.
+So each position that such a patch met in conflict may now be gone or not, but the other coordinate's values must all stay listed for as long as nothing else writes it.
+That is stricter about the loss which this rule ends, and looser in one thing: it no longer sees if the shown position survives the patch. `TestPatchOfOneCoordinateLeavesTheOtherInConflict` does.

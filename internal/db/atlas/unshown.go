@@ -86,18 +86,34 @@ func (v *view) sparing(ctx context.Context, e record.Edit, chosen []byte, state 
 		return e, nil
 	}
 	var spared []record.Spare
-	moved := map[record.Dot]bool{}
-	withCrowd := func(f func(*settle.Crowd) error) error { return v.withCrowd(ctx, index.DocKey(nil, e.ID), f) }
+	spare := func(origin record.Dot, name record.Name) {
+		spared = append(spared, record.Spare{Origin: origin, Name: name})
+		if other := record.OtherCoordinate(name.String()); other != "" {
+			spared = append(spared, record.Spare{Origin: origin, Name: record.NameOf(other)})
+		}
+	}
+	var omitted []record.Name
+	key, moved := index.DocKey(nil, e.ID), map[record.Dot]bool{}
+	withCrowd := func(f func(*settle.Crowd) error) error { return v.withCrowd(ctx, key, f) }
 	err := eachUnshown(state, withCrowd, func(name record.Name, value record.Value) {
 		if IsEventField(name) && record.Names(chosen, name) {
 			moved[value.Origin] = true
 		} else if record.Contradicts(unchosen, name, value) {
-			spared = append(spared, record.Spare{Origin: value.Origin, Name: name})
-			if other := record.OtherCoordinate(name.String()); other != "" {
-				spared = append(spared, record.Spare{Origin: value.Origin, Name: record.NameOf(other)})
+			if spare(value.Origin, name); value.Displaced && record.TextOfJSON(value.JSON).IsNull() {
+				omitted = append(omitted, name)
 			}
 		}
 	})
+	if err == nil && omitted != nil { // a conflict lists only the last of the puts that have left its field out
+		err = v.eachShareOf(ctx, key, state)(func(s record.Share) error {
+			for _, name := range omitted {
+				if s.Omits && !record.Names(s.Fields, name) && !record.Names(s.Answered, name) {
+					spare(s.Origin, name)
+				}
+			}
+			return nil
+		})
+	}
 	scope := e.Scope().Sparing(slices.DeleteFunc(spared, func(s record.Spare) bool { return moved[s.Origin] && IsEventField(s.Name) })...)
 	if err == nil && !scope.Fits() {
 		err = op.BadInput("record %q has too many values in conflict to leave them so; resolve its conflicts first", e.ID)

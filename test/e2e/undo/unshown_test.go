@@ -94,6 +94,15 @@ func TestUpdateOfSeveralFieldsLeavesOnlyTheDisputedOneInConflict(t *testing.T) {
 	holdsValues(t, d.Peer, "a.x=1 a.x=2 a.y=0")
 }
 
+func TestUpdateSparesEveryPutThatLeftItsFieldOut(t *testing.T) {
+	d := newDesk(t)
+	base := d.apart(`"x":0`, SetA(`"x":2`), PutA(`"y":1`))
+	last := d.on(base, PutA(`"y":1`))
+	Must(d.Update(Patient, setting(onlyA, "x", "7")))
+	d.on(last, SetA(`"x":7`))
+	hasConflicts(t, d.Peer, "x=7|null")
+}
+
 func TestDeleteByFilterTriesEachSideWhole(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

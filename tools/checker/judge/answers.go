@@ -84,7 +84,9 @@ func (j *judge) shows(versions []version, value string) bool {
 	if len(winners) != 1 {
 		return len(winners) > 1
 	}
-	return !slices.ContainsFunc(versions, func(x version) bool { return x.by != winners[0].by && !j.ranking.learn(winners[0].by, x.by) })
+	return !slices.ContainsFunc(versions, func(x version) bool {
+		return x.by != winners[0].by && !x.mayBeGone && !j.ranking.learn(winners[0].by, x.by)
+	})
 }
 
 func describe(versions []version) string {
@@ -240,11 +242,11 @@ func (j *judge) sameConflict(got *conflict, v *view) bool {
 		return false
 	}
 	for value := range times {
-		if writers[value] == nil && !(omitted && value == null) {
+		if writers[value] == nil && !(v.mayOmit[got.Field] && value == null) {
 			return false
 		}
 	}
-	maps.DeleteFunc(writers, func(value string, _ []*commit) bool { return !isListed(value) || omitted && value == null })
+	maps.DeleteFunc(writers, func(value string, _ []*commit) bool { return !isListed(value) || v.mayOmit[got.Field] && value == null })
 	for a, as := range writers {
 		for b, bs := range writers {
 			if len(as) == 1 && len(bs) == 1 && times[a].After(times[b]) && !j.ranking.learn(as[0], bs[0]) {

@@ -14,7 +14,8 @@ import (
 // The model states the merge rule without dots, logs or trees: a commit's value for a field
 // stands at a root unless another commit there, which had it in its past, wrote that field
 // or put the record. A put also has a null, which is never shown, for each field that it lacks.
-// Only a patch of no field ends a conflict with a delete. An edit of one coordinate writes both.
+// Only a patch of no field ends a conflict with a delete. An edit of one coordinate writes both,
+// but a patch of one replaces only those positions whose other coordinate is the one that was shown.
 
 const (
 	null      = "null"
@@ -54,6 +55,7 @@ type edit struct {
 	put    bool
 	values map[string]string
 	found  []string // see implied
+	among  int      // how many edits may have written those
 }
 
 type fields map[string]json.RawMessage
@@ -134,12 +136,16 @@ type version struct {
 	value string
 	// maybe is set for each of the values that a patch may have found shown in the coordinate that it didn't give.
 	maybe bool
+	// mayBeGone is set if such a patch has replaced it, in case it was the one shown. Its value
+	// is optional, unless that patch then has it.
+	mayBeGone, optional bool
 }
 
 // A view is a record at some root.
 type view struct {
 	fields  map[string][]version
 	omitted map[string]bool // the fields that have a put's null too
+	mayOmit map[string]bool // and those that may
 	live    bool
 	// unsure is true if the past of a commit that matters here was never learned.
 	unsure bool
@@ -178,33 +184,66 @@ func (r *record) at(s set) *view {
 }
 
 func merge(edits []*edit) *view {
-	v := &view{fields: map[string][]version{}, omitted: map[string]bool{}}
+	v := &view{fields: map[string][]version{}, omitted: map[string]bool{}, mayOmit: map[string]bool{}}
 	for _, e := range edits {
 		if e.by.past == nil && len(edits) > 1 {
 			return &view{unsure: true}
 		}
 	}
-	stands := func(e *edit, name string) bool {
-		return !slices.ContainsFunc(edits, func(later *edit) bool { return later.replaces(e, name) })
+	add := func(e *edit, name string, values ...string) {
+		doubts, stands := e.fate(name, edits)
+		isKept := len(doubts) == 1 && doubts[0].impliedCoordinate() == name && doubts[0].surelyStands(name, edits)
+		for i := 0; stands && i < len(values); i++ {
+			v.fields[name] = append(v.fields[name], version{e.by, values[i], len(values) > 1, doubts != nil, doubts != nil && !isKept})
+		}
 	}
 	for _, e := range edits {
 		for name, value := range e.values {
-			if e.gives(name) && stands(e, name) {
-				v.fields[name] = append(v.fields[name], version{by: e.by, value: value})
+			if e.gives(name) {
+				add(e, name, value)
 			}
 		}
-		if name := e.impliedCoordinate(); name != "" && stands(e, name) {
-			values := e.implied(edits)
-			for _, value := range values {
-				v.fields[name] = append(v.fields[name], version{e.by, value, len(values) > 1})
-			}
+		if name := e.impliedCoordinate(); name != "" {
+			add(e, name, e.implied(edits)...)
 		}
 	}
 	for name := range v.fields {
-		v.omitted[name] = slices.ContainsFunc(edits, func(e *edit) bool { return e.put && !e.writes(name) && stands(e, name) })
+		for _, e := range edits {
+			if e.put && !e.writes(name) {
+				doubts, stands := e.fate(name, edits)
+				v.omitted[name], v.mayOmit[name] = v.omitted[name] || stands && doubts == nil, v.mayOmit[name] || stands
+			}
+		}
 	}
 	v.live = slices.ContainsFunc(v.fields[deleted], func(x version) bool { return x.value == "false" })
 	return v
+}
+
+// fate reports whether the edit's value of a field, or its omission, may stand among some edits. It surely does unless
+// there are doubts: patches of one coordinate that have replaced it if it was shown, which depends on the clocks.
+func (e *edit) fate(field string, edits []*edit) (doubts []*edit, stands bool) {
+	for _, later := range edits {
+		if !later.replaces(e, field) {
+			continue
+		}
+		other := later.impliedCoordinate()
+		if later.put || other == "" || field != latitude && field != longitude {
+			return nil, false
+		}
+		switch shown := later.implied(edits); {
+		case !e.writes(other) && !slices.Contains(shown, null): // an omission is never shown
+		case len(shown) == 1 || later.among == 1 && e.writes(other):
+			return nil, false
+		default:
+			doubts = append(doubts, later)
+		}
+	}
+	return doubts, true
+}
+
+func (e *edit) surelyStands(field string, edits []*edit) bool {
+	doubts, stands := e.fate(field, edits)
+	return stands && doubts == nil
 }
 
 func (e *edit) replaces(earlier *edit, field string) bool {
@@ -241,11 +280,14 @@ func (e *edit) implied(edits []*edit) []string {
 	name := e.impliedCoordinate()
 	past := slices.DeleteFunc(slices.Clone(edits), func(o *edit) bool { return e.put || o == e || !has(e.by.past, o.by) })
 	for _, o := range past {
-		switch {
-		case !o.writes(name), slices.ContainsFunc(past, func(later *edit) bool { return later.replaces(o, name) }):
-		case o.gives(name):
+		if !o.writes(name) {
+			continue
+		} else if _, stands := o.fate(name, past); !stands {
+			continue
+		}
+		if e.among++; o.gives(name) {
 			e.found = append(e.found, o.values[name])
-		default:
+		} else {
 			e.found = append(e.found, o.implied(past)...)
 		}
 	}
@@ -263,10 +305,10 @@ func (v *view) differs(field string) bool {
 	})
 }
 
-// eachHasOne reports whether each of the versions' commits has one that is wanted.
+// eachHasOne reports whether each of the versions' commits has one that is wanted, or optional.
 func eachHasOne(versions []version, wanted func(value string) bool) bool {
 	return !slices.ContainsFunc(versions, func(x version) bool {
-		return !slices.ContainsFunc(versions, func(y version) bool { return y.by == x.by && wanted(y.value) })
+		return !x.optional && !slices.ContainsFunc(versions, func(y version) bool { return y.by == x.by && wanted(y.value) })
 	})
 }
 
@@ -307,7 +349,7 @@ func (r ranking) options(versions []version) (values []string) {
 		return []string{versions[0].value}
 	}
 	for _, x := range versions {
-		if !slices.ContainsFunc(versions, func(y version) bool { return r[y.by][x.by] }) {
+		if !slices.ContainsFunc(versions, func(y version) bool { return !y.mayBeGone && r[y.by][x.by] }) {
 			values = append(values, x.value)
 		}
 	}
