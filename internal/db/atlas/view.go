@@ -267,7 +267,7 @@ func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 // state is valid during the call. A deleted one may lack its fields.
 func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
 	return v.eachState(ctx, only, func(e edited, state record.State) error {
-		if !e.needsBase && e.mayUncoverBase() && !e.replaces && !state.Live() {
+		if only == nil && !e.needsBase && e.mayUncoverBase() && !e.replaces && !state.Live() {
 			return nil // the row is gone, and the base's record shows as it did
 		}
 		return f(e.key, state)
