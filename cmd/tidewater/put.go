@@ -22,7 +22,10 @@ func (a *app) putCommand() *cobra.Command {
 		Long: `Put creates a record, or replaces it as a whole, and prints the commit's root.
 RECORD is a JSON object with an occurrenceID, a file that holds one, or - for
 stdin. Put reads nothing from the atlas, so it always works offline. Only with
---root, on a root from before the last sync, must its records be in reach.`,
+--root, on a root from before the last sync, must its records be in reach.
+
+A field that RECORD lacks is removed. If another member sets it meanwhile, that is
+a conflict.`,
 		Example: `  tidewater put '{"occurrenceID":"haul-7/1","scientificName":"Gadus morhua"}'`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {

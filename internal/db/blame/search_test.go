@@ -9,7 +9,9 @@ import (
 	"tidewater/internal/base/op"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/blame"
+	"tidewater/internal/db/revert"
 	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
 )
 
 // Clocks differ, and edits are made on old roots, so the search can't stop at the first edit that it finds.
@@ -47,5 +49,19 @@ func TestASearchEndsAtTheLastEditsOfItsRecords(t *testing.T) {
 	}
 	if found := Must(blame.LastEdits(ctx, station.DB, Must(blame.Parts(ctx, station.DB, station.Head())), map[string]bool{"a": true})); len(found["a"]) != 1 {
 		t.Errorf("it has read %d edits", len(found["a"]))
+	}
+}
+
+func TestAbsentFrom_TakesAnUndoneCreationForNoRecord(t *testing.T) {
+	station := NewSea(t, 4).Add()
+	undo := func(root chunk.Hash) chunk.Hash {
+		return Must(revert.Run(ctx, station.DB, Must(station.Resolve(ctx, root.String())), revert.Options{})).Root
+	}
+	undo(station.CommitLines(Put("undone", "")))
+	undo(undo(station.CommitLines(Put("redone", ""))))
+	station.Settle()
+	absent := Must(blame.AbsentFrom(ctx, station.DB, station.Head(), map[string]bool{"undone": true, "redone": true}, 0))
+	if !absent["undone"] || absent["redone"] {
+		t.Errorf("these are absent: %v", absent)
 	}
 }
