@@ -19,7 +19,8 @@ export function parseBox(text) {
 export function formatBox(box, digits = 6) {
   const round = x => Number(x.toFixed(digits));
   const [w, s, e, n] = box.map(round); // first, or the edges of a box that nearly circles the globe could become one
-  const [west, east] = e - w >= 360 ? [-180, 180] : [wrap(w), wrap(e)];
+  const edge = (lon, limit) => e > w && Math.abs(wrap(lon)) === 180 ? limit : wrap(lon);
+  const [west, east] = e - w >= 360 ? [-180, 180] : [edge(w, -180), edge(e, 180)];
   return [west, upTo(90, s), east, upTo(90, n)].map(round).join(',');
 }
 

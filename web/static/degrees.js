@@ -12,5 +12,6 @@ export function degrees(text, letters) {
   if (!whole || before && after || !`+-${letters}`.includes(before + after) ||
     parts.slice(1).some((part, i) => part >= 60 || parts[i].includes('.'))) return undefined;
   const sign = /[-SW]/.test(before + after) ? -1 : 1;
+  if (!minutes) return String(sign * parts[0]); // only a sum of parts is rounded
   return String(sign * Number(parts.reduce((sum, part, i) => sum + part / 60 ** i, 0).toFixed(6)));
 }

@@ -33,7 +33,7 @@ let choosing = new AbortController(); // of a search to open on
 form.onSearch = (filter, options) => {
   choosing.abort();
   const address = `#${queryString(filter)}`;
-  if (address !== location.hash) history[location.hash ? 'pushState' : 'replaceState'](null, '', address);
+  if (address !== location.hash) history[location.hash && !options?.followed ? 'pushState' : 'replaceState'](null, '', address);
   results.search(filter, options);
 };
 form.onReset = async () => {
@@ -44,7 +44,9 @@ form.onReset = async () => {
     const { filter, note } = await opening(activity.status.kept ?? [], signal);
     form.search(filter, { note });
   } catch (error) {
-    if (!signal.aborted) results.clear(error.code === 'unreachable' ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
+    if (signal.aborted) return;
+    if (location.hash) history.pushState(null, '', location.pathname);
+    results.forget(error.code === 'unreachable' ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
   }
 };
 form.onFirstTyping = async () => {
@@ -54,7 +56,7 @@ form.onFirstTyping = async () => {
     if (error.code !== 'unreachable') throw error;
   }
 };
-const followAddress = () => filterInAddress() ? form.search(filterInAddress()) : form.onReset();
+const followAddress = () => filterInAddress() ? form.search(filterInAddress(), { followed: true }) : form.onReset();
 addEventListener('popstate', followAddress);
 
 results.onRecord = chart.onRecord = activity.onRecord = undo.onRecord = id => editor.open(id);

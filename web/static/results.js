@@ -45,17 +45,18 @@ export class Results {
     this.filter = filter;
     this.#shown = undefined;
     this.#say('Searching…');
+    $('#more-rows').hidden = true;
     try {
       if (!again && filter.bbox) this.chart.fit(parseBox(filter.bbox));
       const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout: this.online ? timeout : '2s' }, signal);
       const shown = { filter, root: overview.root, overview, signal, note };
-      if (this.#sort && !again && !await this.#affordable(shown)) this.#unsort();
+      if (this.#sort && !again && !await this.#affordable(shown)) this.#setSort(undefined);
       await this.#addPage(shown);
       this.#present(shown, !again && !filter.bbox);
       if (!overview.count) await this.#explain(shown);
     } catch (error) {
       if (signal.aborted) return;
-      this.clear(error.code === 'unreachable'
+      this.#clear(error.code === 'unreachable'
         ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area, or open your pending edits in the top bar.' : error.message);
       $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
       if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
@@ -99,19 +100,26 @@ export class Results {
     if (filter.taxon) intro.append(' Until a classification is imported, a family or a higher group finds only the records that name it.');
   }
 
-  #unsort() {
-    this.#sort = undefined;
+  #setSort(sort) {
+    this.#sort = sort;
     document.querySelector('[aria-sort]')?.removeAttribute('aria-sort');
+    if (sort) $(`[data-sort="${sort.replace('-', '')}"]`).ariaSort = sort.startsWith('-') ? 'descending' : 'ascending';
   }
 
   async #sortBy(heading) {
     if (this.#shown && !await this.#affordable()) return;
     const field = heading.dataset.sort;
     const sort = this.#sort === field ? `-${field}` : field;
-    this.#unsort();
-    this.#sort = sort;
-    heading.ariaSort = this.#sort === field ? 'ascending' : 'descending';
-    if (this.#shown) await this.#addPage(Object.assign(this.#shown, { next: undefined }));
+    const [shown, before, next] = [this.#shown, this.#sort, this.#shown?.next];
+    this.#setSort(sort);
+    if (!shown) return;
+    await this.#addPage(Object.assign(shown, { next: undefined })).catch(error => {
+      if (shown === this.#shown && sort === this.#sort) { // the rows are as they were
+        this.#setSort(before);
+        shown.next = next;
+      }
+      throw error;
+    });
   }
 
   #present(shown, fit) {
@@ -138,7 +146,15 @@ export class Results {
     $('#advice').replaceChildren();
   }
 
-  clear(reason) {
+  /** Ends the search, so that no refresh brings it back. */
+  forget(reason) {
+    this.#run.abort();
+    this.#zoom.abort();
+    this.filter = undefined;
+    this.#clear(reason);
+  }
+
+  #clear(reason) {
     this.#shown = undefined;
     this.#say(reason);
     $('#rows').replaceChildren();

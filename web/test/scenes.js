@@ -70,3 +70,9 @@ export const inView = (page, selector, text) =>
       }),
     [selector, text],
   );
+
+/** Puts of n records, a tenth of a degree apart, in rows of 100 from 50°N 0°E. */
+export const survey = n =>
+  Array.from({ length: n }, (_, i) =>
+    put(`r${i}`, { decimalLongitude: (i % 100) / 10, decimalLatitude: 50 + Math.floor(i / 100) / 10 }),
+  );
