@@ -190,12 +190,18 @@ func newBoat(t *testing.T, station *tidewater.Peer) *tidewater.Peer {
 	return boat
 }
 
-// run runs another project's program, and skips the test if it isn't installed.
-func run(t *testing.T, env []string, program string, args ...string) string {
+// needs skips the test if another project's program isn't installed.
+func needs(t *testing.T, program string) {
 	t.Helper()
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skipf("SKIPPED: %s is not installed; `make test-tools` says how to get it", program)
 	}
+}
+
+// run runs another project's program, and skips the test if it isn't installed.
+func run(t *testing.T, env []string, program string, args ...string) string {
+	t.Helper()
+	needs(t, program)
 	cmd := exec.CommandContext(t.Context(), program, args...)
 	cmd.Dir = t.TempDir()
 	cmd.Env = append(append(cmd.Environ(), "no_proxy=127.0.0.1"), env...)

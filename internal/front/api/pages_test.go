@@ -1,0 +1,119 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tidewater"
+	"tidewater/test/knownbug"
+)
+
+// stationOf returns a station with n records, whose ids are r%04d.
+func stationOf(t *testing.T, n int, fieldsOf func(i int) string) *tidewater.Peer {
+	var records strings.Builder
+	for i := range n {
+		fmt.Fprintf(&records, `{"occurrenceID":"r%04d",%s}`+"\n", i, fieldsOf(i))
+	}
+	station := newStation(t, 0)
+	_, err := station.Import(t.Context(), strings.NewReader(records.String()), tidewater.ImportOptions{})
+	must(t, err)
+	return station
+}
+
+func TestKnownBugASortedPageWithoutIDsHidesTheRest(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the first of two pages has status 200, and no next", func(t *testing.T) {
+		page, r := httptest.NewRecorder(), httptest.NewRequest("GET", "http://localhost/api/query?sort=eventDate&limit=2&fields=eventDate", nil)
+		Handler(newStation(t, 3), Options{}).ServeHTTP(page, r)
+		if page.Code != http.StatusBadRequest && page.Header().Get("Tidewater-Next") == "" {
+			t.Errorf("the first of two pages has status %d, and no next", page.Code)
+		}
+	})
+}
+
+func TestKnownBugASortedPageLacksItsNotes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `Tidewater-Other-Datums is "1", and "" with sort`, func(t *testing.T) {
+		s := newSite(t, newBoat(t, stationOf(t, 1, func(int) string {
+			return `"family":"Gadidae","decimalLongitude":139.5,"decimalLatitude":35.5,"geodeticDatum":"Tokyo"`
+		})), Options{})
+		const query = "/api/query?bbox=139,35,140,36&taxon=Gadidae&limit=5"
+		_, plain := s.do(http.StatusOK, "GET", query, "")
+		_, sorted := s.do(http.StatusOK, "GET", query+"&sort=family", "")
+		for _, name := range []string{"Tidewater-Other-Datums", "Tidewater-Unclassified", "Tidewater-Stale"} {
+			if want, got := plain.Header.Get(name), sorted.Header.Get(name); want == "" || got != want {
+				t.Errorf("%s is %q, and %q with sort", name, want, got)
+			}
+		}
+	})
+}
+
+func TestKnownBugPagesOfFlawsChangeTheirOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `two pages list 40 flaws, of [23]\d records`, func(t *testing.T) {
+		const flawed, species, area = 40, "species=Gadus+morhua&species=Solea+solea", "bbox=2,55,4,57"
+		s := newSite(t, newBoat(t, stationOf(t, 4000, func(i int) string {
+			name := []string{"Gadus morhua", "Solea solea"}[i%2]
+			const fields = `"scientificName":%q,"eventDate":"2020-01-01","decimalLongitude":%v,"decimalLatitude":%v,"individualCount":%d`
+			if i < flawed {
+				return fmt.Sprintf(fields, name, 2+float64(i)/20, 56, -1)
+			}
+			return fmt.Sprintf(fields, name, -30+i%20, 40+i%7, 1)
+		})), Options{})
+		flaws := "/api/flaws?limit=20&" + species + "&" + area + "&root=" + s.get("/api/query?"+species).Get("root").Str
+		listed := s.get(flaws).Get("flaws.#.id").Array()
+		s.get("/api/query?" + area) // brings the other index aboard
+		listed = append(listed, s.get(flaws+"&skip=20").Get("flaws.#.id").Array()...)
+		records := map[string]bool{}
+		for _, id := range listed {
+			records[id.Str] = true
+		}
+		if len(listed) != flawed || len(records) != flawed {
+			t.Errorf("two pages list %d flaws, of %d records; want %d of each", len(listed), len(records), flawed)
+		}
+	})
+}
+
+// A heapGauge discards an answer, and notes how much memory is in use when its first bytes come.
+type heapGauge struct {
+	http.ResponseWriter
+	heap, written int64
+}
+
+func (g *heapGauge) Write(p []byte) (int, error) {
+	if g.written == 0 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // the second empties the pools
+		runtime.ReadMemStats(&m)
+		g.heap = int64(m.HeapAlloc)
+	}
+	g.written += int64(len(p))
+	runtime.KeepAlive(p)
+	return len(p), nil
+}
+
+// It is not parallel, as it measures the whole process.
+func TestKnownBugASortedPageHoldsWholeRecords(t *testing.T) {
+	knownbug.Expect(t, `sorting a page of 40 MB holds \d+ MB more`, func(t *testing.T) {
+		const records, each = 500, 80_000
+		handler := Handler(stationOf(t, records, func(i int) string {
+			return fmt.Sprintf(`"n":%d,"sequence":%q`, i, strings.Repeat("A", each))
+		}), Options{})
+		heapOf := func(params string) int64 {
+			g := &heapGauge{ResponseWriter: httptest.NewRecorder()}
+			if handler.ServeHTTP(g, httptest.NewRequest("GET", "http://localhost/api/query?limit=500"+params, nil)); g.written < records*each {
+				t.Fatalf("the page has only %d bytes", g.written)
+			}
+			return g.heap
+		}
+		plain := heapOf("")
+		if more := heapOf("&sort=n") - min(plain, heapOf("")); more > records*each/4 {
+			t.Errorf("sorting a page of %d MB holds %d MB more", records*each/1_000_000, more/1_000_000)
+		}
+	})
+}

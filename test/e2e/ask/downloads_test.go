@@ -1,0 +1,72 @@
+package ask_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/db/atlas"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+// settleDataSet settles n records of 2020, each with so many bytes that no codec can shrink. Their ids start with its name.
+func settleDataSet(f *Fleet, name string, n, noise int) {
+	edits := make([]string, n)
+	for i := range edits {
+		edits[i] = putOf(fmt.Sprintf("%s-%05d", name, i), fmt.Sprintf(`"datasetName":%q,"eventDate":"2020-06-01","tag":"%x"`, name, Noise(i, noise)))
+	}
+	f.Stations[0].MustCommit(edits...)
+	f.Stations[0].MustSync()
+}
+
+func TestKnownBugADryRunIsNoUpperBound(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the dry run said at most [1-9]\d* bytes, and the boat received`, func(t *testing.T) {
+		f, season := NewFleet(t, 1, 8), Filter{From: "2020"}
+		settleDataSet(f, "genes", 500, 1000)
+		boat := f.Join("boat")
+		boat.MustSync()
+		said := Must(boat.Measure(Patient, season)).Bytes
+		if got := boat.Received(func() { Must(boat.Query(Patient, Query{Filter: season}, io.Discard)) }); got > said {
+			t.Errorf("the dry run said at most %d bytes, and the boat received %d", said, got)
+		}
+	})
+}
+
+func TestKnownBugASmallKeepGrowsWithTheAtlas(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the sync received \d+ bytes, though no kept record has changed`, func(t *testing.T) {
+		const others = 12_000 // a keep that was made among so many would hold only its matches
+		f := NewFleet(t, 1, 10)
+		settleDataSet(f, "ours", 20, NoiseBytes)
+		boat := f.Join("boat")
+		boat.MustSync()
+		Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}, From: "2020"}))
+		settleDataSet(f, "theirs", others, NoiseBytes)
+		if got := boat.Received(func() { boat.MustSync() }); got > others*NoiseBytes/2 {
+			t.Errorf("the sync received %d bytes, though no kept record has changed", got)
+		}
+	})
+}
+
+func TestKnownBugATagAndAKeepStopEviction(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "2000 records that are not kept are still aboard", func(t *testing.T) {
+		f, theirs := NewFleet(t, 1, 6), Query{Filter: Filter{IDFrom: "theirs", IDTo: "u"}}
+		settleDataSet(f, "ours", 20, NoiseBytes)
+		settleDataSet(f, "theirs", 2000, NoiseBytes)
+		boat := f.Join("boat")
+		Must(boat.Tag(Patient, "paper", boat.MustSync().Root))
+		boat.All("")
+		settleDataSet(f, "later", 1, NoiseBytes)
+		boat.MustSync()
+		Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}}))
+		read := Must(boat.Ask(Patient, theirs))
+		dropCache(boat)
+		if left, _ := boat.Ask(atlas.Offline(Patient), theirs); len(left) == len(read) {
+			t.Errorf("with a cache of one byte, %d records that are not kept are still aboard", len(left))
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package ask_test
+
+import (
+	"slices"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/importer/importertest"
+	"tidewater/internal/model/record"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+// Up to folder version 5, an import stored only each record's event and that event's parent.
+func TestKnownBugAHigherEventMissesOlderImports(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the cruise has \[of-station\],`, func(t *testing.T) {
+		station := NewFleet(t, 1, 4).Stations[0]
+		row := func(doc string) record.Edit {
+			e := Must(new(record.Parser).Doc([]byte(doc)))
+			e.Op = record.Import
+			return e
+		}
+		importertest.OldCommit(t, station.Core().DB, atlas.NewMarkedWriter,
+			row(`{"occurrenceID":"of-haul","eventID":"haul","parentEventID":"station"}`),
+			row(`{"occurrenceID":"of-station","eventID":"station","parentEventID":"cruise"}`))
+		station.MustSync()
+		got, want := idsOf(Must(station.Ask(Patient, Query{Filter: Filter{Event: "cruise"}}))), []string{"of-haul", "of-station"}
+		if !slices.Equal(got, want) {
+			t.Errorf("the cruise has %v, want %v", got, want)
+		}
+	})
+}

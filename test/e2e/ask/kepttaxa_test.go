@@ -1,0 +1,62 @@
+package ask_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/db/atlas"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+// sailWithAMussel settles a classification and a mussel. It returns a boat at sea that holds only what a filter keeps.
+func sailWithAMussel(t *testing.T, f *Fleet, taxa []string, kept Filter) *TestPeer {
+	station := f.Stations[0]
+	station.MustCommit(seen("mussel", "Mytilus edulis", 1))
+	Must(station.ImportTaxa(Patient, taxaOf(taxa...), TaxaOptions{}))
+	station.MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, kept))
+	dropCache(boat)
+	f.CutOff(true)
+	findsAtSea(t, "on sailing", boat, kept, "mussel")
+	return boat
+}
+
+func findsAtSea(t *testing.T, when string, boat *TestPeer, kept Filter, want ...string) {
+	t.Helper()
+	lines, err := boat.Ask(atlas.Offline(Patient), Query{Filter: kept})
+	if errors.Is(err, ErrUnreachable) {
+		t.Fatalf("%s, the kept search is out of reach: %v", when, err)
+	} else if err != nil || !slices.Equal(idsOf(lines), want) {
+		t.Fatalf("%s, the kept search finds %q, %v; want %q", when, idsOf(lines), err, want)
+	}
+}
+
+func TestKnownBugAnothersPendingTaxaEndAKeptSearch(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "with the other's taxa, the kept search is out of reach", func(t *testing.T) {
+		f := NewFleet(t, 1, 6)
+		f.Load(2000)
+		boat, other := sailWithAMussel(t, f, animals, ofTaxon("Mollusca")), f.Stations[0]
+		Must(other.ImportTaxa(Patient, taxaOf(append(slices.Clone(animals), "10|7||Solea")...), TaxaOptions{}))
+		var file bytes.Buffer
+		Must(other.SyncToFile(Patient, &file))
+		t.Logf("%+v", Must(boat.SyncFromFile(atlas.Offline(Patient), &file)))
+		findsAtSea(t, "with the other's taxa", boat, ofTaxon("Mollusca"), "mussel")
+	})
+}
+
+func TestKnownBugANewNameEndsAKeptSearchByTaxon(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "with a new name, the kept search is out of reach", func(t *testing.T) {
+		kept := Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}
+		boat := sailWithAMussel(t, NewFleet(t, 1, 8), withOtherTaxa(20_000), kept)
+		boat.MustCommit(seen("new", otherTaxon(9), 2))
+		findsAtSea(t, "with a new name", boat, kept, "mussel", "new")
+	})
+}

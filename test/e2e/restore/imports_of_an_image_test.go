@@ -1,0 +1,38 @@
+package restore_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	"tidewater/internal/db/atlas"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+func TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the last import has n 1, and the record is .*"n":2`, func(t *testing.T) {
+		boat := NewFleet(t, 1, 3).Join("boat")
+		settle := func(fields string) {
+			Must(boat.Import(Patient, strings.NewReader(DocA(fields)), ImportOptions{}))
+			boat.MustSync()
+		}
+		var rollBack func()
+		settle(`"n":1`)
+		boat.Reopen(boat.Options(), func() { rollBack = boat.Image() })
+		settle(`"n":2`)
+		boat.Reopen(boat.Options(), rollBack)
+
+		_, err := boat.Import(atlas.Offline(Patient), strings.NewReader(DocA(`"n":1`)), ImportOptions{})
+		if errors.Is(err, ErrUnreachable) { // as in a folder that knows that it is a copy
+			return
+		}
+		Check(t, err)
+		boat.MustSync()
+		if got := string(Must(boat.Get(Patient, "a", "")).Doc); got != DocA(`"n":1`) {
+			t.Errorf("the last import has n 1, and the record is %s", got)
+		}
+	})
+}
