@@ -12,8 +12,8 @@ import (
 	"tidewater/test/knownbug"
 )
 
-// sailWithAMussel settles a classification and a mussel. It returns a boat at sea that holds only what a filter keeps.
-func sailWithAMussel(t *testing.T, f *Fleet, taxa []string, kept Filter) *TestPeer {
+// keeperOfAMussel settles a classification and a mussel. It returns a boat that holds only what a filter keeps.
+func keeperOfAMussel(t *testing.T, f *Fleet, taxa []string, kept Filter) *TestPeer {
 	station := f.Stations[0]
 	station.MustCommit(seen("mussel", "Mytilus edulis", 1))
 	Must(station.ImportTaxa(Patient, taxaOf(taxa...), TaxaOptions{}))
@@ -22,7 +22,6 @@ func sailWithAMussel(t *testing.T, f *Fleet, taxa []string, kept Filter) *TestPe
 	boat.MustSync()
 	Must(boat.Keep(Patient, kept))
 	dropCache(boat)
-	f.CutOff(true)
 	findsAtSea(t, "on sailing", boat, kept, "mussel")
 	return boat
 }
@@ -42,11 +41,15 @@ func TestKnownBugAnothersPendingTaxaEndAKeptSearch(t *testing.T) {
 	knownbug.Expect(t, "with the other's taxa, the kept search is out of reach", func(t *testing.T) {
 		f := NewFleet(t, 1, 6)
 		f.Load(2000)
-		boat, other := sailWithAMussel(t, f, animals, ofTaxon("Mollusca")), f.Stations[0]
+		boat, other := keeperOfAMussel(t, f, animals, ofTaxon("Mollusca")), f.Join("boat")
+		other.MustSync()
 		Must(other.ImportTaxa(Patient, taxaOf(append(slices.Clone(animals), "10|7||Solea")...), TaxaOptions{}))
+		f.CutOff(true)
 		var file bytes.Buffer
 		Must(other.SyncToFile(Patient, &file))
-		t.Logf("%+v", Must(boat.SyncFromFile(atlas.Offline(Patient), &file)))
+		if r := Must(boat.SyncFromFile(atlas.Offline(Patient), &file)); r.Commits != 1 {
+			t.Fatalf("the file has %d commits", r.Commits)
+		}
 		findsAtSea(t, "with the other's taxa", boat, ofTaxon("Mollusca"), "mussel")
 	})
 }
@@ -54,8 +57,9 @@ func TestKnownBugAnothersPendingTaxaEndAKeptSearch(t *testing.T) {
 func TestKnownBugANewNameEndsAKeptSearchByTaxon(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "with a new name, the kept search is out of reach", func(t *testing.T) {
-		kept := Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}
-		boat := sailWithAMussel(t, NewFleet(t, 1, 8), withOtherTaxa(20_000), kept)
+		f, kept := NewFleet(t, 1, 8), Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}
+		boat := keeperOfAMussel(t, f, withOtherTaxa(20_000), kept)
+		f.CutOff(true)
 		boat.MustCommit(seen("new", otherTaxon(9), 2))
 		findsAtSea(t, "with a new name", boat, kept, "mussel", "new")
 	})
