@@ -77,23 +77,28 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if a.Credits != nil && a.Credits.Incomplete && r.URL.Query().Get("partial") != "true" {
 		return part("Some commits are out of reach, so a data set's credit may be missing.")
 	}
-	out.readAt(a.Root, a.Stale)
-	out.header.Set("Tidewater-Records", strconv.FormatInt(a.Records, 10))
-	if a.Next != "" {
-		out.header.Set("Tidewater-Next", a.Next)
-	}
-	if a.OtherDatums > 0 {
-		out.header.Set("Tidewater-Other-Datums", strconv.FormatInt(a.OtherDatums, 10))
-	}
-	if a.Unclassified {
-		out.header.Set("Tidewater-Unclassified", "true")
-	}
+	out.describePage(a.QueryResult)
 	if name == "json" {
 		return writeRecords(out, a)
 	}
 	out.header.Set("Content-Type", mediaType(format))
 	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
 	return a.Write(out, layout)
+}
+
+// describePage sets the headers of a page of records.
+func (r *reply) describePage(page tidewater.QueryResult) {
+	r.readAt(page.Root, page.Stale)
+	r.header.Set("Tidewater-Records", strconv.FormatInt(page.Records, 10))
+	if page.Next != "" {
+		r.header.Set("Tidewater-Next", page.Next)
+	}
+	if page.OtherDatums > 0 {
+		r.header.Set("Tidewater-Other-Datums", strconv.FormatInt(page.OtherDatums, 10))
+	}
+	if page.Unclassified {
+		r.header.Set("Tidewater-Unclassified", "true")
+	}
 }
 
 func publicationOf(p url.Values) dwc.Publication {

@@ -24,32 +24,28 @@ func stationOf(t *testing.T, n int, fieldsOf func(i int) string) *tidewater.Peer
 	return station
 }
 
-func TestKnownBugASortedPageWithoutIDsHidesTheRest(t *testing.T) {
+func TestSortedPage_withoutIDs(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the first of two pages has status 200, and no next", func(t *testing.T) {
-		page, r := httptest.NewRecorder(), httptest.NewRequest("GET", "http://localhost/api/query?sort=eventDate&limit=2&fields=eventDate", nil)
-		Handler(newStation(t, 3), Options{}).ServeHTTP(page, r)
-		if page.Code != http.StatusBadRequest && page.Header().Get("Tidewater-Next") == "" {
-			t.Errorf("the first of two pages has status %d, and no next", page.Code)
-		}
-	})
+	const query = "/api/query?sort=n&limit=2&fields=n,x"
+	s := newSite(t, stationOf(t, 3, func(i int) string { return fmt.Sprintf(`"n":%d,"x":%d.50`, 1-i/2, i) }), Options{})
+	first := s.get(query)
+	want(t, first, "records", `[{"n":0,"x":2.50},{"n":1,"x":0.50}]`)
+	want(t, s.get(query+"&root="+first.Get("root").Str+"&after="+first.Get("next").Str), "records", `[{"n":1,"x":1.50}]`, "next", "")
 }
 
-func TestKnownBugASortedPageLacksItsNotes(t *testing.T) {
+func TestSortedPage_hasItsNotes(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `Tidewater-Other-Datums is "1", and "" with sort`, func(t *testing.T) {
-		s := newSite(t, newBoat(t, stationOf(t, 1, func(int) string {
-			return `"family":"Gadidae","decimalLongitude":139.5,"decimalLatitude":35.5,"geodeticDatum":"Tokyo"`
-		})), Options{})
-		const query = "/api/query?bbox=139,35,140,36&taxon=Gadidae&limit=5"
-		_, plain := s.do(http.StatusOK, "GET", query, "")
-		_, sorted := s.do(http.StatusOK, "GET", query+"&sort=family", "")
-		for _, name := range []string{"Tidewater-Other-Datums", "Tidewater-Unclassified", "Tidewater-Stale"} {
-			if want, got := plain.Header.Get(name), sorted.Header.Get(name); want == "" || got != want {
-				t.Errorf("%s is %q, and %q with sort", name, want, got)
-			}
+	s := newSite(t, newBoat(t, stationOf(t, 1, func(int) string {
+		return `"family":"Gadidae","decimalLongitude":139.5,"decimalLatitude":35.5,"geodeticDatum":"Tokyo"`
+	})), Options{})
+	const query = "/api/query?bbox=139,35,140,36&taxon=Gadidae&limit=5"
+	_, plain := s.do(http.StatusOK, "GET", query, "")
+	_, sorted := s.do(http.StatusOK, "GET", query+"&sort=family", "")
+	for _, name := range []string{"Tidewater-Other-Datums", "Tidewater-Unclassified", "Tidewater-Stale"} {
+		if want, got := plain.Header.Get(name), sorted.Header.Get(name); want == "" || got != want {
+			t.Errorf("%s is %q, and %q with sort", name, want, got)
 		}
-	})
+	}
 }
 
 func TestKnownBugPagesOfFlawsChangeTheirOrder(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -76,11 +75,21 @@ func (s *server) lastRow(r *http.Request, q tidewater.Query, o order) (*sortedRo
 		return nil, nil
 	}
 	id, err := base64.RawURLEncoding.DecodeString(q.After)
-	if err != nil || len(q.Fields) > 0 && !slices.Contains(q.Fields, record.IDField) {
+	if err != nil {
 		return nil, op.BadInput("after must be the next of a page of the same query")
 	}
 	last, err := s.db.Get(r.Context(), string(id), q.Root)
 	return new(o.rowOf(string(last.Doc))), err
+}
+
+func withoutID(doc string) string {
+	var fields []string
+	for name, value := range gjson.Parse(doc).ForEach {
+		if name.Str != record.IDField {
+			fields = append(fields, name.Raw+":"+value.Raw)
+		}
+	}
+	return "{" + strings.Join(fields, ",") + "}"
 }
 
 // sorted answers with a page of records in the order of a field. No index has that order, so each page reads all that match.
@@ -90,6 +99,10 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	limit := int(q.Limit)
 	if limit < 1 || limit > maxSorted || r.URL.Query().Has("format") || len(q.Fields) > 0 && !slices.Contains(q.Fields, o.field) {
 		return op.BadInput("sort needs a limit of at most %d and its field among any fields, and can't have format", maxSorted)
+	}
+	hidesID := len(q.Fields) > 0 && !slices.Contains(q.Fields, record.IDField)
+	if hidesID { // the order and the next page need it
+		q.Fields = append(q.Fields, record.IDField)
 	}
 	after, err := s.lastRow(r, q, o)
 	if err != nil {
@@ -102,19 +115,20 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	}
 	defer a.Close()
 	rows, err := o.first(limit+1, a, after)
-	var next string
+	page := a.QueryResult
 	if len(rows) > limit {
 		rows = rows[:limit]
-		if next = base64.RawURLEncoding.EncodeToString([]byte(rows[limit-1].id)); next != "" {
-			out.header.Set("Tidewater-Next", next)
-		}
+		page.Next = base64.RawURLEncoding.EncodeToString([]byte(rows[limit-1].id))
 	}
 	records := make([]json.RawMessage, len(rows))
 	for i, r := range rows {
+		if hidesID {
+			r.record = withoutID(r.record)
+		}
 		records[i] = json.RawMessage(r.record)
 	}
-	out.header.Set("Tidewater-Root", a.Root)
-	out.header.Set("Tidewater-Records", strconv.Itoa(len(rows)))
+	page.Records = int64(len(rows))
+	out.describePage(page)
 	return out.result(struct {
 		Root         string            `json:"root"`
 		Count        int               `json:"count"`
@@ -122,5 +136,5 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 		Stale        *tidewater.Stale  `json:"stale,omitempty"`
 		Records      []json.RawMessage `json:"records"`
 		Unclassified bool              `json:"unclassified,omitempty"`
-	}{a.Root, len(rows), next, a.Stale, records, a.Unclassified}, err)
+	}{a.Root, len(rows), page.Next, a.Stale, records, a.Unclassified}, err)
 }
