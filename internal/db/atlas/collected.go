@@ -98,6 +98,7 @@ func (said verdict) with(root chunk.Hash, claims []history.Named) verdict {
 			if !claim.Collected && claim.Version.WellFormed() {
 				said.toMerge = &claim
 			}
+			said.collected = said.collected || claim.Collected && !claim.Hearsay
 		case claim.Collected:
 			said.collected = said.collected || !claim.Hearsay
 		case claim.Hearsay:
@@ -125,6 +126,15 @@ func (said verdict) refusal(root chunk.Hash) error {
 		return collectedError(root)
 	}
 	return op.Unreachable("no peer in reach retains root %s, and too few stations answer to tell whether any other does; try again when they are in reach", root.Short())
+}
+
+// restsOnCollected reports whether a root was merged over one that the shore has collected. No witness need have had
+// the merge itself, so that is how most can say that it is gone.
+func (db *DB) restsOnCollected(ctx context.Context, merge history.Named) bool {
+	return merge.MadeOf != nil && slices.ContainsFunc(merge.MadeOf.Bases, func(base chunk.Hash) bool {
+		said := db.askVerdict(ctx, base)
+		return said.collected && !said.retained
+	})
 }
 
 // Explain turns the failure of a read at the versions into ErrCollected, if
