@@ -41,6 +41,9 @@ func (db *DB) copyState() {
 	}
 }
 
+// DropHeadCopy comes before a folder is upgraded. Earlier builds don't keep the copy, so any is of another time.
+func DropHeadCopy(store *chunk.Store) error { return store.DropCopy(stateKey) }
+
 // start gives a store without a head the root of no commits.
 func (db *DB) start() error {
 	empty := db.Empty()

@@ -39,7 +39,7 @@ func Claim(dir string, store *chunk.Store, log *slog.Logger) error {
 		}
 		importer.NoteFolder0(b)
 	}
-	if err = errors.Join(store.Apply(b), store.Sync()); err == nil {
+	if err = errors.Join(store.Apply(b), store.Sync(), atlas.DropHeadCopy(store)); err == nil {
 		err = self.MarkFolder(dir)
 	}
 	if err != nil {

@@ -1,5 +1,10 @@
 package chunk
 
+import (
+	"errors"
+	"io/fs"
+)
+
 func (s *Store) copyPath(name string) string { return s.disk.PathJoin(s.dir, name+".copy") }
 
 // KeepCopy keeps a second copy of a note that has just been saved, in a file of its own, for when its pack is lost.
@@ -8,8 +13,18 @@ func (s *Store) KeepCopy(name string, value []byte) {
 	rec := appendRecord(nil, kindMeta, value)
 	seal(rec, 0, 0)
 	if replaceFile(s.disk, s.copyPath(name), rec) != nil {
-		_ = s.disk.Remove(s.copyPath(name))
+		_ = s.DropCopy(name)
 	}
+}
+
+// DropCopy removes a note's copy, durably.
+func (s *Store) DropCopy(name string) error {
+	if err := s.disk.Remove(s.copyPath(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncDir(s.disk, s.dir)
 }
 
 // Copy returns what KeepCopy was last given, or nil if that can't be read. After a power cut it may be older.

@@ -1,0 +1,40 @@
+package sync_test
+
+import (
+	"bytes"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+func TestKnownBugAManualBoatIsOnlineAfterItsLinkHasBroken(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called online", func(t *testing.T) {
+		f := NewFleet(t, 1, 5)
+		boat, gate := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Stations[0].Gate
+		boat.MustSync()
+		gate.Forget()
+		Check(t, gate.Listener.Close())
+		if Must(boat.Status(Patient)).Online {
+			t.Error("a boat that can reach no station is called online")
+		}
+	})
+}
+
+func TestKnownBugARescueMovesAManualBoatsHead(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "without a sync", func(t *testing.T) {
+		f := NewFleet(t, 1, 5)
+		boat, stranded := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Join("boat")
+		stranded.MustCommit(Put(1))
+		var file bytes.Buffer
+		Check(t, stranded.PendingEdits(Patient, Filter{}, &file))
+		f.Stations[0].MustCommit(Put(2))
+		f.Stations[0].MustSync()
+		if Must(boat.Commit(Patient, &file, CommitOptions{})); boat.Has(IDOf(2)) {
+			t.Error("another member's commit has joined the head without a sync")
+		}
+	})
+}
