@@ -7,9 +7,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // copyFiles copies or links all files of a store but its index, and removes none.
@@ -38,6 +40,25 @@ func TestBackup_ofHardLinksStaysApart(t *testing.T) {
 	use(original, "later", []byte("both"))
 	use(backup, "trial", []byte("both"))
 	use(original, "last", []byte("both"), []byte("later"))
+}
+
+func TestBackup_ofHardLinksLeavesAFullDiskItsMemory(t *testing.T) {
+	dir, c := t.TempDir(), New([]byte("a run"))
+	s := openReal(t, vfs.Default, dir, roomy)
+	check(t, errors.Join(saveMeta(s, "head", "saved"), s.Close()))
+	copyFiles(t, dir, t.TempDir(), os.Link)
+	s = openReal(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if o.Kind == errorfs.OpFileWriteAt && o.Offset == 0 { // a new file gets no block
+			return syscall.ENOSPC
+		}
+		return nil
+	})), dir, roomy)
+	check(t, s.InMemory(func() error { return s.PutInReserve(c) }))
+	mustGet(t, s, c)
+	_ = s.Close()
+	if s = openReal(t, vfs.Default, dir, roomy); allMeta(t, s)["head"] != "saved" || len(s.Lost()) > 0 {
+		t.Errorf("the notes are %q, and lost are %q", allMeta(t, s), s.Lost())
+	}
 }
 
 func TestBackup_overLaterPacksIsReported(t *testing.T) {

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -86,7 +87,13 @@ func (rc *receipt) unlist(pack uint32) error {
 // announce must have succeeded before a pack is made.
 func (rc *receipt) announce(pack uint32) error {
 	rc.ceiling, rc.floor = pack, min(rc.floor, pack) // numbers start again if all packs are lost
-	return rc.save()
+	err := rc.save()
+	if errors.Is(err, ErrDiskFull) {
+		if info, statErr := rc.disk.Stat(rc.path); statErr == nil && info.Size() == 0 { // which bounds nothing
+			return writeError(rc.path, syncDir(rc.disk, rc.disk.PathDir(rc.path)))
+		}
+	}
+	return err
 }
 
 func (rc *receipt) save() error {
