@@ -49,12 +49,6 @@ func TestListedHistories(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnUndoneFieldShowsInARevivedRecord(t *testing.T) {
-	knownbug.Expect(t, "undone: q has b=3", func(t *testing.T) {
-		check(t, parseHistory("1 A put q:a=1; 2 A import q:a=2,b=3; 3 A revert 2; 4 A sync; 5 B sync; 9 B revert 1; 11 A patch q:a=4"))
-	})
-}
-
 func TestKnownBugOneOfTwoRevertsVanishesBesideAPatch(t *testing.T) {
 	knownbug.Expect(t, "lost: lon=null", func(t *testing.T) {
 		check(t, parseHistory("1 B import r:a=3,b=4; 5 B replace r:a=7,lat=8,lon=9; 6 B sync; 7 A sync; 10 A revert 5; "+

@@ -22,16 +22,19 @@ func (r Record) active() Record {
 	front := Record(where(r, func(v cell) bool { return !r.isBehind(v) }))
 	others := Record(where(front, func(v cell) bool { return !v.undone }))
 	stamped, live := len(others.cellsOf(stamp)) > 0, others.any(cell.isLiveMark)
-	hasMark := func(s cell) bool {
-		return s.undone && others.cellsOf(Mark).any(func(v cell) bool { return v.value != Live && v.origin == s.origin })
+	rank := func(s cell) int {
+		if !s.undone || r.isBehind(s) || others.any(s.hides) {
+			return 0
+		}
+		return 1 + 2*min(len(s.answered), 1) + min(len(where(others.cellsOf(Mark), func(v cell) bool { return v.value != Live && v.origin == s.origin })), 1)
 	}
 	mayCount := func(s cell) bool {
-		return s.undone && len(s.answered) > 0 && (hasMark(s) || !r.cellsOf(stamp).any(hasMark))
+		return rank(s) > 0 && !r.cellsOf(stamp).any(func(o cell) bool { return rank(o) > rank(s) })
 	}
 	edited := Record(where(front.cellsOf(stamp), mayCount))
 	isIdleRow := func(s cell) bool {
 		hidden := edited.any(func(e cell) bool { return e.value == string(Import) && e.hides(s) })
-		return s.undone && (r.isBehind(s) || stamped || live && (!mayCount(s) || hidden || others.any(s.hides)))
+		return s.undone && (r.isBehind(s) || stamped || live && (!mayCount(s) || hidden))
 	}
 	idleRows := Record(where(r.cellsOf(stamp), isIdleRow))
 	rowCounts := r.cellsOf(stamp).any(func(s cell) bool { return s.undone && !isIdleRow(s) })
@@ -47,7 +50,7 @@ func (r Record) active() Record {
 		switch {
 		case !live || v.field != Mark || v.value == Live:
 			return true
-		case v.value == withdrawn && left.cellsOf(stamp).any(func(s cell) bool { return ofOrigin(s) && s.value == string(Import) }):
+		case left.cellsOf(stamp).any(ofOrigin):
 			return true // someone has edited the row that it took back, or that has come again
 		}
 		return (v.value == Deleted || !written) && !idleRows.any(ofOrigin)

@@ -61,7 +61,7 @@ func fate(c *Commit, e Edit, v cell) (_ cell, stays bool) {
 	case e.Op == Import:
 		return fateUnderImport(c, e, v)
 	case v.field == Mark:
-		return v, e.Op == Patch && len(e.Row) > 0 && v.value != Live && (!c.Old || c != c.Original)
+		return v, e.Op == Patch && len(e.Row) > 0 && v.value != Live && !c.Old
 	}
 	named := distinct(slices.Collect(maps.Keys(e.Row)), slices.Collect(maps.Keys(e.restored)))
 	if v.undone = v.undone || e.Undoes || e.Op == Withdraw; v.field == stamp {

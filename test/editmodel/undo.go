@@ -115,7 +115,9 @@ func (s states) added(field string) Record {
 }
 
 func (s states) stands(field string) bool {
-	return s.added(field) != nil && s.added(field).lackedBy(s.now) == nil
+	return s.added(field) != nil && !s.added(field).lackedBy(s.now).any(func(v cell) bool {
+		return field != Mark || !s.now.has(cell{field: Mark, value: withdrawn, origin: v.identity().origin})
+	})
 }
 
 // rival returns the last value that a field has got since, or else the last removal. It has no field if there is none.
@@ -195,15 +197,17 @@ func (s states) deletion() Edit {
 	for _, v := range s.added(stamp) {
 		mark.origin = v.origin
 	}
-	for _, v := range where(s.before, func(v cell) bool { return isBlank(s.before) && v.value == Deleted }) {
-		if v.pinned = v.pinned || s.pin; s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
-			v.origin = mark.origin
+	marks := Record(where(s.before, func(cell) bool { return isBlank(s.before) }))
+	for i, v := range marks {
+		if marks[i].pinned = v.pinned || s.pin; s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
+			mark.pinned, marks[i].value = mark.pinned || v.pinned, withdrawn
 		}
-		e.restore(v)
 	}
-	if e.Undoes = true; len(e.restored) == 0 {
-		e.restore(mark)
+	if !marks.any(func(v cell) bool { return v.value == Deleted }) {
+		marks = append(where(marks, func(v cell) bool { return v.origin != mark.origin }), mark)
 	}
+	e.restore(marks...)
+	e.Undoes = true
 	return e
 }
 
@@ -244,12 +248,15 @@ func again(v cell, pin bool, left []string) cell {
 func (s states) restoring(fields, since []string) Edit {
 	e, isNamed := newRestore(fields...), func(v cell) bool { return slices.Contains(fields, v.field) }
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
-		if v.field == stamp && isBlank(s.after) { // the row as it first was may have been edited
-			v.answered = distinct(v.answered, []string{Mark})
-		}
 		e.restore(again(v, s.pin, since))
 	}
 	e.restore(s.removals(fields, slices.Contains(fields, stamp))...)
+	for _, row := range e.restored[stamp] { // another member may have undone it while the target had replaced it
+		takesBack := func(v cell) bool { return v.field == Mark && v.value != Live && v.origin == row.origin }
+		if !s.whole[1].any(takesBack) {
+			e.restore(where(s.whole[2], takesBack)...)
+		}
+	}
 	e.restore(where(s.whole[0].spares(), isNamed)...)
 	return e
 }
@@ -282,7 +289,7 @@ func (s states) takeBack(changed, since []string) Edit {
 		if v.isRemoval() {
 			return isTaken(stamp) && slices.Contains(s.scope(stamp), v.origin)
 		}
-		return isTaken(v.field) && s.added(v.field).has(v)
+		return isTaken(v.field) && (s.added(v.field).has(v) || v.field == Mark && v.value == withdrawn && !s.before.has(v))
 	}
 	named := distinct(taken, Record(where(s.now, goes)).fields(), []string{Mark})
 	e := newRestore(named...)

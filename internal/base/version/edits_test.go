@@ -78,6 +78,13 @@ func TestEditsOfFolder7(t *testing.T) {
 			t.Errorf("the root is %s with the conflicts %q, want %s with %q", root, conflicts, r.Root, r.Conflicts)
 		}
 	})
+	t.Run("are_rescued_with_the_same_conflicts", func(t *testing.T) {
+		station, boat := pairIn(t, thisBuild(t), unpack(t, editsArchive, &r))
+		station.feed(boat.must("pending", "--edits"), "commit", "-")
+		if got := station.conflicted(); got != r.Conflicts {
+			t.Errorf("the conflicts are %q, want %q", got, r.Conflicts)
+		}
+	})
 	t.Run("can_be_corrected_and_undone", func(t *testing.T) {
 		station, boat := pairIn(t, thisBuild(t), unpack(t, editsArchive, &r))
 		boat.must("patch", "p1", "sex=female")

@@ -42,10 +42,15 @@ func wasAsItIs(state record.State, field record.Name, past *history.Past) bool {
 }
 
 // rowsAlone returns those of some documents that show a pending import's row, while the store lacks whatever lies under it.
-func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys) (map[string]coverage, error) {
+// mustAsk says that ctx is offline only as the write lock is held, and that no station has been asked yet.
+func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys, mustAsk bool) (map[string]coverage, error) {
 	rows := map[string]coverage{}
 	return rows, v.eachEdited(keys, func(batch []edited) error {
 		isRow := func(e edited) bool { return e.imported && !e.put }
+		// Under a corrected row lies its own record, which is edited whole if a station is in reach.
+		if err := v.fetchBases(ctx, batch, func(e edited) bool { return isRow(e) && e.replaces }); mustAsk && NotAboard(ctx, err) {
+			return err
+		}
 		err := v.readBaseIfHeld(ctx, batch, isRow)
 		for _, e := range batch {
 			if isRow(e) && !e.needsBase {

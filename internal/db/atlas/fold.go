@@ -30,6 +30,8 @@ type editFolder struct {
 	trusted *history.Version
 	// later says that the parent is collected, and that trusted comes after it.
 	later bool
+	// mustAsk is set for the first try under the write lock.
+	mustAsk bool
 	// inBulk says that the edits were worked out from what the records show, and nobody has looked at their conflicts.
 	inBulk bool
 	// lineages is nil if the edits were committed before, and so are complete.
@@ -187,7 +189,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	for i, e := range edits {
 		keys[i] = e.key
 	}
-	rows, err := v.rowsAlone(ctx, keys)
+	rows, err := v.rowsAlone(ctx, keys, f.mustAsk)
 	if err == nil {
 		err = f.findLineages(ctx, v, edits)
 	}

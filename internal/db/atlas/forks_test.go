@@ -108,7 +108,7 @@ func (s *saga) newCommit(r sagaRun, i int) sagaCommit {
 		if s.heavy && len(s.commits) == 0 {
 			change = ballast()
 		}
-		change.Original, change.Exact = r.header(i, c.time).Original, r.lineage.Exact
+		change.Original, change.Exact, change.Stays = r.header(i, c.time).Original, r.lineage.Exact, r.lineage.Stays
 		c.edits[Pick(s.rng, s.ids)] = change
 	}
 	return c
@@ -127,7 +127,7 @@ func ballast() model.Change {
 }
 
 func (r sagaRun) header(i int, time int64) (h history.Header) {
-	if h.Exact = r.lineage.Exact; r.lineage.Headed {
+	if h.Exact, h.Stays = r.lineage.Exact, r.lineage.Stays; r.lineage.Headed {
 		h.Kind = history.Edit
 	}
 	if r.lineage.OriginFirst > 0 {
@@ -144,7 +144,7 @@ func (s *saga) start() (r sagaRun, line commitSet) {
 	if original := Pick(s.rng, s.changes.Origins); s.rng.IntN(5) == 0 {
 		r.lineage.OriginWriter, r.lineage.OriginFirst = original.Writer, original.Seq
 	}
-	r.lineage.Exact = (r.lineage.Headed || r.lineage.OriginFirst > 0) && s.rng.IntN(4) > 0
+	r.lineage.Exact, r.lineage.Stays = r.lineage.Headed && s.rng.IntN(4) > 0, r.lineage.OriginFirst > 0 && s.rng.IntN(4) > 0
 	for _, n := range s.rng.Perm(len(s.commits)) {
 		c := s.commits[n]
 		switch own := c.Writer == r.run.Writer(); {

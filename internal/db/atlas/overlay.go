@@ -195,14 +195,17 @@ func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(e
 	return err
 }
 
-// uncoverTimeout is what a query at sea may lose to fetchUncovered.
+// uncoverTimeout is what a command at sea may lose to fetchBases.
 const uncoverTimeout = time.Second
 
-// fetchUncovered fetches what lies under those deleted rows of a batch that may have changed it.
-func (v *view) fetchUncovered(ctx context.Context, batch []edited) (err error) {
+// mayChangeBase reports whether what lies under a deleted row may show otherwise than it did.
+func (e edited) mayChangeBase() bool { return e.mayUncoverBase() && (e.replaces || e.survives) }
+
+// fetchBases tries to fetch what lies under the wanted rows of a batch.
+func (v *view) fetchBases(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
 	var keys prolly.Keys
 	for _, e := range batch {
-		if !e.needsBase && e.mayUncoverBase() && (e.replaces || e.survives) {
+		if !e.needsBase && wanted(e) {
 			keys = append(keys, e.key)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unlock func(), err error) {
 	db := f.db
 	fetch := func(ctx context.Context) error {
+		f.mustAsk = false
 		return f.ready(ctx, parent, func() (history.Version, error) {
 			h, err := db.sealedHoldings(ctx)
 			return h.Head, err
@@ -32,6 +33,7 @@ func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unl
 			return nil, err
 		}
 	}
+	f.mustAsk = !IsOffline(ctx)
 	err = db.takeWriteTurn(ctx, func(ctx context.Context) error {
 		return f.ready(ctx, parent, func() (history.Version, error) {
 			if db.open == nil {

@@ -96,7 +96,7 @@ func (c *Chain) Append(parent history.Version, d Draft) ([]Logged, error) {
 	hashes := make([]chunk.Hash, len(run.Commits))
 	for i := range run.Commits {
 		commit := &run.Commits[i]
-		commit.Exact = commit.Header != history.Header{}
+		commit.Exact, commit.Stays = commit.Exact || commit.Kind != history.Old && !commit.IsCopy(), commit.IsCopy()
 		if !commit.WellFormed(run.First+uint64(i)) || !commit.MayFollow(run.Commits[:i]) {
 			return nil, fmt.Errorf("commit %d of a draft is malformed: %+v", i, commit.Header)
 		}

@@ -282,7 +282,7 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	update, atSea := v.batch.NewUpdater(), IsOffline(ctx)
 	err := v.eachEdited(only, func(batch []edited) error {
 		if !atSea {
-			atSea = v.fetchUncovered(ctx, batch) != nil
+			atSea = v.fetchBases(ctx, batch, edited.mayChangeBase) != nil
 		}
 		if err := v.readBaseIfHeld(ctx, batch, v.wantsHeldBase); err != nil {
 			return err

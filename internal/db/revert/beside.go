@@ -20,7 +20,10 @@ func (u undoing) added(name record.Name) []cell {
 // stands reports whether the target wrote to a field, and all of that is still there, shown or not.
 func (u undoing) stands(name record.Name) bool {
 	added := u.added(name)
-	return len(added) > 0 && !slices.ContainsFunc(added, func(c cell) bool { return !u.now.has(c) })
+	return len(added) > 0 && !slices.ContainsFunc(added, func(c cell) bool {
+		withdrawn := markCell(record.Source{Origin: c.origin, Mark: record.MarkWithdrawn}) // see deletion
+		return !u.now.has(c) && !(c.isMark() && u.now.has(withdrawn))
+	})
 }
 
 // rival returns the last cell that a field has got since the target, and a removal only if it has got no other.
@@ -97,7 +100,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		if c.removal { // it goes with its stamp
 			return r.Stamps && stamps.Has(c.origin)
 		}
-		return taken.has(c.field) && u.after.has(c) && !u.before.has(c)
+		return taken.has(c.field) && (u.after.has(c) || c.isWithdrawnMark()) && !u.before.has(c)
 	}
 	for _, c := range u.now.cells {
 		if c.removal && goes(c) && !named.has(c.field) {

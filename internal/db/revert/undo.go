@@ -124,14 +124,16 @@ func (u undoing) deletion() *record.Restoration {
 	}
 	undone := map[record.Dot]bool{}
 	u.before.stored.Sources(func(s record.Source) { undone[s.Origin] = undone[s.Origin] || s.Undone })
-	marks := u.before.sharesOf(func(c cell) bool { return u.before.blank() && !c.isWithdrawnMark() })
-	for i := range marks {
-		if marks[i].Pinned = marks[i].Pinned || u.pin; undone[marks[i].Origin] { // that row may be gone
-			marks[i].Origin = mark.Origin
+	var marks []record.Share
+	deleted := false
+	for _, s := range u.before.sharesOf(func(cell) bool { return u.before.blank() }) {
+		if s.Pinned = s.Pinned || u.pin; undone[s.Origin] { // that row may be gone, and its mark is to count only if it comes back
+			mark.Pinned, s.Mark = mark.Pinned || s.Pinned, record.MarkWithdrawn
 		}
+		marks, deleted = append(marks, s), deleted || s.Mark == record.MarkDeleted
 	}
-	if len(marks) == 0 {
-		marks = []record.Share{{Source: mark}}
+	if !deleted {
+		marks = append(slices.DeleteFunc(marks, func(s record.Share) bool { return s.Origin == mark.Origin }), record.Share{Source: mark})
 	}
 	// To redo an undone row is to write it again, for which a crowded one is too large.
 	return &record.Restoration{Shares: marks, Scope: record.Scope{Undoes: !u.crowded}}
@@ -142,16 +144,29 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 	fields = fields.withWholePosition()
 	r := &record.Restoration{Names: fields.where(isField), Stamps: fields.has(stampField)}
 	answered := since.where(isField).list() // a stamp that comes back has no null for those
-	if u.after.blank() {                    // an edit of the row as it first was may yet arrive, and must find it whole if it is undone again
-		answered = names{markField}.list()
-	}
 	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() || fields.has(c.field) }) {
 		s.Pinned = s.Pinned || u.pin
 		r.Shares = append(r.Shares, record.Share{Source: s.Answer(answered), Fields: s.Fields})
 	}
-	r.Shares = append(r.Shares, u.removals(r.Names, r.Stamps)...)
+	r.Shares = slices.Concat(r.Shares, u.removals(r.Names, r.Stamps), u.undoneSince(r.Shares))
 	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
 	return r
+}
+
+// undoneSince returns the marks by which others have taken back the rows among some shares, while the target had replaced them.
+func (u undoing) undoneSince(restored []record.Share) (marks []record.Share) {
+	rows := map[record.Dot]bool{}
+	for _, s := range restored {
+		rows[s.Origin] = rows[s.Origin] || s.Stamp != 0
+	}
+	takesBack := func(s record.Source) bool { return rows[s.Origin] && s.Mark.Stands() && s.Mark != record.MarkLive }
+	u.after.stored.Sources(func(s record.Source) { rows[s.Origin] = rows[s.Origin] && !takesBack(s) })
+	u.now.stored.Sources(func(s record.Source) {
+		if takesBack(s) {
+			marks = append(marks, record.Share{Source: record.Source{Origin: s.Origin, Mark: s.Mark, Pinned: s.Pinned}})
+		}
+	})
+	return marks
 }
 
 // removals returns nulls for those of some fields that the record lacked before, so that a concurrent value is a conflict.

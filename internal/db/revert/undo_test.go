@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/test/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -407,6 +408,35 @@ func TestUndo(t *testing.T) {
 			a.revert(n)
 			swap(a, b)
 		}, "_deleted=|false,true x=4", ""},
+		"creation_beside_a_delete_that_was_undone": {func(a, b *person) {
+			n := a.imports("x=1")
+			swap(a, b)
+			b.revert(b.delete())
+			a.revert(n)
+			swap(a, b)
+		}, "_deleted=|false,true x=1", ""},
+		"two_creations_beside_an_edit_of_the_first": {func(a, b *person) {
+			n := a.imports("x=1 y=1")
+			swap(a, b)
+			b.patch("y=7")
+			a.revert(n)
+			a.revert(a.imports("x=1 y=2"))
+			swap(a, b)
+		}, "_deleted=|false,true x=1 y=2|2,7", ""},
+		"put_over_a_row_that_was_undone_meanwhile": {func(a, b *person) {
+			n := b.imports("x=1")
+			swap(a, b)
+			own := a.put("x=2")
+			b.revert(n)
+			b.revert(b.put("x=3"))
+			swap(a, b)
+			a.revert(own)
+		}, "_deleted=|false,true x=1", ""},
+		"revert_of_a_creation_after_another_was_undone": {func(a, _ *person) {
+			n := a.revert(a.imports("x=1"))
+			a.revert(a.put("x=2 y=2"))
+			a.revert(n)
+		}, "x=1", ""},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)
@@ -485,6 +515,20 @@ func TestUndoBothOfTwoCommits(t *testing.T) {
 			})
 		}
 	}
+}
+
+// See journal/bugs/redo-or-keep-conflicts-with-corrections.md.
+func TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile(t *testing.T) {
+	knownbug.Expect(t, "the record is x=1|0,1", func(t *testing.T) {
+		a, b := newWorld(t)
+		n := a.imports("x=0")
+		swap(a, b)
+		b.patch("x=1")
+		a.revert(a.revert(n))
+		if swap(a, b); a.sees() != "x=1" {
+			t.Errorf("the record is %s", a.sees())
+		}
+	})
 }
 
 // act makes any commit. There are few values, so that equal writes are common.

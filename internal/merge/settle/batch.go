@@ -152,7 +152,7 @@ func (b *Batch) Name(row []byte) (name EditName, ok bool) {
 func (b *Batch) commit(part int, seq uint64, time int64) record.Commit {
 	p := &b.parts[part]
 	d := record.Dot{Time: time, Writer: p.Writer, Twin: b.sight.Twin(part, seq), Seq: seq}
-	return record.Commit{Dot: d, Original: p.Origin(d), Old: p.IsOld(), Exact: p.Exact}
+	return record.Commit{Dot: d, Original: p.Origin(d), Old: p.IsOld(), Exact: p.Exact, Stays: p.Stays}
 }
 
 // Saw reports whether a step's commit had seen a dot.

@@ -256,7 +256,7 @@ func (s Merger) randomRun(g *model.Generator, writer byte, time int64, parent hi
 	first := history.Commit{Time: time, Header: history.Header{Kind: history.Edit, Exact: g.Rand.IntN(4) > 0}}
 	if g.Rand.IntN(4) == 0 {
 		first.Original = g.Origins[g.Rand.IntN(len(g.Origins))]
-		first.Time = first.Original.Time
+		first.Time, first.Stays = first.Original.Time, g.Rand.IntN(4) > 0
 	}
 	var commits [][]record.Edit
 	for n := range 1 + g.Rand.Uint64N(3) {

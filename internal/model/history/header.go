@@ -29,8 +29,9 @@ const MaxTable = 1024
 // An old commit has the zero header.
 type Header struct {
 	Kind Kind
-	// Exact is set for every commit with a header that is made today. See record.Commit.
-	Exact bool
+	// Exact is set for every commit with a header that is made today, but for a copy of one that lacks it.
+	// Stays is set for every copy that is made today. See record.Commit.
+	Exact, Stays bool
 	// Before and After count the commits of the same command on either side of this one. They are one writer's, in a row.
 	Before, After uint32
 	// Table is what the ids that an import makes leave out of its file's name, in a form that the importer chooses.
@@ -58,6 +59,7 @@ const (
 	hasParts = 0x04
 	isCopy   = 0x08
 	isExact  = 0x10
+	stays    = 0x20
 )
 
 // Append adds the header's canonical bytes to dst.
@@ -66,6 +68,9 @@ func (h Header) Append(dst []byte) []byte {
 	dst = append(dst, byte(h.Kind))
 	if h.Exact {
 		dst[at] |= isExact
+	}
+	if h.Stays {
+		dst[at] |= stays
 	}
 	if h.Before > 0 || h.After > 0 {
 		dst[at] |= hasParts
@@ -91,7 +96,7 @@ func appendOrigin(dst []byte, d record.Dot) []byte {
 // ReadHeader reads what Append wrote. It fails in unless the header is well formed.
 func ReadHeader(in *wire.Reader) Header {
 	first := in.Byte()
-	h := Header{Kind: Kind(first & kindMask), Exact: first&isExact != 0}
+	h := Header{Kind: Kind(first & kindMask), Exact: first&isExact != 0, Stays: first&stays != 0}
 	if first&hasParts != 0 {
 		before, after := in.Uvarint(), in.Uvarint()
 		if h.Before, h.After = uint32(before), uint32(after); before|after == 0 || before|after > math.MaxUint32 {
@@ -107,7 +112,7 @@ func ReadHeader(in *wire.Reader) Header {
 	if first&isCopy != 0 {
 		h.Original = readOrigin(in)
 	}
-	if first&^(kindMask|hasParts|isCopy|isExact) != 0 || h.IsCopy() != (first&isCopy != 0) || !h.WellFormed() {
+	if first&^(kindMask|hasParts|isCopy|isExact|stays) != 0 || h.IsCopy() != (first&isCopy != 0) || !h.WellFormed() {
 		in.Fail()
 	}
 	return h
@@ -123,7 +128,7 @@ func readOrigin(in *wire.Reader) (d record.Dot) {
 // WellFormed reports whether the header has what its kind calls for, and nothing else.
 func (h Header) WellFormed() bool {
 	switch {
-	case h.Kind > Revert, h.Kind == Old && (h.Before|h.After != 0 || h.Exact && !h.IsCopy()):
+	case h.Kind > Revert, h.Kind == Old && (h.Before|h.After != 0 || h.Exact), h.Stays && !h.IsCopy():
 		return false
 	case h.Kind != Import && h.Table != "", len(h.Table) > MaxTable:
 		return false
@@ -143,11 +148,12 @@ type Lineage struct {
 	OriginWriter record.Writer `cbor:"2,keyasint,omitzero"`
 	OriginFirst  uint64        `cbor:"3,keyasint,omitempty"`
 	Exact        bool          `cbor:"4,keyasint,omitempty"`
+	Stays        bool          `cbor:"5,keyasint,omitempty"`
 }
 
 // lineage returns that of a run which has c after so many other commits.
 func (c Commit) lineage(after int) Lineage {
-	l := Lineage{Headed: c.Kind != Old, Exact: c.Exact}
+	l := Lineage{Headed: c.Kind != Old, Exact: c.Exact, Stays: c.Stays}
 	if c.IsCopy() {
 		l.OriginWriter, l.OriginFirst = c.Original.Writer, c.Original.Seq-uint64(after)
 	}

@@ -64,7 +64,7 @@ func (w *world) add(old bool) {
 	c.Dot = record.Dot{Time: w.Rand.Int64N(2), Writer: record.Writer{byte(w.Rand.IntN(3))}}
 	if n > 0 && w.Rand.IntN(7) == 0 {
 		c = w.changes[w.Rand.IntN(n)]
-		c.Original, c.Writer, c.Exact = c.Origin(), record.Writer{1, byte(n)}, !old
+		c.Original, c.Writer, c.Stays = c.Origin(), record.Writer{1, byte(n)}, !old
 	}
 	c.Seq, c.Twin = 1, uint32(n)
 	for _, m := range past.list() {

@@ -68,9 +68,9 @@ func (s Share) leaving(fields []byte) Share {
 	return Share{s.Source, fields}
 }
 
-// writtenBy notes in a new source, which has its origin, whether its commit is an exact copy.
+// writtenBy notes in a new source, which has its origin, whether its commit is a copy that stays.
 func (s *Source) writtenBy(c *Commit) {
-	if s.Copy = c.Exact && c.Origin() != c.untwinned(); !s.Copy {
+	if s.Copy = c.Stays && c.Origin() != c.untwinned(); !s.Copy {
 		return
 	}
 	// The commit that had the credit may never arrive. The copy's message stands in for it.

@@ -80,8 +80,10 @@ type Commit struct {
 	// imports have no stamp, and its imports displace values for good.
 	Old bool
 	// Exact is set if the commit's header says so. Its stamps omit, its patches leave deletes standing,
-	// its withdraws leave rows undone, and if it is a copy its sources stay.
+	// and its withdraws leave rows undone. A copy is exact if its original is.
 	Exact bool
+	// Stays is set if the header of a copy says so. Its sources then stay, and act on their kin.
+	Stays bool
 }
 
 // Origin returns the origin of the values that the commit writes.

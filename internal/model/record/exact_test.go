@@ -19,7 +19,7 @@ func TestExactSourcesAreFrozen(t *testing.T) {
 	first := must(record.Apply(nil, nil, row, exactly(1), always))
 	patch, remove := mustEdit(t, `{"op":"patch","id":"a","set":{"y":2}}`), record.Edit{Op: record.Delete, ID: row.ID}
 	remove = remove.Within(record.Scope{Origins: []record.Dot{by(1).Dot}, Undoes: true})
-	copied := must(record.Apply(nil, nil, row, record.Commit{Dot: by(2).Dot, Original: by(1).Dot, Exact: true}, always))
+	copied := must(record.Apply(nil, nil, row, record.Commit{Dot: by(2).Dot, Original: by(1).Dot, Exact: true, Stays: true}, always))
 	spare := must(first.Shares())
 	spare[0].Behind = by(2).Dot
 	restore := must(record.Restoration{Shares: spare, Scope: record.ScopeOf(by(3).Dot)}.WithCredits().Edit(row.ID))

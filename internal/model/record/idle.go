@@ -14,8 +14,8 @@ type idleness struct {
 	firstHiders           map[Writer]uint64 // nil unless some source may be idle
 	deletes               map[Dot]bool      // the origins of their marks that aren't live; nil likewise
 
-	marked    bool         // some undone row has the origin of such a mark
-	edited    imports      // the undone rows that may count
+	best      int          // the highest rank of an undone row
+	ranking   imports      // the rows that have it
 	rows      map[Dot]bool // the origins of the undone stamps that are idle
 	rowCounts bool         // and whether there is another
 }
@@ -32,14 +32,18 @@ func (d *idleness) Idle(s *Source) bool {
 	case s.Stamp == 0: // it goes with its row
 		return len(d.rows) > 0 && !d.rowCounts
 	}
-	first, hides := d.firstHiders[s.Origin.Writer] // a record of old commits has no stamp
-	return !d.mayCount(s) || hides && first <= s.Origin.Seq || d.edited.hide(s.Hiders)
+	return !d.mayCount(s) || d.ranking.hide(s.Hiders)
 }
 
-// mayCount is false for an undone row that no patch has seen, or that was undone before the one that has its mark.
-func (d *idleness) mayCount(s *Source) bool {
-	return (!s.Omits || len(s.Answered) > 0) && (!d.marked || d.deletes[s.Origin])
+// rank says how likely an undone row is to be the one that was edited. It is 0 if the row can't be.
+func (d *idleness) rank(s *Source) int {
+	if first, hides := d.firstHiders[s.Origin.Writer]; hides && first <= s.Origin.Seq || d.waits(s) { // a record of old commits has no stamp
+		return 0
+	}
+	return 1 + int(bitIf(!s.Omits || len(s.Answered) > 0, 2)|bitIf(d.deletes[s.Origin], 1))
 }
+
+func (d *idleness) mayCount(s *Source) bool { return d.best > 0 && d.rank(s) == d.best }
 
 // note takes a source, once the rivals are known.
 func (d *idleness) note(s *Source) {
@@ -77,10 +81,14 @@ func Survey(each func(func(Share) error) error) (st *Stamps, err error) {
 	}
 	st = &Stamps{idleness: idleness{rivals: findRivals(pass), firstHiders: map[Writer]uint64{}, deletes: map[Dot]bool{}, rows: map[Dot]bool{}}}
 	pass(func(s Share) { st.note(&s.Source) })
-	pass(func(s Share) { st.marked = st.marked || s.Undone && s.Stamp != 0 && st.deletes[s.Origin] })
 	pass(func(s Share) {
-		if s.Undone && s.Stamp == Import && !st.waits(&s.Source) && st.mayCount(&s.Source) {
-			st.edited.add(s.Origin)
+		if s.Undone && s.Stamp != 0 {
+			st.best = max(st.best, st.rank(&s.Source))
+		}
+	})
+	pass(func(s Share) {
+		if s.Undone && s.Stamp == Import && st.mayCount(&s.Source) {
+			st.ranking.add(s.Origin)
 		}
 	})
 	pass(func(s Share) {

@@ -51,7 +51,7 @@ func bitIf(set bool, bit byte) byte {
 	return 0
 }
 
-// extras returns the bits of what only exact commits give a source.
+// extras returns the bits of what a source has only since there are exact commits.
 func (s *Source) extras() byte {
 	return bitIf(s.Omits, omitsBit) | bitIf(s.Undone, undoneBit) | bitIf(s.Behind != Dot{}, behindBit) |
 		bitIf(s.Copy, copyBit) | bitIf(s.Credited, creditedBit) | bitIf(s.Original != Dot{}, originalBit)

@@ -26,7 +26,7 @@ type Source struct {
 	Undone bool
 	// Behind, unless it is zero, is the origin of a rival. The source is idle until that is undone.
 	Behind Dot
-	// Copy is set if the commit is an exact copy. Original is then that commit's origin, unless Origin is.
+	// Copy is set if the commit is a copy that stays. Original is then that commit's origin, unless Origin is.
 	Copy bool
 	// Lost has the digests of the fields that a copy no longer has.
 	Lost digests

@@ -67,8 +67,11 @@ func (st *Stamps) displaces(mark Mark, hiders Hiders) bool {
 // stamp of the mark's origin, that row is there by way of a commit which the withdraw had not seen, such as a copy.
 // Otherwise no mark is that only took back a row which is idle.
 func (st *Stamps) Deletes(s *Source) bool {
-	return s.Mark == MarkWithdrawn && st.imported(s.Origin) ||
-		(s.Mark == MarkDeleted || s.Mark == MarkWithdrawn && !st.stamped && !st.hidden) && !st.rows[s.Origin]
+	if !s.Mark.Stands() || s.Mark == MarkLive {
+		return false
+	}
+	row := st.of(s.Origin)
+	return row.imported || row.omits || (s.Mark == MarkDeleted || !st.stamped && !st.hidden) && !st.rows[s.Origin]
 }
 
 func (st *Stamps) byOrigin() []stamp {

@@ -63,3 +63,21 @@ func TestDeletedRow_LeavesWhatLiesUnderIt(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedRow_InPortTakesItsOwnRecordAlong(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	boat := f.Join("boat")
+	desk{boat.Peer, t}.bring("", DocA(`"x":0`))
+	boat.MustCommit(SetA(`"y":1`))
+	boat.MustSync()
+	f.CutOff(true)
+	trip{TestPeer: boat}.imports(DocA(`"x":1,"y":1`))
+	f.CutOff(false)
+	Must(boat.Get(Patient, IDOf(399), ""))
+	boat.MustCommit(deleteA)
+	if r := boat.MustSync(); r.Conflicts != 0 || len(boat.All("")) != 400 {
+		t.Errorf("the sync reports %+v", r)
+	}
+}

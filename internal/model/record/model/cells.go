@@ -34,7 +34,7 @@ type Cell struct {
 	Hiders          map[record.Writer]uint64
 	Undone          bool
 	Behind          record.Dot
-	By              record.Dot // of a value that is behind: its commit or, if that is an exact copy, the original
+	By              record.Dot // of a value that is behind: its commit or, if that is a copy that stays, the original
 	// Answered is nil, but for a stamp that omits.
 	Answered map[string]bool
 }
@@ -109,7 +109,7 @@ func (c Change) written() Cells {
 			if field == record.DeletedField && v.Value == "false" {
 				v.Origin, v.Pinned = c.Origin(), true
 			}
-			if v.Behind != (record.Dot{}) && c.Exact {
+			if v.Behind != (record.Dot{}) && c.Stays {
 				v.By = c.Origin()
 			} else if v.Behind != (record.Dot{}) {
 				v.By = record.Commit{Dot: c.Dot}.Origin()
@@ -290,7 +290,7 @@ func (r Cells) Conflicts() map[string][]string {
 		for _, v := range cells {
 			if v.Value != Withdrawn {
 				values = append(values, v.Value)
-			} else if !r.written() || r.isImport(v.Origin) {
+			} else if !r.written() || r.hasRow(v.Origin) {
 				values = append(values, "true")
 			}
 		}

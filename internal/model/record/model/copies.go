@@ -8,12 +8,12 @@ import (
 
 func (c Change) isCopy() bool { return c.Origin() != (record.Commit{Dot: c.Dot}).Origin() }
 
-// isCopyOf reports whether c is an exact copy of what another change is, or is known to be a copy of.
+// isCopyOf reports whether c is a copy that stays, of what another change is, or is known to be a copy of.
 func (c Change) isCopyOf(o Change) bool {
-	if !o.Exact && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
+	if !o.Stays && (o.Op == record.Restore || o.Op == record.Withdraw) { // their sources don't say that they are copies
 		o.Original = record.Dot{}
 	}
-	return c.Exact && c.isCopy() && c.Origin() == o.Origin()
+	return c.Stays && c.isCopy() && c.Origin() == o.Origin()
 }
 
 func (r Cells) fieldsOf(dot record.Dot, part uint32) map[string]string {
@@ -31,7 +31,7 @@ func (r Cells) makeLike(c, copied Change) {
 	parts := map[uint32]bool{}
 	for place := range copied.written() {
 		has, had := r.fieldsOf(c.Dot, place.Part), copied.written().fieldsOf(copied.Dot, place.Part)
-		if c.Exact && c.isCopy() {
+		if c.Stays && c.isCopy() {
 			has = c.written().fieldsOf(c.Dot, place.Part)
 		} else { // it may have lost some already
 			maps.DeleteFunc(had, func(field, _ string) bool { return has[field] == "" })

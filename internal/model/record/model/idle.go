@@ -46,21 +46,32 @@ func (r Cells) Active() Cells {
 	front := r.without(r.waits)
 	others := front.without(func(_ string, v Cell) bool { return v.Undone })
 	stamped := others.has(func(field string, _ Cell) bool { return field == StampField })
-	hasMark := func(field string, row Cell) bool {
-		return field == StampField && row.Undone && others.has(func(field string, v Cell) bool {
-			return field == record.DeletedField && v.Value != "false" && v.Origin == row.Origin
-		})
+	rank := func(p Place) (n int) {
+		v, inFront := front[p]
+		if !inFront || p.Field != StampField || !v.Undone || others.has(func(_ string, o Cell) bool { return v.hides(o) }) {
+			return 0
+		}
+		if v.Answered == nil || len(v.Answered) > 0 {
+			n += 2
+		}
+		if others.has(func(field string, o Cell) bool {
+			return field == record.DeletedField && o.Value != "false" && o.Origin == v.Origin
+		}) {
+			n++
+		}
+		return n + 1
 	}
-	edited := front.without(func(field string, v Cell) bool {
-		return field != StampField || !v.Undone || v.Answered != nil && len(v.Answered) == 0 || !hasMark(field, v) && r.has(hasMark)
-	})
+	best, edited := 1, clone(front)
+	for p := range front {
+		best = max(best, rank(p))
+	}
+	maps.DeleteFunc(edited, func(p Place, _ Cell) bool { return rank(p) < best })
 	idle, rows, rowCounts := map[Place]bool{}, map[record.Dot]bool{}, false
 	for p, v := range r.without(func(field string, v Cell) bool { return field != StampField || !v.Undone }) {
 		_, inFront := front[p]
 		_, isEdited := edited[p]
-		hides := others.has(func(_ string, o Cell) bool { return v.hides(o) })
 		hidden := edited.has(func(_ string, o Cell) bool { return o.Value == "import" && o.hides(v) })
-		if idle[p] = !inFront || stamped || front.live() && (!isEdited || hides || hidden); idle[p] {
+		if idle[p] = !inFront || stamped || front.live() && (!isEdited || hidden); idle[p] {
 			rows[v.Origin] = true
 		}
 		rowCounts = rowCounts || !idle[p]
@@ -71,7 +82,7 @@ func (r Cells) Active() Cells {
 		return isIdle || v.Undone && !isRow && (stamped || front.live() && len(rows) > 0 && !rowCounts)
 	})
 	return active.without(func(field string, v Cell) bool {
-		return field == record.DeletedField && rows[v.Origin] && (v.Value == "true" || v.Value == Withdrawn && !active.isImport(v.Origin))
+		return field == record.DeletedField && v.Value != "false" && rows[v.Origin] && !active.hasRow(v.Origin)
 	})
 }
 
@@ -79,4 +90,9 @@ func (r Cells) Active() Cells {
 func (v Cell) hides(o Cell) bool {
 	seq, ok := o.Hiders[v.Origin.Writer]
 	return ok && v.Origin.Seq >= seq
+}
+
+// hasRow reports whether the record has a stamp with this origin that is an import's, or that omits.
+func (r Cells) hasRow(origin record.Dot) bool {
+	return r.isImport(origin) || r.has(func(_ string, v Cell) bool { return v.Origin == origin && v.Answered != nil })
 }
