@@ -49,6 +49,12 @@ func TestListedHistories(t *testing.T) {
 	}
 }
 
+func TestKnownBugAnEditOfAnUndoneRowRevivesALaterOne(t *testing.T) {
+	knownbug.Expect(t, "undone: q has", func(t *testing.T) {
+		check(t, parseHistory("1 B put q:a=1; 2 B sync; 3 A sync; 4 A revert 1; 5 A put q:a=4,b=5; 6 A revert 5; 7 B patch q:a=8"))
+	})
+}
+
 func TestKnownBugOneOfTwoRevertsVanishesBesideAPatch(t *testing.T) {
 	knownbug.Expect(t, "lost: lon=null", func(t *testing.T) {
 		check(t, parseHistory("1 B import r:a=3,b=4; 5 B replace r:a=7,lat=8,lon=9; 6 B sync; 7 A sync; 10 A revert 5; "+

@@ -346,7 +346,10 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	case !exists(s.after) && exists(s.now):
 		return nil, s.stands(Mark) && field == Mark
 	case !exists(s.after):
-		return s.rival(Mark).origin, s.stands(Mark) && (field == Mark || rival.field == "")
+		if behind = s.rival(Mark).origin; s.whole[2].any(func(v cell) bool { return v.undone && v.origin == behind }) {
+			behind = nil // that mark is no delete of this row
+		}
+		return behind, s.stands(Mark) && (field == Mark || rival.field == "")
 	case s.added(stamp) != nil && stampsChanged:
 		rowRemains := s.before.cellsOf(stamp) == nil || s.before.cellsOf(stamp).lackedBy(s.after) != nil ||
 			s.now.cellsOf(stamp).lackedBy(s.added(stamp)) != nil

@@ -164,7 +164,7 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
 	switch {
 	case !u.after.live():
-		if rival, _ = u.rival(markField); u.now.live() {
+		if rival, _ = u.rival(markField); u.now.live() || u.now.undone()[rival.origin] { // that is no delete of this row
 			rival = cell{}
 		}
 		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)

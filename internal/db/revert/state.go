@@ -204,6 +204,13 @@ func (s *state) sort() {
 
 func (s state) live() bool { return s.stored.Live() }
 
+// undone returns the origins of the rows that were taken back.
+func (s state) undone() map[record.Dot]bool {
+	origins := map[record.Dot]bool{}
+	s.stored.Sources(func(s record.Source) { origins[s.Origin] = origins[s.Origin] || s.Undone })
+	return origins
+}
+
 // blank reports whether the record was never written, or only by commits that were undone.
 func (s state) blank() bool {
 	return !s.live() && !slices.ContainsFunc(s.cells, func(c cell) bool { return !c.isMark() })

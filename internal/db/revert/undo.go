@@ -122,8 +122,7 @@ func (u undoing) deletion() *record.Restoration {
 	for _, stamp := range u.added(stampField) {
 		mark.Origin = stamp.origin
 	}
-	undone := map[record.Dot]bool{}
-	u.before.stored.Sources(func(s record.Source) { undone[s.Origin] = undone[s.Origin] || s.Undone })
+	undone := u.before.undone()
 	var marks []record.Share
 	deleted := false
 	for _, s := range u.before.sharesOf(func(cell) bool { return u.before.blank() }) {
