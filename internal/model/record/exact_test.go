@@ -30,6 +30,7 @@ func TestExactSourcesAreFrozen(t *testing.T) {
 		"stamp":    {first, "3c" + d1 + "0e" + x1},
 		"answered": {must(record.Apply(nil, first, patch, exactly(2), always)), "a001" + d1 + "180904ff017900" + "01" + d2 + "01" + "020101" + x1 + y2},
 		"scope":    {dataOf(remove), "01" + d1},
+		"spared":   {dataOf(patch.Within(record.Scope{}.Sparing(record.Spare{Origin: by(1).Dot, Name: record.NameOf("y")}))), "0201" + d1 + "03ff0179"},
 		"undone":   {must(record.Apply(nil, first, remove, exactly(2), always)), "8901" + d1 + "181900" + "01" + d2 + "02" + "00" + x1},
 		"lost":     {must(record.Apply(nil, copied, mustEdit(t, put("")), exactly(3), always)), "d401" + d2 + "384004" + "739fe323" + d1 + "00" + "01" + d3 + "0e" + "00"},
 		"restore":  {dataOf(restore), "030f00" + d3 + "01" + "7920" + d2 + "00" + "382b00" + d2 + d1 + "00"},
