@@ -20,7 +20,7 @@ and is written in the patch's [scope](exact-edits.md), as a list of spared value
 | **A scope that lists each spared value, by origin and field** | Chosen |
 
 What a patch does to a source still depends on those two alone, so roots converge; the generators of the merge rule's property tests now make such patches.
-A spared value costs some 30 bytes. A scope has room for about 9,000, and a patch that would need more is refused.
+A spared value costs 20 to 30 bytes. A scope has room for 9,000 or more, and a patch that would need more is refused.
 
 **A delete by filter** asks for whole records to go, so most of their conflicts are moot. My first plan spared every record in conflict, which leaves
 strays of a deleted test cruise. Now a record stays only if an unshown side would take it out of the filter: two members' different records with one id,
