@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -156,10 +155,10 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 func (p *Peer) getWithConflicts(ctx context.Context, version history.Version, id string) (record.State, bool, error) {
 	state, whole, err := p.core.DB.GetWhole(atlas.Offline(ctx), version, id)
 	switch {
-	case errors.Is(err, op.ErrUnreachable):
+	case err != nil: // others may have what this peer lacks, or has collected
 		return p.core.DB.GetWhole(ctx, version, id)
-	case err != nil || whole:
-		return state, whole, err
+	case whole:
+		return state, true, nil
 	}
 	if op.Timeout(ctx) > 0 {
 		ctx = op.Within(ctx, atlas.LookupTimeout)

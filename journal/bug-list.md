@@ -5,9 +5,9 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Reproduced at `d98252e2` | 63 | 4 | 85 |
-| Found since | 32 | 5 | 19 |
-| The page | 9 | 0 | 18 |
+| Reproduced at `d98252e2` | 81 | 6 | 65 |
+| Found since | 59 | 8 | 10 |
+| The page | 16 | 0 | 11 |
 | From the documents, and not above | 8 | 9 | 94 |
 
 ## Reproduced at `d98252e2`
@@ -16,13 +16,13 @@ Each group has its worst first.
 ### Commits and disks
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
-| `stale-all-copies` | Above 24 stations, `all_copies` stays true after a station comes back empty, so replacing disks one at a time loses commits | stress | [Fixed](bugs/stale-all-copies.md) | `TestAllCopies_RestsOnNewAnswers`, `TestAllCopies_AskersShareARollCall` |
+| `stale-all-copies` | Above 24 stations, `all_copies` stays true after a station comes back empty, so replacing disks one at a time loses commits | stress | [Fixed](bugs/stale-all-copies.md) | `TestAllCopies_RestsOnNewAnswers`, `TestAllCopies_RestsOnNewAnswersInALargeFleet` |
 | `retire-trusts-unread-commits` | `retire` exits 0, and `verify --all-copies` passes, while the remaining copy of a commit is damaged | operations | [Fixed](bugs/retire-trusts-unread-commits.md) | `TestRetire_MendsTheRemainingCopy`, `TestRetire_MendsTheLogOfACollectedRoot` |
 | `deleted-pack-passes-every-check` | A serving station whose pack file was deleted passes `repair`, `verify --all-copies` and `all_copies`, and goes on confirming writes into it | operations | [Fixed](bugs/deleted-pack-passes-every-check.md) | `TestDeletedPack_isWrittenBackWhileOpen`, `TestDeletedPack_thatIsNotOpenIsLost` |
 | `lost-lock-loses-commits` | If `store/LOCK` is lost while a command runs, a second one opens the folder too, and confirmed commits vanish | disks | [Fixed](bugs/lost-lock-loses-commits.md) | `TestOpen_hasOneWriter`, `TestDeletedFolder_takesNoWritesFromItsOldUser` |
 | `symlink-opens-a-folder-twice` | `tidewater.Open` through a symbolic link opens a folder twice, and confirmed commits are lost | leads | [Fixed](bugs/symlink-opens-a-folder-twice.md) | `TestOpen_hasOneWriter` |
 | `power-cut-replays-an-old-journal` | After a power cut, edits of an earlier, settled journal are committed anew, and silently overwrite later corrections | disks | [Fixed](bugs/power-cut-replays-an-old-journal.md) | `TestJournal_ignoresBlocksOfAnEarlierOne`, `TestOwnEntries` |
-| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_keepsOwnCommitsThatStandOnTheRoot`, `TestGoBack_hasOwnCommitsOnALaterRootSavedFirst` |
+| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Partly fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_keepsOwnCommitsThatStandOnTheRoot`, `TestGoBack_hasOwnCommitsOnALaterRootSavedFirst` |
 | `revoked-station-cannot-be-rescued` | The pending commits of a revoked station can't be rescued once it has rebooted, or from a copy of its folder | operations | [Fixed](bugs/revoked-station-cannot-be-rescued.md) | `TestPendingEdits_ofAStationThatCannotCatchUp`, `test/e2e/repair` |
 | `damaged-identity-strands-commits` | Damage to a boat's `identity` leaves no command that can get its intact pending commits out | disks | [Fixed](bugs/damaged-identity-strands-commits.md) | `TestLostIdentity_strandsNoCommit`, `test/e2e/repair` |
 | `sharing-a-tag-moves-it` | `tag --share NAME` silently moves the peer's own tag NAME to the head, for good, and the tagged root is collected | guards | [Fixed](bugs/sharing-a-tag-moves-it.md) | `TestTag_is_not_moved/by_sharing_it`, `test/e2e/tags` |
@@ -30,14 +30,14 @@ Each group has its worst first.
 | `lost-pack-answers-as-empty-atlas` | A boat that has lost its pack answers from the empty root with exit 0, and the same file then undoes its corrections | disks | [Fixed](bugs/lost-pack-answers-as-empty-atlas.md) | `TestLostHead_isNoEmptyAtlas`, `TestLostHead_isNoEarlierOne` |
 | `lost-pack-passes-repair-in-port` | A boat that has lost one pack answers that the atlas is empty, with exit 0, also after `repair` in port | recorder | [Fixed](bugs/lost-pack-passes-repair-in-port.md) | `TestLostHead_isNoEmptyAtlas`, `test/e2e/repair` |
 | `restore-over-the-folder` | A backup that is unpacked over the stations' folders is not noticed: a stale root is `fresh`, and a shared tag gets a second root | operations | [Fixed](bugs/restore-over-the-folder.md) | `TestRestore_overTheFolder`, `test/e2e/restore` |
-| `shared-tag-moves-after-a-restore` | After a restore of all stations, a shared tag moves to another root, even on a boat that has used it, and nobody is told | operations | Open | None |
+| `shared-tag-moves-after-a-restore` | After a restore of all stations, a shared tag moves to another root, even on a boat that has used it, and nobody is told | operations | [Fixed](bugs/shared-tag-moves-after-a-restore.md) | `TestSharedTag_ThatARestoreHasMovedIsRefused` |
 | `one-bit-in-the-roster` | One flipped bit in `roster` keeps a boat's folder shut, and the error tells the crew to abandon its pending commits | disks | [Fixed](bugs/one-bit-in-the-roster.md) | `TestDamagedRoster_letsNoRevokedMemberIn`, `test/e2e/repair` |
 | `lost-sector-stops-put-at-sea` | After one lost sector at sea, `put` fails, and intact pending commits can't be saved to a file | disks | [Fixed](bugs/lost-sector-stops-put-at-sea.md) | `TestLostRoot_stopsNoPutOrRescueAtSea`, `test/e2e/repair` |
 | `one-survivor-lets-boats-onto-an-unreadable-head` | If one station was not restored, boats are moved to the unreadable head of backups of different times | operations | [Fixed](bugs/one-survivor-lets-boats-onto-an-unreadable-head.md) | `TestRestore_ofMostStationsMovesNoBoatToAnUnreadableHead`, `test/e2e/restore` |
 | `join-gets-an-unreadable-head` | `join` puts a new member on the unreadable head of stations that were all restored, while they refuse it to every `sync` | operations | [Fixed](bugs/join-gets-an-unreadable-head.md) | `test/e2e/restore/loss_test.go` |
-| `merge-root-needs-its-station` | The root that `merge` printed can't be read while that one station is down | K12 | Open | `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk` |
+| `merge-root-needs-its-station` | The root that `merge` printed can't be read while that one station is down | K12 | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | `commit-on-collected-root-unreadable` | A commit with `--root` on a collected root prints a root that other peers call collected | K106 | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
-| `collected-merge-exits-3` | Once a root that `merge` printed is collected, reads of it exit 3 for ever, and blame stations that are up | recorder | Open | None |
+| `collected-merge-exits-3` | Once a root that `merge` printed is collected, reads of it exit 3 for ever, and blame stations that are up | recorder | [Fixed](bugs/collected-merge-exits-3.md) | `TestMerge_IsCollectedOnEveryPeer` |
 | `back-to-refuses-a-tag` | `repair --back-to` refuses a tag, which is what the guide suggests for it | operations | [Fixed](bugs/back-to-refuses-a-tag.md) | `TestGoBack_toATag`, `test/e2e/restore` |
 
 ### Sheets
@@ -62,29 +62,29 @@ Each group has its worst first.
 ### Edits
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
-| `correction-at-sea-destroys-hidden-record` | At sea, `delete FILTERS` and `update` of one's own imported rows destroy another member's records that share their ids | edits | Open | None |
+| `correction-at-sea-destroys-hidden-record` | At sea, `delete FILTERS` and `update` of one's own imported rows destroy another member's records that share their ids | edits | [Fixed](bugs/correction-at-sea-destroys-hidden-record.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `test/editcheck` |
 | `revert-takes-anothers-import` | Undoing your own import or patch also takes away another member's later import of the same values, for good | edits | [Fixed](bugs/revert-takes-anothers-import.md) | `TestImportThatAgrees`, `TestRescue_LostBase` |
-| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar` |
+| `second-table-replaces-first` | A second table with the same ids replaces the first one's rows, and the summary doesn't say so | K1 | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestKnownBugALikeTableIsTakenForACorrection` |
 | `narrow-sheet-strips-fields` | A sheet of a few columns, imported without `--update`, strips all other fields from your own records | K2 | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
-| `same-correction-twice-cannot-be-undone` | A bulk delete or update that was made twice can't be undone: each `revert` leaves the records to the other | page | Open | None |
+| `same-correction-twice-cannot-be-undone` | A bulk delete or update that was made twice can't be undone: each `revert` leaves the records to the other | page | [Fixed](bugs/same-correction-twice-cannot-be-undone.md) | `TestUndoBothOfTwoCommits` |
 | `record-hides-its-conflict` | At a pending import, `/api/record` lacks `conflicted` although the record has a conflict, so the page's Save drops a value unasked | page | [Fixed](bugs/record-hides-its-conflict.md) | `TestConflictsOfAPendingImport`, `web/test/unshown.test.js` |
 | `update-ends-unshown-conflict` | `update` ends a conflict whose other value its preview never showed | page | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
-| `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | Open | None |
+| `bulk-update-drops-open-deletes` | An `update` of another field, even one that changes nothing, ends every open conflict with a delete among its records | edits | [Fixed](bugs/bulk-update-drops-open-deletes.md) | `TestExactEdits`, `test/editcheck` |
 | `resolve-replaces-unlisted-values` | `resolve` without a root replaces values that have come since the conflict was listed | edits | [Fixed](bugs/resolve-replaces-unlisted-values.md) | `TestResolveRefusesWhatHasComeSince`, `TestResolveRefusesIfTheNoteOfTheListIsDamaged` |
-| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder` |
-| `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | Open | None |
-| `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | Open | None |
-| `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | Open | None |
-| `revert-ends-conflict-with-null` | A revert doesn't bring back a conflict with `null`, and doesn't list the field | K18 | Open | None |
-| `undone-rows-show-in-anothers-records` | The values of an import or put that was undone show in another member's new record with the same id | edits | Open | None |
+| `restored-folder-skips-rows` | A restored folder's import leaves out a row, with exit 0, if another version was imported after the backup | K7 | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
+| `put-removal-vanishes` | A put's removal of a field vanishes if another member sets that field meanwhile | K3 | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
+| `revert-brings-back-removed-field` | Undoing a put brings back a field that another member has removed, though the put had not changed it | K6 | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
+| `a-revert-vanishes-beside-a-concurrent-edit` | A revert that only removes a field, or only brings a record back, vanishes beside another member's concurrent edit | edits | [Fixed](bugs/a-revert-vanishes-beside-a-concurrent-edit.md) | `TestUndo/added_field_beside_anothers_value`, `TestUndo/one_of_two_reverts_of_a_delete` |
+| `revert-ends-conflict-with-null` | A revert doesn't bring back a conflict with `null`, and doesn't list the field | K18 | [Fixed](bugs/revert-ends-conflict-with-null.md) | `test/editcheck`, `TestUndo/choice_against_a_puts_removal` |
+| `undone-rows-show-in-anothers-records` | The values of an import or put that was undone show in another member's new record with the same id | edits | [Fixed](bugs/undone-rows-show-in-anothers-records.md) | `TestUndo/creation_beside_anothers_with_that_id` |
 | `conflicts-of-a-record-at-sea-is-partial` | At sea, `conflicts ID` exits 0 and lists nothing for a record whose pending import has conflicts | edits | [Fixed](bugs/conflicts-of-a-record-at-sea-is-partial.md) | `TestConflictsOfAPendingImport/over_a_record_ashore` |
-| `patch-makes-position-of-placeless-record` | `patch` of one coordinate makes a position that nobody reported, if the record had no position | edits | Open | None |
-| `lone-coordinates-are-mixed` | Two commits of one coordinate each merge to a position that nobody reported | K21 | Open | None |
+| `patch-makes-position-of-placeless-record` | `patch` of one coordinate makes a position that nobody reported, if the record had no position | edits | [Fixed](bugs/patch-makes-position-of-placeless-record.md) | `test/editcheck` |
+| `lone-coordinates-are-mixed` | Two commits of one coordinate each merge to a position that nobody reported | K21 | [Fixed](bugs/lone-coordinates-are-mixed.md) | `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits` |
 | `dry-run-at-sea-omits-counts` | At sea, one new row makes `import --dry-run` leave out how many records will be changed and contested | page | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
-| `undone-import-leaves-a-stump` | An edit of a row whose import is undone at sea leaves a record with only the edited field | K37 | Open | None |
-| `revert-mixes-credits` | `revert` gives every record that it restores the titles and licences of all the others | edits | Open | None |
-| `patch-on-collected-root-revives-undone-record` | A patch on a collected root is taken for a record whose creation had been undone there, and revives a deleted record | edits | Open | None |
-| `revert-lists-only-1000` | A revert lists only the first 1,000 records that it left | K110 | Open | None |
+| `undone-import-leaves-a-stump` | An edit of a row whose import is undone at sea leaves a record with only the edited field | K37 | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
+| `revert-mixes-credits` | `revert` gives every record that it restores the titles and licences of all the others | edits | [Fixed](bugs/revert-mixes-credits.md) | `TestRevert_GivesEachRecordItsOwnCredit` |
+| `patch-on-collected-root-revives-undone-record` | A patch on a collected root is taken for a record whose creation had been undone there, and revives a deleted record | edits | [Fixed](bugs/patch-on-collected-root-revives-undone-record.md) | `TestAbsentFrom_TakesAnUndoneCreationForNoRecord` |
+| `revert-lists-only-1000` | A revert lists only the first 1,000 records that it left | K110 | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
 
 ### Members
 | Bug | What goes wrong | Found by | State | Test |
@@ -104,42 +104,42 @@ Each group has its worst first.
 | `pending-lists-settled-records` | At sea, `pending` lists a settled record as if it were deleted, once a file or swap has brought its commit back | K36 | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
 | `members-gives-an-old-last-call` | With one station down, `members` gives an older last call, with exit 0 | page | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | Open | None |
-| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | Open | None |
-| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | None |
+| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | Open | `TestKnownBugABodyOfTinyItemsTakesFarMoreMemoryThanItsSize` |
+| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | `TestKnownBugControlCharactersReachTheTerminal` (`history` only) |
 
 ### Files
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
-| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | None |
+| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugPartOfAFileIsLeftOut/second_table_of_an_archive` |
 | `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
-| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | None |
-| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | None |
-| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | None |
-| `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | Open | None |
-| `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | Open | None |
-| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | None |
-| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | None |
-| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | None |
-| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | Open | None |
-| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | None |
-| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | Open | None |
-| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | Open | None |
-| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | Open | None |
-| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | None |
-| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | None |
-| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | None |
-| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | None |
-| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | None |
+| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugPartOfAFileIsLeftOut/time_of_a_repeated_date` |
+| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugPartOfAFileIsLeftOut/parent_with_a_point` |
+| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugPartOfAFileIsLeftOut/line_of_a_feature` |
+| `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | Open | `TestKnownBugAValueIsMisread/hemisphere_of_the_end` |
+| `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | Open | `TestKnownBugAValueIsMisread/unknown_hemisphere` |
+| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugAValueIsMisread/extra_field_in_meta` |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
+| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | `TestKnownBugAValueIsMisread/depth_in_inches` |
+| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
+| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugAValueIsMisread/datum_of_the_occurrence` |
+| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | Open | `TestKnownBugAValueIsMisread/percentage` |
+| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | Open | `TestKnownBugAValueIsMisread/shown_zeros` |
+| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | Open | `TestKnownBugAValueIsMisread/rectangle` |
+| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | `TestKnownBugAValueIsMisread/parts_by_name` |
+| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | `TestKnownBugAFileMakesTooManyRecords/suggested_map` |
+| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | `TestKnownBugAFileMakesTooManyRecords/next_revision` |
+| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | `TestKnownBugPartOfAFileIsLeftOut/name_in_an_identification` |
+| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
 | `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
-| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | Open | None |
-| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | Open | None |
-| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | Open | None |
-| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | None |
-| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | None |
-| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | None |
-| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | Open | None |
-| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | Open | None |
-| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | Open | None |
+| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | Open | `TestKnownBugAnExportIsWrong/measurement_of_an_event` |
+| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | Open | `TestKnownBugAnExportIsWrong/removed_position` |
+| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | Open | `TestKnownBugAnExportIsWrong/half_a_position` |
+| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | `TestKnownBugAnExportIsWrong/geological_term` |
+| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | `TestKnownBugAnExportIsWrong/extension_in_csv` |
+| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | `TestKnownBugAnExportIsWrong/NA_in_parquet` |
+| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | Open | `TestKnownBugASoundZipIsRefused/accented_name` |
+| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | Open | `TestKnownBugASoundZipIsRefused/no_extension` |
+| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | Open | `TestKnownBugASoundZipIsRefused/backslashes` |
 
 ### Answers
 | Bug | What goes wrong | Found by | State | Test |
@@ -149,109 +149,130 @@ Each group has its worst first.
 | `strain-number-passes-for-a-year` | `--taxon "Synechococcus sp. WH 8102"` finds, and deletes, every other strain | leads | [Fixed](bugs/strain-number-passes-for-a-year.md) | `TestTaxon_is_never_widened` |
 | `species-with-year-means-genus` | `--taxon "gadus morhua 1758"` finds the whole genus | K33 | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | `author-with-small-particle` | `--taxon` finds nothing if the author's name starts with a small word, as in "ten Hove, 1984" | clients | [Fixed](bugs/author-with-small-particle.md) | `TestTaxonKey` |
-| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | Open | None |
+| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | Open | `TestKnownBugAClassifiedFamilyWithItsAuthorFindsNothing` |
 | `classification-keeps-part-of-an-author` | `taxa import` files "Owenia Delle Chiaje, 1844" as "owenia delle", so that genus's records silently drop out of its family | clients | [Fixed](bugs/classification-keeps-part-of-an-author.md) | `TestWithin_author_of_a_genus` |
-| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | Open | None |
-| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | Open | None |
-| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | Open | None |
-| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | Open | None |
-| `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | Open | None |
-| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | None |
-| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | None |
-| `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | Open | None |
-| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | Open | None |
-| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | Open | None |
-| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | None |
-| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | None |
-| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | None |
-| `sorted-page-omits-other-datums` | A sorted page of `/api/query` doesn't say that its records are on another datum | leads | Open | None |
+| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | Open | `TestKnownBugAChecklistWithoutLinksEmptiesTheClassification` |
+| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
+| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | Open | `TestKnownBugConcurrentClassificationsMakeACycle` |
+| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | Open | `TestKnownBugAnEarlierClassificationKeepsADroppedName` |
+| `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | [Fixed](bugs/concurrent-taxa-cannot-be-reverted.md) | `TestConcurrentTaxa_canBeReverted` |
+| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | `TestKnownBugABoxEndsAt180` |
+| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | `TestKnownBugAPolygonMissesItsEdgeAt180` |
+| `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | [Fixed](bugs/sorted-page-hides-the-rest.md) | `TestSortedPage_withoutIDs` |
+| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | Open | `TestKnownBugPagesOfFlawsChangeTheirOrder` |
+| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | Open | `TestKnownBugGDALRoundsLongNumbers` |
+| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | `TestKnownBugEqualDatesAreComparedAsText` |
+| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | `TestKnownBugASummarySplitsEqualNumbers` |
+| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | `TestKnownBugADiffComparesEscapes` |
+| `sorted-page-omits-other-datums` | A sorted page of `/api/query` doesn't say that its records are on another datum | leads | [Fixed](bugs/sorted-page-omits-other-datums.md) | `TestSortedPage_hasItsNotes` |
 | `update-takes-a-name-twice` | `/api/update` takes a field that is named twice, and writes the last value to every match | clients | [Fixed](bugs/update-takes-a-name-twice.md) | `TestASlipInABodyChangesNothing`, `corrections.txtar` |
-| `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | None |
+| `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | `TestKnownBugAnothersPendingTaxaEndAKeptSearch` |
 | `search-within-kept-one-fails` | At sea, searches that lie within a kept one exit 3, if the boat keeps only its matches | K107 | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
-| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | Open | None |
-| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | Open | None |
-| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | Open | None |
-| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | Open | None |
-| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | Open | None |
-| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | Open | None |
-| `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | None |
-| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | Open | None |
+| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | Open | `TestKnownBugAHeldAreaLacksCreditsAtSea` |
+| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | Open | `TestKnownBugAnEarlierBuildsPolygonGetsNoCredits` |
+| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | Open | `TestKnownBugAnIdleBoatMissesUnnamedRecords` |
+| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | Open | `TestKnownBugAnIdleBoatResendsADetailedArea` |
+| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | Open | `TestKnownBugASmallKeepGrowsWithTheAtlas` |
+| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | Open | `TestKnownBugATagAndAKeepStopEviction` |
+| `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | `TestKnownBugADryRunIsNoUpperBound` |
+| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | Open | `TestKnownBugGDALFiltersSpeciesByItself` |
 
 ### Stalls and crashes
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
 | `lag-never-ends` | After a late vote, an idle station's checkpoint lag grows although it has all its copies | review | [Fixed](bugs/lag-never-ends.md) | `TestLag` |
-| `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | Open | None |
+| `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | Open | `TestACrashIsNotTakenForBadInput` |
 | `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | Open | None |
 | `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | Open | None |
-| `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | Open | None |
-| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | Open | None |
-| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | None |
-| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | None |
+| `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | Open | `TestServeOutlivesTheReaderOfItsLog` |
+| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | Open | `TestKnownBugAScratchThatCannotFlushHangs` |
+| `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
+| `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
 | `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | Open | None |
-| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | Open | None |
-| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | Open | None |
-| `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | None |
+| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | Open | `TestKnownBugAnUnwritableStdoutHidesACommit` |
+| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | Open | `TestKnownBugAQueryWhosePeerStopsExits1` |
+| `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | `TestKnownBugALogBesideAnotherBoatGetsASecondTimeout` |
 
 ## Found since
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
+| `added-column-overwrites-another-field` | A column `% cover` that is added to an export overwrites the records' field `cover`, in silence | fixes | [Fixed](bugs/added-column-overwrites-another-field.md) | `TestColumnsThatAreAddedToAnExport` |
+| `added-fid-column-is-dropped` | A column `FID`, `objectID` or `X` that is added to an export is dropped without a word, whatever it holds | fixes | [Fixed](bugs/added-fid-column-is-dropped.md) | `TestColumnsThatAreAddedToAnExport` |
+| `added-zero-is-dropped-unlisted` | An edit of station `1.1` to `1.10`, or of `7` to `007`, is dropped, is not listed, and `--edited` doesn't write it | fixes | [Fixed](bugs/added-zero-is-dropped-unlisted.md) | `TestUpdateColumn/zeros_added` |
 | `author-without-points-narrows-taxon` | `--taxon "Nephtys ciliata (OF Müller, 1776)"` finds 1 of 10 records, with exit 0 | fixes | [Fixed](bugs/author-without-points-narrows-taxon.md) | `TestTaxonKey` |
 | `boat-follows-a-cut-off-station` | A boat follows a station that is cut off, and its old answers are not marked stale | recorder | [Fixed](bugs/boat-follows-a-cut-off-station.md) | `TestStale_BehindAStationThatIsCutOff` |
 | `clade-or-ecotype-passes-for-an-author` | `delete --taxon "Orcinus orca Type B"` deletes Type A too, and likewise other clades, hybrids and `sp.` | clients | [Fixed](bugs/clade-or-ecotype-passes-for-an-author.md) | `TestTaxon_is_never_widened` |
 | `consent-covers-later-records` | A yes to "this deletes 12 records" deletes 512, with others' edits made meanwhile, and no conflict | clients | [Fixed](bugs/consent-covers-later-records.md) | `TestConsentCoversOnlyWhatWasCounted` |
 | `cultivar-or-variety-deletes-the-species` | `delete --taxon "Saccharina japonica 'Sanhai'"` deletes the whole species, and likewise four other forms | fixes | [Fixed](bugs/cultivar-or-variety-deletes-the-species.md) | `TestTaxonKey` |
-| `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | Open | None |
-| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | Open | None |
+| `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | [Fixed](bugs/delete-chooses-in-two-field-conflict.md) | `TestDeleteByFilterTriesEachSideWhole` |
+| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | [Partly fixed: in port](bugs/delete-of-own-corrected-row-fails.md) | `TestDeletedRow_InPortTakesItsOwnRecordAlong` |
 | `empty-parent-deletes-at-the-head` | `/api/delete` takes `"parent": ""` for the head, and deletes records that the preview never had | clients | [Fixed](bugs/empty-parent-deletes-at-the-head.md) | `TestASlipInABodyChangesNothing` |
 | `export-with-long-list-cannot-be-imported` | The CSV or archive export of a record under 1 MiB is refused by `import` | clients | [Fixed](bugs/export-with-long-list-cannot-be-imported.md) | `TestAnExportWithALongListComesBack` |
 | `filtered-rescue-misses-set-aside-patches` | `pending --edits --species X` leaves out set-aside records that were patched to X | fixes | [Fixed](bugs/filtered-rescue-misses-set-aside-patches.md) | `TestRescue_FiltersWhatIsSetAsideAsItsAuthorWould` |
 | `first-builds-import-undoes-corrections` | After an upgrade from folder version 0, the same file overrides corrections and revives deleted records | operations | [Partly fixed](bugs/first-builds-import-undoes-corrections.md) | `TestOldLogInPort` |
+| `five-swapped-dates-flip-the-rest` | If five dates have day and month swapped in Excel, those edits are dropped and the untouched dates are swapped instead | fixes | [Fixed](bugs/five-swapped-dates-flip-the-rest.md) | `TestUpdateColumn/five_swapped` |
 | `full-station-answers-from-a-frozen-head` | A station whose disk is full answers from a frozen head, and doesn't say that it is stale | recorder | [Fixed](bugs/full-station-answers-from-a-frozen-head.md) | `TestStale_OnAStationThatCannotSaveANewRoot` |
-| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | Open | None |
-| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | Open | None |
+| `gdal-cuts-a-hauls-interval` | An untouched export that has been through GDAL loses the end of a haul's interval | fixes | [Fixed](bugs/gdal-cuts-a-hauls-interval.md) | `TestUpdateColumn/only_the_start_read` |
+| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | Open | `TestKnownBugGDALGarblesListsAndMixedColumns` |
+| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | Open | `TestKnownBugGDALFindsNothingByAFieldNamedID` |
+| `geojson-update-moves-to-coarse-point` | `--update` of somebody's own GeoJSON moves records to a point that the plain import had passed over, and back again the next time | fixes | [Fixed](bugs/geojson-update-moves-to-coarse-point.md) | `TestMovedPoint/in_a_file_with_no_root` |
 | `go-empty-list-deletes-whole-area` | In Go, `Delete` with an area and an empty list of species deletes every species there | clients | [Fixed](bugs/go-empty-list-deletes-whole-area.md) | `TestUpdate/of_an_empty_list_is_refused` |
 | `hard-link-backup-shares-the-pack` | A backup made with hard links goes on changing, and edits that are tried on it settle in the atlas | operations | [Fixed](bugs/hard-link-backup-shares-the-pack.md) | `TestBackup_ofHardLinksStaysApart` |
 | `homonym-ignores-the-records-own-rank` | `delete --taxon Chromista` deletes a comb jelly whose record says phylum Ctenophora, kingdom Animalia | fixes | [Fixed](bugs/homonym-ignores-the-records-own-rank.md) | `TestHomonym_means_one_taxon_in_each_record` |
 | `huge-record-loses-uncontested-fields` | A record that merges beyond 16 MiB loses untouched fields from queries, filters and exports, and `resolve` can't bring them back | clients | [Partly fixed](bugs/huge-record-loses-uncontested-fields.md) | `TestRecordBeyondItsSummary`, `TestKnownBugFiltersMissFieldsBeyondASummary` |
 | `import-settles-in-halves` | A settled, fresh root holds only some parts of one import, and stays the head if the call is cut | clients | [Fixed](bugs/import-settles-in-halves.md) | `TestWholeInstalments` |
+| `joined-exports-undo-later-edit` | Two exports that are joined by `occurrenceID` undo an edit made between them, in silence | fixes | [Fixed](bugs/joined-exports-undo-later-edit.md) | `TestUpdateFindsTheRoot/of_each_row` |
 | `large-record-blocks-corrections` | A record that has merged beyond 1 MiB can't have its conflict resolved to the longer value, and blocks bulk corrections | clients | [Fixed](bugs/large-record-blocks-corrections.md) | `TestARecordThatHasMergedPastTheLimitIsStillCorrected` |
+| `linked-backup-strands-commits-on-full-disk` | After a backup by hard links, a boat with a full disk can't hand its commits over | fixes | [Fixed](bugs/linked-backup-strands-commits-on-full-disk.md) | `TestBackup_ofHardLinksLeavesAFullDiskItsMemory` |
 | `log-loses-its-stale-mark` | `log` and `history` answer from an old head with no stale mark, if a read of the disk fails first | recorder | [Fixed](bugs/log-loses-its-stale-mark.md) | `TestCheckStale_withoutAStatus`, `TestStale_withoutAStatus` |
 | `moved-event-is-deleted-with-old-cruise` | A haul that was moved to another cruise's station is still deleted with its old cruise | clients | [Fixed](bugs/moved-event-is-deleted-with-old-cruise.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
+| `newer-export-loses-edit-on-boat` | On a boat that is behind the export's root, a changed cell is dropped in silence, and another conflicts with the value that the sheet showed | fixes | [Fixed](bugs/newer-export-loses-edit-on-boat.md) | `TestSheet/of_a_root_ahead_of_the_head`, `test/e2e/undo` |
 | `no-wait-says-deferred-commits-are-handed-over` | `sync --no-wait` reports carried commits as handed over, though the station has not taken them | recorder | [Fixed](bugs/no-wait-says-deferred-commits-are-handed-over.md) | `TestNoWait_DoesNotCountACommitThatIsDeferred` |
 | `one-space-deletes-equal-values` | `delete --where 'haul!= 5'` deletes haul 5 too | clients | [Fixed](bugs/one-space-deletes-equal-values.md) | `TestWhere_stray_space` |
 | `only-station-untag-has-no-grace` | On an only station that isn't serving, a deleted tag's root is collected at once | operations | [Fixed](bugs/only-station-untag-has-no-grace.md) | `TestUntag_renews_the_root_on_an_only_station`, `test/e2e/tags` |
 | `patch-of-latitude-ends-longitude-conflict` | `patch` of a latitude silently ends an open conflict in the longitude | clients | [Fixed](bugs/patch-of-latitude-ends-longitude-conflict.md) | `TestPatchOfOneCoordinateLeavesTheOtherInConflict` |
-| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | Open | None |
-| `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | Open | None |
+| `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestForeign_afterABackupThatHasNoStamp` |
+| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Partly fixed: in port](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt` |
+| `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
+| `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Open](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile` |
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
 | `repair-gives-up-sent-commit-after-restore` | After a restore in place, `repair` gives up a commit that has left, without `--give-up`, and a deleted record comes back | operations | [Fixed](bugs/repair-gives-up-sent-commit-after-restore.md) | `TestRestore_overABoatTakesNoCommitForUnsent`, `test/e2e/restore` |
-| `rescue-of-old-put-adds-conflicts` | Rescuing a put of d98252e2 with the new build adds conflicts that the put itself doesn't have, and they stay when it arrives | fixes | Open | None |
+| `rescue-of-old-put-adds-conflicts` | Rescuing a put of d98252e2 with the new build adds conflicts that the put itself doesn't have, and they stay when it arrives | fixes | [Fixed](bugs/rescue-of-old-put-adds-conflicts.md) | `TestEditsOfFolder7/are_rescued_with_the_same_conflicts` |
 | `resolve-drops-unlisted-latitude` | `resolve` of a longitude drops a latitude that came after the conflict was listed | clients | [Fixed](bugs/resolve-drops-unlisted-latitude.md) | `TestResolveRefusesWhatHasComeSince` |
-| `resolve-of-event-leaves-its-conflict` | `resolve ID eventID=...` exits 0 and leaves `eventID` in conflict | fixes | Open | None |
+| `resolve-of-event-leaves-its-conflict` | `resolve ID eventID=...` exits 0 and leaves `eventID` in conflict | fixes | [Fixed](bugs/resolve-of-event-leaves-its-conflict.md) | `TestAChoiceOfEventEndsTheConflictsAboveIt` |
 | `restore-over-a-boat-keeps-later-pack` | A backup that is unpacked over a boat's folder restores only its journal: tags and kept areas don't come back, and newer commits go | operations | [Partly fixed](bugs/restore-over-a-boat-keeps-later-pack.md) | `TestBackup_overLaterPacksIsReported` |
-| `restored-record-loses-all-fields` | A record that one member restores while another undoes its import is left with only its id, and no conflict | fixes | Open | None |
+| `restored-record-loses-all-fields` | A record that one member restores while another undoes its import is left with only its id, and no conflict | fixes | [Fixed](bugs/restored-record-loses-all-fields.md) | `TestUndo/creation_beside_a_delete_that_was_undone` |
 | `retire-abandons-carried-commits` | `retire` exits 0 while the station still carries commits that no other station has | recorder | [Fixed](bugs/retire-abandons-carried-commits.md) | `TestRetire_SettlesTheCommitsThatItCarries` |
 | `retire-forgets-last-calls` | After `retire`, `members` gives older last calls or none, with exit 0 and every station up | operations | [Fixed](bugs/retire-forgets-last-calls.md) | `TestRetire_HandsOnTheLastCalls` |
-| `revert-of-a-side-revives-replaced-value` | Reverting one side of a conflict brings back the value from before it, if someone ends the conflict meanwhile | fixes | Open | None |
+| `revert-of-a-side-revives-replaced-value` | Reverting one side of a conflict brings back the value from before it, if someone ends the conflict meanwhile | fixes | [Fixed](bugs/revert-of-a-side-revives-replaced-value.md) | `TestUndo/one_side_while_another_chooses_the_other` |
 | `revert-undoes-tail-of-rescued-import` | `revert` of one import that was rescued with a filter undoes only its last parts, and lists nothing | clients | [Fixed](bugs/revert-undoes-tail-of-rescued-import.md) | `TestRescue_OfPartsWithAGapIsUndoneWhole` |
 | `reverted-large-import-is-refused` | After a revert, the same file is refused if it has a record over 4 MiB | clients | [Fixed](bugs/reverted-large-import-is-refused.md) | `TestLargeRowComesAgainAfterItsRevert` |
+| `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
-| `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | Open | None |
-| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | None |
+| `same-sheet-revives-removed-field` | Importing a sheet again brings back a field that was removed since its first import, with no conflict | fixes | [Fixed](bugs/same-sheet-revives-removed-field.md) | `TestUpdateAgain/filled_in` |
+| `second-sheet-undoes-other-coordinate` | A second sheet that corrects a longitude puts back the latitude that the first had corrected, even with `--untouched decimalLatitude` | fixes | [Fixed](bugs/second-sheet-undoes-other-coordinate.md) | `TestUpdateAgain/the_other_coordinate` |
+| `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | [Partly fixed](bugs/second-undo-leaves-a-silent-stump.md) | `TestUndo/two_creations_beside_an_edit_of_the_first` |
+| `sheet-cannot-mend-flaws` | A hand-made sheet that mends unusable dates, coordinates or padded ids writes nothing, with exit 0, and some cells not even with `--edited` | fixes | [Fixed](bugs/sheet-cannot-mend-flaws.md) | `TestASheetThatIsTypedMendsSpellings` |
+| `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
+| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | `TestKnownBugASortedPageHoldsWholeRecords` |
+| `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
-| `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | Open | None |
+| `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | [Fixed](bugs/unchanged-import-hides-licence.md) | `TestPendingImportThatAgreesKeepsTheCredit` |
 | `unchanged-import-overrides-corrections` | An import that reports "0 changed, 3 unchanged" revives a deleted record and overrides a correction | fixes | [Partly fixed](bugs/unchanged-import-overrides-corrections.md) | `TestImportThatAgreesWithAnOldHead` |
-| `update-puts-agreed-fields-in-conflict` | `update` or a sheet that touches one conflicted field puts all its other fields in conflict too | fixes | Open | None |
+| `undone-import-returns-without-conflict` | An undone import's row comes back, with no conflict, after every write to the record has been undone | fixes | [Fixed](bugs/undone-import-returns-without-conflict.md) | `TestUndo/put_over_a_row_that_was_undone_meanwhile` |
+| `update-puts-agreed-fields-in-conflict` | `update` or a sheet that touches one conflicted field puts all its other fields in conflict too | fixes | [Fixed](bugs/update-puts-agreed-fields-in-conflict.md) | `TestUpdateOfSeveralFieldsLeavesOnlyTheDisputedOneInConflict` |
 | `upgraded-no-wait-undoes-removal` | After an upgrade, `sync --no-wait` of a pending corrected import brings back a field that another member removed, with no conflict | operations | [Fixed](bugs/upgraded-no-wait-undoes-removal.md) | `TestNoWaitChecksAnOldImport` |
+| `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | Open | None |
 | `way-back-doubles-commits` | After the way back, originals settle beside their copies: a deleted record and a removed field come back, the field with no conflict | fixes | [Fixed](bugs/way-back-doubles-commits.md) | `TestRevoke_OriginalsSettleAfterTheWayBack` |
 | `way-back-drops-swapped-commits` | The way back from a revoked station's root silently drops a current member's commits that the boat carried ashore | fixes | [Fixed](bugs/way-back-drops-swapped-commits.md) | `TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` |
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
-| `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | Open | None |
+| `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | None |
-| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | Open | None |
-| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | None |
+| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | Open | `TestKnownBugPartOfAFileIsLeftOut/sheet_with_unknown_headings` |
+| `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
+| `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
+| `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | Open | `TestKnownBugOneOfTwoRevertsVanishesBesideAPatch` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -263,76 +284,76 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | Open | None |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | Open | `web/test/known-writing.test.js`: the Undo that was offered at sea is refused |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | Open | None |
+| P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
 | P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P10 | A file that has changed since its preview gives "Tidewater is not answering" | Open | None |
+| P10 | A file that has changed since its preview gives "Tidewater is not answering" | Open | `web/test/known-writing.test.js`: a file that has changed is blamed on the peer |
 | P11 | A save after a lost answer closes the form without a word | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
-| P12 | The undone value of a bulk change that raced another edit stays on show | Open | None |
-| P13 | After Reset at sea, the old box's count, map, table and download pass for "Anywhere" | Open | None |
-| P14 | A paused station stays "Online" for over a minute, and Save freezes | Open | None |
-| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | Open | None |
-| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | Open | None |
-| P17 | A search for a data set by the title or id that Reports shows finds nothing | Open | None |
-| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | Open | None |
-| P19 | After a sort has failed, its arrow stands over unsorted rows | Open | None |
-| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | Open | None |
+| P12 | The undone value of a bulk change that raced another edit stays on show | [Fixed](exact-edits.md) | `web/test/known-writing.test.js` |
+| P13 | After Reset at sea, the old box's count, map, table and download pass for "Anywhere" | [Fixed](bugs/reset-at-sea-keeps-the-old-search.md) | `web/test/searches.test.js` |
+| P14 | A paused station stays "Online" for over a minute, and Save freezes | Open | `web/test/known-writing.test.js`: a paused peer stays green |
+| P15 | After a date is changed, the old answer stays under the new form, and Download saves it | Open | `web/test/known-reading.test.js`: the old answer can be downloaded under a new date |
+| P16 | The condition `depth > 50` gives "0 records", with no warning that there is no such field | Open | `web/test/known-reading.test.js`: nothing says that no record has the field |
+| P17 | A search for a data set by the title or id that Reports shows finds nothing | Open | `web/test/known-reading.test.js`: a data set is not found by its title |
+| P18 | A map whose data is out of reach is nearly empty, and not marked as incomplete | Open | `web/test/known-reading.test.js`: a map that is out of reach is not marked |
+| P19 | After a sort has failed, its arrow stands over unsorted rows | [Fixed](bugs/failed-sort-keeps-its-arrow.md) | `web/test/searches.test.js` |
+| P20 | After "Sync and fetch this search", rows that are in the table are "Not aboard" at sea | Open | `web/test/known-reading.test.js`: a row of a fetched search is not aboard |
 | P21 | With a station down, Members gives an older last call | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
-| P22 | Show more during a change of search leaves a script error, and an earlier download still arrives | Open | None |
-| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | Open | None |
-| P24 | A link with a range of depths traps the Back button | Open | None |
-| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | Open | None |
-| P26 | Revoke is offered without an API token, and then refused | Open | None |
-| P27 | A box that ends on 180° has two counts, by the copy of the world that it is drawn on | Open | None |
+| P22 | Show more during a change of search leaves a script error, and an earlier download still arrives | [Fixed](bugs/show-more-during-a-search.md) | `web/test/searches.test.js` |
+| P23 | Offline, a download or keep of a search that isn't aboard gives no sign for up to 32 s | Open | `web/test/known-reading.test.js`: a keep out of reach gives no sign |
+| P24 | A link with a range of depths traps the Back button | [Fixed](bugs/link-traps-the-back-button.md) | `web/test/searches.test.js` |
+| P25 | "No station is in reach" stays after coming into port, and a revoked boat's notice is garbled | Open | `web/test/known-reading.test.js`: no station is said to be in reach in port |
+| P26 | Revoke is offered without an API token, and then refused | Open | `web/test/known-writing.test.js`: Revoke is offered without a token |
+| P27 | A box that ends on 180° has two counts, by the copy of the world that it is drawn on | [Fixed](bugs/box-on-180-has-two-counts.md) | `web/test/searches.test.js` |
 
 ## From the documents, the journal and the tests
 These were compiled by reading `d98252e2`. An open one that has no test has not been reproduced since.
 
 | Id | What goes wrong | State | Test |
 |---|---|---|---|
-| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar` |
+| K1 | See `second-table-replaces-first` | [Partly fixed](bugs/second-table-replaces-first.md) | `TestSecondTable`, `shared_ids.txtar`, `TestKnownBugALikeTableIsTakenForACorrection` |
 | K2 | See `narrow-sheet-strips-fields` | [Fixed](bugs/narrow-sheet-strips-fields.md) | `TestSheetThatLacksAColumn`, `TestColumnsThatNoRowFills` |
-| K3 | See `put-removal-vanishes` | Open | None |
+| K3 | See `put-removal-vanishes` | [Fixed](bugs/put-removal-vanishes.md) | `TestExactEdits`, `test/editcheck` |
 | K4 | See `update-writes-rounded-cells` | [Fixed](bugs/update-writes-rounded-cells.md) | `TestUpdateColumn/rounded`, `TestUpdateColumn/seconds_cut` |
 | K5 | See `update-drops-meant-edit` | [Fixed](bugs/update-drops-meant-edit.md) | `TestUpdateColumn/zeros_kept_elsewhere` |
-| K6 | See `revert-brings-back-removed-field` | Open | None |
-| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder` |
+| K6 | See `revert-brings-back-removed-field` | [Fixed](bugs/revert-brings-back-removed-field.md) | `TestUndo/put_beside_anothers_removal` |
+| K7 | See `restored-folder-skips-rows` | [Partly fixed](bugs/restored-folder-skips-rows.md) | `TestImportInARestoredFolder`, `TestKnownBugAFolderRestoredInPlaceSkipsARowAtSea` |
 | K8 | A commit that was given up arrives later by another boat, and what later commits had replaced comes back as conflicts | Partly fixed | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
 | K9 | For up to 2 s after another atlas is served at its address, an open page saves to that other atlas | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
 | K10 | A tagged root is collected although a copy of the folder still has the tag, if the original removes it and the copy stays away for a retention period | Open | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
-| K11 | A disk image, or a folder copied before folder version 3, passes for the original | Open | None |
-| K12 | See `merge-root-needs-its-station` | Open | `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk` |
+| K11 | A disk image, or a folder copied before folder version 3, passes for the original | Open | `TestKnownBugADiskImageRemovesItsOriginalsTag` |
+| K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | Open | `TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt` |
 | K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | Open | `TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain` |
 | K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | Open | `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` |
 | K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | Open | `TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt` |
 | K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
-| K18 | See `revert-ends-conflict-with-null` | Open | None |
+| K18 | See `revert-ends-conflict-with-null` | [Fixed](bugs/revert-ends-conflict-with-null.md) | `test/editcheck`, `TestUndo/choice_against_a_puts_removal` |
 | K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |
 | K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
-| K21 | See `lone-coordinates-are-mixed` | Open | None |
-| K22 | See `unclassified-taxon-gives-a-part` | Open | None |
-| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | None |
-| K24 | See `bbox-ends-at-180` | Open | None |
+| K21 | See `lone-coordinates-are-mixed` | [Fixed](bugs/lone-coordinates-are-mixed.md) | `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits` |
+| K22 | See `unclassified-taxon-gives-a-part` | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
+| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
+| K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
 | K25 | See `later-sheet-passes-for-notes` | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
-| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | Open | None |
+| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | Open | `TestKnownBugPartOfAFileIsLeftOut/table_with_unknown_headings` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
-| K28 | See `descriptions-become-a-record` | Open | None |
-| K29 | See `split-row-becomes-two-records` | Open | None |
-| K30 | See `depth-at-3-nm-is-converted` | Open | None |
-| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | None |
-| K32 | See `geojson-line-is-dropped` | Open | None |
+| K28 | See `descriptions-become-a-record` | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
+| K29 | See `split-row-becomes-two-records` | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
+| K30 | See `depth-at-3-nm-is-converted` | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
+| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | `TestKnownBugAValueIsMisread/count_with_a_point` |
+| K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugPartOfAFileIsLeftOut/line_of_a_feature` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
-| K34 | See `diff-compares-json-escapes` | Open | None |
+| K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |
 | K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |
 | K36 | See `pending-lists-settled-records` | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
-| K37 | See `undone-import-leaves-a-stump` | Open | None |
+| K37 | See `undone-import-leaves-a-stump` | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
 | K38 | Needless conflicts: after importing over an undone put or an undone rescued copy; after two members import different columns; after import, `--replace`, revert and redo, when the same file overrides a later patch and revives a deleted record | [Partly fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K39 | Undoing your own edit by an earlier version has an unchanged row imported again, or the file refused (oracle seeds 5172, 5231, 92216) | [Fixed](bugs/unchanged-rows-were-in-doubt.md) | `TestUndoingAnOlderBuildsEditLeavesARowKnown` |
 | K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | Open | `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger` |
 | K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Partly fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea` |
-| K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | None |
+| K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
 | K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | Open | None |
 | K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | Open, and as promised | `TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync` |
@@ -341,9 +362,9 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
-| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | Open | None |
+| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | Open | `TestKnownBugACountRestsOnTheOnlyCustodiansWord` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
-| K53 | A manual boat's first `status` after its link has broken says `online` | Open | None |
+| K53 | A manual boat's first `status` after its link has broken says `online` | Open | `TestKnownBugAManualBoatIsOnlineAfterItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
@@ -398,22 +419,22 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | Open | None |
 | K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
 | K107 | See `search-within-kept-one-fails` | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
-| K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | Open | None |
-| K109 | At sea an edit of a new record can't be undone | Open | None |
-| K110 | See `revert-lists-only-1000` | Open | None |
-| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | Open | None |
+| K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | Open | `TestKnownBugANewNameEndsAKeptSearchByTaxon` |
+| K109 | At sea an edit of a new record can't be undone | Open | `TestKnownBugAnEditOfANewRecordCannotBeUndoneAtSea` |
+| K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
+| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | Open | `TestKnownBugASoundZipIsRefused/glossary` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | Open | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | Open | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
 | K115 | A peer with tens of millions of pending edits passes 700 MiB | Open | None |
 | K116 | A restarted station that must hear from all others may fetch one root from hundreds at once | Open | None |
-| K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | None |
+| K117 | A query exits 1 on a full disk if it must merge two roots, or spill its answer | Open | `TestKnownBugAFullDiskCannotReadTwoRootsAsOne` (the merge; not the spill) |
 | K118 | A restored or moved folder never frees the roots that it had tagged, until its member is revoked | Open | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
 | K119 | If the sequencer is lost while its standby is too busy to answer, a large epoch is built again from its start | Open | None |
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | Open | None |
 | K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | Open | None |
 | K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | Open | None |
-| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | Open | None |
+| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | Open | `TestKnownBugARescueMovesAManualBoatsHead` |
 | K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | Open | None |
 | K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | Open | `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` |
 | K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | Open | None |

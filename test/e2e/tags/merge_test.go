@@ -99,3 +99,19 @@ func collectMerge(t *testing.T, baseStays bool) {
 	Stop(maker)
 	read("its maker is gone")
 }
+
+func TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt(t *testing.T) {
+	t.Parallel()
+	_, merger, boat, merged := anothersMerge(t)
+	Check(t, boat.Untag(Patient, "paper"))
+	boat.Reopen(Options{Retention: Brief})
+	Eventually(t, "the merge was collected", func() bool { boat.MustCollect(); return boat.HasGivenUp(merged) })
+	if settled := merger.MustSync().Root; settled != merged {
+		t.Fatalf("the stations settled %s, and not %s", settled, merged)
+	}
+	boat.Restart()
+	want := Must(merger.Get(Patient, IDOf(100), merged))
+	if got, err := boat.Get(Patient, IDOf(100), merged); err != nil || string(got.Doc) != string(want.Doc) {
+		t.Errorf("the record is %s, and not %s: %v", got.Doc, want.Doc, err)
+	}
+}
