@@ -102,3 +102,26 @@ Only the last row's ranges are apart. The port call doesn't meet what follows.
 - Every station keeps a spare roster, and the aliases that others left as they retired. `retire` waits until the others have room for those.
 - Two fixes took a new option: `import --corrects`, and `repair --back-to` with `--drop-pending` ([backups](bugs/backups-taken-in-turn.md)).
 - Folder 5, protocol 6, shore 6 and socket 7. Boats of protocols 2 to 5 are still served, and no root has changed.
+
+## The fixes of folder 8
+From `d98252e2` to `dc0d6547`, which has the new merge rule, but not the fixes to what its testers found. Three runs of each, in turn, on an idle machine of 32 cores:
+
+    bench portcall --binary BUILD --records 2000000 --stations 8 --boats 3 --small 3 --seed 270109
+
+| Each run | Before | After |
+|---|---|---|
+| The slowest large call, s | 17.8, 18.1, 18.3 | 17.9, 18.1, 15.8 |
+| The slowest small call, s | 2.89, 2.45, 2.27 | 2.42, 2.83, 2.61 |
+| A boat's upload, MB | 8.85, 8.88, 8.86 | 8.87, 8.85, 8.84 |
+| A boat's download, MB | 13.4, 13.5, 13.5 | 13.5, 13.5, 13.5 |
+| The stations' CPU, s | 64.9, 63.5, 60.1 | 69.2, 69.2, 61.5 |
+| The middle large commit at sea, s | 1.40, 1.35, 1.40 | 1.52, 1.44, 1.43 |
+| The middle idle boat, MiB | 33.4, 33.2, 33.2 | 34.5, 34.2, 34.3 |
+
+All answers were right. Only the last two rows' ranges are apart, but the median of the stations' CPU is 9% higher. The port call doesn't meet what follows.
+
+- `import --update` of a table takes three to four times as long ([sheets](sheets-three-ways.md#costs)).
+- [Exact edits](exact-edits.md#what-it-costs) keep undone rows, and list more conflicts. At sea, a read or edit of an imported row can wait a second or two for a station.
+- `status` on a station takes a round trip more ([proofs](proofs-of-safety.md#costs)), and a swap first asks a station for its roster ([revoking](revocation.md)).
+- Saving a head, starting a journal and handing over take a few more fsyncs ([one writer](one-writer.md)).
+- Folder 8, protocol 9, shore 9 and socket 10. Every boat must be upgraded before its next sync. No root has changed. [The changes](../CHANGELOG.md) list the new refusals.
