@@ -9,6 +9,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/paulmach/orb"
 	"github.com/paulmach/orb/encoding/wkb"
+
+	"tidewater/internal/base/op"
 )
 
 // rowGroupBytes bounds the records that the Parquet writer holds at once.
@@ -20,6 +22,9 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 	columns, shapes, err := a.columns()
 	if err != nil {
 		return err
+	} else if len(columns) > maxColumns { // the writer takes some 18 kB for each
+		return op.BadInput("the records have %d different fields, and GeoParquet may have %d; choose some with --fields, or another format",
+			len(columns), maxColumns)
 	}
 	if withRoot {
 		columns = append(columns, rootColumn)
