@@ -1,11 +1,11 @@
 # A revert vanished beside a concurrent edit
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** A revert that only removed a field made no conflict with another member's patch of it. And after two reverts of one delete, undoing one deleted the record again.
+**How it showed.** A revert that removed a field had no conflict with a concurrent value. And undoing one of two reverts of a delete took both.
 
-**Cause.** Such a restore wrote no null, and its live mark had no origin, so nothing was left to compare.
+**Cause.** The revert wrote no null, and all live marks counted as one.
 
-**Fix.** A revert writes a displaced null for a field that it removes, and takes back only its own commit's values and marks. See [exact edits](../exact-edits.md).
+**Fix.** It writes a null that is never shown. What two reverts have both restored is left to the second undoing. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/revert_removes_a_field_beside_a_patch` and `one_of_two_reverts_is_reverted`.
+**Test.** `TestUndo/added_field_beside_anothers_value` and `TestUndo/one_of_two_reverts_of_a_delete`.

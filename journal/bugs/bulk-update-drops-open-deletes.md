@@ -1,11 +1,11 @@
-# An update of any field ended a conflict with a delete
+# An update of another field ended a conflict with a delete
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** `update --dataset survey license=CC0`, which changed no value, left a disputed record live with no conflict.
+**How it showed.** `update license=CC0` left the record live with no conflict, though nobody had chosen.
 
-**Cause.** A patch removed every mark that it had seen, and an update wrote one for each match.
+**Cause.** A patch removed every mark that it had seen.
 
-**Fix.** An exact patch that has a field removes only live marks. See [exact edits](../exact-edits.md). An update also [writes only what differs](../only-a-choice.md).
+**Fix.** It removes only live marks, unless it has no field, as that of `resolve _deleted=false`. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/update_beside_an_open_delete`, `TestUpdateWritesNothingWhereNothingChanges`.
+**Test.** `TestExactEdits`, and `update_beside_an_open_delete` in `test/editcheck`.

@@ -1,11 +1,11 @@
-# A correction at sea destroyed a hidden record
+# A correction of one's own rows at sea destroyed another member's records
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** A boat imported rows whose ids another member had used, and then deleted or updated its own. The other's records or values went too, with no conflict.
+**How it showed.** A boat imported `haul-1` at sea, where another member's record of that id was not aboard, and then deleted or updated its row. The other record, or its value, was gone with no conflict.
 
-**Cause.** A pending import's row is read without the record under it, but the edit's parent covered both.
+**Cause.** The commit's parent covered the hidden record, and a delete or a patch acted on all that it covered.
 
-**Fix.** `atlas` scopes such an edit to the sources that it could read. See [exact edits](../exact-edits.md).
+**Fix.** `atlas` gives such an edit the scope of the row's own sources. Until port, `get` of the deleted id is out of reach, as it may have a record. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/delete_at_sea_over_a_hidden_record` and `update_at_sea_over_a_hidden_record`, `TestDeletedRow_LeavesWhatLiesUnderIt`.
+**Test.** `TestDeletedRow_LeavesWhatLiesUnderIt`, and `delete_at_sea_over_a_hidden_record` and `update_at_sea_over_a_hidden_record` in `test/editcheck`.

@@ -1,11 +1,11 @@
-# Two lone coordinates merged to a position that nobody reported
+# Commits of one coordinate each merged to a position that nobody reported
 
-**Found by** earlier tests, and reproduced from the list of known bugs.
+**Found by** the list of known issues (K21).
 
-**How it showed.** With `commit`, one boat moved a record from 55, 3 to latitude 56, and another to longitude 4. It showed at 56, 4, with no conflict.
+**How it showed.** From 55, 3 one script set the latitude to 56 and another the longitude to 4. The record was at 56, 4.
 
-**Cause.** Each coordinate merges by itself, and only some commands wrote the other too.
+**Cause.** Only `patch` and `update` added the other coordinate.
 
-**Fix.** `atlas` completes every patch of one coordinate, whichever interface sent it. See [exact edits](../exact-edits.md).
+**Fix.** `atlas` adds it to every patch. A put or an import of one coordinate writes a null for the other. On a collected root, a patch whose other coordinate is no longer known is refused. See [exact edits](../exact-edits.md).
 
-**Test.** `TestCommitsOfOneCoordinateEachAreAConflict`, `TestListedHistories/lone_coordinates`.
+**Test.** `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits`.

@@ -1,11 +1,11 @@
-# A patch made a position for a record that had none
+# A patch of a record with no position made one that nobody reported
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** One member set only the latitude, and another a whole position. The record showed a mixture.
+**How it showed.** A lone latitude merged with another member's longitude.
 
 **Cause.** The other coordinate was added only if the record had one.
 
-**Fix.** A missing coordinate is written as null. See [exact edits](../exact-edits.md).
+**Fix.** Otherwise its null is. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/lone_coordinates_of_a_placeless_record`.
+**Test.** `lone_coordinates_of_a_placeless_record` in `test/editcheck`.

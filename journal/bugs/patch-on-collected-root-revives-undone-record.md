@@ -1,11 +1,11 @@
-# A patch on a collected root revived a deleted record
+# A patch on a collected root revived a record whose creation had been undone
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** At that root the record's creation had been reverted. The patch was taken, where a retained root says that there is no record.
+**How it showed.** The patch was taken, where it was refused while the root was retained.
 
-**Cause.** `AbsentFrom` took every edit but a delete to make a record live.
+**Cause.** The search of that root's commits took every edit but a delete to leave a record.
 
-**Fix.** It takes a restore that deletes, and a withdraw, for deletes within their scopes.
+**Fix.** A restore with no live mark and a withdraw count as deletes, each within its scope. See [exact edits](../exact-edits.md).
 
 **Test.** `TestAbsentFrom_TakesAnUndoneCreationForNoRecord`.

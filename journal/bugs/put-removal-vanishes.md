@@ -1,11 +1,11 @@
-# A put's removal of a field vanished
+# A put's removal of a field vanished beside a concurrent value
 
-**Found by** earlier tests, and reproduced from the list of known bugs.
+**Found by** the list of known issues (K3).
 
-**How it showed.** One boat put a record without `sex`, while another set it. The value showed, with no conflict.
+**How it showed.** One boat put a record without `sex` while another set it. The value stayed, with no conflict.
 
-**Cause.** A put left nothing for the fields that it lacked.
+**Cause.** A put reads nothing, so it wrote no null.
 
-**Fix.** An exact put or import has an unshown null for each of them. See [exact edits](../exact-edits.md).
+**Fix.** Its stamp is a null for every field that it lacks, until an edit answers that field. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/put_removes_a_field_beside_a_patch`, `TestExactEdits`.
+**Test.** `TestExactEdits`, and `put_removes_a_field_beside_a_patch` in `test/editcheck`.

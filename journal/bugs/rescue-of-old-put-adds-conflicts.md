@@ -1,12 +1,11 @@
-# Rescuing an earlier version's put adds conflicts
+# The rescue of an earlier build's put added conflicts
 
-**Found by** the tests of exact edits across an upgrade.
+**Found by** the testing of these fixes, before they were released.
 
-**How it showed.** Two boats of folder 7 put one record, and only one had `y`. After the upgrade the other's commits were rescued, and `y` was in conflict with null. The original put makes no such conflict.
+**How it showed.** The copy had a null for each field that it lacked, and its original had none.
 
-**Cause.** Every copy is exact, and that one flag means both that it stays kin to its original and that its put omits. See [exact edits](../exact-edits.md).
+**Cause.** One flag said both that a commit was exact and that a copy stays.
 
-**Still open.** Nothing is lost: the conflict is listed, and is the one that the same put would make today. A fix takes a second flag in the header, and in the file of `pending --edits`.
-To leave such copies inexact instead would bring back the doubled values of a rescue whose original arrives. No fix has been tried.
+**Fix.** They are two, and a copy is exact only if its original is. See [exact edits](../exact-edits.md).
 
-**Test.** `TestKnownBugRescuingAnEarlierVersionsPutAddsAConflict`.
+**Test.** `TestEditsOfFolder7/are_rescued_with_the_same_conflicts`.

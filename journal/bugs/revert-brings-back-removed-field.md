@@ -1,11 +1,11 @@
-# A revert brought back a field that another had removed
+# Undoing a put brought back a field that another member had removed
 
-**Found by** earlier tests, and reproduced from the list of known bugs.
+**Found by** the list of known issues (K6).
 
-**How it showed.** A put that changed only a count was reverted, while another boat put the record without `sex`. That came back, with no conflict.
+**How it showed.** A put had changed only the count. Its revert, beside a put without `sex`, brought `sex` back with no conflict.
 
-**Cause.** The revert of a put wrote all the earlier fields, and the other put had no null to meet them.
+**Cause.** The revert writes the whole row again, and the other put had no null.
 
-**Fix.** The other put now has that null, so a field that comes back is a listed conflict. See [exact edits](../exact-edits.md).
+**Fix.** That put's null is now a conflict with it. The revert still writes the field, to give it back its origin. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/revert_of_a_put_beside_a_removal`.
+**Test.** `TestUndo/put_beside_anothers_removal`.

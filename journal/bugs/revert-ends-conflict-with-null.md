@@ -1,11 +1,11 @@
 # A revert didn't bring back a conflict with null
 
-**Found by** earlier tests, and reproduced from the list of known bugs.
+**Found by** the list of known issues (K18).
 
-**How it showed.** An `import --replace` had ended such a conflict, beside another member's put and its revert. Reverting the import undid nothing, and listed nothing.
+**How it showed.** An import with `--replace` had ended such a conflict. Its revert, beside another revert, undid and listed nothing.
 
-**Cause.** The null was only inferred from the other imports of the record, so the states that a revert compares didn't differ in it.
+**Cause.** The stamps had changed, so the record was left whole, and the null was no value that could be compared.
 
-**Fix.** An omission is part of its source, and a revert takes back its own values beside others'. See [exact edits](../exact-edits.md).
+**Fix.** A revert counts each stamp's null as a value, and takes its own row from beside the others. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/revert_brings_back_a_conflict_with_null`.
+**Test.** `revert_brings_back_a_conflict_with_null` in `test/editcheck`, and `TestUndo/choice_against_a_puts_removal`.

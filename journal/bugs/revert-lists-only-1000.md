@@ -1,11 +1,11 @@
-# A revert listed only 1,000 of the records that it left
+# A revert listed only the first 1,000 records that it left
 
-**Found by** earlier tests, and reproduced from the list of known bugs.
+**Found by** the list of known issues (K110).
 
-**How it showed.** Of 1,005 records that had been written since, five were only counted.
+**How it showed.** The rest were only counted.
 
-**Cause.** The result's list had a fixed bound.
+**Cause.** A bound on the result's memory.
 
-**Fix.** The bound is gone. The list is held in memory, with an id and some names for each record.
+**Fix.** All are listed. The result now takes memory for each. See [exact edits](../exact-edits.md).
 
 **Test.** `TestRevertListsAllThatItLeft`.

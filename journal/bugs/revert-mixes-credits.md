@@ -1,11 +1,11 @@
 # A revert gave each record the credits of all the others
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** After undoing a commit over several data sets, a CC-BY-NC record also had another survey's CC0.
+**How it showed.** After one revert, a CC-BY-NC record also had another survey's CC0.
 
-**Cause.** Credits went by a value's dot, which was the revert's, and its one message had them all.
+**Cause.** Credits went by a value's dot, and so by the revert's one message.
 
-**Fix.** A restored value is credited by its origin. See [exact edits](../exact-edits.md).
+**Fix.** A restored source names the commit that has its credit. Its origin would not do, as that commit may have arrived only as a copy. A revert of an earlier build, and a rescued copy of any, still give all their credits. See [exact edits](../exact-edits.md).
 
 **Test.** `TestRevert_GivesEachRecordItsOwnCredit`.

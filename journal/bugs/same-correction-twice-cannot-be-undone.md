@@ -1,11 +1,11 @@
 # A correction that was made twice could not be undone
 
-**Found by** the tests of the page.
+**Found by** the testing of the page.
 
-**How it showed.** Two boats ran the same `delete` or `update`. Each revert left the records to the other commit, however often it was tried.
+**How it showed.** Two boats ran the same `update` or `delete`. Each revert left the records to the other commit.
 
-**Cause.** A revert took the other commit's equal value for a later edit, and left the field whole.
+**Cause.** A revert undid only fields that were exactly as its commit had left them.
 
-**Fix.** It takes away its own value, and brings the earlier one back behind the other commit's, so that reverting both uncovers it. See [exact edits](../exact-edits.md).
+**Fix.** It takes its own values from beside the other's, and what both had replaced counts once both are undone. See [exact edits](../exact-edits.md).
 
-**Test.** `TestUndoBothOfTwoCommits`, `TestListedHistories/same_update_twice` and `same_delete_twice`.
+**Test.** `TestUndoBothOfTwoCommits`.

@@ -1,11 +1,11 @@
-# An edit of an undone row left a stump
+# An edit of a row that was undone at sea left a record of one field
 
-**Found by** earlier tests, and reproduced from the list of known bugs.
+**Found by** the list of known issues (K37).
 
-**How it showed.** One boat corrected a row's count while another reverted its import at sea. The record had only an id and a count.
+**How it showed.** The record had the corrected count, but no name, date or position.
 
-**Cause.** A withdraw removed the row's values.
+**Cause.** A withdraw removed the row.
 
-**Fix.** It leaves them undone, so that they count again for a record which someone has edited. See [exact edits](../exact-edits.md).
+**Fix.** It leaves the row undone, which counts again for an edit that has no other. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/edit_of_a_row_undone_at_sea`.
+**Test.** `edit_of_a_row_undone_at_sea` in `test/editcheck`.

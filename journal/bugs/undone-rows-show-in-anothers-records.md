@@ -1,11 +1,11 @@
 # An undone row showed in another member's record
 
-**Found by** the tests of edits.
+**Found by** the testing of edits.
 
-**How it showed.** The wrong file was imported and reverted. Another boat's new record with one of its ids got that row's species and position.
+**How it showed.** An import was reverted in port while another boat put a record under one of its ids. That record then showed the undone values.
 
-**Cause.** Undoing a creation left a tombstone with the values, which any live mark revived.
+**Cause.** They were kept under the tombstone for a concurrent patch, and any live mark revived them.
 
-**Fix.** An undone source counts for nothing in a record that has another row. See [exact edits](../exact-edits.md).
+**Fix.** They are undone, and so idle beside any other row. See [exact edits](../exact-edits.md).
 
-**Test.** `TestListedHistories/undone_row_beside_anothers_record`.
+**Test.** `TestUndo/creation_beside_anothers_with_that_id`.

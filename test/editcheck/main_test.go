@@ -49,9 +49,9 @@ func TestListedHistories(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnUndoneFieldShowsInARevivedRecord(t *testing.T) {
-	knownbug.Expect(t, "undone: q has b=3", func(t *testing.T) {
-		check(t, parseHistory("1 A put q:a=1; 2 A import q:a=2,b=3; 3 A revert 2; 4 A sync; 5 B sync; 9 B revert 1; 11 A patch q:a=4"))
+func TestKnownBugAnEditOfAnUndoneRowRevivesALaterOne(t *testing.T) {
+	knownbug.Expect(t, "undone: q has", func(t *testing.T) {
+		check(t, parseHistory("1 B put q:a=1; 2 B sync; 3 A sync; 4 A revert 1; 5 A put q:a=4,b=5; 6 A revert 5; 7 B patch q:a=8"))
 	})
 }
 
