@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,7 @@ const (
 // main catches no signals (but see tidyIfStopped): a folder survives being killed at any moment, and a
 // serving peer cancels the call of a command that has gone.
 func main() {
+	debug.SetTraceback("crash") // or a crash would exit 2, which says that nothing has changed, and that a restart is no use
 	limitMemory()
 	os.Exit(run(os.Args[1:]))
 }

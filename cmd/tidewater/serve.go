@@ -77,6 +77,7 @@ func (a *app) serve(f serveFlags) error {
 	if err != nil {
 		return err
 	}
+	signal.Ignore(syscall.SIGPIPE) // a peer outlives the reader of its log
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	options := tidewater.Options{Log: log, CacheBytes: int64(f.cacheSize), Retention: time.Duration(f.retention)}

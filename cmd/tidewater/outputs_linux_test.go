@@ -1,0 +1,62 @@
+package main
+
+import (
+	"bufio"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/test/harness"
+	"tidewater/test/knownbug"
+)
+
+func TestACrashIsNotTakenForBadInput(t *testing.T) {
+	t.Parallel()
+	s := newFolder(t, t.TempDir()).serve()
+	harness.Check(t, unix.Prlimit(s.cmd.Process.Pid, unix.RLIMIT_CORE, &unix.Rlimit{}, nil))
+	harness.Check(t, s.cmd.Process.Signal(syscall.SIGQUIT)) // which the runtime ends as it does a fatal error
+	if err := s.cmd.Wait(); err == nil || s.cmd.ProcessState.ExitCode() == exitBadInput || !strings.Contains(s.log.String(), "goroutine") {
+		t.Errorf("it ended with %v, and the log has %.200s", err, &s.log)
+	}
+}
+
+func TestServeOutlivesTheReaderOfItsLog(t *testing.T) {
+	t.Parallel()
+	cmd := newFolder(t, t.TempDir()).command("", "serve", "--listen", "127.0.0.1:0")
+	log, stdout := harness.Must(cmd.StderrPipe()), harness.Must(cmd.StdoutPipe())
+	harness.Check(t, cmd.Start())
+	s := &server{cmd: cmd}
+	t.Cleanup(s.kill)
+	harness.Must(bufio.NewReader(stdout).ReadString('\n'))
+	harness.Check(t, log.Close())
+	harness.Check(t, s.stop()) // which it logs
+}
+
+func TestKnownBugAnUnwritableStdoutHidesACommit(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the put is saved, but fails without its root", func(t *testing.T) {
+		f := newFolder(t, t.TempDir())
+		full := harness.Must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
+		defer full.Close()
+		var stderr strings.Builder
+		put := f.command("", "put", `{"occurrenceID":"a"}`)
+		put.Stdout, put.Stderr = full, &stderr
+		if err := put.Run(); err != nil && f.must("", "query") != "" && !strings.Contains(stderr.String(), f.field("root", "status")[:12]) {
+			t.Errorf("the put is saved, but fails without its root: %s", &stderr)
+		}
+	})
+}
+
+func TestKnownBugControlCharactersReachTheTerminal(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "history prints a control sequence", func(t *testing.T) {
+		f := newFolder(t, t.TempDir())
+		f.must("", "put", `{"occurrenceID":"a","occurrenceRemarks":"`+"\u009b2J"+`"}`)
+		if shown := f.must("", "history", "a"); strings.Contains(shown, "\u009b") {
+			t.Errorf("history prints a control sequence: %q", shown)
+		}
+	})
+}
