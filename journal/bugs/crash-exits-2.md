@@ -1,0 +1,12 @@
+# A crash passed for bad input
+
+**Found by** a review of the code.
+
+**How it showed.** A station that ran out of memory exited 2, after which the packaged service doesn't restart it.
+
+**Cause.** That is the status of any crash in Go.
+
+**Fix.** `debug.SetTraceback("crash")` ends it by SIGABRT instead. It then prints every goroutine, and leaves a core file where the system keeps those.
+Such a file has the peer's key. Only the status was tested, and not systemd.
+
+**Test.** `TestACrashIsNotTakenForBadInput`.
