@@ -3,10 +3,15 @@ package restore_test
 import (
 	"bytes"
 	"errors"
+	"os"
+	"strings"
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 func TestGoBack_keepsOwnCommitsThatStandOnTheRoot(t *testing.T) {
@@ -53,6 +58,29 @@ func TestGoBack_hasOwnCommitsOnALaterRootSavedFirst(t *testing.T) {
 	if root := office.MustSync().Root; len(office.All(root)) != 2 || !office.Has(IDOf(1)) || !office.Has(IDOf(2)) {
 		t.Errorf("the records are %q", office.All(root))
 	}
+}
+
+func TestKnownBugGoingBackOverlooksACommitThatWasDroppedAsSurplus(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "neither saved nor told of", func(t *testing.T) {
+		f, s := Witnesses(t, 1)
+		f.Load(1)
+		office := s[0]
+		office.MustCommit(Put(1))
+		surplus := office.LastRun()
+		office.MustSync()
+		Check(t, os.Remove(atlas.NotePath(surplus.LastTip()))) // as a reboot does, which ends that writer
+		settleFresh(office, 2)
+		Stop(office)
+		office.OpenAtRest()
+		Check(t, office.Core().DB.Unshelve([]history.Info{surplus}))
+		_, refusal := office.GoBack(Patient, f.Loaded, false)
+		var file bytes.Buffer
+		Check(t, office.PendingEdits(Hasty, Filter{}, &file))
+		if !strings.Contains(file.String(), IDOf(1)) && !strings.Contains(refusal.Error(), "must be made again") {
+			t.Error("a commit is neither saved nor told of")
+		}
+	})
 }
 
 func TestGoBack_toATag(t *testing.T) {

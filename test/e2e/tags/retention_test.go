@@ -384,3 +384,19 @@ func isOpen(c <-chan struct{}) bool {
 		return true
 	}
 }
+
+// One folder stands in turn for an image of its disk, and for the original.
+func TestKnownBugADiskImageRemovesItsOriginalsTag(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the original still has the tag", func(t *testing.T) {
+		f, boat, _, retentionPasses := copyWithATag(t)
+		var backToOriginal func()
+		boat.Reopen(Options{}, func() { backToOriginal = boat.Image() })
+		Check(t, boat.Untag(Patient, "paper"))
+		boat.Reopen(Options{}, backToOriginal)
+		retentionPasses()
+		if f.Stations[0].MustCollect(); f.Stations[0].HasGivenUp(Must(boat.Status(Patient)).Tags["paper"]) {
+			t.Error("the root was collected, although the original still has the tag")
+		}
+	})
+}
