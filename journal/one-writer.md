@@ -28,4 +28,7 @@ The directory itself can be deleted, and made again by a second process. So the 
 The first version refused a write if the look at its name failed for any reason. `TestASaveThatWorkedIsNotErasedWithOneThatFailedBeforeIt` showed that to be worse: a disk that dies just after a good fsync
 then reports a durable write as failed. Only a name that is known to be gone refuses it.
 
+Deleting all packs five times a second, under four writers and a scrub, lost none of 800 saves, but crashed in one run of three: a scrub reads packs without the store's gate, and met the moment in which a pack had no reader.
+The reader is now swapped in one step, and a read that this cuts short is repeated (`TestDeletedPack_isWrittenBackUnderARead`). The same trial had a pack reported as lost that a collection had just emptied (`TestDeletedPack_isNoLossOnceRewritten`).
+
 **Cost.** A `stat` and an `fstat` for each fsync of a pack, three such pairs for a journal's entry, and one for each pack every 5 s while serving.

@@ -3,6 +3,8 @@ package chunk
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 )
@@ -137,7 +139,7 @@ func (s *Store) removePack(p *pack, rebuilds int) error {
 			return err
 		}
 		p.close()
-		if err := s.disk.Remove(p.path); err != nil {
+		if err := s.disk.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		s.packs.set(p.id, nil)

@@ -105,8 +105,10 @@ func (s *Store) writeBack(p *pack) error {
 	if f, err = s.disk.Open(p.path); err != nil {
 		return err
 	}
-	p.close()
-	if p.reader.Store(&f); p == s.out.pack {
+	if old := p.reader.Swap(&f); old != nil { // in one step, as a scrub reads without the gate
+		_ = (*old).Close()
+	}
+	if p == s.out.pack {
 		s.out.closeFile()
 	}
 	s.log.Warn("a pack was deleted or replaced while it was in use, and has been written back; to free space, use gc", "file", p.path)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater/internal/base/folderlock"
 )
@@ -74,6 +75,33 @@ func TestDeletedPack_isWrittenBackWhileOpen(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// A scrub or a collection reads a pack without the gate.
+func TestDeletedPack_isWrittenBackUnderARead(t *testing.T) {
+	var meanwhile func()
+	s := openReal(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if f := meanwhile; f != nil && o.Kind == errorfs.OpFileReadAt {
+			meanwhile = nil
+			f()
+		}
+		return nil
+	})), t.TempDir(), roomy)
+	check(t, saveMeta(s, "head", "saved"))
+	meanwhile = func() { check(t, errors.Join(os.Remove(s.out.pack.path), s.CheckFiles())) }
+	if weak, err := lacksCopies(s.out.pack); weak || err != nil || meanwhile != nil {
+		t.Errorf("the pack lacks copies: %v, with the error %v", weak, err)
+	}
+}
+
+func TestDeletedPack_isNoLossOnceRewritten(t *testing.T) {
+	s := openReal(t, vfs.Default, t.TempDir(), roomy)
+	check(t, saveMeta(s, "head", "saved"))
+	p := s.out.pack
+	_, err := s.rewritePack(t.Context(), p, nil, func() { check(t, os.RemoveAll(p.path)) })
+	if err = errors.Join(err, s.CheckFiles()); err != nil || len(s.Lost()) > 0 {
+		t.Errorf("lost are %q, with the error %v", s.Lost(), err)
 	}
 }
 

@@ -33,7 +33,12 @@ func (p *pack) ReadAt(b []byte, offset int64) (int, error) {
 			return 0, err
 		}
 	}
-	return (*p.reader.Load()).ReadAt(b, offset)
+	f := p.reader.Load()
+	n, err := (*f).ReadAt(b, offset)
+	if err != nil && p.reader.Load() != f { // the pack was written back meanwhile
+		return p.ReadAt(b, offset)
+	}
+	return n, err
 }
 
 func (p *pack) open() error {
