@@ -147,17 +147,19 @@ func (e *entry) isRemovedLater(field string) (removed bool) {
 
 // scopeOf reports whether a plain patch of some fields would replace a value that the sheet has never shown, and
 // returns the scope that spares those.
-func (e *entry) scopeOf(changes map[string]string) (_ record.Scope, contested bool) {
+func (e *entry) scopeOf(changes map[string]string) (scope record.Scope, contested bool) {
 	if !e.hasMoved() {
 		return record.Scope{}, false
 	}
-	origins := e.seen()
+	scope = record.ScopeOf(e.seen()...)
 	for field := range changes {
 		for _, v := range e.laterValues(field) {
-			if string(v.JSON) != valueIn(e.was, field) {
-				origins, contested = slices.DeleteFunc(origins, func(origin record.Dot) bool { return origin == v.Origin }), true
+			if string(v.JSON) == valueIn(e.was, field) {
+				continue
+			} else if contested = true; v.Origin != (record.Dot{}) && scope.Has(v.Origin) {
+				scope = scope.Sparing(record.Spare{Origin: v.Origin, Name: record.NameOf(field)})
 			}
 		}
 	}
-	return record.ScopeOf(origins...), contested
+	return scope, contested
 }

@@ -15,11 +15,7 @@ const (
 )
 
 func TestKnownBugAValueIsMisread(t *testing.T) {
-	expectBugs(t, map[string]openBug{
-		"unknown_hemisphere": {givenCSV("occurrenceID,decimalLatitude,N/S,decimalLongitude,E/W\na,33.5,Sur,72.25,Oeste\n").
-			gives(firstPlace), "[-33.5,-72.25]", "[33.5,72.25]", true},
-		"hemisphere_of_the_end": {givenCSV("occurrenceID,Start Lat,N/S,Start Lon,E/W,End Lat,N/S,End Lon,E/W\na,55.5,N,3.25,W,,,,\n",
-			"Start Lat=decimalLatitude", "Start Lon=decimalLongitude").gives(firstPlace), "[55.5,-3.25]", "[55.5,3.25]", false},
+	expectBugs(t, map[string]fileCase{
 		"extra_field_in_meta": {zipGives(firstPlace, map[string]string{
 			metaFile: metaOfTables("Occurrence o.txt occurrenceID habitat decimalLatitude decimalLongitude minimumDepthInMeters"),
 			"o.txt":  "occurrenceID,decimalLatitude,decimalLongitude,minimumDepthInMeters\na,55.5,3.25,40\nb,56.5,3.25,45\n",
@@ -45,7 +41,7 @@ func TestKnownBugAValueIsMisread(t *testing.T) {
 
 func TestKnownBugPartOfAFileIsLeftOut(t *testing.T) {
 	const otherTable = "Art,Datum,Breite\nLeng,2021-03-04,55.5\nDorsch,2021-03-05,56.5\n"
-	expectBugs(t, map[string]openBug{
+	expectBugs(t, map[string]fileCase{
 		"second_table_of_an_archive": {zipGives(allIDs, map[string]string{
 			metaFile: metaOfTables("Event e.txt eventID", "Occurrence fish.txt - occurrenceID", "Occurrence benthos.txt - occurrenceID"),
 			"e.txt":  "eventID\nh1\n", "fish.txt": "id,occurrenceID\nh1,a\n", "benthos.txt": "id,occurrenceID\nh1,b\n",
@@ -73,7 +69,7 @@ func TestKnownBugPartOfAFileIsLeftOut(t *testing.T) {
 }
 
 func TestKnownBugAFileMakesTooManyRecords(t *testing.T) {
-	expectBugs(t, map[string]openBug{
+	expectBugs(t, map[string]fileCase{
 		"split_row": {givenCSV("occurrenceID,scientificName,occurrenceRemarks,eventDate,decimalLatitude,decimalLongitude,individualCount\n" +
 			"a,Gadus,calm,2020-05-05,55.1,3.5,1\nb,Gadus,net torn\nthen mended,2020-05-05,55.2,3.5,2\nc,Gadus,calm,2020-05-05,55.3,3.5,3\n" +
 			"d,Gadus,not counted,2020-05-05,55.4,3.5\ne,Gadus,calm,2020-05-05,55.5,3.5,5\n").gives(allIDs), `["a","b","c","d","e"]`, "then mended", true},
@@ -96,7 +92,7 @@ func TestKnownBugAFileMakesTooManyRecords(t *testing.T) {
 }
 
 func TestKnownBugASoundZipIsRefused(t *testing.T) {
-	expectBugs(t, map[string]openBug{
+	expectBugs(t, map[string]fileCase{
 		"no_extension":  {zipGives(allIDs, map[string]string{"catch": oneCod}), `["a"]`, "no file that is named like a table", false},
 		"accented_name": {zipGives(allIDs, map[string]string{"Relev\x82s.csv": oneCod}), `["a"]`, "invalid file name", false},
 		"backslashes": {zipGives(allIDs, map[string]string{
@@ -109,7 +105,7 @@ func TestKnownBugASoundZipIsRefused(t *testing.T) {
 }
 
 func TestKnownBugAnExportIsWrong(t *testing.T) {
-	expectBugs(t, map[string]openBug{
+	expectBugs(t, map[string]fileCase{
 		"removed_position": {func(t *testing.T) (string, error) {
 			return givenCSV("occurrenceID,eventID\na,h1\nb,h2\nc,station\n").
 				with("eventID,parentEventID,decimalLatitude,decimalLongitude\nstation,,55.5,3.25\nh1,station,,\nh2,station,,\n", "").

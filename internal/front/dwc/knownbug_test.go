@@ -16,14 +16,14 @@ import (
 	"tidewater/test/knownbug"
 )
 
-// An openBug is a reading or an export that gives the wrong text.
-type openBug struct {
+// A fileCase is a reading or an export, and the text that it should give.
+type fileCase struct {
 	got         func(*testing.T) (string, error)
 	want, wrong string // the second is a part of what it gives, or of its error
 	mayRefuse   bool   // a refusal would be right too
 }
 
-func expectBugs(t *testing.T, bugs map[string]openBug) {
+func expectBugs(t *testing.T, bugs map[string]fileCase) {
 	for name, b := range bugs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,7 +32,7 @@ func expectBugs(t *testing.T, bugs map[string]openBug) {
 	}
 }
 
-func (b openBug) check(t *testing.T) {
+func (b fileCase) check(t *testing.T) {
 	got, err := b.got(t)
 	if err != nil {
 		got = err.Error()

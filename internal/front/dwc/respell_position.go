@@ -44,11 +44,14 @@ func findCompanions(h *header, k kind) (found companions) {
 	}
 	// "lat_min" is minutes only beside "lat_deg". Elsewhere it is a minimum.
 	stem, inDegrees := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(letters(cols[at].heading), "rees"), "ree"), "deg")
+	beside := false
 	for i, c := range cols {
 		heading := letters(c.heading)
 		part, ofStem := strings.CutPrefix(heading, stem)
 		switch {
-		case hemisphereHeadings[k.axis()]().MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
+		case i == at+1 && isHemisphereOf(heading, letters(cols[at].heading), k.axis()):
+			found.hemisphere, beside = c.name, true // a haul's end may have such a column too
+		case !beside && hemisphereHeadings[k.axis()]().MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
 			found.hemisphere = c.name
 		case heading == "hemisphere": // which may be that of both coordinates
 			found.hemisphere = cmp.Or(found.hemisphere, c.name)
@@ -59,6 +62,13 @@ func findCompanions(h *header, k kind) (found companions) {
 		}
 	}
 	return found
+}
+
+// isHemisphereOf reports whether a heading names a hemisphere, by itself or after its coordinate's own, as start_lon_dir does.
+func isHemisphereOf(heading, own string, axis spelling.Axis) bool {
+	word := map[spelling.Axis]string{spelling.Latitude: "lat", spelling.Longitude: "lon"}[axis]
+	rest, follows := strings.CutPrefix(heading, own)
+	return hemisphereHeadings[axis]().MatchString(heading) || follows && hemisphereHeadings[axis]().MatchString(word+rest)
 }
 
 // markOfAngle returns the decimal mark that a coordinate has. It has no thousands.
@@ -134,6 +144,12 @@ func (b companions) letter(r *row, axis spelling.Axis) string {
 	return axis.Hemisphere(r.fields.text(b.hemisphere))
 }
 
+// hasUnknownWord reports, of a row with no letter, whether it has a word in a column that can only be one of hemispheres.
+func (b companions) hasUnknownWord(r *row) bool {
+	return slices.Contains([]string{"ns", "northsouth", "ew", "we", "eo", "oe", "eastwest"}, letters(b.hemisphere)) &&
+		letters(r.fields.text(b.hemisphere)) != ""
+}
+
 // complete returns a coordinate's text with what its other columns add.
 func (b companions) complete(r *row, c cell) (string, error) {
 	text, axis := spelling.Trim(c.text), c.kind.axis()
@@ -146,6 +162,9 @@ func (b companions) complete(r *row, c cell) (string, error) {
 	letter := b.letter(r, axis)
 	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.text(b.hemisphere), "O") {
 		return "", op.BadInput("%v has the hemisphere O, which is east in some languages and west in others; write E or W", r.quote(c))
+	} else if letter == "" && b.hasUnknownWord(r) && spelling.Decimal(text, true) != "" && text[0] != '-' {
+		return "", op.BadInput("%v has the hemisphere %q, which is not known; write N, S, E or W, or leave that column out with --map %q",
+			r.quote(c), clip(r.fields.text(b.hemisphere), 40), b.hemisphere+"=")
 	} else if letter == "" || text == "" {
 		return text, nil
 	}

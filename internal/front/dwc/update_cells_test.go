@@ -182,3 +182,15 @@ func TestColumnsThatAreAddedToAnExport(t *testing.T) {
 		t.Error(r.Summary)
 	}
 }
+
+func TestDatesThatOnlyTheirExportSettlesAreListed(t *testing.T) {
+	var records, cells []string
+	for i := range 5 {
+		records = append(records, fmt.Sprintf(`{"occurrenceID":"r%d","eventDate":"2021-03-0%d"}`, i, 4+i))
+		cells = append(cells, fmt.Sprintf("3/%d/2021", 4+i))
+	}
+	d := newDesk(t, records...)
+	if r := d.update("a.csv", d.sheetOf("eventDate", strings.Join(cells, "|"), true)); noted(r.Summary, "unwritten") != 5 {
+		t.Error(r.Summary)
+	}
+}

@@ -162,7 +162,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 			sheet, root := d.export(CSV)
 			_, err := d.Revert(t.Context(), tidewater.RevertOptions{Root: root})
 			must(t, err)
-			d.update("a.csv", sheet, ",8,", ",9,")
+			d.update("a.csv", sheet, ",8,", ",9,", "male", "female")
 			d.want(field, "9")
 			d.wantConflicts(conflicts)
 		})

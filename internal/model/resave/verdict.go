@@ -62,6 +62,9 @@ func (t *Table) decide(field, name string, c Cell, was, kind string) (v Verdict,
 			return Verdict{Loss: like.loss.what, Cell: c.text(), Was: Plain(was), Doubt: by == either && !slices.Contains(t.Untouched, field)}, nil
 		}
 	} else if like.relation != edited {
+		if t.Dates.Order|t.shown|t.typed == 0 && len(col.fitting) > 0 && len(readings(text, 20)) > 1 {
+			v = Verdict{Loss: "it is as exported, unless --date-format gives the other order", Cell: text, Was: Plain(was)}
+		}
 		return v, nil
 	}
 	if t.Export && kind == "" { // its empty cells are of their column's kind
