@@ -7,6 +7,6 @@
 **Cause.** That is the status of any crash in Go.
 
 **Fix.** `debug.SetTraceback("crash")` ends it by SIGABRT instead. It then prints every goroutine, and leaves a core file where the system keeps those.
-Such a file has the peer's key. Only the status was tested, and not systemd.
+Such a file has the peer's key, so the service sets `LimitCORE=0`. Only the status was tested, and not systemd.
 
 **Test.** `TestACrashIsNotTakenForBadInput`.
