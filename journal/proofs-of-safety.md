@@ -16,7 +16,7 @@ If the pings say yes, `status` calls the roll. Each station looks for its packs,
 | **Askers share the next one, which begins 2 ms a station after the last began. A large fleet's sequencer calls it for all** | Chosen. No station sends over 500 questions a second |
 
 An asker waits a second, beyond those gaps and what the last good roll call took. So a slow link makes the first answer false, and not all of them.
-Once the pings have found a silent station, nobody waits. A busy fleet pays nothing, as its pings already say no.
+With one station paused, each `status` took 1.04 s until the pings found that out. Now nobody waits while an earlier roll call is overdue. A busy fleet pays nothing, as its pings already say no.
 
 A run in an inbox counts as copied for 15 s after its custodians said so, unless one has restarted. In a large fleet its holder might not hear of that, so the question has the sum of all stations' lives.
 

@@ -36,7 +36,7 @@ so now only a station dials for it, and a boat uses a link that it has.
 Two revoked stations that reach only each other are a split shore, for all they know. Boats never drop a run, so nothing is lost, but the root may hold commits that can never settle.
 A boat notes which station gave it its last root. If the current stations say that this base is lost, and that station is revoked, it rescues itself in place (`rescue/wayback.go`).
 It waits for the second notice, as the first starts the settling of the originals whose past is whole, which then need no copy. A base that is lost by a restore is still left to a person,
-as another boat may yet bring the rest.
+as another boat may yet bring the rest. [The boat's last fresh root](bugs/way-back-after-a-restore.md) tells the two apart.
 
 My first version asked for the newest root, and that call's success erased the note of what was lost, so the copies built on the lost root.
 

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,6 +24,8 @@ const (
 	broughtKey = "revoked-ashore"
 	// baseFromKey holds the station that gave a boat or reader its last root.
 	baseFromKey = "base-from"
+	// lastFreshKey holds the last fresh root that a call has brought.
+	lastFreshKey = "last-fresh"
 )
 
 // recallRevocation has the node stay stopped if it has ever learnt that this member is revoked.
@@ -72,12 +75,20 @@ func (p *Peer) baseIsDisowned() bool {
 }
 
 // leaveDisownedBase moves the head to the current stations' root, if they lack part of one that a revoked station gave it.
+// They must hold its last fresh root. Most witnesses had that, so if it is gone they have lost data, which other boats may bring back.
 func (p *Peer) leaveDisownedBase(ctx context.Context, station member.ID) (left bool, err error) {
-	if lacks, _ := p.DB.LostBase(p.DB.Head()); len(lacks) == 0 || p.IsStation() || !p.baseIsDisowned() {
+	lacks, _ := p.DB.LostBase(p.DB.Head())
+	if len(lacks) == 0 || p.IsStation() || !p.baseIsDisowned() {
 		return false, nil
 	}
-	newest, err := p.Boat.NewestWith(ctx, station, p.DB.Empty().Hash)
-	if err == nil {
+	fresh, _, err := history.ReadMeta[chunk.Hash](p.Store, lastFreshKey)
+	if err != nil || slices.Equal(p.DB.Head().Bases, []chunk.Hash{fresh}) {
+		return false, err
+	}
+	newest, err := p.Boat.NewestWith(ctx, station, cmp.Or(fresh, p.DB.Empty().Hash))
+	if boat.IsBaseLost(err) {
+		return false, p.DB.NoteLostBase(lacks) // that call has noted only what the fresh root lacks
+	} else if err == nil {
 		err = rescue.LeaveLostBase(ctx, p.DB, newest)
 	}
 	if err != nil {

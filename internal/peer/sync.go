@@ -332,6 +332,9 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 		return SyncResult{}, err
 	}
 	p.Note(baseFromKey, report.Station)
+	if report.Fresh {
+		p.Note(lastFreshKey, report.Root.Hash)
+	}
 	if !report.Stale { // or else its root is as old as that station's
 		p.noteSynced(began)
 	} else if caller.Casual && !p.IsStation() {

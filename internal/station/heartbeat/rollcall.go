@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -42,6 +43,8 @@ type rollCall struct {
 }
 
 type rollCalls struct {
+	late atomic.Pointer[rollCall] // the last that kept an asker waiting
+
 	mu    sync.Mutex
 	next  *rollCall     // has asked nobody yet
 	began time.Time     // the last one
@@ -55,10 +58,30 @@ func (m *Monitor) CallRoll(ctx context.Context) (whyNot []string) {
 	if len(peers.Others(m.x)) == 0 {
 		return nil
 	}
+	if whyNot := m.rolls.overdue(); len(whyNot) > 0 {
+		return whyNot
+	}
 	call, wait := m.joinRollCall()
 	ctx, cancel := op.Limit(ctx, op.AtMost(ctx, wait))
 	defer cancel()
-	return m.awaitRollCall(ctx, call)
+	if whyNot = m.awaitRollCall(ctx, call); time.Since(call.begins) >= rollWait {
+		m.rolls.late.Store(call)
+	}
+	return whyNot
+}
+
+// overdue returns why a roll call has failed so far, if an asker has given up on it and it is still under way.
+func (r *rollCalls) overdue() []string {
+	late := r.late.Load()
+	if late == nil {
+		return nil
+	}
+	select {
+	case <-late.ended:
+		return nil
+	default:
+		return r.whyNot(late)
+	}
 }
 
 // joinRollCall returns a roll call that has yet to begin, and how long it is worth waiting for.
@@ -79,8 +102,12 @@ func (m *Monitor) awaitRollCall(ctx context.Context, call *rollCall) (whyNot []s
 	case <-call.ended:
 	case <-ctx.Done():
 	}
-	m.rolls.mu.Lock()
-	defer m.rolls.mu.Unlock()
+	return m.rolls.whyNot(call)
+}
+
+func (r *rollCalls) whyNot(call *rollCall) (whyNot []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if call.why == nil {
 		return []string{"there was no time to ask the other stations whether they hold their shares"}
 	}

@@ -1,0 +1,56 @@
+package restore_test
+
+import (
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+func TestRevoke_OfAStationThatARestoreLacksMovesNoHead(t *testing.T) {
+	t.Parallel()
+	for name, cutOff := range map[string]bool{"its_last_root_was_fresh": false, "it_was_cut_off_at_last": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 5, 5)
+			f.Load(1)
+			founder, most, lost := f.Stations[0], f.Stations[:3], f.Stations[4]
+			writer, corrector := f.Join("boat"), f.Join("boat")
+			restoreAll := backUpAll(f)
+			writer.MustCommit(Put(1), Put(2))
+			writer.MustSync()
+			Stop(writer)
+			f.AwaitAllCopies()
+			Eventually(t, "a root was fresh", func() bool { return corrector.SyncWith(lost.Addr()).Fresh })
+			corrector.MustCommit(Remove(1))
+			if cutOff {
+				Stop(most...)
+			}
+			Eventually(t, "the correction had settled", func() bool { return corrector.SyncWith(lost.Addr()).Fresh != cutOff })
+			head, id := Must(corrector.Status(Patient)).Root, lost.Core().Self.ID().String()
+			if Stop(corrector); cutOff {
+				Start(most...)
+			}
+			restoreAll()
+			f.Drop(lost)
+			Check(t, founder.Revoke(Patient, id))
+
+			corrector.OpenAtRest()
+			for range 2 {
+				Eventually(t, "a sync had ended on the lost base", func() bool {
+					_, err := corrector.Sync(AWhile, SyncOptions{Peer: founder.Addr()})
+					st := Must(corrector.Status(Patient))
+					if err == nil || st.Root != head {
+						t.Fatalf("the boat has left a root that holds a fresh one: %v", err)
+					}
+					return st.BaseLost
+				})
+			}
+			writer.OpenAtRest()
+			writer.MustSync()
+			if r := corrector.MustSync(); r.Conflicts != 0 || corrector.Has(IDOf(1)) || !corrector.Has(IDOf(2)) {
+				t.Errorf("once both have called, the sync gives %+v, with the records %q", r, corrector.All(""))
+			}
+		})
+	}
+}
