@@ -13,6 +13,7 @@ func TestRevoke_OfAStationThatARestoreLacksMovesNoHead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := NewFleet(t, 5, 5)
+			Check(t, f.Stations[0].SetCopies(Patient, 4)) // so that any two stations can settle
 			f.Load(1)
 			founder, most, lost := f.Stations[0], f.Stations[:3], f.Stations[4]
 			writer, corrector := f.Join("boat"), f.Join("boat")
