@@ -94,10 +94,14 @@ func (a *act) replaces(earlier *act, field, value string) bool {
 
 // uncovers reports whether a delete took away the row that its author saw, and left only what may have lain under it.
 func (t trial) uncovers(a *act) bool {
-	return a.deletes() && !a.saw.whole && !slices.ContainsFunc(fieldNames, func(field string) bool {
-		value := a.saw.value(field)
-		return value != null && t.end.has(field, value) && len(t.where(func(o *act) bool { return o.gave[field] == value })) < 2
-	})
+	hasRow := func(v view) bool {
+		return slices.ContainsFunc(fieldNames, func(field string) bool {
+			value := a.saw.value(field)
+			return value != null && v.has(field, value) && len(t.where(func(o *act) bool { return o.gave[field] == value })) < 2
+		})
+	}
+	rows := t.where(func(o *act) bool { return o.givesRow() && !o.follows(a) })
+	return a.deletes() && a.atSea && !a.saw.whole && len(rows) > 1 && rows.where(a.follows).any((*act).imports) && !hasRow(t.end)
 }
 
 // restoresUndone reports whether a revert brought back a value whose own commit may have been undone too.

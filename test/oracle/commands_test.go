@@ -199,6 +199,7 @@ func (w *world) load(f *folder, s step) {
 	var text string
 	var unchanged int64
 	var doubted []string
+	agreeing, written := map[string]bool{}, map[string]model.Row{}
 	var otherTable, others, theirs bool
 	allowed, atSea := map[string][]model.Edit{}, w.context(f, s) == offline
 	for _, id := range sortedIDs(s.rows) {
@@ -213,6 +214,9 @@ func (w *world) load(f *folder, s step) {
 		if f.copied && atSea && o.Corrects && !o.Replace && p.Unchanged {
 			allowed[id], doubted = append(allowed[id], f.PlanRewrite(id, s.rows[id])), append(doubted, id)
 		}
+		if agreeing[id] = p.Unchanged && p.Edit.Op == model.Import; p.Blind.Op == model.Import && (atSea || !p.Unchanged) {
+			written[id] = s.rows[id]
+		}
 		theirs = theirs || p.Theirs
 		if text, otherTable, others = text+line, otherTable || p.OtherTable, others || p.Others; p.Unchanged {
 			unchanged++
@@ -221,7 +225,7 @@ func (w *world) load(f *folder, s step) {
 	result, err := f.Import(w.context(f, s), strings.NewReader(text), ImportOptions{
 		Replace: o.Replace, Corrects: o.Corrects, NamedAfter: FileName{Version: o.Table},
 	})
-	if !o.Replace && !o.Corrects && f.Overwrites(s.rows) > 1 && isInDoubt.MatchString(fmt.Sprint(err)) {
+	if !o.Replace && !o.Corrects && f.Overwrites(written) > 1 && isInDoubt.MatchString(fmt.Sprint(err)) {
 		w.met["import needs corrects"]++
 		s.options["corrects"] = ""
 		w.load(f, s)
@@ -230,7 +234,7 @@ func (w *world) load(f *folder, s step) {
 	behind := !atSea && unchanged > 0 && f.LacksOwn(w.shore.Head) && strings.Contains(fmt.Sprint(err), "another copy of its folder")
 	for _, c := range w.Commits(w.shore.Head.Minus(f.Settled)) {
 		for id := range c.Edits {
-			behind = behind || !atSea && unchanged > 0 && strings.Contains(fmt.Sprint(err), fmt.Sprintf("%q has been edited since", id))
+			behind = behind || !atSea && agreeing[id] && strings.Contains(fmt.Sprint(err), fmt.Sprintf("%q has been edited since", id))
 		}
 	}
 	if w.refused(f, s, err, behind || otherTable || others && (err != nil || result.Unchecked == 0 && theirs)) {

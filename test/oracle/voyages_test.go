@@ -276,12 +276,16 @@ func (w *world) rescue(f *folder, s step) {
 	if had.Has(root) || f.Head.Minus(had).Minus(root.Version()) != "" {
 		w.Fatalf("the rescue's root, %s, is not its own, or lacks some of its copies", w.describe(model.Only(root)))
 	}
+	bounds := 0
 	for _, c := range w.Commits(f.Head.Minus(had)) {
 		if c.Original == c && len(c.Edits) == 0 && c.Dot.Writer == root.Dot.Writer { // it only bounds the rescue
-			had = had.With(c)
+			had, bounds = had.With(c), bounds+1
 		}
 	}
 	copies, both := f.Head.Minus(had), had.Union(from.pending())
+	if bounds > 2 {
+		w.Fatalf("the rescue has made %d empty commits", bounds)
+	}
 	w.met["a rescue copies commits"] += len(w.Commits(copies))
 	w.expectSet("the head", f.Head, f.Head.Union(had))
 	w.expectSet("the head, by originals,", w.Originals(f.Head), w.Originals(both))

@@ -452,7 +452,6 @@ func TestAdd(t *testing.T) {
 		},
 		"after_a_settled_delete": func(h *harbour) {
 			Must(add(h, record))
-			h.call(h.a)
 			h.edit(Remove("h"))
 			h.call(h.a)
 			Must(add(h, record))

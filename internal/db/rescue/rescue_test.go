@@ -234,8 +234,11 @@ func TestRescue_Twice(t *testing.T) {
 					rescuer.Restart()
 					rescuer.Call(station)
 				}
+				onlyRoot := backlogOf(rescuer)
+				onlyRoot.Pending++
 				second := commit(rescuer, again(boat, file))
-				if second.Skipped == 0 || name == "the same file" && second.Edits > 0 || second.Root == first.Root {
+				wrote := second.Edits > 0 || backlogOf(rescuer) != onlyRoot
+				if second.Skipped == 0 || name == "the same file" && wrote || second.Root == first.Root {
 					t.Errorf("the rescues give %+v and %+v", first, second)
 				}
 				shows(rescuer, map[string]string{"corrected": Doc("corrected", `"n":2`), "kept": boat.All(boat.Head())["kept"]})

@@ -184,15 +184,21 @@ func checkResolving(state record.State, exact bool) error {
 			edit = must(patch.Edit("r"))
 		}
 		// Values and marks that were drawn at random may be idle for any reason, so an edit may wake some that it doesn't name.
-		// It may also leave a fork with only the values of a copy of its twin.
 		mayWake := slices.ContainsFunc(must(state.Shares()), func(s record.Share) bool {
-			return s.Undone || s.Copy || s.Behind != record.Dot{} || exact && s.Mark == record.MarkWithdrawn
+			return s.Undone || exact && s.Mark == record.MarkWithdrawn
 		})
+		// Other conflicts may end only if a value is behind another, or a fork is left with only the values of a copy of its twin.
+		mayEnd := slices.ContainsFunc(must(state.Shares()), func(s record.Share) bool { return s.Copy || s.Behind != record.Dot{} })
 		state = must(record.Apply(nil, state, edit, record.Commit{Dot: dot(100 + n), Exact: exact}, always))
-		if mayWake && !slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool { return c.Field == first.Field }) {
+		left := state.Conflicts()
+		hasEnded := func(was record.Conflict) bool {
+			return !slices.ContainsFunc(left, func(c record.Conflict) bool { return c.Field == was.Field })
+		}
+		othersStay := first.Field == record.DeletedField || !slices.ContainsFunc(conflicts[1:], hasEnded)
+		if hasEnded(first) && (mayEnd || mayWake && othersStay) {
 			continue
 		}
-		if left := state.Conflicts(); len(left) != len(conflicts)-1 || len(left) > 0 && left[0].Field != conflicts[1].Field {
+		if len(left) != len(conflicts)-1 || len(left) > 0 && left[0].Field != conflicts[1].Field {
 			return fmt.Errorf("resolving the first of %+v left %+v", conflicts, left)
 		}
 	}

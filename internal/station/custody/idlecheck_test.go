@@ -51,7 +51,9 @@ func TestIdleCheck_Frames(t *testing.T) {
 				}
 			}
 			cu.beIdle(t.Context())
-			if stats := cu.store.Stats(); stats.Damaged != c.wantDamaged || stats.ChunksRead > n+n/16+1 {
+			const frames = n + n/16 + 1
+			stats := cu.store.Stats()
+			if stats.Damaged != c.wantDamaged || stats.ChunksRead > frames || c.wantDamaged == 0 && stats.ChunksRead < frames {
 				t.Errorf("%d frames were read, and %d of %d wrong ones were found", stats.ChunksRead, stats.Damaged, c.wantDamaged)
 			}
 		})

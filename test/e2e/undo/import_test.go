@@ -97,14 +97,16 @@ func correctsOnACollectedRoot(t *testing.T, put string) (SyncResult, sight) {
 
 func TestASyncShowsTheFieldThatAnImportOnACollectedRootBroughtBack(t *testing.T) {
 	t.Parallel()
-	if r, seen := correctsOnACollectedRoot(t, PutA(`"x":2`)); r.Conflicts != 2 || !seen.inConflict("a", "y") || !seen.inConflict("b", "w") {
+	if r, seen := correctsOnACollectedRoot(t, PutA(`"x":2`)); r.Conflicts != 2 || !seen.inConflict("a", "y") ||
+		!seen.inConflict("b", "w") || seen.inConflict("b", "y") {
 		t.Errorf("the sync reports %+v", r)
 	}
 }
 
 func TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence(t *testing.T) {
 	t.Parallel()
-	if r, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); r.Conflicts != 2 || !seen.inConflict("a", "y") || !seen.inConflict("b", "w") {
+	if r, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); r.Conflicts != 2 || !seen.inConflict("a", "y") ||
+		!seen.inConflict("b", "w") || seen.inConflict("b", "y") {
 		t.Errorf("y is back, and the sync reports %+v", r)
 	}
 }

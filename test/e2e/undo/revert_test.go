@@ -443,8 +443,9 @@ func TestARevertLeavesAFieldThatAPutRemovedBesideOtherEdits(t *testing.T) {
 			before := d.on("", PutA(`"x":1,"y":1`))
 			root := d.on("", PutA(`"y":1`))
 			c.later(d, before, root)
-			was, r := fmt.Sprint(sightOf(d.Peer).docs), d.undo(root)
-			if changed := fmt.Sprint(sightOf(d.Peer).docs) != was; fmt.Sprint(r.LeftAlone) != c.left || changed != (c.left == "[]") {
+			values := func() string { s := sightOf(d.Peer); return fmt.Sprint(s.docs, s.facts) }
+			was, r := values(), d.undo(root)
+			if changed := values() != was; fmt.Sprint(r.LeftAlone) != c.left || changed != (c.left == "[]") {
 				t.Errorf("it reports %+v", r)
 			}
 		})
@@ -708,6 +709,7 @@ func TestRevertUndoesNoMoreThanWasNamed(t *testing.T) {
 	f := NewFleet(t, 1, 6)
 	f.Load(20)
 	editor, deleter := f.Join("boat"), f.Join("boat")
+	before := sightOf(editor.Peer).docs
 	slip := editor.MustCommit(Patch(1, `"count":7`))
 	deleter.MustCommit(Remove(1)) // meanwhile
 	if _, err := editor.Revert(Patient, RevertOptions{Root: editor.MustSync().Root}); !errors.Is(err, ErrBadInput) {
@@ -718,6 +720,9 @@ func TestRevertUndoesNoMoreThanWasNamed(t *testing.T) {
 	result := Must(editor.Revert(Patient, RevertOptions{Root: slip}))
 	if result.Edits != 1 || result.LeftAloneCount > 0 || !sightOf(editor.Peer).inConflict(IDOf(1), "_deleted") {
 		t.Errorf("against a deletion it made %d edits, and left alone %q", result.Edits, result.LeftAlone)
+	}
+	if docs := sightOf(editor.Peer).docs; fmt.Sprint(docs) != fmt.Sprint(before) {
+		t.Errorf("the record is %s", docs[IDOf(1)])
 	}
 }
 

@@ -172,6 +172,14 @@ func TestPatchOfOneCoordinateLeavesTheOtherInConflict(t *testing.T) {
 	hasConflicts(t, d.Peer, "")
 }
 
+func TestPatchOfOneCoordinateReplacesTheShownPosition(t *testing.T) {
+	d := newDesk(t)
+	d.apart(`"decimalLatitude":55,"decimalLongitude":3`,
+		SetA(`"decimalLatitude":53,"decimalLongitude":4`), SetA(`"decimalLatitude":54,"decimalLongitude":-3`))
+	d.on("", SetA(`"decimalLatitude":56`))
+	hasConflicts(t, d.Peer, "decimalLongitude=-3|4 decimalLatitude=56|53")
+}
+
 func TestResolveRefusesWhatHasComeSince(t *testing.T) {
 	t.Parallel()
 	at := func(lat, lon int) string { return fmt.Sprintf(`"decimalLatitude":%d,"decimalLongitude":%d`, lat, lon) }
