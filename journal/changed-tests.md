@@ -531,3 +531,57 @@ The reader wrote none of the changes.
 | `custody.go` | **Not quite.** A replay whose top nodes were lost had to make only those again, and not its lost segments. It must make both |
 | `world.go` | Yes, or stricter |
 | `capacity/flights.go` | Yes. But the model is optimistic in two ways: it passes top nodes on before they have all arrived, and charges no CPU for a query's path |
+
+## The fixes since d98252e2
+The reader wrote none of the changes. No limit of time was eased, and no seed or count of seeds changed. Generators that draw more make each seed play another history.
+A fault was planted only where a row says so; the other verdicts rest on reading.
+
+### Looser than need be, and now strict
+| Change | What it let through | Now |
+|---|---|---|
+| `test/editcheck` excused a delete at sea that left the record under its row | Any such delete that vanished, if none of its row's values stayed. Later fixes had made the excuse needless | It is gone. Of about 1,740 seeds from 10000 to 11999, only 11831 failed without it, for the bug of two like reverts. The rest were cut off |
+| The checker's judge no longer sees if the shown position survives a patch of one coordinate | Its reason is sound, but the test that was said to see it has one latitude on both sides. **Planted:** the patch spares every position. That test passed | `TestPatchOfOneCoordinateReplacesTheShownPosition` fails for it |
+| `TestIdleCheck_Frames` allows a read of each frame, and not of a third | The old bound pinned the sampling, which was the bug. But nothing demanded every read. **Planted:** half of each batch is skipped. The second half was caught, and the first passed five runs of five | With no wrong frame, the count is exact. That catches it |
+| The oracle allows two more refusals of an import | "Has been edited since" for any record that was edited ashore, and "would replace" for rows that write nothing | The first must name an agreeing row of the file, and the second counts only rows that are written. **Planted:** the first is given for every row. 12 of 20 seeds fail, where 8 did. Without it, 100 pass |
+| The oracle's rescue passes over empty commits | Any number of them | At most two |
+| `TestRescue_Twice` | A repeated rescue had to have a new root and no edit, but its commits were not counted | Exactly one |
+| `TestRandomEdits` lets a resolve wake idle values | It also let it end any other conflict of such a record | Resolving a field may do so only beside a copy, or a value that is behind another. Seeds 475, 522 and 639 need that; see below |
+| `TestARevertLeavesAFieldThatAPutRemovedBesideOtherEdits` compares what is shown, and no longer counts edits | The removed value could come back in a conflict | It compares those values too |
+| `TestRevertUndoesNoMoreThanWasNamed` expects an edit | Any edit | The records must be as before the slip |
+| The two tests of an import on a collected root expect a second record in conflict | That record had been their control | Its `y` must still have no conflict |
+| `TestAdd/after_a_settled_delete` was given one more call | Another history than before | The old one is back, and passes |
+
+### As strict as before
+| Change | Why |
+|---|---|
+| `TestVoucher`, `TestVoucherReadsWhatVersionsShareOnce` | The old one pinned that a read counts for a later request. **Planted,** and all caught: reads are remembered between requests, an incomplete segment passes, and shared nodes are read again |
+| `hopeless_test.go` excuses the copier for an hour | Or the new rule for a stalled copier would pass it for the wrong reason. **Planted,** and caught: the pass never gives up waiting |
+| `TestSurvey_withASilentStation` has a custodian for each case | One case saw what the other had learned. The waits are the same |
+| `TestBookIsDurableAndTellsOfChanges` | The same damage must be mended from the copy, and reported if both have it |
+| `Image` puts back the very stamp file | Harder: the station is left one sign fewer that its disk has gone back |
+| Eight calls of `goBack` give up the station's own commits | They pinned that this needs no consent. With the old argument the call is refused for that cause. Their assertions are the same, and `owncommits_test.go` has the refusal |
+| The other four tests of rescues, and `TestSpares_AreMendedAndDropped` | They pinned the old rule, and have exact counts for the new |
+| `TestAuthorshipIsLeftOutInAnyCase` | `Solea Quensel 1806` has moved to the test in which records decide, and must find the genus in all three cases |
+| The four other outcomes that `test/editcheck` allows | Each needs its cause in the history. The widest lets a revert's delete be listed beside any concurrent write, which hides nothing |
+| The judge's nulls of a put, and the hostile commits' header | A new rule, which it demands both ways |
+| `TestLinesThatAreNoData`, `TestLaterSheetsWithoutHeadings` | Three inputs were replaced, as they are now in doubt. The first two are refused by name, and not dropped; `statistic_test.go` has that. The third has moved to the other list |
+| Known bugs' tests that are gone | Four are plain tests, with the same check or more. The one of a disk in memory stood for macOS, which now runs the code of Linux; Windows has no test. **The one of tables that differ in one aspect still fails as it did,** and `TestKnownBugALikeTableIsTakenForACorrection` stands for it |
+| `sequences.txt`, and the other expected values | Exact values of the new rules, or new signatures |
+
+### Looser, and left so
+- `test/editmodel` and `internal/model/record/model` restate the new rules, so a fault of a rule is in both. The oracle also takes each scope from the real commit, and then judges it.
+  **Planted:** a correction spares nothing. The oracle's random histories and `test/editcheck` caught that.
+- `CheckRevert` passes a revert that takes only its target's values and lists the record. The model's exact comparison still holds it.
+- In seeds 522 and 639 of `TestRandomEdits`, resolving one field ends another's conflict. In 639 a patch replaces a rival's last undone value, so a value behind that rival goes idle again.
+  Those states are drawn at random. I don't know whether commands can make one.
+- `undo.test.js` expects a conflict of `r1556`, and doesn't say of which field.
+
+### `sync --no-wait` with a deferred commit
+[The outcome](bugs/no-wait-says-deferred-commits-are-handed-over.md) is right: the report lists a count without that commit, and its script doesn't read the count. In four runs of five the sync exited 3,
+as custodians were down. In the fifth it gave `commits: 1`, `edits: 1` and `carried: 1`, and the script exited 1. That answer still has `handed_over: true`, so a script must read `carried`.
+The report's courier with no commit of its own had no test, and has `TestSync_CountsNothingIfAllIsDeferred`. Both tests fail without the fix.
+
+### Not done
+The two models' rules for idle values and undoing were skimmed, and not held against the format line by line. The checker, its mutants, the page's tests and the race detector were not run.
+`TestIsResaved`'s cases were not matched one by one with `TestCompare`'s.
+One plant beside these changes went unseen by the tests of old imports: the check of an old correction fails if its earlier root is collected.

@@ -70,7 +70,7 @@ func (t trial) nothingIsLost() *breach {
 		for _, field := range slices.Sorted(maps.Keys(wrote)) {
 			value := wrote[field]
 			replaced := t.any(func(later *act) bool { return later.replaces(a, field, value) && !t.isUndone(later) })
-			excused := replaced || !t.stands(a) || t.isSameFileAgain(a) || t.restoresUndone(a, field, value) || t.uncovers(a)
+			excused := replaced || !t.stands(a) || t.isSameFileAgain(a) || t.restoresUndone(a, field, value)
 			if !t.end.has(field, value) && !excused {
 				return broken("lost", "%s=%s, which step %d (%s) wrote to %s, has vanished", field, value, a.number, a.verb, t.id)
 			}
@@ -90,18 +90,6 @@ func (a *act) replaces(earlier *act, field, value string) bool {
 		return a.boat == earlier.boat && earlier.imports() || earlier.verb == revert && (a.boat == earlier.boat || a.boat != earlier.undoes.boat)
 	}
 	return (a.deletes() || a.names(field)) && a.saw.has(field, value)
-}
-
-// uncovers reports whether a delete took away the row that its author saw, and left only what may have lain under it.
-func (t trial) uncovers(a *act) bool {
-	hasRow := func(v view) bool {
-		return slices.ContainsFunc(fieldNames, func(field string) bool {
-			value := a.saw.value(field)
-			return value != null && v.has(field, value) && len(t.where(func(o *act) bool { return o.gave[field] == value })) < 2
-		})
-	}
-	rows := t.where(func(o *act) bool { return o.givesRow() && !o.follows(a) })
-	return a.deletes() && a.atSea && !a.saw.whole && len(rows) > 1 && rows.where(a.follows).any((*act).imports) && !hasRow(t.end)
 }
 
 // restoresUndone reports whether a revert brought back a value whose own commit may have been undone too.
