@@ -566,6 +566,7 @@ A fault was planted only where a row says so; the other verdicts rest on reading
 | The judge's nulls of a put, and the hostile commits' header | A new rule, which it demands both ways |
 | `TestLinesThatAreNoData`, `TestLaterSheetsWithoutHeadings` | Three inputs were replaced, as they are now in doubt. The first two are refused by name, and not dropped; `statistic_test.go` has that. The third has moved to the other list |
 | Known bugs' tests that are gone | Four are plain tests, with the same check or more. The one of a disk in memory stood for macOS, which now runs the code of Linux; Windows has no test. **The one of tables that differ in one aspect still fails as it did,** and `TestKnownBugALikeTableIsTakenForACorrection` stands for it |
+| `TestABoatCannotActAsAStation`, `TestStationsAnswerFromNoFalseAliasAndKeepOnlySoMany` | One opens only a new method. The other removes only the honest boat's own alias, and still wants none left |
 | `sequences.txt`, and the other expected values | Exact values of the new rules, or new signatures |
 
 ### Looser, and left so
