@@ -41,4 +41,4 @@ every unshown value must be spared, and nothing else may be.
 ## The checker's judge
 It held that a patch of one coordinate replaces every position, and so failed runs under this rule. Which position was shown depends on clocks that it doesn't see.
 So each position that such a patch met in conflict may now be gone or not, but the other coordinate's values must all stay listed for as long as nothing else writes it.
-That is stricter about the loss which this rule ends, and looser in one thing: it no longer sees if the shown position survives the patch. `TestPatchOfOneCoordinateLeavesTheOtherInConflict` does.
+That is stricter about the loss which this rule ends, and looser in one thing: it no longer sees if the shown position survives the patch. `TestPatchOfOneCoordinateReplacesTheShownPosition` does.
