@@ -153,8 +153,10 @@ func (s *Sequencer) benchWorst(stations []*station) {
 	}
 	slices.SortStableFunc(due, func(a, b *station) int { return cmp.Compare(b.ailing+b.quiet, a.ailing+a.quiet) })
 	for _, st := range due {
-		// The sequencer's thin link may have filled the seats with stations that only seemed silent.
-		excused := st.id == s.self && st.symptom == epoch.ThinLink && thin < seatsFor(len(stations))
+		// The sequencer's thin link may have filled the seats with stations that only seemed silent or, if it is late
+		// to most, thin. It gets only one seat more, or the lead would go round a fleet whose links are all thin.
+		seats := seatsFor(len(stations))
+		excused := st.id == s.self && st.symptom == epoch.ThinLink && (thin < seats || thin == seats && s.isChoked(st.pulse))
 		if s.now >= st.seatedTo && !excused {
 			if free--; free < 0 {
 				continue

@@ -78,6 +78,26 @@ func TestSymptoms_chokedSequencer(t *testing.T) {
 	}
 }
 
+// The first backlog of its own thin link has counted against the receiver, which has taken the only seat.
+func TestSymptoms_chokedSequencerThatHasBlamedAnother(t *testing.T) {
+	for blamed, want := range map[int]epoch.Slowness{1: epoch.ThinLink, 2: 0} {
+		s := pulsingFleet(5)
+		self, others := s.listed()[0], s.listed()[1:]
+		s.self, self.pulse.Sent = self.id, 100_000
+		for i, st := range others {
+			if self.pulse.Backlogs = append(self.pulse.Backlogs, epoch.Backlog{To: st.id, Bytes: 500}); i < blamed {
+				st.benched = epoch.ThinLink
+			}
+		}
+		for range abdicateAfter / epoch.TickInterval {
+			s.noteSymptoms(s.listed())
+		}
+		if s.benchWorst(s.listed()); self.benched != want {
+			t.Errorf("with %d others benched: %v, but want: %v", blamed, self.benched, want)
+		}
+	}
+}
+
 func pulsingFleet(stations byte) *Sequencer {
 	s := New(member.ID{}, nil)
 	for i := range stations {
