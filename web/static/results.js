@@ -110,13 +110,13 @@ export class Results {
     if (this.#shown && !await this.#affordable()) return;
     const field = heading.dataset.sort;
     const sort = this.#sort === field ? `-${field}` : field;
-    const [shown, before, next] = [this.#shown, this.#sort, this.#shown?.next];
+    const shown = this.#shown;
     this.#setSort(sort);
     if (!shown) return;
     await this.#addPage(Object.assign(shown, { next: undefined })).catch(error => {
       if (shown === this.#shown && sort === this.#sort) { // the rows are as they were
-        this.#setSort(before);
-        shown.next = next;
+        this.#setSort(shown.listed.sort);
+        shown.next = shown.listed.next;
       }
       throw error;
     });
@@ -189,7 +189,7 @@ export class Results {
     if (after && after !== shown.next) return; // the list has begun again meanwhile
     if (!after) $('#scroller').scrollTop = 0;
     $('#rows')[after ? 'append' : 'replaceChildren'](...page.records.map(record => this.#row(record)));
-    shown.next = page.next;
+    Object.assign(shown, { next: page.next, listed: { sort, next: page.next } });
     $('#more-rows').hidden = !page.next;
   }
 

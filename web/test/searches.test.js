@@ -50,6 +50,15 @@ test('a search', { skip }, async t => {
     await page.locator('#rows tr').nth(199).waitFor();
   });
 
+  await t.test('nor for two that have failed together', async () => {
+    await refusing(page, /sort=/);
+    const releaseFirst = await holding(page, /sort=individualCount/, () => press(page, 'Count'));
+    const releaseSecond = await holding(page, /sort=decimalLatitude/, () => press(page, 'Latitude'));
+    await releaseFirst();
+    await releaseSecond();
+    assert.equal(await page.locator('[aria-sort]').count(), 0);
+  });
+
   await t.test('that was reset at sea stays away', async () => {
     const tern = await boat('Tern');
     tern.run(['sync', '--bbox=0,50,1,51']);
