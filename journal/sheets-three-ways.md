@@ -58,6 +58,9 @@ The 120 seeds before them found two faults: `WAHR` typed into an empty cell was 
 Cases that were written afterwards found a third: `55123456` for `55.123456`, which Excel is known to make where the point sets off thousands, was written.
 Excel itself was not run, nor was any program that writes Parquet. The tests act their parts.
 
+Tests of the whole command then found 14 faults that no seed had, 9 of them new with this design: the seeds add no columns, and import each file once, on one peer.
+Each has its account in `bugs/`. After their fixes, seeds 2000 to 2199 passed too, with 248 odd files refused, and no ordinary one.
+
 ## Costs
 - **Time.** 300,000 rows of 12 columns, on the only station, with settling. Three runs each, in turn, on 32 cores with a load of 60, so the times are rough.
 
