@@ -154,10 +154,10 @@ func (c *stray) add(value string, was record.State) {
 	}
 }
 
-// field returns the one that most of the column's cells agree with, or that R gives just this heading, or else "".
+// field returns the one that most of the column's cells agree with, or that a program gives just this heading, or else "".
 func (c *stray) field(heading string, taken map[string]bool) string {
 	for _, field := range slices.Sorted(maps.Keys(c.agreeing)) {
-		if !taken[field] && (2*c.agreeing[field] >= c.cells || resave.IsNameInR(heading, field)) {
+		if !taken[field] && (2*c.agreeing[field] >= c.cells || resave.IsRenamed(heading, field)) {
 			return field
 		}
 	}

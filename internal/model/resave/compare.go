@@ -101,7 +101,7 @@ const (
 
 var (
 	lostZeros     = &loss{"leading zeros are gone", programIfAnySign}
-	madeNumber    = &loss{"text has become a number", program}
+	madeNumber    = &loss{"it is the same number, in another form", program}
 	madeNumberInR = &loss{"R reads that code as a number", either}
 	madeFraction  = &loss{"a percentage has become a fraction", programIfAnySign}
 	lostDigits    = &loss{"a long number is rounded off", program}
@@ -155,7 +155,10 @@ func compare(c Cell, was string, in reading) likeness {
 		in.mark = spelling.Point
 	}
 	if like, both := compareNumbers(text, old, isText(was), in.mark); both && hasZeros(text) && (isText(was) || isText(c.Value)) {
-		return likeness{} // a code, to which no program adds zeros
+		if n, ok := parseNumeral(strings.Replace(text, ",", ".", 1)); ok && like.relation == respelt && !isText(was) { // a format such as 000
+			return lost(madeNumber, fewDigits, brevity(n.whole))
+		}
+		return likeness{} // a code
 	} else if both {
 		return like
 	} else if like, both := compareNumbers(value, old, isText(was), spelling.Point); both { // such as 55°30'N

@@ -19,15 +19,16 @@ func Stem(heading string) string {
 	return stem
 }
 
-// IsNameInR reports whether R makes a heading of a field's name.
-func IsNameInR(heading, field string) bool {
+// IsRenamed reports whether a heading is just what R, a database or a code page makes of a field's name.
+func IsRenamed(heading, field string) bool {
 	dotted := strings.Map(func(r rune) rune {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) || r == '_' {
 			return r
 		}
 		return '.'
 	}, field)
-	return heading == dotted || heading == "X"+dotted && prefixedByR().MatchString(heading)
+	return strings.EqualFold(ungarble(heading, charmap.Windows1252), field) || strings.EqualFold(heading, strings.ReplaceAll(dotted, ".", "_")) ||
+		heading == dotted || heading == "X"+dotted && prefixedByR().MatchString(heading)
 }
 
 var prefixedByR = lazyRegexp(`^X[\d._]`)

@@ -132,7 +132,7 @@ func compareSpellings(x, y numeral, unit string, was amount) likeness {
 	f, _, has := spellingOf(y, was)
 	switch {
 	case (!has || f.shape == trailingZeros) && unit == "" && !x.scientific && len(x.fraction) > len(y.fraction):
-		return lost(madeNumber, fewDecimals, brevity(x))
+		return lost(madeNumber, fewDecimals, brevity(x.fraction))
 	case !has, unit != "", f.shape == trailingZeros && len(x.fraction) >= len(y.fraction):
 		return likeness{relation: respelt}
 	case f.shape == trailingZeros:
@@ -141,13 +141,11 @@ func compareSpellings(x, y numeral, unit string, was amount) likeness {
 	return lost(f.loss, f.shape, extent{})
 }
 
-// A text may lose its last zeros, or gain some.
-const trailingZeros, fewDecimals = "1.10", "1.1"
+// A text may lose its last zeros, or gain some. A number may gain leading ones.
+const trailingZeros, fewDecimals, fewDigits = "1.10", "1.1", "7"
 
-// brevity is the extent of fewDecimals.
-func brevity(n numeral) extent {
-	return extent{maxSpelled - len(n.fraction), maxSpelled - len(n.fraction)}
-}
+// brevity is the extent of fewDecimals and fewDigits.
+func brevity(digits string) extent { return extent{maxSpelled - len(digits), maxSpelled - len(digits)} }
 
 // spellingOf returns what a text loses by becoming the number n.
 func spellingOf(n numeral, a amount) (_ form, _ extent, has bool) {
@@ -278,8 +276,11 @@ func numberForms(text string, isText bool, f func(form, extent)) {
 	if a.WithPoint == "" || a.unit != "" {
 		return // a program may have taken it for text
 	}
-	if isText && !n.scientific {
-		f(form{madeNumber, fewDecimals}, brevity(n))
+	if !n.scientific && text == a.WithPoint { // a program may leave 010 as text
+		f(form{madeNumber, fewDigits}, brevity(n.whole))
+		if isText {
+			f(form{madeNumber, fewDecimals}, brevity(n.fraction))
+		}
 	}
 	f(form{lostDecimals, ""}, extent{n.decimals(), len(n.digits())})
 	if width := min(len(n.whole+n.fraction), heldDigits); n.fraction != "" && width > shownDigits {

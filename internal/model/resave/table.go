@@ -166,7 +166,8 @@ func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
 	case l == garbled && t.page == nil:
 		t.page = garbledBy(c.text(), Plain(was))
 	case l == lostPoint && record.OtherCoordinate(name) != "" && !readAmount(c.text()).Ambiguous():
-		t.misread = true
+		n, _ := parseNumeral(readAmount(c.text()).With(0))
+		t.misread = t.misread || max(n.value, -n.value) > 180
 	case l == lostDigits: // it still has more decimals than a format leaves
 		if n, ok := parseNumeral(readAmount(c.text()).With(0)); ok {
 			t.column(name).keep(form{lostDecimals, ""}, extent{n.decimals(), len(n.digits())})
