@@ -12,7 +12,7 @@ func (r Record) stands(origin *Commit) bool {
 // that has brought the value back too.
 func (r Record) isBehind(v cell) bool {
 	return v.behind != nil && (r.stands(v.behind) || v.field != Mark && !r.any(func(o cell) bool {
-		isSecond := o.field != Mark && o.origin == v.origin && o.behind != nil && o.by.Original != v.by.Original
+		isSecond := o.field != Mark && o.origin == v.origin && o.behind != nil && o.by.Original != v.by.Original && o.behind != v.behind
 		return o.origin == v.behind && o.undone || isSecond && !r.stands(o.behind)
 	}))
 }

@@ -162,7 +162,7 @@ func (s states) undo() Undoing {
 	case since == nil:
 		u.Edit = s.restoring(distinct(changed, disagreeing(s.whole[0].spares().unhidden(), s.whole[1].spares().unhidden())), nil)
 	case !exists(s.before), exists(s.after) && !exists(s.now):
-	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands):
+	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands), slices.ContainsFunc(changed, s.omittedBesideRival):
 		u.Edit = s.takeBack(changed, since)
 	case untouched != nil: // a mark alone would only contest a concurrent delete
 		u.Edit = s.restoring(untouched, since)
@@ -355,8 +355,14 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 			s.now.cellsOf(stamp).lackedBy(s.added(stamp)) != nil
 		removalStands := s.added(field) == nil && (row.field != "" || rival.field == "")
 		return row.origin, field != Mark && rowRemains && s.stands(stamp) && (s.stands(field) || removalStands)
+	case s.omittedBesideRival(field):
+		return rival.origin, true
 	case field == Mark, s.added(field) == nil:
 		return nil, !isSince && !stampsChanged
 	}
 	return rival.origin, s.stands(field) && (rowStands || rival.field != "" && isValue(rival))
+}
+
+func (s states) omittedBesideRival(field string) bool {
+	return isField(field) && s.added(stamp) != nil && s.added(field) == nil && s.rival(field).field != "" && isValue(s.rival(field))
 }

@@ -173,10 +173,18 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 		rowRemains := len(u.before.cellsOf(stampField)) == 0 || len(u.before.lackedBy(u.after, stampField)) > 0 ||
 			len(u.now.cellsOf(stampField)) > len(u.added(stampField))
 		return row.origin, !isMark(name) && rowRemains && u.stands(stampField) && (u.stands(name) || removed && (hasRow || !hasRival))
+	case u.omittedBesideRival(name):
+		return rival.origin, true
 	case isMark(name), removed:
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
 	}
 	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal)
+}
+
+// omittedBesideRival reports whether the target is a whole write that left out a field, which has got a value since.
+func (u undoing) omittedBesideRival(name record.Name) bool {
+	rival, ok := u.rival(name)
+	return ok && !rival.removal && isField(name) && len(u.added(name)) == 0 && len(u.added(stampField)) > 0
 }
 
 // wasUndone reports whether all that a field has got since the target is a revert's removal of what the target had replaced.

@@ -72,7 +72,8 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 		return u.restoring(changed, nil)
 	case !u.before.live(), u.after.live() && !u.now.live(): // to delete a record, or bring it back, touches every field
 		return nil
-	case !u.after.live(), since.has(markField), since.has(stampField), slices.ContainsFunc(since, u.stands):
+	case !u.after.live(), since.has(markField), since.has(stampField), slices.ContainsFunc(since, u.stands),
+		slices.ContainsFunc(changed, u.omittedBesideRival):
 		return u.takeBack(changed, since)
 	}
 	restored := changed.where(func(name record.Name) bool { return !since.has(name) }).withoutLoneCoordinate(changed, since)

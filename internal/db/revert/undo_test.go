@@ -437,6 +437,26 @@ func TestUndo(t *testing.T) {
 			a.revert(a.put("x=2 y=2"))
 			a.revert(n)
 		}, "x=1", ""},
+		"removal_by_a_put_and_both_later_values": {func(a, b *person) {
+			a.put("x=0")
+			swap(a, b)
+			removal, own, others := a.put(""), a.patch("x=2"), b.patch("x=9")
+			swap(a, b)
+			b.revert(others)
+			a.revert(own)
+			a.revert(removal)
+			swap(a, b)
+		}, "x=0", "x"},
+		"two_fields_beside_a_later_correction": {func(a, b *person) {
+			a.put("x=0 y=0")
+			swap(a, b)
+			first, second, _ := a.patch("x=1"), a.patch("y=1"), b.patch("x=2 y=2")
+			swap(a, b)
+			b.patch("x=3 y=3")
+			a.revert(first)
+			a.revert(second)
+			swap(a, b)
+		}, "x=3 y=3", "y"},
 		"delete_over_an_undone_creation": {func(a, _ *person) {
 			made, deleted := a.put("x=1"), a.delete()
 			a.revert(deleted)

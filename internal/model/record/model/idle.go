@@ -36,7 +36,7 @@ func (r Cells) waits(field string, v Cell) bool {
 		return false
 	}
 	return r.stands(v.Behind) || field != record.DeletedField && !r.has(func(field string, o Cell) bool {
-		isSecond := field != record.DeletedField && o.Origin == v.Origin && o.Behind != record.Dot{} && o.By != v.By
+		isSecond := field != record.DeletedField && o.Origin == v.Origin && o.Behind != record.Dot{} && o.By != v.By && o.Behind != v.Behind
 		return o.Origin == v.Behind && o.Undone || isSecond && !r.stands(o.Behind)
 	})
 }
