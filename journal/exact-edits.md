@@ -76,6 +76,7 @@ Users pay in conflicts: a put or a corrected row now conflicts with a field that
 - At sea, queries and `diff` take a deleted row for no record, unless what lies under it is aboard.
 - [A redone row conflicts with corrections](bugs/redo-or-keep-conflicts-with-corrections.md), and [an edit may revive a later row than it saw](bugs/second-undo-leaves-a-silent-stump.md).
 - A value that counts as its rival is undone is idle again if the last undone source of that rival is removed. Only a random state has shown that (`TestRandomEdits`, seed 639).
+- The revert of an import leaves its values in a record that was deleted both before and after it. A concurrent edit that revives the record shows them.
 - Two reverts of one commit restore one null. A patch that has seen either ends it (`TestKnownBugOneOfTwoRevertsVanishesBesideAPatch`).
 
 ## How it is checked
