@@ -25,7 +25,7 @@ A spared value costs 20 to 30 bytes. A scope has room for 9,000 or more, and a p
 **A delete by filter** asks for whole records to go, so most of their conflicts are moot. My first plan spared every record in conflict, which leaves
 strays of a deleted test cruise. Now a record stays only if an unshown side would take it out of the filter: two members' different records with one id,
 or a disputed species. Its delete gets the empty scope, and so becomes a conflict of its own. Each value is tried by itself, and so are
-all those of one origin together. Other mixtures, which nobody wrote, are not.
+all those of one origin, of one writer and of anyone together. A position is tried only whole.
 
 **An update writes only what differs.** Two equal corrections that are made apart each see a change, and both must be reverted. Made in turn, the second is an empty commit.
 

@@ -34,7 +34,8 @@ func Delete(ctx context.Context, db *atlas.DB, f index.Filter, o Options) (Resul
 	})
 }
 
-// A doubt contests a delete if its record fails the filter with one unshown value, or with all those of one origin.
+// A doubt contests a delete if its record fails the filter with one unshown value, or with all those of one origin,
+// of one writer, or of anyone. A position is tried only whole.
 type doubt struct {
 	fails        func(fields []byte) bool
 	sides        map[record.Dot]record.Edit
@@ -45,12 +46,19 @@ type doubt struct {
 func (d *doubt) add(name record.Name, v record.Value) {
 	value := record.TextOfJSON(v.JSON)
 	d.values, d.size = d.values+1, d.size+len(v.JSON)
-	if d.found = d.found || d.values > maxTried || d.size > maxHeld || d.fails(record.AppendField(nil, name, value)); d.found {
+	isWhole := record.OtherCoordinate(name.String()) == ""
+	d.found = d.found || d.values > maxTried || d.size > maxHeld || isWhole && d.fails(record.AppendField(nil, name, value))
+	if d.found {
 		return
 	} else if d.sides == nil {
 		d.sides = map[record.Dot]record.Edit{}
 	}
 	d.sides[v.Origin] = d.sides[v.Origin].With(name, value)
+	if isWhole {
+		for _, by := range []record.Dot{{Writer: v.Origin.Writer}, {}} {
+			d.sides[by] = d.sides[by].With(name, value)
+		}
+	}
 }
 
 func (d *doubt) contests() bool {

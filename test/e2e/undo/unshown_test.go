@@ -122,6 +122,27 @@ func TestDeleteByFilterTriesEachSideWhole(t *testing.T) {
 	}
 }
 
+func TestDeleteByFilterTriesASideOfSeveralCommits(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", PutA(`"x":0`))
+	for _, genus := range []string{"Molva", "Gadus"} {
+		d.on(d.on(base, SetA(`"scientificName":"`+genus+` minor"`)), SetA(`"genus":"`+genus+`"`))
+		nextMillisecond()
+	}
+	if done := Must(d.Delete(Patient, Selection{Filter: Filter{Taxon: []string{"Gadus"}}})); done.Conflicted != 1 {
+		t.Errorf("it did %+v", done)
+	}
+}
+
+func TestDeleteByFilterTriesOnlyReportedPositions(t *testing.T) {
+	d := newDesk(t)
+	d.apart(`"x":0`, SetA(`"decimalLatitude":1,"decimalLongitude":1`), SetA(`"decimalLatitude":8,"decimalLongitude":8`))
+	strip := Filter{WKT: "POLYGON((1 0,10 9,9 10,0 1,1 0))"}
+	if done := Must(d.Delete(Patient, Selection{Filter: strip})); done.Changed != 1 || done.Conflicted != 0 {
+		t.Errorf("it did %+v", done)
+	}
+}
+
 func TestUpdateWritesNothingWhereNothingChanges(t *testing.T) {
 	d := newDesk(t)
 	d.apart(`"x":0,"y":0`, deleteA, SetA(`"x":1`), SetA(`"x":2`))
