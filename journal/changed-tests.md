@@ -586,3 +586,10 @@ The report's courier with no commit of its own had no test, and has `TestSync_Co
 The two models' rules for idle values and undoing were skimmed, and not held against the format line by line. The checker, its mutants, the page's tests and the race detector were not run.
 `TestIsResaved`'s cases were not matched one by one with `TestCompare`'s.
 One plant beside these changes went unseen by the tests of old imports: the check of an old correction fails if its earlier root is collected.
+
+## A hoarder that no longer hoarded
+`TestACollectionSparesTheCheckpoint` failed once, in a run that took 183 s at a load of over 200. Its fault, `hoard`, keeps segments on one station by leaving requests for copies unanswered.
+Since [the fix of K72](bugs/copies-that-stood-still.md#the-fix), a repair pass stops waiting for such a copier after 15 s, and fetches the segments itself. The checkpoint then moves, as it should, and the test took that for a collected checkpoint.
+
+With a pause of 50 s put into the test, one of three runs failed so, just after all 280 hoarded segments had got a second copy. None of three did at `d98252e2`.
+`hoard` now has passes wait, as they did there, so the fault lasts as long as its tests assume. No assertion, limit or workload has changed. The tests of package `custody` cover the giving up.

@@ -29,6 +29,7 @@ const (
 type copier struct {
 	woken    chan struct{}             // of capacity one
 	hurried  atomic.Bool               // a job waits for a segment that is not where it should be
+	patient  atomic.Bool               // see WaitForCopier
 	largeJob atomic.Pointer[time.Time] // when one last began or ended
 	replayed chan error                // for the request that it has left standing, if any; only CopyLoop uses it
 

@@ -85,7 +85,7 @@ func TestCopyFromASlowBuilderIsTakenFromAPartner(t *testing.T) {
 	segments := []prolly.Subtree{{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}}
 	Check(t, partner.Core().Store.Put(leaf, chunk.Chunk{}))
 	Check(t, partner.Core().WorkingStation().Custody().MarkWhole(segments))
-	hoard(builder)
+	hoard(f, builder)
 	for _, s := range []*TestPeer{partner, builder} {
 		receiver.Exchange.Builders.Note([]exchange.Built{exchange.NewBuilt(s.Core().Self.ID(), [][]byte{segments[0].Anchor})})
 	}

@@ -27,7 +27,10 @@ import (
 
 // hoard makes a station keep what it builds from all other stations' copiers and repair passes, until it restarts.
 // They wait for it, as they would for one that is busy.
-func hoard(p *TestPeer) {
+func hoard(f *Fleet, p *TestPeer) {
+	for _, s := range f.Stations {
+		s.Core().WorkingStation().Custody().WaitForCopier()
+	}
 	p.Core().Node.Handle(link.Method{Name: "copy"}, func(ctx context.Context, stream *link.Stream) error {
 		for op.Sleep(ctx, time.Second) == nil && stream.Send([]any{nil, nil}) == nil {
 		}
@@ -86,7 +89,7 @@ func uncopiedFleet(t *testing.T, holder int) (f *Fleet, roots []string, want [][
 	placeBuilder(f, holder)
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, Filter{}))
-	hoard(f.Stations[holder])
+	hoard(f, f.Stations[holder])
 	roots, want = []string{boat.MustSync().Root}, [][]string{boat.All("")}
 	for n, edits := range [][]string{Puts(3000, 14_000), {Patch(1, `"count":1`), Remove(2)}, Puts(20_000, 20_050)} {
 		boat.MustCommit(edits...)
@@ -142,7 +145,7 @@ func TestALargeEpochThatIsLostWithItsSequencerIsNotReplayedInFull(t *testing.T) 
 	f.AwaitAllCopies()
 	boat, first := f.Join("boat"), f.Stations[0]
 	Must(boat.Keep(Patient, Filter{}))
-	hoard(first)
+	hoard(f, first)
 	boat.MustCommit(Puts(2000, 70_000)...)
 	want := boat.All("")
 	root := boat.SyncWith(f.Stations[1].Addr()).Root
@@ -166,7 +169,7 @@ func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
 	f.Stations[2].MustSync()
 	f.AwaitAllCopies()
 	for _, s := range f.Stations {
-		hoard(s)
+		hoard(f, s)
 	}
 	root := f.Stations[2].Recompute().Root
 	holder := slices.IndexFunc(f.Stations, func(s *TestPeer) bool { return len(holdsAlone(f, s, root)) > 0 })
@@ -356,7 +359,7 @@ func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testin
 	f.Load(3000)
 	f.AwaitCheckpoint()
 	for _, s := range f.Stations {
-		hoard(s)
+		hoard(f, s)
 	}
 	boat := f.Join("boat")
 	Must(boat.Keep(Patient, Filter{}))
