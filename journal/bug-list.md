@@ -5,8 +5,8 @@ The test of an open bug is expected to fail. [The known issues](../docs/known-is
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Reproduced at `d98252e2` | 81 | 6 | 65 |
-| Found since | 59 | 8 | 10 |
+| Reproduced at `d98252e2` | 86 | 6 | 60 |
+| Found since | 70 | 8 | 16 |
 | The page | 16 | 0 | 11 |
 | From the documents, and not above | 8 | 9 | 94 |
 
@@ -103,7 +103,7 @@ Each group has its worst first.
 | `manual-boat-is-swapped-unasked` | A boat with `--sync manual` is swapped with, unasked, by any `auto` boat nearby | guards | [Fixed](bugs/manual-boat-is-swapped-unasked.md) | `TestManualBoat_TakesOnlyASwapThatAPersonAskedFor` |
 | `pending-lists-settled-records` | At sea, `pending` lists a settled record as if it were deleted, once a file or swap has brought its commit back | K36 | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
 | `members-gives-an-old-last-call` | With one station down, `members` gives an older last call, with exit 0 | page | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
-| `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | Open | None |
+| `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | [Fixed](bugs/wide-record-breaks-parquet.md) | `TestGeoParquetRefusesTooManyColumns` |
 | `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | Open | `TestKnownBugABodyOfTinyItemsTakesFarMoreMemoryThanItsSize` |
 | `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | `TestKnownBugControlCharactersReachTheTerminal` (`history` only) |
 
@@ -115,8 +115,8 @@ Each group has its worst first.
 | `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugPartOfAFileIsLeftOut/time_of_a_repeated_date` |
 | `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugPartOfAFileIsLeftOut/parent_with_a_point` |
 | `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugPartOfAFileIsLeftOut/line_of_a_feature` |
-| `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | Open | `TestKnownBugAValueIsMisread/hemisphere_of_the_end` |
-| `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | Open | `TestKnownBugAValueIsMisread/unknown_hemisphere` |
+| `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
+| `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
 | `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugAValueIsMisread/extra_field_in_meta` |
 | `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
 | `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | `TestKnownBugAValueIsMisread/depth_in_inches` |
@@ -181,10 +181,10 @@ Each group has its worst first.
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
 | `lag-never-ends` | After a late vote, an idle station's checkpoint lag grows although it has all its copies | review | [Fixed](bugs/lag-never-ends.md) | `TestLag` |
-| `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | Open | `TestACrashIsNotTakenForBadInput` |
+| `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | [Fixed](bugs/crash-exits-2.md) | `TestACrashIsNotTakenForBadInput`, `TestACrashIsNotTakenForBadInput` |
 | `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | Open | None |
 | `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | Open | None |
-| `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | Open | `TestServeOutlivesTheReaderOfItsLog` |
+| `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | [Fixed](bugs/closed-log-kills-serve.md) | `TestServeOutlivesTheReaderOfItsLog`, `TestServeOutlivesTheReaderOfItsLog` |
 | `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | Open | `TestKnownBugAScratchThatCannotFlushHangs` |
 | `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
 | `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
@@ -204,13 +204,16 @@ Each group has its worst first.
 | `clade-or-ecotype-passes-for-an-author` | `delete --taxon "Orcinus orca Type B"` deletes Type A too, and likewise other clades, hybrids and `sp.` | clients | [Fixed](bugs/clade-or-ecotype-passes-for-an-author.md) | `TestTaxon_is_never_widened` |
 | `consent-covers-later-records` | A yes to "this deletes 12 records" deletes 512, with others' edits made meanwhile, and no conflict | clients | [Fixed](bugs/consent-covers-later-records.md) | `TestConsentCoversOnlyWhatWasCounted` |
 | `cultivar-or-variety-deletes-the-species` | `delete --taxon "Saccharina japonica 'Sanhai'"` deletes the whole species, and likewise four other forms | fixes | [Fixed](bugs/cultivar-or-variety-deletes-the-species.md) | `TestTaxonKey` |
+| `delete-chooses-if-side-has-two-commits` | `delete --taxon` still deletes a record that matches by one side only, if the other side was made in two commits | fixes | [Fixed](bugs/delete-chooses-if-side-has-two-commits.md) | `TestDeleteByFilterTriesASideOfSeveralCommits` |
 | `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | [Fixed](bugs/delete-chooses-in-two-field-conflict.md) | `TestDeleteByFilterTriesEachSideWhole` |
 | `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | [Partly fixed: in port](bugs/delete-of-own-corrected-row-fails.md) | `TestDeletedRow_InPortTakesItsOwnRecordAlong` |
+| `delete-spares-record-inside-by-both-sides` | `delete --wkt` leaves a record whose two conflicting positions are both inside the polygon | fixes | [Fixed](bugs/delete-spares-record-inside-by-both-sides.md) | `TestDeleteByFilterTriesOnlyReportedPositions` |
 | `empty-parent-deletes-at-the-head` | `/api/delete` takes `"parent": ""` for the head, and deletes records that the preview never had | clients | [Fixed](bugs/empty-parent-deletes-at-the-head.md) | `TestASlipInABodyChangesNothing` |
 | `export-with-long-list-cannot-be-imported` | The CSV or archive export of a record under 1 MiB is refused by `import` | clients | [Fixed](bugs/export-with-long-list-cannot-be-imported.md) | `TestAnExportWithALongListComesBack` |
 | `filtered-rescue-misses-set-aside-patches` | `pending --edits --species X` leaves out set-aside records that were patched to X | fixes | [Fixed](bugs/filtered-rescue-misses-set-aside-patches.md) | `TestRescue_FiltersWhatIsSetAsideAsItsAuthorWould` |
 | `first-builds-import-undoes-corrections` | After an upgrade from folder version 0, the same file overrides corrections and revives deleted records | operations | [Partly fixed](bugs/first-builds-import-undoes-corrections.md) | `TestOldLogInPort` |
 | `five-swapped-dates-flip-the-rest` | If five dates have day and month swapped in Excel, those edits are dropped and the untouched dates are swapped instead | fixes | [Fixed](bugs/five-swapped-dates-flip-the-rest.md) | `TestUpdateColumn/five_swapped` |
+| `formatted-codes-gain-zeros` | Untouched codes 7, 8 and 9.5 are rewritten as 7.00, 8.00 and 9.50 if their column also has a code 010 | fixes | [Fixed](bugs/formatted-codes-gain-zeros.md) | `TestUpdateColumn/formatted_beside_a_code` |
 | `full-station-answers-from-a-frozen-head` | A station whose disk is full answers from a frozen head, and doesn't say that it is stale | recorder | [Fixed](bugs/full-station-answers-from-a-frozen-head.md) | `TestStale_OnAStationThatCannotSaveANewRoot` |
 | `gdal-cuts-a-hauls-interval` | An untouched export that has been through GDAL loses the end of a haul's interval | fixes | [Fixed](bugs/gdal-cuts-a-hauls-interval.md) | `TestUpdateColumn/only_the_start_read` |
 | `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | Open | `TestKnownBugGDALGarblesListsAndMixedColumns` |
@@ -225,17 +228,20 @@ Each group has its worst first.
 | `large-record-blocks-corrections` | A record that has merged beyond 1 MiB can't have its conflict resolved to the longer value, and blocks bulk corrections | clients | [Fixed](bugs/large-record-blocks-corrections.md) | `TestARecordThatHasMergedPastTheLimitIsStillCorrected` |
 | `linked-backup-strands-commits-on-full-disk` | After a backup by hard links, a boat with a full disk can't hand its commits over | fixes | [Fixed](bugs/linked-backup-strands-commits-on-full-disk.md) | `TestBackup_ofHardLinksLeavesAFullDiskItsMemory` |
 | `log-loses-its-stale-mark` | `log` and `history` answer from an old head with no stale mark, if a read of the disk fails first | recorder | [Fixed](bugs/log-loses-its-stale-mark.md) | `TestCheckStale_withoutAStatus`, `TestStale_withoutAStatus` |
+| `mended-coordinate-is-dropped` | A longitude that is corrected from 0.005 to 5 is not written, with exit 0, though all other cells have kept their points | fixes | [Fixed](bugs/mended-coordinate-is-dropped.md) | `TestUpdateColumn/a_coordinate_mended` |
 | `moved-event-is-deleted-with-old-cruise` | A haul that was moved to another cruise's station is still deleted with its old cruise | clients | [Fixed](bugs/moved-event-is-deleted-with-old-cruise.md) | `TestAMovedRecordTakesTheEventsAboveItsNewPlace` |
 | `newer-export-loses-edit-on-boat` | On a boat that is behind the export's root, a changed cell is dropped in silence, and another conflicts with the value that the sheet showed | fixes | [Fixed](bugs/newer-export-loses-edit-on-boat.md) | `TestSheet/of_a_root_ahead_of_the_head`, `test/e2e/undo` |
 | `no-wait-says-deferred-commits-are-handed-over` | `sync --no-wait` reports carried commits as handed over, though the station has not taken them | recorder | [Fixed](bugs/no-wait-says-deferred-commits-are-handed-over.md) | `TestNoWait_DoesNotCountACommitThatIsDeferred` |
 | `one-space-deletes-equal-values` | `delete --where 'haul!= 5'` deletes haul 5 too | clients | [Fixed](bugs/one-space-deletes-equal-values.md) | `TestWhere_stray_space` |
 | `only-station-untag-has-no-grace` | On an only station that isn't serving, a deleted tag's root is collected at once | operations | [Fixed](bugs/only-station-untag-has-no-grace.md) | `TestUntag_renews_the_root_on_an_only_station`, `test/e2e/tags` |
+| `padded-numbers-become-text` | An export's numbers that are only shown as 003 or 045 are rewritten as text | fixes | [Fixed](bugs/padded-numbers-become-text.md) | `TestUpdateColumn/padded_by_a_format` |
 | `patch-of-latitude-ends-longitude-conflict` | `patch` of a latitude silently ends an open conflict in the longitude | clients | [Fixed](bugs/patch-of-latitude-ends-longitude-conflict.md) | `TestPatchOfOneCoordinateLeavesTheOtherInConflict` |
 | `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestForeign_afterABackupThatHasNoStamp` |
 | `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Partly fixed: in port](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt` |
 | `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
 | `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Open](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile` |
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
+| `renamed-edited-column-becomes-new-field` | If most cells of a column whose heading a program has changed are edited, they go to a new field and the old values stay | fixes | [Fixed](bugs/renamed-edited-column-becomes-new-field.md) | `TestARenamedColumnThatIsEditedThroughout` |
 | `repair-gives-up-sent-commit-after-restore` | After a restore in place, `repair` gives up a commit that has left, without `--give-up`, and a deleted record comes back | operations | [Fixed](bugs/repair-gives-up-sent-commit-after-restore.md) | `TestRestore_overABoatTakesNoCommitForUnsent`, `test/e2e/restore` |
 | `rescue-of-old-put-adds-conflicts` | Rescuing a put of d98252e2 with the new build adds conflicts that the put itself doesn't have, and they stay when it arrives | fixes | [Fixed](bugs/rescue-of-old-put-adds-conflicts.md) | `TestEditsOfFolder7/are_rescued_with_the_same_conflicts` |
 | `resolve-drops-unlisted-latitude` | `resolve` of a longitude drops a latitude that came after the conflict was listed | clients | [Fixed](bugs/resolve-drops-unlisted-latitude.md) | `TestResolveRefusesWhatHasComeSince` |
@@ -254,25 +260,36 @@ Each group has its worst first.
 | `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | [Partly fixed](bugs/second-undo-leaves-a-silent-stump.md) | `TestUndo/two_creations_beside_an_edit_of_the_first` |
 | `sheet-cannot-mend-flaws` | A hand-made sheet that mends unusable dates, coordinates or padded ids writes nothing, with exit 0, and some cells not even with `--edited` | fixes | [Fixed](bugs/sheet-cannot-mend-flaws.md) | `TestASheetThatIsTypedMendsSpellings` |
 | `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
+| `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Open](bugs/slow-link-delete-comes-back.md) | `TestKnownBugADeleteComesBackIfTheStationIsSilent` |
+| `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Open](bugs/slow-link-query-misses-record.md) | `TestKnownBugAQueryMissesTheRecordUnderADeletedRow` |
 | `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | `TestKnownBugASortedPageHoldsWholeRecords` |
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
+| `tag-list-needs-every-station` | After all stations reboot, `tag` lists not even a station's own tags while one of three stays down | fixes | Open, as the cost of a fix | None |
+| `two-failed-sorts-keep-an-arrow` | If two sorts overlap and fail, the page shows "Date ▲" over unsorted rows | fixes | [Fixed](bugs/two-failed-sorts-keep-an-arrow.md) | `web/test/searches.test.js` |
+| `two-undos-wake-replaced-values` | Two reverts, of different fields, put long-replaced values in conflict with a later correction | fixes | [Fixed](bugs/two-undos-wake-replaced-values.md) | `TestUndo/two_fields_beside_a_later_correction` |
 | `unchanged-import-hides-licence` | After an import that reports all rows unchanged, exports lack the data set's licence until the next sync | fixes | [Fixed](bugs/unchanged-import-hides-licence.md) | `TestPendingImportThatAgreesKeepsTheCredit` |
 | `unchanged-import-overrides-corrections` | An import that reports "0 changed, 3 unchanged" revives a deleted record and overrides a correction | fixes | [Partly fixed](bugs/unchanged-import-overrides-corrections.md) | `TestImportThatAgreesWithAnOldHead` |
+| `undoing-every-edit-loses-the-field` | After three concurrent edits of a field are all reverted, its first value is gone, with no conflict | fixes | [Fixed](bugs/undoing-every-edit-loses-the-field.md) | `TestUndo/removal_by_a_put_and_both_later_values` |
 | `undone-import-returns-without-conflict` | An undone import's row comes back, with no conflict, after every write to the record has been undone | fixes | [Fixed](bugs/undone-import-returns-without-conflict.md) | `TestUndo/put_over_a_row_that_was_undone_meanwhile` |
+| `untagged-merge-has-no-grace` | A tagged root of `merge` is called collected the moment that its tag is deleted | fixes | Open | `TestKnownBugAnOldMergeGoesWithItsTag` |
 | `update-puts-agreed-fields-in-conflict` | `update` or a sheet that touches one conflicted field puts all its other fields in conflict too | fixes | [Fixed](bugs/update-puts-agreed-fields-in-conflict.md) | `TestUpdateOfSeveralFieldsLeavesOnlyTheDisputedOneInConflict` |
 | `upgraded-no-wait-undoes-removal` | After an upgrade, `sync --no-wait` of a pending corrected import brings back a field that another member removed, with no conflict | operations | [Fixed](bugs/upgraded-no-wait-undoes-removal.md) | `TestNoWaitChecksAnOldImport` |
-| `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | Open | None |
+| `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | [Fixed](bugs/way-back-after-a-restore.md) | `TestRevoke_OfAStationThatARestoreLacksMovesNoHead` |
 | `way-back-doubles-commits` | After the way back, originals settle beside their copies: a deleted record and a removed field come back, the field with no conflict | fixes | [Fixed](bugs/way-back-doubles-commits.md) | `TestRevoke_OriginalsSettleAfterTheWayBack` |
 | `way-back-drops-swapped-commits` | The way back from a revoked station's root silently drops a current member's commits that the boat carried ashore | fixes | [Fixed](bugs/way-back-drops-swapped-commits.md) | `TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` |
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
-| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | None |
+| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | Open | `TestKnownBugPartOfAFileIsLeftOut/sheet_with_unknown_headings` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
 | `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | Open | `TestKnownBugOneOfTwoRevertsVanishesBesideAPatch` |
+| `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | Open | `TestKnownBugAnImportBetweenTwoDeletesIsNotUndone` |
+| `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
+| `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | Open | `TestKnownBugARescuedRowsOriginalShowsBesideAPendingPut` |
+| `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | Open | `TestKnownBugARevertDeletesAnOldRecordWithNoFields` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.

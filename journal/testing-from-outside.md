@@ -12,9 +12,10 @@ The testers were models. A find counts only if it repeats on the unchanged progr
 | The new merge rule | 11 | Eight upgraded fleets: old roots gave the same answers, and pending commits settled |
 | The fixes to disks and custody | 4 | Upgrades, kills, `chown`, `mv`, deleted packs, replacing every station, and full disks |
 | The fixes to sheets | 14 | Untouched exports in five formats, also by `d98252e2`; 150,000 shuffled rows |
-<!--more-->
+| The second fixes to edits and sheets | 10 | Roots never differed in two random runs. In 18 runs that reverted every edit, all that was not restored was listed |
+| The fixes to merged roots, tags and the page | 3 | Nested, expired and repeated merges; shared tags after a restore; sorted pages; Back, Reset and Undo |
 
-**Most finds in the fixes were caused by them,** though each fix had passed its reproductions, its own tests and a random check. The cheapest moment to find them was before the new format was fixed for good: two of them changed it.
+**Most finds in the fixes were caused by them,** though each fix had passed its reproductions, its own tests and a random check. The cheapest moment to find them was before the new format was fixed for good: several changed it. **The fixes to the last two rows' finds have had no tester.**
 Four came from one fix, [the way back](revocation.md) from a revoked station's root.
 
 ## The recorded runs
@@ -62,7 +63,7 @@ No fleet had over eight stations, delayed links, wrong clocks or hostile members
 These were seen once, or only read in the code. None has a reproduction.
 
 **Syncing and stations**
-- In one run of the checker (seed 11, with the flags of `TestShortRun`, on a loaded machine), five syncs hung for the 180 s that the sequencer's link was thin. A lost station had just been replaced.
+- In one run of the checker (seed 11, with the flags of `TestShortRun`, on a loaded machine), five syncs hung for the 180 s that the sequencer's link was thin. Its cause was read from the log and mended, but 14 more runs never stalled, so no real run proves that.
 - With only carried commits, `sync --no-wait` says `settled` and no conflicts, of the old head.
 - With no byte free, `status` said that most witnesses don't answer. It is not known whether a fleet whose disks are all full recovers.
 - `retire` exited 0 before the stations had heard of its latest tags.
@@ -71,12 +72,15 @@ These were seen once, or only read in the code. None has a reproduction.
 - After `repair --give-up`, or with set-aside commits, a tag can't be read ashore, and is not reported as late.
 - A `touch` of all files and a reboot count as a restore. A restore by `cp -alf` may not.
 - A boat that got a revoked station's root before its upgrade probably has no way back.
+- `TestTopNodes/lost_with_the_sequencer` once failed in its set-up, under load. It may assume that the first station stays the sequencer.
 - After read errors, `pending` once left out a record's author.
 
 **Edits**
 - The `edits` of plain `pending` lose a delete's scope.
 - `update … sex==f` writes `=f`. `--where 'n!='` and `'n!=5,6'` are not refused as slips.
 - `/api/update` with `ask` removes others' fields without asking. A `revert` at a terminal compares only the text of its count.
+- The oracle's seed 239 fails. It shrinks to the revert of a put beside an import and its delete, where the check seems too strict.
+- The command line rounds `55.1234567N` to six decimals.
 - A polygon with its hole first, or a second ring outside the first, is taken.
 
 **Sheets**

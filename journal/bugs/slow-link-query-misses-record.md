@@ -6,6 +6,6 @@
 
 **Cause.** The query waits one second for that record, and then does without.
 
-**Fix.** None: it is open. A query that reaches a station later could start again. See [exact edits](../exact-edits.md).
+**Fix.** None: it is open. `d98252e2` doesn't have it, but the fix that brought it stays, as [the old bug](correction-at-sea-destroys-hidden-record.md) destroyed others' records. A query that reaches a station later could start again. See [exact edits](../exact-edits.md).
 
-**Test.** None yet.
+**Test.** `TestKnownBugAQueryMissesTheRecordUnderADeletedRow`. It cuts the link, as a pause would make it depend on timing.
