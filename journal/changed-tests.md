@@ -593,3 +593,8 @@ Since [the fix of K72](bugs/copies-that-stood-still.md#the-fix), a repair pass s
 
 With a pause of 50 s put into the test, one of three runs failed so, just after all 280 hoarded segments had got a second copy. None of three did at `d98252e2`.
 `hoard` now has passes wait, as they did there, so the fault lasts as long as its tests assume. No assertion, limit or workload has changed. The tests of package `custody` cover the giving up.
+A second reader found it as strict as at `d98252e2`. Passes stay patient after the hoarder is dropped, so three tests would miss a needless replay that the giving up causes.
+
+## A retry in the oracle that was taken out again
+The oracle's seed 202 resolves one field twice without listing it again, which is now refused. The oracle was made to list and retry after that refusal.
+A second reader saw that this would also excuse a wrong refusal of a first `resolve`, so it is undone, and seed 202 fails. The oracle must first remember which fields a folder has resolved.

@@ -3,7 +3,6 @@ package oracle_test
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"regexp"
 	"slices"
@@ -178,13 +177,7 @@ func (w *world) resolve(f *folder, s step) {
 	if field == model.Mark {
 		e = map[string]model.Edit{model.Live: w.Root(f.Head)[id].Keeping(), model.Deleted: {Op: model.Delete}}[value]
 	}
-	choice := Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)}
-	result, err := f.Resolve(w.context(f, s), choice)
-	if err != nil && strings.Contains(err.Error(), "list it again") { // the folder has resolved this field before
-		if err = f.ExplainConflicts(w.context(f, s), ConflictQuery{ID: id}, io.Discard); err == nil {
-			result, err = f.Resolve(w.context(f, s), choice)
-		}
-	}
+	result, err := f.Resolve(w.context(f, s), Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)})
 	if !w.refused(f, s, err, conflicts[field] == nil || field != model.Mark && conflicts[model.Mark] != nil) {
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: map[string]model.Edit{id: e}})
 		if left := f.View(id).Conflicts[field]; left != nil {
