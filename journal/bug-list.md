@@ -110,27 +110,27 @@ Each group has its worst first.
 ### Files
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
-| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugPartOfAFileIsLeftOut/second_table_of_an_archive` |
+| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugLinkedTablesAreMisread/second_table_of_an_archive` |
 | `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
-| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugPartOfAFileIsLeftOut/time_of_a_repeated_date` |
-| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugPartOfAFileIsLeftOut/parent_with_a_point` |
-| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugPartOfAFileIsLeftOut/line_of_a_feature` |
+| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugLinkedTablesAreMisread/time_of_a_repeated_date` |
+| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugLinkedTablesAreMisread/parent_with_a_point` |
+| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
-| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugAValueIsMisread/extra_field_in_meta` |
 | `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
 | `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | `TestKnownBugAValueIsMisread/depth_in_inches` |
 | `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
-| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugAValueIsMisread/datum_of_the_occurrence` |
 | `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | Open | `TestKnownBugAValueIsMisread/percentage` |
 | `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | Open | `TestKnownBugAValueIsMisread/shown_zeros` |
 | `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | Open | `TestKnownBugAValueIsMisread/rectangle` |
 | `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | `TestKnownBugAValueIsMisread/parts_by_name` |
-| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | `TestKnownBugAFileMakesTooManyRecords/suggested_map` |
-| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | `TestKnownBugAFileMakesTooManyRecords/next_revision` |
-| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | `TestKnownBugPartOfAFileIsLeftOut/name_in_an_identification` |
 | `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
 | `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
+| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugLinkedTablesAreMisread/extra_field_in_meta` |
+| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugLinkedTablesAreMisread/datum_of_the_occurrence` |
+| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | `TestKnownBugRowsWithoutIDsAreDoubled/suggested_map` |
+| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | `TestKnownBugRowsWithoutIDsAreDoubled/next_revision` |
+| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | `TestKnownBugLinkedTablesAreMisread/name_in_an_identification` |
 | `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | Open | `TestKnownBugAnExportIsWrong/measurement_of_an_event` |
 | `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | Open | `TestKnownBugAnExportIsWrong/removed_position` |
 | `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | Open | `TestKnownBugAnExportIsWrong/half_a_position` |
@@ -360,7 +360,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K29 | See `split-row-becomes-two-records` | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
 | K30 | See `depth-at-3-nm-is-converted` | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | `TestKnownBugAValueIsMisread/count_with_a_point` |
-| K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugPartOfAFileIsLeftOut/line_of_a_feature` |
+| K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |
 | K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |

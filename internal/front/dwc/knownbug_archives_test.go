@@ -6,15 +6,7 @@ import (
 	"testing"
 )
 
-const (
-	firstPlace = "0.[decimalLatitude,decimalLongitude]"
-	allIDs     = "#.occurrenceID"
-	oneCod     = "occurrenceID,scientificName\na,Gadus morhua\n"
-	oneHaul    = "eventID,eventDate,decimalLatitude,decimalLongitude\nh1,2021-03-04,55.5,3.25\n"
-	twoFish    = "occurrenceID,eventID,scientificName\na,h1,Gadus morhua\nb,h1,Molva molva\n"
-)
-
-func TestKnownBugAValueIsMisread(t *testing.T) {
+func TestKnownBugLinkedTablesAreMisread(t *testing.T) {
 	expectBugs(t, map[string]fileCase{
 		"extra_field_in_meta": {zipGives(firstPlace, map[string]string{
 			metaFile: metaOfTables("Occurrence o.txt occurrenceID habitat decimalLatitude decimalLongitude minimumDepthInMeters"),
@@ -23,35 +15,10 @@ func TestKnownBugAValueIsMisread(t *testing.T) {
 		"datum_of_the_occurrence": {givenCSV("occurrenceID,eventID,geodeticDatum\na,h1,WGS84\n").
 			with("eventID,decimalLatitude,decimalLongitude,geodeticDatum\nh1,35.0,139.5,Tokyo\n", "").
 			gives("0.geodeticDatum"), `"Tokyo"`, `"WGS84"`, true},
-		"depth_at_a_distance": {givenCSV("occurrenceID,Depth at 3 nm\na,5\n", "Depth at 3 nm=maximumDepthInMeters").
-			gives("0.maximumDepthInMeters"), "5", "9260", true},
-		"depth_in_inches": {givenCSV("occurrenceID,Depth (in)\na,30\n", "Depth (in)=maximumDepthInMeters").
-			gives("0.maximumDepthInMeters"), "0.762", "30", true},
-		"count_with_a_point": {givenCSV("occurrenceID,decimalLatitude,individualCount\na,55.5,12.345\n").
-			gives("0.individualCount"), "12345", "12.345", true},
-		"percentage":    {zipGives("0.organismQuantity", bookWith("organismQuantity", "0.25", "0%", "styles.xml")), `"25%"`, "0.25", true},
-		"shown_zeros":   {zipGives("0.catalogNumber", bookWith("catalogNumber", "7", "0000", "styles.xml")), `"0007"`, `"7"`, true},
-		"parts_by_name": {zipGives("0.dateIdentified", bookWith("dateIdentified", "45124", "yyyy-mm-dd", "styles2.xml")), `"2023-07-17"`, "45124", false},
-		"rectangle": {givenCSV(oneCod).with("", "occurrenceID,measurementType,measurementValue\na,ICES rectangle,37E9\na,ICES rectangle,37F1\n").
-			gives("0.measurements.#.measurementValue"), `["37E9","37F1"]`, "[37E9,", false},
-		"respelt_export_in_doubt": {givenCSV("occurrenceID,eventDate,decimalLatitude,_root\n" + `a,3/4/2021,"55,5",` + strings.Repeat("ab", 32) + "\n").
-			gives("0.eventDate"), "a refusal", "3/4/2021", true},
-	})
-}
-
-func TestKnownBugPartOfAFileIsLeftOut(t *testing.T) {
-	const otherTable = "Art,Datum,Breite\nLeng,2021-03-04,55.5\nDorsch,2021-03-05,56.5\n"
-	expectBugs(t, map[string]fileCase{
 		"second_table_of_an_archive": {zipGives(allIDs, map[string]string{
 			metaFile: metaOfTables("Event e.txt eventID", "Occurrence fish.txt - occurrenceID", "Occurrence benthos.txt - occurrenceID"),
 			"e.txt":  "eventID\nh1\n", "fish.txt": "id,occurrenceID\nh1,a\n", "benthos.txt": "id,occurrenceID\nh1,b\n",
 		}), `["a","b"]`, `["a"]`, false},
-		"table_with_unknown_headings": {zipGives("#", map[string]string{"catch.csv": oneCod, "more/fang.csv": otherTable}), "3", "1", true},
-		"sheet_with_unknown_headings": {zipGives("#", withFiles(bookWith("individualCount", "4", "0", "styles.xml"), map[string]string{
-			workbookFile: `<workbook><sheets><sheet name="a" id="a"/><sheet name="b" id="b"/></sheets></workbook>`,
-			"xl/b.xml": "<worksheet>" + rowOfTexts("", "Art", "Datum", "Breite") + rowOfTexts("", "Leng", "2021-03-04", "55.5") +
-				rowOfTexts("", "Dorsch", "2021-03-05", "56.5") + "</worksheet>",
-		})), "3", "1", true},
 		"line_of_a_feature": {given{name: "a.geojson", content: `{"type":"FeatureCollection","features":[{"type":"Feature",` +
 			`"geometry":{"type":"LineString","coordinates":[[3,55],[4,56]]},"properties":{"occurrenceID":"a"}}]}`}.
 			gives("0.[footprintWKT]"), `["LINESTRING(3 55,4 56)"]`, "[]", true},
@@ -68,13 +35,8 @@ func TestKnownBugPartOfAFileIsLeftOut(t *testing.T) {
 	})
 }
 
-func TestKnownBugAFileMakesTooManyRecords(t *testing.T) {
+func TestKnownBugRowsWithoutIDsAreDoubled(t *testing.T) {
 	expectBugs(t, map[string]fileCase{
-		"split_row": {givenCSV("occurrenceID,scientificName,occurrenceRemarks,eventDate,decimalLatitude,decimalLongitude,individualCount\n" +
-			"a,Gadus,calm,2020-05-05,55.1,3.5,1\nb,Gadus,net torn\nthen mended,2020-05-05,55.2,3.5,2\nc,Gadus,calm,2020-05-05,55.3,3.5,3\n" +
-			"d,Gadus,not counted,2020-05-05,55.4,3.5\ne,Gadus,calm,2020-05-05,55.5,3.5,5\n").gives(allIDs), `["a","b","c","d","e"]`, "then mended", true},
-		"row_of_descriptions": {givenCSV("occurrenceID,scientificName,eventDate,individualCount\nUnique id,Latin name,Date of the haul,Number caught\n" +
-			"a,Gadus morhua,2020-05-05,1\nb,Gadus morhua,2020-05-05,2\n").gives(allIDs), `["a","b"]`, "Unique id", true},
 		"suggested_map": {func(t *testing.T) (string, error) {
 			const log = "scientificName,date\nGadus morhua,2021-03-04\n"
 			return importAll(t, "#", givenCSV(log), givenCSV(log, "date=eventDate"))
@@ -88,19 +50,6 @@ func TestKnownBugAFileMakesTooManyRecords(t *testing.T) {
 			}
 			return importAll(t, "#", revision("edi.123.4"), revision("edi.123.5"))
 		}, "1", "2", false},
-	})
-}
-
-func TestKnownBugASoundZipIsRefused(t *testing.T) {
-	expectBugs(t, map[string]fileCase{
-		"no_extension":  {zipGives(allIDs, map[string]string{"catch": oneCod}), `["a"]`, "no file that is named like a table", false},
-		"accented_name": {zipGives(allIDs, map[string]string{"Relev\x82s.csv": oneCod}), `["a"]`, "invalid file name", false},
-		"backslashes": {zipGives(allIDs, map[string]string{
-			`survey\meta.xml`: metaOfTables("Occurrence o.txt occurrenceID scientificName"), `survey\o.txt`: oneCod,
-		}), `["a"]`, "file does not exist", false},
-		"glossary": {zipGives(allIDs, map[string]string{
-			"catch.csv": oneCod, "terms.csv": "term,meaning\noccurrenceID,The row's id\nscientificName,The Latin name\n",
-		}), `["a"]`, "has occurrences in both", false},
 	})
 }
 
