@@ -104,7 +104,7 @@ Each group has its worst first.
 | `pending-lists-settled-records` | At sea, `pending` lists a settled record as if it were deleted, once a file or swap has brought its commit back | K36 | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
 | `members-gives-an-old-last-call` | With one station down, `members` gives an older last call, with exit 0 | page | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | [Fixed](bugs/wide-record-breaks-parquet.md) | `TestGeoParquetRefusesTooManyColumns` |
-| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | Open | `TestKnownBugABodyOfTinyItemsTakesFarMoreMemoryThanItsSize` |
+| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | [Fixed](bugs/one-json-body-takes-a-gigabyte.md) | `TestBodyOfTinyItems` |
 | `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | `TestKnownBugControlCharactersReachTheTerminal` (`history` only) |
 
 ### Files
@@ -159,8 +159,8 @@ Each group has its worst first.
 | `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | `TestKnownBugABoxEndsAt180` |
 | `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | `TestKnownBugAPolygonMissesItsEdgeAt180` |
 | `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | [Fixed](bugs/sorted-page-hides-the-rest.md) | `TestSortedPage_withoutIDs` |
-| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | Open | `TestKnownBugPagesOfFlawsChangeTheirOrder` |
-| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | Open | `TestKnownBugGDALRoundsLongNumbers` |
+| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | [Fixed](bugs/flaws-pages-change-order.md) | `TestPagesOfFlaws_HaveOneOrder` |
+| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | [Fixed](bugs/gdal-rounds-long-numbers.md) | `TestGDAL_GetsLongNumbersWhole` |
 | `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | `TestKnownBugEqualDatesAreComparedAsText` |
 | `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | `TestKnownBugASummarySplitsEqualNumbers` |
 | `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | `TestKnownBugADiffComparesEscapes` |
@@ -175,7 +175,7 @@ Each group has its worst first.
 | `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | Open | `TestKnownBugASmallKeepGrowsWithTheAtlas` |
 | `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | Open | `TestKnownBugATagAndAKeepStopEviction` |
 | `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | `TestKnownBugADryRunIsNoUpperBound` |
-| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | Open | `TestKnownBugGDALFiltersSpeciesByItself` |
+| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | [Fixed](bugs/gdal-species-filter-not-pushed.md) | `TestGDAL_PassesTheSpeciesOn` |
 
 ### Stalls and crashes
 | Bug | What goes wrong | Found by | State | Test |
@@ -216,8 +216,8 @@ Each group has its worst first.
 | `formatted-codes-gain-zeros` | Untouched codes 7, 8 and 9.5 are rewritten as 7.00, 8.00 and 9.50 if their column also has a code 010 | fixes | [Fixed](bugs/formatted-codes-gain-zeros.md) | `TestUpdateColumn/formatted_beside_a_code` |
 | `full-station-answers-from-a-frozen-head` | A station whose disk is full answers from a frozen head, and doesn't say that it is stale | recorder | [Fixed](bugs/full-station-answers-from-a-frozen-head.md) | `TestStale_OnAStationThatCannotSaveANewRoot` |
 | `gdal-cuts-a-hauls-interval` | An untouched export that has been through GDAL loses the end of a haul's interval | fixes | [Fixed](bugs/gdal-cuts-a-hauls-interval.md) | `TestUpdateColumn/only_the_start_read` |
-| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | Open | `TestKnownBugGDALGarblesListsAndMixedColumns` |
-| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | Open | `TestKnownBugGDALFindsNothingByAFieldNamedID` |
+| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | [Fixed](bugs/gdal-garbles-lists.md) | `TestGDAL_GetsListsAndMixedColumnsAsStored` |
+| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | [Fixed](bugs/gdal-where-id-finds-nothing.md) | `TestGDAL_FindsByAFieldNamedID` |
 | `geojson-update-moves-to-coarse-point` | `--update` of somebody's own GeoJSON moves records to a point that the plain import had passed over, and back again the next time | fixes | [Fixed](bugs/geojson-update-moves-to-coarse-point.md) | `TestMovedPoint/in_a_file_with_no_root` |
 | `go-empty-list-deletes-whole-area` | In Go, `Delete` with an area and an empty list of species deletes every species there | clients | [Fixed](bugs/go-empty-list-deletes-whole-area.md) | `TestUpdate/of_an_empty_list_is_refused` |
 | `hard-link-backup-shares-the-pack` | A backup made with hard links goes on changing, and edits that are tried on it settle in the atlas | operations | [Fixed](bugs/hard-link-backup-shares-the-pack.md) | `TestBackup_ofHardLinksStaysApart` |
@@ -262,7 +262,7 @@ Each group has its worst first.
 | `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
 | `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Open](bugs/slow-link-delete-comes-back.md) | `TestKnownBugADeleteComesBackIfTheStationIsSilent` |
 | `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Open](bugs/slow-link-query-misses-record.md) | `TestKnownBugAQueryMissesTheRecordUnderADeletedRow` |
-| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | `TestKnownBugASortedPageHoldsWholeRecords` |
+| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | [Fixed](bugs/sorted-page-holds-whole-records.md) | `TestSortedPage_HoldsNoWholeRecords` |
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
 | `tag-list-needs-every-station` | After all stations reboot, `tag` lists not even a station's own tags while one of three stays down | fixes | Open, as the cost of a fix | None |

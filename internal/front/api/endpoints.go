@@ -192,23 +192,16 @@ func (s *server) commit(out *reply, r *http.Request) error {
 		return out.result(s.db.Commit(r.Context(), r.Body, tidewater.CommitOptions{}))
 	}
 	var body struct {
-		Edits []json.RawMessage `json:"edits"`
+		Edits editLines `json:"edits"`
 		tidewater.CommitOptions
 	}
 	if err := readBody(r, &body); err != nil {
 		return err
 	}
-	if len(body.Edits) == 0 {
+	if body.Edits.Len() == 0 {
 		return op.BadInput(`a commit needs edits: {"edits":[{"op":"put","doc":{"occurrenceID":"a"}}]}`)
 	}
-	var lines bytes.Buffer
-	for _, edit := range body.Edits {
-		if err := json.Compact(&lines, edit); err != nil {
-			return err
-		}
-		lines.WriteByte('\n')
-	}
-	return out.result(s.db.Commit(r.Context(), &lines, body.CommitOptions))
+	return out.result(s.db.Commit(r.Context(), &body.Edits.Buffer, body.CommitOptions))
 }
 
 func (s *server) resolve(out *reply, r *http.Request) error {
@@ -257,7 +250,7 @@ func parseFilter(body json.RawMessage, need string) (f *tidewater.Filter, err er
 		return nil, op.BadInput(`%s, such as {"bbox":"0,50,10,60"}`, need)
 	}
 	for name, value := range parts.Map() {
-		if value.String() == "" || len(value.Array()) == 0 {
+		if value.String() == "" || value.IsArray() && !value.Get("0").Exists() {
 			return nil, errEmpty(name)
 		}
 	}

@@ -1,8 +1,8 @@
 package api
 
 import (
-	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"tidewater"
@@ -48,18 +48,20 @@ func importFile(db tidewater.FullDB, out *reply, r *http.Request) error {
 // check lists the flaws that edits would write.
 func (s *server) check(out *reply, r *http.Request) error {
 	var body struct {
-		Edits []json.RawMessage `json:"edits"`
+		Edits editLines `json:"edits"`
 	}
-	err := readBody(r, &body)
-	return out.result(map[string]any{"flaws": list(flawsOf(body.Edits))}, err)
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	return out.json(map[string]any{"flaws": list(flawsOf(body.Edits.String()))})
 }
 
 // maxWarnings bounds the flaws that are listed for a commit.
 const maxWarnings = 100
 
-func flawsOf(edits []json.RawMessage) (flaws []dwc.Flaw) {
-	for _, edit := range edits {
-		if flaws = append(flaws, dwc.EditFlaws(string(edit))...); len(flaws) >= maxWarnings {
+func flawsOf(edits string) (flaws []dwc.Flaw) {
+	for edit := range strings.Lines(edits) {
+		if flaws = append(flaws, dwc.EditFlaws(edit)...); len(flaws) >= maxWarnings {
 			return flaws[:maxWarnings]
 		}
 	}
@@ -72,14 +74,23 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	// They are listed by id, as the order of an answer depends on which indexes are aboard.
 	flaws, count := []dwc.Flaw{}, int64(0)
-	res, err := dwc.EachFlaw(r.Context(), s.db, filterOf(p), p.Get("root"), func(f dwc.Flaw) error {
-		if wanted.has(count) {
-			flaws = append(flaws, f)
+	trim := func() {
+		slices.SortStableFunc(flaws, func(a, b dwc.Flaw) int { return strings.Compare(a.ID, b.ID) })
+		if int64(len(flaws))-wanted.skip > wanted.limit {
+			flaws = flaws[:wanted.skip+wanted.limit]
 		}
-		count++
+	}
+	res, err := dwc.EachFlaw(r.Context(), s.db, filterOf(p), p.Get("root"), func(f dwc.Flaw) error {
+		f.ID, f.Field, f.Value = strings.Clone(f.ID), strings.Clone(f.Field), strings.Clone(f.Value) // apart from their block
+		if flaws, count = append(flaws, f), count+1; int64(len(flaws)/2)-wanted.skip > wanted.limit {
+			trim()
+		}
 		return nil
 	})
+	trim()
+	flaws = flaws[min(wanted.skip, int64(len(flaws))):]
 	return out.result(withStale(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, res.Stale), err)
 }
 

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
-
-	"tidewater/test/knownbug"
 )
 
 // throughGDAL serves a record for each value of a field, and returns the features that ogr2ogr reads with some options.
@@ -21,18 +19,16 @@ func throughGDAL(t *testing.T, field string, values []string, options ...string)
 	return features(t, append([]string{"OAPIF:" + s.URL + "/ogc", "occurrences"}, options...)...)
 }
 
-func TestKnownBugGDALRoundsLongNumbers(t *testing.T) {
+func TestGDAL_GetsLongNumbersWhole(t *testing.T) {
 	t.Parallel()
 	needs(t, "ogr2ogr")
-	knownbug.Expect(t, `the barcode is "1\.?2345678901234`, func(t *testing.T) {
-		const barcode = "123456789012345678"
-		if got := throughGDAL(t, "barcode", []string{barcode})["r0000"]["barcode"]; got != barcode {
-			t.Errorf("the barcode is %q, want %s", got, barcode)
-		}
-	})
+	const barcode = "123456789012345678"
+	if got := throughGDAL(t, "barcode", []string{barcode})["r0000"]["barcode"]; got != barcode {
+		t.Errorf("the barcode is %q, want %s", got, barcode)
+	}
 }
 
-func TestKnownBugGDALGarblesListsAndMixedColumns(t *testing.T) {
+func TestGDAL_GetsListsAndMixedColumnsAsStored(t *testing.T) {
 	t.Parallel()
 	needs(t, "ogr2ogr")
 	for name, c := range map[string]struct{ value, garbled string }{
@@ -40,42 +36,36 @@ func TestKnownBugGDALGarblesListsAndMixedColumns(t *testing.T) {
 		"number": {`1.1`, `1\.10000`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "the value is "+c.garbled, func(t *testing.T) {
-				if got := throughGDAL(t, "x", []string{c.value, `"text"`})["r0000"]["x"]; gjson.Get(got, "@ugly").Raw != c.value {
-					t.Errorf("the value is %s, want %s", got, c.value)
-				}
-			})
+			if got := throughGDAL(t, "x", []string{c.value, `"text"`})["r0000"]["x"]; gjson.Get(got, "@ugly").Raw != c.value {
+				t.Errorf("the value is %s, want %s", got, c.value)
+			}
 		})
 	}
 }
 
-func TestKnownBugGDALFindsNothingByAFieldNamedID(t *testing.T) {
+func TestGDAL_FindsByAFieldNamedID(t *testing.T) {
 	t.Parallel()
 	needs(t, "ogr2ogr")
-	knownbug.Expect(t, "= finds 0 features, and LIKE finds 1", func(t *testing.T) {
-		count := func(where string) int { return len(throughGDAL(t, "id", []string{`"u1"`, `"u2"`}, "-where", where)) }
-		if equal, like := count("id = 'u1'"), count("id LIKE 'u1'"); equal != 1 || like != 1 {
-			t.Errorf("= finds %d features, and LIKE finds %d; want 1", equal, like)
-		}
-	})
+	count := func(where string) int { return len(throughGDAL(t, "id", []string{`"u1"`, `"u2"`}, "-where", where)) }
+	if equal, like := count("id = 'u1'"), count("id LIKE 'u1'"); equal != 1 || like != 1 {
+		t.Errorf("= finds %d features, and LIKE finds %d; want 1", equal, like)
+	}
 }
 
-func TestKnownBugGDALFiltersSpeciesByItself(t *testing.T) {
+func TestGDAL_PassesTheSpeciesOn(t *testing.T) {
 	t.Parallel()
 	needs(t, "ogr2ogr")
-	knownbug.Expect(t, "GDAL finds 2 cod, and names them in 0 requests", func(t *testing.T) {
-		var filtered atomic.Int64
-		handler := Handler(newStation(t, 4), Options{})
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.Contains(r.URL.RawQuery, "Gadus") {
-				filtered.Add(1)
-			}
-			handler.ServeHTTP(w, r)
-		}))
-		defer server.Close()
-		cod := features(t, "OAPIF:"+server.URL+"/ogc", "occurrences", "-where", "scientificName = 'Gadus morhua'")
-		if len(cod) != 2 || filtered.Load() == 0 {
-			t.Errorf("GDAL finds %d cod, and names them in %d requests", len(cod), filtered.Load())
+	var filtered atomic.Int64
+	handler := Handler(newStation(t, 4), Options{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.RawQuery, "Gadus") {
+			filtered.Add(1)
 		}
-	})
+		handler.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	cod := features(t, "OAPIF:"+server.URL+"/ogc", "occurrences", "-where", "scientificName = 'Gadus morhua'")
+	if len(cod) != 2 || filtered.Load() == 0 {
+		t.Errorf("GDAL finds %d cod, and names them in %d requests", len(cod), filtered.Load())
+	}
 }

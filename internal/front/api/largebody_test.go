@@ -5,23 +5,27 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-
-	"tidewater/test/knownbug"
 )
 
-func TestKnownBugABodyOfTinyItemsTakesFarMoreMemoryThanItsSize(t *testing.T) {
-	knownbug.Expect(t, `refusing it allocates \d+ times its size`, func(t *testing.T) {
-		handler, body := Handler(newStation(t, 1), Options{}), `{"edits":[0`+strings.Repeat(",0", 500_000)+`]}`
-		request, answer := httptest.NewRequest("POST", "http://localhost/api/commit", strings.NewReader(body)), httptest.NewRecorder()
+// It is not parallel, as it measures the whole process.
+func TestBodyOfTinyItems(t *testing.T) {
+	handler := Handler(newStation(t, 1), Options{})
+	zeros, names := `[0`+strings.Repeat(",0", 500_000)+`]`, `["a"`+strings.Repeat(`,"a"`, 500_000)+`]`
+	for path, body := range map[string]string{
+		"commit": `{"edits":` + zeros + `}`,
+		"check":  `{"edits":` + zeros + `}`,
+		"keep":   `{"species":` + names + `}`,
+		"delete": `{"filter":{"species":` + names + `}}`,
+		"update": `{"filter":{"species":["a"]},"unset":` + names + `}`,
+	} {
+		request, answer := httptest.NewRequest("POST", "http://localhost/api/"+path, strings.NewReader(body)), httptest.NewRecorder()
 		request.Header.Set("Content-Type", "application/json")
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		handler.ServeHTTP(answer, request)
 		runtime.ReadMemStats(&after)
-		if answer.Code != 400 {
-			t.Fatalf("the answer is %d", answer.Code)
-		} else if times := int(after.TotalAlloc-before.TotalAlloc) / len(body); times > 20 {
-			t.Errorf("refusing it allocates %d times its size", times)
+		if times := int(after.TotalAlloc-before.TotalAlloc) / len(body); answer.Code != 400 || times > 20 {
+			t.Errorf("%s answers %d, and allocates %d times the body's size", path, answer.Code, times)
 		}
-	})
+	}
 }

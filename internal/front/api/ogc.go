@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
@@ -100,10 +102,20 @@ func (s *server) landing(out *reply, r *http.Request) error {
 	})
 }
 
+// ogcAPI describes only the standard's paths, and from the landing page on, which is how GDAL looks for a layer's filters.
 func (s *server) ogcAPI(out *reply, r *http.Request) error {
-	err := s.openAPI(out, r)
-	out.header.Set("Content-Type", openAPIType)
-	return err
+	var doc map[string]any
+	if err := yaml.Unmarshal(openAPIDocument, &doc); err != nil {
+		return err
+	}
+	paths := map[string]any{}
+	for name, operations := range doc["paths"].(map[string]any) {
+		if rest, ok := strings.CutPrefix(name, "/ogc"); ok {
+			paths[cmp.Or(rest, "/")] = operations
+		}
+	}
+	doc["paths"], doc["servers"] = paths, []any{map[string]string{"url": address(r, "/ogc")}}
+	return out.jsonAs(openAPIType, doc)
 }
 
 func (s *server) conformance(out *reply, _ *http.Request) error {
@@ -281,7 +293,7 @@ func (s *server) items(out *reply, r *http.Request) error {
 	out.readAt(a.Root, cmp.Or(a.Stale, v.stale))
 	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
 	return out.object(geoJSONType, head, "features", func() error {
-		err := a.WriteFeatures(out)
+		err := a.WriteFeatures(out, v.layer)
 		fmt.Fprint(out, `,"links":`) // a spool's failure sticks
 		return cmp.Or(err, json.NewEncoder(out).Encode(links))
 	})
@@ -365,7 +377,9 @@ func (s *server) schema(out *reply, r *http.Request) (err error) {
 	name := r.URL.Query().Get("view")
 	s.views.set(name, view{err: op.Unreachable("they are still being read")})
 	q, err := layerQuery(r)
-	defer func() { s.views.set(name, view{fields.Root, fields.Stale, digestOf(q.Filter), fields.Records, err}) }()
+	defer func() {
+		s.views.set(name, view{fields.Root, fields.Stale, digestOf(q.Filter), fields.Records, dwc.LayerOf(fields), err})
+	}()
 	if err != nil {
 		return err
 	}

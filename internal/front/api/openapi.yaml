@@ -726,7 +726,7 @@ paths:
     parameters: *ogc
     get:
       operationId: getAPI
-      summary: This document.
+      summary: The part of this document that is under /ogc, with that as its server.
       responses:
         "200": {description: The document., content: {"application/vnd.oai.openapi+json;version=3.0": {}}}
         default: *error
@@ -1047,7 +1047,7 @@ components:
       properties: {id: *string, title: *string, description: *string, itemType: *string, crs: *strings, extent: {type: object}, links: *links}
     Feature:
       type: object
-      required: [type, id, geometry, properties]
+      required: [type, geometry, properties]
       properties:
         type: {type: string, enum: [Feature]}
         id: *string

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tidewater"
-	"tidewater/test/knownbug"
 )
 
 // stationOf returns a station with n records, whose ids are r%04d.
@@ -48,30 +47,28 @@ func TestSortedPage_hasItsNotes(t *testing.T) {
 	}
 }
 
-func TestKnownBugPagesOfFlawsChangeTheirOrder(t *testing.T) {
+func TestPagesOfFlaws_HaveOneOrder(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `two pages list 40 flaws, of [23]\d records`, func(t *testing.T) {
-		const flawed, species, area = 40, "species=Gadus+morhua&species=Solea+solea", "bbox=2,55,4,57"
-		s := newSite(t, newBoat(t, stationOf(t, 4000, func(i int) string {
-			name := []string{"Gadus morhua", "Solea solea"}[i%2]
-			const fields = `"scientificName":%q,"eventDate":"2020-01-01","decimalLongitude":%v,"decimalLatitude":%v,"individualCount":%d`
-			if i < flawed {
-				return fmt.Sprintf(fields, name, 2+float64(i)/20, 56, -1)
-			}
-			return fmt.Sprintf(fields, name, -30+i%20, 40+i%7, 1)
-		})), Options{})
-		flaws := "/api/flaws?limit=20&" + species + "&" + area + "&root=" + s.get("/api/query?"+species).Get("root").Str
-		listed := s.get(flaws).Get("flaws.#.id").Array()
-		s.get("/api/query?" + area) // brings the other index aboard
-		listed = append(listed, s.get(flaws+"&skip=20").Get("flaws.#.id").Array()...)
-		records := map[string]bool{}
-		for _, id := range listed {
-			records[id.Str] = true
+	const flawed, species, area = 40, "species=Gadus+morhua&species=Solea+solea", "bbox=2,55,4,57"
+	s := newSite(t, newBoat(t, stationOf(t, 4000, func(i int) string {
+		name := []string{"Gadus morhua", "Solea solea"}[i%2]
+		const fields = `"scientificName":%q,"eventDate":"2020-01-01","decimalLongitude":%v,"decimalLatitude":%v,"individualCount":%d`
+		if i < flawed {
+			return fmt.Sprintf(fields, name, 2+float64(i)/20, 56, -1)
 		}
-		if len(listed) != flawed || len(records) != flawed {
-			t.Errorf("two pages list %d flaws, of %d records; want %d of each", len(listed), len(records), flawed)
-		}
-	})
+		return fmt.Sprintf(fields, name, -30+i%20, 40+i%7, 1)
+	})), Options{})
+	flaws := "/api/flaws?limit=20&" + species + "&" + area + "&root=" + s.get("/api/query?"+species).Get("root").Str
+	listed := s.get(flaws).Get("flaws.#.id").Array()
+	s.get("/api/query?" + area) // brings the other index aboard
+	listed = append(listed, s.get(flaws+"&skip=20").Get("flaws.#.id").Array()...)
+	records := map[string]bool{}
+	for _, id := range listed {
+		records[id.Str] = true
+	}
+	if len(listed) != flawed || len(records) != flawed {
+		t.Errorf("two pages list %d flaws, of %d records; want %d of each", len(listed), len(records), flawed)
+	}
 }
 
 // A heapGauge discards an answer, and notes how much memory is in use when its first bytes come.
@@ -94,22 +91,20 @@ func (g *heapGauge) Write(p []byte) (int, error) {
 }
 
 // It is not parallel, as it measures the whole process.
-func TestKnownBugASortedPageHoldsWholeRecords(t *testing.T) {
-	knownbug.Expect(t, `sorting a page of 40 MB holds \d+ MB more`, func(t *testing.T) {
-		const records, each = 500, 80_000
-		handler := Handler(stationOf(t, records, func(i int) string {
-			return fmt.Sprintf(`"n":%d,"sequence":%q`, i, strings.Repeat("A", each))
-		}), Options{})
-		heapOf := func(params string) int64 {
-			g := &heapGauge{ResponseWriter: httptest.NewRecorder()}
-			if handler.ServeHTTP(g, httptest.NewRequest("GET", "http://localhost/api/query?limit=500"+params, nil)); g.written < records*each {
-				t.Fatalf("the page has only %d bytes", g.written)
-			}
-			return g.heap
+func TestSortedPage_HoldsNoWholeRecords(t *testing.T) {
+	const records, each = 500, 80_000
+	handler := Handler(stationOf(t, records, func(i int) string {
+		return fmt.Sprintf(`"n":%d,"sequence":%q`, i, strings.Repeat("A", each))
+	}), Options{})
+	heapOf := func(params string) int64 {
+		g := &heapGauge{ResponseWriter: httptest.NewRecorder()}
+		if handler.ServeHTTP(g, httptest.NewRequest("GET", "http://localhost/api/query?limit=500"+params, nil)); g.written < records*each {
+			t.Fatalf("the page has only %d bytes", g.written)
 		}
-		plain := heapOf("")
-		if more := heapOf("&sort=n") - min(plain, heapOf("")); more > records*each/4 {
-			t.Errorf("sorting a page of %d MB holds %d MB more", records*each/1_000_000, more/1_000_000)
-		}
-	})
+		return g.heap
+	}
+	plain := heapOf("")
+	if more := heapOf("&sort=n") - min(plain, heapOf("")); more > records*each/4 {
+		t.Errorf("sorting a page of %d MB holds %d MB more", records*each/1_000_000, more/1_000_000)
+	}
 }

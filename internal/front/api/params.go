@@ -1,26 +1,16 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/dwc"
 	"tidewater/internal/model/index"
 )
-
-// maxBody bounds a JSON body, which is held in memory. NDJSON streams.
-const maxBody = 32 << 20
 
 // parseQuery is stricter than URL.Query, which drops what it can't parse. It also refuses
 // an empty value, which would mean no filter, and a second one that would be ignored.
@@ -118,69 +108,4 @@ func boolOf(p url.Values, name string) (bool, error) {
 		return false, op.BadInput("%s must be true or false, not %q", name, text)
 	}
 	return p.Get(name) == "true", nil
-}
-
-// readBody decodes one JSON value into v. An empty body leaves v as it is.
-func readBody(r *http.Request, v any) error {
-	return decode(http.MaxBytesReader(nil, r.Body, maxBody), v)
-}
-
-func decode(body io.Reader, v any) error {
-	text, err := io.ReadAll(body)
-	if err != nil {
-		return op.BadInput("the request's body: %w", err)
-	}
-	if name := repeatedMember(text); name != "" {
-		return op.BadInput("the request's body has %q twice; keep one", name)
-	}
-	if name := emptyRoot(text); name != "" {
-		return errEmpty(name)
-	}
-	d := json.NewDecoder(bytes.NewReader(text))
-	d.DisallowUnknownFields()
-	err = d.Decode(v)
-	if err == nil {
-		if _, err = d.Token(); err == nil {
-			err = errors.New("more follows the first value")
-		}
-	}
-	if err != io.EOF {
-		return op.BadInput("the request's body: %w", err)
-	}
-	return nil
-}
-
-// repeatedMember returns a name that an object has twice, if any. The decoder would keep the last, whatever their case.
-// Only the fields of an update's set differ by case.
-func repeatedMember(object []byte) (repeated string) {
-	var search func(object gjson.Result, isSet bool)
-	search = func(object gjson.Result, isSet bool) {
-		seen := map[string]bool{}
-		object.ForEach(func(name, value gjson.Result) bool {
-			key := name.Str
-			if !isSet {
-				key = strings.ToLower(key)
-			}
-			if seen[key] {
-				repeated = name.Str
-			} else if !isSet && key == "set" && value.IsObject() {
-				search(value, true)
-			}
-			seen[key] = true
-			return repeated == ""
-		})
-	}
-	search(gjson.ParseBytes(object), false)
-	return repeated
-}
-
-// emptyRoot returns the name of a member that should be a root and has no value, which would mean the head.
-func emptyRoot(object []byte) (empty string) {
-	gjson.ParseBytes(object).ForEach(func(name, value gjson.Result) bool {
-		if (strings.EqualFold(name.Str, "parent") || strings.EqualFold(name.Str, "root")) && value.String() == "" {
-			empty = name.Str
-		}
-		return empty == ""
-	})
-	return empty
 }

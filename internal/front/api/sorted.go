@@ -3,7 +3,8 @@ package api
 import (
 	"cmp"
 	"encoding/base64"
-	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,7 +18,10 @@ import (
 	"tidewater/internal/model/record"
 )
 
-const maxSorted = 10_000
+const (
+	maxSorted   = 10_000
+	maxSortText = 2048 // bytes of a text that decide its place
+)
 
 // An order is that of a field, and then of ids.
 type order struct {
@@ -25,16 +29,18 @@ type order struct {
 	descending bool
 }
 
-// A sortedRow is a record, with what places it in an order.
+// A sortedRow is what places a record in an order.
 type sortedRow struct {
-	record, id, text string
-	number           float64
-	rank             int // numbers or dates, then text, then records without the field
+	offset, length int64 // of the record, in its answer
+	id, text       string
+	number         float64
+	rank           int // numbers or dates, then text, then records without the field
 }
 
 func (o order) rowOf(doc string) sortedRow {
 	text := gjson.Get(doc, gjson.Escape(o.field)).String()
-	row := sortedRow{record: doc, id: gjson.Get(doc, record.IDField).Str, text: strings.ToLower(text), rank: 1}
+	row := sortedRow{id: strings.Clone(gjson.Get(doc, record.IDField).Str), length: int64(len(doc)), rank: 1}
+	row.text = strings.Clone(strings.ToLower(text[:min(len(text), maxSortText)]))
 	if n, ok := index.Magnitude(o.field, []byte(text)); ok {
 		row.number, row.rank = n, 0
 	} else if text == "" {
@@ -57,8 +63,10 @@ func (o order) first(n int, a *dwc.Answer, after *sortedRow) (rows []sortedRow, 
 		slices.SortStableFunc(rows, o.compare)
 		rows = rows[:min(len(rows), n)]
 	}
+	var offset int64
 	err = a.Each(func(doc string) error {
-		if row := o.rowOf(doc); after == nil || o.compare(row, *after) > 0 {
+		row := o.rowOf(doc)
+		if row.offset, offset = offset, offset+row.length+1; after == nil || o.compare(row, *after) > 0 {
 			if rows = append(rows, row); len(rows) == 2*n {
 				trim()
 			}
@@ -115,26 +123,43 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	}
 	defer a.Close()
 	rows, err := o.first(limit+1, a, after)
+	if err != nil {
+		return err
+	}
 	page := a.QueryResult
 	if len(rows) > limit {
 		rows = rows[:limit]
 		page.Next = base64.RawURLEncoding.EncodeToString([]byte(rows[limit-1].id))
 	}
-	records := make([]json.RawMessage, len(rows))
-	for i, r := range rows {
-		if hidesID {
-			r.record = withoutID(r.record)
-		}
-		records[i] = json.RawMessage(r.record)
-	}
 	page.Records = int64(len(rows))
 	out.describePage(page)
-	return out.result(struct {
-		Root         string            `json:"root"`
-		Count        int               `json:"count"`
-		Next         string            `json:"next,omitempty"`
-		Stale        *tidewater.Stale  `json:"stale,omitempty"`
-		Records      []json.RawMessage `json:"records"`
-		Unclassified bool              `json:"unclassified,omitempty"`
-	}{a.Root, len(rows), page.Next, a.Stale, records, a.Unclassified}, err)
+	head := struct {
+		Root         string           `json:"root"`
+		Count        int              `json:"count"`
+		Next         string           `json:"next,omitempty"`
+		Stale        *tidewater.Stale `json:"stale,omitempty"`
+		Unclassified bool             `json:"unclassified,omitempty"`
+	}{a.Root, len(rows), page.Next, a.Stale, a.Unclassified}
+	return out.object("application/json", head, "records", func() error { return writeRows(out, a, rows, hidesID) })
+}
+
+// writeRows writes the rows' records as an array, holding one at a time.
+func writeRows(out *reply, a *dwc.Answer, rows []sortedRow, hidesID bool) error {
+	lines, err := a.Lines()
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(out, "[") // a spool's failure sticks
+	for i, row := range rows {
+		doc := make([]byte, row.length)
+		if _, err := lines.ReadAt(doc, row.offset); err != nil {
+			return err
+		}
+		if hidesID {
+			doc = []byte(withoutID(string(doc)))
+		}
+		fmt.Fprintf(out, "%s%s", ","[:min(i, 1)], doc)
+	}
+	_, err = io.WriteString(out, "]")
+	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/dwc"
 )
 
 // A view is one opening of the layer. Each description of the collection names a new one in its links, which ties the pages to
@@ -23,7 +24,8 @@ type view struct {
 	stale   *tidewater.Stale  // if that was an old head
 	filter  [sha256.Size]byte // the digest of its filter
 	records int64             // that match that
-	err     error             // why its schema was not given
+	layer   dwc.Layer
+	err     error // why its schema was not given
 }
 
 func digestOf(f tidewater.Filter) [sha256.Size]byte { return sha256.Sum256(fmt.Appendf(nil, "%q", f)) }

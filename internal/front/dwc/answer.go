@@ -155,6 +155,9 @@ func (a *Answer) Write(w io.Writer, l Layout) error {
 	return cmp.Or(err, out.Flush())
 }
 
+// Lines returns the records as NDJSON, until the answer is closed.
+func (a *Answer) Lines() (*io.SectionReader, error) { return a.lines.Reader() }
+
 // Each calls f with every record, as JSON.
 func (a *Answer) Each(f func(record string) error) error {
 	return a.eachBlock(func(lines string) error {
@@ -302,23 +305,6 @@ func (s schema) columns(wanted []string) []string {
 		s[name] |= 0
 	}
 	return s.ordered(append(slices.Clone(wanted), leadingFields()...))
-}
-
-// Columns lists the fields of an answer in their usual order, each with its JSON Schema type. None is "integer", which
-// GDAL takes for 32 bits, and which the next record's depth may not be.
-func Columns(fields tidewater.FieldTypes) (names, types []string) {
-	s := schema{}
-	for name := range fields.Types {
-		s[name] = 0
-	}
-	if fields.Records > 0 {
-		s[idField] = 0
-	}
-	names = s.columns(nil)
-	for _, name := range names {
-		types = append(types, cmp.Or(fields.Types[name], "string"))
-	}
-	return names, types
 }
 
 // A grid lays objects out under fixed columns.

@@ -46,21 +46,25 @@ func (a *Answer) writeGeoJSON(w *bufio.Writer, withRoot bool) error {
 		end = "," + quoted(rootColumn) + ":" + quoted(a.Root) + end
 	}
 	fmt.Fprintf(w, `{"type":"FeatureCollection","root":%s,"tidewater":%s,"features":`, quoted(a.Root), a.citation())
-	if err := a.writeFeatures(w, end); err != nil {
+	if err := a.writeFeatures(w, func(dst []byte, o object, record string) []byte {
+		dst = appendFeature(dst, o, record)
+		return append(append(dst[:len(dst)-len("}}")], end...), '}')
+	}); err != nil {
 		return err
 	}
 	_, err := w.WriteString("}\n")
 	return err
 }
 
-// WriteFeatures writes the records as a JSON array of GeoJSON features.
-func (a *Answer) WriteFeatures(w io.Writer) error { return a.writeFeatures(w, "}") }
+// WriteFeatures writes the records as a JSON array of GeoJSON features, for a client that knows a layer's columns.
+func (a *Answer) WriteFeatures(w io.Writer, l Layer) error { return a.writeFeatures(w, l.writer()) }
 
-// writeFeatures ends the properties of each feature with a text.
-func (a *Answer) writeFeatures(w io.Writer, end string) error {
+type featureWriter func(dst []byte, o object, record string) []byte
+
+func (a *Answer) writeFeatures(w io.Writer, feature featureWriter) error {
 	_, err := io.WriteString(w, "[")
 	if err == nil {
-		err = mapBlocks(a, func(lines string, first bool) []byte { return features(lines, first, end) }, writingTo(w))
+		err = mapBlocks(a, func(lines string, first bool) []byte { return features(lines, first, feature) }, writingTo(w))
 	}
 	if err == nil {
 		_, err = io.WriteString(w, "\n]")
@@ -68,11 +72,10 @@ func (a *Answer) writeFeatures(w io.Writer, end string) error {
 	return err
 }
 
-func features(lines string, first bool, end string) []byte {
+func features(lines string, first bool, feature featureWriter) []byte {
 	text := make([]byte, 0, len(lines)*3/2)
 	for record, o := range recordsOf(lines) {
-		text = appendFeature(append(text, ",\n"...), o, record)
-		text = append(append(text[:len(text)-len("}}")], end...), '}')
+		text = feature(append(text, ",\n"...), o, record)
 	}
 	if first {
 		return text[len(","):]
@@ -88,6 +91,11 @@ func Feature(record string) json.RawMessage {
 
 func appendFeature(dst []byte, o object, record string) []byte {
 	dst = append(append(dst, `{"type":"Feature","id":`...), o.get(idField)...)
+	return endFeature(dst, o, record)
+}
+
+// endFeature adds the geometry and the properties.
+func endFeature(dst []byte, o object, record string) []byte {
 	if lon, lat, ok := o.wgs84(); ok {
 		dst = append(append(dst, `,"geometry":{"type":"Point","coordinates":[`...), float(lon, 64)...)
 		dst = append(append(append(dst, ','), float(lat, 64)...), "]}"...)

@@ -25,9 +25,10 @@ func (t *Tally) addFields(s record.State) error {
 	return nil
 }
 
-// typeOf takes lists, objects, and numbers that no machine type holds for strings.
+// typeOf takes lists, objects, and numbers that a double would garble for strings.
 func typeOf(value record.Text) byte {
-	const surelyFits = 18 // digits
+	const doubleBits = 54 // of the whole numbers that it holds, with their sign
+	const surelyFits = 15 // digits
 	var err error
 	switch text := value.Bytes; {
 	case value.Quoted || text[0] == '[' || text[0] == '{':
@@ -38,7 +39,7 @@ func typeOf(value record.Text) byte {
 	case bytes.ContainsAny(text, ".eE"):
 		_, err = strconv.ParseFloat(string(text), 64)
 	default:
-		_, err = strconv.ParseInt(string(text), 10, 64)
+		_, err = strconv.ParseInt(string(text), 10, doubleBits)
 	}
 	if err != nil {
 		return 's'
