@@ -168,12 +168,12 @@ Each group has its worst first.
 | `update-takes-a-name-twice` | `/api/update` takes a field that is named twice, and writes the last value to every match | clients | [Fixed](bugs/update-takes-a-name-twice.md) | `TestASlipInABodyChangesNothing`, `corrections.txtar` |
 | `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | `TestKnownBugAnothersPendingTaxaEndAKeptSearch` |
 | `search-within-kept-one-fails` | At sea, searches that lie within a kept one exit 3, if the boat keeps only its matches | K107 | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
-| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | Open | `TestKnownBugAHeldAreaLacksCreditsAtSea` |
-| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | Open | `TestKnownBugAnEarlierBuildsPolygonGetsNoCredits` |
-| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | Open | `TestKnownBugAnIdleBoatMissesUnnamedRecords` |
-| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | Open | `TestKnownBugAnIdleBoatResendsADetailedArea` |
-| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | Open | `TestKnownBugASmallKeepGrowsWithTheAtlas` |
-| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | Open | `TestKnownBugATagAndAKeepStopEviction` |
+| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | [Fixed](bugs/export-of-held-area-at-sea.md) | `TestAHeldAreaHasItsCreditsAtSea` |
+| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | [Fixed](bugs/upgraded-polygon-gets-no-credits.md) | `TestAnEarlierBuildsPolygonGetsCredits` |
+| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | [Fixed](bugs/idle-boat-misses-unnamed-records.md) | `TestNewsOfAKeptRecordWithNoName` |
+| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | [Fixed](bugs/idle-boat-resends-its-area.md) | `TestNewsOfADetailedArea` |
+| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | [Fixed](bugs/small-keep-grows-into-the-atlas.md) | `TestASmallKeepStaysSmallAsTheAtlasGrows` |
+| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | [Fixed](bugs/tag-and-keep-unbound-the-cache.md) | `TestATagAndAKeepLeaveTheCacheBounded` |
 | `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | `TestKnownBugADryRunIsNoUpperBound` |
 | `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | Open | `TestKnownBugGDALFiltersSpeciesByItself` |
 

@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
-	"tidewater/internal/store/prolly"
 )
 
 // A boat may pay for each byte. So between automatic syncs it idles until its head is used, or its station has news.
@@ -73,15 +72,22 @@ func (p *Peer) awaitReason(ctx context.Context, asked exchange.NewsRequest) {
 // newsRequest says what this peer has. It reports false if that is reason enough to sync.
 func (p *Peer) newsRequest(ctx context.Context) (q exchange.NewsRequest, ok bool) {
 	holdings := p.DB.Holdings()
-	kept, err := p.DB.Kept()
-	if err != nil || !holdings.Head.IsSettled() || len(holdings.Carried) > 0 {
+	if !holdings.Head.IsSettled() || len(holdings.Carried) > 0 {
 		return q, false
-	} else if len(kept) > 0 {
-		kept = append(kept, index.Selection{Spans: prolly.Spans{index.TaxaSpan}})
 	}
 	base, err := history.LoadRoot(ctx, p.Store, holdings.Head.Bases[0])
-	return exchange.NewsRequest{Base: base, Roster: p.Rosters.Roster().Digest(), Kept: kept}, err == nil
+	if err != nil {
+		return q, false
+	}
+	watched, err := p.DB.Watched(base)
+	if int64(len(history.Marshal(watched))) > exchange.NewsMethod.MaxBytes-newsOverhead {
+		watched = []index.Selection{{}} // any change is news, which is better than a refusal: that is news at once
+	}
+	return exchange.NewsRequest{Base: base, Roster: p.Rosters.Roster().Digest(), Kept: watched}, err == nil
 }
+
+// newsOverhead is more than a request for news takes besides its selections.
+const newsOverhead = 4 << 10
 
 // EndIdling has a peer that idles sync. If its head is older than that of a peer in use, it gives that sync a moment to end.
 func (p *Peer) EndIdling(ctx context.Context) {

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/net/link"
 	"tidewater/internal/peer"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 	"tidewater/test/testnet"
 )
 
@@ -40,34 +39,51 @@ func editKept(t *testing.T, f *Fleet, kept Filter, fields string) func(context.C
 	}
 }
 
-func TestKnownBugAnIdleBoatMissesUnnamedRecords(t *testing.T) {
+func TestNewsOfAKeptRecordWithNoName(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the edit is no news: .*deadline exceeded", func(t *testing.T) {
-		f := NewFleet(t, 1, 6)
-		f.Load(500)
-		ask := editKept(t, f, Filter{Taxon: []string{"Majidae"}}, `"family":"Majidae"`)
-		ctx, cancel := context.WithTimeout(Patient, 5*time.Second)
-		defer cancel()
-		if news, err := ask(ctx); !news {
-			t.Errorf("the edit is no news: %v", err)
-		}
-	})
+	f := NewFleet(t, 1, 6)
+	f.Load(500)
+	ask := editKept(t, f, Filter{Taxon: []string{"Majidae"}}, `"family":"Majidae"`)
+	ctx, cancel := context.WithTimeout(Patient, 5*time.Second)
+	defer cancel()
+	if news, err := ask(ctx); !news {
+		t.Errorf("the edit is no news: %v", err)
+	}
 }
 
 // An idle boat takes a refusal for news. So it syncs, and sends the whole area again.
-func TestKnownBugAnIdleBoatResendsADetailedArea(t *testing.T) {
+func TestNewsOfADetailedArea(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the request for news fails: .*may have \d+ bytes at most`, func(t *testing.T) {
-		const corners = 60_000
-		ring := make([]string, corners+1)
-		for i := range ring {
-			y, x := math.Sincos(2 * math.Pi * float64(i%corners) / corners)
-			ring[i] = fmt.Sprintf("%.7f %.7f", 20+x, 50+y)
-		}
-		coast := Filter{WKT: "POLYGON((" + strings.Join(ring, ",") + "))"}
-		ask := editKept(t, NewFleet(t, 1, 6), coast, `"decimalLongitude":20,"decimalLatitude":50`)
-		if news, err := ask(Patient); !news {
-			t.Errorf("the request for news fails: %v", err)
-		}
-	})
+	const corners = 60_000
+	ring := make([]string, corners+1)
+	for i := range ring {
+		y, x := math.Sincos(2 * math.Pi * float64(i%corners) / corners)
+		ring[i] = fmt.Sprintf("%.7f %.7f", 20+x, 50+y)
+	}
+	coast := Filter{WKT: "POLYGON((" + strings.Join(ring, ",") + "))"}
+	ask := editKept(t, NewFleet(t, 1, 6), coast, `"decimalLongitude":20,"decimalLatitude":50`)
+	if news, err := ask(Patient); !news {
+		t.Errorf("the request for news fails: %v", err)
+	}
+}
+
+func TestNewsOfAHeldRecordThatIsNoMatch(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 6)
+	const place = `"decimalLongitude":20,"decimalLatitude":50`
+	f.Stations[0].MustCommit(`{"op":"put","doc":{"occurrenceID":"match","sex":"f",` + place + `}}`)
+	if news, err := editKept(t, f, Filter{BBox: "19,49,21,51", Where: []string{"sex=f"}}, place)(Patient); !news {
+		t.Errorf("the edit is no news: %v", err)
+	}
+}
+
+func TestNewsOfMoreSpeciesThanARequestHolds(t *testing.T) {
+	t.Parallel()
+	kept := Filter{Species: []string{"Gadus morhua"}}
+	for i := range 20_000 {
+		kept.Species = append(kept.Species, fmt.Sprintf("Species %050d", i))
+	}
+	if news, err := editKept(t, NewFleet(t, 1, 6), kept, `"scientificName":"Gadus morhua"`)(Patient); !news {
+		t.Errorf("the request for news fails: %v", err)
+	}
 }

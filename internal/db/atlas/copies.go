@@ -108,17 +108,11 @@ func (db *DB) HoldRecords(ctx context.Context, next history.Version, staged []hi
 
 // holdKept fetches the kept areas of a view whose bases are not the head's.
 func (v *view) holdKept(ctx context.Context) error {
-	defer v.db.refreshes.Add(1)
 	kept, err := v.db.Kept()
-	for _, k := range kept {
-		if err == nil {
-			err = v.db.hold(ctx, v.base, k, false)
-		}
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = v.db.keptTaxa(ctx, v.base, kept...)
-	}
-	return err
+	return v.db.holdAllKept(ctx, v.base, kept)
 }
 
 // LackedRecords counts the records for which HoldRecords would have to fetch, and returns the first few. It does what it can.

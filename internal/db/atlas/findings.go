@@ -131,7 +131,7 @@ func (db *DB) unneeded(ctx context.Context, findings []finding) []finding {
 	for _, h := range inUse {
 		root, _ := history.LoadRoot(ctx, db.store, h) // one that is not aboard has no findings
 		for _, k := range kept {
-			for _, part := range partsOf(widened(k)) {
+			for _, part := range needsOf(k) {
 				needed[finding{Top: root.Top, Select: part}.name()] = true
 			}
 		}

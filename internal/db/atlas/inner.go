@@ -28,7 +28,7 @@ func (db *DB) holdKept(ctx context.Context, root history.Root, k index.Selection
 		return err
 	}
 	widerParts := partsOf(index.Selection{Range: k.Range, Filter: wider})
-	for i, part := range partsOf(widened(k)) {
+	for i, part := range needsOf(k) {
 		if err := db.extendFinding(ctx, root, part, widerParts[i]); err != nil {
 			return err
 		}

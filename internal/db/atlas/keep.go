@@ -70,7 +70,7 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64,
 }
 
 // Keep fetches a filter's data and holds it from now on. It returns the version
-// that it read, and how many records match there. It passes each to any observers.
+// that it read, and how many records match there. It passes any observers each record that it holds.
 func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(record.State)) (history.Version, int64, error) {
 	ctx, err := db.keepMu.Take(ctx)
 	if err != nil {
@@ -81,21 +81,24 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	defer db.keeping.Add(-1)
 	head := db.Head()
 	var records int64
-	crowded := false
-	reading, err := db.Query(ctx, head, Query{Filter: filter}, func(_ []byte, s record.State) error {
-		records, crowded = records+1, crowded || s.Crowded()
-		for _, observe := range observers {
-			observe(s)
-		}
-		return nil
-	})
+	reading, err := db.Query(ctx, head, Query{Filter: filter}, func([]byte, record.State) error { records++; return nil })
 	if err != nil {
 		return head, 0, err
 	}
-	selection := index.Selection{Range: reading.Range, Filter: filter}
-	base, err := db.Base(ctx, head)
-	if err == nil { // the query may have read less
-		selection, err = db.holdToKeep(ctx, base, selection)
+	v, err := db.view(ctx, head)
+	if err != nil {
+		return head, 0, err
+	}
+	defer v.close()
+	base, crowded := v.base, false
+	selection, err := db.holdToKeep(ctx, base, index.Selection{Range: reading.Range, Filter: filter}) // the query may have read less
+	if err == nil {
+		err = v.eachHeld(ctx, []index.Selection{selection}, func(s record.State) {
+			crowded = crowded || s.Crowded()
+			for _, observe := range observers {
+				observe(s)
+			}
+		})
 	}
 	if err == nil && crowded {
 		err = db.fetchShares(ctx, base, selection)
@@ -313,19 +316,4 @@ func (db *DB) FetchPriors(ctx context.Context, version history.Version) error {
 	}
 	defer v.close()
 	return v.eachPrior(ctx, func(prolly.Keys) error { return nil })
-}
-
-// KeptAt selects all that the kept queries need of a root. It fails if one of them can't be read.
-func (db *DB) KeptAt(ctx context.Context, root history.Root) ([]index.Selection, error) {
-	kept, err := db.everyKept()
-	if err != nil {
-		return nil, err
-	}
-	needed := slices.Concat(db.keptPieces(root, kept), db.keptShares(ctx, root, kept))
-	if entries, err := db.keptTaxa(Offline(ctx), root, kept...); err != nil {
-		needed = append(needed, index.Selection{Spans: prolly.Spans{index.TaxaSpan}})
-	} else if len(entries.Keys)+len(entries.Spans) > 0 {
-		needed = append(needed, entries)
-	}
-	return needed, nil
 }

@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"tidewater/internal/model/history"
@@ -12,52 +11,49 @@ import (
 	"tidewater/internal/store/prolly"
 )
 
-// A KeptMark stands for the records that some kept queries match at a settled root. The zero mark stands for none.
+// A KeptMark stands for the records that some kept queries hold at a settled root. The zero mark stands for none.
 type KeptMark struct {
-	Queries chunk.Hash // a digest of the queries
+	Queries chunk.Hash // a digest of what they need
 	Top     chunk.Hash // the root's top tree
 }
 
 // EachKeptSince calls f with at least those kept records of a version that are aboard, and are not among the mark's.
 // It returns the mark to give next time. Where the trees can be compared, it reads only what differs.
-func (db *DB) EachKeptSince(ctx context.Context, since KeptMark, v history.Version, f func(record.State)) KeptMark {
+func (db *DB) EachKeptSince(ctx context.Context, since KeptMark, version history.Version, f func(record.State)) (KeptMark, error) {
 	ctx = Offline(ctx)
-	kept, _ := db.Kept()
-	base, err := db.Base(ctx, v)
-	now := KeptMark{Queries: chunk.Sum(history.Marshal(kept)), Top: base.Top}
-	markable := err == nil && v.IsSettled()
-	if markable && since.Queries == now.Queries && (since == now || db.diffKept(ctx, since.Top, base, kept, f)) {
-		return now
+	kept, err := db.Kept()
+	if err != nil {
+		return since, err
 	}
-	for _, k := range kept {
-		_, err := db.Query(ctx, v, Query{Filter: k.Filter}, func(_ []byte, s record.State) error { f(s); return nil })
-		markable = markable && err == nil
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return since, err
 	}
-	if !markable {
-		return since
+	defer v.close()
+	needs := make([][]index.Selection, len(kept))
+	for i, k := range kept {
+		needs[i] = needsOf(k)
 	}
-	return now
+	now := KeptMark{Queries: chunk.Sum(history.Marshal(needs)), Top: v.base.Top}
+	if version.IsSettled() && since.Queries == now.Queries && (since == now || db.diffKept(ctx, since.Top, v.base, kept, f)) {
+		return now, nil
+	}
+	if err := v.eachHeld(ctx, kept, f); err != nil || !version.IsSettled() || !db.holdsAll(ctx, v.base, db.keptPieces(v.base, kept)) {
+		return since, err
+	}
+	return now, nil
 }
 
-var errCrowded = errors.New("an entry holds only part of its record")
-
 // diffKept calls f with the entries of the kept ranges that root has and oldTop hasn't. It reports false if they may
-// not be all that has changed: an answer also depends on findings, shares or taxa, or the old nodes are gone.
+// not be all that has changed: what is held also depends on findings, or the old nodes are gone.
 func (db *DB) diffKept(ctx context.Context, oldTop chunk.Hash, root history.Root, kept []index.Selection,
 	f func(record.State)) bool {
-	if taxa, err := root.MayHaveTaxa(ctx, db.reader); err != nil || taxa || slices.ContainsFunc(kept, isNarrowed) {
+	if slices.ContainsFunc(kept, isNarrowed) {
 		return false
 	}
-	changed := func(_, _, value []byte) error {
-		if state := record.State(value); state.Crowded() {
-			return errCrowded
-		} else if state.Live() {
-			f(state)
-		}
-		return nil
-	}
-	for _, k := range kept {
-		sel, err := k.Selector()
+	changed := func(key, _, state []byte) error { return onlyRecords(f)(key, state) }
+	for _, piece := range db.keptPieces(root, kept) {
+		sel, err := piece.Selector()
 		if err != nil || prolly.Diff(ctx, db.store, history.Tree(oldTop), history.Tree(root.Top), sel, changed) != nil {
 			return false
 		}

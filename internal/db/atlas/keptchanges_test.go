@@ -21,7 +21,7 @@ func TestEachKeptSince(t *testing.T) {
 		reads := func(when string, want int64) {
 			t.Helper()
 			var n int64
-			if mark = boat.EachKeptSince(ctx, mark, boat.Head(), func(record.State) { n++ }); n != want {
+			if mark = Must(boat.EachKeptSince(ctx, mark, boat.Head(), func(record.State) { n++ })); n != want {
 				t.Errorf("of %d records, %s: read %d, want %d", records, when, n, want)
 			}
 		}

@@ -9,32 +9,29 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
-	"tidewater/test/knownbug"
 )
 
 // A sync fetches the credits of the records that EachKeptSince gives. Earlier builds kept polygons with edges of over 180°.
-func TestKnownBugAnEarlierBuildsPolygonGetsNoCredits(t *testing.T) {
+func TestAnEarlierBuildsPolygonGetsCredits(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "credits would be fetched for 0 of the 1 kept records", func(t *testing.T) {
-		sea := NewSea(t, 4)
-		station, boat := sea.Add(), sea.Add()
-		station.CommitLines(Put("a", `"decimalLongitude":1,"decimalLatitude":1`))
-		Check(t, boat.Advance(ctx, station.Settle()))
-		_, records, err := boat.Keep(ctx, index.Filter{WKT: "POLYGON((-100 -10,0 -10,100 -10,100 10,0 10,-100 10,-100 -10))"})
-		Check(t, err)
-		band := Must(boat.Kept())[0]
-		var b chunk.Batch
-		b.Delete(atlas.KeepKey(band.Filter))
-		band.Filter.WKT = "POLYGON((-100 -10,100 -10,100 10,-100 10,-100 -10))"
-		b.Set(atlas.KeepKey(band.Filter), history.Marshal(band))
-		Check(t, boat.Cfg.Store.Save(&b))
-		boat.Restart()
+	sea := NewSea(t, 4)
+	station, boat := sea.Add(), sea.Add()
+	station.CommitLines(Put("a", `"decimalLongitude":1,"decimalLatitude":1`))
+	Check(t, boat.Advance(ctx, station.Settle()))
+	_, records, err := boat.Keep(ctx, index.Filter{WKT: "POLYGON((-100 -10,0 -10,100 -10,100 10,0 10,-100 10,-100 -10))"})
+	Check(t, err)
+	band := Must(boat.Kept())[0]
+	var b chunk.Batch
+	b.Delete(atlas.KeepKey(band.Filter))
+	band.Filter.WKT = "POLYGON((-100 -10,100 -10,100 10,-100 10,-100 -10))"
+	b.Set(atlas.KeepKey(band.Filter), history.Marshal(band))
+	Check(t, boat.Cfg.Store.Save(&b))
+	boat.Restart()
 
-		station.CommitLines(Patch("a", `"n":1`))
-		Check(t, boat.Advance(ctx, station.Settle()))
-		var n int64
-		if boat.EachKeptSince(ctx, atlas.KeptMark{}, boat.Head(), func(record.State) { n++ }); n != 1 {
-			t.Errorf("credits would be fetched for %d of the %d kept records", n, records)
-		}
-	})
+	station.CommitLines(Patch("a", `"n":1`))
+	Check(t, boat.Advance(ctx, station.Settle()))
+	var n int64
+	if Must(boat.EachKeptSince(ctx, atlas.KeptMark{}, boat.Head(), func(record.State) { n++ })); n != 1 {
+		t.Errorf("credits would be fetched for %d of the %d kept records", n, records)
+	}
 }

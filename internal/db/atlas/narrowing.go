@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
+	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
 
@@ -32,13 +33,32 @@ func (db *DB) narrowIfLarge(ctx context.Context, root history.Root, s index.Sele
 		return s, nil
 	}
 	if s.Filter.HasScope() && len(partsOf(s)) == 1 && !db.isInNarrowed(s.Filter) { // so that it works at sea
-		_, entries, err := db.smallest(ctx, root, s.Filter, []index.Range{s.Range})
-		if err != nil || entries <= smallScope {
+		if large, err := db.hasLargeScope(ctx, root, s); !large {
 			return s, err
 		}
 	}
 	s.Spans = prolly.Spans{{}}
 	return s, nil
+}
+
+func (db *DB) hasLargeScope(ctx context.Context, root history.Root, s index.Selection) (bool, error) {
+	_, entries, err := db.smallest(ctx, root, s.Filter, []index.Range{s.Range})
+	return err == nil && entries > smallScope, err
+}
+
+// narrowIfGrown narrows a query for good that was kept whole only for being small, if it no longer is in root.
+// The caller holds keepMu.
+func (db *DB) narrowIfGrown(ctx context.Context, root history.Root, k index.Selection) (index.Selection, error) {
+	if isNarrowed(k) || keepsScope(k.Filter) || db.cfg.Shore == nil || !k.Filter.Selective() || db.holdsAll(ctx, root, needsOf(k)) {
+		return k, nil
+	}
+	if large, err := db.hasLargeScope(ctx, root, k); !large {
+		return k, err
+	}
+	k.Spans = prolly.Spans{{}}
+	var b chunk.Batch
+	b.Set(keepKey(k.Filter), history.Marshal(k))
+	return k, db.persist(&b)
 }
 
 // isInNarrowed reports whether a filter is known to lie within one of which only the matches are kept.
@@ -80,7 +100,7 @@ func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection
 	if !isNarrowed(s) {
 		return []index.Selection{s}, 0, nil
 	}
-	for _, part := range partsOf(widened(s)) {
+	for _, part := range needsOf(s) {
 		a, found := db.leavesOf(finding{Top: root.Top, Select: part})
 		if !found {
 			if a, err = db.findLeaves(ctx, root, part); err == nil {
@@ -120,22 +140,4 @@ func (db *DB) hold(ctx context.Context, root history.Root, s index.Selection, wa
 		return err
 	}
 	return db.fetchPieces(ctx, root, pieces, warm)
-}
-
-// keptPieces selects what some kept queries have of a root, as far as the store alone can tell. Otherwise it selects more.
-func (db *DB) keptPieces(root history.Root, kept []index.Selection) (all []index.Selection) {
-	for _, k := range kept {
-		if !isNarrowed(k) {
-			all = append(all, k)
-			continue
-		}
-		for _, part := range partsOf(widened(k)) {
-			if a, found := db.leavesOf(finding{Top: root.Top, Select: part}); found {
-				all = append(all, piecesOf(part, a.Spans, len(a.Spans)+1)...)
-			} else {
-				all = append(all, part)
-			}
-		}
-	}
-	return all
 }

@@ -30,6 +30,11 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 	}
 	defer db.refreshes.Add(1)
 	op.Report(ctx, op.Progress{Stage: "refreshing kept areas"})
+	for i, k := range kept {
+		if kept[i], err = db.narrowIfGrown(ctx, root, k); err != nil {
+			return fmt.Errorf("measure a kept area: %w", err)
+		}
+	}
 	whole := ctx
 	mayBeCrowded := db.askIfCrowded(ctx, root)
 	g, ctx := errgroup.WithContext(ctx)
@@ -40,6 +45,7 @@ func (db *DB) refreshKept(ctx context.Context, old history.Version, root history
 			if isNarrowed(k) {
 				return db.holdKept(ctx, root, k, true)
 			}
+			k := needsOf(k)[0]
 			// Each step shows what the next need not ask for. After a rebuild, the last two seldom find anything to do.
 			ensure := func(depth fetch.Depth) error {
 				return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: k, Depth: depth})

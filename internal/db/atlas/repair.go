@@ -116,18 +116,9 @@ func (db *DB) RepairKept(ctx context.Context) error {
 		err = db.reader.Refresh(ctx, history.Tree(base.Log), nil, fetch.Leaves)
 	}
 	kept, keptErr := db.Kept()
-	for _, k := range kept {
-		if err == nil {
-			err = db.hold(ctx, base, k, false)
-		}
-	}
-	if err == nil && db.mayBeCrowded(ctx, base) {
-		err = db.fetchShares(ctx, base, kept...)
-	}
 	if err == nil {
-		_, err = db.keptTaxa(ctx, base, kept...)
+		err = db.holdAllKept(ctx, base, kept)
 	}
-	db.refreshes.Add(1)
 	if err == nil && !db.cfg.Ashore {
 		err = db.FetchPriors(ctx, head)
 	}

@@ -35,38 +35,41 @@ func TestKnownBugADryRunIsNoUpperBound(t *testing.T) {
 	})
 }
 
-func TestKnownBugASmallKeepGrowsWithTheAtlas(t *testing.T) {
+func TestASmallKeepStaysSmallAsTheAtlasGrows(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the sync received \d+ bytes, though no kept record has changed`, func(t *testing.T) {
-		const others = 12_000 // a keep that was made among so many would hold only its matches
-		f := NewFleet(t, 1, 10)
-		settleDataSet(f, "ours", 20, NoiseBytes)
-		boat := f.Join("boat")
-		boat.MustSync()
-		Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}, From: "2020"}))
-		settleDataSet(f, "theirs", others, NoiseBytes)
-		if got := boat.Received(func() { boat.MustSync() }); got > others*NoiseBytes/2 {
-			t.Errorf("the sync received %d bytes, though no kept record has changed", got)
-		}
-	})
+	const others = 12_000 // a keep that was made among so many would hold only its matches
+	f := NewFleet(t, 1, 10)
+	settleDataSet(f, "ours", 20, NoiseBytes)
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}, From: "2020"}))
+	settleDataSet(f, "theirs", others, NoiseBytes)
+	if got := boat.Received(func() { boat.MustSync() }); got > others*NoiseBytes/2 {
+		t.Errorf("the sync received %d bytes, though no kept record has changed", got)
+	}
+	dropCache(boat)
+	if lines, err := boat.Ask(atlas.Offline(Patient), Query{Filter: Filter{Dataset: []string{"ours"}, From: "2020-02"}}); len(lines) != 20 {
+		t.Errorf("at sea it has %d records, %v", len(lines), err)
+	}
 }
 
-func TestKnownBugATagAndAKeepStopEviction(t *testing.T) {
+func TestATagAndAKeepLeaveTheCacheBounded(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "2000 records that are not kept are still aboard", func(t *testing.T) {
-		f, theirs := NewFleet(t, 1, 6), Query{Filter: Filter{IDFrom: "theirs", IDTo: "u"}}
-		settleDataSet(f, "ours", 20, NoiseBytes)
-		settleDataSet(f, "theirs", 2000, NoiseBytes)
-		boat := f.Join("boat")
-		Must(boat.Tag(Patient, "paper", boat.MustSync().Root))
-		boat.All("")
-		settleDataSet(f, "later", 1, NoiseBytes)
-		boat.MustSync()
-		Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}}))
-		read := Must(boat.Ask(Patient, theirs))
-		dropCache(boat)
-		if left, _ := boat.Ask(atlas.Offline(Patient), theirs); len(left) == len(read) {
-			t.Errorf("with a cache of one byte, %d records that are not kept are still aboard", len(left))
-		}
-	})
+	f, theirs := NewFleet(t, 1, 6), Query{Filter: Filter{IDFrom: "theirs", IDTo: "u"}}
+	settleDataSet(f, "ours", 20, NoiseBytes)
+	settleDataSet(f, "theirs", 2000, NoiseBytes)
+	boat := f.Join("boat")
+	Must(boat.Tag(Patient, "paper", boat.MustSync().Root))
+	boat.All("")
+	settleDataSet(f, "later", 1, NoiseBytes)
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{Dataset: []string{"ours"}}))
+	read := Must(boat.Ask(Patient, theirs))
+	dropCache(boat)
+	if left, _ := boat.Ask(atlas.Offline(Patient), theirs); len(left) == len(read) {
+		t.Errorf("with a cache of one byte, %d records that are not kept are still aboard", len(left))
+	}
+	if lines, err := boat.Ask(atlas.Offline(Patient), Query{Filter: Filter{Dataset: []string{"ours"}}, Root: "paper"}); len(lines) != 20 {
+		t.Errorf("at the tag, the kept search has %d records, %v", len(lines), err)
+	}
 }
