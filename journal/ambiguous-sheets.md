@@ -50,7 +50,7 @@ Each column keeps a count, sum, sum of squares, least and greatest.
 The last line allows for chance: in a long list of species and counts, some row is the mean of those above it. Tables of
 events are not judged, as stations are named `N` and `SE`.
 
-**What no rule can tell.** Under `Cod 4`, `Ling 7` and `Hake 12`, the line `Mediaani 7` is a median, and `Silakka 7` is
+**What no rule can tell.** Under `Cod 4`, `Ling 7` and `Hake 12`, the line `Miðgildi 7` is a median, and `Síld 7` is
 seven herring. Only a dictionary of every language tells them apart. To refuse both would refuse every list whose last
 count is a usual one, such as 1. So the line is kept, which loses nothing.
 

@@ -111,20 +111,20 @@ Each group has its worst first.
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
 | `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugLinkedTablesAreMisread/second_table_of_an_archive` |
-| `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
+| `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
 | `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugLinkedTablesAreMisread/time_of_a_repeated_date` |
 | `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugLinkedTablesAreMisread/parent_with_a_point` |
 | `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
-| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
-| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | `TestKnownBugAValueIsMisread/depth_in_inches` |
-| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
-| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | Open | `TestKnownBugAValueIsMisread/percentage` |
-| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | Open | `TestKnownBugAValueIsMisread/shown_zeros` |
-| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | Open | `TestKnownBugAValueIsMisread/rectangle` |
-| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | `TestKnownBugAValueIsMisread/parts_by_name` |
-| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
+| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | [Fixed](bugs/depth-in-inches-is-metres.md) | `TestUnitsInHeadings` |
+| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
+| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | [Fixed](bugs/percent-cell-is-a-hundredth.md) | `TestNumberFormats` |
+| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | [Fixed](bugs/excel-code-loses-zeros.md) | `TestNumberFormats`, `TestNumberFormats_changeNoMadeID` |
+| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | [Fixed](bugs/rectangle-code-becomes-a-number.md) | `TestRespellNumbers` |
+| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | [Fixed](bugs/workbook-parts-by-name.md) | `TestWorkbookParts` |
+| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
 | `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
 | `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugLinkedTablesAreMisread/extra_field_in_meta` |
 | `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugLinkedTablesAreMisread/datum_of_the_occurrence` |
@@ -137,9 +137,9 @@ Each group has its worst first.
 | `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | `TestKnownBugAnExportIsWrong/geological_term` |
 | `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | `TestKnownBugAnExportIsWrong/extension_in_csv` |
 | `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | `TestKnownBugAnExportIsWrong/NA_in_parquet` |
-| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | Open | `TestKnownBugASoundZipIsRefused/accented_name` |
-| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | Open | `TestKnownBugASoundZipIsRefused/no_extension` |
-| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | Open | `TestKnownBugASoundZipIsRefused/backslashes` |
+| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | [Fixed](bugs/zip-with-accented-name-refused.md) | `TestZipNames`, `TestContainers` |
+| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | [Fixed](bugs/zip-table-without-extension.md) | `TestContainers` |
+| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | [Fixed](bugs/zip-with-backslashes-refused.md) | `TestZipNames` |
 
 ### Answers
 | Bug | What goes wrong | Found by | State | Test |
@@ -281,7 +281,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
-| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | Open | `TestKnownBugPartOfAFileIsLeftOut/sheet_with_unknown_headings` |
+| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
@@ -353,13 +353,13 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K22 | See `unclassified-taxon-gives-a-part` | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
 | K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
 | K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
-| K25 | See `later-sheet-passes-for-notes` | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
-| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | Open | `TestKnownBugPartOfAFileIsLeftOut/table_with_unknown_headings` |
+| K25 | See `later-sheet-passes-for-notes` | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
+| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
-| K28 | See `descriptions-become-a-record` | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
-| K29 | See `split-row-becomes-two-records` | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
-| K30 | See `depth-at-3-nm-is-converted` | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
-| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | `TestKnownBugAValueIsMisread/count_with_a_point` |
+| K28 | See `descriptions-become-a-record` | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
+| K29 | See `split-row-becomes-two-records` | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
+| K30 | See `depth-at-3-nm-is-converted` | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
+| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |

@@ -6,6 +6,6 @@
 
 **Cause.** A line had to fit the first sheet column by column.
 
-**Fix.** [Its cells may fit in any order](../ambiguous-sheets.md#a-later-sheet-with-no-headings), and the workbook is then refused without `--sheet`. A later sheet with headings that are all unknown is still left out.
+**Fix.** [Its cells may fit in any order](../ambiguous-sheets.md#a-later-sheet-with-no-headings), and the workbook is then refused without `--sheet`. So it is for [any other sheet that is not plainly notes](../other-tables.md).
 
 **Test.** `TestLaterSheetsWithoutHeadings`.

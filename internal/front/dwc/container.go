@@ -7,12 +7,16 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
 	"os"
 	"path"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 
 	"tidewater/internal/base/op"
 )
@@ -21,7 +25,12 @@ import (
 func (s *source) unpack() (fs.FS, error) {
 	switch {
 	case s.in == nil:
-		return os.DirFS(s.name), nil
+		root, err := os.OpenRoot(s.name) // so that no link in a stranger's folder brings in a file from elsewhere
+		if err != nil {
+			return nil, op.BadInput("%w", err)
+		}
+		s.close = append(s.close, root.Close)
+		return root.FS(), nil
 	case s.isTar():
 		return s.untar()
 	}
@@ -41,8 +50,28 @@ func (s *source) unzip(advice string) (*zip.Reader, error) {
 		if !namedAlike(content, f) {
 			return nil, op.BadInput("%s is damaged: its list of files doesn't match %q; get another copy", s.name, clip(f.Name, 80))
 		}
+		f.Name = strings.ReplaceAll(unicodeName(f), `\`, "/")
 	}
 	return files, nil
+}
+
+// unicodeName returns the name of a zip's file. One that is not UTF-8 is in code page 437 (APPNOTE, appendix D),
+// unless an extra field spells it (4.6.9).
+func unicodeName(f *zip.File) string {
+	const unicodePath, nameAt = 0x7075, 9 // after the field's id and size, a version, and the checksum of the other name
+	if utf8.ValidString(f.Name) {
+		return f.Name
+	}
+	for extra := f.Extra; len(extra) > nameAt; {
+		end := min(4+int(binary.LittleEndian.Uint16(extra[2:])), len(extra))
+		if binary.LittleEndian.Uint16(extra) == unicodePath && end > nameAt &&
+			binary.LittleEndian.Uint32(extra[5:]) == crc32.ChecksumIEEE([]byte(f.Name)) {
+			return toUTF8(string(extra[nameAt:end]))
+		}
+		extra = extra[end:]
+	}
+	name, _ := charmap.CodePage437.NewDecoder().String(f.Name) // every byte has a meaning
+	return name
 }
 
 // namedAlike reports whether a file of a zip has the same name in its own header as in the zip's directory.
@@ -101,7 +130,7 @@ func tarToZip(w io.Writer, r io.Reader) error {
 		} else if h.Typeflag != tar.TypeReg {
 			continue
 		}
-		f, err := to.CreateHeader(&zip.FileHeader{Name: path.Clean("/" + h.Name)[1:], Method: zip.Store})
+		f, err := to.CreateHeader(&zip.FileHeader{Name: path.Clean("/" + toUTF8(h.Name))[1:], Method: zip.Store})
 		if err == nil {
 			_, err = io.Copy(f, from)
 		}
@@ -120,19 +149,23 @@ var errTooMany = fmt.Errorf("it has more than %d files", maxEntries)
 // matching returns the files whose paths match, level by level of folders. It passes over what macOS and other systems
 // hide among people's files.
 func matching(files fs.FS, match func(name string) bool, firstLevelOnly bool) (found []string, err error) {
-	const maxLevels = 8
-	for level, dirs, seen := 0, []string{"."}, 0; level < maxLevels && !(firstLevelOnly && len(found) > 0); level++ {
+	const maxLevels = 64
+	for level, dirs, seen := 0, []string{"."}, 0; dirs != nil && !(firstLevelOnly && len(found) > 0); level++ {
+		if level == maxLevels {
+			return nil, fmt.Errorf("it has more than %d levels of folders", maxLevels)
+		}
 		var below []string
 		for _, dir := range dirs {
 			entries, err := fs.ReadDir(files, dir)
-			if seen += len(entries); err != nil && level == 0 {
+			if seen += len(entries); err != nil {
 				return nil, err
 			} else if seen > maxEntries {
 				return nil, errTooMany
 			}
 			for _, e := range entries {
 				switch name := e.Name(); {
-				case strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$") || name == "__MACOSX":
+				case strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$") || name == "__MACOSX" || name == "lost+found":
+				case e.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0: // to open a pipe may never end
 				case e.IsDir():
 					below = append(below, path.Join(dir, name))
 				case match(path.Join(dir, name)):

@@ -4,6 +4,8 @@ import (
 	"archive/tar"
 	"bytes"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -41,8 +43,11 @@ func TestContainers(t *testing.T) {
 		"a workbook and notes": {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02"), "notes.txt": "Calm, no wind\n"},
 		"a table and notes":    {"o.csv": table, "notes.txt": "Calm, no wind\n", "area.geojson": `{"features":[{"properties":{"n":1}}]}`},
 		"under notes":          {"data/2021/o.csv": table, "notes.txt": "Calm\n", "photos.zip": zipped(t, files{"a.jpg": ""})},
-		"an old workbook":      {"o.csv": table, "gear.xls": "\xd0\xcf\x11\xe0 Mesh size"},
+		"an old workbook":      {"o.csv": table, "notes.xls": "\xd0\xcf\x11\xe0 Mesh size"},
 		"with a note":          {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
+		"no extension":         {"catch": table, "LICENSE": "Free, to all", "AUTHORS": "Ann Berg\n", "tool": "\x7fELF\x00"},
+		"a year for one":       {"catch.2021": table},
+		"code page 437":        {"Relev\x82s/\x82t\x82.csv": table},
 		"gzipped in a zip":     {"o.csv.gz": gzipped(t, table)},
 		"a workbook":           {"o.xlsx": sheetOf(t, "occurrenceID|eventDate", "a|1978-12-02")},
 		"JSON":                 {"o.json": `[{"occurrenceID":"a","eventDate":"1978-12-02"}]`},
@@ -63,7 +68,11 @@ func TestContainers(t *testing.T) {
 		`and "q.xlsx"`:       {"o.csv": table, "q.xlsx": bookOf(t, []string{"Cover"}, []string{"occurrenceID|year", "b|2020"})},
 		`and "p.xls"`:        {"o.csv": table, "p.xls": "\xd0\xcf\x11\xe0\x0e\x00\x00scientificName"},
 		`and "q.xls"`:        {"o.csv": table, "q.xls": "\xd0\xcf\x11\xe0" + strings.Join(strings.Split("OccurrenceID", ""), "\x00")},
-		`and "p.ods"`:        {"o.csv": table, "p.ods": zipped(t, files{"content.xml": "<text:p>scientificName</text:p>"})},
+		`and "p.ods"`:        {"o.csv": table, "p.ods": openDocumentOf(t, "scientificName", "Cod")},
+		`"gear.xls" may`:     {"o.csv": table, "gear.xls": "\xd0\xcf\x11\xe0 Mesh size"},
+		`beside it "p.csv"`:  {"a/meta.xml": metaOf(usual, "o.txt"), "a/o.txt": row, "p.csv": "Art,Anzahl\nLeng,4\n"},
+		`and "p.dat"`:        {"o.csv": table, "p.dat": table},
+		`9/o.csv"`:           {"o.csv": table, "1/2/3/4/5/6/7/8/9/o.csv": table},
 		`and "p.json"`:       {"o.csv": table, "p.json": `[{"occurrenceID":"b"}]`},
 		`and "p.zip"`:        {"o.csv": table, "p.zip": zipped(t, files{"p.csv": table})},
 		`and "o.csv"`:        {"o.csv": table, "old/2019/meta.xml": metaOf(usual, "o.txt"), "old/2019/o.txt": row},
@@ -89,7 +98,7 @@ func TestContainersOfSeveralTables(t *testing.T) {
 	got, _ = converted(t, alone("o.csv"), Options{Events: alone("e.csv"), Measurements: alone("m.txt")})
 	wantRecords(t, got, want)
 
-	_, sum := converted(t, writeFile(t, "a.zip", zipped(t, map[string]string{"o.csv": tables["o.csv"], "2020/e.csv": tables["e.csv"]})), Options{})
+	_, sum := converted(t, writeFile(t, "a.zip", zipped(t, map[string]string{"o.csv": tables["o.csv"], "2020/notes.csv": "Calm all day\n"})), Options{})
 	if noted(sum, "other_table") != 1 {
 		t.Errorf("a table that is not read goes unmentioned:\n%v", sum)
 	}
@@ -109,5 +118,25 @@ func TestContainersThatUnpackToTooMuch(t *testing.T) {
 		"looked at.zip": zipped(t, map[string]string{"o.csv": "occurrenceID\na\n", "p.xlsx.gz": zeros}),
 	} {
 		refused(t, name, content, Options{}, "unpack it yourself")
+	}
+}
+
+func TestZipNames(t *testing.T) {
+	const usual, row = `rowType="Occurrence"`, "a,1978-12-02\n"
+	for _, files := range []map[string]string{
+		{`survey\`: "", `survey\meta.xml`: metaOf(usual, "o.txt"), `survey\o.txt`: row},
+		{`\meta.xml`: metaOf(usual, "o.txt"), `\o.txt`: row},
+		{"meta.xml": metaOf(usual, "Relevés.txt"), "Relev\x82s.txt": row},
+	} {
+		got, _ := converted(t, writeFile(t, "a.zip", zipped(t, files)), Options{})
+		wantRecords(t, got, `{"occurrenceID":"a","eventDate":"1978-12-02"}`)
+	}
+}
+
+func TestFolder_followsNoLinkOutOfIt(t *testing.T) {
+	dir := filepath.Dir(writeFile(t, metaFile, metaOf(`rowType="Occurrence"`, "o.txt")))
+	must(t, os.Symlink(writeFile(t, "private", "a,1978\n"), filepath.Join(dir, "o.txt")))
+	if _, err := Convert(t.Context(), dir, Options{}, io.Discard); err == nil || !strings.Contains(err.Error(), "o.txt") {
+		t.Errorf("got %v", err)
 	}
 }

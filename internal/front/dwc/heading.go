@@ -47,18 +47,28 @@ type headingSearch struct {
 	score  int
 }
 
-// add reports whether later lines are of interest.
-func (s *headingSearch) add(l line) bool {
-	cols, names, known := make([]column, len(l.cells)), make([]string, len(l.cells)), 0
-	for i, heading := range l.cells {
+// plainColumns names a line's columns, with no regard to each other, and counts those that are known.
+func (r *renamer) plainColumns(headings []string) (cols []column, known int) {
+	cols = make([]column, len(headings))
+	for i, heading := range headings {
 		heading = strings.TrimSpace(toUTF8(heading))
-		name, mapped := s.rename.mapping[heading]
+		name, mapped := r.mapping[heading]
 		if !mapped {
 			name = standardName(heading)
 		}
-		if cols[i].name, names[i] = name, name; mapped || name != "" && terms()[name].name == name {
+		if cols[i] = (column{name: name, heading: heading}); mapped || name != "" && terms()[name].name == name {
 			known++
 		}
+	}
+	return cols, known
+}
+
+// add reports whether later lines are of interest.
+func (s *headingSearch) add(l line) bool {
+	cols, known := s.rename.plainColumns(l.cells)
+	names := make([]string, len(cols))
+	for i, c := range cols {
+		names[i] = c.name
 	}
 	passes, score := s.check(l.at, cols) == nil, 1+known
 	switch {

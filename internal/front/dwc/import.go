@@ -167,7 +167,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	data, err := src.dataset(rename, o.Measurements != "")
 	if book, ok := data.occurrences.(workbookTable); ok && err == nil {
-		err = book.checkLaterSheets()
+		err = book.joinLaterSheets(&data, *o)
 	}
 	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
 		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+
@@ -226,25 +226,27 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 
 // addTables adds the tables that the options name. They are closed with src.
 func addTables(ctx context.Context, data *dataset, src *source, o Options, rename *renamer) error {
-	if (data.described || data.events != nil || data.extensions != nil) && (o.Events != "" || o.Measurements != "") {
-		return op.BadInput("%s is an archive, which brings its own events and measurements", src.name)
-	}
-	side := func(path string) (table, error) {
-		s, err := openSource(ctx, path, "", "", o.Stdin)
+	for _, given := range []struct {
+		role
+		path string
+	}{{ofEvents, o.Events}, {ofMeasurements, o.Measurements}} {
+		if given.path == "" {
+			continue
+		}
+		s, err := openSource(ctx, given.path, "", "", o.Stdin)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		src.close = append(src.close, s.Close)
-		return s.table(rename, checkLinked, true)
+		t, err := s.table(rename, checkLinked, true)
+		if book, ok := t.(workbookTable); ok && err == nil {
+			t, err = book.sheetFor(given.role)
+		}
+		if err != nil {
+			return err
+		} else if data.described || !data.join(given.role, t) {
+			return op.BadInput("%s is an archive, which brings its own events and measurements", src.name)
+		}
 	}
-	var err error
-	if o.Events != "" {
-		data.events, err = side(o.Events)
-	}
-	if o.Measurements != "" && err == nil {
-		x := extension{field: measurementsField}
-		x.table, err = side(o.Measurements)
-		data.extensions = append(data.extensions, x)
-	}
-	return err
+	return nil
 }

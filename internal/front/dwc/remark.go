@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,7 @@ import (
 	"tidewater/internal/model/spelling"
 )
 
-// remarks picks out the lines among a table's rows that are no data: comments, a row of units, totals and footers.
+// remarks picks out the lines among a table's rows that are no data: comments, rows of units or descriptions, totals and footers.
 // It errs towards taking a line for a record, and the summary counts and quotes those that it doesn't.
 type remarks struct {
 	cols []column
@@ -17,8 +18,13 @@ type remarks struct {
 	end  int64 // the last line so far that had something in it
 	rows int64 // that were data
 
+	first      line // if it may describe the columns
+	doubt      error
 	statistics statistics
 }
+
+// refusal is the verdict on a table that has ended.
+func (r *remarks) refusal() error { return cmp.Or(r.doubt, r.statistics.refusal()) }
 
 var (
 	totalWord = lazyRegexp(`(?i)^((grand |sum |sub-?)?totals?( \pL+)?|` +
@@ -31,7 +37,7 @@ var (
 		`(exported|generated|downloaded|created|printed|compiled|updated|last updated|copyright|end of) |` +
 		`©|\*+ |\(?\d+ (rows?|records?)\b|(end|eof)$|` + "```" + `|[-=_*]{3,}$)`)
 	unitText = lazyRegexp(`(?i)^([\[(].*[\])]|-+|#|%|°.{0,2}|(decimal[ _]?)?deg(rees?)?([ _]?([nsewc]|north|south|east|west))?|` +
-		`dd(\.d+)?|wgs ?84|[ckm]?m|met(er|re)s?|ft|feet|fathoms?|k?g|(n|no|ind|g|kg)\.? ?/ ?(k?m[23²³]?|l|h)|` +
+		`dd(\.d+)?|wgs ?84|[ckm]?m|met(er|re)s?|ft|feet|in\.?|inch(es)?|fms?|fathoms?|k?g|(n|no|ind|g|kg)\.? ?/ ?(k?m[23²³]?|l|h)|` +
 		`utc|iso[ -]?8601|[dmy]{2,4}[-/.][dmy]{2,3}[-/.][dmy]{2,4}.*|` +
 		`n|no\.?|count|number|ind(ividuals|\.)?|units?|unitless|none|n/a|text|string|date|id|name)$`)
 )
@@ -40,21 +46,27 @@ var (
 func (r *remarks) skip(cells []string, at place, end int64) bool {
 	apart := at.n > r.end+1
 	r.end = end
-	if r.rows == 0 && r.areUnits(cells) {
+	if r.rows == 0 && r.isSubheading(cells) {
 		for i := range min(len(cells), len(r.cols)) {
 			if c := &r.cols[i]; len(c.units) < 100 {
 				c.units = strings.TrimSpace(c.units + " " + toUTF8(cells[i]))
 			}
 		}
 	} else if !r.isRemark(cells, apart) {
-		r.rows++
 		if !r.isExported(cells) {
+			r.watchFirst(line{at, cells})
 			r.statistics.watch(r.cols, line{at, cells})
 		}
+		r.rows++
 		return false
 	}
 	noteRemark(r.sum, line{at, cells})
 	return true
+}
+
+func (r *remarks) isSubheading(cells []string) bool {
+	_, describes := r.describes(cells)
+	return r.areUnits(cells) || describes && !r.isExported(cells)
 }
 
 func noteRemark(sum *Summary, l line) {
@@ -159,7 +171,7 @@ func (r *remarks) areUnits(cells []string) bool {
 	found := false
 	for i, c := range r.cols[:min(len(cells), len(r.cols))] {
 		text := strings.TrimSpace(toUTF8(cells[i]))
-		typed, unit := c.kind.isNumeric() || c.kind.isQuantity() || c.kind == dated, unitText().MatchString(text)
+		typed, unit := c.isTyped(), unitText().MatchString(text)
 		if text != "" && !unit && (identifies(c) || typed && startsAsValue(text)) {
 			return false
 		}
@@ -187,7 +199,7 @@ func looksLikeRecord(cells []string, cols []column) bool {
 	for i, c := range cols[:min(len(cells), len(cols))] {
 		text := strings.TrimSpace(cells[i])
 		named = named || identifies(c) && text != ""
-		if (c.kind.isNumeric() || c.kind.isQuantity() || c.kind == dated) && startsAsValue(text) {
+		if c.isTyped() && startsAsValue(text) {
 			values++
 		}
 	}
@@ -199,11 +211,4 @@ func startsAsValue(text string) bool {
 	return text != "" && spelling.Digits(text[:1])
 }
 
-func countFilled(cells []string) (n int) {
-	for _, c := range cells {
-		if filled(c) {
-			n++
-		}
-	}
-	return n
-}
+func countFilled(cells []string) int { return countFunc(cells, filled) }

@@ -132,3 +132,23 @@ func TestHeadings(t *testing.T) {
 	refused(t, "a.csv", "Occurrence Id,Life Stage\n", Options{}, `try --map "Life Stage=lifeStage" --map "Occurrence Id=occurrenceID"`)
 	refused(t, "a.xlsx", sheetOf(t, "occurrenceID|sex", "a|f", "occurrenceID|sex"), Options{}, "row 3: the headings come again")
 }
+
+func TestDescriptions(t *testing.T) {
+	const head, a = "occurrenceID|scientificName|eventDate|individualCount|depth", "a|Cod|2020-05-05|1|10"
+	for second, want := range map[string]string{
+		"Unique id|Latin name|Date of the haul|Number caught|Depth in feet": `"a" / "3.048"`,
+		"required|required|required|optional|optional":                      `"a" / "10"`,
+		"|Species|When it was caught||":                                     `"a" / "10"`,
+		"Kennung|Art|Datum|Anzahl|Tiefe":                                    "",
+		"b|Ling|unknown|unknown|":                                           `"b" "a" / - "10"`,
+		"b1|Ling|spring|many|":                                              `"b1" "a" / - "10"`,
+	} {
+		for file, content := range tablesOf(t, head, second, a) {
+			if want == "" {
+				refused(t, file, content, Options{}, " 2: this may be a record, or descriptions")
+			} else if got, _ := converted(t, writeFile(t, file, content), Options{}); columnOf(got, idField)+" / "+columnOf(got, "depth") != want {
+				t.Errorf("%s with %q gives %s", file, second, got)
+			}
+		}
+	}
+}

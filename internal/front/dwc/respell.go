@@ -2,7 +2,6 @@ package dwc
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,9 +71,11 @@ type respeller struct {
 	respelt
 	sum       *Summary
 	columns   map[string]*habit
-	marks     spelling.Mark // that the table's numbers and coordinates show
-	surveyed  bool          // the habits are those of the whole table
-	header    *header       // of the last row
+	marks     spelling.Mark       // that the table's numbers and coordinates show
+	series    map[series]cellForm // nil until one is needed
+	bareCount bool                // some individualCount has only digits
+	surveyed  bool                // the habits are those of the whole table
+	header    *header             // of the last row
 	own       ownFields
 	scales    []scale
 	positions positions
@@ -85,6 +86,7 @@ type respeller struct {
 // A habit is what a column's cells show of how it is written.
 type habit struct {
 	marks  spelling.Mark
+	uneven bool // a number of it that may have thousands doesn't end in 000
 	orders spelling.Order
 	iso    bool // it has a day in ISO 8601 that a spreadsheet would have respelt
 	// relied is the first cell that was read by the habit so far. A later cell that breaks the habit makes it doubtful.
@@ -155,6 +157,7 @@ func (s *respeller) start(r *row) error {
 }
 
 func (s *respeller) respell(r *row) error {
+	r.takeShown()
 	if err := s.start(r); err != nil {
 		return err
 	}
@@ -215,6 +218,13 @@ func (s *respeller) read(r *row, c cell) (value string, change oddity, err error
 	return c.kind.literal(c.text, false), respeltName, nil
 }
 
+func (r *row) takeShown() {
+	if r.shown != nil {
+		r.keepLiteral()
+		r.fields, r.cells = r.shown.fields, r.shown.cells
+	}
+}
+
 // change sets a field by its index. One that is left with no value is removed by amend.
 func (r *row) change(field int, value string) {
 	r.keepLiteral()
@@ -246,6 +256,7 @@ func (s *respeller) habit(r *row, c cell) *habit {
 
 // observe learns from a row's cells. It refuses an earlier cell whose reading they put in doubt.
 func (s *respeller) observe(r *row) (err error) {
+	s.bareCount = s.bareCount || isWhole(r.fields.get("individualCount"))
 	for _, c := range r.cells {
 		switch c.kind {
 		case latitude, longitude:
@@ -269,13 +280,12 @@ func (s *respeller) survey(enough func() bool) error {
 		return nil
 	}
 	err := s.literal.each(new(Summary), func(r row) error {
+		r.takeShown()
 		if err := s.observe(&r); err != nil || !enough() {
 			return err
 		}
 		return errEnough
 	})
-	if s.surveyed = err == nil; errors.Is(err, errEnough) {
-		return nil
-	}
-	return err
+	s.surveyed = err == nil
+	return unlessEnough(err)
 }

@@ -25,6 +25,22 @@ var metresIn = map[string]float64{
 	"ft": 0.3048, "feet": 0.3048, "inch": 0.0254, "inches": 0.0254, "yd": 0.9144, "yards": 0.9144,
 	"fm": 1.8288, "fms": 1.8288, "ftm": 1.8288, "fath": 1.8288, "fathom": 1.8288, "fathoms": 1.8288,
 	"nm": 1852, "nmi": 1852,
+	"mètres": 1, "metros": 1, "metri": 1, "mtr": 1, "mtrs": 1, "mts": 1, "м": 1, "masl": 1, "mbsl": 1, "mbsf": 1,
+	"kilometer": 1000, "kilometre": 1000, "centimeter": 0.01, "centimetre": 0.01, "millimeters": 0.001, "millimetres": 0.001,
+	"pieds": 0.3048, "pies": 0.3048, "fuß": 0.3048, "fuss": 0.3048, "faden": 1.8288,
+}
+
+// unitLength returns the metres in what can only be a unit, as it stands after a number or alone in brackets, or else 0.
+func unitLength(unit string) float64 {
+	return cmp.Or(metresIn[unit], map[string]float64{
+		"in": 0.0254, "ins": 0.0254, `"`: 0.0254, "″": 0.0254, "foot": 0.3048, "'": 0.3048, "′": 0.3048, "yard": 0.9144, "yds": 0.9144, "米": 1,
+	}[unit])
+}
+
+func inMetres(n, factor float64) string { return strconv.FormatFloat(n*factor, 'g', 12, 64) }
+
+func (c column) isLength() bool {
+	return c.kind == numberText || c.kind == numeric && strings.HasSuffix(c.name, "InMeters")
 }
 
 var (
@@ -39,9 +55,15 @@ var (
 	// plural matches the end of "Latitude(s)". After a space or an abbreviation, or as a capital, the letter is the south.
 	plural = lazyRegexp(`(\pL{4})\(s\)`)
 	// loneWord matches a word in brackets, which is where a column's own unit stands.
-	loneWord = lazyRegexp(`[(\[] *(?i:in )?\pL+\.? *[)\]]`)
-	// sizeOfThing matches a length that describes the next word, as in "5 mm net" and "20cm core".
-	sizeOfThing   = lazyRegexp(`(?:^|[ _(\[])[\d.]+[ -]?\pL+[ _]+(\pL)`)
+	loneWord = lazyRegexp(`[(\[] *(?i:(?:in|en) )?(\pL+|["'″′])\.? *[)\]]`)
+	// qualifier matches the words that stand there to say which length it is.
+	qualifier = lazyRegexp(`^(s|(min|max)(imum)?|mean|avg|average|median|start|end|stop|from|to|top|bottom|upper|lower|shallow|deep|mid|` +
+		`set|shot|haul|tow|out|net|gear|trawl|sample|station|water|seabed|seafloor|surface|ctd|gps|sonar|(echo)?sounder|sensor|chart|` +
+		`approx|est|\pL{3,}ed|actual|nominal|target|raw|total|optional|msl|mllw|lat|cd)$`)
+	// otherLength matches one that describes something else: "5 mm net", "20cm core", "at 3 nm", "at km 12".
+	otherLength = lazyRegexp(`(?:^|[ _(\[])[\d.]+[ -]?\pL+[ _]+(\pL)|(?i:(?:^|[ _(\[])(?:at|within|beyond|per|bei|à)[ _]|[@<>])[ _\d.,-]*\pL+`)
+	// countedLength matches a word after a number, as in "Depth 2 ft", which may be the second depth or one at two feet.
+	countedLength = lazyRegexp(`(?:^|[ _(\[-])[\d.]+[ -]?(\pL+)`)
 	ownHemisphere = lazyRegexp(`(?i)^[NSEW]|[NSEW]$|north|south|east|west`)
 )
 
@@ -62,8 +84,8 @@ func findScales(cols []column) (scales []scale) {
 		factor := 0.0
 		if c.kind.axis() != "" {
 			factor = cmp.Or(signIn(c.units, c.kind, nil), signIn(c.heading, c.kind, cols))
-		} else if c.kind == numberText || c.kind == numeric && strings.HasSuffix(c.name, "InMeters") {
-			factor = cmp.Or(lengthIn(c.units), lengthIn(c.heading))
+		} else if c.isLength() {
+			factor = lengthOf(c, cols)
 		}
 		if factor != 0 && factor != 1 {
 			scales = append(scales, scale{column: c, factor: factor})
@@ -72,10 +94,43 @@ func findScales(cols []column) (scales []scale) {
 	return scales
 }
 
+// unclearLength is the factor of what may be a unit, and is not known for one.
+const unclearLength = math.MaxFloat64
+
+// lengthOf returns the metres in a column's unit, or 0 if it names none.
+func lengthOf(c column, cols []column) float64 {
+	under, above := cmp.Or(unitLength(strings.ToLower(strings.TrimSuffix(c.units, "."))), lengthIn(c.units)), lengthIn(c.heading)
+	if under == unclearLength && strings.Contains(c.units, " ") && above != 0 { // a description may have anything in brackets
+		under = 0
+	}
+	endsIn := func(word string) func(column) bool {
+		return func(c column) bool {
+			words := headingWords(c.heading)
+			return len(words) > 1 && words[len(words)-1] == word
+		}
+	}
+	if under == 0 && above == 0 && endsIn("in")(c) && !slices.ContainsFunc(cols, endsIn("out")) { // inches, or as the net went in
+		return unclearLength
+	}
+	return cmp.Or(under, above)
+}
+
 // lengthIn returns the metres in the unit that a heading gives its column, or 0.
-func lengthIn(heading string) float64 {
-	bracketed := strings.Join(loneWord().FindAllString(heading, -1), " ")
-	return cmp.Or(firstLength(bracketed), firstLength(sizeOfThing().ReplaceAllString(heading, " $1")))
+func lengthIn(heading string) (unknown float64) {
+	for _, m := range loneWord().FindAllStringSubmatch(heading, -1) {
+		if word := strings.ToLower(m[1]); unitLength(word) != 0 {
+			return unitLength(word)
+		} else if !qualifier().MatchString(word) {
+			unknown = unclearLength
+		}
+	}
+	heading = otherLength().ReplaceAllString(heading, " $1")
+	for _, m := range countedLength().FindAllStringSubmatch(heading, -1) {
+		if factor := metresIn[strings.ToLower(m[1])]; factor != 0 && factor != 1 {
+			unknown = unclearLength
+		}
+	}
+	return cmp.Or(firstLength(countedLength().ReplaceAllString(heading, " ")), unknown)
 }
 
 func firstLength(text string) float64 {
@@ -119,7 +174,7 @@ func (s *respeller) rescale(r *row) error {
 		sc := &s.scales[i]
 		at := slices.IndexFunc(r.fields, func(f field) bool { return f.name == sc.name })
 		n, ok := r.fields.number(sc.name)
-		if !ok || n == 0 || math.IsInf(n*sc.factor, 0) {
+		if !ok || n == 0 || sc.factor != unclearLength && math.IsInf(n*sc.factor, 0) {
 			continue
 		}
 		c := cell{at, plain(r.fields[at].value), sc.kind}
@@ -142,8 +197,11 @@ func (s *respeller) scaled(sc *scale, r *row, c cell, n float64) (string, error)
 	if sc.factor > 0 {
 		if strings.HasSuffix(c.text, "m") {
 			return "", nil
+		} else if sc.factor == unclearLength {
+			return "", op.BadInput("%v is under %q, which leaves its unit unclear; end that heading with the unit in brackets, "+
+				"as in (m), (cm), (ft), (in) or (fathoms), or convert the column to metres", r.quote(c), sc.title())
 		}
-		metres := strconv.FormatFloat(n*sc.factor, 'g', 12, 64)
+		metres := inMetres(n, sc.factor)
 		if strings.HasPrefix(r.fields[c.field].value, `"`) {
 			return quoted(metres), nil
 		}

@@ -50,6 +50,7 @@ func (s *respeller) observeNumber(r *row, c cell) error {
 		s.marks |= mark
 	}
 	h := s.habit(r, c)
+	h.uneven = h.uneven || c.kind == whole && mark == 0 && !strings.HasSuffix(c.text, "000") && spelling.ReadNumber(c.text).Ambiguous()
 	if h.marks|mark == h.marks {
 		return nil
 	}
@@ -64,6 +65,9 @@ func (s *respeller) readNumber(r *row, c cell) (string, error) {
 	name, literal := r.fields[c.field].name, r.fields[c.field].value
 	if literal[0] != '"' && plainMark(c.text) != 0 {
 		return literal, nil
+	}
+	if isCode, err := s.isCode(r, c); isCode || err != nil {
+		return quoted(c.text), err
 	}
 	literal = c.kind.literal(c.text, r.header.delimiter == ";")
 	n := numberIn(name, c.text)
@@ -124,7 +128,7 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 		return decimalMarks[s.Decimal], nil
 	case valid && r.header.mayBeAsWritten(), c.kind.isQuantity() && valid && r.header.delimiter == ",":
 		return spelling.Point, nil
-	case valid && r.header.delimiter == "," && s.marks == spelling.Point: // too common to read ahead for
+	case valid && r.header.delimiter == "," && s.marks == spelling.Point && c.kind != whole: // too common to read ahead for
 		h.relied = cmp.Or(h.relied, r.quote(c))
 		return spelling.Point, nil
 	}
@@ -137,6 +141,8 @@ func (s *respeller) decimalMark(r *row, c cell) (spelling.Mark, error) {
 	case h.marks != 0:
 		h.relied = cmp.Or(h.relied, r.quote(c))
 		return h.marks, nil
+	case c.kind == whole && s.marks == markOfAngle(c.text) && (h.uneven || s.bareCount): // other columns can't make a count a fraction
+		return 0, nil
 	case s.marks == spelling.Comma:
 		return spelling.Comma, nil
 	case s.marks == spelling.Point && (valid && c.kind != whole || !semicolons):

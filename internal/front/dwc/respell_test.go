@@ -107,6 +107,15 @@ func TestRespellNumbers(t *testing.T) {
 		{name: "a count among semicolons", rows: "individualCount;" + lat + "|1.000;56.5", refusal: "--decimal comma"},
 		{name: "an export", rows: depth + `,_root|1.200,r|"35,5",r`, want: "1.200 35.5"},
 		{name: "depth stays text", rows: "depth;x|1.200;|35,5;|0-10;|8;", want: `"1200" "35.5" "0-10" "8"`},
+		{name: "a count beside points", rows: "individualCount," + lat + "|12.345,56.5", refusal: "may be 12.345 or 12345"},
+		{name: "a round count beside points", rows: "individualCount," + lat + "|1.000,56.5|4,56.5", refusal: "--decimal comma"},
+		{name: "a count beside commas", rows: "individualCount;" + lat + "|12,345;56,5", refusal: "may be 12345 or 12.345"},
+		{name: "counts with fixed decimals", rows: "individualCount," + lat + "|1.000,56.5|4.000,56.5", want: "1.000 4.000"},
+		{name: "counts with fractions", rows: "individualCount," + lat + "|12.345,56.5|4.5,56.5", want: "12.345 4.5"},
+		{name: "rectangles", rows: "measurementValue,measurementType|37E9,area|25E3,cells|37F1,area|120,cells", want: `"37E9" 25E3 "37F1" 120`},
+		{name: "only western rectangles", rows: "measurementValue|37E9|40E8", want: `"37E9" "40E8"`},
+		{name: "short codes", rows: "measurementValue|4E9|4F1", want: `"4E9" "4F1"`},
+		{name: "exponents", rows: "measurementValue|1e5|1.5E3|37E+9", want: "1e5 1.5E3 37E+9"},
 		{name: "months", rows: "month|March|okt.|3|Ju", want: `3 10 3 "Ju"`},
 	})
 }
@@ -147,6 +156,7 @@ func TestRespellPositions(t *testing.T) {
 	checkReadings(t, []reading{
 		{name: "NMEA", rows: pair + "0030.2000N;00015.0000W|5530,2 S;315.0E|553012N;0031520W", want: "0.503333 -55.503333 55.503333 / -0.25 3.25 -3.255556"},
 		{name: "degrees with letters", rows: pair + "30.2N;015.0W|55°30'\u00a0N;3d15mW|55-30.0N;3 15 West", want: "30.2 55.5 55.5 / -15 -3.25 -3.25"},
+		{name: "fine degrees", rows: pair + "55.1234567N;003.1234567W|S 0,00000012°;3.123456789 East", want: "55.1234567 -0.00000012 / -3.1234567 3.123456789"},
 		{name: "hemisphere columns", rows: four + "55.1234567;S;3.50;w|-55.5;S;3;E|55 30;south;3;", want: "-55.1234567 -55.5 -55.5 / -3.50 3 3"},
 		{name: "NMEA's columns", rows: four + "5530.2;N;15.0;W", want: "55.503333 / -0.25"},
 		{name: "a sign against its letter", rows: four + "-55.5;N;3;E", refusal: `disagrees with N/S "N"`},
@@ -269,6 +279,30 @@ func TestRespellWorkbook(t *testing.T) {
 		"a|=1.234|14.03.2021|=5530.2|S", "b|1.200|04.03.2021", "c|35,5")), Options{})
 	const want = `[1.234,"2021-03-14",-55.503333] [1200,"2021-03-04"] [35.5]`
 	if got := columnOf(got, "[minimumDepthInMeters,eventDate,decimalLatitude]"); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestUnitsInHeadings(t *testing.T) {
+	for want, headings := range map[string][]string{
+		"0.762": {"Depth (in)", "Depth [in.]", "Depth in inches"},
+		"9.144": {"Depth at 3 nm (ft)", "Depth at start in feet", "depth2_ft", "Depth 2 (ft)", "Depth (max) ft", "Profondeur (pieds)"},
+		"30":    {"Depth at 3 nm", "depth_at_3nm", "Depth @ 500 ft", "Depth within 12 nmi", "Depth at km 12", "Depth (in m)", "Depth (bottom)"},
+		"":      {"Depth (brazas)", "Depth [dbar]", "depth_in", "Depth 3 nm"},
+	} {
+		for _, heading := range headings {
+			text, o := "occurrenceID,"+heading+"\na,30\n", Options{Map: map[string]string{heading: "maximumDepthInMeters"}}
+			if want == "" {
+				refused(t, "a.csv", text, o, "line 2: maximumDepthInMeters \"30\" is under")
+			} else if got, _ := converted(t, writeFile(t, "a.csv", text), o); columnOf(got, "maximumDepthInMeters") != want {
+				t.Errorf("30 under %q gives %s, want %s", heading, got, want)
+			}
+		}
+	}
+}
+
+func TestDegrees_keepTheirDigits(t *testing.T) {
+	if got := Degrees("decimalLatitude", "55.1234567S"); got != "-55.1234567" {
 		t.Errorf("got %s", got)
 	}
 }

@@ -18,6 +18,13 @@ type table interface {
 // errEnough ends the reading of a table early.
 var errEnough = errors.New("enough rows were read")
 
+func unlessEnough(err error) error {
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
 // A row starts as the literal reading of its cells. A respelt table then reads it anew, and keeps that one in literal.
 type row struct {
 	at     place
@@ -29,6 +36,7 @@ type row struct {
 	// What a table hands on for respelling.
 	header  *header
 	cells   []cell
+	shown   *row   // its fields and cells as a sheet shows them, if that is otherwise
 	amended object // fields to set, or with no value to remove
 	coreID  string // a link that the literal reading doesn't see
 

@@ -21,7 +21,7 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		cells, at, err := split.next()
 		switch {
 		case err == io.EOF:
-			return cmp.Or(extra.verdict(), remarks.statistics.refusal(), short.verdict())
+			return cmp.Or(extra.verdict(), remarks.refusal(), short.verdict())
 		case err != nil:
 			return err
 		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
@@ -53,7 +53,7 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		if split.unclosed && len(cells) > width && filled(cells[width]) {
 			return op.BadInput("%v: %d cells under %d headings; if a quoted cell has a tab, put quotes around the first heading, which says that cells are quoted", at, len(cells), width)
 		}
-		short.add(len(cells), width, at)
+		short.add(cells, width, at)
 		if err := extra.add(cells, width, at, split.delimiter); err != nil {
 			return err
 		}
@@ -61,41 +61,6 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 			return err
 		}
 	}
-}
-
-// A shortage judges rows with fewer cells than headings. Some programs leave out the empty cells at a row's end.
-// But where lines add up to exactly one row, a cell has a line break and no quotes.
-type shortage struct {
-	whole, split, ragged int   // how many rows were whole, were split, and were just short
-	lines, cells         int   // the short lines that may be the start of a row, and the cells that they would make
-	start, previous      place // the first of those, and the line before if it ended a row
-	first                place // of the first split row
-}
-
-func (s *shortage) add(cells, width int, at place) {
-	switch {
-	case cells >= width:
-		s.whole, s.ragged, s.lines, s.previous = s.whole+1, s.ragged+s.lines, 0, at
-		return
-	case cells == 1 && s.previous.n > 0: // the rest of its last cell
-		s.split, s.first, s.previous = s.split+1, cmp.Or(s.first, s.previous), at
-		return
-	case s.lines > 0 && s.cells+cells-1 <= width:
-		s.lines, s.cells = s.lines+1, s.cells+cells-1
-	default:
-		s.ragged, s.lines, s.cells, s.start = s.ragged+s.lines, 1, cells, at
-	}
-	if s.previous = (place{}); s.cells == width {
-		s.split, s.first, s.lines, s.previous = s.split+1, cmp.Or(s.first, s.start), 0, at
-	}
-}
-
-// verdict allows for lines that add up by chance, as they do where short rows are the habit.
-func (s *shortage) verdict() error {
-	if s.split <= s.ragged+s.lines || s.whole == 0 && s.split > 1 {
-		return nil
-	}
-	return op.BadInput("%v: this row seems to go on in the next line; put quotes around a cell with a line break, or else give every row all its cells, as a spreadsheet does when it saves", s.first)
 }
 
 // A surplus judges rows with more cells than headings. Even if those are empty, a stray delimiter has probably

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -256,8 +257,8 @@ func (s *source) dataset(rename *renamer, again bool) (dataset, error) {
 		files, err := s.unpack()
 		if err != nil {
 			return dataset{}, err
-		} else if s.in != nil && exists(files, workbookFile) {
-			return dataset{occurrences: workbookTable{s.name, files, s.sheet, rename, checkOccurrences}}, nil
+		} else if s.in != nil && mainPart(files) != "" {
+			return dataset{occurrences: s.workbook(files, rename, checkOccurrences)}, nil
 		}
 		return s.openArchive(files, rename)
 	}
@@ -272,6 +273,10 @@ func (s *source) dataset(rename *renamer, again bool) (dataset, error) {
 	return dataset{occurrences: t, credit: credit}, err
 }
 
+func (s *source) workbook(files fs.FS, rename *renamer, check tableCheck) workbookTable {
+	return workbookTable{file: s.name, files: files, sheet: s.sheet, rename: rename, check: check}
+}
+
 // table returns the source as one table. Unless again is set, JSON may be good for only one reading.
 func (s *source) table(rename *renamer, check tableCheck, again bool) (table, error) {
 	switch s.format {
@@ -279,7 +284,7 @@ func (s *source) table(rename *renamer, check tableCheck, again bool) (table, er
 		return s.onlyTable(rename, check)
 	case formatWorkbook:
 		files, err := s.unzip("save it as .xlsx without a password, or as CSV")
-		return workbookTable{s.name, files, s.sheet, rename, check}, err
+		return s.workbook(files, rename, check), err
 	case formatParquet:
 		content, err := s.seekable()
 		if err != nil {

@@ -34,7 +34,9 @@ const (
 // Each of these may also be a place, an animal's name, or the code of a country or species.
 var doubtfulTotal = lazyRegexp(`(?i)^((min|max|avg|s\.?[de]|std|sem|cv|var|iqr|n|count|mode|range)\.?|` +
 	`(sum|mean|average|median|min|max|minimum|maximum)[ _]\pL+|(overall|grand|weighted|geometric) (mean|average)|` +
-	`\d\d ?% ?ci|(\w+ )?(quartile|percentile)|moyenne|mittelwert|gemiddelde|m[eé]dia|promedio|gjennomsnitt)(:|$| ?=| \()`)
+	`\d\d ?% ?ci|(\w+ )?(quartile|percentile)|moyenne|mittelwert|durchschnitt|gemiddelde|m[eé]dia|promedio|` +
+	`gjennomsnitt|gennemsnit|medelvärde|keskiarvo|średnia|среднее|m[eé]diaa?n[aei]?|медиана|m[ií]nimo|m[aá](x|ss)imo|` +
+	`summ?a|somm?a|yhteensä|samtals|i alt|razem|toplam|jumlah|итого|всего|平均[値值]?|中央値|中位数|合計|合计|总计|평균|합계)(:|$| ?=| \()`)
 
 // A row of a species is a record, even if its count happens to be the sum of those above.
 var speciesName = lazyRegexp(`^[A-Z][a-z]+ [a-z]+(\.| |$)`)
@@ -95,7 +97,7 @@ func (s *statistics) judge(l line, label int) rowDoubt {
 	switch match, gap := s.match(l, label), s.hasGap(l); {
 	case gap && (match >= closeMatch || !s.above[label].lettered && !s.isNamed(l) && !s.hasID(l, label)):
 		return doubtAnywhere
-	case gap && match == looseMatch, match == longMatch && s.rows > 2:
+	case gap && (match == looseMatch || s.isUnplaced(l) && !s.hasID(l, label) && (label == s.name || len(word) > 3)), match == longMatch && s.rows > 2:
 		return doubtIfLast
 	}
 	return noDoubt
@@ -130,6 +132,19 @@ func (s *statistics) hasGap(l line) bool {
 		}
 	}
 	return false
+}
+
+// isUnplaced reports whether a row has no date, position or event, though all above have one of those.
+func (s *statistics) isUnplaced(l line) (unplaced bool) {
+	for i, c := range s.cols {
+		if c.kind.axis() == "" && c.name != "eventDate" && c.name != "eventID" {
+			continue
+		} else if hasValue(l.cell(i)) {
+			return false
+		}
+		unplaced = unplaced || s.above[i].filled == s.rows
+	}
+	return unplaced
 }
 
 // match returns the best match of a row's numbers, if each is some statistic of its column.

@@ -24,6 +24,8 @@ func TestStatistics(t *testing.T) {
 		"only_ids":            {"occurrenceID|individualCount Moby|1 Max|1", "Max"},
 		"unknown_sum":         {threeFish + "Yhteensä||23 d|Cod|1", "Yhteensä"},
 		"unknown_mean":        {threeFish + "Keskiarvo||7.7", "Keskiarvo"},
+		"finnish_median":      {threeSpecies + "Mediaani|7", "Mediaani"},
+		"unknown_and_undated": {"scientificName|eventDate|individualCount Cod|2020|4 Ling|2020|7 Hake|2020|12 Miðgildi||7", "Miðgildi"},
 		"unknown_among_names": {threeSpecies + "合計|23", "合計"},
 		"unknown_among_codes": {"occurrenceID|scientificName|individualCount h1|Cod|4 h2|Ling|7 Skew||0.1 h3|Cod|1", "Skew"},
 
@@ -57,7 +59,7 @@ func TestStatistics_last_species_is_the_sum_by_chance(t *testing.T) {
 
 func TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord(t *testing.T) {
 	knownbug.Expect(t, "the median is a record", func(t *testing.T) {
-		text := tablesOf(t, strings.Fields(threeSpecies+"Mediaani|7")...)["a.csv"]
+		text := tablesOf(t, strings.Fields(threeSpecies+"Miðgildi|7")...)["a.csv"]
 		if sum, err := Convert(t.Context(), writeFile(t, "a.csv", text), Options{}, io.Discard); err == nil && sum.Checked != 3 {
 			t.Error("the median is a record")
 		}

@@ -67,6 +67,7 @@ const (
 	madeDate
 	madeDegrees
 	rescaled
+	formatted
 	respeltNumber
 	respeltDate
 	respeltName
@@ -107,6 +108,7 @@ func (o oddity) describe() (kind, meaning string) {
 		madeDate:      {"made_date", "No eventDate, so one was made from year, month and day"},
 		madeDegrees:   {"made_degrees", "Coordinates in degrees and minutes, converted to decimal degrees"},
 		rescaled:      {"rescaled", "Values whose heading names a hemisphere or a unit, converted to signed degrees or to metres"},
+		formatted:     {"formatted", "Numbers that a workbook shows as percentages, codes, months or with a unit, read as they are shown"},
 		notNumber:     {"not_a_number", "Values of numeric terms that are not numbers, kept as text"},
 		notUTF8:       {"not_utf8", "Values that are not UTF-8, read as Windows-1252"},
 		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},

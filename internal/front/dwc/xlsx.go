@@ -7,21 +7,17 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/spelling"
 )
 
 const (
-	workbookFile = "xl/workbook.xml"
-	maxColumns   = 16384     // Excel's own limit
-	maxStrings   = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
+	maxColumns = 16384     // Excel's own limit
+	maxStrings = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
 )
 
 // A workbookTable is one sheet of an Excel workbook (ECMA-376).
@@ -32,29 +28,7 @@ type workbookTable struct {
 	sheet  string // empty for the first
 	rename *renamer
 	check  tableCheck
-}
-
-// sheetName returns the name of the sheet to read. If the workbook is damaged, reading it will say so.
-func (t workbookTable) sheetName() string {
-	if names := t.sheetNames(); t.sheet == "" && len(names) > 0 {
-		return names[0]
-	}
-	return t.sheet
-}
-
-func (t workbookTable) sheetNames() (names []string) {
-	var index struct {
-		Sheets []struct {
-			Name string `xml:"name,attr"`
-		} `xml:"sheets>sheet"`
-	}
-	if readXML(t.files, workbookFile, &index) != nil {
-		return nil
-	}
-	for _, sheet := range index.Sheets {
-		names = append(names, sheet.Name)
-	}
-	return names
+	unread []string // the sheets that hold no records
 }
 
 // A sheetRow is a row, or else one of the ranges of merged cells that follow the rows.
@@ -64,22 +38,13 @@ type sheetRow struct {
 	Merged string      `xml:"ref,attr"` // such as "B2:B7"
 }
 
-// A workbook is what the cells of a sheet refer to.
-type workbook struct {
-	sheetFile  string
-	strings    []string
-	styles     []numberStyle
-	dayZero    time.Time
-	leap1900   bool // its days are counted as Excel does, with a 29 February 1900
-	toCompute  bool
-	sheets     []string
-	sheetFiles []string // of those
-}
-
 func (t workbookTable) each(sum *Summary, f func(row) error) error {
-	book, err := t.open(sum)
+	book, err := t.open()
 	if err != nil {
 		return err
+	}
+	for _, name := range t.unread {
+		sum.note(otherSheet, clip(name, 80))
 	}
 	headings, above, err := t.findHeadings(book)
 	if err != nil {
@@ -110,16 +75,18 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		if err := cmp.Or(checkNotHeadings(l.cells, headings.cells, l.at), r.addSheetCells(raw, padded, forID, sum)); err != nil {
 			return err
 		}
-		book.amendMonths(&r, raw)
+		if err := book.addShown(&r, raw, padded, sum); err != nil {
+			return err
+		}
 		return f(r)
 	})
-	return cmp.Or(err, remarks.statistics.refusal())
+	return cmp.Or(err, remarks.refusal())
 }
 
 // eachLine calls f with every row that has something in it, and then with the ranges of merged cells.
 func (t workbookTable) eachLine(book workbook, f func(raw sheetRow, l line, forID map[int]string) error) error {
 	at := place{file: t.file, unit: "row"}
-	return eachElement(t, book.sheetFile, []string{"row", "mergeCell"}, func(raw sheetRow) error {
+	return eachElement(t, cmp.Or(findPart(t.files, book.sheetFile), book.sheetFile), []string{"row", "mergeCell"}, func(raw sheetRow) error {
 		if raw.Merged != "" {
 			return f(raw, line{}, nil)
 		}
@@ -178,6 +145,27 @@ func (r *row) addSheetCells(raw sheetRow, cells []string, forID map[int]string, 
 	return nil
 }
 
+// addShown gives a row a second reading, if the format of a cell adds to the meaning of its number.
+func (b workbook) addShown(r *row, raw sheetRow, cells []string, sum *Summary) error {
+	at, differs := 0, false
+	for _, cell := range raw.Cells {
+		given, _ := parseRef(cell.Ref)
+		if at = cmp.Or(given, at+1); at > len(r.header.cols) {
+			break
+		}
+		c := r.header.cols[at-1]
+		if shown := b.shown(cell, cells[at-1], c); shown != "" && shown != cells[at-1] && c.name != "" && c.name != idField {
+			sum.noteRead(formatted, r.at, c.name, cells[at-1], shown)
+			cells[at-1], differs = shown, true
+		}
+	}
+	if !differs {
+		return nil
+	}
+	r.shown = &row{at: r.at, header: r.header}
+	return r.shown.addSheetCells(raw, cells, nil, new(Summary))
+}
+
 // checkMerged refuses a cell that stands beside several records. Only the first has its value,
 // which may be meant for each, as a date is, or for all together, as a count may be.
 func (t workbookTable) checkMerged(ref string, cols []column, first, last int64) error {
@@ -204,109 +192,10 @@ func refuseFormula(at place, what string) error {
 	return op.BadInput("%v: %s is a formula whose result was not saved; open the workbook in a spreadsheet and save it again", at, what)
 }
 
-func (t workbookTable) open(sum *Summary) (workbook, error) {
-	var index struct {
-		Properties struct {
-			From1904 bool `xml:"date1904,attr"`
-		} `xml:"workbookPr"`
-		Program struct {
-			Name string `xml:"appName,attr"`
-		} `xml:"fileVersion"`
-		Calculation struct {
-			OnLoad bool `xml:"fullCalcOnLoad,attr"`
-		} `xml:"calcPr"`
-		Sheets []struct {
-			Name string `xml:"name,attr"`
-			Link string `xml:"id,attr"`
-		} `xml:"sheets>sheet"`
-	}
-	var links struct {
-		All []struct {
-			ID     string `xml:"Id,attr"`
-			Target string `xml:"Target,attr"`
-		} `xml:"Relationship"`
-	}
-	book := workbook{dayZero: spelling.DayZero}
-	if err := cmp.Or(readXML(t.files, workbookFile, &index), readXML(t.files, "xl/_rels/workbook.xml.rels", &links)); err != nil {
-		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
-	}
-	// LibreOffice and GDAL call themselves Calc, and keep to the calendar.
-	book.leap1900, book.toCompute = index.Program.Name != "Calc", index.Calculation.OnLoad
-	if index.Properties.From1904 {
-		book.dayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
-	}
-	files := map[string]string{}
-	for _, link := range links.All {
-		files[link.ID] = path.Join("xl", strings.TrimPrefix(link.Target, "/xl/"))
-	}
-	for i, sheet := range index.Sheets {
-		book.sheets, book.sheetFiles = append(book.sheets, sheet.Name), append(book.sheetFiles, files[sheet.Link])
-		if sheet.Name == t.sheet || t.sheet == "" && i == 0 {
-			book.sheetFile = files[sheet.Link]
-		} else if t.sheet == "" {
-			sum.note(otherSheet, clip(sheet.Name, 80))
-		}
-	}
-	if book.sheetFile == "" {
-		return book, op.BadInput("%s has no sheet %q; choose one of %q", t.file, t.sheet, book.sheets)
-	}
-	var err error
-	if book.styles, err = t.numberStyles(); err != nil || !exists(t.files, "xl/sharedStrings.xml") {
-		return book, err
-	}
-	size := 0
-	err = eachElement(t, "xl/sharedStrings.xml", []string{"si"}, func(text richText) error {
-		book.strings = append(book.strings, text.String())
-		if size += len(text.String()) + 16; size > maxStrings {
-			return op.BadInput("%s has more than 256 MiB of text; save the sheet as CSV", t.file)
-		}
-		return nil
-	})
-	return book, err
-}
-
 // exists is true also of a file that is there and can't be read.
 func exists(files fs.FS, name string) bool {
 	_, err := fs.Stat(files, name)
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrInvalid)
-}
-
-func (t workbookTable) numberStyles() ([]numberStyle, error) {
-	type format struct {
-		ID   int    `xml:"numFmtId,attr"`
-		Code string `xml:"formatCode,attr"`
-	}
-	var styles struct {
-		Own   []format `xml:"numFmts>numFmt"`
-		Cells []format `xml:"cellXfs>xf"`
-	}
-	if err := readXML(t.files, "xl/styles.xml", &styles); err != nil && exists(t.files, "xl/styles.xml") {
-		return nil, op.BadInput("%s: its styles: %w", t.file, err)
-	}
-	literal, elapsed := regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].`), regexp.MustCompile(`(?i)^\[(h+|m+|s+)\]$`)
-	own := map[int]numberStyle{}
-	for _, f := range styles.Own {
-		switch own[f.ID] = asNumber; {
-		case slices.ContainsFunc(literal.FindAllString(f.Code, -1), elapsed.MatchString):
-			own[f.ID] = asDuration
-		case strings.ContainsAny(literal.ReplaceAllString(f.Code, ""), "dmyhsDMYHS"):
-			own[f.ID] = dateStyle(literal.ReplaceAllString(f.Code, ""))
-		}
-	}
-	all := make([]numberStyle, len(styles.Cells))
-	for i, f := range styles.Cells { // the numbers are those of the standard's own formats
-		switch style, isOwn := own[f.ID]; {
-		case isOwn:
-			all[i] = style
-		case f.ID == 17:
-			all[i] = asMonth
-		case f.ID == 46:
-			all[i] = asDuration
-		case f.ID >= 14 && f.ID <= 22 || f.ID >= 27 && f.ID <= 36 || f.ID >= 45 && f.ID <= 47 || f.ID >= 50 && f.ID <= 58:
-			all[i] = asDate
-		}
-	}
-	return all, nil
 }
 
 // eachElement streams the elements with some names out of one of the workbook's files.

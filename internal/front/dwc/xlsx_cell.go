@@ -55,53 +55,26 @@ func (b workbook) uncomputed(c sheetCell) bool {
 // noResult stands for such a cell. No text of a cell is like it, as XML has only valid UTF-8.
 const noResult = "\xff"
 
-// A numberStyle is what a number is shown as.
-type numberStyle byte
-
-const (
-	asNumber numberStyle = iota
-	asDate               // or a time of day
-	asDuration
-	asMonth
-	asYear
-)
-
-// dateStyle returns the style of a date's format, less its literal text.
-func dateStyle(code string) numberStyle {
-	switch code = strings.ToLower(code); {
-	case strings.ContainsAny(code, "dhs") || !strings.Contains(code, "y"):
-		return asDate
-	case strings.Contains(code, "m"):
-		return asMonth
+func (b workbook) formatOf(c sheetCell) numberFormat {
+	if c.Style < 0 || c.Style >= len(b.formats) {
+		return numberFormat{}
 	}
-	return asYear
+	return *b.formats[c.Style]
 }
 
-func (b workbook) styleOf(c sheetCell) numberStyle {
-	if c.Style < 0 || c.Style >= len(b.styles) {
-		return asNumber
+// shown returns what a column's cell shows, or "" if its literal text says as much.
+func (b workbook) shown(cell sheetCell, text string, c column) string {
+	f := b.formatOf(cell)
+	if cell.Type != "" && cell.Type != "n" || f.masks == nil || text == noResult {
+		return ""
+	} else if f.style == asDate {
+		return f.showDate(text, c)
 	}
-	return b.styles[c.Style]
-}
-
-// amendMonths takes off the first day that a spreadsheet stores, and doesn't show, where a month was typed. Any other
-// day was typed too, and stays.
-func (b workbook) amendMonths(r *row, raw sheetRow) {
-	at := 0
-	for _, c := range raw.Cells {
-		given, _ := parseRef(c.Ref)
-		at = cmp.Or(given, at+1)
-		style, start := b.styleOf(c), "-01"
-		if style < asMonth || c.Type != "" && c.Type != "n" || at > len(r.header.cols) {
-			continue
-		} else if style == asYear {
-			start = "-01-01"
-		}
-		name := r.header.cols[at-1].name
-		if shown, ok := strings.CutSuffix(r.fields.text(name), start); ok && name != idField {
-			r.amended = append(r.amended, field{name, quoted(shown)})
-		}
+	n, err := strconv.ParseFloat(cell.Value, 64)
+	if err != nil || !(math.Abs(n) < 1e15) { // whose digits a float would lose
+		return ""
 	}
+	return f.show(n, c)
 }
 
 // cells returns a row as the text that a CSV file should have had, and by index what ids see instead.
@@ -111,11 +84,9 @@ func (b workbook) cells(r sheetRow) (cells []string, forID map[int]string, ok bo
 		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
 			return nil, nil, false
 		}
-		text, was, style := c.Value, "", b.styleOf(c)
-		if style >= asMonth { // see amendMonths
-			style = asDate
-		}
-		switch n, err := strconv.ParseFloat(c.Value, 64); {
+		text, was, style := c.Value, "", b.formatOf(c).style
+		n, err := strconv.ParseFloat(c.Value, 64)
+		switch {
 		case b.uncomputed(c):
 			text = noResult
 		case c.Type == "str":
@@ -160,7 +131,7 @@ func rounded(n float64) string {
 
 // daysForID spells a date or a duration as ids see it.
 func (b workbook) daysForID(days float64) string {
-	if days < 0 {
+	if days < 0 || b.plainIDs {
 		return rounded(days)
 	}
 	b.leap1900 = false

@@ -6,94 +6,91 @@ import (
 	"tidewater/internal/base/op"
 )
 
-// checkLaterSheets refuses to take the first sheet unasked if that would leave out the records of others.
-func (t workbookTable) checkLaterSheets() error {
-	switch names, bare := t.laterRecords(); {
-	case bare != nil:
+// joinLaterSheets adds a workbook's events, measurements and other extensions to the occurrences of its first sheet,
+// unless a sheet was chosen. It refuses to leave out any that may hold records.
+func (t workbookTable) joinLaterSheets(d *dataset, o Options) error {
+	if t.sheet != "" {
+		return nil
+	}
+	names, roles, first := t.sheetRoles()
+	left := map[role][]string{}
+	for i := 1; i < len(names); i++ {
+		r, later := roles[i], t
+		later.sheet, later.check, later.unread = names[i], checkLinked, nil
+		switch given := r == ofEvents && o.Events != "" || r == ofMeasurements && o.Measurements != ""; {
+		case r == ofNotes, r == ofSpecies, given, o.update && (r.isJoined() || r == ofUnknown): // an update takes only rows with ids
+			t.unread = append(t.unread, names[i])
+		case !d.join(r, addedTable{later}):
+			if r.isJoined() {
+				r = ofUnknown
+			}
+			left[r] = append(left[r][:min(len(left[r]), 11)], clip(names[i], 80))
+		}
+	}
+	d.occurrences = t
+	switch name := clip(t.sheetName(), 80); {
+	case left[ofMoreRows] != nil:
 		return op.BadInput("%s: the table of its first sheet, %q, seems to go on without headings on %q; "+
 			"copy the headings above those rows, and import each sheet by itself with --sheet NAME; "+
-			"or, if they are no records, give --sheet %[2]q", t.file, clip(t.sheetName(), 80), bare)
-	case names != nil:
+			"or, if they are no records, give --sheet %[2]q", t.file, name, left[ofMoreRows])
+	case left[ofOccurrences] != nil:
 		return op.BadInput("%s has records after its first sheet, %q, on %q; import each sheet that you need by itself, with --sheet NAME",
-			t.file, clip(t.sheetName(), 80), names)
+			t.file, name, left[ofOccurrences])
+	case left[ofUnknown] != nil && roleOfColumns(first.cols) == ofOccurrences: // or else the first sheet's refusal says more
+		return op.BadInput("%s may have records after its first sheet, %q, on %q; import each sheet that you need by itself, "+
+			"with --sheet NAME and a --map for its headings; or, if they are no records, give --sheet %[2]q", t.file, name, left[ofUnknown])
 	}
 	return nil
 }
 
-// laterRecords names the first few later sheets that hold occurrences, and those of them that have no headings, unless
-// a sheet was chosen. A workbook's faults are left to the reading that counts.
-func (t workbookTable) laterRecords() (names, bare []string) {
-	const enough = 12
-	if t.sheet != "" || len(t.sheetNames()) < 2 {
-		return nil, nil
+// sheetFor chooses the sheet that an option such as --events means: the one with such headings, or else the first.
+func (t workbookTable) sheetFor(wanted role) (table, error) {
+	names, roles, _ := t.sheetRoles()
+	switch at := slices.Index(roles, wanted); {
+	case at < 0 && len(roles) > 0 && roles[0] != ofUnknown:
+		return nil, op.BadInput("--%s: no sheet of %s has the headings of %[1]s; name its columns with --map, or save it as a file of its own",
+			wanted, t.file)
+	case at >= 0 && slices.Contains(roles[at+1:], wanted), slices.Contains(roles, ofMoreRows) && at == 0:
+		return nil, op.BadInput("--%s: %s has %[1]s on several sheets; put them on one, or save the one that you need as a file of its own",
+			wanted, t.file)
+	case at >= 0:
+		t.sheet = names[at]
 	}
-	t.rename, t.check = newRenamer(t.rename.mapping), checkOccurrences
-	book, err := t.open(new(Summary))
-	if err != nil {
-		return nil, nil
-	}
-	first, rows := t.columnsOverRows(book)
-	form, seen := formOfTable(first, rows), map[string]bool{book.sheetFile: true}
-	for i, file := range book.sheetFiles {
-		if seen[file] || len(names) == enough {
-			continue
-		}
-		seen[file], book.sheetFile = true, file
-		name := clip(book.sheets[i], 80)
-		if cols, _ := t.columnsOverRows(book); holdsRecords(cols, first) {
-			names = append(names, name)
-		} else if form.goesOnIn(t.linesAfter(book, 0)) {
-			names, bare = append(names, name), append(bare, name)
-		}
-	}
-	return names, bare
+	return t, nil
 }
 
-// columnsOverRows returns a sheet's columns and its first rows, or nil if it has nothing under its headings.
-func (t workbookTable) columnsOverRows(book workbook) (cols []column, rows []line) {
-	headings, _, err := t.findHeadings(book)
-	if err != nil {
-		return nil, nil
+// sheetRoles judges the sheets of a workbook that has several. Its faults are left to the reading that counts.
+func (t workbookTable) sheetRoles() (names []string, roles []role, first preview) {
+	if names = t.sheetNames(); len(names) < 2 {
+		return nil, nil, first
 	}
-	if rows = t.linesAfter(book, headings.at.n); rows != nil {
-		cols, _ = t.rename.columns(t.file, headings.cells, new(Summary))
-	}
-	return cols, rows
-}
-
-// linesAfter returns a sheet's first lines below a row. It is nil only if the sheet is sound, and has none.
-func (t workbookTable) linesAfter(book workbook, row int64) (lines []line) {
-	const enough = 200
-	size := 0
-	err := t.eachLine(book, func(_ sheetRow, l line, _ map[int]string) error {
-		if l.at.n <= row {
-			return nil
-		} else if size += l.size(); size > maxCell || len(lines) == enough {
-			return errEnough
+	err := t.eachPreview(func(p preview, err error) {
+		if roles = append(roles, p.role(first)); err != nil {
+			roles[len(roles)-1] = ofUnknown
 		}
-		lines = append(lines, l)
-		return nil
+		if len(roles) == 1 {
+			first = p
+		}
 	})
-	if err != nil && lines == nil {
-		return []line{}
+	if err != nil {
+		return nil, nil, first
 	}
-	return lines
+	return names, roles, first
 }
 
-// holdsRecords tells occurrences from a list of species, which has neither an occasion nor the first sheet's columns.
-// It also passes over a glossary that starts with the term occurrenceID.
-func holdsRecords(cols, first []column) bool {
-	if roleOfColumns(cols) != ofOccurrences || isExtension(cols) {
-		return false
+// eachPreview calls f with the start of each sheet, or with why it can't be read.
+func (t workbookTable) eachPreview(f func(preview, error)) error {
+	book, err := t.open()
+	seen := map[string]bool{}
+	for i := 0; i < len(book.sheetFiles) && err == nil; i++ {
+		var p preview
+		var failure error
+		if book.sheetFile = book.sheetFiles[i]; !seen[book.sheetFile] && findPart(t.files, book.sheetFile) != "" {
+			failure = t.eachLine(book, func(_ sheetRow, l line, _ map[int]string) error { return p.add(l) })
+		}
+		seen[book.sheetFile] = true
+		p.findHeadings(t.rename.mapping)
+		f(p, unlessEnough(failure))
 	}
-	isLacking := func(c column) bool { return c.name != "" && !hasColumn(cols, c.name) }
-	return hasColumn(cols, "eventID", "eventDate", "year", "decimalLatitude", "individualCount", "organismQuantity") ||
-		hasColumn(cols, idField) && hasColumn(cols, "scientificName") ||
-		first != nil && !slices.ContainsFunc(first, isLacking)
-}
-
-// isExtension reports whether a sheet has the sequences or media of occurrences, and names no taxon of its own.
-func isExtension(cols []column) bool {
-	return !hasColumn(cols, "scientificName", "scientificNameID", "taxonID", "eventDate", "decimalLatitude") &&
-		hasColumn(cols, "DNA_sequence", "target_gene", "accessURI", "identifier")
+	return err
 }

@@ -77,9 +77,10 @@ type Angle struct {
 var (
 	angleMarks = strings.NewReplacer("˚", "°", "DEG", "°", "D", "°", "M", "'",
 		"NORTH", "N", "SOUTH", "S", "EAST", "E", "WEST", "W")
-	dashedMark = regexp.MustCompile(`(\d)-(\d)`)
-	wholeRange = regexp.MustCompile(`^-?\d+-\d+$`)
-	oneNumber  = regexp.MustCompile(`^([-+NSEW]?) ?(\d+)([.,]\d+)?(?:,? ?([NSEW]))?$`)
+	dashedMark  = regexp.MustCompile(`(\d)-(\d)`)
+	wholeRange  = regexp.MustCompile(`^-?\d+-\d+$`)
+	fineDegrees = regexp.MustCompile(`^\D*(\d+[.,]\d{7,})\D*$`)
+	oneNumber   = regexp.MustCompile(`^([-+NSEW]?) ?(\d+)([.,]\d+)?(?:,? ?([NSEW]))?$`)
 )
 
 // Read returns the readings of a coordinate.
@@ -88,26 +89,39 @@ func (a Axis) Read(text string) Angle {
 	angle := Angle{Degrees: Decimal(text, true)}
 	text = strings.ToUpper(text)
 	if strings.Contains(text, "°") && !strings.Contains(text[1:], "-") { // none of the patterns below can match
-		angle.Degrees = a.Chart(angleMarks.Replace(text))
+		angle.Degrees = a.exact(angleMarks.Replace(text))
 		return angle
 	}
 	m := oneNumber.FindStringSubmatch(text)
 	if m == nil && wholeRange.MatchString(text) { // 55-56 is more likely from 55 to 56 than 55°56'
 		return angle
 	} else if m == nil {
-		angle.Degrees = cmp.Or(angle.Degrees, a.Chart(dashedMark.ReplaceAllString(angleMarks.Replace(text), "$1 $2")))
+		angle.Degrees = cmp.Or(angle.Degrees, a.exact(dashedMark.ReplaceAllString(angleMarks.Replace(text), "$1 $2")))
 		return angle
 	}
 	before, whole, fraction, after := m[1], m[2], m[3], m[4]
 	angle.Letter = strings.Trim(before+after, "+-") != ""
 	if angle.Degrees == "" {
-		angle.Degrees = a.Chart(before + whole + fraction + after)
+		angle.Degrees = a.exact(before + whole + fraction + after)
 	}
 	gps := a.Chart(before + apart(whole) + fraction + after)
 	if degrees, err := strconv.ParseFloat(gps, 64); err == nil && math.Abs(degrees) <= a.Limit() {
 		angle.GPS, angle.Long = gps, len(whole) > len("180")
 	}
 	return angle
+}
+
+// exact is Chart, but decimal degrees keep all their digits.
+func (a Axis) exact(text string) string {
+	degrees := a.Chart(text)
+	m := fineDegrees.FindStringSubmatch(text)
+	if degrees == "" || m == nil {
+		return degrees
+	}
+	if degrees = strings.TrimSuffix(strings.TrimRight(Decimal(m[1], true), "0"), "."); strings.ContainsAny(text, "-SW") && degrees != "0" {
+		return "-" + degrees
+	}
+	return degrees
 }
 
 // Limit is the most degrees that a coordinate can have.

@@ -1,0 +1,24 @@
+package dwc
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestSplitRows_amongShortOnes(t *testing.T) {
+	const table = "occurrenceID,scientificName,remarks,eventDate,decimalLatitude,individualCount,locality\n" +
+		"h1,Cod,calm,2020-05-05,55.1,1,Oban\nh2,Cod,calm,2020-05-05,55.1\nh3,Cod,,2020-05-05\nh4,Cod,,2020-05-05,55.1,1\n"
+	for _, split := range []string{
+		"h5,Cod,net torn\nthen mended,2020-05-05,55.2,2,Oban\n",
+		"h5,Cod,net torn\nthen mended,2020-05-05,55.2\n",
+		"h5,Cod,net\ntorn\nthen mended,2020-05-05,55.2,2,Oban\n",
+		"h5,Cod,,2020-05-05,55.2,2,North of\nOban\n",
+	} {
+		refused(t, "a.csv", table+split, Options{}, "line 6: this row seems to go on")
+	}
+	for _, short := range []string{"h5,Cod,calm\nh6,Cod,calm,2020-05-05,55.2\n", "h5,Cod\nh6,Cod,calm,spring\n", "h5,Cod\nh6\n"} {
+		if got, _ := converted(t, writeFile(t, "a.csv", table+short), Options{}); len(got) != strings.Count(table+short, "\n")-1 {
+			t.Errorf("%q gave %q", short, got)
+		}
+	}
+}
