@@ -46,6 +46,7 @@ func TestContainers(t *testing.T) {
 		"an old workbook":      {"o.csv": table, "notes.xls": "\xd0\xcf\x11\xe0 Mesh size"},
 		"with a note":          {"o.csv": table, "README.txt": "Read me", "citations.txt": "Cite me"},
 		"no extension":         {"catch": table, "LICENSE": "Free, to all", "AUTHORS": "Ann Berg\n", "tool": "\x7fELF\x00"},
+		"named as notes":       {"o.csv": table, "survey_metadata.csv": "Schiff,Skua\nLeitung,Ann Berg\nHafen,Kiel\nJahr,2021\n"},
 		"a year for one":       {"catch.2021": table},
 		"code page 437":        {"Relev\x82s/\x82t\x82.csv": table},
 		"gzipped in a zip":     {"o.csv.gz": gzipped(t, table)},

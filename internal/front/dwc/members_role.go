@@ -19,7 +19,6 @@ var (
 		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
 	// untypedName matches one whose extension, if any, names no format. pandas calls the table in catch.2021.zip catch.2021.
 	untypedName = lazyRegexp(`(?i)^[^.]*$|\.(dat|data|text|psv|v?\d+|[^.]*[-_ ][^.]*)$`)
-	notesName   = lazyRegexp(`(?i)^(read_?me|notes?|metadata|glossary|legend|(data[-_ ]?)?dictionary|code[-_ ]?book)\.`)
 	// cutLine matches a line with a delimiter that is no sentence's punctuation.
 	cutLine = lazyRegexp(`(?m)^.*(\S\t|\||[,;]\S).*$`)
 )
@@ -48,7 +47,7 @@ func mayBeTable(files fs.FS, name string) bool {
 
 // roleOf judges a file by its start, which it also returns. One that can't be read may hold anything.
 func (s *source) roleOf(files fs.FS, name string, mapping map[string]string, main preview) (role, preview) {
-	var p preview
+	p := preview{name: path.Base(name)}
 	if isMeta(name) || path.Base(name) == packageFile {
 		return ofOccurrences, p
 	}
@@ -62,11 +61,11 @@ func (s *source) roleOf(files fs.FS, name string, mapping map[string]string, mai
 	case ext == ".xls" || ext == ".xlsb":
 		return m.roleOfBinaryWorkbook(path.Base(name), mapping), p
 	case ext == ".ods":
-		return m.roleOfOpenDocument(mapping, main), p
+		return m.roleOfOpenDocument(p, mapping, main)
 	case m.format == formatArchive:
 		return m.roleOfZip(), p
 	case m.format == formatWorkbook:
-		return m.roleOfWorkbook(mapping, main)
+		return m.roleOfWorkbook(p.name, mapping, main)
 	case m.format == formatText:
 		text := decodeBOM(bufio.NewReaderSize(m.in, textAhead))
 		head, _ := text.Peek(text.Size())
@@ -125,13 +124,16 @@ func (p *preview) addRecords(s *source) error {
 }
 
 // roleOfWorkbook goes by the first sheet, unless a later one has more than notes.
-func (s *source) roleOfWorkbook(mapping map[string]string, main preview) (found role, first preview) {
+func (s *source) roleOfWorkbook(name string, mapping map[string]string, main preview) (found role, first preview) {
 	files, err := s.unzip("")
 	if err != nil {
 		return ofUnknown, first
 	}
 	sheets := 0
 	err = workbookTable{files: files, rename: newRenamer(mapping)}.eachPreview(func(p preview, err error) {
+		if notesName().MatchString(name) {
+			p.name = name
+		}
 		r := p.role(main)
 		switch sheets++; {
 		case sheets == 1 && err == nil:
@@ -161,7 +163,7 @@ func (s *source) roleOfZip() role {
 }
 
 // roleOfOpenDocument judges the rows of all of an .ods's sheets together. That format is never imported.
-func (s *source) roleOfOpenDocument(mapping map[string]string, main preview) role {
+func (s *source) roleOfOpenDocument(p preview, mapping map[string]string, main preview) (role, preview) {
 	type tableRow struct {
 		Cells []struct {
 			Text string `xml:"p"`
@@ -169,9 +171,8 @@ func (s *source) roleOfOpenDocument(mapping map[string]string, main preview) rol
 	}
 	files, err := s.unzip("")
 	if err != nil {
-		return ofUnknown
+		return ofUnknown, p
 	}
-	var p preview
 	err = eachElement(workbookTable{files: files}, "content.xml", []string{"table-row"}, func(r tableRow) error {
 		var l line
 		for _, c := range r.Cells {
@@ -181,9 +182,9 @@ func (s *source) roleOfOpenDocument(mapping map[string]string, main preview) rol
 	})
 	p.findHeadings(mapping)
 	if r := p.role(main); r == ofOccurrences || err == nil && !r.isJoined() {
-		return r
+		return r, p
 	}
-	return ofUnknown
+	return ofUnknown, p
 }
 
 // roleOfBinaryWorkbook judges an .xls or an .xlsb, whose rows can't be read. It passes for notes only if it is named so,

@@ -50,6 +50,7 @@ func checkAnyRole(_ place, cols []column) error {
 
 // A preview is the start of a table.
 type preview struct {
+	name  string // of its sheet or file
 	lines []line
 	size  int
 
@@ -176,19 +177,21 @@ func (p preview) isGlossary(main preview) bool {
 }
 
 var (
+	notesName = lazyRegexp(`(?i)(^|[\W_])(read.?me|notes?|metadata|info(rmation)?|about|instructions|glossary|legend|dictionary|code.?book)(\.\w+)?$`)
 	// noteHeading matches that of a column which explains, or sums up.
 	noteHeading = lazyRegexp(`(?i)^(description|definition|meaning|explanation|instruction|note|comment|remark|change|version|total)s?$`)
 	// detailLabel matches what starts a line about the whole data set.
 	detailLabel = lazyRegexp(`(?i):$| by$|^(vessel|ship|cruise|survey|project|title|data ?set|abstract|author|creator|contact|e-?mail|` +
 		`institut\pL+|organi[sz]ation|licen[cs]e|citation|source|version|created|updated|year|date|start|end|area|region|method|gear|mesh|` +
-		`units?|datum|hauls|stations|records|number of|funding|keywords|doi|key|item|field|property|notes?|description)\b`)
+		`units?|datum|hauls|stations|records|number of|funding|keywords|phone|address|principal|chief|sampling|period|projection|coordinate|platform|purpose|` +
+		`doi|key|item|field|property|notes?|description)\b`)
 )
 
 // isNotes reports whether a table with unknown headings is plainly without records: it has sentences, details of the
 // data set, a diary, or remarks on the occurrences.
 func (p preview) isNotes(main preview) bool {
 	ids, explaining := main.values(idField), map[int]bool{}
-	headed, pairs, details := false, 0, 0
+	headed, pairs, counts, details, titled := false, 0, 0, 0, notesName().MatchString(p.name)
 	for _, l := range p.lines {
 		var brief []string // the cells that a record might have
 		for i := range l.cells {
@@ -208,13 +211,14 @@ func (p preview) isNotes(main preview) bool {
 			}
 		case detailLabel().MatchString(brief[0]) && !hasDigit(brief[0]) && values < 3:
 			details++
-		case len(brief) > 2 && values > 0:
+		case len(brief) > 2 && (values > 1 || values > 0 && !titled):
 			return false
 		default:
-			pairs++
+			pairs, counts = pairs+1, counts+min(values, 1)
 		}
 	}
-	return pairs <= details
+	// Not every detail has a known label. But those that have none are not mostly numbers, as a list of catches is.
+	return pairs <= details || (titled || pairs <= 3*details) && 2*counts <= pairs+details
 }
 
 func isDay(cell string) bool {

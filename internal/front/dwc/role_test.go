@@ -33,6 +33,7 @@ func TestOtherTables(t *testing.T) {
 
 		"sentences":       {"Notes/The net tore on the second haul", false},
 		"details":         {"Vessel|Skua/Chief scientist|Ann Berg/Year|2021/Licence|CC-BY", false},
+		"unknown_details": {"Vessel|Skua/Skipper|Ann Berg/Year|2021/Home port|Oban/Winch|No 2", false},
 		"glossary":        {"term|meaning/occurrenceID|The row's id/scientificName|The Latin name", false},
 		"wide_glossary":   {"Feld|Typ|Beispiel/scientificName|Text|Gadus morhua/lat|Zahl|60.5/lon|Zahl|3", false},
 		"legend":          {"Code|Meaning/M|male/F|female", false},

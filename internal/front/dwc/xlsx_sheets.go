@@ -83,7 +83,7 @@ func (t workbookTable) eachPreview(f func(preview, error)) error {
 	book, err := t.open()
 	seen := map[string]bool{}
 	for i := 0; i < len(book.sheetFiles) && err == nil; i++ {
-		var p preview
+		p := preview{name: book.sheets[i]}
 		var failure error
 		if book.sheetFile = book.sheetFiles[i]; !seen[book.sheetFile] && findPart(t.files, book.sheetFile) != "" {
 			failure = t.eachLine(book, func(_ sheetRow, l line, _ map[int]string) error { return p.add(l) })
