@@ -3,6 +3,7 @@ package dwc
 import (
 	"encoding/csv"
 	"io"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -23,7 +24,7 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	if err := csv.NewWriter(w).WriteAll([][]string{columns}); err != nil {
 		return err
 	}
-	root := quoted(a.Root)
+	root, date := quoted(a.Root), slices.Index(columns, "eventDate")
 	return mapBlocks(a, func(lines string, first bool) []byte {
 		text, g := make([]byte, 0, len(lines)), newGrid(columns)
 		for _, o := range recordsOf(lines) {
@@ -36,7 +37,11 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 			if len(row) == 1 && plain(row[0]) == "" { // readers skip a blank line
 				text = append(text, `""`...)
 			}
-			text = appendCSVRow(text, row)
+			if withRoot && date >= 0 && isLocalDate(row[date]) {
+				text = appendCSVRow(text, row, date)
+			} else {
+				text = appendCSVRow(text, row)
+			}
 		}
 		return text
 	}, writingTo(w))
@@ -44,7 +49,7 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 
 // appendCSVRow appends the line that encoding/csv would write for the plain texts of some valid JSON values.
 // Those show at a glance that they need no quotes; see journal/speed-of-files.md.
-func appendCSVRow(dst []byte, values []string) []byte {
+func appendCSVRow(dst []byte, values []string, alwaysQuoted ...int) []byte {
 	for i, value := range values {
 		if i > 0 {
 			dst = append(dst, ',')
@@ -52,7 +57,7 @@ func appendCSVRow(dst []byte, values []string) []byte {
 		if value == "" {
 			continue
 		}
-		if cell, needsQuotes := csvCell(value); needsQuotes {
+		if cell, needsQuotes := csvCell(value); needsQuotes || slices.Contains(alwaysQuoted, i) {
 			dst = append(append(append(dst, '"'), strings.ReplaceAll(cell, `"`, `""`)...), '"')
 		} else {
 			dst = append(dst, cell...)

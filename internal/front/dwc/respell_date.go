@@ -89,10 +89,14 @@ func (s *respeller) readDate(r *row, c cell) (string, error) {
 	return quoted(cmp.Or(iso, c.text)), err
 }
 
-// refuseDate returns a doubt, unless the cell may be just what an export's record had.
+// isLocalDate reports whether a record's date may be one in a local spelling. An export in CSV puts quotes around it,
+// and around no heading, as no program does that respells dates.
+func isLocalDate(value string) bool { return hasDigit(value) && !usableDate(value) }
+
+// refuseDate returns a doubt, unless the cell is just what an export's record had.
 func (s *respeller) refuseDate(r *row, c cell, doubt error) error {
 	if h := s.habit(r, c); r.header.mayBeAsWritten() {
-		asWritten := func() bool { return h.iso || !r.header.crlf }
+		asWritten := func() bool { return h.iso || !r.resavedDate }
 		if err := s.survey(asWritten); err != nil || asWritten() {
 			return err
 		}

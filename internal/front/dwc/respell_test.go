@@ -145,7 +145,10 @@ func TestRespellDates(t *testing.T) {
 		{name: "left alone", rows: "eventDate|03/04/2020|14/3/21", how: Spelling{DateFormat: "none"}, want: `"03/04/2020" "14/3/21"`},
 		{name: "another term", rows: "dateIdentified|03/04/2020|2020/04/03", want: `"03/04/2020" "2020-04-03"`},
 		{name: "an export", rows: "eventDate,_root|03/04/2020,r|14/04/2020,r|2020-05-06,r", want: `"03/04/2020" "2020-04-14" "2020-05-06"`},
-		{name: "an export in doubt", rows: "eventDate,_root|03/04/2020,r", want: `"03/04/2020"`},
+		{name: "an export in doubt", rows: `eventDate,_root|"03/04/2020",r`, want: `"03/04/2020"`},
+		{name: "a respelt export in doubt", rows: "eventDate,_root|03/04/2020,r", refusal: "--date-format"},
+		{name: "with quotes throughout", rows: `"eventDate","_root"|"03/04/2020","r"`, refusal: "--date-format"},
+		{name: "with no century", rows: "eventDate,_root|03/14/20,r", refusal: "no century"},
 		{name: "a respelt export", rows: "eventDate,_root|03/04/2020,r|14/04/2020,r", want: `"2020-04-03" "2020-04-14"`},
 		{name: "no pattern", rows: "eventDate", how: Spelling{DateFormat: "German"}, refusal: "give a pattern"},
 	})
@@ -304,5 +307,14 @@ func TestUnitsInHeadings(t *testing.T) {
 func TestDegrees_keepTheirDigits(t *testing.T) {
 	if got := Degrees("decimalLatitude", "55.1234567S"); got != "-55.1234567" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestRespellDates_ofAnUntouchedExport(t *testing.T) {
+	in := given{name: "a.ndjson", content: `{"occurrenceID":"a","eventDate":"3/4/2021"}` + "\n" + `{"occurrenceID":"b","eventDate":"14-Mar-21"}`}
+	for _, f := range []Format{CSV, Archive} {
+		if got, err := in.exportedAs(t, f, "").gives("#.eventDate")(t); got != `["3/4/2021","14-Mar-21"]` {
+			t.Errorf("%v gives %s, %v", f, got, err)
+		}
 	}
 }

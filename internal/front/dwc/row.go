@@ -42,6 +42,8 @@ type row struct {
 
 	higherEvents string // see lineage.go
 
+	resavedDate bool // its eventDate lacks the quotes of an export; see isLocalDate
+
 	root    string // that it was exported from
 	point   object // the coordinates of its geometry, if that is one point
 	placed  bool   // it has coordinates apart from those
@@ -83,7 +85,6 @@ type header struct {
 	delimiter string
 	dates     spelling.DateFormat
 	workbook  bool
-	crlf      bool   // its lines end as Excel's do, and not as an export's
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
 	root      string // that the file names for all its rows
 }

@@ -42,8 +42,9 @@ type splitter struct {
 	cells []string
 
 	// Of the last row:
-	ended    bool // it has a line end
-	unclosed bool // in a lax dialect, a cell starts with a quote that doesn't close in it
+	quoted   []int // the cells that are
+	ended    bool  // it has a line end
+	unclosed bool  // in a lax dialect, a cell starts with a quote that doesn't close in it
 }
 
 func newSplitter(r io.Reader, file string, d dialect) *splitter {
@@ -112,7 +113,7 @@ func (s *splitter) next() ([]string, place, error) {
 		}
 	}
 	start := s.at
-	s.cells, s.unclosed = s.cells[:0], false
+	s.cells, s.quoted, s.unclosed = s.cells[:0], s.quoted[:0], false
 	if len(s.delimiter) == 1 && len(rest) < maxFields && (s.quote == "" || !strings.Contains(rest, s.quote)) {
 		return s.plainCells(rest), start, nil
 	}
@@ -124,6 +125,7 @@ func (s *splitter) next() ([]string, place, error) {
 				return nil, start, err
 			}
 			rest, more = strings.CutPrefix(rest, s.delimiter)
+			s.quoted = append(s.quoted, len(s.cells))
 		} else {
 			if cell, rest, more = strings.Cut(rest, s.delimiter); !more {
 				cell = strings.TrimRight(cell, "\r\n")

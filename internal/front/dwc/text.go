@@ -33,9 +33,6 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	}
 	defer in.Close()
 	text := decodeBOM(bufio.NewReaderSize(in, textAhead))
-	head, _ := text.Peek(text.Size())
-	first, _, _ := bytes.Cut(head, []byte("\n"))
-	crlf := bytes.HasSuffix(first, []byte("\r"))
 	split, above := t.atHeadings(text)
 	headings, at, err := split.next()
 	if err == io.EOF {
@@ -47,7 +44,9 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	if err != nil {
 		return err
 	}
-	h.delimiter, h.crlf = split.delimiter, crlf
+	h.delimiter = split.delimiter
+	date := slices.IndexFunc(h.cols, func(c column) bool { return c.name == "eventDate" })
+	quotesAll := slices.Contains(split.quoted, date)
 	numbered := hasRowNumbers(h.cols)
 	headings = slices.Clone(headings)
 	var r row
@@ -56,6 +55,7 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 			return err
 		}
 		r.next(at, h)
+		r.resavedDate = quotesAll || !slices.Contains(split.quoted, date)
 		for i, cell := range cells {
 			if cell != "" && (i > 0 || !numbered || !spelling.Digits(cell)) {
 				if err := h.cols[i].add(&r, cell, split.delimiter == ";", sum); err != nil {
