@@ -105,26 +105,26 @@ Each group has its worst first.
 | `members-gives-an-old-last-call` | With one station down, `members` gives an older last call, with exit 0 | page | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | [Fixed](bugs/wide-record-breaks-parquet.md) | `TestGeoParquetRefusesTooManyColumns` |
 | `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | [Fixed](bugs/one-json-body-takes-a-gigabyte.md) | `TestBodyOfTinyItems` |
-| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | `TestKnownBugControlCharactersReachTheTerminal` (`history` only) |
+| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | [Fixed](bugs/control-characters-reach-the-terminal.md) | `TestTerminal_GetsNoControlCharacters` |
 
 ### Files
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
 | `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugLinkedTablesAreMisread/second_table_of_an_archive` |
-| `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
+| `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
 | `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugLinkedTablesAreMisread/time_of_a_repeated_date` |
 | `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugLinkedTablesAreMisread/parent_with_a_point` |
 | `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
-| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
-| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | Open | `TestKnownBugAValueIsMisread/depth_in_inches` |
-| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
-| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | Open | `TestKnownBugAValueIsMisread/percentage` |
-| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | Open | `TestKnownBugAValueIsMisread/shown_zeros` |
-| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | Open | `TestKnownBugAValueIsMisread/rectangle` |
-| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | `TestKnownBugAValueIsMisread/parts_by_name` |
-| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
+| `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
+| `depth-in-inches-is-metres` | Depths under the heading `Depth (in)` are taken for metres | leads | [Fixed](bugs/depth-in-inches-is-metres.md) | `TestUnitsInHeadings` |
+| `depth-at-3-nm-is-converted` | Depths under the heading `Depth at 3 nm` are multiplied by 1,852 | K30 | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
+| `percent-cell-is-a-hundredth` | A workbook's 25% is imported as 0.25 | files | [Fixed](bugs/percent-cell-is-a-hundredth.md) | `TestNumberFormats` |
+| `excel-code-loses-zeros` | A workbook's code `0007` is imported as `7` | leads | [Fixed](bugs/excel-code-loses-zeros.md) | `TestNumberFormats`, `TestNumberFormats_changeNoMadeID` |
+| `rectangle-code-becomes-a-number` | The ICES rectangle `37E9` becomes the number 37,000,000,000 | files | [Fixed](bugs/rectangle-code-becomes-a-number.md) | `TestRespellNumbers` |
+| `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | [Fixed](bugs/workbook-parts-by-name.md) | `TestWorkbookParts` |
+| `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
 | `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
 | `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugLinkedTablesAreMisread/extra_field_in_meta` |
 | `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugLinkedTablesAreMisread/datum_of_the_occurrence` |
@@ -137,9 +137,9 @@ Each group has its worst first.
 | `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | `TestKnownBugAnExportIsWrong/geological_term` |
 | `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | `TestKnownBugAnExportIsWrong/extension_in_csv` |
 | `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | `TestKnownBugAnExportIsWrong/NA_in_parquet` |
-| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | Open | `TestKnownBugASoundZipIsRefused/accented_name` |
-| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | Open | `TestKnownBugASoundZipIsRefused/no_extension` |
-| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | Open | `TestKnownBugASoundZipIsRefused/backslashes` |
+| `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | [Fixed](bugs/zip-with-accented-name-refused.md) | `TestZipNames`, `TestContainers` |
+| `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | [Fixed](bugs/zip-table-without-extension.md) | `TestContainers` |
+| `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | [Fixed](bugs/zip-with-backslashes-refused.md) | `TestZipNames` |
 
 ### Answers
 | Bug | What goes wrong | Found by | State | Test |
@@ -168,12 +168,12 @@ Each group has its worst first.
 | `update-takes-a-name-twice` | `/api/update` takes a field that is named twice, and writes the last value to every match | clients | [Fixed](bugs/update-takes-a-name-twice.md) | `TestASlipInABodyChangesNothing`, `corrections.txtar` |
 | `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | `TestKnownBugAnothersPendingTaxaEndAKeptSearch` |
 | `search-within-kept-one-fails` | At sea, searches that lie within a kept one exit 3, if the boat keeps only its matches | K107 | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
-| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | Open | `TestKnownBugAHeldAreaLacksCreditsAtSea` |
-| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | Open | `TestKnownBugAnEarlierBuildsPolygonGetsNoCredits` |
-| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | Open | `TestKnownBugAnIdleBoatMissesUnnamedRecords` |
-| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | Open | `TestKnownBugAnIdleBoatResendsADetailedArea` |
-| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | Open | `TestKnownBugASmallKeepGrowsWithTheAtlas` |
-| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | Open | `TestKnownBugATagAndAKeepStopEviction` |
+| `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | [Fixed](bugs/export-of-held-area-at-sea.md) | `TestAHeldAreaHasItsCreditsAtSea` |
+| `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | [Fixed](bugs/upgraded-polygon-gets-no-credits.md) | `TestAnEarlierBuildsPolygonGetsCredits` |
+| `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | [Fixed](bugs/idle-boat-misses-unnamed-records.md) | `TestNewsOfAKeptRecordWithNoName` |
+| `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | [Fixed](bugs/idle-boat-resends-its-area.md) | `TestNewsOfADetailedArea` |
+| `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | [Fixed](bugs/small-keep-grows-into-the-atlas.md) | `TestASmallKeepStaysSmallAsTheAtlasGrows` |
+| `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | [Fixed](bugs/tag-and-keep-unbound-the-cache.md) | `TestATagAndAKeepLeaveTheCacheBounded` |
 | `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | `TestKnownBugADryRunIsNoUpperBound` |
 | `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | [Fixed](bugs/gdal-species-filter-not-pushed.md) | `TestGDAL_PassesTheSpeciesOn` |
 
@@ -183,14 +183,14 @@ Each group has its worst first.
 | `lag-never-ends` | After a late vote, an idle station's checkpoint lag grows although it has all its copies | review | [Fixed](bugs/lag-never-ends.md) | `TestLag` |
 | `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | [Fixed](bugs/crash-exits-2.md) | `TestACrashIsNotTakenForBadInput`, `TestACrashIsNotTakenForBadInput` |
 | `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | Open | None |
-| `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | Open | None |
+| `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | [Fixed](bugs/few-open-files-crash-serve.md) | `TestTable_AnOpeningThatMayBeCompactingIsClosedInOrder` |
 | `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | [Fixed](bugs/closed-log-kills-serve.md) | `TestServeOutlivesTheReaderOfItsLog`, `TestServeOutlivesTheReaderOfItsLog` |
-| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | Open | `TestKnownBugAScratchThatCannotFlushHangs` |
+| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | [Fixed](bugs/full-tmpdir-hangs-a-large-import.md) | `TestScratch_FailsIfItCannotFlush` |
 | `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
 | `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
 | `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | Open | `TestKnownBugAJobLosesTheRowsThatItHasBorrowed` |
-| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | Open | `TestKnownBugAnUnwritableStdoutHidesACommit` |
-| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | Open | `TestKnownBugAQueryWhosePeerStopsExits1` |
+| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
+| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
 | `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | `TestKnownBugALogBesideAnotherBoatGetsASecondTimeout` |
 
 ## Found since
@@ -281,7 +281,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
-| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | Open | `TestKnownBugPartOfAFileIsLeftOut/sheet_with_unknown_headings` |
+| `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
@@ -353,13 +353,13 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K22 | See `unclassified-taxon-gives-a-part` | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
 | K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
 | K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
-| K25 | See `later-sheet-passes-for-notes` | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
-| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | Open | `TestKnownBugPartOfAFileIsLeftOut/table_with_unknown_headings` |
+| K25 | See `later-sheet-passes-for-notes` | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
+| K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
-| K28 | See `descriptions-become-a-record` | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
-| K29 | See `split-row-becomes-two-records` | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
-| K30 | See `depth-at-3-nm-is-converted` | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
-| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | `TestKnownBugAValueIsMisread/count_with_a_point` |
+| K28 | See `descriptions-become-a-record` | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
+| K29 | See `split-row-becomes-two-records` | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
+| K30 | See `depth-at-3-nm-is-converted` | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
+| K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |

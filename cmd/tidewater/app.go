@@ -15,7 +15,8 @@ import (
 
 // app holds what all commands share.
 type app struct {
-	stdin, stdout, stderr *os.File
+	stdin          *os.File
+	stdout, stderr output
 
 	dir     string
 	json    bool
@@ -33,7 +34,7 @@ func (a *app) operation() (ctx context.Context, done func()) {
 	if !isTerminal(a.stderr) {
 		return ctx, func() {}
 	}
-	m := startMeter(a.stderr)
+	m := startMeter(os.Stderr) // it moves the cursor
 	return tidewater.WithProgress(ctx, m.report), m.stop
 }
 

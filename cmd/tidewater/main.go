@@ -2,7 +2,7 @@
 //
 // Each command has a file of its own, and is a thin shell over [tidewater.FullDB].
 // What they share is in app.go (reaching the folder), flags.go, input.go,
-// output.go, spool.go and progress.go.
+// output.go, terminal.go, spool.go and progress.go.
 package main
 
 import (
@@ -34,7 +34,7 @@ func main() {
 }
 
 func run(args []string) int {
-	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	a := &app{stdin: os.Stdin, stdout: guarded(os.Stdout), stderr: guarded(os.Stderr)}
 	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteC()

@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"unicode"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/term"
 )
 
 // report prints a command's result on stdout: v with --json, or else what
@@ -29,6 +29,15 @@ func (a *app) report(v any, forPeople func(w io.Writer)) error {
 // reportLine is report for a result that people read as one line.
 func (a *app) reportLine(v any, format string, args ...any) error {
 	return a.report(v, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// reportSaved prints the root of a write. If it can't, it only warns, as an exit status of 1 would say that nothing was saved.
+func (a *app) reportSaved(v any, root string) error {
+	signal.Ignore(syscall.SIGPIPE)
+	if err := a.reportLine(v, "%s", root); err != nil {
+		a.note("tidewater: warning: this is saved, but its root %s could not be printed: %v", root, err)
+	}
+	return nil
 }
 
 // note prints a line on stderr.
@@ -89,5 +98,3 @@ func printable(s string) string {
 	}
 	return s
 }
-
-func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }

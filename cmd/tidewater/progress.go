@@ -77,7 +77,7 @@ func (m *meter) draw() {
 	}
 	m.shown = p
 	m.bar.Set64(min(p.Done, p.Total))
-	m.bar.Describe(describeProgress(p))
+	m.bar.Describe(printable(describeProgress(p)))
 }
 
 func (m *meter) clear() {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewater"
+	"tidewater/internal/base/op"
 )
 
 // A Client is the [tidewater.FullDB] of the peer that serves a folder. It is safe
@@ -41,7 +42,7 @@ func (c *Client) connection(ctx context.Context) (net.Conn, error) {
 	}
 	conn, err := dial(ctx, c.dir)
 	if err != nil {
-		return nil, fmt.Errorf("the peer that was serving %s has stopped: %w", c.dir, err)
+		return nil, op.Unreachable("the peer that was serving %s has stopped, so run the command again: %w", c.dir, err)
 	}
 	return conn, nil
 }
