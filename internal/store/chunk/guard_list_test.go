@@ -34,7 +34,7 @@ func TestTable_AnOpeningThatMayBeCompactingIsClosedInOrder(t *testing.T) {
 	index := &table{disk: disk, dir: "index", cacheSize: 1 << 20, log: slog.New(slog.DiscardHandler)}
 	defer index.close()
 	put := func(key string) {
-		if err := index.ingest(func(put func(k, value []byte)) { put([]byte(key), nil) }); err != nil {
+		if err := index.ingest(func(put func(k, value []byte)) { put([]byte(key), []byte{1}) }); err != nil {
 			t.Fatal(err)
 		}
 	}
