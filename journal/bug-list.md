@@ -206,7 +206,7 @@ Each group has its worst first.
 | `cultivar-or-variety-deletes-the-species` | `delete --taxon "Saccharina japonica 'Sanhai'"` deletes the whole species, and likewise four other forms | fixes | [Fixed](bugs/cultivar-or-variety-deletes-the-species.md) | `TestTaxonKey` |
 | `delete-chooses-if-side-has-two-commits` | `delete --taxon` still deletes a record that matches by one side only, if the other side was made in two commits | fixes | [Fixed](bugs/delete-chooses-if-side-has-two-commits.md) | `TestDeleteByFilterTriesASideOfSeveralCommits` |
 | `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | [Fixed](bugs/delete-chooses-in-two-field-conflict.md) | `TestDeleteByFilterTriesEachSideWhole` |
-| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | [Partly fixed: in port](bugs/delete-of-own-corrected-row-fails.md) | `TestDeletedRow_InPortTakesItsOwnRecordAlong` |
+| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | [Fixed](bugs/delete-of-own-corrected-row-fails.md) | `TestDeletedRow_InPortTakesItsOwnRecordAlong`, `TestCorrectedRow_EditReplacesTheBoatsOwnPatch` |
 | `delete-spares-record-inside-by-both-sides` | `delete --wkt` leaves a record whose two conflicting positions are both inside the polygon | fixes | [Fixed](bugs/delete-spares-record-inside-by-both-sides.md) | `TestDeleteByFilterTriesOnlyReportedPositions` |
 | `empty-parent-deletes-at-the-head` | `/api/delete` takes `"parent": ""` for the head, and deletes records that the preview never had | clients | [Fixed](bugs/empty-parent-deletes-at-the-head.md) | `TestASlipInABodyChangesNothing` |
 | `export-with-long-list-cannot-be-imported` | The CSV or archive export of a record under 1 MiB is refused by `import` | clients | [Fixed](bugs/export-with-long-list-cannot-be-imported.md) | `TestAnExportWithALongListComesBack` |
@@ -237,7 +237,7 @@ Each group has its worst first.
 | `padded-numbers-become-text` | An export's numbers that are only shown as 003 or 045 are rewritten as text | fixes | [Fixed](bugs/padded-numbers-become-text.md) | `TestUpdateColumn/padded_by_a_format` |
 | `patch-of-latitude-ends-longitude-conflict` | `patch` of a latitude silently ends an open conflict in the longitude | clients | [Fixed](bugs/patch-of-latitude-ends-longitude-conflict.md) | `TestPatchOfOneCoordinateLeavesTheOtherInConflict` |
 | `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestForeign_afterABackupThatHasNoStamp` |
-| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Partly fixed: in port](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt` |
+| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Fixed](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `TestCorrectedRow_DeletedInAKeptArea` |
 | `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
 | `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Open](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile` |
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
@@ -260,8 +260,8 @@ Each group has its worst first.
 | `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | [Partly fixed](bugs/second-undo-leaves-a-silent-stump.md) | `TestUndo/two_creations_beside_an_edit_of_the_first` |
 | `sheet-cannot-mend-flaws` | A hand-made sheet that mends unusable dates, coordinates or padded ids writes nothing, with exit 0, and some cells not even with `--edited` | fixes | [Fixed](bugs/sheet-cannot-mend-flaws.md) | `TestASheetThatIsTypedMendsSpellings` |
 | `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
-| `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Open](bugs/slow-link-delete-comes-back.md) | `TestKnownBugADeleteComesBackIfTheStationIsSilent` |
-| `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Open](bugs/slow-link-query-misses-record.md) | `TestKnownBugAQueryMissesTheRecordUnderADeletedRow` |
+| `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Fixed](bugs/slow-link-delete-comes-back.md) | `TestCorrectedRow_EditReplacesTheBoatsOwnPatch` |
+| `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Fixed](bugs/slow-link-query-misses-record.md) | `TestCorrectedRow_QueryHasOneAnswer` |
 | `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | `TestKnownBugASortedPageHoldsWholeRecords` |
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
@@ -437,7 +437,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
 | K107 | See `search-within-kept-one-fails` | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | Open | `TestKnownBugANewNameEndsAKeptSearchByTaxon` |
-| K109 | At sea an edit of a new record can't be undone | Open | `TestKnownBugAnEditOfANewRecordCannotBeUndoneAtSea` |
+| K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
 | K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | Open | `TestKnownBugASoundZipIsRefused/glossary` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |

@@ -53,7 +53,7 @@ All but one only remove, or add to a set, or are read off the state. That of cop
   An old test lost such a value. So a copy keeps a digest of each field that it loses, and acts only on sources whose values it had.
 - **That three states are enough for a revert.** They don't say whether a rival had seen the value that comes back. It now looks up the rival's parent.
 - **That a rival which is gone was undone,** and **that an edit of an undone row always answers a field of it.** Both made bugs, whose accounts link here.
-- **That a row deleted at sea can be read as deleted.** The oracle refused that. A read by id now needs what lies under it, and a query tries to get it.
+- **That a row deleted at sea can be read as deleted.** The oracle refused that. A read by id now needs what lies under it, and [so may a query](rows-at-sea.md).
 - **That the mark `07` was free.** Its low bits are those of an amendment. The sums caught it.
 
 ## What it costs
@@ -73,7 +73,6 @@ Users pay in conflicts: a put or a corrected row now conflicts with a field that
 ## What is left
 - An edit that saw *only an original* is concurrent with its copy, and a lost commit that has no copy is with all later copies. Both are listed conflicts.
   To end the first, every removed source of every record would have to be kept.
-- At sea, queries and `diff` take a deleted row for no record, unless what lies under it is aboard.
 - [A redone row conflicts with corrections](bugs/redo-or-keep-conflicts-with-corrections.md), and [an edit may revive a later row than it saw](bugs/second-undo-leaves-a-silent-stump.md).
 - A value that counts as its rival is undone is idle again if the last undone source of that rival is removed. Only a random state has shown that (`TestRandomEdits`, seed 639).
 - The revert of an import leaves its values in a record that was deleted both before and after it. A concurrent edit that revives the record shows them.

@@ -30,8 +30,8 @@ A revert always makes a commit, even if there is nothing to undo. Revert that to
 Its message is "Revert ROOT" or, if you give one, "TEXT (Revert ROOT)".
 
 At sea it undoes the records that are aboard, and new rows that you have imported or
-added since the last sync. It lists any others: give the same command again in port.
-If it can undo none of them, it makes no commit and exits 3.
+added since the last sync, with their patches and deletes. It lists any others: give the
+same command again in port. If it can undo none of them, it makes no commit and exits 3.
 
 A large import is several commits, and only the last can be given. The root that a sync
 printed is no command's, and is refused. A commit that an older version made needs

@@ -6,6 +6,6 @@
 
 **Cause.** The delete got a scope whenever the record under the row was not aboard.
 
-**Fix.** For a corrected row, the commit first asks a station for it. At sea it is still a listed conflict, as the boat can't tell whose patch may be there. See [exact edits](../exact-edits.md).
+**Fix.** A first one asked a station, which [let a timer decide](slow-link-delete-comes-back.md). Now the scope lists the folder's own writers. See [rows at sea](../rows-at-sea.md).
 
-**Test.** `TestDeletedRow_InPortTakesItsOwnRecordAlong`.
+**Test.** `TestDeletedRow_InPortTakesItsOwnRecordAlong`, `TestCorrectedRow_EditReplacesTheBoatsOwnPatch`.

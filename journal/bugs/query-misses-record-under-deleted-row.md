@@ -6,6 +6,6 @@
 
 **Cause.** A query never fetched what lay under the row, so that it would work at sea.
 
-**Fix.** It tries for a second, if the row may have changed that record. If no station answers in that time, the record is still left out. See [exact edits](../exact-edits.md).
+**Fix.** A first one tried for a second, which [let a timer decide](slow-link-query-misses-record.md). Now a query needs that record if the row would match it, and a delete in a kept area hides its row for good, so that none there does. See [rows at sea](../rows-at-sea.md).
 
-**Test.** `TestDeletedRow_LeavesWhatLiesUnderIt`.
+**Test.** `TestDeletedRow_LeavesWhatLiesUnderIt`, `TestCorrectedRow_DeletedInAKeptArea`.

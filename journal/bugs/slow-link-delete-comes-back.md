@@ -6,6 +6,6 @@
 
 **Cause.** The commit waits one second for what lies under the row, and then takes itself to be at sea.
 
-**Fix.** None: it is open. `d98252e2` doesn't have it, but the fix that brought it stays, as [the old bug](correction-at-sea-destroys-hidden-record.md) destroyed others' records. To wait for the whole timeout would hold up every such edit at sea. See [exact edits](../exact-edits.md).
+**Fix.** The commit asks no station. Its scope lists the folder's own writers, so it takes their patches along, at sea as in port. See [rows at sea](../rows-at-sea.md).
 
-**Test.** `TestKnownBugADeleteComesBackIfTheStationIsSilent`. It cuts the link, as a pause would make it depend on timing.
+**Test.** `TestCorrectedRow_EditReplacesTheBoatsOwnPatch`.

@@ -6,6 +6,6 @@
 
 **Cause.** The query waits one second for that record, and then does without.
 
-**Fix.** None: it is open. `d98252e2` doesn't have it, but the fix that brought it stays, as [the old bug](correction-at-sea-destroys-hidden-record.md) destroyed others' records. A query that reaches a station later could start again. See [exact edits](../exact-edits.md).
+**Fix.** A query needs the record under a deleted row exactly if that row would match it. It then waits or fails as for any other data. See [rows at sea](../rows-at-sea.md).
 
-**Test.** `TestKnownBugAQueryMissesTheRecordUnderADeletedRow`. It cuts the link, as a pause would make it depend on timing.
+**Test.** `TestCorrectedRow_QueryHasOneAnswer`.

@@ -69,7 +69,9 @@ func (t trial) nothingIsLost() *breach {
 		wrote := a.wrote()
 		for _, field := range slices.Sorted(maps.Keys(wrote)) {
 			value := wrote[field]
-			replaced := t.any(func(later *act) bool { return later.replaces(a, field, value) && !t.isUndone(later) })
+			replaced := t.any(func(later *act) bool {
+				return (later.replaces(a, field, value) || t.replacesOwn(later, a, field)) && !t.isUndone(later)
+			})
 			excused := replaced || !t.stands(a) || t.isSameFileAgain(a) || t.restoresUndone(a, field, value)
 			if !t.end.has(field, value) && !excused {
 				return broken("lost", "%s=%s, which step %d (%s) wrote to %s, has vanished", field, value, a.number, a.verb, t.id)
@@ -90,6 +92,17 @@ func (a *act) replaces(earlier *act, field, value string) bool {
 		return a.boat == earlier.boat && earlier.imports() || earlier.verb == revert && (a.boat == earlier.boat || a.boat != earlier.undoes.boat)
 	}
 	return (a.deletes() || a.names(field)) && a.saw.has(field, value)
+}
+
+// replacesOwn reports whether an act edits a row that has been corrected, and does away with a value that its author wrote.
+// A delete also does with one that was in the record when its author last edited that.
+func (t trial) replacesOwn(a, earlier *act, field string) bool {
+	imports := t.where(func(o *act) bool { return o.imports() && a.follows(o) })
+	corrected := imports.any(func(o *act) bool { return imports.any(func(p *act) bool { return p.boat == o.boat && o.follows(p) }) })
+	return corrected && a.verb != revert && !a.givesRow() && t.where(a.follows).any(func(own *act) bool {
+		return own.boat == a.boat && (own == earlier && (a.deletes() || a.names(field)) ||
+			a.deletes() && !own.imports() && own.follows(earlier) && own.then.has(field, earlier.wrote()[field]))
+	})
 }
 
 // restoresUndone reports whether a revert brought back a value whose own commit may have been undone too.

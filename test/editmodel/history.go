@@ -62,6 +62,7 @@ type Edit struct {
 	// Scope, unless it is nil, has the origins of the only values that the edit acts on.
 	Scope  []*Commit
 	Undoes bool // it leaves those values undone
+	Hides  bool // or displaced for good
 }
 
 // A Commit is one command's edits, by id.

@@ -65,6 +65,7 @@ func fate(c *Commit, e Edit, v cell) (_ cell, stays bool) {
 	}
 	named := distinct(slices.Collect(maps.Keys(e.Row)), slices.Collect(maps.Keys(e.restored)))
 	named = where(named, func(field string) bool { return !slices.Contains(e.Spared[v.origin], field) })
+	v.flagged = v.flagged || e.Hides
 	if v.undone = v.undone || e.Undoes || e.Op == Withdraw; v.field == stamp {
 		v.answered = distinct(v.answered, where(named, isField))
 	}

@@ -18,14 +18,30 @@ func (f Folder) PlanUndo(id string, target *Commit) Undoing {
 	} else if e.Op == Seen {
 		return Undoing{}
 	}
-	before, after, now := f.Root(target.Past)[id], f.Root(target.Version())[id], f.Root(f.Head)[id]
-	u := states{before.counting(), after.counting(), now.counting(), [3]Record{before, after, now}, target.Original, f.pins(target), f.Head}.undo()
+	u := f.undoing(target, func(s Set) Record { return f.Root(s)[id] })
 	u.MayWithdraw = e.Op == Import && len(e.listed) == 0 && !target.Old && target.Member == f.Member &&
 		!slices.ContainsFunc(f.Commits(f.Head), func(c *Commit) bool {
 			later, edits := c.Edits[id]
 			return edits && later.Op != Seen && c.Past.Has(target)
 		})
 	return u
+}
+
+// PlanUndoOfRow is PlanUndo for a pending row whose record is not aboard. It reads and writes only the row.
+func (f Folder) PlanUndoOfRow(id string, target *Commit) Edit {
+	row := func(s Set) Record { return f.Without(s, f.Settled, id) }
+	e := f.undoing(target, row).Edit
+	if e.Scope == nil {
+		for _, v := range row(f.Head) {
+			e.Scope = append(e.Scope, v.origin)
+		}
+	}
+	return e
+}
+
+func (f Folder) undoing(target *Commit, at func(Set) Record) Undoing {
+	before, after, now := at(target.Past), at(target.Version()), at(f.Head)
+	return states{before.counting(), after.counting(), now.counting(), [3]Record{before, after, now}, target.Original, f.pins(target), f.Head}.undo()
 }
 
 // pins reports whether a target may be another member's. A copy says whose its original was only if it is in a

@@ -114,8 +114,9 @@ func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 			return nil
 		}
 		e := c.Edits[id]
-		e.Undoes, e.Scope = scope.Undoes, slices.DeleteFunc(w.Commits(w.Originals(c.Past)), func(d *model.Commit) bool {
-			return !slices.ContainsFunc(scope.Origins, func(o record.Dot) bool { return modelDot(o) == d.Dot })
+		e.Undoes, e.Hides, e.Scope = scope.Undoes, scope.Hides, slices.DeleteFunc(w.Commits(w.Originals(c.Past)), func(d *model.Commit) bool {
+			return !slices.ContainsFunc(scope.Origins, func(o record.Dot) bool { return modelDot(o) == d.Dot }) &&
+				!slices.ContainsFunc(scope.Writers, func(o record.Writer) bool { return string(o[:]) == d.Dot.Writer })
 		})
 		w.met[string(e.Op)+" has a scope"]++
 		if c.Edits[id] = e; e.PickedBy != "" {
@@ -262,6 +263,10 @@ func (w *world) revert(f *folder, s step) {
 	if target == nil {
 		return
 	}
+	whole := map[string]bool{}
+	for id := range target.Edits {
+		_, whole[id], _ = f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id)
+	}
 	result, err := f.Revert(w.context(f, s), RevertOptions{Root: w.rootOf(target), Anyway: target.Old})
 	if w.refused(f, s, err, false) {
 		return
@@ -272,6 +277,9 @@ func (w *world) revert(f *folder, s step) {
 	}
 	for id := range target.Edits {
 		u, atSea := f.PlanUndo(id, target), w.context(f, s) == offline
+		if atSea && !whole[id] && u.Edit.Op != model.Seen {
+			u.Edit = f.PlanUndoOfRow(id, target)
+		}
 		switch allowed[id] = []model.Edit{u.Edit}; {
 		case atSea && slices.Contains(listed[id], outOfReach):
 			w.met["revert leaves a record for port"]++

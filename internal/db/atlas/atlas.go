@@ -28,6 +28,7 @@ import (
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
@@ -160,9 +161,10 @@ type state struct {
 	Carried []history.Tip // aboard, but not readable over the head's base; a forked writer may have several
 	Aside   []history.Tip `cbor:",omitempty"` // aboard, but shut out
 	Own     own
-	Imports own          `cbor:",omitzero"` // the same for imports, which have a writer to themselves
-	Earlier []chunk.Hash // top trees of the last few bases, whose leaves the cache may hold
-	Saves   uint64       `cbor:",omitempty"` // tells the later of the note and its copy
+	Imports own             `cbor:",omitzero"`  // the same for imports, which have a writer to themselves
+	Writers []record.Writer `cbor:",omitempty"` // the last few of both, oldest first
+	Earlier []chunk.Hash    // top trees of the last few bases, whose leaves the cache may hold
+	Saves   uint64          `cbor:",omitempty"` // tells the later of the note and its copy
 }
 
 // own is the last commit that this folder wrote.
@@ -260,7 +262,7 @@ func (db *DB) save(b *chunk.Batch, s state) error {
 			return err
 		}
 	}
-	s.Saves = db.state.Saves + 1
+	s.Saves, s.Writers = db.state.Saves+1, s.ownWriters()
 	b.Set(stateKey, history.Marshal(s))
 	err := db.persist(b)
 	db.mu.Lock()

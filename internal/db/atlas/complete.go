@@ -42,15 +42,10 @@ func wasAsItIs(state record.State, field record.Name, past *history.Past) bool {
 }
 
 // rowsAlone returns those of some documents that show a pending import's row, while the store lacks whatever lies under it.
-// mustAsk says that ctx is offline only as the write lock is held, and that no station has been asked yet.
-func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys, mustAsk bool) (map[string]coverage, error) {
+func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys) (map[string]coverage, error) {
 	rows := map[string]coverage{}
 	return rows, v.eachEdited(keys, func(batch []edited) error {
 		isRow := func(e edited) bool { return e.imported && !e.put }
-		// Under a corrected row lies its own record, which is edited whole if a station is in reach.
-		if err := v.fetchBases(ctx, batch, func(e edited) bool { return isRow(e) && e.replaces }); mustAsk && NotAboard(ctx, err) {
-			return err
-		}
 		err := v.readBaseIfHeld(ctx, batch, isRow)
 		for _, e := range batch {
 			if isRow(e) && !e.needsBase {
@@ -61,8 +56,9 @@ func (v *view) rowsAlone(ctx context.Context, keys prolly.Keys, mustAsk bool) (m
 	})
 }
 
-// withinRow returns a patch or a delete that acts only on the sources of a row, and on nothing that lies under it.
-func withinRow(e record.Edit, row coverage, eachShare func(func(record.Share) error) error) (record.Edit, error) {
+// withinRow returns a patch or a delete that acts only on the sources of a row, and on nothing that lies under it. Under a
+// corrected row lies its own record, so there it also acts on what this folder wrote. kept says that the row may be in a kept area.
+func (v *view) withinRow(e record.Edit, row coverage, kept bool, eachShare func(func(record.Share) error) error) (record.Edit, error) {
 	if e.Op == record.Restore || len(e.Scope().Origins) > 0 {
 		return e, nil
 	}
@@ -76,6 +72,10 @@ func withinRow(e record.Edit, row coverage, eachShare func(func(record.Share) er
 	})
 	scope := record.ScopeOf(origins...)
 	scope.Undoes = !row.replaces // or another's patch of the row that it replaced would be left as a record by itself
+	if row.replaces {
+		s, _ := v.db.snapshot()
+		scope.Writers, scope.Hides = slices.DeleteFunc(s.ownWriters(), func(w record.Writer) bool { return !v.mayBeSettled(w) }), kept
+	}
 	return e.Within(scope), err
 }
 

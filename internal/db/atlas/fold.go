@@ -30,8 +30,6 @@ type editFolder struct {
 	trusted *history.Version
 	// later says that the parent is collected, and that trusted comes after it.
 	later bool
-	// mustAsk is set for the first try under the write lock.
-	mustAsk bool
 	// inBulk says that the edits were worked out from what the records show, and nobody has looked at their conflicts.
 	inBulk bool
 	// lineages is nil if the edits were committed before, and so are complete.
@@ -189,7 +187,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 	for i, e := range edits {
 		keys[i] = e.key
 	}
-	rows, err := v.rowsAlone(ctx, keys, f.mustAsk)
+	rows, err := v.rowsAlone(ctx, keys)
 	if err == nil {
 		err = f.findLineages(ctx, v, edits)
 	}
@@ -197,6 +195,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 		return err
 	}
 	var failed error
+	isKept := f.db.mayBeKept()
 	// No state is kept, as it may be far larger than its edit.
 	priors := make([]struct {
 		live, doubted, crowded, deleted bool
@@ -221,7 +220,7 @@ func (f *editFolder) check(ctx context.Context, edits []unsureEdit) error {
 			e, bad = f.lineages.complete(e, state)
 		}
 		if row, alone := rows[string(keys[i])]; alone && e.Op != record.Put && failed == nil {
-			e, failed = withinRow(e, row, v.eachShareOf(ctx, keys[i], state))
+			e, failed = v.withinRow(e, row, isKept(e.ID, state), v.eachShareOf(ctx, keys[i], state))
 		}
 		if failed == nil && state.HasConflict() {
 			e, failed = v.sparing(ctx, e, f.chosen(edits[i].Edit), state)

@@ -266,7 +266,9 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 // base's state of the records that the view's pending edits depend on. It
 // fetches those that the store lacks.
 func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
+	isKept := v.db.mayBeKept()
 	return v.eachEdited(nil, func(batch []edited) error {
+		v.needBaseIfSought(batch, isKept)
 		return v.passPlaces(ctx, keysNeedingBase(batch), f)
 	})
 }

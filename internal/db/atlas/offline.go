@@ -209,6 +209,11 @@ func (db *DB) heldDiff(ctx context.Context, q DiffQuery, views []*view, suspects
 		before, heldBefore, errBefore := views[0].heldStates(ctx, keys)
 		after, heldAfter, err := views[1].heldStates(ctx, keys)
 		err = cmp.Or(errBefore, err)
+		for _, v := range views {
+			if whole && err == nil {
+				whole, err = v.holdsUnderDeletedRows(ctx, keys)
+			}
+		}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			d := Difference{ID: index.ID(keys[i]), Before: before[i], After: after[i]}
 			switch whole = whole && heldBefore[i] && heldAfter[i]; {

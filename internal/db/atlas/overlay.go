@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"time"
 
-	"tidewater/internal/base/op"
-	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -23,47 +20,32 @@ type coverage struct {
 	imported bool // or it is hidden, until that import is taken back
 	writes   bool // some edit is more than a delete of all that state
 	replaces bool // some edit may have removed values of that state
-	// deletedAlone is set if a row was deleted by itself, so that what lies under it decides. A read by id needs that.
-	// A query, which reads all pending edits, does without if it must, or none could be answered at sea.
-	deletedAlone bool
-	survives     bool // some edit is not of such a row
+	deleted  deletion
 }
 
-// cover adds some edits of one document to c, or all of them. It reports whether one is a restore or a withdraw.
+// cover adds some edits of one document to c, or all of them. It reports whether one may take an import back.
 func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 	undoes = slices.ContainsFunc(steps, isUndoing)
 	if undoes && all && !v.conflicts {
 		steps = v.withoutWithdrawn(steps)
 	}
-	alone, again := slices.ContainsFunc(steps, deletesAlone), false
+	alone := slices.ContainsFunc(steps, mayEndRow)
 	for i := range steps {
-		s, holding := &steps[i], steps[i].Part == nextPart || v.holding[steps[i].Part]
+		s, holding := &steps[i], v.holdsBase(&steps[i])
 		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
 		c.writes = c.writes || !holding || s.Edit.Op != record.Delete || deletesAlone(*s)
-		c.replaces = c.replaces || (v.forCommit || alone) && v.mayReplace(s)
-		c.survives = c.survives || alone && !slices.ContainsFunc(steps, func(d settle.Step) bool {
-			return deletesAlone(d) && (d.Dot == s.Dot || d.Edit.Scope().Has(s.Origin()))
-		})
-		if holding && s.Edit.Op == record.Import && !v.conflicts && (!undoes || v.stands(s, steps)) {
+		if holding && s.Edit.Op == record.Import && !v.conflicts && (alone || !undoes || v.stands(s, steps)) {
 			c.imported = true
-			again = again || alone && !slices.ContainsFunc(steps, func(d settle.Step) bool { return deletesAlone(d) && !v.batch.Saw(s, d.Dot) })
 		}
 	}
-	c.deletedAlone = c.deletedAlone || alone && !again
-	return undoes
-}
-
-func deletesAlone(s settle.Step) bool { return s.Edit.Op == record.Delete && len(s.Edit.Fields) > 0 }
-
-// mayReplace reports whether a step may remove values or marks of the base.
-func (v *view) mayReplace(s *settle.Step) bool {
-	if s.Edit.Op != record.Import {
-		scope := s.Edit.Scope()
-		return len(scope.Origins) == 0 || slices.ContainsFunc(scope.Origins, v.settled.Has) || deletesAlone(*s) && !scope.Undoes
+	c.replaces = c.replaces || (v.forCommit || alone) && v.mayReplace(steps)
+	if alone && all && c.imported && !c.put {
+		c.deleted, c.imported = v.judgeRow(steps, c.replaces)
 	}
-	isSettled := func(w record.Writer) bool { return v.settled.Seq(w) > 0 || v.settled.Err() != nil }
-	return s.Old || slices.ContainsFunc(record.EffectOf(s.Commit, s.Edit).Listed, isSettled)
+	return undoes || alone
 }
+
+func (v *view) holdsBase(s *settle.Step) bool { return s.Part == nextPart || v.holding[s.Part] }
 
 func isUndoing(s settle.Step) bool {
 	return s.Edit.Op == record.Restore || s.Edit.Op == record.Withdraw
@@ -98,9 +80,11 @@ func (v *view) withoutWithdrawn(steps []settle.Step) []settle.Step {
 }
 
 // cancels reports whether a withdraw leaves nothing of the import that it names. The base may hold the original of a copy.
+// An undone row may count beside a record of old commits that its import had not seen.
 func (v *view) cancels(withdraw, imp *settle.Step) bool {
 	_, listed := record.CutReplaced(imp.Edit.Fields)
-	if imp.Old || len(listed) > 0 || withdraw.Part != nextPart && !v.batch.Saw(withdraw, imp.Dot) {
+	if imp.Old || len(listed) > 0 || withdraw.Exact && !v.holdsBase(imp) ||
+		withdraw.Part != nextPart && !v.batch.Saw(withdraw, imp.Dot) {
 		return false
 	}
 	return imp.Origin().Writer == imp.Writer || !v.settled.Has(imp.Origin()) && v.settled.Err() == nil
@@ -136,6 +120,8 @@ func readsBase(e record.Edit) bool {
 // nextPart is the part of a step that is yet to be committed, on the whole version.
 const nextPart = -1
 
+var nextCommit = record.Commit{Dot: record.Dot{Seq: 1}, Exact: true}
+
 // ReadableAfter reports, for each restore or withdraw, whether the store alone could still answer for its record if
 // it were committed on this version. Every query reads all pending edits, so at sea one that is not would stop them all.
 // The edits must ascend by id.
@@ -155,7 +141,7 @@ func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bo
 				return err
 			}
 			var c coverage
-			v.cover(&c, append(steps, settle.Step{Part: nextPart, Edit: edits[place(e.key)]}), true)
+			v.cover(&c, append(steps, settle.Step{Part: nextPart, Commit: nextCommit, Edit: edits[place(e.key)]}), true)
 			readable[place(e.key)] = !c.edited || c.put || c.imported || e.put
 		}
 		return nil
@@ -170,7 +156,7 @@ func (s *Snapshot) ReadableAfter(ctx context.Context, edits []record.Edit) ([]bo
 	return readable, err
 }
 
-func (e edited) mayUncoverBase() bool { return e.deletedAlone && !e.put }
+func (e edited) mayUncoverBase() bool { return e.deleted != notDeleted }
 
 func (v *view) wantsHeldBase(e edited) bool {
 	return e.mayUncoverBase() || v.underRows && e.imported && !e.put
@@ -191,26 +177,6 @@ func (v *view) readBaseIfHeld(ctx context.Context, batch []edited, wanted func(e
 		if i, ok := slices.BinarySearchFunc(batch, key, func(e edited, key []byte) int { return bytes.Compare(e.key, key) }); ok {
 			batch[i].needsBase = true
 		}
-	}
-	return err
-}
-
-// uncoverTimeout is what a command at sea may lose to fetchBases.
-const uncoverTimeout = time.Second
-
-// mayChangeBase reports whether what lies under a deleted row may show otherwise than it did.
-func (e edited) mayChangeBase() bool { return e.mayUncoverBase() && (e.replaces || e.survives) }
-
-// fetchBases tries to fetch what lies under the wanted rows of a batch.
-func (v *view) fetchBases(ctx context.Context, batch []edited, wanted func(edited) bool) (err error) {
-	var keys prolly.Keys
-	for _, e := range batch {
-		if !e.needsBase && wanted(e) {
-			keys = append(keys, e.key)
-		}
-	}
-	if len(keys) > 0 && !v.db.cfg.Ashore {
-		_, err = v.priorPlaces(op.Within(fetch.AsBestEffort(ctx, nil), uncoverTimeout), keys)
 	}
 	return err
 }

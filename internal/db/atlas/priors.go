@@ -19,7 +19,6 @@ import (
 func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unlock func(), err error) {
 	db := f.db
 	fetch := func(ctx context.Context) error {
-		f.mustAsk = false
 		return f.ready(ctx, parent, func() (history.Version, error) {
 			h, err := db.sealedHoldings(ctx)
 			return h.Head, err
@@ -33,7 +32,6 @@ func (f *editFolder) takeTurn(ctx context.Context, parent *history.Version) (unl
 			return nil, err
 		}
 	}
-	f.mustAsk = !IsOffline(ctx)
 	err = db.takeWriteTurn(ctx, func(ctx context.Context) error {
 		return f.ready(ctx, parent, func() (history.Version, error) {
 			if db.open == nil {
@@ -96,32 +94,51 @@ func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Versi
 			return err
 		}
 	}
-	holding, err := history.NewPast(ctx, db.reader, parent).HasRoot(v.base.Hash)
+	past := history.NewPast(ctx, db.reader, parent)
+	holding, err := past.HasRoot(v.base.Hash)
 	if err != nil {
 		return err
 	}
-	wanted := map[string]bool{}
+	wanted := map[string]baseNeed{}
 	err = edits(func(e record.Edit) error {
 		// A withdraw on the head is read with its import, as if neither had been made.
-		if e.Op != record.Seen && (!holding || readsBase(e) && e.Op != record.Withdraw) {
+		if e.Op != record.Seen && (!holding || readsBase(e) && e.Op != record.Withdraw || e.Op == record.Delete && e.Scope().Undoes) {
 			key := string(index.DocKey(nil, e.ID))
-			wanted[key] = wanted[key] || e.Op == record.Restore && mayUncover(e)
+			wanted[key] = max(wanted[key], v.needOf(e))
 		}
 		if len(wanted) < lookupKeys {
 			return nil
 		}
 		defer clear(wanted)
-		return v.holdBaseOf(ctx, wanted)
+		return v.holdBaseOf(ctx, wanted, past)
 	})
 	if err != nil {
 		return err
 	}
-	return v.holdBaseOf(ctx, wanted)
+	return v.holdBaseOf(ctx, wanted, past)
 }
 
-// holdBaseOf fetches the base's state of those of the wanted documents that no pending edit
-// covers. The value for a key is true if an import won't do, as it may be taken back.
-func (v *view) holdBaseOf(ctx context.Context, wanted map[string]bool) error {
+// A baseNeed says when an edit makes a document need its base, although a pending import's row has covered that.
+type baseNeed int
+
+const (
+	ifRowIsUndone baseNeed = iota // the edit would bring that row back, unless the base has a record
+	ifEditedApart                 // it undoes or redoes the row and no more, so the same goes for an edit that it hasn't seen
+	always                        // it may take the import back
+)
+
+func (v *view) needOf(e record.Edit) baseNeed {
+	switch step := (settle.Step{Edit: e}); {
+	case len(v.parts) > 0 && mayEndRow(step) && !v.mayReplace([]settle.Step{step}):
+		return ifEditedApart
+	case e.Op == record.Restore && mayUncover(e):
+		return always
+	}
+	return ifRowIsUndone
+}
+
+// holdBaseOf fetches the base's state of those of the wanted documents that no pending edit covers.
+func (v *view) holdBaseOf(ctx context.Context, wanted map[string]baseNeed, parent *history.Past) error {
 	if len(wanted) == 0 {
 		return nil
 	}
@@ -133,7 +150,15 @@ func (v *view) holdBaseOf(ctx context.Context, wanted map[string]bool) error {
 	covered := map[string]bool{}
 	err := v.eachEdited(keys, func(batch []edited) error {
 		for _, e := range batch {
-			covered[string(e.key)] = e.put || e.imported && !wanted[string(e.key)]
+			needed := e.deleted == rowUndone || wanted[string(e.key)] == always
+			if wanted[string(e.key)] == ifEditedApart {
+				steps, err := v.batch.Steps(nil, index.ID(e.key), e.rows)
+				if err != nil {
+					return err
+				}
+				needed = v.mayReplace(steps) || slices.ContainsFunc(steps, func(s settle.Step) bool { return !deletesAlone(s) && !parent.Has(s.Dot) })
+			}
+			covered[string(e.key)] = e.put || e.imported && !needed
 		}
 		return nil
 	})

@@ -47,7 +47,7 @@ func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ c
 	if s.view, err = db.view(ctx, version); err != nil {
 		return ctx, nil, err
 	}
-	s.within = allButTaxa
+	s.within, s.sought = allButTaxa, mayMatch(q.Filter)
 	if err = s.chooseAsked(); err == nil && s.Range == 0 {
 		began := time.Now()
 		s.Range, err = db.plan(ctx, s.base, s.asked, s.matcher)

@@ -37,6 +37,8 @@ type view struct {
 	conflicts bool
 	// underRows has what lies under a pending import read if that takes no call from a boat.
 	underRows bool
+	// sought, unless it is nil, is true of every record that a read of all pending edits is after.
+	sought recordTest
 	// within, unless it is nil, has the only documents whose pending edits are wanted, where none are named.
 	within prolly.Spans
 	// pieces, unless it is nil, has a read walk only those pieces of its selection that have matches.
@@ -267,7 +269,7 @@ func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 // state is valid during the call. A deleted one may lack its fields.
 func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
 	return v.eachState(ctx, only, func(e edited, state record.State) error {
-		if only == nil && !e.needsBase && e.mayUncoverBase() && !e.replaces && !state.Live() {
+		if only == nil && !e.needsBase && e.deleted == rowUndone {
 			return nil // the row is gone, and the base's record shows as it did
 		}
 		return f(e.key, state)
@@ -279,11 +281,9 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	if len(v.parts) == 0 {
 		return nil
 	}
-	update, atSea := v.batch.NewUpdater(), IsOffline(ctx)
+	update := v.batch.NewUpdater()
 	err := v.eachEdited(only, func(batch []edited) error {
-		if !atSea {
-			atSea = v.fetchBases(ctx, batch, edited.mayChangeBase) != nil
-		}
+		v.needBaseIfSought(batch, v.sought)
 		if err := v.readBaseIfHeld(ctx, batch, v.wantsHeldBase); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,6 +67,17 @@ func (s *state) lastOf(choice WriterChoice) *own {
 		return &s.Imports
 	}
 	return nil
+}
+
+// ownWriters returns the last writers of this folder, as many as a scope can list.
+func (s *state) ownWriters() []record.Writer {
+	writers := slices.Clone(s.Writers)
+	for _, last := range []history.Tip{s.Imports.Tip, s.Own.Tip} {
+		if last.Seq > 0 && !slices.Contains(writers, last.Writer) {
+			writers = append(writers, last.Writer)
+		}
+	}
+	return writers[max(len(writers)-record.MaxReplaced, 0):]
 }
 
 // NewChain starts a chain whose first commit is to be on parent.

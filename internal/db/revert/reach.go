@@ -19,7 +19,7 @@ import (
 
 // In port every record is read whole. At sea, one that is not aboard may still show a pending import's row, as that
 // hides whatever the shore has under its id. If the import removed nothing it can be withdrawn, and then whatever it hid
-// shows again. An edit of the row removes hidden values too, which only a revert in port can bring back.
+// shows again. An edit of such a row has touched nothing else, so it is undone within that row.
 
 // errAtSea is the error of a revert that could undo nothing, as what it needs is not aboard.
 var errAtSea = op.Unreachable("it is not aboard")
@@ -38,6 +38,8 @@ type reading struct {
 	whole  bool // all of it was read
 	// withdrawn is set if it is out of reach, but a pending revert has taken the target's row back.
 	withdrawn bool
+	// rows has, if it is out of reach, what its pending edits alone make of it. See atlas.Snapshot.Rows.
+	rows [roots]record.State
 }
 
 var (
@@ -167,7 +169,32 @@ func (r *reader) readAboard(ctx context.Context, keys prolly.Keys, edits []edit,
 	if _, err = r.readHeld(ctx, shownStates, keys, places, readings); err != nil {
 		return err
 	}
-	return r.findWithdrawn(keys, edits, places, readings)
+	return cmp.Or(r.findWithdrawn(keys, edits, places, readings), r.readRows(keys, places, readings))
+}
+
+// readRows fills in the rows of the readings at the given places.
+func (r *reader) readRows(keys prolly.Keys, places []int, readings []reading) error {
+	if slices.ContainsFunc(r.snapshots[:], func(s *atlas.Snapshot) bool { return s == nil || !s.SharesBase(r.snapshots[now]) }) {
+		return nil
+	}
+	for root, s := range r.snapshots {
+		rows, err := s.Rows(keysAt(keys, places))
+		if err != nil {
+			return err
+		}
+		for n, i := range places {
+			readings[i].rows[root] = rows[n]
+		}
+	}
+	return nil
+}
+
+// isRow reports whether the target has made or edited a pending row, which has removed nothing from under it.
+func (r reading) isRow(e edit, own bool) bool {
+	sources := 0
+	r.rows[after].Sources(func(record.Source) { sources++ })
+	isNew := own && e.removesNothing && sources == 1
+	return (r.rows[before] != nil || isNew) && r.rows[after] != nil && r.rows[now] != nil
 }
 
 // findWithdrawn marks those of the readings at the given places whose rows are undone already.

@@ -67,31 +67,47 @@ func (r *reverter) decide(ctx context.Context, key []byte, e edit, read reading,
 	case e.op == record.Seen:
 		return verdict{}, nil
 	case read.whole:
-		u, err := r.reader.states(ctx, key, read, room)
-		if err != nil {
-			return verdict{}, err
-		}
-		sight := &recordSight{rivals: r.rivals, ctx: ctx}
-		u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
-		if v := r.restore(ctx, id, u); !atlas.NotAboard(ctx, sight.err) {
-			return v, sight.err
-		}
-		return waitsForPort, nil
-	}
-	if r.target.mayWithdraw(e, read.stored[now]) {
+		return r.decideByStates(ctx, key, e, read, room)
+	case r.target.mayWithdraw(e, read.stored[now]):
 		return verdict{edit: record.NewWithdraw(id, r.target.origin(e))}, nil
+	case read.isRow(e, r.target.own):
+		read.stored = read.rows
+		if v, err := r.decideByStates(ctx, key, e, read, room); err != nil || v.changesRecord() && v.left == nil {
+			return v, err
+		}
 	}
 	return waitsForPort, nil
 }
 
-// restore decides on a record that is in reach.
-func (r *reverter) restore(ctx context.Context, id []byte, u undoing) (v verdict) {
+func (r *reverter) decideByStates(ctx context.Context, key []byte, e edit, read reading, room *cellRoom) (verdict, error) {
+	u, err := r.reader.states(ctx, key, read, room)
+	if err != nil {
+		return verdict{}, err
+	}
+	sight := &recordSight{rivals: r.rivals, ctx: ctx}
+	u.origin, u.pin, u.sight = r.target.origin(e), r.target.mayBeAnothers(), sight
+	if v := r.restore(ctx, index.ID(key), u, read.whole); !atlas.NotAboard(ctx, sight.err) {
+		return v, sight.err
+	}
+	return waitsForPort, nil
+}
+
+// restore decides on a record that is in reach. Unless that is whole, the edit acts only on the sources that were read.
+func (r *reverter) restore(ctx context.Context, id []byte, u undoing, whole bool) (v verdict) {
 	o := u.undo()
 	if o.listed {
 		v.left = o.left.strings()
 	}
 	if o.restore == nil {
 		return v
+	}
+	if !whole && len(o.restore.Scope.Origins) == 0 {
+		var origins []record.Dot
+		u.now.stored.Sources(func(s record.Source) { origins = append(origins, s.Origin) })
+		if len(origins) > record.MaxScope {
+			return waitsForPort
+		}
+		o.restore.Scope.Origins = record.ScopeOf(origins...).Origins
 	}
 	var err error
 	if v.edit, err = o.restore.WithCredits().Edit(id); err != nil { // a crowded record may have more marks than an edit can hold

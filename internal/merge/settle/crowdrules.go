@@ -124,18 +124,19 @@ type replacer struct {
 type replacers struct {
 	*Batch
 	puts, oldImports []replacer
-	ofLiveMarks      []replacer                   // the patches, deletes and restores that list no origins
-	ofMarks          []replacer                   // those of them that remove deletes too
-	undoing          []replacer                   // those that leave sources undone
-	ofStamps         []replacer                   // the restores that name them
-	byName           map[string][]replacer        // the patches and restores
-	byWriter         map[record.Writer][]replacer // the imports, under each writer whose values they remove
-	byOrigin         map[record.Dot][]replacer    // the withdrawals that aren't exact
-	undoingByOrigin  map[record.Dot][]replacer    // the others
-	scoped           map[record.Dot][]*scopedEdit // the edits that list origins, under each
-	sparing          []*scopedEdit                // the others that spare some values
-	names            []string                     // the keys of byName in order, once all edits are added
-	hiding           map[int][]uint64             // by part, the numbers of all the imports that aren't old
+	ofLiveMarks      []replacer                      // the patches, deletes and restores that list no origins
+	ofMarks          []replacer                      // those of them that remove deletes too
+	undoing          []replacer                      // those that leave sources undone
+	ofStamps         []replacer                      // the restores that name them
+	byName           map[string][]replacer           // the patches and restores
+	byWriter         map[record.Writer][]replacer    // the imports, under each writer whose values they remove
+	byOrigin         map[record.Dot][]replacer       // the withdrawals that aren't exact
+	undoingByOrigin  map[record.Dot][]replacer       // the others
+	scoped           map[record.Dot][]*scopedEdit    // the edits that list origins, under each
+	scopedByWriter   map[record.Writer][]*scopedEdit // and under each writer that they list
+	sparing          []*scopedEdit                   // the others that spare some values
+	names            []string                        // the keys of byName in order, once all edits are added
+	hiding           map[int][]uint64                // by part, the numbers of all the imports that aren't old
 	size             int
 }
 
@@ -147,7 +148,7 @@ type scopedEdit struct {
 func (b *Batch) newReplacers() *replacers {
 	return &replacers{Batch: b, byName: map[string][]replacer{}, byWriter: map[record.Writer][]replacer{},
 		byOrigin: map[record.Dot][]replacer{}, undoingByOrigin: map[record.Dot][]replacer{},
-		scoped: map[record.Dot][]*scopedEdit{}, hiding: map[int][]uint64{}}
+		scoped: map[record.Dot][]*scopedEdit{}, scopedByWriter: map[record.Writer][]*scopedEdit{}, hiding: map[int][]uint64{}}
 }
 
 func (r *replacers) add(s Step) {
@@ -159,10 +160,13 @@ func (r *replacers) add(s Step) {
 		for _, origin := range effect.Origins {
 			r.scoped[origin] = append(r.scoped[origin], edit)
 		}
+		for _, w := range effect.Writers {
+			r.scopedByWriter[w] = append(r.scopedByWriter[w], edit)
+		}
 		if len(effect.Origins) == 0 {
 			r.sparing = append(r.sparing, edit)
 		}
-		r.size += len(s.Edit.Fields) + rowOverhead*(1+len(effect.Origins)+len(effect.Spared))
+		r.size += len(s.Edit.Fields) + rowOverhead*(1+len(effect.Origins)+len(effect.Writers)+len(effect.Spared))
 	case effect.Op == record.Put:
 		r.puts = r.join(r.puts, by)
 	case effect.Op == record.Withdraw && effect.Exact:
@@ -249,7 +253,7 @@ func (r *replacers) leave(s record.Share) record.Share {
 		s.Source = s.Unmark()
 		s.Undone = true
 	}
-	for _, edit := range slices.Concat(r.scoped[s.Origin], r.sparing) {
+	for _, edit := range slices.Concat(r.scoped[s.Origin], r.scopedByWriter[s.Origin.Writer], r.sparing) {
 		if r.sight.Saw(edit.part, edit.seq, dot) {
 			s = edit.On(s)
 		}

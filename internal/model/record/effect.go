@@ -78,6 +78,9 @@ func (f *Effect) on(s *Source) loss {
 		if s.Mark == MarkLive || !f.LeavesDeletes() {
 			*s = s.Unmark()
 		}
+		if f.Hides {
+			*s = s.Displace()
+		}
 		if s.Undone = s.Undone || f.Undoes; f.Stamps {
 			s.Stamp = 0
 		}

@@ -14,6 +14,10 @@ import (
 type Scope struct {
 	// Origins, if there are any, are those of the only such sources. They ascend.
 	Origins []Dot
+	// Writers widen the Origins of a patch or a delete by all of theirs. They ascend, and are at most MaxReplaced.
+	Writers []Writer
+	// Hides has a delete with Origins displace those sources for good, so that they don't show if the record lives on.
+	Hides bool
 	// Undoes has a delete or a restore leave those sources undone.
 	Undoes bool
 	// Spared are values that a patch leaves alone, although it acts on their sources. They ascend.
@@ -64,18 +68,21 @@ func ScopeOf(origins ...Dot) Scope {
 // Has reports whether the sources with an origin are in the scope.
 func (s Scope) Has(origin Dot) bool {
 	_, found := slices.BinarySearchFunc(s.Origins, origin, Dot.Compare)
-	return found || len(s.Origins) == 0
+	return found || len(s.Origins) == 0 || slices.Contains(s.Writers, origin.Writer)
 }
 
 // Flags in a scope's first byte.
 const (
 	scopeUndoes = 1 << iota
 	scopeSpares
+	scopeHides
+	scopeWriters
 )
 
 // bytes returns nothing for the zero Scope.
 func (s Scope) bytes() []byte {
-	b := []byte{bitIf(s.Undoes, scopeUndoes) | bitIf(len(s.Spared) > 0, scopeSpares)}
+	b := []byte{bitIf(s.Undoes, scopeUndoes) | bitIf(len(s.Spared) > 0, scopeSpares) |
+		bitIf(s.Hides, scopeHides) | bitIf(len(s.Writers) > 0, scopeWriters)}
 	if b[0] == 0 && len(s.Origins) == 0 {
 		return nil
 	} else if len(s.Spared) > 0 {
@@ -83,6 +90,12 @@ func (s Scope) bytes() []byte {
 	}
 	for _, spare := range s.Spared {
 		b = wire.AppendBytes(spare.Origin.append(b), []byte(spare.Name))
+	}
+	if len(s.Writers) > 0 {
+		b = append(b, byte(len(s.Writers)))
+	}
+	for _, w := range s.Writers {
+		b = append(b, w[:]...)
 	}
 	for _, origin := range s.Origins {
 		b = origin.append(b)
@@ -101,6 +114,12 @@ func readScope(b []byte) (s Scope) {
 		}
 		s = s.Sparing(spared...)
 	}
+	if s.Hides = flags&scopeHides != 0; flags&scopeWriters != 0 {
+		s.Writers = make([]Writer, min(r.Byte(), MaxReplaced))
+		for i := range s.Writers {
+			r.Fill(s.Writers[i][:])
+		}
+	}
 	for r.Len() > 0 && r.Err() == nil && len(s.Origins) < MaxScope {
 		s.Origins = append(s.Origins, readDot(&r).untwinned())
 	}
@@ -115,6 +134,10 @@ func (e Edit) Within(s Scope) Edit {
 	if s.Undoes = s.Undoes && e.Op == Delete; e.Op != Patch {
 		s.Spared = nil
 	}
+	if s.Hides = s.Hides && e.Op == Delete; len(s.Origins) == 0 {
+		s.Hides, s.Writers = false, nil
+	}
+	s.Writers = slices.Compact(slices.SortedFunc(slices.Values(s.Writers), func(a, b Writer) int { return bytes.Compare(a[:], b[:]) }))
 	e.Fields = withData(e.Plain(), s.bytes())
 	return e
 }

@@ -176,22 +176,17 @@ func TestRevertAtSea(t *testing.T) {
 		v.has()
 		v.returns()
 	})
-	for name, edit := range map[string]string{
-		"patch": `{"op":"patch","id":"new","set":{"x":2,"y":2}}`, "delete": `{"op":"delete","id":"new"}`,
-		"put": `{"op":"put","doc":` + westerly("new", 3) + `}`,
-	} {
-		t.Run(name+"_of_a_new_row_waits_for_port", func(t *testing.T) {
-			v := sail(t, nil)
-			v.adds(westerly("new", 1))
-			root := v.MustCommit(edit)
-			if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
-				t.Errorf("at sea the revert gives %v", err)
-			}
-			v.fleet.CutOff(false)
-			v.undoes(Patient, root, 1, "[]")
-			v.has(westerly("new", 1))
-		})
-	}
+	t.Run("put_of_a_new_row_waits_for_port", func(t *testing.T) {
+		v := sail(t, nil)
+		v.adds(westerly("new", 1))
+		root := v.MustCommit(`{"op":"put","doc":` + westerly("new", 3) + `}`)
+		if _, err := v.Revert(none, RevertOptions{Root: root}); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("at sea the revert gives %v", err)
+		}
+		v.fleet.CutOff(false)
+		v.undoes(Patient, root, 1, "[]")
+		v.has(westerly("new", 1))
+	})
 	t.Run("new_row_that_was_edited_since", func(t *testing.T) {
 		v := sail(t, nil)
 		root := v.imports(westerly("new1", 1), westerly("new2", 1))

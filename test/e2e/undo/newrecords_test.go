@@ -1,31 +1,63 @@
 package undo_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	. "tidewater"
 	"tidewater/internal/db/atlas"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
-func TestKnownBugAnEditOfANewRecordCannotBeUndoneAtSea(t *testing.T) {
+var aboard = atlas.Offline(Patient)
+
+func TestRevertAtSea_EditsOfANewRecord(t *testing.T) {
 	t.Parallel()
-	for name, create := range map[string]func(trip, string) string{
+	inBulk := Selection{Filter: West}
+	inBulk.Filter.Where = []string{"occurrenceID=new"}
+	for created, create := range map[string]func(trip, string) string{
 		"added":    trip.adds,
 		"imported": func(v trip, doc string) string { return v.imports(doc) },
+		"corrected": func(v trip, doc string) string {
+			v.imports(westerly("new", 0))
+			return v.imports(doc)
+		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "the revert fails: .* is not all aboard, so nothing was undone", func(t *testing.T) {
-				v := sail(t, nil)
+		for edited, edit := range map[string]func(trip) string{
+			"patched":         func(v trip) string { return v.MustCommit(`{"op":"patch","id":"new","set":{"x":2,"y":2}}`) },
+			"deleted":         func(v trip) string { return v.MustCommit(`{"op":"delete","id":"new"}`) },
+			"deleted_in_bulk": func(v trip) string { return Must(v.Delete(aboard, inBulk)).Root },
+			"updated": func(v trip) string {
+				return Must(v.Update(aboard, Update{Selection: inBulk, Set: map[string]json.RawMessage{"x": []byte("2")}})).Root
+			},
+		} {
+			t.Run(created+"_and_"+edited, func(t *testing.T) {
+				v := sail(t, func(v trip) { desk{v.Peer, t}.bring("", `{"occurrenceID":"earlier"}`) })
 				create(v, westerly("new", 1))
-				edit := v.MustCommit(`{"op":"patch","id":"new","set":{"x":2}}`)
-				if _, err := v.Revert(atlas.Offline(Patient), RevertOptions{Root: edit}); err != nil {
-					t.Fatalf("the revert fails: %v", err)
+				root := edit(v)
+				changed := len(v.inTheWest())
+				root = v.undoes(aboard, root, 1, "[]")
+				v.has(westerly("new", 1))
+				if root = v.undoes(aboard, root, 1, "[]"); len(v.inTheWest()) != changed {
+					t.Errorf("the redo leaves %d records, want %d", len(v.inTheWest()), changed)
 				}
+				v.undoes(aboard, root, 1, "[]")
+				v.Restart()
+				v.MustCollect()
 				v.has(westerly("new", 1))
 				v.returns(westerly("new", 1))
 			})
-		})
+		}
 	}
+}
+
+func TestRevertAtSea_EveryEditOfARowLeavesTheRecordUnderIt(t *testing.T) {
+	v := sail(t, nil)
+	imported := v.imports(westerly(IDOf(219), 1))
+	patched := v.MustCommit(Patch(219, `"scientificName":"Zeus faber"`))
+	for _, root := range []string{v.MustCommit(Remove(219)), patched, imported} {
+		v.undoes(aboard, root, 1, "[]")
+	}
+	v.has()
+	v.returns()
 }

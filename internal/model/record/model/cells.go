@@ -67,7 +67,7 @@ func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
 	switch {
 	case c.Op == record.Seen, c.Op == record.Withdraw && (v.Pinned || v.Origin != c.Target):
 		return v, true
-	case len(c.Scope.Origins) > 0 && !slices.Contains(c.Scope.Origins, v.Origin):
+	case len(c.Scope.Origins) > 0 && !slices.Contains(c.Scope.Origins, v.Origin) && !slices.Contains(c.Scope.Writers, v.Origin.Writer):
 		return v, true
 	case c.Op == record.Withdraw:
 		v.Undone = true
@@ -75,7 +75,7 @@ func (c Change) fate(field string, v Cell) (_ Cell, stays bool) {
 	case c.Op == record.Patch && isMark:
 		return v, c.Exact && hasValues && v.Value != "false"
 	case c.Op != record.Import:
-		v.Undone = v.Undone || c.Scope.Undoes
+		v.Undone, v.Flagged = v.Undone || c.Scope.Undoes, v.Flagged || c.Scope.Hides
 		return v.answer(maps.Keys(c.Values)), c.Op != record.Put && !isMark && !named
 	case !v.Pinned && (slices.Contains(c.Listed, v.Origin.Writer) || c.Old && v.Origin.Writer == by.Writer):
 		return v, false

@@ -40,6 +40,9 @@ func (g *Generator) Change(old bool) Change {
 	if c.Op == record.Patch || c.Op == record.Delete || c.Op == record.Restore {
 		if !old && g.Rand.IntN(3) == 0 {
 			c.Scope = record.ScopeOf(pick(g, g.Origins...), pick(g, g.Origins...), g.Origins[len(g.Origins)-1])
+			if c.Scope.Hides = c.Op == record.Delete && g.Rand.IntN(3) == 0; c.Op != record.Restore && g.Rand.IntN(3) == 0 {
+				c.Scope.Writers = []record.Writer{pick(g, g.Origins...).Writer}
+			}
 		}
 		for _, field := range slices.Sorted(maps.Keys(c.Values)) {
 			if !old && c.Op == record.Patch && g.Rand.IntN(4) == 0 {
