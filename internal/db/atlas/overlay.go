@@ -26,7 +26,9 @@ type coverage struct {
 // cover adds some edits of one document to c, or all of them. It reports whether one may take an import back.
 func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 	undoes = slices.ContainsFunc(steps, isUndoing)
-	if undoes && all && !v.conflicts {
+	// An undone row may count beside a record of old commits that its import had not seen.
+	mayCount := func(s settle.Step) bool { return s.Edit.Op == record.Import && s.Exact && !v.holdsBase(&s) }
+	if undoes && all && !v.conflicts && !slices.ContainsFunc(steps, mayCount) {
 		steps = v.withoutWithdrawn(steps)
 	}
 	alone := slices.ContainsFunc(steps, mayEndRow)
@@ -80,11 +82,9 @@ func (v *view) withoutWithdrawn(steps []settle.Step) []settle.Step {
 }
 
 // cancels reports whether a withdraw leaves nothing of the import that it names. The base may hold the original of a copy.
-// An undone row may count beside a record of old commits that its import had not seen.
 func (v *view) cancels(withdraw, imp *settle.Step) bool {
 	_, listed := record.CutReplaced(imp.Edit.Fields)
-	if imp.Old || len(listed) > 0 || withdraw.Exact && !v.holdsBase(imp) ||
-		withdraw.Part != nextPart && !v.batch.Saw(withdraw, imp.Dot) {
+	if imp.Old || len(listed) > 0 || withdraw.Part != nextPart && !v.batch.Saw(withdraw, imp.Dot) {
 		return false
 	}
 	return imp.Origin().Writer == imp.Writer || !v.settled.Has(imp.Origin()) && v.settled.Err() == nil
