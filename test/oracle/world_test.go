@@ -57,13 +57,14 @@ type world struct {
 type folder struct {
 	*TestPeer
 	model.Folder
-	carried model.Set // aboard, and not in the head
-	sent    model.Set // that it may have given to another peer
-	givenUp model.Set // what it carries may still build on those, and is then of no use
-	backup  *backup
-	copied  bool     // restored, and has not synced since
-	wrote   []string // by its last command
-	left    []string
+	carried  model.Set // aboard, and not in the head
+	sent     model.Set // that it may have given to another peer
+	givenUp  model.Set // what it carries may still build on those, and is then of no use
+	backup   *backup
+	copied   bool     // restored, and has not synced since
+	wrote    []string // by its last command
+	left     []string
+	resolved []string // the ids in which it has resolved a conflict
 }
 
 func (f *folder) aboard() model.Set  { return f.Head.Union(f.carried) }
