@@ -110,11 +110,11 @@ Each group has its worst first.
 ### Files
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
-| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugLinkedTablesAreMisread/second_table_of_an_archive` |
+| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | [Fixed](bugs/second-occurrence-table-left-out.md) | `TestArchive_SeveralTablesOfOccurrences` |
 | `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |
-| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugLinkedTablesAreMisread/time_of_a_repeated_date` |
-| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugLinkedTablesAreMisread/parent_with_a_point` |
-| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
+| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | [Fixed](bugs/repeated-date-loses-events-time.md) | `TestInherit` |
+| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | [Fixed](bugs/parent-event-with-decimal-point.md) | `TestLinks` |
+| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
 | `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
@@ -126,17 +126,17 @@ Each group has its worst first.
 | `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | Open | `TestKnownBugAValueIsMisread/parts_by_name` |
 | `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | Open | `TestKnownBugAFileMakesTooManyRecords/row_of_descriptions` |
 | `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
-| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugLinkedTablesAreMisread/extra_field_in_meta` |
-| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugLinkedTablesAreMisread/datum_of_the_occurrence` |
-| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | `TestKnownBugRowsWithoutIDsAreDoubled/suggested_map` |
-| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | `TestKnownBugRowsWithoutIDsAreDoubled/next_revision` |
-| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | `TestKnownBugLinkedTablesAreMisread/name_in_an_identification` |
-| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | Open | `TestKnownBugAnExportIsWrong/measurement_of_an_event` |
-| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | Open | `TestKnownBugAnExportIsWrong/removed_position` |
-| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | Open | `TestKnownBugAnExportIsWrong/half_a_position` |
-| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | `TestKnownBugAnExportIsWrong/geological_term` |
-| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | `TestKnownBugAnExportIsWrong/extension_in_csv` |
-| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | `TestKnownBugAnExportIsWrong/NA_in_parquet` |
+| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | [Fixed](bugs/meta-with-extra-field-shifts-columns.md) | `TestArchive_ColumnsAreWhereMetaHasThem` |
+| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | [Fixed](bugs/datum-is-parted-from-its-position.md) | `TestInherit` |
+| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | [Fixed](bugs/suggested-map-doubles-records.md) | `TestRowsUnderNewIDs` |
+| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | [Fixed](bugs/package-revision-doubles-records.md) | `TestPackageRevisions` |
+| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | [Fixed](bugs/data-package-records-have-no-name.md) | `TestAcceptedName` |
+| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | [Fixed](bugs/archive-gives-event-measurements-to-occurrences.md) | `TestArchiveExport_MeasurementsKeepTheirOwners` |
+| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | [Fixed](bugs/archive-brings-back-removed-position.md) | `TestExport_ComesBackAsItLeft` |
+| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | [Fixed](bugs/archive-event-has-half-a-position.md) | `TestArchiveExport_EventsHaveWholes` |
+| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | [Fixed](bugs/archive-drops-geological-terms.md) | `TestArchiveExport_HasTheStandardsAddresses` |
+| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | [Fixed](bugs/csv-export-loses-extensions.md) | `TestExport_ComesBackAsItLeft` |
+| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | [Fixed](bugs/parquet-export-loses-text-na.md) | `TestExport_ComesBackAsItLeft` |
 | `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | Open | `TestKnownBugASoundZipIsRefused/accented_name` |
 | `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | Open | `TestKnownBugASoundZipIsRefused/no_extension` |
 | `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | Open | `TestKnownBugASoundZipIsRefused/backslashes` |
@@ -360,7 +360,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K29 | See `split-row-becomes-two-records` | Open | `TestKnownBugAFileMakesTooManyRecords/split_row` |
 | K30 | See `depth-at-3-nm-is-converted` | Open | `TestKnownBugAValueIsMisread/depth_at_a_distance` |
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | Open | `TestKnownBugAValueIsMisread/count_with_a_point` |
-| K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
+| K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |
 | K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |

@@ -34,10 +34,9 @@ type provenance struct {
 func (p provenance) differsFrom(earlier provenance) string {
 	shared := false
 	for i, field := range datasetFields {
-		if i == identifiers && p.Dataset != "" && earlier.Dataset != "" {
-			if strings.EqualFold(p.Dataset, earlier.Dataset) {
-				return ""
-			}
+		if i == identifiers && p.sharesName(earlier) {
+			return ""
+		} else if i == identifiers && p.Dataset != "" && earlier.Dataset != "" && !p.revises(earlier.Table) {
 			return fmt.Sprintf("that was imported as %q, and this is %q", earlier.Dataset, p.Dataset)
 		}
 		switch is, was := p.names[i], earlier.names[i]; {
@@ -72,9 +71,9 @@ func (p provenance) sharesIdentifier(earlier provenance) bool {
 	return p.sharesName(earlier)
 }
 
-// sharesName reports whether the imports of two rows that don't differ both had a name for their data set.
+// sharesName reports whether the imports of two rows had the same name for their data set.
 func (p provenance) sharesName(earlier provenance) bool {
-	return p.Dataset != "" && earlier.Dataset != ""
+	return p.Dataset != "" && strings.EqualFold(p.Dataset, earlier.Dataset)
 }
 
 // An earlierRow is what is known of a row that was imported.
@@ -156,6 +155,16 @@ type label struct {
 	Numbered bool `json:"numbered,omitempty"`
 	// Lineage is set by every build that gives rows their higher events. A row that then lacks them had none in its file.
 	Lineage bool `json:"lineage,omitempty"`
+	// Scope is the name that its ids were made under, if it has no Dataset.
+	Scope string `json:"scope,omitempty"`
+}
+
+func (p *plan) label() label {
+	l := label{Table: p.Table, Numbered: p.numbered, Lineage: true}
+	if l.Dataset == "" && len(p.scopes) > 0 {
+		l.Scope = Table{Dataset: p.scopes[0].Name}.bounded().Dataset
+	}
+	return l
 }
 
 func (l label) encode() string {

@@ -135,7 +135,7 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	l, err := openLedger(im.store)
 	indexed := err == nil && l.Epoch == p.ledger.Epoch
 	var tree chunk.Hash
-	table := label{Table: p.Table, Numbered: p.numbered, Lineage: true}.encode()
+	table := p.label().encode()
 	commits, err := im.db.Write(ctx, atlas.Command{
 		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit,
 		Header:       history.Header{Kind: history.Import, Table: table},

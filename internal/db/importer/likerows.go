@@ -95,11 +95,11 @@ type seating struct {
 
 func (s *seating) seat(i, seat int) {
 	r, at := &s.rows[i], &s.seats[seat]
-	r.key, r.past, r.repeat, r.moved = at.key, at.past, at.repeat, seat != i
+	r.key, r.past, r.repeat, r.moved = at.key, at.past, at.repeat, r.moved || seat != i
 	s.taken[seat], s.seatOf[i] = true, seat
 }
 
-// seatUnchanged seats the rows that are as they were last imported. It returns a row for each digest that they matched.
+// seatUnchanged seats the rows that are as they were last imported, in any reading. It returns a row for each digest that they matched.
 func (s *seating) seatUnchanged() (present map[uint64]*row) {
 	byDigest := map[uint64][]int{}
 	for i, seat := range s.seats {
@@ -108,12 +108,14 @@ func (s *seating) seatUnchanged() (present map[uint64]*row) {
 		}
 	}
 	present = map[uint64]*row{}
-	for i := range s.rows {
-		r := &s.rows[i]
-		for _, digest := range append(r.earlierDigests(), r.print.digest()) {
-			if free := byDigest[digest]; len(free) > 0 && s.seatOf[i] < 0 && r.isLastOf(&s.seats[free[0]].past) {
-				s.seat(i, free[0])
-				byDigest[digest], present[digest] = free[1:], r
+	for _, matches := range []func(*row, *idHistory) bool{(*row).isLastOf, (*row).wasMisread} {
+		for i := range s.rows {
+			r := &s.rows[i]
+			for _, digest := range append(r.earlierDigests(), r.print.digest()) {
+				if free := byDigest[digest]; len(free) > 0 && s.seatOf[i] < 0 && matches(r, &s.seats[free[0]].past) {
+					s.seat(i, free[0])
+					byDigest[digest], present[digest] = free[1:], r
+				}
 			}
 		}
 	}

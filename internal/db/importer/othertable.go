@@ -17,7 +17,7 @@ func (p *plan) compare(r *row) {
 	if p.Replace || p.Corrects || r.surplus {
 		return
 	}
-	unchanged := r.same || r.isLastOf(&r.past)
+	unchanged := r.same || r.isLastOf(&r.past) || r.wasMisread(&r.past)
 	if p.columns.add(r, unchanged); !r.past.known {
 		return
 	}

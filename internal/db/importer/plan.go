@@ -33,6 +33,8 @@ type plan struct {
 	reader   *ledgerReader
 	records  *records
 	currency currency
+	renaming renaming
+	scopes   []Scope
 	oldHash  uint32 // of the table, as the old log has it
 	probe    []byte // a buffer of leftOver's
 
@@ -61,6 +63,12 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	p = &plan{Options: o, head: head, in: in.Input, ledger: l, oldHash: oldTableHash(o.Table), result: Result{Lines: in.Rows().Rows()}}
 	p.Table, p.comparisons = o.Table.bounded(), map[record.Dot]*comparison{}
 	p.reader = l.at(history.NewPast(ctx, db.Reader(), head), db.Config().Signer)
+	p.scopes = in.scopes.list
+	for _, s := range p.scopes {
+		if err := p.findRevision(ctx, s); err != nil {
+			return nil, err
+		}
+	}
 	p.records = openRecords(ctx, db, head, o.Message)
 	p.records.input, p.columns.inputFields = &in.fields, &in.fields
 	defer p.records.close()
@@ -79,6 +87,9 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
 	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown())
 	p.result.TakenAsCorrected = p.takenAsCorrected()
+	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil; i++ {
+		err = p.checkDoubles(ctx, p.scopes[i])
+	}
 	if err == nil && p.replaced.Rows() > 0 {
 		err = p.checkRemovedFields()
 	}
@@ -151,8 +162,10 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
 	slices.SortFunc(values, bytes.Compare)
 	first := -1
+	key, renamed := p.renaming.of(key)
 	for _, value := range values {
 		r := readRow(key, value)
+		r.moved = renamed
 		if r.past, err = p.reader.history(ctx, r.id()); err != nil {
 			return nil, err
 		}

@@ -22,6 +22,8 @@ const (
 	// HeadingsPrefix, a list of names and a comma say that the rows are a sheet's, with those columns. Only the first
 	// line may have it.
 	HeadingsPrefix = `{"_headings":`
+	// ScopePrefix, a [Scope] and a comma say how this line's id was made, and those of others that start alike.
+	ScopePrefix = `{"_scope":`
 	// RepeatPrefix says that the record's id is a repeat: "a#2" is only the second row with the id "a". Such numbers
 	// shift when a row is added or removed, so an import gives each of these like rows the id that it had before.
 	RepeatPrefix = `{"_repeat":true,`
@@ -56,7 +58,7 @@ type row struct {
 
 	marks     byte
 	repeat    bool
-	moved     bool // it has the id of a like row, not that of its line
+	moved     bool // it has the id of a like row or of another revision, not that of its line
 	surplus   bool // it is no row, but the record of an exact copy that is gone from the input
 	rewritten bool // though it seems unchanged, as the folder may not know of a later import
 
@@ -74,6 +76,9 @@ func (r *row) isLastOf(h *idHistory) bool {
 		h.beforeLineage && r.marks&markLineage != 0 && slices.Index(r.earlierDigests(), h.digest) == 0
 }
 
+// wasMisread reports whether an id's last imports had the row in an earlier reading. It then mends that.
+func (r *row) wasMisread(h *idHistory) bool { return slices.Contains(r.earlierDigests(), h.digest) }
+
 func (r *row) earlierDigests() (digests []uint64) {
 	for digest := range slices.Chunk(r.was, digestSize) {
 		digests = append(digests, binary.BigEndian.Uint64(digest))
@@ -85,6 +90,7 @@ func (r *row) earlierDigests() (digests []uint64) {
 type input struct {
 	atlas.Input
 	fields  inputFields
+	scopes  inputScopes
 	replace bool
 }
 
@@ -96,7 +102,7 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if line == 1 {
 		text = in.fields.cutHeadings(text)
 	}
-	text, repeat := cutPrefix(text, RepeatPrefix)
+	text, repeat := cutPrefix(in.scopes.cut(text), RepeatPrefix)
 	text, made := cutPrefix(text, MadePrefix)
 	text, readings := cutReadings(text)
 	e, err := p.LargeDoc(text)

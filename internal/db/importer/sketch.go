@@ -93,6 +93,26 @@ func (s sketch) compare(earlier sketch, kept, lost func(cell)) {
 	}
 }
 
+// agreesWith reports whether two rows with different ids have a value in common, and differ in no column that both have.
+// A value that repeats its id may be any, but for one that repeats the other id.
+func (s sketch) agreesWith(other sketch) (agrees bool) {
+	for len(s) > 0 && len(other) > 0 {
+		a, b := s.first(), other.first()
+		if a.column() == b.column() && (uint16(a) == 0) == (uint16(b) == 0) {
+			if agrees = a == b && uint16(a) != 0; !agrees {
+				return false
+			}
+		}
+		if a.column() <= b.column() {
+			s = s[cellSize:]
+		}
+		if b.column() <= a.column() {
+			other = other[cellSize:]
+		}
+	}
+	return agrees
+}
+
 // topics is a set of things that several fields tell together, so that one correction changes them all.
 // Any other field is a thing of its own.
 type topics uint8

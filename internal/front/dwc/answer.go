@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater"
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/datum"
@@ -187,15 +189,24 @@ const (
 	hasDecimal
 	hasBool
 	hasString
-	hasAddress // a string that starts with http
-	hasOther   // lists, objects, and numbers that no machine type holds
+	hasAddress   // a string that starts with http
+	hasOther     // lists, objects, and numbers that no machine type holds
+	hasLookalike // a string that spells a number or a boolean
 )
+
+// passesForOther reports whether a value is a string that spells a number or a boolean.
+func passesForOther(value string) bool {
+	return value[0] == '"' && strings.IndexByte("-0123456789tf", value[1]) >= 0 && value[len(value)-2] != ' ' &&
+		gjson.Valid(value[1:len(value)-1])
+}
 
 func shapeOf(value string) shape {
 	switch value[0] {
 	case '"':
 		if strings.HasPrefix(value, `"http`) {
 			return hasAddress
+		} else if passesForOther(value) {
+			return hasLookalike
 		}
 		return hasString
 	case 't', 'f':

@@ -82,26 +82,42 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 	}
 	d.described, d.occurrences, d.occurrenceCore = true, open(tables[at]), at == 0
 	for i, t := range tables {
-		if i == 0 && at > 0 {
+		switch {
+		case i == at:
+		case i == 0:
 			d.events = open(t) // a checklist's taxa hand their fields down as events do
-		} else if i != at {
+		case at == 0 && t.RowType == m.Core.RowType && slices.ContainsFunc(t.Fields, metaField.identifies):
+			return d, op.BadInput("%s: meta.xml has occurrences as its core and in the extension %q, which may be more records or more "+
+				"of the same; take that extension out of meta.xml, and import its table by itself, with --update if it is of the same",
+				s.name, clip(strings.Join(t.Files, ", "), 80))
+		case at > 0 && t.hasOccurrences():
+			d.extensions = append(d.extensions, extension{extensionField(localName(t.RowType)), furtherOccurrences{open(t)}})
+		default:
 			d.extensions = append(d.extensions, extension{extensionField(localName(t.RowType)), open(t)})
 		}
 	}
 	return d, nil
 }
 
-// occurrenceTable returns the index of the table of occurrences, or -1.
+// identifies reports whether a table with this field may have records.
+func (f metaField) identifies() bool {
+	name := standardName(localName(f.Term))
+	return name == idField || namingTerms()[name]
+}
+
+// occurrenceTable returns the index of the first table of occurrences, or -1.
 func occurrenceTable(tables []metaTable) int {
 	if at := slices.IndexFunc(tables, func(t metaTable) bool { return localName(t.RowType) == "Occurrence" }); at >= 0 {
 		return at
 	}
-	return slices.IndexFunc(tables, func(t metaTable) bool {
-		return slices.Contains([]string{
-			"occurrence", "simpledarwinrecord", "simpledarwincore", "darwinrecord", "darwincore", "humanobservation",
-			"machineobservation", "preservedspecimen", "fossilspecimen", "livingspecimen",
-		}, strings.ToLower(localName(strings.TrimRight(t.RowType, " /"))))
-	})
+	return slices.IndexFunc(tables, metaTable.hasOccurrences)
+}
+
+func (t metaTable) hasOccurrences() bool {
+	return slices.Contains([]string{
+		"occurrence", "simpledarwinrecord", "simpledarwincore", "darwinrecord", "darwincore", "humanobservation",
+		"machineobservation", "preservedspecimen", "fossilspecimen", "livingspecimen",
+	}, strings.ToLower(localName(strings.TrimRight(t.RowType, " /"))))
 }
 
 func (m meta) readMetadata(files fs.FS, dir string) dataset {
@@ -152,7 +168,7 @@ func extensionField(rowType string) string {
 }
 
 // An archiveTable is a table whose columns meta.xml names. Its own headings
-// are ignored, as publishers misspell them.
+// only serve as a check, as publishers misspell them.
 type archiveTable struct {
 	metaTable
 	archive    string
@@ -215,7 +231,8 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	}
 	defer closer.Close()
 	split := newSplitter(text, name, t.dialect())
-	width, uncounted, err := t.skipHeadings(split)
+	check := columnCheck{width: t.width(), vouched: t.descriptor != metaFile}
+	width, uncounted, err := t.skipHeadings(split, &check)
 	if err != nil {
 		return err
 	}
@@ -226,10 +243,11 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	}
 	link := cmp.Or(t.ID, t.CoreID, &metaField{})
 	var r row
-	return eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at place) error {
+	err = eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at place) error {
 		if uncounted--; uncounted >= 0 && t.areHeadings(cells) {
 			return nil
 		}
+		check.row(len(cells), at)
 		r.next(at, h)
 		if r.link = toUTF8(link.of(cells)); t.CoreIDInGuide != nil {
 			r.coreID = toUTF8(t.CoreIDInGuide.of(cells))
@@ -243,11 +261,12 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 		}
 		return f(r)
 	})
+	return cmp.Or(err, check.verdict())
 }
 
 // skipHeadings returns the cells that a row should have, and how many rows may still be headings, if the publisher
 // has not counted empty lines.
-func (t archiveTable) skipHeadings(split *splitter) (width, uncounted int, err error) {
+func (t archiveTable) skipHeadings(split *splitter, check *columnCheck) (width, uncounted int, err error) {
 	if t.continues {
 		return t.width(), 1, nil
 	}
@@ -263,6 +282,9 @@ func (t archiveTable) skipHeadings(split *splitter) (width, uncounted int, err e
 		if left -= at.n - before; left < 0 && !t.areHeadings(headings) {
 			return 0, 0, op.BadInput("%v: this may be a record or the headings, as meta.xml may count the empty lines before it; "+
 				"remove those, and correct ignoreHeaderLines", at)
+		}
+		if err := check.headings(t, headings, at); err != nil && t.descriptor == metaFile {
+			return 0, 0, err
 		}
 		width = max(width, len(headings))
 	}

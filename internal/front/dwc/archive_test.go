@@ -91,7 +91,7 @@ func TestEventCore(t *testing.T) {
 
 func TestBrokenArchives(t *testing.T) {
 	for want, change := range map[string]func(map[string]string){
-		"o1.txt, line 1: the parentEventID":    func(f map[string]string) { f["in/e.txt"] = "2|haul|cruise\n1|cruise|haul\n" },
+		"o1.txt, line 1: the parentEventID":    func(f map[string]string) { f["in/e.txt"] = "2|haul|cruise|||\n1|cruise|haul\n" },
 		"names a file that can't be read":      func(f map[string]string) { delete(f, "in/o2.txt") },
 		"a.zip: m.txt, line 2: 4 cells":        func(f map[string]string) { f["in/m.txt"] = "a,b,c\n1,,2,5\n" },
 		"a.zip: meta.xml: XML syntax error on": func(f map[string]string) { f["in/meta.xml"] = eventMeta[:300] },

@@ -100,6 +100,7 @@ func (t *packageTable) each(sum *Summary, f func(row) error) error {
 // find returns the row that has a key in a field, or nil.
 func (t *packageTable) find(field, key string) (object, error) {
 	keys := keyspace{t.pkg.keys, t.Name + "\x00" + field + "\x00"}
+	numbers := numberIndex{keyspace{t.pkg.keys, "\x00" + keys.prefix}}
 	if !slices.Contains(t.indexed, field) {
 		t.indexed = append(t.indexed, field)
 		err := t.each(new(Summary), func(r row) error {
@@ -107,6 +108,7 @@ func (t *packageTable) find(field, key string) (object, error) {
 				return op.BadInput("%v: an earlier row has the %s %q too; give each a key of its own", r.at, field, clip(key, 80))
 			} else if key != "" {
 				keys.set(key, string(r.fields.appendJSON(nil)))
+				numbers.add(key)
 			}
 			return keys.err
 		})
@@ -114,7 +116,7 @@ func (t *packageTable) find(field, key string) (object, error) {
 			return nil, err
 		}
 	}
-	return parseObject(nil, cmp.Or(keys.get(key), "{}")), keys.err
+	return parseObject(nil, cmp.Or(keys.get(numbers.find(key)), "{}")), keys.err
 }
 
 // idOf returns the id of one of the table's rows, as JSON. An occurrence's key is unique only in its package.
@@ -138,6 +140,9 @@ func (t relatedTable) each(sum *Summary, f func(row) error) error {
 	return t.packageTable.each(sum, func(r row) error {
 		id, err := t.idOf(r.fields, r.at)
 		if t.part.list == "" && id != "" {
+			if !r.fields.has(idField) {
+				r.scope = t.pkg.scope
+			}
 			r.fields = r.fields.set(t.Name+"ID", id)
 		}
 		for i := 0; i < len(t.part.relations) && err == nil; i++ {

@@ -22,14 +22,16 @@ type citation struct {
 	Partial bool               `json:"partial,omitempty"` // a limit left some matches out
 	Credits *tidewater.Credits `json:"credits,omitempty"`
 	Datums  string             `json:"datums,omitempty"`
+	// Mixed has GeoParquet's columns of text in which what looks like a number or a boolean is one.
+	Mixed []string `json:"mixed,omitempty"`
 }
 
 // DatumRemark says what becomes of positions on other datums.
 const DatumRemark = "Their coordinates are stored, and compared with areas, as they were given. " +
 	"The geometries of GeoJSON and GeoParquet are shifted to WGS 84 where the datum is a common one."
 
-func (a *Answer) citation() string {
-	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil, ""}
+func (a *Answer) citation(mixed ...string) string {
+	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil, "", mixed}
 	if a.OtherDatums > 0 {
 		c.Datums = fmt.Sprintf("The geodeticDatum of %d of the records is not WGS 84. %s", a.OtherDatums, DatumRemark)
 	}

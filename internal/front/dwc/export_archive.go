@@ -80,6 +80,9 @@ func (a *Answer) chooseCore(wanted string, memory *scratch) (flat archiveLayout,
 	}
 	events := &eventSurvey{memory: memory}
 	err = a.objects(func(o object) error { return events.add(splitLists(o)) })
+	if err == nil && events.nested {
+		err = a.objects(events.withhold)
+	}
 	switch {
 	case events.obstacle != "" && wanted == eventCore:
 		return flat, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",

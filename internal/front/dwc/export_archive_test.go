@@ -70,7 +70,7 @@ func TestArchiveExport(t *testing.T) {
 		"rows_of_an_event_come_once": {records: []string{inHaul("a", fmt.Sprintf(length, 1)+","+gear), inHaul("b", fmt.Sprintf(length, 2)+","+gear)},
 			tables: "Event:2 Occurrence:2 ExtendedMeasurementOrFact:3"},
 		"a_row_that_one_record_lacks": {records: []string{inHaul("a", gear), inHaul("b", `{"measurementValue":1}`), inHaul("c", gear)},
-			tables: "Event:2 Occurrence:3 ExtendedMeasurementOrFact:3"},
+			tables: "Event:2 Occurrence:3 ExtendedMeasurementOrFact:2"},
 		"a_row_of_a_higher_event": {records: []string{inHaul("a", `{"measurementValue":1,"eventID":"season"}`)},
 			tables: "Event:2 Occurrence:1 ExtendedMeasurementOrFact:1"},
 		"own_rows_that_name_the_event": {records: []string{inHaul("a", fmt.Sprintf(length, 1))},

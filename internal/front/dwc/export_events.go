@@ -17,32 +17,20 @@ import (
 type eventSurvey struct {
 	mu       sync.Mutex // guards memory once all records are added
 	memory   *scratch
+	nested   bool   // some event has a parent, or a record of its own
 	obstacle string // why the records can't be put under events
-
-	mixed bool // somewhere, records of one event differ in rows that name it. So such rows may be a record's own
 }
 
 // The prefixes of keys in an eventSurvey's memory. An event's id follows, as JSON.
 const (
-	agreedKey  = "a" // the event's fields that all its records have alike
-	parentKey  = "p" // its parent's id, or noParent
-	firstKey   = "f" // the id of the first record under it, which writes its rows
-	recordKey  = "r" // the id of the record that is the event itself, a zero, and its fields
-	severalKey = "s" // present if several records are under it
-	provenKey  = "o" // after a file's name: present if the rows that name it are known to be about the event
-	itemsKey   = "i" // the rows that name it, or disputed
+	agreedKey = "a" // the event's fields that all its records have alike
+	parentKey = "p" // its parent's id, or noParent
+	firstKey  = "f" // the id of the first record under it, which writes its rows
+	recordKey = "r" // the id of the record that is the event itself
+	rowKey    = "e" // its row, where that is not what its records agree on
 
-	noParent, disputed = "-", "-"
+	noParent = "-"
 )
-
-// eventTerms are Darwin Core's classes Event and Location, and the names of data sets.
-var eventTerms = sync.OnceValue(func() map[string]bool {
-	all, of := strings.Fields(dwcTerms), map[string]bool{"datasetID": true, "datasetName": true}
-	for _, name := range all[slices.Index(all, "eventID"):slices.Index(all, "identificationID")] {
-		of[name] = true
-	}
-	return of
-})
 
 // hasTraces reports whether a record is an event, names the events above its parent, or has rows that are copies of an
 // event's. A flat table may have any eventID and parentEventID, and an occurrence's own rows may all name its event.
@@ -70,12 +58,14 @@ func lineageOf(record object) []string {
 		ids = append(ids, id.Raw)
 	}
 	for i, id := range ids {
-		if ids[i] = quoted(strings.TrimSpace(plain(id))); ids[i] == `""` || slices.Contains(ids[:i], ids[i]) || i == maxGenerations {
+		if ids[i] = eventIDOf(id); ids[i] == `""` || slices.Contains(ids[:i], ids[i]) || i == maxGenerations {
 			return ids[:i]
 		}
 	}
 	return ids
 }
+
+func eventIDOf(value string) string { return quoted(strings.TrimSpace(plain(value))) }
 
 // add takes in one record. It returns errEnough at an obstacle.
 func (s *eventSurvey) add(record object, lists []itemList) error {
@@ -84,19 +74,18 @@ func (s *eventSurvey) add(record object, lists []itemList) error {
 		s.obstacle = fmt.Sprintf("record %q has no eventID", clip(record.text(idField), 80))
 		return errEnough
 	}
+	s.nested = s.nested || len(lineage) > 1 || isEventRecord(record)
+	rows := eventRowsOf(lists, lineage)
 	for i, event := range lineage {
-		first := s.memory.get(firstKey+event) == ""
-		if first {
+		if s.memory.get(firstKey+event) == "" {
 			s.memory.set(firstKey+event, record.get(idField))
-		} else {
-			s.note(severalKey + event)
 		}
 		if i+1 < len(lineage) {
 			s.link(event, lineage[i+1])
 		} else if i == 0 {
 			s.link(event, noParent)
 		}
-		s.agreeOnItems(event, lists, first, i > 0)
+		s.agreeOnItems(event, record.get(idField), rows)
 	}
 	if s.agreeOnFields(lineage[0], record); s.obstacle != "" {
 		return errEnough
@@ -124,85 +113,68 @@ func (s *eventSurvey) link(event, parent string) {
 	}
 }
 
+// asEvent returns the row of a record that is an event.
+func asEvent(record object) object {
+	return slices.Clone(record).without(idField).without("basisOfRecord").without(index.HigherEventsField)
+}
+
 func (s *eventSurvey) agreeOnFields(event string, record object) {
 	if isEventRecord(record) && s.memory.get(recordKey+event) == "" {
-		own := slices.Clone(record).without(idField).without("basisOfRecord").without(index.HigherEventsField)
-		s.memory.set(recordKey+event, record.get(idField)+"\x00"+string(own.appendJSON(nil)))
+		s.memory.set(recordKey+event, record.get(idField))
+		s.memory.set(rowKey+event, string(asEvent(record).appendJSON(nil)))
 	}
 	fields := slices.DeleteFunc(slices.Clone(record), func(f field) bool { return !eventTerms()[f.name] })
+	if fields.has("decimalLatitude") != fields.has("decimalLongitude") {
+		fields = fields.withoutWholes(func(name string) bool { return name == "decimalLatitude" })
+	}
 	text, agreed := string(fields.appendJSON(nil)), s.memory.get(agreedKey+event)
 	if agreed != "" && agreed != text {
-		text = string(slices.DeleteFunc(parseObject(nil, agreed), func(f field) bool {
-			differs := fields.get(f.name) != f.value
-			if differs && strings.HasPrefix(f.name, "dataset") {
-				s.obstacle = fmt.Sprintf("two data sets have an event %s", clip(event, 80))
-			}
-			return differs
-		}).appendJSON(nil))
+		before := parseObject(nil, agreed)
+		differs := func(name string) bool { return fields.get(name) != before.get(name) }
+		if before.has("datasetID") && differs("datasetID") || before.has("datasetName") && differs("datasetName") {
+			s.obstacle = fmt.Sprintf("two data sets have an event %s", clip(event, 80))
+		}
+		text = string(before.withoutWholes(differs).appendJSON(nil))
 	}
 	if text != agreed {
 		s.memory.set(agreedKey+event, text)
 	}
 }
 
-// agreeOnItems compares a record's rows that name an event with those of the other records under it.
-func (s *eventSurvey) agreeOnItems(event string, lists []itemList, first, ancestor bool) {
-	var text []byte
-	for _, l := range lists {
-		for _, row := range l.rows {
-			switch row.get("eventID") {
-			case event:
-				text = row.appendJSON(append(text, l.table.file...))
-			case "":
-				s.note(l.table.file + provenKey + event) // as this data set's rows about one record name no event
+// withhold takes from a record's events what it lacks, and would inherit. All records have been added.
+func (s *eventSurvey) withhold(record object) error {
+	for i, event := range lineageOf(record) {
+		for row := s.rowOf(event); ; {
+			gained := inherit(slices.Clip(record), row, i > 0)[len(record):]
+			if len(gained) == 0 {
+				break
 			}
+			row = row.withoutWholes(gained.has)
+			s.memory.set(rowKey+event, string(row.appendJSON(nil)))
 		}
 	}
-	if first {
-		s.memory.set(itemsKey+event, string(text))
-	} else if agreed := s.memory.get(itemsKey + event); agreed != string(text) && agreed != disputed {
-		s.memory.set(itemsKey+event, disputed)
-		s.mixed = s.mixed || !ancestor
-	}
-}
-
-// ownerOf returns the event of which a record's row is a copy, or "" if the row is to stay with that record.
-func (s *eventSurvey) ownerOf(row object, table *extensionType, lineage []string) string {
-	event := row.get("eventID")
-	generation := slices.Index(lineage, event)
-	if generation < 0 || s.get(itemsKey+event) == disputed {
-		return ""
-	}
-	if generation > 0 || s.get(table.file+provenKey+event) != "" || !s.mixed && s.get(severalKey+event) != "" {
-		return event
-	}
-	return ""
+	return s.memory.err
 }
 
 // split is the splitFunc of a core of events. Its caller must check the memory's err in the end.
 func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 	id, lineage := record.get(idField), lineageOf(record)
-	writes := func(event string) bool { return s.get(firstKey+event) == id }
 	for _, event := range slices.Backward(lineage) {
-		if writes(event) {
-			emit(eventType, event, s.rowOf(event))
+		if s.get(firstKey+event) != id {
+			continue
 		}
+		row := s.rowOf(event)
+		if parent := s.get(parentKey + event); parent != "" && parent != noParent {
+			row = row.set("parentEventID", parent)
+		}
+		emit(eventType, event, row)
 	}
-	isEvent := isEventRecord(record) && strings.HasPrefix(s.get(recordKey+lineage[0]), id+"\x00")
-	if !isEvent {
+	labels, owns := s.splitItems(record, lists, lineage, emit)
+	if labels != nil {
+		record = record.set(labelsField, quoted(strings.Join(labels, " ")))
+	}
+	if owns || !isEventRecord(record) || s.get(recordKey+lineage[0]) != id || len(s.rowOf(lineage[0])) < len(asEvent(record)) {
 		emit(occurrenceType, lineage[0], record)
-	}
-	for _, l := range lists {
-		for _, row := range l.rows {
-			switch event := s.ownerOf(row, l.table, lineage); {
-			case event == "" && isEvent:
-				emit(l.table, lineage[0], row)
-			case event == "":
-				emit(l.table, lineage[0], row.set(idField, id))
-			case writes(event):
-				emit(l.table, event, row.without("eventID"))
-			}
-		}
 	}
 }
 
@@ -213,10 +185,5 @@ func (s *eventSurvey) get(key string) string {
 }
 
 func (s *eventSurvey) rowOf(event string) object {
-	_, own, _ := strings.Cut(s.get(recordKey+event), "\x00")
-	row := parseObject(nil, cmp.Or(own, s.get(agreedKey+event), "{}"))
-	if parent := s.get(parentKey + event); parent != "" && parent != noParent {
-		row = row.set("parentEventID", parent)
-	}
-	return row
+	return parseObject(nil, cmp.Or(s.get(rowKey+event), s.get(agreedKey+event), "{}"))
 }

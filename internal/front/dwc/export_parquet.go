@@ -35,8 +35,16 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 	}
 	nodes := parquet.Group{geometry: parquet.Optional(parquet.Leaf(parquet.ByteArrayType))}
 	types := make([]shape, len(columns))
+	var mixed []string
 	for i, name := range columns {
 		types[i] = columnType(shapes[name])
+		if types[i] == hasString && shapes[name]&(hasInteger|hasDecimal|hasBool) != 0 {
+			if shapes[name]&hasLookalike != 0 {
+				types[i] = hasOther
+			} else {
+				mixed = append(mixed, name)
+			}
+		}
 		nodes[name] = parquet.Optional(parquetNode(types[i]))
 	}
 	geo := `{"version":"1.1.0","primary_column":` + quoted(geometry) +
@@ -45,7 +53,7 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // which every reader knows
-		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata(citationKey, a.citation()))
+		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata(citationKey, a.citation(mixed...)))
 	if err := a.writeParquetRows(out, newGrid(columns), types); err != nil {
 		return err // without a footer, what was written is no Parquet file
 	}

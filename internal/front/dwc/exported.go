@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/spelling"
 	"tidewater/internal/store/chunk"
 )
@@ -122,6 +123,21 @@ func rootBeside(path string) string {
 // mayBeAsWritten reports whether a table is an export whose container shows no sign of another program.
 func (h *header) mayBeAsWritten() bool {
 	return h.exported && !h.workbook && (h.delimiter == "," || h.delimiter == "")
+}
+
+// restoreLists reads the lists that a table has as JSON: those of the common extensions, and in an export any list of
+// objects or texts under a name that is no standard term.
+func (r *row) restoreLists() {
+	for _, f := range r.fields {
+		ofObjects := strings.HasPrefix(f.value, `"[{`)
+		if !ofObjects && !strings.HasPrefix(f.value, `"[\"`) || r.header.typed || terms()[f.name].name == f.name {
+			continue
+		}
+		known := ofObjects && typeOfList(f.name, nil) != nil || f.name == index.HigherEventsField
+		if text := plain(f.value); (known || r.header.exported) && gjson.Valid(text) {
+			r.amended = append(r.amended, field{f.name, compact(text)})
+		}
+	}
 }
 
 // restoreLongLists reads an export's lists and objects as such if, as text with escaped quotes, they would not fit a record.

@@ -88,6 +88,8 @@ func (x *extensionType) termOf(name string, hasText bool) string {
 	switch term := terms()[name]; {
 	case name != "" && term.name == name:
 		return term.space + name
+	case exactTerms()[name] != "":
+		return exactTerms()[name] + name
 	case x.file == "dnaderiveddata" && spelling.Digits(name):
 		return mixsSpace + name
 	case x.rest != "" && name != "" && name == url.QueryEscape(name):

@@ -23,6 +23,7 @@ type identifier struct {
 	scratch  *scratch
 	seen     map[[16]byte]uint32
 	sum      *Summary
+	scopes   *scopes
 	found    map[string]bool // for each of the options' IDColumns that was looked for, whether any row had it
 }
 
@@ -34,6 +35,8 @@ func (d *identifier) identify(r row, key string) (id string, repeat bool, err er
 		if id, err = d.make(r, key); err != nil {
 			return "", false, err
 		}
+	} else if r.scope != "" {
+		d.noteScope(r.scope, r.fields, true)
 	}
 	unique := d.unique(id)
 	if unique != id && !made {
@@ -89,7 +92,8 @@ func (d *identifier) make(r row, key string) (string, error) {
 		}
 		key = strings.Join(parts, ":")
 	}
-	if key = cmp.Or(key, o.text("id"), o.text("gbifID"), o.text("catalogNumber")); key != "" {
+	key = cmp.Or(key, o.text("id"), o.text("gbifID"), o.text("catalogNumber"))
+	if d.noteScope(scope, o, key != ""); key != "" {
 		d.sum.noteAt(madeID, r.at, idField, scope+":"+key)
 		return scope + ":" + key, nil
 	}

@@ -124,7 +124,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		err = fmt.Errorf("%s: %w", src.name, err)
 	}
 	if err != nil {
-		return Result{}, err
+		return Result{}, sum.withAdvice(err)
 	}
 	sum.noteUnwritten(res.Unwritten)
 	res.Summary = *sum
@@ -197,7 +197,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
 		ids: identifier{
 			options: o, metadata: data.name, fileName: fileName, scratch: memory, sum: sum,
-			seen: map[[16]byte]uint32{}, found: map[string]bool{},
+			seen: map[[16]byte]uint32{}, found: map[string]bool{}, scopes: &scopes{named: rename.named},
 		},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore, checker: startChecker(sum),
 	}

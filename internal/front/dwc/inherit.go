@@ -1,27 +1,84 @@
 package dwc
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tidewater/internal/model/datum"
 )
 
-// inherit gives o the fields of an event that it lacks. A place, a date or a
-// depth is taken whole or not at all: a sample's latitude with its cruise's
-// longitude would be a place that nobody visited.
-func inherit(o, from object, ancestor bool, read func(string) (int, error)) object {
-	var has [groups]bool
-	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
-	has[dateGroup] = o.has("eventDate") || !sameDate(o, from, read)
-	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
+// inherit gives o the fields of an event that it lacks. It takes those of a group only if that mixes no two places,
+// dates or depths.
+func inherit(o, from object, ancestor bool) object {
+	takes := [groups]bool{noGroup: true}
+	for g := placeGroup; g < groups; g++ {
+		takes[g] = sharesGroup(o, from, g)
+	}
 	taken := o.values()
 	for _, f := range from {
-		identifies := slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, f.name)
-		if f.name != idField && f.name != "id" && !(ancestor && identifies) && !has[groupOf(f.name)] && taken(f.name) == "" {
+		g, _ := groupOf(f.name)
+		assumed := f.name == datum.Field && !datum.IsOther(plain(f.value)) // of any position that names none
+		if handsDown(f.name, ancestor) && (takes[g] || assumed) && taken(f.name) == "" {
 			o = append(o, f)
 		}
 	}
 	return o
+}
+
+// handsDown is false for the fields that identify a record, or an event above its own.
+func handsDown(name string, ancestor bool) bool {
+	return name != idField && name != "id" && !(ancestor && slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, name))
+}
+
+// sharesGroup reports whether o has no value of its own in a group, or repeats its event's, or that has none.
+func sharesGroup(o, event object, group int) bool {
+	switch {
+	case group == dateGroup:
+		return sharesDate(o, event)
+	case !o.states(group) || !event.tells(group):
+		return true
+	case group == placeGroup && o.has(datum.Field) && event.has(datum.Field) && !sameValue(o, event, datum.Field):
+		return false
+	}
+	return !slices.ContainsFunc(statedBy[group], func(name string) bool { return o.has(name) && !sameValue(o, event, name) })
+}
+
+func sharesDate(o, event object) bool {
+	own := o.text("eventDate")
+	if own == "" {
+		return sameDate(o, event, wholeNumber)
+	} else if !event.tells(dateGroup) {
+		return !strings.Contains(own, ":")
+	}
+	date := cmp.Or(event.text("eventDate"), dateFromParts(event, wholeNumber))
+	start, end, interval := strings.Cut(date, "/")
+	return date == own || strings.HasPrefix(strings.Replace(start, " ", "T", 1), own+"T") && (!interval || endsOnItsDay(start, end))
+}
+
+// inheritFrom is inherit for a row and all its events. Coordinates come on their own datum, and are never more certain
+// than their event says, whatever the row had without them.
+func (r *row) inheritFrom(lineage []event, sum *Summary) {
+	var loose object
+	for _, name := range []string{datum.Field, uncertaintyField} {
+		if value := r.fields.get(name); value != "" && !r.fields.states(placeGroup) {
+			loose, r.fields = append(loose, field{name, value}), r.fields.without(name)
+		}
+	}
+	for generation, e := range lineage {
+		r.fields = inherit(r.fields, e.fields, generation > 0)
+	}
+	for _, f := range loose {
+		own, isNumber := loose.number(f.name)
+		events, _ := r.fields.number(f.name)
+		wrong := f.name == datum.Field && !sameValue(loose, r.fields, f.name) || f.name == uncertaintyField && isNumber && own < events
+		if wrong && r.fields.has(f.name) && r.fields.states(placeGroup) {
+			sum.noteRead(overruled, r.at, f.name, plain(f.value), r.fields.get(f.name))
+		} else {
+			r.fields = r.fields.set(f.name, f.value)
+		}
+	}
 }
 
 // sameDate reports whether an event's date agrees with as much of year, month and day as o has.
@@ -61,25 +118,4 @@ func datePart(date string, i int) (n int, known bool) {
 func endsOnItsDay(start, end string) bool {
 	day, _, _ := strings.Cut(strings.Replace(start, " ", "T", 1), "T")
 	return strings.HasPrefix(end, day) || strings.Index(end, ":") == len("15")
-}
-
-const (
-	noGroup = iota
-	placeGroup
-	dateGroup
-	depthGroup
-	groups
-)
-
-func groupOf(name string) int {
-	switch name {
-	case "decimalLatitude", "decimalLongitude", "coordinateUncertaintyInMeters", "coordinatePrecision", "footprintWKT",
-		"verbatimCoordinates", "verbatimLatitude", "verbatimLongitude":
-		return placeGroup
-	case "eventDate", "eventTime", "year", "month", "day", "startDayOfYear", "endDayOfYear", "verbatimEventDate":
-		return dateGroup
-	case "minimumDepthInMeters", "maximumDepthInMeters", "verbatimDepth":
-		return depthGroup
-	}
-	return noGroup
 }

@@ -28,14 +28,33 @@ type dataset struct {
 
 // respelt returns the data set with its cells read as their writers meant them.
 func (d dataset) respelt(s Spelling, update bool) dataset {
-	d.occurrences, d.extensions = respelt{d.occurrences, s, update}, slices.Clone(d.extensions)
+	occurrences := tablesInTurn{respelt{d.occurrences, s, update}}
+	for _, x := range d.extensions {
+		if x.hasRecords() {
+			occurrences = append(occurrences, respelt{x.table, s, update})
+		}
+	}
+	d.occurrences, d.extensions = occurrences, slices.Clone(d.extensions)
 	if d.events != nil {
 		d.events = respelt{d.events, s, update}
 	}
+	d.extensions = slices.DeleteFunc(d.extensions, extension.hasRecords)
 	for i, x := range d.extensions {
 		d.extensions[i].table = respelt{x.table, s, update}
 	}
 	return d
+}
+
+// tablesInTurn has the rows of several tables.
+type tablesInTurn []table
+
+func (tables tablesInTurn) each(sum *Summary, f func(row) error) error {
+	for _, t := range tables {
+		if err := t.each(sum, f); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // An extension's rows become a list in one field of the records they belong to.
@@ -44,21 +63,33 @@ type extension struct {
 	table table
 }
 
+// furtherOccurrences is a table of occurrences after an archive's first. Only the literal reading takes it for an
+// extension, and lists its rows that have no id.
+type furtherOccurrences struct{ table }
+
+func (x extension) hasRecords() bool {
+	_, ok := x.table.(furtherOccurrences)
+	return ok
+}
+
 // The prefixes of keys in an import's scratch.
 const (
-	eventKey      = "e" // + link: the event's fields
-	eventLinkKey  = "l" // + eventID: its link, where they differ
-	ownedByEvent  = "v" // + link
-	ownedByRecord = "o" // + occurrenceID, or link in an occurrence core
-	listKey       = "x" // + extension's number + owner: its rows, each followed by a comma
-	usedKey       = "u" // + owner: present once a record has taken the owner's rows
-	orphanKey     = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
-	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
-	eventOfKey    = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
-	strayKey      = "t" // + a list's key: that list with its strays (literal.go), if it has any
-	strayMarkKey  = "m" // + a list's key: "1" if it has strays
-	seenKey       = "s" // + id: how often it has come up
-	literalKey    = "w" // + any of those: the same, for the join of the literal reading
+	eventKey       = "e" // + link: the event's fields
+	eventLinkKey   = "l" // + eventID: its link, where they differ
+	ownedByEvent   = "v" // + link
+	ownedByRecord  = "o" // + occurrenceID, or link in an occurrence core
+	listKey        = "x" // + extension's number + owner: its rows, each followed by a comma
+	usedKey        = "u" // + owner: present once a record has taken the owner's rows
+	orphanKey      = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
+	timesKey       = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
+	eventOfKey     = "h" // + a record's key: its first row's event, a zero, and that row's parentEventID
+	strayKey       = "t" // + a list's key: that list with its strays (literal.go), if it has any
+	strayMarkKey   = "m" // + a list's key: "1" if it has strays
+	seenKey        = "s" // + id: how often it has come up
+	eventNumberKey = "a" // the numberIndex of eventIDs
+	linkNumberKey  = "b" // that of events' links
+	keyNumberKey   = "c" // that of records' keys
+	literalKey     = "w" // + any of those: the same, for the join of the literal reading
 )
 
 // A join streams a data set's occurrences in file order, each completed by
@@ -91,7 +122,7 @@ func newJoin(d dataset, o Options, memory *scratch, sum *Summary) *join {
 	oldest := o.marked && o.namesADate() && d.events != nil
 	return &join{
 		dataset: d.respelt(o.Spelling, o.update), scratch: keyspace{memory, ""}, sum: sum, oldest: oldest,
-		whole:   o.update && d.exported,
+		whole: o.update && d.exported, differs: slices.ContainsFunc(d.extensions, extension.hasRecords),
 		literal: &join{dataset: d, scratch: keyspace{memory, literalKey}, sum: new(Summary), oldest: oldest},
 	}
 }
@@ -115,6 +146,9 @@ func (j *join) run(emit, orphan func(row) error) error {
 		if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
 			j.sum.noteAt(unknownEvent, r.at, "eventID", j.lineageOf)
 		}
+		if !j.exported {
+			r.takeAcceptedName(j.sum)
+		}
 		if j.whole {
 			r.higherEvents = ""
 			j.noteEventValues(&r)
@@ -127,18 +161,19 @@ func (j *join) run(emit, orphan func(row) error) error {
 	return j.sweep(orphan)
 }
 
-// bothReadings completes a row, and its literal reading if that may differ.
+// bothReadings completes a row, and its literal reading.
 func (j *join) bothReadings(r *row, complete func(*join, *row) error) (err error) {
-	switch {
-	case j.differs || j.keyDiffers(*r):
-		if r.keepLiteral(); !j.literal.loaded {
-			err = j.literal.load()
-		}
-		if err == nil {
-			err = complete(j.literal, r.literal)
-		}
-	case r.literal != nil:
-		err = complete(j, r.literal)
+	r.keepLiteral()
+	j.relink(r, false)
+	literal := j
+	if j.differs || j.keyDiffers(*r) {
+		literal = j.literal
+	}
+	if !literal.loaded {
+		err = literal.load()
+	}
+	if err == nil {
+		err = complete(literal, r.literal)
 	}
 	err = cmp.Or(err, complete(j, r))
 	r.higherEvents = j.eventsAbove(*r)
@@ -182,8 +217,13 @@ func (j *join) times(key string) int { return len(j.scratch.get(timesKey + key))
 
 // countKeys finds the ids that repeat.
 func (j *join) countKeys(r row) error {
+	j.relink(&r, false)
 	j.differs = j.differs || j.keyDiffers(r)
 	if key, event := j.keyOf(r); key != "" {
+		j.numbers(keyNumberKey).add(key)
+		if j.events == nil {
+			j.numbers(eventNumberKey).add(event)
+		}
 		if event != "" && j.times(key) == 0 {
 			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
 		}
@@ -197,7 +237,11 @@ func (j *join) countKeys(r row) error {
 }
 
 func (j *join) load() error {
-	j.loaded = true
+	if j.loaded = true; j.events != nil && j.literal != nil {
+		if err := j.events.each(new(Summary), j.numberEvent); err != nil {
+			return err
+		}
+	}
 	if len(j.extensions) > 0 {
 		if err := j.occurrences.each(new(Summary), j.countKeys); err != nil {
 			return err
@@ -218,6 +262,10 @@ func (j *join) load() error {
 
 // loadItem adds a row of an extension to its owner's list. One that has no owner is left for sweep to report.
 func (j *join) loadItem(extension int, r row) error {
+	if j.extensions[extension].hasRecords() && r.fields.has(idField) {
+		return nil
+	}
+	j.relink(&r, true)
 	j.differs = j.differs || r.literal != nil
 	owner, err := j.ownerOf(r)
 	key, _ := j.keyOf(r)
@@ -226,6 +274,8 @@ func (j *join) loadItem(extension int, r row) error {
 	}
 	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
 		r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
+	} else if !ok && owner != "" && j.wouldPassForEvents(r) {
+		r.fields, j.differs = r.fields.without("eventID"), true
 	}
 	item := string(r.fields.without(idField).appendJSON(nil)) + ","
 	if owner == "" {
@@ -235,6 +285,21 @@ func (j *join) loadItem(extension int, r row) error {
 		j.addStray(list(extension, owner), item)
 	}
 	return j.addToList(list(extension, owner), item, r.at)
+}
+
+// wouldPassForEvents reports whether a row about one record names an event of that record's, as in a list only the rows
+// about events do. An export's rows are as their records had them.
+func (j *join) wouldPassForEvents(r row) bool {
+	if j.literal == nil || j.exported || j.occurrenceCore || !r.fields.has("eventID") {
+		return false
+	}
+	key, event := j.keyOf(r)
+	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
+	if j.times(key) > 1 {
+		own, parent = event, ""
+	}
+	named := j.linkOf(r.fields.text("eventID"))
+	return sameEvent(own, named) || j.liesUnder(own, named) || j.liesUnder(j.linkOf(parent), named)
 }
 
 // addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
@@ -252,6 +317,7 @@ func (j *join) addToList(key, item string, at place) error {
 func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
 
 func (j *join) loadEvent(r row) error {
+	j.relink(&r, false)
 	j.differs = j.differs || r.literal != nil
 	link := eventLink(r)
 	if link == "" {
@@ -332,11 +398,13 @@ func (j *join) complete(r *row, owner, link string) error {
 	}
 	if r.literal == nil {
 		r.joinForID(j.lineage, j.oldest)
+	} else if !j.whole {
+		r.inheritFrom(j.lineage, j.sum)
 	}
 	owners := []string{owner}
 	for generation, e := range j.lineage {
-		if !j.whole {
-			r.fields = inherit(r.fields, e.fields, generation > 0, wholeNumber)
+		if !j.whole && r.literal == nil {
+			r.fields = inheritLiterally(r.fields, e.fields, generation > 0, wholeNumber)
 		}
 		owners = append(owners, ownedByEvent+e.link)
 	}
@@ -352,9 +420,16 @@ func (j *join) complete(r *row, owner, link string) error {
 		if j.strays && r.literal == nil {
 			j.noteStrays(r, i, owner, rows.String())
 		}
-		if rows.Len() > 0 {
-			r.fields = extend(r.fields, x.field, strings.TrimSuffix(rows.String(), ","))
+		items := rows.String()
+		if j.exported {
+			items = withoutOthers(items, r.fields.text(labelsField))
 		}
+		if items != "" {
+			r.fields = extend(r.fields, x.field, strings.TrimSuffix(items, ","))
+		}
+	}
+	if j.exported {
+		r.fields = r.fields.without(labelsField)
 	}
 	if len(j.extensions) > 0 {
 		j.use(owner)
@@ -428,6 +503,7 @@ func (j *join) sweep(orphan func(row) error) error {
 	if j.events != nil {
 		err := j.events.each(noted, func(r row) error {
 			link := eventLink(r)
+			j.noteUnknownParent(&r)
 			if link != "" && j.used(ownedByEvent+link) && j.scratch.get(orphanKey+link) != "1" {
 				return nil
 			}
@@ -447,6 +523,7 @@ func (j *join) sweep(orphan func(row) error) error {
 	}
 	for _, x := range j.extensions {
 		err := x.table.each(noted, func(r row) error {
+			j.relink(&r, true)
 			if owner, _ := j.ownerOf(r); owner == "" || !j.used(owner) {
 				j.sum.noteAt(unusedRow, r.at, "", "")
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -115,7 +116,9 @@ func (t jsonTable) parseItem(r *row, text string, feature bool) error {
 	if err := t.parse(r, cmp.Or(strings.TrimPrefix(properties.Raw, "null"), "{}")); err != nil {
 		return err
 	}
-	r.addFeature(text)
+	if err := r.addFeature(text); err != nil {
+		return op.BadInput("%v: %w", r.at, err)
+	}
 	return nil
 }
 
@@ -155,7 +158,7 @@ func skipTo(d *json.Decoder, name string, root *string) (found bool, err error) 
 }
 
 // addFeature fills in what a feature says beside its properties.
-func (r *row) addFeature(feature string) {
+func (r *row) addFeature(feature string) (err error) {
 	o := r.fields
 	if id := gjson.Get(feature, "id"); id.Type != gjson.Null && !o.has(idField) && !o.has("id") {
 		o = o.set("id", id.Raw)
@@ -171,8 +174,12 @@ func (r *row) addFeature(feature string) {
 		}
 	case kind == "MultiPoint":
 		if r.point = onlyPoint(geometry.Get("coordinates").Raw); !r.placed {
-			r.amended = r.point
-			r.amend()
+			r.amended = slices.Clip(r.point)
 		}
 	}
+	if r.point == nil || geometry.Get("coordinates.2").Num != 0 {
+		err = r.addFootprint(geometry)
+	}
+	r.amend()
+	return err
 }

@@ -91,6 +91,27 @@ func (r *row) literalDifferences() (differences object) {
 	return differences
 }
 
+// inheritLiterally is inherit for the literal reading, which takes nothing of a group that the row states.
+func inheritLiterally(o, from object, ancestor bool, read func(string) (int, error)) object {
+	closed := [groups]bool{
+		placeGroup: o.states(placeGroup), dateGroup: o.states(dateGroup) || !sameDate(o, from, read), depthGroup: o.states(depthGroup),
+	}
+	taken := o.values()
+	for _, f := range from {
+		if handsDown(f.name, ancestor) && !closed[literalGroupOf(f.name)] && taken(f.name) == "" {
+			o = append(o, f)
+		}
+	}
+	return o
+}
+
+func literalGroupOf(name string) int {
+	if g, r := groupOf(name); r != qualifies || name == uncertaintyField || name == "coordinatePrecision" || name == "eventTime" {
+		return g
+	}
+	return noGroup
+}
+
 // An idReading has the few places where ids go by a still older reading than the literal one.
 type idReading struct {
 	// idCells are fields as ids see them: a workbook's escapes, durations and days before March 1900, and some of
@@ -110,7 +131,7 @@ func (r *row) joinForID(lineage []event, oldestToo bool) {
 	joined := func(read func(string) (int, error)) object {
 		o := slices.Clone(r.fields)
 		for generation, e := range lineage {
-			o = inherit(o, e.fields, generation > 0, read)
+			o = inheritLiterally(o, e.fields, generation > 0, read)
 		}
 		return o
 	}
@@ -156,7 +177,7 @@ func (r *row) fieldsForID() object {
 
 // namesADate reports whether ids are made of a field that goes with an event's date.
 func (o Options) namesADate() bool {
-	return slices.ContainsFunc(o.IDColumns, func(name string) bool { return groupOf(standardName(name)) == dateGroup })
+	return slices.ContainsFunc(o.IDColumns, func(name string) bool { return literalGroupOf(standardName(name)) == dateGroup })
 }
 
 // oldestID returns the id that builds of folder version 1 gave a row, if that was another.
@@ -167,7 +188,7 @@ func (d identifier) oldestID(r row) string {
 	if date := d.options.madeDate(r.oldest, d.sum.Format, strconv.Atoi); date != "" {
 		r.oldest = r.oldest.set("eventDate", quoted(date))
 	}
-	d.sum, d.found = new(Summary), map[string]bool{}
+	d.sum, d.found, d.scopes = new(Summary), map[string]bool{}, nil
 	was, err := d.make(row{fields: r.oldest, idReading: idReading{idCells: r.idCells}}, "")
 	if err != nil {
 		return "" // they refused the file

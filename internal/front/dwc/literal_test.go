@@ -97,7 +97,7 @@ func TestLiteralReading(t *testing.T) {
 			var got []string
 			respelt := 0
 			for _, line := range importedLines(t, dir+c.file, c.Options) {
-				o := parseObject(nil, line).without("_made").without("_repeat").without("_was").without("_headings")
+				o := parseObject(nil, line).without("_made").without("_repeat").without("_was").without("_headings").without("_scope")
 				gjson.Get(line, "_was").ForEach(func(name, value gjson.Result) bool {
 					if respelt++; value.Type == gjson.Null {
 						o = o.without(name.Str)
@@ -140,6 +140,7 @@ func TestOldestID(t *testing.T) {
 func TestStrays(t *testing.T) {
 	lengths := writeFile(t, "m.csv", "occurrenceID,eventID,measurementValue\na,H1,1\na,H2,2\na,H1,3\n,H1,4\n")
 	line := importedLines(t, writeFile(t, "o.csv", "occurrenceID,eventID\na,H1\n"), Options{Measurements: lengths})[0]
+	line = strings.Replace(line, `"_was"`, `"literal"`, 1)
 	if got := gjson.Get(line, "[_was.measurements.#.measurementValue,measurements.#.measurementValue]").Raw; got != "[[1,2,3,4],[1,3,4]]" {
 		t.Errorf("the line is %s", line)
 	}

@@ -2,9 +2,12 @@ package dwc
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -59,6 +62,7 @@ type parquetReader struct {
 	values  assembler
 	shapes  geometry
 	byArrow bool
+	mixed   []string // as in a citation
 }
 
 func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetReader, err error) {
@@ -81,9 +85,35 @@ func (t parquetTable) newReader(file *parquet.File, sum *Summary) (p *parquetRea
 	}
 	cited, exported := file.Lookup(citationKey)
 	p.exported, p.root = exported || hasRootColumn(p.cols), citedRoot(citationKey, []byte(cited))
+	if exported && p.root != "" && !t.rename.updates {
+		p.takeAsStored(names, cited)
+	}
 	geo, _ := file.Lookup("geo")
 	p.shapes = findGeometry(geo, p.top, p.values.elements)
 	return p, p.shapes.check(t.file, p.cols)
+}
+
+// takeAsStored has an export's names and values come back as they left.
+func (p *parquetReader) takeAsStored(names []string, cited string) {
+	var c citation
+	_ = json.Unmarshal([]byte(cited), &c) // it has given a root
+	p.typed, p.mixed = true, c.Mixed
+	if slices.ContainsFunc(p.cols, func(c column) bool { return c.mapped && c.name != "" }) {
+		return // one may have taken another's name
+	}
+	for i, name := range names {
+		if p.cols[i].name != "" && name != "" && name[0] != '_' && utf8.ValidString(name) {
+			p.cols[i].name = name
+		}
+	}
+}
+
+// asStored returns the value that an export's cell was written from.
+func (p *parquetReader) asStored(name, value string) string {
+	if slices.Contains(p.mixed, name) && passesForOther(value) {
+		return plain(value)
+	}
+	return value
 }
 
 func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
@@ -111,6 +141,8 @@ func (p *parquetReader) read(r *row, flat parquet.Row, sum *Summary) error {
 		case p.values.size > maxCell || size > maxRow:
 			return tooLarge(r.at)
 		case value == "null" || value == "[]" && (!c.Leaf() || c.Repeated()): // in a column of JSON, that is a value
+		case p.typed && !col.mapped:
+			r.fields = append(r.fields, field{col.name, p.asStored(col.name, value)})
 		case p.byArrow && col.name == "eventDate" && isWhole(strings.TrimPrefix(value, "-")) && len(value) > len("20060102"):
 			// Parquet has no type for Arrow's seconds, nor for its dates of 64 bits.
 			return op.BadInput("%v: eventDate is the number %s; write the column as dates, or as timestamps in milliseconds", r.at, value)

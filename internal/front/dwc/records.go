@@ -69,6 +69,9 @@ func (rw *recordWriter) part(r row) error {
 
 // addDate gives a row without an eventDate the one that its year, month and day make, if any.
 func (rw *recordWriter) addDate(r *row) string {
+	if r.root != "" && (r.header == nil || r.header.typed) && r.fields.has(idField) { // an export, which has what its record had
+		return ""
+	}
 	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
 	if r.literal == nil && r.fields.text(idField) == "" {
 		r.dateForID(date, rw.ids.options.madeDate(r.joinedForID(), rw.sum.Format, strconv.Atoi))
@@ -173,6 +176,10 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 		prefix(importer.HeadingsPrefix)
 		names, _ := json.Marshal(slices.AppendSeq([]string{}, maps.Keys(rw.headings)))
 		rw.line = append(append(rw.line, names...), ',')
+	}
+	if scope := rw.ids.scopes.take(); scope != nil {
+		prefix(importer.ScopePrefix)
+		rw.line = append(append(rw.line, scope...), ',')
 	}
 	if repeat {
 		prefix(tidewater.RepeatPrefix)

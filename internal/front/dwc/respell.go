@@ -151,6 +151,7 @@ func (s *respeller) start(r *row) error {
 	if r.header.exported && s.update {
 		return nil
 	}
+	r.restoreLists()
 	return s.observe(r)
 }
 

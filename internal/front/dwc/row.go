@@ -32,6 +32,7 @@ type row struct {
 	amended object // fields to set, or with no value to remove
 	coreID  string // a link that the literal reading doesn't see
 
+	scope        string // of an occurrenceID that was made of a Data Package's key
 	higherEvents string // see lineage.go
 
 	root    string // that it was exported from
@@ -77,6 +78,7 @@ type header struct {
 	workbook  bool
 	crlf      bool   // its lines end as Excel's do, and not as an export's
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
+	typed     bool   // its values are just what records held, and no cells to read
 	root      string // that the file names for all its rows
 }
 

@@ -27,8 +27,9 @@ type Summary struct {
 	Credit       tidewater.Credit  `json:"credit,omitzero"`
 	Sample       []json.RawMessage `json:"sample,omitempty"` // the first records of a dry run
 
-	parts bool     // the rows are to update records, so what they lack is no oddity
-	names []string // of the fields of the first records
+	parts   bool              // the rows are to update records, so what they lack is no oddity
+	advised map[string]string // by a scope
+	names   []string          // of the fields of the first records
 
 	inspector inspector
 }
@@ -59,6 +60,9 @@ const (
 	unusedRow
 	repeatedEvent
 	unknownEvent
+	unknownParent
+	overruled
+	noAcceptedName
 	eventsElsewhere
 	repeatedID
 	replacedID
@@ -98,6 +102,9 @@ func (o oddity) describe() (kind, meaning string) {
 		unusedRow:       {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
 		repeatedEvent:   {"repeated_event", "Events left out, as an earlier row has the same id"},
 		unknownEvent:    {"unknown_event", "Occurrences whose event is not in the table of events"},
+		unknownParent:   {"unknown_parent", "Events whose parent is not in the table of events, so that they inherit nothing"},
+		overruled:       {"overruled", "Datums and uncertainties of rows without coordinates, replaced by those that came with their event's"},
+		noAcceptedName:  {"no_name", "No scientificName, and no one accepted identification, so no search by name finds them"},
 		eventsElsewhere: {"events_elsewhere", "Occurrences with an eventID but no place or date; if the events are in another file, add --events FILE"},
 		repeatedID:      {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
 		replacedID:      {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},

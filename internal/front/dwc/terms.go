@@ -66,6 +66,26 @@ var terms = sync.OnceValue(func() map[string]term {
 	return m
 })
 
+// eventTerms are Darwin Core's classes Event, Location and GeologicalContext, and the names of data sets.
+var eventTerms = termSet(termsFrom("eventID", "identificationID"), laterEventTerms, "datasetID datasetName")
+
+// namingTerms are its classes Identification and Taxon.
+var namingTerms = termSet(termsFrom("identificationID", "measurementID"))
+
+func termsFrom(first, end string) string {
+	return dwcTerms[strings.Index(dwcTerms, first):strings.Index(dwcTerms, end)]
+}
+
+func termSet(lists ...string) func() map[string]bool {
+	return sync.OnceValue(func() map[string]bool {
+		set := map[string]bool{}
+		for name := range strings.FieldsSeq(strings.Join(lists, " ")) {
+			set[name] = true
+		}
+		return set
+	})
+}
+
 // standardName spells a term as the standard does, whatever its case or prefix
 // ("dwc:EventDate"). It leaves other names alone.
 func standardName(name string) string {

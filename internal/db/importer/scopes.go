@@ -1,0 +1,97 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
+)
+
+// A Scope says how some of an input's ids were made: of Prefix, Name, a colon, and what the row has.
+type Scope struct {
+	Prefix string `json:"prefix,omitempty"`
+	Name   string `json:"name"`
+	// Others are the names that other options would give.
+	Others []string `json:"others,omitempty"`
+	// Package says that Name is an archive's own, and may end in its revision.
+	Package bool `json:"package,omitempty"`
+	// Advice, unless it is empty, is why a first import is refused: an option that it should have would change its ids.
+	Advice string `json:"advice,omitempty"`
+}
+
+// MaxScopes is how many of an input's scopes count.
+const MaxScopes = 16
+
+// under returns the start of the ids that the scope would have with another name.
+func (s Scope) under(name string) []byte { return []byte(s.Prefix + name + ":") }
+
+// inputScopes is safe for concurrent use.
+type inputScopes struct {
+	mu   sync.Mutex
+	list []Scope // by name
+}
+
+// cut takes a ScopePrefix off a line.
+func (in *inputScopes) cut(text []byte) []byte {
+	text, value := cutValue(text, ScopePrefix, '{')
+	if !value.Exists() {
+		return text
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s := (Scope{}); json.Unmarshal([]byte(value.Raw), &s) == nil && len(in.list) < MaxScopes && len(s.Others) <= MaxScopes {
+		in.list = append(in.list, s)
+		slices.SortFunc(in.list, func(a, b Scope) int { return cmp.Compare(a.Name, b.Name) })
+	}
+	return text
+}
+
+// errEnough ends a scan.
+var errEnough = errors.New("enough ids were read")
+
+// eachStanding passes f the ids with some start whose last import has a row, among the first so many of each log.
+func (r *ledgerReader) eachStanding(ctx context.Context, start []byte, most int64, f func(id []byte, h idHistory)) error {
+	span := prolly.Span{Lo: start, Hi: append(slices.Clip(start), 0xff)} // a byte that no text has
+	for _, tree := range []*cursor{&r.tree, &r.oldTree} {
+		var ids [][]byte
+		err := tree.store.Steadily(func() error {
+			ids = nil
+			return prolly.Scan(ctx, tree.store, history.Tree(tree.root), prolly.Spans{span}, func(id, _ []byte) error {
+				if int64(len(ids)) == most {
+					return errEnough
+				} else if span.Contains(id) {
+					ids = append(ids, bytes.Clone(id))
+				}
+				return nil
+			})
+		})
+		if _, lost := errors.AsType[*chunk.MissingError](err); lost && tree == &r.tree {
+			return errDamaged
+		} else if err != nil && !lost && !errors.Is(err, errEnough) {
+			return err
+		}
+		for _, id := range ids {
+			if h, err := r.history(ctx, id); err != nil {
+				return err
+			} else if h.digest != 0 {
+				f(id, h)
+			}
+		}
+	}
+	return nil
+}
+
+// lastImport returns that of an id, which is empty for the old log.
+func (h *idHistory) lastImport() entry {
+	if len(h.last) == 0 {
+		return entry{heldCommit: &heldCommit{number: -1}}
+	}
+	return h.last[0]
+}

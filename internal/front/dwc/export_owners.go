@@ -1,0 +1,139 @@
+package dwc
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// In a record's list, a row that names one of its events is a copy of that event's row, and leaves once, as the event's.
+// Earlier builds left the eventID in a record's own rows too, so there the records must bear that out.
+// See journal/whole-places-and-owners.md.
+
+// An event's row that only some of its records have gets a label, which those records list. So an import gives it to
+// no other.
+const labelField, labelsField = "eventRowLabel", "eventRowLabels"
+
+// The prefixes of more keys in an eventSurvey's memory.
+const (
+	itemsKey   = "i" // + event: the label and kind of each row that all its records have
+	partialKey = "q" // + the label of any other row: the first record that has it
+	provenKey  = "o" // + table + event: present if some row under it names no event
+	sharedKey  = "k" // + a kind of row: present if two records have the same such row
+	variedKey  = "v" // + a kind of row: present if the records of some event differ in those
+)
+
+// An eventRow is a record's row, with the event of the record's that it names, if any.
+type eventRow struct {
+	object
+	list         *itemList
+	event, label string
+}
+
+func (r eventRow) kind() string { return r.list.table.rowType + r.get("measurementType") }
+
+func eventRowsOf(lists []itemList, lineage []string) (rows []eventRow) {
+	times := map[uint64]uint64{}
+	for i, l := range lists {
+		for _, row := range l.rows {
+			r := eventRow{object: row, list: &lists[i]}
+			if event := eventIDOf(row.get("eventID")); slices.Contains(lineage, event) {
+				hash := xxh3.Hash(row.appendJSON([]byte(l.table.rowType)))
+				r.event, r.label = event, "r"+strconv.FormatUint(hash+times[hash], 36)
+				times[hash]++
+			}
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
+// agreeOnItems compares a record's rows that name an event with those of the other records under it.
+func (s *eventSurvey) agreeOnItems(event, id string, rows []eventRow) {
+	var own object // each label's kind
+	for _, r := range rows {
+		if r.event == event {
+			own = append(own, field{r.label, quoted(r.kind())})
+		} else if !r.has("eventID") {
+			s.note(provenKey + r.list.table.rowType + event)
+		}
+	}
+	text := s.memory.get(itemsKey + event)
+	if text == "" {
+		s.memory.set(itemsKey+event, string(own.appendJSON(nil)))
+		return
+	}
+	agreed := parseObject(nil, text)
+	s.sortOut(slices.Clone(own), agreed, id)
+	if left := s.sortOut(agreed, own, s.memory.get(firstKey+event)); len(left) < len(agreed) {
+		s.memory.set(itemsKey+event, string(left.appendJSON(nil)))
+	}
+}
+
+// sortOut returns those of a record's rows that are among some others too, and notes the rest.
+func (s *eventSurvey) sortOut(rows, others object, id string) object {
+	kindOf := others.values()
+	return slices.DeleteFunc(rows, func(f field) bool {
+		if kindOf(f.name) != "" {
+			s.note(sharedKey + plain(f.value))
+			return false
+		}
+		if s.note(variedKey + plain(f.value)); s.memory.get(partialKey+f.name) == "" {
+			s.memory.set(partialKey+f.name, id)
+		}
+		return true
+	})
+}
+
+// isEvents reports whether a row is a copy of its event's. Any other stays with its record.
+func (s *eventSurvey) isEvents(r eventRow, ancestor, partial bool) bool {
+	if s.get(provenKey+r.list.table.rowType+r.event) != "" {
+		return true
+	}
+	return !partial && (ancestor || s.get(sharedKey+r.kind()) != "" && s.get(variedKey+r.kind()) == "")
+}
+
+// splitItems emits the rows that a record is the first to have. It returns the labels that the record is to list, and
+// whether any row is its own. Those of an event's record that name it are that event's.
+func (s *eventSurvey) splitItems(record object, lists []itemList, lineage []string, emit rowFunc) (labels []string, owns bool) {
+	id := record.get(idField)
+	for _, r := range eventRowsOf(lists, lineage) {
+		holder := ""
+		if r.event != "" {
+			holder = s.get(partialKey + r.label)
+		}
+		switch {
+		case r.event == "" || !s.isEvents(r, r.event != lineage[0] || s.get(recordKey+r.event) != "", holder != ""):
+			owns = true
+			emit(r.list.table, lineage[0], r.set(idField, id))
+		case holder != "":
+			if labels = append(labels, r.label); holder == id {
+				emit(r.list.table, r.event, r.without("eventID").set(labelField, quoted(r.label)))
+			}
+		case s.get(firstKey+r.event) == id:
+			emit(r.list.table, r.event, r.without("eventID"))
+		}
+	}
+	return labels, owns
+}
+
+// withoutOthers takes the rows with labels that a record of an export doesn't list out of its items, and the others'
+// labels off. Each item is followed by a comma.
+func withoutOthers(items, labels string) string {
+	if !strings.Contains(items, labelField) {
+		return items
+	}
+	listed := map[string]bool{"": true}
+	for label := range strings.FieldsSeq(labels) {
+		listed[label] = true
+	}
+	var kept []byte
+	for item := range itemsOf("[" + strings.TrimSuffix(items, ",") + "]") {
+		if row := parseObject(nil, item); listed[row.text(labelField)] {
+			kept = append(row.without(labelField).appendJSON(kept), ',')
+		}
+	}
+	return string(kept)
+}
