@@ -110,11 +110,11 @@ Each group has its worst first.
 ### Files
 | Bug | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|
-| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | Open | `TestKnownBugLinkedTablesAreMisread/second_table_of_an_archive` |
+| `second-occurrence-table-left-out` | An archive's second table of occurrences is left out, with exit 0 | files | [Fixed](bugs/second-occurrence-table-left-out.md) | `TestArchive_SeveralTablesOfOccurrences` |
 | `later-sheet-passes-for-notes` | A workbook's later sheet of records is left out, with exit 0, if it has no headings and another order of columns | K25 | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
-| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | Open | `TestKnownBugLinkedTablesAreMisread/time_of_a_repeated_date` |
-| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | Open | `TestKnownBugLinkedTablesAreMisread/parent_with_a_point` |
-| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
+| `repeated-date-loses-events-time` | An occurrence that repeats its event's date and position loses the event's time and uncertainty | files | [Fixed](bugs/repeated-date-loses-events-time.md) | `TestInherit` |
+| `parent-event-with-decimal-point` | A `parentEventID` of `1.0`, as pandas writes it, cuts an event from its parent | files | [Fixed](bugs/parent-event-with-decimal-point.md) | `TestLinks` |
+| `geojson-line-is-dropped` | A GeoJSON feature's line or polygon is dropped on import | K32 | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | `haul-takes-wrong-hemisphere-column` | A haul's start takes the hemisphere of its end, or none, so west becomes east | files | [Fixed](bugs/haul-takes-wrong-hemisphere-column.md) | `TestHemisphereColumns` |
 | `unknown-hemisphere-is-north-east` | A hemisphere that is written `Sur` or `Oeste` is ignored, so Chile's hake lie in Asia | leads | [Fixed](bugs/unknown-hemisphere-is-north-east.md) | `TestHemisphereColumns` |
 | `split-row-becomes-two-records` | A CSV row that is split in two becomes two wrong records, if one other row is merely short | K29 | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
@@ -126,17 +126,17 @@ Each group has its worst first.
 | `workbook-parts-by-name` | A workbook's styles and strings are found by Excel's file names, and not by its relationships | review | [Fixed](bugs/workbook-parts-by-name.md) | `TestWorkbookParts` |
 | `descriptions-become-a-record` | A row of descriptions under the headings becomes a record | K28 | [Fixed](bugs/descriptions-become-a-record.md) | `TestDescriptions` |
 | `statistics-become-records` | A line of statistics becomes a record | K27 | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
-| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | Open | `TestKnownBugLinkedTablesAreMisread/extra_field_in_meta` |
-| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | Open | `TestKnownBugLinkedTablesAreMisread/datum_of_the_occurrence` |
-| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | Open | `TestKnownBugRowsWithoutIDsAreDoubled/suggested_map` |
-| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | Open | `TestKnownBugRowsWithoutIDsAreDoubled/next_revision` |
-| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | Open | `TestKnownBugLinkedTablesAreMisread/name_in_an_identification` |
-| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | Open | `TestKnownBugAnExportIsWrong/measurement_of_an_event` |
-| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | Open | `TestKnownBugAnExportIsWrong/removed_position` |
-| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | Open | `TestKnownBugAnExportIsWrong/half_a_position` |
-| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | Open | `TestKnownBugAnExportIsWrong/geological_term` |
-| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | Open | `TestKnownBugAnExportIsWrong/extension_in_csv` |
-| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | Open | `TestKnownBugAnExportIsWrong/NA_in_parquet` |
+| `meta-with-extra-field-shifts-columns` | An archive whose `meta.xml` lists a column that its table lacks is imported with shifted values | files | [Fixed](bugs/meta-with-extra-field-shifts-columns.md) | `TestArchive_ColumnsAreWhereMetaHasThem` |
+| `datum-is-parted-from-its-position` | An occurrence's own `geodeticDatum` is put on its event's coordinates | leads | [Fixed](bugs/datum-is-parted-from-its-position.md) | `TestInherit` |
+| `suggested-map-doubles-records` | Following the summary's advice to add `--map` doubles every record | files | [Fixed](bugs/suggested-map-doubles-records.md) | `TestRowsUnderNewIDs` |
+| `package-revision-doubles-records` | The next version of an archive doubles its records, unless its package id ends in `/v1.2` | files | [Fixed](bugs/package-revision-doubles-records.md) | `TestPackageRevisions` |
+| `data-package-records-have-no-name` | A Data Package that names its species in `identification` gives records that no search by name finds | files | [Fixed](bugs/data-package-records-have-no-name.md) | `TestAcceptedName` |
+| `archive-gives-event-measurements-to-occurrences` | An exported archive gives an event's measurements to its occurrences, and the other way round | files | [Fixed](bugs/archive-gives-event-measurements-to-occurrences.md) | `TestArchiveExport_MeasurementsKeepTheirOwners` |
+| `archive-brings-back-removed-position` | A position that was removed comes back from the parent event in an exported archive | leads | [Fixed](bugs/archive-brings-back-removed-position.md) | `TestExport_ComesBackAsItLeft` |
+| `archive-event-has-half-a-position` | An exported archive has events with a longitude and no latitude | files | [Fixed](bugs/archive-event-has-half-a-position.md) | `TestArchiveExport_EventsHaveWholes` |
+| `archive-drops-geological-terms` | An exported archive gives Darwin Core's geological terms a private address | files | [Fixed](bugs/archive-drops-geological-terms.md) | `TestArchiveExport_HasTheStandardsAddresses` |
+| `csv-export-loses-extensions` | Multimedia and DNA come back from a CSV export as text, and then leave in no extension | files | [Fixed](bugs/csv-export-loses-extensions.md) | `TestExport_ComesBackAsItLeft` |
+| `parquet-export-loses-text-na` | The text `NA` is lost when a GeoParquet export is imported | leads | [Fixed](bugs/parquet-export-loses-text-na.md) | `TestExport_ComesBackAsItLeft` |
 | `zip-with-accented-name-refused` | A zip is refused if any name at its top has an accent in the zip format's default encoding | files | [Fixed](bugs/zip-with-accented-name-refused.md) | `TestZipNames`, `TestContainers` |
 | `zip-table-without-extension` | A zip of one table whose name has no extension, as pandas writes it, is refused | files | [Fixed](bugs/zip-table-without-extension.md) | `TestContainers` |
 | `zip-with-backslashes-refused` | A zipped folder with backslashes in its names is refused | files | [Fixed](bugs/zip-with-backslashes-refused.md) | `TestZipNames` |
@@ -206,7 +206,7 @@ Each group has its worst first.
 | `cultivar-or-variety-deletes-the-species` | `delete --taxon "Saccharina japonica 'Sanhai'"` deletes the whole species, and likewise four other forms | fixes | [Fixed](bugs/cultivar-or-variety-deletes-the-species.md) | `TestTaxonKey` |
 | `delete-chooses-if-side-has-two-commits` | `delete --taxon` still deletes a record that matches by one side only, if the other side was made in two commits | fixes | [Fixed](bugs/delete-chooses-if-side-has-two-commits.md) | `TestDeleteByFilterTriesASideOfSeveralCommits` |
 | `delete-chooses-in-two-field-conflict` | `delete --taxon` or `--wkt` deletes a record that matches by only one side of a conflict, if that side has two fields | fixes | [Fixed](bugs/delete-chooses-in-two-field-conflict.md) | `TestDeleteByFilterTriesEachSideWhole` |
-| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | [Partly fixed: in port](bugs/delete-of-own-corrected-row-fails.md) | `TestDeletedRow_InPortTakesItsOwnRecordAlong` |
+| `delete-of-own-corrected-row-fails` | A member deletes its own record in port, and it is back after the sync | fixes | [Fixed](bugs/delete-of-own-corrected-row-fails.md) | `TestDeletedRow_InPortTakesItsOwnRecordAlong`, `TestCorrectedRow_EditReplacesTheBoatsOwnPatch` |
 | `delete-spares-record-inside-by-both-sides` | `delete --wkt` leaves a record whose two conflicting positions are both inside the polygon | fixes | [Fixed](bugs/delete-spares-record-inside-by-both-sides.md) | `TestDeleteByFilterTriesOnlyReportedPositions` |
 | `empty-parent-deletes-at-the-head` | `/api/delete` takes `"parent": ""` for the head, and deletes records that the preview never had | clients | [Fixed](bugs/empty-parent-deletes-at-the-head.md) | `TestASlipInABodyChangesNothing` |
 | `export-with-long-list-cannot-be-imported` | The CSV or archive export of a record under 1 MiB is refused by `import` | clients | [Fixed](bugs/export-with-long-list-cannot-be-imported.md) | `TestAnExportWithALongListComesBack` |
@@ -237,7 +237,7 @@ Each group has its worst first.
 | `padded-numbers-become-text` | An export's numbers that are only shown as 003 or 045 are rewritten as text | fixes | [Fixed](bugs/padded-numbers-become-text.md) | `TestUpdateColumn/padded_by_a_format` |
 | `patch-of-latitude-ends-longitude-conflict` | `patch` of a latitude silently ends an open conflict in the longitude | clients | [Fixed](bugs/patch-of-latitude-ends-longitude-conflict.md) | `TestPatchOfOneCoordinateLeavesTheOtherInConflict` |
 | `pre-upgrade-backup-restored-unnoticed` | A backup from before the upgrade, restored in place, goes unnoticed: `fresh` lacks a commit, and a shared tag moves | fixes | [Fixed](bugs/pre-upgrade-backup-restored-unnoticed.md) | `TestForeign_afterABackupThatHasNoStamp` |
-| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Partly fixed: in port](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt` |
+| `query-misses-record-under-deleted-row` | After a corrected row is deleted, one root has two answers: `query` leaves out a record that `get` returns, in port too | fixes | [Fixed](bugs/query-misses-record-under-deleted-row.md) | `TestDeletedRow_LeavesWhatLiesUnderIt`, `TestCorrectedRow_DeletedInAKeptArea` |
 | `r-makes-numbers-of-codes` | An untouched export that has been through R turns station `12E` into `12`, and `2i` into `0+2i` | fixes | [Fixed](bugs/r-makes-numbers-of-codes.md) | `TestUpdateColumn/codes_in_R` |
 | `redo-or-keep-conflicts-with-corrections` | Redoing an import, or `resolve _deleted=false`, conflicts with every correction made meanwhile | fixes | [Open](bugs/redo-or-keep-conflicts-with-corrections.md) | `TestKnownBugARedoneRowConflictsWithACorrectionMadeMeanwhile` |
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
@@ -260,8 +260,8 @@ Each group has its worst first.
 | `second-undo-leaves-a-silent-stump` | A row that is imported and undone twice leaves another member's patch as a record by itself, with no conflict | fixes | [Partly fixed](bugs/second-undo-leaves-a-silent-stump.md) | `TestUndo/two_creations_beside_an_edit_of_the_first` |
 | `sheet-cannot-mend-flaws` | A hand-made sheet that mends unusable dates, coordinates or padded ids writes nothing, with exit 0, and some cells not even with `--edited` | fixes | [Fixed](bugs/sheet-cannot-mend-flaws.md) | `TestASheetThatIsTypedMendsSpellings` |
 | `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
-| `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Open](bugs/slow-link-delete-comes-back.md) | `TestKnownBugADeleteComesBackIfTheStationIsSilent` |
-| `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Open](bugs/slow-link-query-misses-record.md) | `TestKnownBugAQueryMissesTheRecordUnderADeletedRow` |
+| `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Fixed](bugs/slow-link-delete-comes-back.md) | `TestCorrectedRow_EditReplacesTheBoatsOwnPatch` |
+| `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Fixed](bugs/slow-link-query-misses-record.md) | `TestCorrectedRow_QueryHasOneAnswer` |
 | `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | [Fixed](bugs/sorted-page-holds-whole-records.md) | `TestSortedPage_HoldsNoWholeRecords` |
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
@@ -360,7 +360,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K29 | See `split-row-becomes-two-records` | [Fixed](bugs/split-row-becomes-two-records.md) | `TestSplitRows_amongShortOnes` |
 | K30 | See `depth-at-3-nm-is-converted` | [Fixed](bugs/depth-at-3-nm-is-converted.md) | `TestUnitsInHeadings` |
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
-| K32 | See `geojson-line-is-dropped` | Open | `TestKnownBugLinkedTablesAreMisread/line_of_a_feature` |
+| K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |
 | K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |
@@ -437,7 +437,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
 | K107 | See `search-within-kept-one-fails` | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | Open | `TestKnownBugANewNameEndsAKeptSearchByTaxon` |
-| K109 | At sea an edit of a new record can't be undone | Open | `TestKnownBugAnEditOfANewRecordCannotBeUndoneAtSea` |
+| K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
 | K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | Open | `TestKnownBugASoundZipIsRefused/glossary` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
