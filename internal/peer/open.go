@@ -149,7 +149,7 @@ func open(dir string, self *member.Identity, o Options, isNew bool) (_ *Peer, er
 	} else {
 		shore.Lookups(p.ids).Serve(p.DB)
 	}
-	p.Exchange.Serve(p.DB)
+	p.Exchange.Serve(library{p.DB, p})
 	p.Blame = inquiry.Commits(p.Exchange, p.DB)
 	p.Boat.Serve(p.Syncer.Periodic.Load)
 	return p, p.Boat.Recall()

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/recovery"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/net/boat"
@@ -295,8 +296,12 @@ func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station me
 	if noteErr != nil {
 		p.Log.Debug("the pending commits could not be noted; those of the upgrade were noted then", "error", noteErr)
 	}
+	reordered, err := rescue.Reorder(ctx, p.DB)
+	if err != nil {
+		p.Log.Warn("corrections made at a revoked station may be conflicts until the next sync", "error", err)
+	}
 	committed, err := p.Importer.ContestRemovedFields(ctx)
-	if committed {
+	if committed || reordered {
 		return p.portCall(ctx, caller, station, calls)
 	} else if err != nil {
 		result.ConflictsError = fmt.Sprintf("an earlier version's commits could not be checked for removed fields: %v", err)
@@ -308,7 +313,7 @@ func (p *Peer) checkedPortCall(ctx context.Context, caller boat.Boat, station me
 func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
 	defer p.DB.Work()()
 	defer p.attendIfSlow(ctx)()
-	began := time.Now()
+	began, base := time.Now(), p.DB.Head().Bases[0]
 	report, err := caller.Sync(ctx, station, p.Syncer.broken.Load())
 	p.noteBrought(report.Revoked)
 	if report.Reached { // or every try at sea would cost the next call a round trip
@@ -317,6 +322,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	if boat.IsBaseLost(err) {
 		left, stayErr := p.leaveDisownedBase(ctx, station)
 		if err = errors.Join(err, stayErr); left {
+			p.noteBroughtInBase(ctx, base)
 			p.Note(baseFromKey, member.ID{})
 			return p.portCall(ctx, caller, station, calls)
 		}
@@ -330,6 +336,9 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	}
 	if err := p.DB.NoteCaughtUp(); err != nil {
 		return SyncResult{}, err
+	}
+	if p.baseIsDisowned() {
+		p.noteBroughtInBase(ctx, base)
 	}
 	p.Note(baseFromKey, report.Station)
 	if report.Fresh {

@@ -165,6 +165,19 @@ func (tx *Tx) SetAside(ctx context.Context, refused ...record.Writer) (err error
 	return err
 }
 
+// IsAside reports whether all of a run is set aside.
+func (db *DB) IsAside(ctx context.Context, run history.Info) bool {
+	s, _ := db.snapshot()
+	s.Aside = slices.DeleteFunc(slices.Clone(s.Aside), func(t history.Tip) bool { return t.Writer != run.Writer })
+	parts, _ := db.asideParts(ctx, s)
+	return slices.ContainsFunc(parts, func(p history.Part) bool { return p.Hash == run.Hash && p.From == p.First })
+}
+
+// KeepAside sets aside commits that have left the head with its base.
+func (tx *Tx) KeepAside(tips []history.Tip) {
+	tx.next.Aside = tx.db.outermost(tx.next.Head, slices.Concat(tx.next.Aside, tips))
+}
+
 // HeadWithoutRevoked returns the head as SetAside would leave it.
 func (db *DB) HeadWithoutRevoked(ctx context.Context) (history.Version, error) {
 	s, open := db.snapshot()

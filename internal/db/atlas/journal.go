@@ -214,12 +214,6 @@ func (db *DB) startRunAfter(ctx context.Context, parent history.Version, last ow
 	return run, nil
 }
 
-// IsLastWriter reports whether this folder wrote its last commit, or its last import, as w.
-func (db *DB) IsLastWriter(w record.Writer) bool {
-	s, _ := db.snapshot()
-	return w == s.Own.Tip.Writer || w == s.Imports.Tip.Writer
-}
-
 // endsIn reports whether tip is the one last commit of its writer in v.
 func (db *DB) endsIn(ctx context.Context, v history.Version, tip history.Tip) (bool, error) {
 	last := v.Tip(tip.Writer)

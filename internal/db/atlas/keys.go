@@ -16,6 +16,8 @@ const (
 	unsentPlaceKey = "unsent-place"
 	// leftBehindPrefix, a writer and a commit's number hold a part that has settled, until a sync has taken it up.
 	leftBehindPrefix = "left-behind/"
+	// ownWriterPrefix lists this member's writers of which a station has dropped a run.
+	ownWriterPrefix = "own-writer/"
 	// authorPrefix lists the credential of each writer's member, once it has been seen, to have it at sea.
 	authorPrefix = "author/"
 	// wantedAuthorPrefix and a writer hold one of its dots in a kept record, until its member is known.

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/prolly"
 )
@@ -91,10 +92,14 @@ func (db *DB) Unshelve(runs []history.Info) error {
 		return nil
 	}
 	defer db.shelfMu.Unlock()
+	judged := map[record.Writer]bool{}
 	for batch := range slices.Chunk(runs, 1024) {
 		var b chunk.Batch
 		for _, info := range batch {
-			db.runIndex.Remove(&b, info)
+			if db.runIndex.Remove(&b, info); !judged[info.Writer] && db.isSelf(db.authorOf(context.Background(), info)) {
+				b.Set(ownWriterPrefix+info.Writer.String(), history.Marshal(true))
+			}
+			judged[info.Writer] = true
 		}
 		if err := db.ShelveChecked(&b, nil); err != nil {
 			return err

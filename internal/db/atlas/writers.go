@@ -80,6 +80,13 @@ func (s *state) ownWriters() []record.Writer {
 	return writers[max(len(writers)-record.MaxReplaced, 0):]
 }
 
+// HasWrittenAs reports whether w is known to be one of this folder's writers, without a look at its runs.
+func (db *DB) HasWrittenAs(w record.Writer) bool {
+	s, _ := db.snapshot()
+	_, noted, _ := db.store.Meta(ownWriterPrefix + w.String())
+	return noted || slices.Contains(s.ownWriters(), w)
+}
+
 // NewChain starts a chain whose first commit is to be on parent.
 func (tx *Tx) NewChain(ctx context.Context, choice WriterChoice, parent history.Version) (*Chain, error) {
 	if err := tx.db.MayWrite(""); err != nil {

@@ -25,10 +25,13 @@ type held struct {
 	past    *history.Past
 	origins map[record.Dot]int // for each origin, the script's last commit with it
 
-	commits map[int][]standIn                  // for a commit of the script, those of the head with its origin
-	edits   *extsort.Members                   // their edits: see editKey
-	tips    map[history.Tip]history.Version    // for a tip of a parent that is not in the script, what the head has of it
-	days    map[[dayBytes]byte][]record.Writer // the head's writers
+	commits   map[int][]standIn                  // for a commit of the script, those of the head with its origin
+	edits     *extsort.Members                   // their edits: see editKey
+	early     *extsort.Members                   // those that must be copied again: see early.go
+	stays     map[history.Tip]bool               // the copies among them that stay
+	tips      map[history.Tip]history.Version    // for a tip of a parent that is not in the script, what the head has of it
+	days      map[[dayBytes]byte][]record.Writer // the head's writers
+	firstRuns map[[dayBytes]byte][]history.Info  // of those
 }
 
 // editKey stands for an edit of any commit with the origin of the script's commit i.
@@ -37,18 +40,40 @@ func (h *held) editKey(i int, e record.Edit) []byte {
 	return append(indexKey(h.origins[h.script.commits[i].Origin()]), sum[:]...)
 }
 
+// hasEdit reports whether the head has an edit of the script's commit i.
+func (h *held) hasEdit(i int, e record.Edit) (bool, error) {
+	if len(h.commits[i]) == 0 {
+		return false, nil
+	}
+	return h.edits.Has(h.editKey(i, e))
+}
+
+// needsCopy reports whether the head lacks such an edit, or has it only out of order.
+func (h *held) needsCopy(i int, e record.Edit) (bool, error) {
+	if has, err := h.hasEdit(i, e); !has || err != nil {
+		return true, err
+	}
+	return h.early.Has(editAt(i, e.ID))
+}
+
+func (h *held) close() {
+	h.edits.Close()
+	h.early.Close()
+}
+
 // newHeld returns one that has no script, and has found nothing.
 func newHeld(ctx context.Context, db *atlas.DB, head history.Version) *held {
 	return &held{
 		db: db, head: head, past: history.NewPast(ctx, db.Reader(), head), origins: map[record.Dot]int{},
 		commits: map[int][]standIn{}, tips: map[history.Tip]history.Version{}, days: map[[dayBytes]byte][]record.Writer{},
+		stays: map[history.Tip]bool{}, firstRuns: map[[dayBytes]byte][]history.Info{},
 	}
 }
 
 // findHeld compares a script with a head. Under an offline context it goes by what is aboard.
-func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version) (*held, error) {
+func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version, reorder bool) (*held, error) {
 	h := newHeld(ctx, db, head)
-	h.script, h.edits = s, db.Config().Space.NewMembers()
+	h.script, h.edits, h.early = s, db.Config().Space.NewMembers(), db.Config().Space.NewMembers()
 	err := h.findCommits(ctx)
 	if mayGoOn(ctx, err) {
 		err = cmp.Or(h.findTips(ctx), h.past.Err())
@@ -56,8 +81,14 @@ func findHeld(ctx context.Context, db *atlas.DB, s *Script, head history.Version
 	if mayGoOn(ctx, err) {
 		err = h.edits.Seal()
 	}
+	if err == nil && reorder {
+		err = h.findEarly(ctx)
+	}
+	if mayGoOn(ctx, err) {
+		err = h.early.Seal()
+	}
 	if err != nil {
-		h.edits.Close()
+		h.close()
 		return nil, fmt.Errorf("find out which of the commits this peer has already: %w", err)
 	}
 	return h, nil
@@ -153,6 +184,30 @@ func (h *held) runsOfCopiers(ctx context.Context, t history.Tip) ([]history.Info
 	return findRuns(ctx, h.db, want)
 }
 
+// runsOfMarkedCopiers returns the runs in which a writer's own member has copied its imports. Who that member is can't be
+// told of a lost writer, so it goes by the first run of each writer of that day. It comes after runsOfCopiers.
+func (h *held) runsOfMarkedCopiers(ctx context.Context, origin record.Writer) (_ []history.Info, err error) {
+	if atlas.IsOffline(ctx) { // only this peer's own commits are replayed so
+		return nil, nil
+	}
+	day := [dayBytes]byte(origin[:])
+	var starts, want []history.Stretch
+	if _, read := h.firstRuns[day]; !read {
+		for _, w := range h.days[day] {
+			starts = append(starts, history.Stretch{Writer: w, From: 1, To: 1})
+		}
+		if h.firstRuns[day], err = findRuns(ctx, h.db, slices.Concat(history.JoinByWriter(starts)...)); err != nil {
+			return nil, err
+		}
+	}
+	for _, run := range h.firstRuns[day] {
+		if run.OriginWriter == origin && !isTied(run.Writer, origin) {
+			want = append(want, history.Stretch{Writer: run.Writer, From: 1, To: h.past.Seq(run.Writer)})
+		}
+	}
+	return findRuns(ctx, h.db, want)
+}
+
 // read notes those of a run's commits that the head holds, and that have an origin of the script.
 func (h *held) read(ctx context.Context, info history.Info) error {
 	run, err := h.db.LoadRun(ctx, info)
@@ -186,6 +241,8 @@ func (h *held) read(ctx context.Context, info history.Info) error {
 		i, found := alike[c.Dot.Seq], standIn{c.Parent, c.Tip()}
 		if c.Tip() == h.script.commits[i].Tip {
 			found.parent = history.Version{} // the script has it
+		} else {
+			h.stays[found.tip] = c.Stays
 		}
 		if err := h.holdLogs(ctx, found.parent); err != nil {
 			return err
@@ -249,6 +306,11 @@ func (h *held) leftOf(ctx context.Context, lost history.Tip) (left history.Versi
 		left = left.With(last)
 	}
 	runs, runsErr := h.runsOfCopiers(ctx, lost)
+	if runsErr == nil {
+		var more []history.Info
+		more, runsErr = h.runsOfMarkedCopiers(ctx, lost.Writer)
+		runs = append(runs, more...)
+	}
 	if err = cmp.Or(err, runsErr); err != nil {
 		return left, err
 	}

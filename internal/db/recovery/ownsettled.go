@@ -39,7 +39,7 @@ func (g goingBack) findOwn(ctx context.Context, db *atlas.DB, bases []chunk.Hash
 		if err != nil {
 			return own, err
 		}
-		if db.IsLastWriter(tip.Writer) || len(runs) > 0 && IsOwn(ctx, db, runs[0]) {
+		if db.HasWrittenAs(tip.Writer) || len(runs) > 0 && IsOwn(ctx, db, runs[0]) {
 			parts, whole := history.Cover(runs, seq, tip)
 			own.tips, own.parts, own.partial = append(own.tips, tip), append(own.parts, parts...), own.partial || !whole
 		}

@@ -18,6 +18,8 @@ type ReplayOptions struct {
 	// LostSettled says that a settled commit is lost from the parents. A row that an import only found in its record
 	// may have been there by way of that commit, so the copies forget such rows, and the same file writes them.
 	LostSettled bool
+	// Reorder copies again the edits whose copies came before their past. It reads records, so not in a transaction.
+	Reorder bool
 	// Note is put before each copy's message, if there is room for it.
 	Note string
 }
@@ -61,21 +63,19 @@ type editsOf func(from, to int, f func(int, record.Edit) error) error
 func planReplay(ctx context.Context, db *atlas.DB, s *Script, head history.Version, o ReplayOptions,
 	then func(*Replay, editsOf) error,
 ) (*Replay, error) {
-	h, err := findHeld(ctx, db, s, head)
+	h, err := findHeld(ctx, db, s, head, o.Reorder)
 	if err != nil {
 		return nil, err
 	}
-	defer h.edits.Close()
+	defer h.close()
 	r := &Replay{db: db, script: s, held: h, plans: make([]plan, s.Len())}
 	lacked := func(from, to int, f func(int, record.Edit) error) error {
 		return s.EachEdit(from, to, func(i int, e record.Edit) error {
 			if o.LostSettled && e.Op == record.Seen && s.commits[i].Kind == history.Import {
 				return nil
 			}
-			if len(h.commits[i]) > 0 {
-				if has, err := h.edits.Has(h.editKey(i, e)); has || err != nil {
-					return err
-				}
+			if needed, err := h.needsCopy(i, e); !needed || err != nil {
+				return err
 			}
 			return f(i, e)
 		})

@@ -96,6 +96,12 @@ func (s *Script) At(i int) Original {
 	return o
 }
 
+// buildsOn reports whether commit i names the earlier commit j, or a later one of that writer, in its parent.
+func (s *Script) buildsOn(i, j int) bool {
+	c, t := s.commits[i], s.commits[j].Tip
+	return c.follows && c.Tip.Writer == t.Writer || c.Parent.Seq(t.Writer) >= t.Seq
+}
+
 // Add appends a commit, which has no edits until AddEdit gives it some.
 func (s *Script) Add(o Original) {
 	const commitBytes, tipBytes = 1 << 10, 56 // with all that a replay holds for each
@@ -199,6 +205,14 @@ func (s *Script) Bases() []chunk.Hash {
 		}
 	}
 	return history.Union(bases...).Bases
+}
+
+// Stretches returns the commits, by writer.
+func (s *Script) Stretches() (all []history.Stretch) {
+	for w, own := range s.byWriter {
+		all = append(all, history.Stretch{Writer: w, From: s.commits[own[0]].Tip.Seq, To: s.commits[own[len(own)-1]].Tip.Seq})
+	}
+	return all
 }
 
 // Seal ends the filling.

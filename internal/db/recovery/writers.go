@@ -74,3 +74,19 @@ func writersOfDay(ctx context.Context, db *atlas.DB, v history.Version, w record
 	}
 	return writers, nil
 }
+
+// CountArrivals returns a number that grows whenever a version gains commits of some writers, or a new writer of copies
+// of them. It reads only the log.
+func CountArrivals(ctx context.Context, db *atlas.DB, v history.Version, of []history.Stretch) (n uint64, err error) {
+	past, counted := history.NewPast(ctx, db.Reader(), v), map[[dayBytes]byte]bool{}
+	for _, s := range of {
+		if n += min(past.Seq(s.Writer), s.To); !counted[[dayBytes]byte(s.Writer[:])] {
+			writers, err := writersOfDay(ctx, db, v, s.Writer)
+			if err != nil {
+				return 0, err
+			}
+			n, counted[[dayBytes]byte(s.Writer[:])] = n+uint64(len(writers)), true
+		}
+	}
+	return n, past.Err()
+}

@@ -71,11 +71,13 @@ var turn op.Lock
 
 // A committer replays one file.
 type committer struct {
-	db      *atlas.DB
-	options Options
-	parents []history.Version // that the copies build on
-	named   []history.Named   // their roots
-	back    *wayBack          // nil unless the head gives up its base
+	db         *atlas.DB
+	options    Options
+	parents    []history.Version // that the copies build on
+	named      []history.Named   // their roots
+	newest     history.Version   // the stations', if the file is from a peer that is shut out
+	onlyCopies bool              // a replay that copies nothing makes no commit
+	back       *wayBack          // nil unless the head gives up its base
 }
 
 // resolve returns the version of a root, or of the head if ref is empty, and notes it as a parent.
@@ -94,12 +96,12 @@ func (c *committer) resolve(ctx context.Context, ref string) (parent history.Ver
 }
 
 func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, error) {
-	f, err := readFile(ctx, in, c.db.Config().Space)
+	f, err := readFile(ctx, in, c.db.Config().Space, func(own []history.Tip) ([]history.Tip, error) { return c.settledAlready(ctx, own) })
 	if err != nil {
 		return Result{}, err
 	}
 	defer f.close()
-	if f.script.Len() == 0 {
+	if f.script.Len()+f.passed == 0 {
 		return Result{}, op.BadInput("the file has no commits left")
 	}
 	if err := c.db.Config().AwaitHead(ctx); err != nil {
@@ -123,7 +125,10 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	if err != nil {
 		return Result{}, err
 	}
-	return c.replay(ctx, f.script, recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Note: c.options.Message})
+	if c.back != nil {
+		c.back.copied = f.script.Stretches()
+	}
+	return c.replay(ctx, f.script, recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Reorder: true, Note: c.options.Message})
 }
 
 // resolveNewest has the head take in the stations' newest root. A replay skips only what the head holds, and a second
@@ -136,78 +141,15 @@ func (c *committer) resolveNewest(ctx context.Context) error {
 	if err == nil {
 		_, err = c.resolveBase(ctx, root)
 	}
+	return explainNoStation(err)
+}
+
+func explainNoStation(err error) error {
 	if errors.Is(err, op.ErrUnreachable) {
 		return op.Unreachable("only a station can tell whether the file's commits have settled, or been rescued before, "+
 			"so nothing was committed; commit it in port, when the stations can settle a sync: %w", err)
 	}
 	return err
-}
-
-// resolveBases finds the roots that a file's commits build on, and reports whether another had to stand in for any.
-func (c *committer) resolveBases(ctx context.Context, f *file) (replaced bool, err error) {
-	if c.options.Parent != "" { // even if it is not needed, as it may be a slip
-		if _, _, _, err := c.db.ResolveParent(ctx, c.options.Parent); err != nil {
-			return false, err
-		}
-	}
-	versions := map[chunk.Hash]history.Version{}
-	for _, h := range history.Union(history.Version{Bases: slices.Concat(f.script.Bases(), f.settled)}).Bases {
-		if versions[h], err = c.resolveBase(ctx, h); errors.Is(err, op.ErrUnreachable) || errors.Is(err, op.ErrBadInput) {
-			replaced = true
-			versions[h], err = c.standIn(ctx, h, f.baseLost, err)
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	f.script.MapParents(func(v history.Version) history.Version {
-		pieces := []history.Version{{Tips: v.Tips}}
-		for _, h := range v.Bases {
-			pieces = append(pieces, versions[h])
-		}
-		return history.Union(pieces...)
-	})
-	return replaced, nil
-}
-
-// resolveBase returns the version of a settled root that a station stands behind.
-func (c *committer) resolveBase(ctx context.Context, h chunk.Hash) (history.Version, error) {
-	if slices.Contains(c.db.Head().Bases, h) {
-		return history.Settled(h), nil
-	}
-	named, parent, _, err := c.db.ResolveParent(ctx, h.String())
-	if err == nil && named.MadeOf == nil && !named.Version.IsSettled() {
-		err = op.BadInput("root %s is not a settled one", h.Short())
-	}
-	if err == nil && named.MadeOf == nil {
-		err = c.db.CheckKnown(ctx, named)
-	}
-	if err == nil {
-		c.parents, c.named = append(c.parents, parent), append(c.named, named)
-	}
-	return parent, err
-}
-
-// standIn returns what takes the place of a base that can't be found. The copies replace what that holds, with no
-// conflict, so it must be known that the base is lost, and not just out of reach.
-func (c *committer) standIn(ctx context.Context, h chunk.Hash, baseLost bool, cause error) (history.Version, error) {
-	ref := c.options.Parent
-	if !c.db.Config().Ashore && !c.db.SettledAshore(ctx, c.db.Head().Bases[0]) {
-		return history.Version{}, op.Unreachable("the file's commits build on root %s, and no station is in reach to ask about it; "+
-			"commit it in port", h.Short())
-	}
-	if root, ok := recovery.WentBackTo(c.db, h); ok && ref == "" {
-		ref = root.String()
-	} else if ref == "" && !baseLost {
-		const advice = "the file's commits build on root %s: %v. If the stations have lost that root for good, " +
-			"give --root with the newest one that they have from before the loss"
-		if errors.Is(cause, op.ErrBadInput) {
-			return history.Version{}, op.BadInput(advice, h.Short(), cause)
-		}
-		return history.Version{}, op.Unreachable(advice, h.Short(), cause)
-	}
-	parent, _, err := c.resolve(ctx, ref)
-	return parent, err
 }
 
 // head returns what stays of the head. A commit that a station would refuse doesn't, and so is no reason to skip its copy.
@@ -244,7 +186,7 @@ func (c *committer) replay(ctx context.Context, script *recovery.Script, o recov
 		return Result{}, err
 	}
 	replay, err := recovery.NewReplay(ctx, c.db, script, head, o)
-	if err != nil {
+	if err != nil || c.onlyCopies && replay.Copies() == 0 {
 		return Result{}, err
 	}
 	result, err := c.save(ctx, replay, head)

@@ -44,6 +44,9 @@ type begin struct {
 	Settled []string `json:"settled,omitempty"`
 	// BaseLost says that the stations have lost commits that these build on.
 	BaseLost bool `json:"base_lost,omitempty"`
+	// Own has the last of each writer's commits that had settled, as far as a peer that is shut out knows.
+	Own   []string `json:"own,omitempty"`
+	Steps []step   `json:"steps,omitempty"`
 }
 
 type end struct {
@@ -55,11 +58,12 @@ type end struct {
 
 const testLetters = "æž€水"
 
-// A header says what a commit is. Date, Kind and Peer are for people.
+// A header says what a commit is. Date, Kind, Settled and Peer are for people.
 type header struct {
 	Rescue  string   `json:"rescue"`
 	Date    string   `json:"date"`
 	Kind    string   `json:"kind,omitempty"`
+	Settled bool     `json:"settled,omitempty"`
 	Message string   `json:"message,omitempty"`
 	Edits   uint64   `json:"edits"` // that follow, at most
 	Peer    string   `json:"peer"`
@@ -75,13 +79,10 @@ func headerOf(o recovery.Original) header {
 	h := header{
 		Rescue: commitLine, Date: time.UnixMilli(o.Time).UTC().Format(time.RFC3339), Kind: o.Kind.String(), Message: o.Message,
 		Edits: o.Edits, Peer: hex.EncodeToString(o.Author[:]), Commit: formatTip(o.Tip), Time: o.Time,
-		Header: hex.EncodeToString(o.Header.Append(nil)), Marked: o.Marked,
+		Header: hex.EncodeToString(o.Header.Append(nil)), Marked: o.Marked, Tips: formatTips(o.Parent.Tips),
 	}
 	for _, base := range o.Parent.Bases {
 		h.Bases = append(h.Bases, base.String())
-	}
-	for _, t := range o.Parent.Tips {
-		h.Tips = append(h.Tips, formatTip(t))
 	}
 	return h
 }
@@ -91,13 +92,11 @@ var errBadHeader = errors.New("it is not as pending --edits wrote it; only edits
 // original is the inverse of headerOf.
 func (h header) original() (o recovery.Original, err error) {
 	o.Commit, o.Marked = history.Commit{Time: h.Time, Message: h.Message}, h.Marked
-	ok := fillFromHex(o.Author[:], h.Peer) && parseTip(&o.Tip, h.Commit)
-	o.Parent = history.Version{Bases: make([]chunk.Hash, len(h.Bases)), Tips: make([]history.Tip, len(h.Tips))}
+	tips, ok := parseTips(h.Tips)
+	ok = ok && fillFromHex(o.Author[:], h.Peer) && parseTip(&o.Tip, h.Commit)
+	o.Parent = history.Version{Bases: make([]chunk.Hash, len(h.Bases)), Tips: tips}
 	for i, base := range h.Bases {
 		ok = ok && fillFromHex(o.Parent.Bases[i][:], base)
-	}
-	for i, tip := range h.Tips {
-		ok = ok && parseTip(&o.Parent.Tips[i], tip)
 	}
 	encoded, err := hex.DecodeString(h.Header)
 	in := wire.NewReader(encoded)
@@ -113,6 +112,23 @@ func (h header) original() (o recovery.Original, err error) {
 }
 
 func formatTip(t history.Tip) string { return fmt.Sprintf("%s:%d:%s", t.Writer, t.Seq, t.Hash) }
+
+func formatTips(tips []history.Tip) (texts []string) {
+	for _, t := range tips {
+		texts = append(texts, formatTip(t))
+	}
+	return texts
+}
+
+func parseTips(texts []string) (_ []history.Tip, ok bool) {
+	tips := make([]history.Tip, len(texts))
+	for i, text := range texts {
+		if !parseTip(&tips[i], text) {
+			return nil, false
+		}
+	}
+	return tips, true
+}
 
 func parseTip(t *history.Tip, text string) bool {
 	writer, rest, _ := strings.Cut(text, ":")

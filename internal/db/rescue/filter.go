@@ -31,16 +31,20 @@ type selection struct {
 	db       *atlas.DB
 	version  history.Version // the head, with what is set aside
 	filter   Filter
+	use      purpose
 	matching *extsort.Members
+	doubted  *extsort.Members // edited by a settled commit, so that they match if no value can be found
 }
 
 // selectIDs adds those ids to matching, and seals it.
-func selectIDs(ctx context.Context, db *atlas.DB, f Filter, matching *extsort.Members) error {
+func selectIDs(ctx context.Context, db *atlas.DB, f Filter, use purpose, matching *extsort.Members) error {
 	version, err := headWithAside(ctx, db)
 	if err != nil {
 		return err
 	}
-	s, space := selection{db, version, f, matching}, db.Config().Space
+	space := db.Config().Space
+	s := selection{db, version, f, use, matching, space.NewMembers()}
+	defer s.doubted.Close()
 	live, put, others := space.NewMembers(), space.NewMembers(), space.NewSet()
 	defer live.Close()
 	defer put.Close()
@@ -49,7 +53,7 @@ func selectIDs(ctx context.Context, db *atlas.DB, f Filter, matching *extsort.Me
 		return err
 	}
 	w := others.NewWriter()
-	if err := cmp.Or(s.testPuts(ctx, live, put, w), w.Close(), put.Seal()); err != nil {
+	if err := cmp.Or(s.testPuts(ctx, live, put, w), w.Close(), put.Seal(), s.doubted.Seal()); err != nil {
 		return err
 	}
 	head, err := db.Snapshot(ctx, version, atlas.SnapshotOptions{Tombstones: true})
@@ -102,15 +106,20 @@ func (s selection) testLive(ctx context.Context, live *extsort.Members) error {
 func (s selection) testPuts(ctx context.Context, live, put *extsort.Members, others *extsort.Writer) error {
 	unwanted := recovery.NewScript(s.db.Config().Space)
 	defer unwanted.Close()
-	_, err := fill(ctx, s.db, unwanted, func(_ record.Dot, e record.Edit) (bool, error) {
+	settled := history.NewPast(ctx, s.db.Reader(), history.Version{Bases: s.version.Bases})
+	_, err := fill(ctx, s.db, unwanted, func(d record.Dot, e record.Edit) (bool, error) {
 		switch tested, err := live.Has(e.ID); {
 		case err != nil, tested, !s.filter.HasID(e.ID), record.IsTaxon(e.ID), e.Op == record.Seen:
 			return false, err
 		case e.Op.Whole():
 			return false, cmp.Or(put.Add(e.ID), s.testPut(e))
+		case s.use == forShutOut && settled.Has(d):
+			if err := s.doubted.Add(e.ID); err != nil {
+				return false, err
+			}
 		}
 		return false, others.Add(index.DocKey(nil, e.ID), nil)
-	}, forRescue)
+	}, s.use)
 	return err
 }
 
@@ -119,10 +128,14 @@ func (s selection) testKept(ctx context.Context, head *atlas.Snapshot, keys prol
 	states, held, err := head.HeldStates(ctx, keys)
 	var lacked prolly.Keys
 	for i := 0; i < len(keys) && err == nil; i++ {
-		var wasPut bool
-		if held[i] {
+		var wasPut, doubted bool
+		if id := index.ID(keys[i]); held[i] {
 			err = s.testValues(keys[i], states[i])
-		} else if wasPut, err = put.Has(index.ID(keys[i])); !wasPut {
+		} else if wasPut, err = put.Has(id); wasPut || err != nil {
+			continue
+		} else if doubted, err = s.doubted.Has(id); doubted {
+			err = s.matching.Add(id)
+		} else {
 			lacked = append(lacked, keys[i])
 		}
 	}

@@ -57,7 +57,8 @@ func (r *lineReader) startsFile() (bool, error) {
 		return false, err
 	}
 	line, _, _ := bytes.Cut(bytes.TrimLeft(start, whitespace), []byte("\n"))
-	return kindOf(line) == beginLine, nil
+	isLong := bytes.HasPrefix(bytes.ReplaceAll(line, []byte(" "), nil), []byte(keyPrefix+`"`+beginLine+`"`))
+	return isLong || kindOf(line) == beginLine, nil
 }
 
 // kindOf returns what a line's key "rescue" says, if that is text.

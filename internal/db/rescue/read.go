@@ -31,10 +31,15 @@ type file struct {
 	script   *recovery.Script
 	settled  []chunk.Hash // see begin
 	baseLost bool
+	steps    map[chunk.Hash]history.Version
+	passed   int          // commits that have settled, and so are not in the script
 	changed  bool         // its edits are not those that were printed
 	byID     *extsort.Set // an id and its commit's index → the line's number, and the edit
 
 	in     *lineReader
+	ashore func([]history.Tip) ([]history.Tip, error)
+	held   history.Version // what that has said of begin.Own
+	passes bool            // the last commit is among those
 	sorter *extsort.Writer
 	parser record.Parser
 	sum    history.EditDigest
@@ -49,9 +54,9 @@ func (f *file) close() {
 	f.byID.Close()
 }
 
-// readFile reads all of a file. The result must be closed.
-func readFile(ctx context.Context, in *lineReader, space *extsort.Space) (*file, error) {
-	f := &file{script: recovery.NewScript(space), byID: space.NewSet(), in: in, named: map[chunk.Hash]bool{}}
+// readFile reads all of a file. The result must be closed. ashore returns those of some commits that have settled.
+func readFile(ctx context.Context, in *lineReader, space *extsort.Space, ashore func([]history.Tip) ([]history.Tip, error)) (*file, error) {
+	f := &file{script: recovery.NewScript(space), byID: space.NewSet(), in: in, ashore: ashore, named: map[chunk.Hash]bool{}}
 	f.sorter = f.byID.NewWriter()
 	if err := cmp.Or(f.read(ctx), f.sorter.Close(), f.script.Seal()); err != nil {
 		f.close()
@@ -152,7 +157,19 @@ func (f *file) takeBegin(line []byte) error {
 			return badLine{errBadHeader}
 		}
 	}
-	return decodeStrictly(line, &b)
+	if err := decodeStrictly(line, &b); err != nil || len(b.Own)+len(b.Steps) == 0 {
+		return err
+	}
+	own, ok := parseTips(b.Own)
+	if ok {
+		f.steps, ok = parseSteps(b.Steps)
+	}
+	if !ok {
+		return badLine{errBadHeader}
+	}
+	held, err := f.ashore(own)
+	f.held = f.held.With(held...)
+	return err
 }
 
 func (f *file) takeHeader(line []byte) error {
@@ -171,19 +188,25 @@ func (f *file) takeHeader(line []byte) error {
 	case f.script.Size() > maxScriptBytes:
 		return badLine{errors.New("the file has too many commits to be rescued at once; print it in parts, with filters such as --id-from")}
 	}
+	f.room, f.old = h.Edits, o.Kind == history.Old
+	if f.passes = o.Tip.Seq <= f.held.Seq(o.Tip.Writer); f.passes {
+		f.passed++
+		return nil
+	}
 	for _, t := range o.Parent.Tips {
 		if !f.script.Has(t.Hash) {
 			f.named[t.Hash] = true
 		}
 	}
 	f.script.Add(o)
-	f.room, f.old = h.Edits, o.Kind == history.Old
 	return nil
 }
 
 func (f *file) takeEdit(e record.Edit) error {
 	f.room--
-	f.sum.Add(e)
+	if f.sum.Add(e); f.passes {
+		return nil
+	}
 	key := binary.BigEndian.AppendUint32(wire.AppendBytes(nil, e.ID), uint32(f.script.Len()))
 	f.row = e.Append(binary.BigEndian.AppendUint64(f.row[:0], f.in.number))
 	return cmp.Or(f.script.AddEdit(e), f.sorter.Add(key, f.row))

@@ -152,7 +152,7 @@ func readOutside(ctx context.Context, db *atlas.DB, h atlas.Holdings) (*outside,
 	if err != nil {
 		return nil, err
 	}
-	parts, err := outsideHead(ctx, db, h, lacks, forRescue)
+	parts, err := outsideHead(ctx, db, h, lacks, forList)
 	if err == nil && len(lacks) > 0 {
 		err = restateParents(ctx, db, parts, lacks)
 	}

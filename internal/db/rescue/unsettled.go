@@ -12,16 +12,21 @@ import (
 	"tidewater/internal/store/chunk"
 )
 
-// outsideHead returns this member's commits that are not pending, and yet may never settle: those that it carries, and
-// its orphans. Those are in the head's base, but the stations lack them, and have lost a commit that they build on.
+// outsideHead returns the commits that are not pending, and yet may never settle: this member's that it carries, and the
+// orphans. Those are in the head's base, but the stations lack them, and have lost a commit that they build on.
 func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []history.Stretch, use purpose) (parts []history.Part, err error) {
 	unwanted := func(run history.Info) bool {
-		return recovery.IsAnothers(ctx, db, run) && (use == forRescue || db.IsRevoked(ctx, run))
+		return recovery.IsAnothers(ctx, db, run) && (use == forList || db.IsRevoked(ctx, run))
 	}
 	for _, t := range recovery.OwnCarried(ctx, db, h) {
 		lacks = append(slices.Clip(lacks), history.StretchTo(0, t))
 	}
-	for _, stretches := range history.JoinByWriter(lacks) {
+	return partsOf(db, lacks, unwanted)
+}
+
+// partsOf returns what is aboard of some stretches.
+func partsOf(db *atlas.DB, want []history.Stretch, unwanted func(history.Info) bool) (parts []history.Part, err error) {
+	for _, stretches := range history.JoinByWriter(want) {
 		from, to := stretches[0].From, stretches[len(stretches)-1].To
 		runs, err := db.RunsOf(stretches[0].Writer, from)
 		if err != nil {
@@ -49,15 +54,20 @@ type restater struct {
 }
 
 func newRestater(db *atlas.DB, lacks []history.Stretch) (*restater, error) {
-	r := &restater{store: db.Config().Store, empty: db.Empty(), lacks: lacks, stated: map[chunk.Hash]history.Version{}}
-	err := history.Names{Store: r.store}.Each("", func(named history.Named) error {
+	known, err := shoreRoots(db)
+	return &restater{store: db.Store(), empty: db.Empty(), lacks: lacks, known: known, stated: map[chunk.Hash]history.Version{}}, err
+}
+
+// shoreRoots returns the roots that stations have given this peer, newest first.
+func shoreRoots(db *atlas.DB) (known []history.Named, err error) {
+	err = history.Names{Store: db.Store()}.Each("", func(named history.Named) error {
 		if named.Version.IsSettled() && !named.MergedHere() {
-			r.known = append(r.known, named)
+			known = append(known, named)
 		}
 		return nil
 	})
-	slices.SortFunc(r.known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
-	return r, history.SkipUnreadable(err)
+	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	return known, history.SkipUnreadable(err)
 }
 
 func (r *restater) restate(ctx context.Context, v history.Version) (history.Version, error) {

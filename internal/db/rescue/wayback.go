@@ -18,14 +18,17 @@ import (
 
 // A wayBack is a move of the head to a root that lacks part of its base.
 type wayBack struct {
-	from atlas.Holdings
-	to   history.Root
+	from          atlas.Holdings
+	to            history.Root
+	lacks, copied []history.Stretch
+	revoked       []history.Tip // the last commits aboard of revoked members that only the lost base has
 }
 
 var errWrittenMeanwhile = errors.New("the head has changed since its commits were read")
 
 // LeaveLostBase moves a head whose base is noted as lost to the stations' newest root. It takes along copies of the
-// pending commits, and of those aboard that only the lost base has, unless their author is revoked.
+// pending commits, and of those aboard that only the lost base has, unless their author is revoked: it
+// sets those aside.
 func LeaveLostBase(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	defer db.Work()()
 	for {
@@ -43,8 +46,16 @@ func leaveOnce(ctx context.Context, db *atlas.DB, newest chunk.Hash) error {
 	if err != nil {
 		return err
 	}
+	back := &wayBack{from: db.Holdings(), to: to}
+	if back.lacks, err = db.LostBase(back.from.Head); err != nil {
+		return err
+	}
+	revoked, err := partsOf(db, back.lacks, func(run history.Info) bool { return !db.IsRevoked(ctx, run) })
+	if back.revoked = history.LastTips(history.RunsOf(revoked)); err != nil {
+		return err
+	}
 	// A copy whose own parent is unknown ashore builds on nothing, so that it replaces no value unseen.
-	c := committer{db: db, options: Options{Parent: db.Empty().Hash.String()}, back: &wayBack{db.Holdings(), to}}
+	c := committer{db: db, options: Options{Parent: db.Empty().Hash.String()}, back: back}
 	if _, err := c.resolveBase(ctx, newest); err != nil {
 		return err
 	}
@@ -87,6 +98,10 @@ func (w *wayBack) take(db *atlas.DB, tx *atlas.Tx) error {
 		return err
 	}
 	tx.SetHoldings(atlas.Holdings{Head: history.Settled(w.to.Hash), Carried: was.Carried})
+	if tx.KeepAside(w.revoked); len(w.copied) > 0 {
+		left := leftBase{Lacks: w.lacks, Copied: w.copied, Time: db.Config().Now().Unix()}
+		tx.Batch.Set(leftPrefix+was.Head.Bases[0].String(), history.Marshal(left))
+	}
 	history.Names{Store: db.Store()}.AddRoot(tx.Batch, w.to.Hash)
 	return nil
 }

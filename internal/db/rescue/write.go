@@ -20,12 +20,21 @@ import (
 // Write prints the file of the head's pending commits, of this member's others that may never settle, and of those that
 // are set aside. If there are none, it prints nothing.
 func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
+	return writeFiltered(ctx, db, f, forRescue, w)
+}
+
+// WriteShutOut is Write for a peer that can call no station. It adds this member's settled commits.
+func WriteShutOut(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
+	return writeFiltered(ctx, db, f, forShutOut, w)
+}
+
+func writeFiltered(ctx context.Context, db *atlas.DB, f Filter, use purpose, w io.Writer) error {
 	defer db.Work()()
 	var keep recovery.EditFilter
 	if f.Match != nil {
 		ids := db.Config().Space.NewMembers()
 		defer ids.Close()
-		if err := selectIDs(ctx, db, f, ids); errors.Is(err, op.ErrUnreachable) {
+		if err := selectIDs(ctx, db, f, use, ids); errors.Is(err, op.ErrUnreachable) {
 			return fmt.Errorf("the filter needs values of an edited record that are not aboard; "+
 				"filter only by --id-from and --id-to, or not at all: %w", err)
 		} else if err != nil {
@@ -35,15 +44,17 @@ func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
 	} else if f.IDFrom+f.IDTo != "" {
 		keep = func(_ record.Dot, e record.Edit) (bool, error) { return f.HasID(e.ID), nil }
 	}
-	return write(ctx, db, keep, forRescue, w)
+	return write(ctx, db, keep, use, w)
 }
 
-// A purpose says which commits of other members a file has, beside the pending ones.
+// A purpose says which commits are wanted, beside the pending ones and this member's that only a lost base holds.
 type purpose int
 
 const (
-	forRescue  purpose = iota // those that are set aside
-	forWayBack                // current members' that are aboard, and that only a lost base holds
+	forList    purpose = iota // no more
+	forWayBack                // other current members' that only a lost base holds, if they are aboard
+	forRescue                 // those too that are set aside
+	forShutOut                // and this member's settled ones
 )
 
 func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, use purpose, w io.Writer) error {
@@ -54,6 +65,8 @@ func write(ctx context.Context, db *atlas.DB, keep recovery.EditFilter, use purp
 		return err
 	}
 	p := printer{out: bufio.NewWriter(w), script: script, first: first, filtered: keep != nil}
+	own, _ := parseTips(first.Own)
+	p.settled = p.settled.With(own...)
 	return p.print()
 }
 
@@ -71,8 +84,14 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 	if err != nil {
 		return begin{}, err
 	}
-	if parts = append(parts, aboard.Pending...); use == forRescue {
+	if parts = append(parts, aboard.Pending...); use >= forRescue {
 		parts = append(parts, aboard.Aside...)
+	}
+	first := begin{Rescue: beginLine, Format: format, BaseLost: len(lacks) > 0}
+	if use == forShutOut {
+		if parts, err = withSettled(ctx, db, aboard.Head, parts, &first); err != nil {
+			return begin{}, err
+		}
 	}
 	if len(lacks) > 0 {
 		if err := restateParents(ctx, db, parts, lacks); err != nil {
@@ -84,7 +103,6 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 			return begin{}, err
 		}
 	}
-	first := begin{Rescue: beginLine, Format: format, BaseLost: len(lacks) > 0}
 	namesOthers := func(p history.Part) bool {
 		return p.From > p.First || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return !script.Has(t.Hash) })
 	}
@@ -110,6 +128,7 @@ type printer struct {
 	script   *recovery.Script
 	first    begin
 	filtered bool
+	settled  history.Version // has first.Own
 
 	next     int // the first commit that has been neither printed nor passed over
 	begun    bool
@@ -148,7 +167,9 @@ func (p *printer) headersUpTo(n int) {
 			p.begun = true
 			p.object(p.first)
 		}
-		p.object(headerOf(o))
+		h := headerOf(o)
+		h.Settled = o.Tip.Seq <= p.settled.Seq(o.Tip.Writer)
+		p.object(h)
 	}
 }
 

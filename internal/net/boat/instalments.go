@@ -117,14 +117,20 @@ func (c *call) revokedAmong(ctx context.Context, parts []history.Part, result ex
 				continue
 			}
 		}
-		run, _ := c.DB.ReadRun(ctx, p.Info, nil) // it has just been sent
-		for _, commit := range run {
-			if commit.Dot.Seq >= p.From && commit.After == 0 {
-				commits = append(commits, commit.Hash)
-			}
-		}
+		commits = append(commits, c.CommandsOf(ctx, p)...)
 	}
 	return commits
+}
+
+// CommandsOf returns the root of each command in a part that has just been sent.
+func (b Boat) CommandsOf(ctx context.Context, p history.Part) (roots []chunk.Hash) {
+	run, _ := b.DB.ReadRun(ctx, p.Info, nil)
+	for _, commit := range run {
+		if commit.Dot.Seq >= p.From && commit.After == 0 {
+			roots = append(roots, commit.Hash)
+		}
+	}
+	return roots
 }
 
 func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }

@@ -2,6 +2,7 @@ package members_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	. "tidewater"
@@ -73,24 +74,101 @@ func TestRevoke_OriginalsSettleAfterTheWayBack(t *testing.T) {
 	showsWithoutConflict(tern, []string{DocA(`"n":1`) + "\n", Sighting(1) + "\n"})
 }
 
-func TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict(t *testing.T) {
-	t.Parallel()
-	var tern, skua *TestPeer
+// lostBase has two boats on a root of revoked stations that can never settle. heal brings the current stations back.
+func lostBase(t *testing.T) (tern, skua *TestPeer, there string, heal func() (here string)) {
 	f, pair := twoRevokedStations(t, func(f *Fleet) { tern, skua = f.Join("boat"), f.Join("boat") })
 	f.CutOff(true)
 	Start(pair...)
 	pair[0].MustCommit(Put(1))
 	pair[0].MustSync()
 	skua.SyncWith(pair[0].Addr())
-	skua.MustCommit(Put(2), PutA(`"locality":"secret"`))
-	skua.SyncWith(pair[0].Addr())
-	tern.SyncWith(pair[0].Addr())
-	tern.MustCommit(Remove(2), PutA(`"n":1`))
-	tern.SyncWith(pair[0].Addr())
-	Stop(pair...)
-	f.CutOff(false)
-	tern.SyncWith(f.Stations[0].Addr())
-	if r := skua.SyncWith(f.Stations[0].Addr()); !slices.Equal(r.ConflictIDs, []string{"a", IDOf(2)}) {
-		t.Errorf("the later boat's sync gives %+v", r)
+	return tern, skua, pair[0].Addr(), func() string { Stop(pair...); f.CutOff(false); return f.Stations[0].Addr() }
+}
+
+func TestRevoke_TheWayBackKeepsTheOrderOfCorrections(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"another's come first", "another's come last", "its own come first by another boat"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tern, skua, there, heal := lostBase(t)
+			Must(skua.Import(Patient, strings.NewReader(Sighting(3)), ImportOptions{}))
+			skua.MustCommit(Put(2), PutA(`"locality":"secret"`))
+			skua.SyncWith(there)
+			tern.SyncWith(there)
+			if corrections := []string{Remove(2), Remove(3), PutA(`"n":1`)}; strings.HasPrefix(name, "its own") {
+				skua.MustCommit(corrections...)
+				byFile(skua, tern)
+			} else {
+				tern.MustCommit(corrections...)
+				tern.SyncWith(there)
+			}
+			here, calls := heal(), []*TestPeer{tern, skua, tern}
+			if name == "another's come last" {
+				calls = calls[1:]
+			} else if strings.HasPrefix(name, "its own") {
+				calls = calls[:2]
+			}
+			for _, p := range calls {
+				p.SyncWith(here)
+			}
+			last := calls[len(calls)-1]
+			showsWithoutConflict(last, []string{DocA(`"n":1`) + "\n"})
+			if root := last.MustSync().Root; skua.MustSync().Root != root || tern.MustSync().Root != root {
+				t.Error("later syncs go on making commits")
+			}
+		})
+	}
+}
+
+func TestRevoke_ARevertedCorrectionIsNotPutInOrder(t *testing.T) {
+	t.Parallel()
+	tern, skua, there, heal := lostBase(t)
+	skua.MustCommit(PutA(`"locality":"bay"`))
+	skua.SyncWith(there)
+	tern.SyncWith(there)
+	tern.MustCommit(PutA(`"n":1`))
+	here := heal()
+	tern.SyncWith(here)
+	copied := tern.LastRun().Tip.String()
+	skua.SyncWith(here)
+	Must(skua.Revert(Patient, RevertOptions{Root: copied}))
+	skua.MustSync()
+	tern.MustSync()
+	showsWithoutConflict(tern, []string{DocA(`"locality":"bay"`) + "\n"})
+}
+
+func TestRevoke_ABoatsBaseBringsNoRevokedCommitUnsaid(t *testing.T) {
+	t.Parallel()
+	for name, builds := range map[string]bool{"it is set aside": false, "it is built on": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var tern, idle, stolen *TestPeer
+			f, pair := twoRevokedStations(t, func(f *Fleet) { tern, idle, stolen = f.Join("boat"), f.Join("boat"), f.Join("boat") })
+			Stop(stolen)
+			revoke(f, stolen)
+			f.CutOff(true)
+			Start(pair...)
+			stolen.OpenAtRest()
+			root := stolen.MustCommit(Put(1))
+			byFile(stolen, tern)
+			tern.SyncWith(pair[0].Addr())
+			idle.SyncWith(pair[0].Addr())
+			if builds {
+				tern.MustCommit(Put(2))
+			}
+			Stop(pair...)
+			f.CutOff(false)
+			r := tern.SyncWith(f.Stations[0].Addr())
+			idle.SyncWith(f.Stations[0].Addr())
+			if builds && slices.Equal(r.RevokedCommits, []string{root}) && r.SetAside == 0 {
+				holds(idle, 1, 2)
+				return
+			} else if builds || len(r.RevokedCommits) > 0 || r.SetAside != 1 {
+				t.Fatalf("the sync gives %+v", r)
+			}
+			holds(idle)
+			adopt(tern, idle, Filter{})
+			holds(idle, 1)
+		})
 	}
 }

@@ -1,0 +1,88 @@
+package members_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+// adopt has one peer commit the file of another, and returns the edits that it copied.
+func adopt(from, to *TestPeer, f Filter) int64 {
+	var file bytes.Buffer
+	Check(from.T, from.PendingEdits(Patient, f, &file))
+	return Must(to.Commit(Patient, &file, CommitOptions{})).Edits
+}
+
+func TestRescue_OfWhatSettledAtRevokedStations(t *testing.T) {
+	t.Parallel()
+	var tern *TestPeer
+	f, pair := twoRevokedStations(t, func(f *Fleet) {
+		tern = f.Join("boat")
+		f.Stations[3].MustCommit(Put(1), PutA(`"m":0,"n":0`))
+		f.Stations[3].MustSync()
+		tern.MustSync()
+		tern.MustCommit(Put(2))
+		tern.MustSync()
+		for _, s := range f.Stations[3:] {
+			s.MustSync()
+			Must(s.Keep(Patient, Filter{}))
+		}
+		Check(t, f.Stations[0].SetCopies(Patient, 4))
+		f.AwaitAllCopies()
+	})
+	tern.MustCommit(Remove(1), `{"op":"patch","id":"a","set":{"m":1}}`)
+	tern.MustSync()
+	f.CutOff(true)
+	Start(pair...)
+	office := pair[0]
+	pair[1].MustCommit(Put(9))
+	pair[1].MustSync()
+	for _, write := range []func(){
+		func() { office.MustCommit(Put(3), Remove(2)) },
+		func() { Must(office.Import(Patient, strings.NewReader(Sighting(4)+"\n"+Sighting(5)), ImportOptions{})) },
+		func() { office.MustCommit(Remove(4), `{"op":"patch","id":"a","set":{"m":2,"n":2}}`) },
+	} {
+		office.MustSync()
+		write()
+	}
+	office.MustSync()
+	f.CutOff(false)
+	Eventually(t, "the station was shut out", func() bool { return Must(office.Status(Patient)).Refused })
+	office.MustCommit(Put(6))
+
+	adopt(office, tern, West)
+	adopt(office, tern, Filter{})
+	tern.MustSync()
+	holds(tern, 3, 5, 6)
+	var conflicts strings.Builder
+	Check(t, tern.Conflicts(Patient, "", &conflicts))
+	if got := slices.Collect(strings.Lines(conflicts.String())); len(got) != 1 || !strings.Contains(got[0], `"field":"m"`) {
+		t.Errorf("the conflicts are %v, want only that of the field which both sides wrote", got)
+	}
+	if edits := adopt(office, tern, Filter{}); edits != 0 {
+		t.Errorf("a repeated rescue copies %d edits", edits)
+	}
+}
+
+func TestRescue_OfABoatWhoseCommitsHaveAllSettled(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	lost, tern := f.Join("boat"), f.Join("boat")
+	lost.MustCommit(Put(1), Put(2))
+	lost.MustSync()
+	f.Stations[0].MustCommit(Remove(1))
+	f.Stations[0].MustSync()
+	revoke(f, lost)
+	if _, err := lost.Sync(Patient, SyncOptions{}); err == nil {
+		t.Fatal("the revoked boat has synced")
+	}
+	if edits := adopt(lost, tern, Filter{}); edits != 0 {
+		t.Errorf("the rescue copies %d edits", edits)
+	}
+	tern.MustSync()
+	holds(tern, 2)
+}
