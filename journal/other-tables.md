@@ -21,6 +21,11 @@ empty (`addedTable`).
 **Formats that are not read.** The rows of an `.ods` are plain XML, and are judged. Those of an `.xls` or `.xlsb` would need a
 reader of their own, so such a file passes only if it is named as notes.
 
+**The first rule was too trusting.** Of eleven workbooks made to break it, eight passed for notes or events: rows that start with
+`Area A`, names whose authors made them sentences, a diary of species, and catches under `eventID` and `eventDate`. Labels now
+count only on lines of two cells, and Latin names or a heading such as `Species` outweigh all signs of notes. Common names
+beside nothing but a column `Comments` still pass for a glossary.
+
 ## Tests that were replaced
 | Test | Was | Is |
 |---|---|---|

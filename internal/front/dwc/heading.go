@@ -56,7 +56,7 @@ func (r *renamer) plainColumns(headings []string) (cols []column, known int) {
 		if !mapped {
 			name = standardName(heading)
 		}
-		if cols[i] = (column{name: name, heading: heading}); mapped || name != "" && terms()[name].name == name {
+		if cols[i] = (column{name: name, kind: kindOf(name), heading: heading}); mapped || name != "" && terms()[name].name == name {
 			known++
 		}
 	}

@@ -17,6 +17,9 @@ var (
 	tableName    = lazyRegexp(`(?i)\.(csv|tsv|txt|tab|xls[xmb]?|ods|parquet|geojson|json|ndjson|jsonl|zip|tar|tgz)(\.gz)?$`)
 	documentName = lazyRegexp(`(?i)^(read_?me|licen[cs]e|citations?|rights|copyright|notice|changelog|terms)\b(.*\.txt)?$|` +
 		`^(datapackage|metadata|manifest)\.json$|\.credits\.txt$`)
+	// foreignName matches the formats of tables that can't be read, and outlineName those files of a map that have no records.
+	foreignName = lazyRegexp(`(?i)\.(dbf|gpkg|sqlite|mdb|accdb|feather|rds|numbers|7z|rar|(csv|tsv|txt|tar)\.(bz2|xz|zst))$`)
+	outlineName = lazyRegexp(`(?i)area|boundar|outline|coast|grid|strat(a|um)|polygon`)
 	// untypedName matches one whose extension, if any, names no format. pandas calls the table in catch.2021.zip catch.2021.
 	untypedName = lazyRegexp(`(?i)^[^.]*$|\.(dat|data|text|psv|v?\d+|[^.]*[-_ ][^.]*)$`)
 	// cutLine matches a line with a delimiter that is no sentence's punctuation.
@@ -34,7 +37,7 @@ func isMeta(name string) bool { return strings.EqualFold(path.Base(name), metaFi
 // mayBeTable reports whether a file is named like a table, or is a text whose name doesn't say what it is.
 func mayBeTable(files fs.FS, name string) bool {
 	if base := path.Base(name); !untypedName().MatchString(base) || documentName().MatchString(base) {
-		return isTable(name)
+		return isTable(name) || foreignName().MatchString(name)
 	}
 	f, err := files.Open(name)
 	if err != nil {
@@ -50,6 +53,11 @@ func (s *source) roleOf(files fs.FS, name string, mapping map[string]string, mai
 	p := preview{name: path.Base(name)}
 	if isMeta(name) || path.Base(name) == packageFile {
 		return ofOccurrences, p
+	} else if stem := foreignName().ReplaceAllString(p.name, ""); stem != p.name {
+		if stem+path.Ext(main.name) == main.name || outlineName().MatchString(stem) { // the first is the same table again
+			return ofNotes, p
+		}
+		return ofUnknown, p
 	}
 	m, err := s.openMember(files, name)
 	if err != nil {

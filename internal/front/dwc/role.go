@@ -2,9 +2,6 @@ package dwc
 
 import (
 	"slices"
-	"strings"
-
-	"tidewater/internal/model/spelling"
 )
 
 // A workbook or a zip may have more tables than that of its occurrences. Each is joined, or is plainly without records,
@@ -85,23 +82,28 @@ func (p *preview) findHeadings(mapping map[string]string) {
 
 // role judges a table. main is that of the occurrences, and is empty if they have yet to be found.
 func (p preview) role(main preview) role {
-	if p.isGlossary(main) {
+	if p.isGlossary(main) || p.isTemplate() {
 		return ofNotes
+	} else if named, ok := p.withSuggestedName(); ok && len(p.rows) > 0 {
+		if named.roleOfNamed(main) == ofSpecies && main.cols != nil {
+			return ofSpecies
+		}
+		return ofUnknown
 	}
 	switch known := roleOfColumns(p.cols); {
 	case known != ofUnknown && len(p.rows) == 0:
 		p.lines = p.lines[:len(p.lines)-1] // a blank form, unless those were no headings
 	case known == ofOccurrences:
 		return p.roleOfNamed(main)
-	case known == ofEvents && p.repeats("eventID") && !hasColumn(p.cols, "eventDate", "decimalLatitude", "parentEventID"):
-		return ofUnknown // what was caught there, perhaps
+	case known == ofEvents && p.mayBeCatches(main):
+		return ofUnknown
 	case known != ofUnknown:
 		return known
 	}
 	switch {
 	case formOfTable(main.cols, main.rows).goesOnIn(p.lines):
 		return ofMoreRows
-	case p.isNotes(main):
+	case !p.namesSpecies(main) && (p.isNotes(main) || p.isVocabulary()):
 		return ofNotes
 	}
 	return ofUnknown
@@ -117,7 +119,7 @@ var taxonHeading = lazyRegexp(`(?i)(scientific|common|vernacular|english|local|a
 func (p preview) roleOfNamed(main preview) role {
 	isLacking := func(c column) bool { return c.name != "" && !hasColumn(p.cols, c.name) }
 	isObserved := func(c column) bool {
-		return !taxonHeading().MatchString(c.name) && !noteHeading().MatchString(c.name)
+		return !taxonHeading().MatchString(c.name) && !noteHeading().MatchString(c.name) || totalWord().MatchString(c.name)
 	}
 	switch ownTaxon := hasColumn(p.cols, "scientificName", "scientificNameID", "taxonID", "eventDate", "decimalLatitude"); {
 	case !ownTaxon && hasColumn(p.cols, "DNA_sequence", "target_gene"):
@@ -143,86 +145,34 @@ func (p preview) values(name string) map[string]int {
 	return values
 }
 
-func (p preview) repeats(name string) bool {
-	for _, n := range p.values(name) {
-		if n > 1 {
-			return true
-		}
-	}
-	return false
+// mayBeCatches reports whether a table of events may say, under unknown headings, what was seen at them.
+func (p preview) mayBeCatches(main preview) bool {
+	repeats := 4*len(p.values("eventID")) < 3*len(p.rows)
+	return (repeats || main.cols != nil && !hasColumn(main.cols, "eventID")) && slices.ContainsFunc(p.cols, isNoTerm)
 }
 
-// isGlossary reports whether most lines start with the name of a column, and go on with no row of values.
-func (p preview) isGlossary(main preview) bool {
-	const mostValues, mostTables = 3, 3 // an example and two bounds; and how often a term may be explained
-	headings, named, entries := map[string]bool{}, map[string]bool{}, 0
-	for _, c := range main.cols {
-		headings[strings.ToLower(c.heading)] = c.heading != ""
+func isNoTerm(c column) bool { return c.name != "" && terms()[c.name].name == "" }
+
+// withSuggestedName maps a heading such as Species, if the table would then be one of occurrences.
+func (p preview) withSuggestedName() (_ preview, ok bool) {
+	at := slices.IndexFunc(p.cols, func(c column) bool { return c.name != "" && suggestMap([]string{c.name})[c.name] == "scientificName" })
+	if known := roleOfColumns(p.cols); at < 0 || known != ofUnknown && known != ofEvents || len(p.cols) < 3 && len(p.lines) > len(p.rows)+1 {
+		return p, false // in the last case, it is one of a sheet's details
 	}
-	isTerm := func(cell string) bool {
-		cell = strings.ToLower(standardName(strings.TrimSpace(cell)))
-		return headings[cell] || terms()[cell].name != "" && (cell == "scientificname" || kindOf(cell) != taxonName) // or it may be a rank
-	}
-	for i, l := range p.lines {
-		switch at := slices.IndexFunc(l.cells, isTerm); {
-		case countFunc(l.cells, startsAsValue) > mostValues, countFunc(l.cells, isDay) > 1,
-			i == 0 && countFunc(l.cells, isTerm) > 1 && slices.ContainsFunc(l.cells, isKeyHeading):
-			return false
-		case at >= 0 && countFilled(l.cells[:at]) < 2:
-			named[l.cell(at)] = true
-			entries++
-		}
-	}
-	return len(named) > 1 && entries <= mostTables*len(named) && 2*entries > len(p.lines)
+	p.cols = slices.Clone(p.cols)
+	p.cols[at].name = "scientificName"
+	return p, true
 }
 
-var (
-	notesName = lazyRegexp(`(?i)(^|[\W_])(read.?me|notes?|metadata|info(rmation)?|about|instructions|glossary|legend|dictionary|code.?book)(\.\w+)?$`)
-	// noteHeading matches that of a column which explains, or sums up.
-	noteHeading = lazyRegexp(`(?i)^(description|definition|meaning|explanation|instruction|note|comment|remark|change|version|total)s?$`)
-	// detailLabel matches what starts a line about the whole data set.
-	detailLabel = lazyRegexp(`(?i):$| by$|^(vessel|ship|cruise|survey|project|title|data ?set|abstract|author|creator|contact|e-?mail|` +
-		`institut\pL+|organi[sz]ation|licen[cs]e|citation|source|version|created|updated|year|date|start|end|area|region|method|gear|mesh|` +
-		`units?|datum|hauls|stations|records|number of|funding|keywords|phone|address|principal|chief|sampling|period|projection|coordinate|platform|purpose|` +
-		`doi|key|item|field|property|notes?|description)\b`)
-)
+var latinName = lazyRegexp(`^[A-Z][a-z]+ ([a-z]+(a|us|um|is|i|ae|ens|ans|x|oides)|spp?\.)($| \(?\p{Lu})`)
 
-// isNotes reports whether a table with unknown headings is plainly without records: it has sentences, details of the
-// data set, a diary, or remarks on the occurrences.
-func (p preview) isNotes(main preview) bool {
-	ids, explaining := main.values(idField), map[int]bool{}
-	headed, pairs, counts, details, titled := false, 0, 0, 0, notesName().MatchString(p.name)
+// namesSpecies reports whether most lines, and at least two, have a Latin name or one that the occurrences have.
+func (p preview) namesSpecies(main preview) bool {
+	known, n := main.values("scientificName"), 0
 	for _, l := range p.lines {
-		var brief []string // the cells that a record might have
-		for i := range l.cells {
-			if formOf(l.cell(i))&(formEmpty|formProse) == 0 && !explaining[i] {
-				brief = append(brief, l.cell(i))
-			}
-		}
-		values := countFunc(brief, startsAsValue)
-		switch {
-		case len(brief) < 2:
-		case len(brief) == 2 && !headed && (ids[brief[0]] > 0 || isDay(brief[0])):
-			details++
-		case !headed && pairs+details == 0 && values == 0:
-			headed = true
-			for i := range l.cells {
-				explaining[i] = noteHeading().MatchString(l.cell(i))
-			}
-		case detailLabel().MatchString(brief[0]) && !hasDigit(brief[0]) && values < 3:
-			details++
-		case len(brief) > 2 && (values > 1 || values > 0 && !titled):
-			return false
-		default:
-			pairs, counts = pairs+1, counts+min(values, 1)
-		}
+		n += min(1, countFunc(l.cells, func(cell string) bool { return known[cell] > 0 || latinName().MatchString(cell) }))
 	}
-	// Not every detail has a known label. But those that have none are not mostly numbers, as a list of catches is.
-	return pairs <= details || (titled || pairs <= 3*details) && 2*counts <= pairs+details
-}
-
-func isDay(cell string) bool {
-	return len(cell) < 50 && hasDigit(cell) && spelling.ReadDate(cell, 0).Fits != 0
+	return n > 1 && 2*n > len(p.lines)
 }
 
 func countFunc(cells []string, f func(string) bool) (n int) {

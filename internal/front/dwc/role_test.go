@@ -29,6 +29,11 @@ func TestOtherTables(t *testing.T) {
 		"one_known_heading":  {"scientificName|Anzahl/Leng|4", true},
 		"names_and_places":   {"scientificName|station name/Leng|Kiel", true},
 		"catches_of_events":  {"eventID|Art|Anzahl/e|Leng|4/e|Dorsch|2", true},
+		"places_like_labels": {"Gebiet|Art|Anzahl/Area A|Leng|4/Area B|Dorsch|2", true},
+		"names_with_authors": {"Art|Anzahl/Abra alba (W. Wood 1802)|4/Nephtys hombergii Savigny in Lamarck|2", true},
+		"diary_of_species":   {"2021-03-04|Gadus morhua/2021-03-05|Molva molva", true},
+		"species_of_events":  {"eventID|eventDate|Species/e|2021|Leng/f|2021|Dorsch", true},
+		"totals_of_species":  {"Species|Total/Leng|4/Dorsch|2", true},
 		"ranks_are_no_terms": {"Name|Rang|Anzahl/Abra|genus|4/Gadidae|family|2/Gadiformes|order|1", true},
 
 		"sentences":       {"Notes/The net tore on the second haul", false},
@@ -39,6 +44,11 @@ func TestOtherTables(t *testing.T) {
 		"legend":          {"Code|Meaning/M|male/F|female", false},
 		"changes":         {"Version|Date|Change/1|2021-03-04|First release/2|2021-04-01|Depths corrected", false},
 		"list_of_species": {"scientificName|AphiaID|Common name|family/Gadus morhua|126436|Cod|Gadidae", false},
+		"template":        {first[0] + "/Unique id|Latin name|Day of the haul", false},
+		"vocabulary":      {"sex|lifeStage/male|adult/female|larva", false},
+		"numbered_notes":  {"No|Note/1|Net torn/2|Gale", false},
+		"codes":           {"M|male/F|female/U|unknown", false},
+		"unmapped_list":   {"Species|Common name/Gadus morhua|Cod/Molva molva|Ling", false},
 		"blank_form":      {first[0], false},
 	} {
 		rows := strings.Split(c.rows, "/")

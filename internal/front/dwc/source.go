@@ -257,6 +257,8 @@ func (s *source) dataset(rename *renamer, again bool) (dataset, error) {
 		files, err := s.unpack()
 		if err != nil {
 			return dataset{}, err
+		} else if exists(files, "mimetype") && exists(files, "content.xml") {
+			return dataset{}, op.BadInput("%s is an OpenDocument file, which can't be read; save it as .xlsx or as CSV", s.name)
 		} else if s.in != nil && mainPart(files) != "" {
 			return dataset{occurrences: s.workbook(files, rename, checkOccurrences)}, nil
 		}

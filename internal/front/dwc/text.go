@@ -3,7 +3,6 @@ package dwc
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"io"
 	"slices"
 	"strings"
@@ -33,15 +32,20 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	}
 	defer in.Close()
 	text := decodeBOM(bufio.NewReaderSize(in, textAhead))
+	head, _ := text.Peek(512)
+	isBinary := bytes.IndexByte(head, 0) >= 0
 	split, above := t.atHeadings(text)
 	headings, at, err := split.next()
 	if err == io.EOF {
 		return op.BadInput("%s is empty: its first line should name the columns", t.file)
-	} else if err != nil {
-		return err
 	}
-	h, err := readHeader(line{at, headings}, above, t.rename, t.check, sum)
-	if err != nil {
+	var h *header
+	if err == nil {
+		h, err = readHeader(line{at, headings}, above, t.rename, t.check, sum)
+	}
+	if err != nil && isBinary {
+		return op.BadInput("%s is not text in UTF-8, nor in another format that can be imported; save it as CSV", t.file)
+	} else if err != nil {
 		return err
 	}
 	h.delimiter = split.delimiter
@@ -96,7 +100,8 @@ func (t textTable) atHeadings(text *bufio.Reader) (*splitter, []line) {
 	if search.best > 0 {
 		start, before = starts[search.best], search.lines[search.best].at.n-1
 	}
-	split := newSplitter(text, t.file, sniffDialect(head[start:], declared))
+	d, unnamed := refineDialect(head[start:], sniffDialect(head[start:], declared))
+	split := newSplitter(io.MultiReader(strings.NewReader(unnamed), text), t.file, d)
 	_, _ = text.Discard(start) // can't fail after Peek
 	split.at.n = before
 	return split, search.lines[:search.best]
@@ -117,25 +122,4 @@ func decodeBOM(r *bufio.Reader) *bufio.Reader {
 		return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), r.Size())
 	}
 	return r
-}
-
-// sniffDialect picks the delimiter that the first line has most of, unless one is declared. File
-// names are no guide: GBIF's ".csv" has tabs, and a European one semicolons.
-func sniffDialect(head []byte, declared string) dialect {
-	head = bytes.TrimLeft(head, "\r\n")
-	if end := bytes.IndexAny(head, "\r\n"); end >= 0 {
-		head = head[:end]
-	}
-	d, most := dialect{delimiter: ",", quote: `"`}, 0
-	if bytes.HasPrefix(head, []byte(idField+",")) || bytes.HasSuffix(head, []byte(","+rootColumn)) {
-		return d // as in an export, whose fields' names may have any number of the others
-	}
-	for _, delimiter := range []string{"\t", ",", ";", "|"} {
-		if n := bytes.Count(head, []byte(delimiter)); n > most {
-			d.delimiter, most = delimiter, n
-		}
-	}
-	d.delimiter = cmp.Or(declared, d.delimiter)
-	d.lax = d.delimiter == "\t" && !bytes.HasPrefix(head, []byte(`"`))
-	return d
 }

@@ -137,13 +137,13 @@ func TestNDJSONValuesAreNeverTouched(t *testing.T) {
 func TestShiftedSplitAndCutRowsAreRefused(t *testing.T) {
 	const commas, tabs = "occurrenceID,decimalLatitude,decimalLongitude,remarks\n", "occurrenceID\tremarks\tlocality\r\n"
 	for text, want := range map[string]string{
-		commas + "a,55.1,3.2,\nb,55,1,3.2,\n":   "line 3: 5 cells under 4",
-		commas + "a,55,1,3.2,\nb,55.1,3.2,\n":   "line 2: 5 cells under 4",
-		commas + "a,55,1,3.2,\n":                "line 2: 5 cells under 4",
-		commas + "a,55,1,3.2,\nb,56,25,3.2,\n":  "line 2: 5 cells under 4",
-		commas + "a,55.1,3.2,\nb,5":             "line 3: the file ends after 2",
-		tabs + "a\t\"net\ntorn\"\tBergen\r\n":   "line 2: a quote opens",
-		tabs + "a\t\t\"North\nof\nBergen\"\r\n": "line 2: a quote opens",
+		commas + "a,55.1,3.2,\nb,55,1,3.2,\n":  "line 3: 5 cells under 4",
+		commas + "a,55,1,3.2,\nb,55.1,3.2,\n":  "line 2: 5 cells under 4",
+		commas + "a,55,1,3.2,\n":               "line 2: 5 cells under 4",
+		commas + "a,55,1,3.2,\nb,56,25,3.2,\n": "line 2: 5 cells under 4",
+		commas + "a,55.1,3.2,\nb,5":            "line 3: the file ends after 2",
+		tabs + "a\t\"net\ntorn\"\r\n":          "line 2: a quote opens",
+		tabs + "a\t\t\"North\nof\nBergen\r\n":  "line 2: a quote opens",
 	} {
 		refused(t, "a.csv", text, Options{}, want)
 	}
@@ -202,9 +202,9 @@ func TestASoundFileThatLooksDamagedIsImportedAsItsRefusalSays(t *testing.T) {
 		{"x;occurrenceID;y\n1;a;2;\n2;b;3;\n", "else at its end", "y\n", "y;\n", a, "3;c;x;4;\n"},
 		{five + "a,1,2", "end the line", "2", "2\n", a, "b,1"},
 		{five + "a,1,2\nb,1,2\nc,1,2,3,4\n", "all its cells", "2\n", "2,,\n", a, "d,1,2\n2,3,4\n"},
-		{"occurrenceID\tx\ty\na\t\"net\ntorn\"\t2\n", "quotes around the first heading", "occurrenceID", `"occurrenceID"`,
+		{"occurrenceID\tx\ty\na\t\"net\ntorn\"\t2\nc\t1\n", "quotes around the first heading", "occurrenceID", `"occurrenceID"`,
 			`{"occurrenceID":"a","x":"net\ntorn","y":"2"}`, "b\t\"net\n"},
-		{"occurrenceID\tx\ty\na\t\"net\ttorn\"\t2\n", "quotes around the first heading", "occurrenceID", `"occurrenceID"`,
+		{"occurrenceID\tx\ty\na\t\"net\ttorn\"\t2\nc\t1\n", "quotes around the first heading", "occurrenceID", `"occurrenceID"`,
 			`{"occurrenceID":"a","x":"net\ttorn","y":"2"}`, "b\tnet\ttorn\t2\n"},
 	} {
 		refused(t, "a.csv", c.text, Options{}, c.advice)
@@ -213,4 +213,20 @@ func TestASoundFileThatLooksDamagedIsImportedAsItsRefusalSays(t *testing.T) {
 		wantRecords(t, got[:1], c.want)
 		refused(t, "a.csv", repaired+c.damage, Options{}, "a.csv, line")
 	}
+}
+
+func TestDialects_thatOnlyTheRowsShow(t *testing.T) {
+	for _, text := range []string{
+		"occurrenceID\tx\ty\na\t\"net\ntorn\"\t2\nb\t\"x\ty\"\t\n",                                     // pandas
+		"\"occurrenceID\"\t\"x\"\t\"y\"\n\"1\"\t\"a\"\t\"net\ntorn\"\t2\n\"2\"\t\"b\"\t\"x\ty\"\tNA\n", // R's write.table
+	} {
+		got, _ := converted(t, writeFile(t, "a.txt", text), Options{})
+		wantRecords(t, got, `{"occurrenceID":"a","x":"net\ntorn","y":"2"}`, `{"occurrenceID":"b","x":"x\ty"}`)
+	}
+	got, _ := converted(t, writeFile(t, "a.txt", "occurrenceID\tx\ty\r\na\t\t\"North\nof\nBergen\"\r\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"a","y":"North\nof\nBergen"}`)
+	// Ditto marks pair up as quotes would.
+	got, _ = converted(t, writeFile(t, "a.txt", "occurrenceID\tx\ty\na\t\"\t1\nb\t\"\t2\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"a","x":"\"","y":"1"}`, `{"occurrenceID":"b","x":"\"","y":"2"}`)
+	refused(t, "a.txt", "occurrenceID\tx\ty\na\t\"\t1\nc\tnet\nb\t\"\t2\n", Options{}, "a quote opens")
 }

@@ -1,0 +1,13 @@
+# Sound zips and tables were refused
+
+**Found by** the reading of the documents (K111).
+
+**How it showed.** A zip with a glossary, a blank form or a list of species had "occurrences in both". What pandas writes with tabs and a line break in a cell was refused, and so was R's `write.table`.
+
+**Cause.** Any table with a heading of names was a second one of occurrences. A text's dialect was taken from its headings alone.
+
+**Fix.** [Other tables are judged by their lines](../other-tables.md). Cells among tabs are taken as quoted if only that makes all of the first 256 KiB whole rows. A quoted number before every row, under quoted headings, is R's. Two cases each of `TestShiftedSplitAndCutRowsAreRefused` and `TestASoundFileThatLooksDamagedIsImportedAsItsRefusalSays` were such sound files. They have gained a short row or lost a closing quote, and are refused as before.
+
+**Still refused.** The other shapes of CSV [have the bytes of damaged files](csv-shifted-rows.md#sound-files-that-are-refused). A sheet of a few columns after its fields were unset, and a large edited record after the ledger is rebuilt, have not been attempted.
+
+**Test.** `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow`.
