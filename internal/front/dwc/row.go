@@ -40,6 +40,7 @@ type row struct {
 	amended object // fields to set, or with no value to remove
 	coreID  string // a link that the literal reading doesn't see
 
+	scope        string // of an occurrenceID that was made of a Data Package's key
 	higherEvents string // see lineage.go
 
 	resavedDate bool // its eventDate lacks the quotes of an export; see isLocalDate
@@ -86,6 +87,7 @@ type header struct {
 	dates     spelling.DateFormat
 	workbook  bool
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
+	typed     bool   // its values are just what records held, and no cells to read
 	root      string // that the file names for all its rows
 }
 
