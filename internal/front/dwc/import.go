@@ -226,6 +226,9 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 
 // addTables adds the tables that the options name. They are closed with src.
 func addTables(ctx context.Context, data *dataset, src *source, o Options, rename *renamer) error {
+	if events, ok := data.events.(addedTable); ok {
+		data.events = addedTable{events.table, o.IDColumns}
+	}
 	for _, given := range []struct {
 		role
 		path string

@@ -179,7 +179,7 @@ func (s *source) openBareArchive(files fs.FS, rename *renamer) (dataset, error) 
 		var t table
 		m.sheet = ""
 		if t, err = m.table(rename, checkLinked, true); !isText(main) || !isText(other.name) || path.Dir(other.name) != dir {
-			t = addedTable{t}
+			t = addedTable{table: t}
 		}
 		if !d.join(other.role, t) {
 			return d, s.refuseTables(members, other)

@@ -197,8 +197,12 @@ func (d *dataset) join(r role, t table) (ok bool) {
 	return true
 }
 
-// An addedTable is one that builds up to folder version 8 passed over. Its literal reading is empty, so it changes no id.
-type addedTable struct{ table }
+// An addedTable is one that builds up to folder version 8 passed over. So that it changes no id, its literal reading
+// has only eventID.
+type addedTable struct {
+	table
+	idColumns []string // and these, of which those builds refused to make ids
+}
 
 func (t addedTable) each(sum *Summary, f func(row) error) error {
 	return t.table.each(sum, func(r row) error {
@@ -206,8 +210,10 @@ func (t addedTable) each(sum *Summary, f func(row) error) error {
 			r.shown = &row{fields: r.fields, cells: r.cells}
 		}
 		r.fields, r.cells, r.idCells = nil, nil, nil
-		if id := r.shown.fields.get("eventID"); id != "" { // of which an event's own record has its id
-			r.fields = object{{"eventID", id}}
+		for _, f := range r.shown.fields {
+			if f.name == "eventID" || slices.ContainsFunc(t.idColumns, func(name string) bool { return standardName(name) == f.name }) {
+				r.fields = append(r.fields, f)
+			}
 		}
 		return f(r)
 	})

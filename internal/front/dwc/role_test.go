@@ -85,6 +85,8 @@ func TestOtherTables_areJoinedAndChangeNoID(t *testing.T) {
 	}
 	got, _ := converted(t, book, Options{Sheet: "a", Events: book, Measurements: book})
 	wantRecords(t, got, `{"occurrenceID":"Survey:7",`+fields)
+	got, _ = converted(t, book, Options{IDColumns: []string{"eventDate", "catalogNumber"}})
+	wantRecords(t, got, `{"occurrenceID":"a:2020:7",`+fields)
 	refused(t, "a.xlsx", bookOf(t, fish, events, events), Options{}, `on ["c"]`)
 	refused(t, "a.xlsx", sheetOf(t, fish...), Options{Measurements: writeFile(t, "e.xlsx", bookOf(t, events, fish))}, "no sheet of")
 }

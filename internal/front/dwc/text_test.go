@@ -230,3 +230,10 @@ func TestDialects_thatOnlyTheRowsShow(t *testing.T) {
 	wantRecords(t, got, `{"occurrenceID":"a","x":"\"","y":"1"}`, `{"occurrenceID":"b","x":"\"","y":"2"}`)
 	refused(t, "a.txt", "occurrenceID\tx\ty\na\t\"\t1\nc\tnet\nb\t\"\t2\n", Options{}, "a quote opens")
 }
+
+func TestKnownBugASoundTableThatLooksDamagedIsRefused(t *testing.T) {
+	expectBugs(t, map[string]fileCase{
+		"trailing_delimiter": {got: givenCSV("occurrenceID,x,y\na,1,2,\n").gives(allIDs), want: `["a"]`, wrong: "4 cells under 3 headings"},
+		"short_last_row":     {got: givenCSV("occurrenceID,x,y\na,1").gives(allIDs), want: `["a"]`, wrong: "the file ends after 2"},
+	})
+}

@@ -20,7 +20,7 @@ func (t workbookTable) joinLaterSheets(d *dataset, o Options) error {
 		switch given := r == ofEvents && o.Events != "" || r == ofMeasurements && o.Measurements != ""; {
 		case r == ofNotes, r == ofSpecies, given, o.update && (r.isJoined() || r == ofUnknown): // an update takes only rows with ids
 			t.unread = append(t.unread, names[i])
-		case !d.join(r, addedTable{later}):
+		case !d.join(r, addedTable{table: later}):
 			if r.isJoined() {
 				r = ofUnknown
 			}
