@@ -28,6 +28,9 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
+	if err := p.checkTaxa(ctx, p.core.DB.Head(), f, nil); err != nil {
+		return KeepResult{}, err
+	}
 	tally := credit.Tally{}
 	version, records, err := p.core.DB.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {

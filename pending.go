@@ -63,6 +63,9 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 	if err == nil {
 		err = p.core.DB.Classify(ctx, p.core.DB.Head(), m, showPending)
 	}
+	if err == nil {
+		err = p.checkTaxa(ctx, p.core.DB.Head(), f, showPending)
+	}
 	return m.Match, err
 }
 

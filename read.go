@@ -51,6 +51,9 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
+	if err == nil && q.After == "" { // or the first page has been checked
+		err = p.checkTaxa(ctx, root.Version, q.Filter, nil)
+	}
 	if err != nil {
 		return QueryResult{}, err
 	}
@@ -114,7 +117,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	p.core.NoteAuthors(writers)
 	result.OtherDatums = datums.Others
-	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, q.Taxon)
+	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, query.Filter)
 	result.Plan = planOf(reading)
 	return result, p.core.Explain(ctx, err, root.Version)
 }

@@ -68,6 +68,9 @@ func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) 
 	}
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
+	if err == nil {
+		err = p.checkTaxa(ctx, root.Version, q.Filter, nil)
+	}
 	if err != nil {
 		return QueryResult{}, err
 	}
@@ -80,7 +83,7 @@ func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) 
 		}
 		return t, err
 	})
-	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, q.Taxon)
+	result.Unclassified = err == nil && p.core.DB.LacksTaxa(ctx, root.Version, query.Filter)
 	return result, p.core.Explain(ctx, err, root.Version)
 }
 

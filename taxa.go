@@ -3,9 +3,14 @@ package tidewater
 import (
 	"context"
 	"io"
+	"sync"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/classification"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
@@ -37,3 +42,30 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
+
+// checkTaxa refuses a search that may miss records of its taxa. It is of all records unless among passes some.
+func (p *Peer) checkTaxa(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
+	atSea := sync.OnceValue(func() bool {
+		probing := ctx
+		if op.Timeout(ctx) > 0 {
+			probing = op.Within(ctx, atlas.LookupTimeout)
+		}
+		return atlas.IsOffline(p.core.OfflineIfAtSea(probing, ""))
+	})
+	err := p.core.DB.CheckTaxa(ctx, atlas.TaxonCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea})
+	return p.core.Explain(ctx, err, version)
+}
+
+// checkTaxaAt is checkTaxa for a root by its name.
+func (p *Peer) checkTaxaAt(ctx context.Context, name string, f Filter) error {
+	if len(f.Taxon) == 0 && !f.StatedOnly {
+		return nil
+	}
+	ctx = fetch.ForTrees(ctx)
+	root, release, err := p.core.DB.ResolveToRead(ctx, name)
+	defer release()
+	if err != nil {
+		return p.core.Explain(ctx, err)
+	}
+	return p.checkTaxa(ctx, root.Version, f, nil)
+}

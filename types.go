@@ -61,6 +61,9 @@ type Filter struct {
 	Taxon    []string `json:"taxon,omitempty"`   // any of these, of any rank, whatever the case and authorship
 	Dataset  []string `json:"dataset,omitempty"` // datasetID, datasetKey or datasetName is any of these
 	Event    string   `json:"event,omitempty"`   // of this event, or of one under it
+	// StatedOnly has Taxon match only the records that name it, with no classification. Without it, a taxon above a genus
+	// that no classification has is ErrBadInput if other records may lie in it.
+	StatedOnly bool `json:"stated_only,omitempty"`
 }
 
 // A Query asks for the records of one root that match a filter.
@@ -106,7 +109,7 @@ type QueryResult struct {
 	// asked for Credits. An area is compared with their coordinates as they are, which may be hundreds of metres off.
 	OtherDatums int64 `json:"other_datums,omitempty"`
 	// Unclassified says that one of the filter's taxa is in no classification, so that it finds only the records that name
-	// it. A boat can't tell that if the root has a classification, and the place of that name in it is not aboard.
+	// it. At sea, a boat can't tell that if the root has a classification, and the place of that name in it is not aboard.
 	Unclassified bool `json:"unclassified,omitempty"`
 }
 

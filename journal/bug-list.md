@@ -149,12 +149,12 @@ Each group has its worst first.
 | `strain-number-passes-for-a-year` | `--taxon "Synechococcus sp. WH 8102"` finds, and deletes, every other strain | leads | [Fixed](bugs/strain-number-passes-for-a-year.md) | `TestTaxon_is_never_widened` |
 | `species-with-year-means-genus` | `--taxon "gadus morhua 1758"` finds the whole genus | K33 | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | `author-with-small-particle` | `--taxon` finds nothing if the author's name starts with a small word, as in "ten Hove, 1984" | clients | [Fixed](bugs/author-with-small-particle.md) | `TestTaxonKey` |
-| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | Open | `TestKnownBugAClassifiedFamilyWithItsAuthorFindsNothing` |
+| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | [Fixed](bugs/author-of-a-classified-taxon.md) | `TestClassifiedFamily_withADoubtfulAuthor` |
 | `classification-keeps-part-of-an-author` | `taxa import` files "Owenia Delle Chiaje, 1844" as "owenia delle", so that genus's records silently drop out of its family | clients | [Fixed](bugs/classification-keeps-part-of-an-author.md) | `TestWithin_author_of_a_genus` |
-| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | Open | `TestKnownBugAChecklistWithoutLinksEmptiesTheClassification` |
-| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
-| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | Open | `TestKnownBugConcurrentClassificationsMakeACycle` |
-| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | Open | `TestKnownBugAnEarlierClassificationKeepsADroppedName` |
+| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | [Fixed](bugs/checklist-without-links-empties-classification.md) | `TestImportTaxa_withoutLinks` |
+| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | [Fixed](bugs/unclassified-taxon-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | [Fixed](bugs/concurrent-classifications-make-a-cycle.md) | `TestConcurrentTaxa_makeNoCycle` |
+| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | [Fixed](bugs/earlier-classification-wins.md) | `TestConcurrentTaxa_laterDropsAName` |
 | `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | [Fixed](bugs/concurrent-taxa-cannot-be-reverted.md) | `TestConcurrentTaxa_canBeReverted` |
 | `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | `TestKnownBugABoxEndsAt180` |
 | `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | `TestKnownBugAPolygonMissesItsEdgeAt180` |
@@ -350,7 +350,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |
 | K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
 | K21 | See `lone-coordinates-are-mixed` | [Fixed](bugs/lone-coordinates-are-mixed.md) | `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits` |
-| K22 | See `unclassified-taxon-gives-a-part` | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
+| K22 | See `unclassified-taxon-gives-a-part` | [Fixed](bugs/unclassified-taxon-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
 | K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
 | K25 | See `later-sheet-passes-for-notes` | [Partly fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings` |

@@ -96,6 +96,8 @@ func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Versi
 	case errors.Is(err, op.ErrUnreachable) && errors.Is(err, atlas.ErrUnclassified) && !p.IsStation():
 		return op.Unreachable("no station is in reach, and the classification of a name in this search is not aboard, " +
 			"as when it is new to the kept areas; search by species, or try again in port, where `taxa keep` takes all of it aboard")
+	case errors.Is(err, atlas.ErrUnchecked) && !p.IsStation():
+		return op.Unreachable("no station is in reach, so %v", atlas.ErrUnchecked)
 	case errors.Is(err, op.ErrUnreachable) && !p.IsStation():
 		p.Log.Debug("a read failed at sea", "error", err)
 		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")

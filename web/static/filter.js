@@ -7,7 +7,8 @@ const formParts = ['species', 'taxon', 'dataset', 'event', 'bbox', 'from', 'to',
 const lists = ['species', 'taxon', 'dataset', 'where'];
 const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
-const describePart = (name, value) => name === 'wkt' ? 'inside a polygon' : `${name.replace('_', ' ')} ${value}`;
+const partsInWords = new Map([['wkt', 'inside a polygon'], ['stated_only', 'only records that name the group']]);
+const describePart = (name, value) => partsInWords.get(name) ?? `${name.replace('_', ' ')} ${value}`;
 
 export function describeFilter(f) {
   if (isAllTaxa(f)) return 'The whole classification';
@@ -54,7 +55,8 @@ export class FilterForm {
     const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
     const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])),
       event: $('#event').value.trim(), absences: $('#absences').value };
-    return Object.fromEntries(Object.entries(filter).filter(([, value]) => value?.length));
+    filter.stated_only = filter.taxon.length > 0 && String(filter.stated_only) === 'true';
+    return Object.fromEntries(Object.entries(filter).filter(([, value]) => value === true || value?.length));
   }
 
   /** The filter to keep or to fetch. Absences come aboard with the rest, whichever are shown. */

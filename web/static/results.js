@@ -59,6 +59,9 @@ export class Results {
       this.#clear(error.code === 'unreachable'
         ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area, or open your pending edits in the top bar.' : error.message);
       $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
+      if (error.message.includes('--stated-only')) {
+        $('#advice').replaceChildren(el('p', {}, link('Show only the records that name the group', () => this.form.search({ ...filter, stated_only: true }))));
+      }
       if (!again) $('#summary').scrollIntoView({ block: 'nearest' });
     }
   }

@@ -36,7 +36,11 @@ test('groups of records', { skip }, async t => {
 
   await t.test('are found by a classification', async () => {
     const page = await open(`${station.url}#taxon=Mollusca`, laptop);
-    await shows(page, '#summary', /^0 records.*only those that name the group/s);
+    await shows(page, '#summary', /could miss records that state no phylum/);
+    await page.getByText('Show only the records that name the group').click();
+    await shows(page, '#summary', /^0 records/);
+    await page.getByText('only records that name the group ×').click();
+    await shows(page, '#summary', /could miss records/);
     await page.click('#import');
     await page.click('#import-taxa');
     const buffer = Buffer.from('taxonID,parentNameUsageID,scientificName\n1,,Mollusca\n2,1,Abra\n');

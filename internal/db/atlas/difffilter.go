@@ -30,6 +30,11 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, susp
 	if !q.filtered() {
 		return f, nil
 	}
+	for i, version := range []history.Version{q.From, q.To} {
+		if err := db.checkDiffTaxa(ctx, version, q.Filter, views[i].scanOf(ctx, suspects)); err != nil {
+			return nil, err
+		}
+	}
 	before, errBefore := db.matcherAt(ctx, q.From, q.Filter)
 	after, err := db.matcherAt(ctx, q.To, q.Filter)
 	if errBefore == nil && err == nil {
@@ -42,6 +47,10 @@ func (db *DB) onlyMatching(ctx context.Context, q DiffQuery, views []*view, susp
 		}
 		return nil
 	}, cmp.Or(errBefore, err)
+}
+
+func (db *DB) checkDiffTaxa(ctx context.Context, version history.Version, f index.Filter, among Scan) error {
+	return db.CheckTaxa(ctx, TaxonCheck{Version: version, Filter: f, Among: among, AtSea: func() bool { return IsOffline(ctx) }})
 }
 
 func (q DiffQuery) filtered() bool { return !reflect.ValueOf(q.Filter).IsZero() }
@@ -86,6 +95,9 @@ func (db *DB) differingMatches(ctx context.Context, q DiffQuery, out *extsort.Se
 	digests := db.cfg.Space.NewSet()
 	defer digests.Close()
 	for _, version := range []history.Version{q.From, q.To} {
+		if err := db.checkDiffTaxa(ctx, version, q.Filter, nil); err != nil {
+			return err
+		}
 		var key, fields []byte
 		w := digests.NewWriter()
 		_, err := db.Query(ctx, version, Query{Filter: q.Filter}, func(entry []byte, state record.State) error {

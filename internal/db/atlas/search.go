@@ -63,7 +63,7 @@ func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ c
 
 func (s *search) chooseAsked() error {
 	s.asked = widened(index.Selection{Filter: s.Filter}).Filter
-	if s.exact = len(s.asked.Taxon) == len(s.Filter.Taxon); len(s.Filter.Taxon) == 0 {
+	if s.exact = len(s.asked.Taxon) == len(s.Filter.Taxon); len(s.Filter.Taxon) == 0 || s.Filter.StatedOnly {
 		return nil
 	}
 	taxa := *s.view

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -56,7 +57,12 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 		return nil, err
 	}
 	within, _, err := taxa.Within(names.Sorted(), m.TaxonKeys(), lookup)
-	if err != nil {
+	if err == nil && len(m.Unsettled()) > 0 {
+		err = taxa.CheckReadings(names.Sorted(), m, lookup)
+	}
+	if errors.Is(err, op.ErrBadInput) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnclassified, err)
 	}
 	return m.Including(within), nil
@@ -65,28 +71,35 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 // ErrUnclassified matches a search by taxon that had its records, but not what the classification says of their names.
 var ErrUnclassified = errors.New("the classification could not be read")
 
-// LacksTaxa reports whether a version has no classification, or one that the store shows to lack one of some names.
-// A search for that name finds only the records that have it. It fetches nothing.
-func (db *DB) LacksTaxa(ctx context.Context, version history.Version, names []string) bool {
-	if len(names) == 0 {
+// LacksTaxa reports whether a version has no classification, or one that the store shows to lack one of a filter's taxa.
+// A search for that finds only the records that name it, which is no news if it asks for just those. It fetches nothing.
+func (db *DB) LacksTaxa(ctx context.Context, version history.Version, f index.Filter) bool {
+	if len(f.Taxon) == 0 || f.StatedOnly {
 		return false
 	}
-	ctx = Offline(ctx)
+	lacked := make([]string, len(f.Taxon))
+	for i, name := range f.Taxon {
+		lacked[i] = index.TaxonKey(name)
+	}
+	err := db.readTaxa(Offline(ctx), version, func(lookup taxa.Lookup) (err error) {
+		lacked, err = taxa.Lacked(lacked, lookup)
+		return err
+	})
+	return err == nil && len(lacked) > 0
+}
+
+// readTaxa calls read if a version has a classification.
+func (db *DB) readTaxa(ctx context.Context, version history.Version, read func(taxa.Lookup) error) error {
 	v, err := db.view(ctx, version)
 	if err != nil {
-		return false
+		return err
 	}
 	defer v.close()
 	lookup, err := v.taxa(ctx)
 	if lookup == nil {
-		return err == nil
+		return err
 	}
-	keys := make([]string, len(names))
-	for i, name := range names {
-		keys[i] = index.TaxonKey(name)
-	}
-	lacks, err := taxa.Lacks(keys, lookup)
-	return lacks && err == nil
+	return read(lookup)
 }
 
 // taxa returns the way to read the view's classification, or nil if it has none.

@@ -107,7 +107,7 @@ func eachMatch(ctx context.Context, db *atlas.DB, f index.Filter, o Options,
 			c.result.Records++
 			return edit(c, index.ID(key), state)
 		})
-		c.result.Unclassified = err == nil && db.LacksTaxa(ctx, c.version, f.Taxon)
+		c.result.Unclassified = err == nil && db.LacksTaxa(ctx, c.version, f)
 		return err
 	})
 }

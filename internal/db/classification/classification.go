@@ -23,7 +23,7 @@ type Result struct {
 	Changed int64
 }
 
-// Import reads NDJSON taxa, and commits the entries in which they differ from the head's classification.
+// Import reads NDJSON taxa, and commits them as a new edition.
 func Import(ctx context.Context, db *atlas.DB, r io.Reader, message string) (result Result, err error) {
 	if err := db.MayWrite(message); err != nil {
 		return result, err
@@ -31,21 +31,21 @@ func Import(ctx context.Context, db *atlas.DB, r io.Reader, message string) (res
 	entries, edits := db.Config().Space.NewSet(), db.Config().Space.NewSet()
 	defer entries.Close()
 	defer edits.Close()
-	if result.Taxa, err = read(ctx, r, entries); err != nil {
+	edition := taxa.NewEdition()
+	if result.Taxa, err = read(ctx, r, edition, entries); err != nil {
 		return result, err
 	}
 	defer db.Work()()
 	head, release := db.HoldHead()
 	defer release()
-	if err := differences(ctx, db, head, entries, edits); err != nil {
+	if result.Changed, err = replace(ctx, db, head, edition, entries, edits); err != nil {
 		return result, err
 	}
 	entries.Close()
-	result.Changed = edits.Rows()
 	commits, err := db.Write(ctx, atlas.Command{
 		Parent: head, Writer: atlas.TaxaWriter, Header: history.Header{Kind: history.Edit},
 		Message: cmp.Or(message, "Import a classification"), Edits: editsIn(edits),
-		DraftOptions: atlas.DraftOptions{InParts: true, Count: result.Changed},
+		DraftOptions: atlas.DraftOptions{InParts: true, Count: edits.Rows()},
 	})
 	if err == nil {
 		result.Root = commits[len(commits)-1].Hash
@@ -54,40 +54,53 @@ func Import(ctx context.Context, db *atlas.DB, r io.Reader, message string) (res
 }
 
 // read adds the fields of each entry of a table to a set, by id, and returns the number of taxa.
-func read(ctx context.Context, r io.Reader, entries *extsort.Set) (int64, error) {
+func read(ctx context.Context, r io.Reader, edition taxa.Edition, entries *extsort.Set) (int64, error) {
 	table, err := taxa.Read(ctx, r)
 	if err != nil {
 		return 0, err
 	}
 	w := entries.NewWriter()
-	err = table.Entries(func(e record.Edit) error { return w.Add(e.ID, e.Fields) })
+	err = table.Entries(edition, func(e record.Edit) error { return w.Add(e.ID, e.Fields) })
 	return int64(table.Len()), cmp.Or(err, w.Close())
 }
 
-// differences adds to edits the entries that head lacks or has otherwise, and nil for those that only head has.
-func differences(ctx context.Context, db *atlas.DB, head history.Version, entries, edits *extsort.Set) error {
+// replace adds to edits all the entries of an edition, and drops those that only head has. It counts the names that are
+// new, gone or changed.
+func replace(ctx context.Context, db *atlas.DB, head history.Version, edition taxa.Edition,
+	entries, edits *extsort.Set) (changed int64, _ error) {
 	it, w := entries.Read(nil, nil), edits.NewWriter()
 	defer it.Close()
+	var old taxa.Edition
+	add := func(id, fields []byte, was record.State) {
+		if string(id) == taxa.EditionID {
+			old = taxa.EditionIn(was)
+		} else if !old.Agrees(was, fields) {
+			changed++
+		}
+		if fields == nil {
+			fields = edition.Dropping(was)
+		}
+		_ = w.Add(id, fields) // a writer's failure sticks
+	}
 	more := it.Next()
 	addBefore := func(id []byte) {
 		for ; more && (id == nil || bytes.Compare(it.Key(), id) < 0); more = it.Next() {
-			_ = w.Add(it.Key(), it.Value()) // a writer's failure sticks
+			add(it.Key(), it.Value(), nil)
 		}
 	}
-	var shown []byte
 	err := db.EachTaxon(ctx, head, func(id []byte, s record.State) error {
-		if addBefore(id); !more || !bytes.Equal(it.Key(), id) {
-			return w.Add(id, nil)
-		}
-		if shown = s.AppendShown(shown[:0]); bytes.Equal(shown, it.Value()) && !s.HasConflict() {
+		if addBefore(id); more && bytes.Equal(it.Key(), id) {
+			add(id, it.Value(), s)
 			more = it.Next()
+		} else {
+			add(id, nil, s)
 		}
 		return nil
 	})
 	if err == nil {
 		addBefore(nil)
 	}
-	return cmp.Or(err, it.Err(), w.Close())
+	return changed, cmp.Or(err, it.Err(), w.Close())
 }
 
 func editsIn(set *extsort.Set) atlas.Edits {

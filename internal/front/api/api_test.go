@@ -141,8 +141,12 @@ func TestAVoyage(t *testing.T) {
 		boat.get(path)
 	}
 	for _, path := range []string{"query?", "query?sort=eventDate&limit=1&", "checklist?", "map?", "summary?by=year&"} {
-		want(t, boat.get("/api/"+path+"taxon=Lotidae"), "unclassified", "true")
+		want(t, boat.get("/api/"+path+"taxon=Lota"), "unclassified", "true")
+		boat.do(http.StatusBadRequest, "GET", "/api/"+path+"taxon=Lotidae", "")
+		want(t, boat.get("/api/"+path+"taxon=Lotidae&stated_only=true"), "unclassified", "")
 	}
+	boat.do(http.StatusBadRequest, "GET", collectionPath+"/items?taxon=Lotidae", "")
+	want(t, boat.get(collectionPath+"/items?taxon=Lotidae&stated_only=true"), "features.#", "0")
 	taxa := "taxonID,parentNameUsageID,scientificName\n1,,Lotidae\n2,1,Molva\n"
 	classified, _ := boat.do(http.StatusOK, "POST", "/api/taxa/import?name=taxa.csv", taxa, "Content-Type", fileType)
 	want(t, classified, "taxa", "2")

@@ -26,7 +26,7 @@ type view struct {
 	err     error             // why its schema was not given
 }
 
-func digestOf(f tidewater.Filter) [sha256.Size]byte { return sha256.Sum256(fmt.Appendf(nil, "%q", f)) }
+func digestOf(f tidewater.Filter) [sha256.Size]byte { return sha256.Sum256(fmt.Appendf(nil, "%#v", f)) }
 
 const (
 	maxViews    = 4096 // the latest are remembered

@@ -16,7 +16,8 @@ import (
 )
 
 // taxonTerms are the columns that a classification is made of.
-var taxonTerms = []string{"taxonID", "parentNameUsageID", "acceptedNameUsageID", "scientificName", "scientificNameAuthorship", "taxonRank"}
+var taxonTerms = []string{"taxonID", "parentNameUsageID", "acceptedNameUsageID", "scientificName", "scientificNameAuthorship", "taxonRank",
+	"genus", "family", "order", "class", "phylum", "kingdom"}
 
 // ImportTaxa commits the classification in a Taxon table, or in an archive that has one. Of the options, it uses
 // Stdin and Name.

@@ -34,7 +34,7 @@ type attempt struct {
 func (r attempt) sift(ctx context.Context, segment prolly.Subtree) (a Answer, err error) {
 	m := r.matcher
 	var within []string
-	if r.Classified && len(r.Select.Filter.Taxon) > 0 {
+	if r.Classified && len(r.Select.Filter.Taxon) > 0 && !r.Select.Filter.StatedOnly {
 		if r.rulesOut(segment, slices.DeleteFunc(m.Facets(), isOfNames)) {
 			return a, nil
 		}

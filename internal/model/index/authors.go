@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/model/record"
@@ -84,14 +85,44 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 			*d.taxon = t[:d.authorAt]
 		} else if len(t.presumed()) < len(t) {
 			*d.taxon = t.presumed()
-		} else if d.matters && slices.ContainsFunc(t[d.sure:], surname.MatchString) {
-			name := strings.Join(t, " ")
-			lower := []rune(strings.ToLower(name))
-			return op.BadInput("taxon %q: its end may be an author or part of the name, and no record in this search shows which; "+
-				"leave an author out or add the year, and write a species as %q", name, strings.ToUpper(string(lower[0]))+string(lower[1:]))
+		} else if slices.ContainsFunc(t[d.sure:], surname.MatchString) {
+			u := Unsettled{t, d.sure}
+			if m.unsettled = append(m.unsettled, u); d.matters {
+				return u.Refusal()
+			}
 		}
 	}
 	return nil
+}
+
+// An Unsettled is a taxon whose last words no record shows to be either a name or an author.
+type Unsettled struct {
+	taxon taxon
+	sure  int
+}
+
+// Unsettled returns the taxa that SettleTaxa has left whole, as by the records' own names each reading finds the same.
+func (m *Matcher) Unsettled() []Unsettled { return m.unsettled }
+
+// Keys returns the key of the whole, and those of the shorter readings.
+func (u Unsettled) Keys() (whole string, shorter []string) {
+	for n := u.sure; n < len(u.taxon) && n <= max(u.sure, maxKeyWords); n++ {
+		shorter = append(shorter, u.taxon[:n].key())
+	}
+	return u.taxon.key(), shorter
+}
+
+// Refusal is the error of a search in which those readings find different records.
+func (u Unsettled) Refusal() error {
+	name := strings.Join(u.taxon, " ")
+	return op.BadInput("taxon %q: its end may be an author or part of the name, and no record in this search shows which; "+
+		"leave an author out, as in %q, and write a species as %q", name, strings.Join(u.taxon[:u.sure], " "), Capitalised(name))
+}
+
+// Capitalised returns a name in its usual case.
+func Capitalised(name string) string {
+	_, first := utf8.DecodeRuneInString(name)
+	return strings.ToUpper(name[:first]) + strings.ToLower(name[first:])
 }
 
 var (

@@ -108,8 +108,11 @@ func ParseLineage(text string) (ranked []Ranked) {
 	return ranked
 }
 
-// TaxonKeys returns the keys of the filter's taxa.
+// TaxonKeys returns the keys of the filter's taxa, if a classification is to add to them.
 func (m *Matcher) TaxonKeys() (keys []string) {
+	if m.statedOnly {
+		return nil
+	}
 	for _, t := range m.taxa {
 		keys = append(keys, t.key())
 	}
@@ -123,6 +126,9 @@ func (m *Matcher) AwaitsClassification(id []byte, s record.State) bool {
 
 // Including returns a matcher that also takes the records with some names, as EachName gives them, or lineages, to be in its taxa.
 func (m *Matcher) Including(names []string) *Matcher {
+	if m.statedOnly {
+		return m
+	}
 	with := *m
 	with.classified = make(map[string]bool, len(names))
 	maps.Copy(with.classified, m.classified)

@@ -36,6 +36,8 @@ type Filter struct {
 	Dataset []string `json:"dataset,omitempty" cbor:"12,keyasint,omitempty"`
 	// Event is the id of the record's event, or of any above that.
 	Event string `json:"event,omitempty" cbor:"13,keyasint,omitempty"`
+	// StatedOnly has Taxon go by the names that a record states, and by no classification.
+	StatedOnly bool `json:"stated_only,omitempty" cbor:"14,keyasint,omitempty"`
 }
 
 // Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
@@ -74,6 +76,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.taxa = append(m.taxa, t)
 	}
+	m.statedOnly = f.StatedOnly
 	m.listTaxa()
 	return m, cmp.Or(m.compileMemberships(f), m.compileDepth(f))
 }

@@ -19,6 +19,8 @@ type Matcher struct {
 	derived            []*derived
 	memberships        []membership
 	taxa               []taxon
+	unsettled          []Unsettled
+	statedOnly         bool             // no classification adds to them
 	taxaByWord         map[string][]int // their places, if they are many
 	classified         map[string]bool  // the names and lineages that a classification puts in those taxa
 	inLineages         map[string]bool  // the lowest name of each of those lineages

@@ -108,9 +108,9 @@ func (m *Matcher) taxaWithin(w *Matcher, synonyms bool) bool {
 	for name := range m.species {
 		bySpecies = bySpecies && w.isInTaxa([]byte(strings.TrimSpace(name)))
 	}
-	return len(w.taxa) == 0 || bySpecies || len(m.taxa) > 0 && all(m.taxa, func(t taxon) bool {
+	return len(w.taxa) == 0 || bySpecies || len(m.taxa) > 0 && (m.statedOnly || !w.statedOnly) && all(m.taxa, func(t taxon) bool {
 		return slices.ContainsFunc(w.taxaLike([]byte(t[0])), func(above taxon) bool {
-			return (len(t) == len(above) || len(t) > len(above) && !synonyms) && slices.EqualFunc(t[:len(above)], above, sameWord)
+			return (len(t) == len(above) || len(t) > len(above) && (!synonyms || m.statedOnly)) && slices.EqualFunc(t[:len(above)], above, sameWord)
 		})
 	})
 }

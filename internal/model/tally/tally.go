@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/taxa"
 )
 
 // A Spec says what to count, besides the records.
@@ -22,6 +23,9 @@ type Spec struct {
 	Cell   float64  `cbor:"3,keyasint,omitempty"` // a chart, whose cells are at least so many degrees wide
 	Points bool     `cbor:"4,keyasint,omitempty"`
 	Fields bool     `cbor:"5,keyasint,omitempty"` // their types, in place of groups
+	// Placings asks for those in place of groups: all, or only those that leave the rank Open open.
+	Placings bool      `cbor:"6,keyasint,omitempty"`
+	Open     taxa.Rank `cbor:"7,keyasint,omitempty"`
 }
 
 // A tally is held in memory, so its groups are bounded.
@@ -46,6 +50,9 @@ type Tally struct {
 	scratch    []byte
 	plotter    plotter
 	points     []Point
+
+	placer      taxa.Placer
+	lastPlacing taxa.Placing // which scratch has
 }
 
 // New returns a tally of no records. Its errors are op.ErrBadInput.
@@ -77,6 +84,8 @@ func (t *Tally) Add(id []byte, s record.State) error {
 	}
 	if t.spec.Fields {
 		return t.addFields(s)
+	} else if t.spec.Placings {
+		return t.addPlacing(s)
 	} else if len(t.keys) == 0 {
 		return nil
 	}

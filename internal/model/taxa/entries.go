@@ -11,10 +11,13 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Entries passes f the put of each name's entry, in order of id. Each is valid during its call. The order of the
+// Entries passes f the put of each entry of an edition, in order of id. Each is valid during its call. The order of the
 // table's rows makes no difference to them, and nor do its ids, except among homonyms.
-func (t *Table) Entries(f func(record.Edit) error) error {
-	l := t.list()
+func (t *Table) Entries(edition Edition, f func(record.Edit) error) error {
+	if err := f(edition.put()); err != nil {
+		return err
+	}
+	l, usagesField := t.list(), edition.field()
 	e := record.Edit{Op: record.Put}
 	var usages []usage
 	for group := range l.names() {

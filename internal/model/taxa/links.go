@@ -1,12 +1,24 @@
 package taxa
 
-import "tidewater/internal/base/op"
+import (
+	"slices"
+	"strings"
 
-// checkLinks refuses a table that is empty, points to a taxon that it lacks, or leads round in a circle.
+	"tidewater/internal/base/op"
+)
+
+// checkLinks refuses a table that is empty, points to a taxon that it lacks, or leads round in a circle. Only a list of
+// synonyms may do without parents.
 func (t *Table) checkLinks() error {
 	if len(t.rows) == 0 {
 		return op.BadInput("there are no taxa to import; to take a classification back, revert its root")
 	}
+	hasParent, isSynonym := func(r row) bool { return r.parent != none }, func(r row) bool { return r.accepted != none }
+	if !slices.ContainsFunc(t.rows, hasParent) && (t.namesHigher || !slices.ContainsFunc(t.rows, isSynonym)) {
+		return op.BadInput("no taxon has a parentNameUsageID, so none would lie in another; " +
+			"give a table that links each taxon to its parent by that column")
+	}
+	t.adoptOrphans()
 	t.dropLackedAcceptedNames()
 	for _, link := range []struct {
 		term string
@@ -29,6 +41,31 @@ func (t *Table) checkLinks() error {
 		t.leaveCircleByParents(start)
 	}
 	return t.refuseCircles("parent or accepted name", (*row).up)
+}
+
+// adoptOrphans puts each taxon without a link under the lowest that its columns of ranks name, of those that the table
+// has just once.
+func (t *Table) adoptOrphans() {
+	named := map[string][]int32{}
+	for _, above := range t.orphans {
+		for key := range strings.Lines(above) {
+			named[strings.TrimSpace(key)] = nil
+		}
+	}
+	for i, r := range t.rows {
+		if rows, wanted := named[r.key]; wanted {
+			named[r.key] = append(rows, int32(i))
+		}
+	}
+	for orphan, above := range t.orphans {
+		for key := range strings.Lines(above) {
+			if rows := named[strings.TrimSpace(key)]; len(rows) == 1 {
+				t.rows[orphan].parent = rows[0]
+				break
+			}
+		}
+	}
+	t.orphans = nil
 }
 
 // dropLackedAcceptedNames leaves a synonym under its parent if the table lacks its accepted name, as WoRMS's can.

@@ -35,6 +35,9 @@ type Table struct {
 	byID      map[string]int32 // while it is read
 	taxa      int              // the rows that have a key
 	textBytes int
+
+	orphans     map[int32]string // the keys that the columns of ranks have above a row without links, one a line
+	namesHigher bool             // one of those rows is or names a taxon above a genus
 }
 
 // A row is a taxon. One that others point to has no key until it is read.
@@ -59,7 +62,7 @@ func (t *Table) Len() int { return t.taxa }
 
 // Read reads NDJSON with the terms of a Darwin Core Taxon table. What it refuses is op.ErrBadInput.
 func Read(ctx context.Context, r io.Reader) (*Table, error) {
-	t := &Table{byID: map[string]int32{}}
+	t := &Table{byID: map[string]int32{}, orphans: map[int32]string{}}
 	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, 64<<10), record.MaxSize)
 	n := int64(1)
@@ -108,7 +111,9 @@ func (t *Table) add(line string) error {
 	}
 	r.key, r.parent, r.accepted = strings.Clone(key), parent, accepted
 	r.rank = uint8(max(slices.Index(fieldRanks, rank), 0))
-	t.taxa++
+	if t.taxa++; parent == none && accepted == none {
+		t.noteOrphan(self, parseRank(rank), text)
+	}
 	if t.textBytes += len(key); len(t.rows) > maxTaxa || t.textBytes > maxTextBytes {
 		return op.BadInput("a classification may have %d taxa, with %d MiB of ids and names; leave out groups that you don't need",
 			maxTaxa, maxTextBytes>>20)
@@ -116,11 +121,23 @@ func (t *Table) add(line string) error {
 	return nil
 }
 
-var (
-	// fieldRanks has, after the unknown one, the ranks for which a record has a field.
-	fieldRanks = []string{"", "genus", "family", "order", "class", "phylum", "kingdom"}
-	higherRank = regexp.MustCompile(`(^genus|tribe|family|order|class|phylum|division|kingdom)$`)
-)
+// noteOrphan notes what the cells of a row without links say is above it.
+func (t *Table) noteOrphan(i int32, rank Rank, cell func(term string) string) {
+	own, above := t.rows[i].key, ""
+	t.namesHigher = t.namesHigher || cmp.Or(rank, RankByName(own)) > Genus
+	for r := Genus; r <= kingdom; r += 2 {
+		if key := index.HigherKey(cell(r.Field())); key == own {
+			above = ""
+		} else if key != "" {
+			above, t.namesHigher = above+key+"\n", t.namesHigher || r > Genus
+		}
+	}
+	if above != "" {
+		t.orphans[i], t.textBytes = above, t.textBytes+len(above)
+	}
+}
+
+var higherRank = regexp.MustCompile(`(^genus|tribe|family|order|class|phylum|division|kingdom)$`)
 
 // keyOf returns the key of a row's name. A subgenus keeps its brackets, or it would pass for its genus.
 func keyOf(name, authorship, rank string) string {

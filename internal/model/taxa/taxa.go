@@ -6,7 +6,6 @@
 package taxa
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -15,9 +14,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/prolly"
 )
-
-// usagesField is the one field of an entry. It lists the name's usages.
-var usagesField = record.NameOf("usages")
 
 // A usage is one row of the table. A name has several if it is a homonym.
 type usage struct {
@@ -69,15 +65,41 @@ func Within(names, taxa []string, lookup Lookup) (within []string, homonyms bool
 	return append(lineages, within...), true, err
 }
 
-// Lacks reports whether the classification has no entry for one of some keys.
-func Lacks(taxa []string, lookup Lookup) (bool, error) {
-	var keys prolly.Keys
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(taxa))) {
-		keys = append(keys, docKey(key))
+// CheckReadings refuses a matcher's unsettled taxon if the classification lacks it, and has more of some records' names
+// under a shorter reading.
+func CheckReadings(names []string, m *index.Matcher, lookup Lookup) error {
+	within, _, err := Within(names, m.TaxonKeys(), lookup)
+	if err != nil {
+		return err
 	}
-	found := make([]bool, len(keys))
-	err := lookup(keys, func(i int, s record.State) { found[i] = s.Live() })
-	return slices.Contains(found, false), err
+	for _, u := range m.Unsettled() {
+		whole, shorter := u.Keys()
+		more, _, err := Within(names, append(shorter, m.TaxonKeys()...), lookup)
+		if err != nil {
+			return err
+		} else if slices.Equal(more, within) {
+			continue
+		}
+		if lacked, err := Lacked([]string{whole}, lookup); err != nil {
+			return err
+		} else if len(lacked) > 0 {
+			return u.Refusal()
+		}
+	}
+	return nil
+}
+
+// Lacked returns those of some keys for which the classification has no entry.
+func Lacked(taxa []string, lookup Lookup) ([]string, error) {
+	r, err := newReader(lookup)
+	if err != nil {
+		return nil, err
+	}
+	taxa, listed := slices.Compact(slices.Sorted(slices.Values(taxa))), map[string]bool{}
+	if err := r.read(taxa, func(key string, _ []usage) { listed[key] = true }); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(taxa, func(key string) bool { return listed[key] }), nil
 }
 
 // Between returns the keys of the taxa, and of their synonyms, that lead from some names up to those with the given
@@ -127,18 +149,18 @@ type ascent struct {
 }
 
 func (a *ascent) load(names []string, lookup Lookup) error {
+	r, err := newReader(lookup)
+	if err != nil {
+		return err
+	}
 	slices.Sort(names)
 	for names = slices.Compact(names); len(names) > 0; {
-		keys, above := make(prolly.Keys, len(names)), map[string]bool{}
-		for i, name := range names {
-			keys[i], a.entries[name] = docKey(name), nil
+		above := map[string]bool{}
+		for _, name := range names {
+			a.entries[name] = nil
 		}
-		err := lookup(keys, func(i int, s record.State) {
-			var usages []usage
-			if json.Unmarshal(s.Lookup(usagesField).Bytes, &usages) != nil {
-				return // it is deleted
-			}
-			a.entries[names[i]] = usages
+		err := r.read(names, func(name string, usages []usage) {
+			a.entries[name] = usages
 			for _, u := range usages {
 				above[u.Up] = true
 			}
@@ -165,7 +187,7 @@ func (a *ascent) listedAs(keys []string) string {
 func (a *ascent) leadsToTaxon(u *usage) (found bool) {
 	var path []*usage
 	for ; u != nil && !found; u = a.above(u) {
-		if verdict, seen := a.verdicts[u]; seen { // perhaps on this path: concurrent imports can merge into a circle
+		if verdict, seen := a.verdicts[u]; seen { // perhaps on this path: imports without editions can have merged into a circle
 			found = verdict
 			break
 		}

@@ -29,15 +29,17 @@ func TestReadRefuses(t *testing.T) {
 		rows []string
 		says string
 	}{
-		"nothing":          {nil, "no taxa"},
-		"unknown_parent":   {[]string{"1|9||Aus"}, `parentNameUsageID "9"`},
-		"unknown_accepted": {[]string{"1||9|Aus"}, `acceptedNameUsageID "9"`},
-		"own_parent":       {[]string{"1|1||Aus"}, "cycle"},
-		"parents":          {[]string{"0|||Top", "1|3||Aus", "2|1||Bus", "3|2||Cus"}, "cycle"},
-		"synonyms":         {[]string{"0|||Top", "1|0|2|Aus", "2|0|1|Bus"}, "cycle"},
-		"both_links":       {[]string{"1|2||Aus", "2||1|Bus"}, "cycle"},
-		"repeated_id":      {[]string{"1|||Aus", "1|||Bus"}, "taxon number 2"},
-		"no_name":          {[]string{"1|||"}, "scientificName"},
+		"nothing":              {nil, "no taxa"},
+		"unknown_parent":       {[]string{"1|9||Aus"}, `parentNameUsageID "9"`},
+		"unknown_accepted":     {[]string{"1||9|Aus"}, `acceptedNameUsageID "9"`},
+		"own_parent":           {[]string{"1|1||Aus"}, "cycle"},
+		"parents":              {[]string{"0|||Top", "1|3||Aus", "2|1||Bus", "3|2||Cus"}, "cycle"},
+		"synonyms":             {[]string{"0|||Top", "1|0|2|Aus", "2|0|1|Bus"}, "cycle"},
+		"both_links":           {[]string{"1|2||Aus", "2||1|Bus"}, "cycle"},
+		"repeated_id":          {[]string{"1|||Aus", "1|||Bus"}, "taxon number 2"},
+		"no_links":             {[]string{"1|||Aus", "2|||Aus bus"}, "no taxon has a parentNameUsageID"},
+		"only_synonyms_linked": {[]string{"1|||Gadidae", "2|||Aus bus", "3||2|Aus cus"}, "no taxon has a parentNameUsageID"},
+		"no_name":              {[]string{"1|||"}, "scientificName"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if _, err := tableOf(t, c.rows...); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), c.says) {
@@ -49,7 +51,7 @@ func TestReadRefuses(t *testing.T) {
 
 func lookupIn(t *testing.T, table *Table) Lookup {
 	states := map[string]record.State{}
-	err := table.Entries(func(e record.Edit) (err error) {
+	err := table.Entries(NewEdition(), func(e record.Edit) (err error) {
 		states[string(e.ID)], err = record.Apply(nil, nil, e, record.Commit{}, func(record.Dot) bool { return true })
 		return errors.Join(err, e.Validate())
 	})
@@ -102,5 +104,23 @@ func TestWithin_author_of_a_genus(t *testing.T) {
 	names := []string{"Owenia borealis", "Halophila ovalis", "Candidatus Bus"}
 	if got, _, err := Within(names, []string{"oweniidae"}, lookupIn(t, table)); err != nil || !slices.Equal(got, names[:2]) {
 		t.Errorf("the family has %q, %v", got, err)
+	}
+}
+
+func TestRead_rows_without_parents(t *testing.T) {
+	for taxon, lines := range map[string]string{
+		"gadiformes": `{"taxonID":"1","scientificName":"Gadiformes","order":"Gadiformes","class":"Teleostei"}
+			{"taxonID":"2","scientificName":"Gadus","genus":"Gadus","family":"Gadidae","order":"Gadiformes"}
+			{"taxonID":"3","scientificName":"Gadus morhua","parentNameUsageID":"2"}`,
+		"gadus callarias": `{"taxonID":"1","scientificName":"Gadus morhua"}
+			{"taxonID":"2","scientificName":"Gadus callarias","acceptedNameUsageID":"1"}`,
+	} {
+		table, err := Read(t.Context(), strings.NewReader(lines))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _, err := Within([]string{"Gadus morhua"}, []string{taxon}, lookupIn(t, table)); err != nil || len(got) != 1 {
+			t.Errorf("%s has %q, %v", taxon, got, err)
+		}
 	}
 }

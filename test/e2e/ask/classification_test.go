@@ -2,32 +2,29 @@ package ask_test
 
 import (
 	"errors"
-	"io"
+	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/model/record"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
-func TestKnownBugAClassifiedFamilyWithItsAuthorFindsNothing(t *testing.T) {
+func TestClassifiedFamily_withADoubtfulAuthor(t *testing.T) {
 	t.Parallel()
 	for name, taxon := range map[string]string{"bare": "Inachidae MacLeay", "two_words": "Inachidae Mac Leay, 1838"} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, `with its author, the family finds \[\], <nil>`, func(t *testing.T) {
-				station := NewFleet(t, 1, 4).Stations[0]
-				Must(station.ImportTaxa(Patient, taxaOf("1|||Inachidae", "2|1||Inachus"), TaxaOptions{}))
-				station.MustCommit(seen("crab", "Inachus dorsettensis", 1))
-				station.MustSync()
-				mustFind(t, station, "Inachidae", "crab")
-				lines, err := station.Ask(Patient, inTaxon(taxon, ""))
-				if !errors.Is(err, ErrBadInput) && (err != nil || len(lines) != 1) {
-					t.Errorf("with its author, the family finds %q, %v; want the crab, or a refusal", idsOf(lines), err)
-				}
-			})
+			station := NewFleet(t, 1, 4).Stations[0]
+			Must(station.ImportTaxa(Patient, taxaOf("1|||Inachidae", "2|1||Inachus"), TaxaOptions{}))
+			station.MustCommit(seen("crab", "Inachus dorsettensis", 1))
+			station.MustSync()
+			mustFind(t, station, "Inachidae", "crab")
+			lines, err := station.Ask(Patient, inTaxon(taxon, ""))
+			if !errors.Is(err, ErrBadInput) && (err != nil || len(lines) != 1) {
+				t.Errorf("with its author, the family finds %q, %v; want the crab, or a refusal", idsOf(lines), err)
+			}
 		})
 	}
 }
@@ -37,42 +34,6 @@ func mustFind(t *testing.T, p *TestPeer, taxon string, want ...string) {
 	t.Helper()
 	if finds(t, p, inTaxon(taxon, ""), want...); t.Failed() {
 		t.FailNow()
-	}
-}
-
-func TestKnownBugAnUnclassifiedFamilyGivesAPart(t *testing.T) {
-	t.Parallel()
-	cods := ofTaxon("Gadidae")
-	for name, count := range map[string]func(boat *TestPeer, before string) (int64, error){
-		"query": func(boat *TestPeer, _ string) (int64, error) {
-			r, err := boat.Query(Patient, Query{Filter: cods}, io.Discard)
-			return r.Records, err
-		},
-		"keep": func(boat *TestPeer, _ string) (int64, error) {
-			r, err := boat.Keep(Patient, cods)
-			return r.Records, err
-		},
-		"diff": func(boat *TestPeer, before string) (int64, error) {
-			r, err := boat.DiffWith(Patient, DiffQuery{From: before, Filter: cods, Stat: true}, io.Discard)
-			return r.Added, err
-		},
-		"pending": func(boat *TestPeer, _ string) (int64, error) {
-			var lines strings.Builder
-			err := boat.Pending(Patient, cods, &lines)
-			return int64(strings.Count(lines.String(), "\n")), err
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, `it has 1 cod, <nil>`, func(t *testing.T) {
-				boat := NewFleet(t, 1, 4).Join("boat")
-				before := boat.MustSync().Root
-				boat.MustCommit(seen("bare", "Gadus morhua", 1), PutA(`"scientificName":"Gadus morhua","family":"Gadidae"`))
-				n, err := count(boat, before)
-				if refused := errors.Is(err, ErrBadInput) || errors.Is(err, ErrPartial); !refused && (err != nil || n != 2) {
-					t.Errorf("it has %d cod, %v; want both, or a refusal", n, err)
-				}
-			})
-		})
 	}
 }
 
@@ -107,26 +68,22 @@ func taxaOfTheLing(p *TestPeer) []string {
 	})
 }
 
-func TestKnownBugConcurrentClassificationsMakeACycle(t *testing.T) {
+func TestConcurrentTaxa_makeNoCycle(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the ling is in \[Gadidae Lotidae\],`, func(t *testing.T) {
-		earlier, later := gadiformes("5|2||Molva"), gadiformes("5|2||Molva")
-		earlier[1], later[2] = "2|3||Gadidae", "3|2||Lotidae"
-		boat, _ := classifyApart(t, earlier, later)
-		if got, want := taxaOfTheLing(boat), []string{"Gadiformes", "Gadidae"}; !slices.Equal(got, want) {
-			t.Errorf("the ling is in %v, want %v", got, want)
-		}
-	})
+	earlier, later := gadiformes("5|2||Molva"), gadiformes("5|2||Molva")
+	earlier[1], later[2] = "2|3||Gadidae", "3|2||Lotidae"
+	boat, _ := classifyApart(t, earlier, later)
+	if got, want := taxaOfTheLing(boat), []string{"Gadiformes", "Gadidae"}; !slices.Equal(got, want) {
+		t.Errorf("the ling is in %v, want %v", got, want)
+	}
 }
 
-func TestKnownBugAnEarlierClassificationKeepsADroppedName(t *testing.T) {
+func TestConcurrentTaxa_laterDropsAName(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the ling is in \[Gadiformes Lotidae\],`, func(t *testing.T) {
-		boat, _ := classifyApart(t, gadiformes("5|3||Molva"), gadiformes())
-		if got := taxaOfTheLing(boat); len(got) > 0 {
-			t.Errorf("the ling is in %v, though the later classification lacks its genus", got)
-		}
-	})
+	boat, _ := classifyApart(t, gadiformes("5|3||Molva"), gadiformes())
+	if got := taxaOfTheLing(boat); len(got) > 0 {
+		t.Errorf("the ling is in %v, though the later classification lacks its genus", got)
+	}
 }
 
 func TestConcurrentTaxa_canBeReverted(t *testing.T) {
@@ -145,5 +102,66 @@ func TestConcurrentTaxa_canBeReverted(t *testing.T) {
 			undo(roots[first], []string{"Lotidae", "Phycidae"}[1-first])
 			undo(roots[1-first], "Gadidae")
 		})
+	}
+}
+
+// Table n puts the genera whose bits n has in one family, and lacks the others. Any mixture of two has an even number.
+func TestConcurrentTaxa_neverMix(t *testing.T) {
+	t.Parallel()
+	genera, tables := []string{"Aus", "Bus", "Cus", "Dus"}, []int{0b0001, 0b0010, 0b0111, 0b1011, 0b1110}
+	f, s := NewFleet(t, 1, 4), newSurvey(1)
+	for _, genus := range genera {
+		f.Stations[0].MustCommit(seen(genus, genus+" communis", 1))
+	}
+	f.Stations[0].MustSync()
+	boats := []*TestPeer{f.Join("boat"), f.Join("boat"), f.Join("boat")}
+	undoable := map[*TestPeer][]string{}
+	classify := func(boat *TestPeer) string {
+		rows, table := []string{"top|||Gadidae"}, pick(s, tables...)
+		for i, genus := range genera {
+			if table>>i&1 == 1 {
+				rows = append(rows, fmt.Sprint(i, "|top||", genus))
+			}
+		}
+		return Must(boat.ImportTaxa(Patient, taxaOf(rows...), TaxaOptions{})).Root
+	}
+	classify(boats[0])
+	for _, boat := range boats {
+		boat.MustSync()
+	}
+	for step := range 200 {
+		boat := pick(s, boats...)
+		switch roots, action := undoable[boat], s.IntN(4); {
+		case action == 0:
+			undoable[boat] = append(roots, classify(boat))
+		case action == 1 && len(roots) > 0:
+			at := max(len(roots)-1-s.IntN(2), 0)
+			Must(boat.Revert(Patient, RevertOptions{Root: roots[at]}))
+			undoable[boat] = slices.Delete(roots, at, at+1)
+		default:
+			boat.MustSync()
+		}
+		table := 0
+		for _, id := range idsOf(Must(boat.Ask(Patient, inTaxon("Gadidae", "")))) {
+			table |= 1 << slices.Index(genera, id)
+		}
+		if !slices.Contains(tables, table) {
+			t.Fatalf("after step %d the family has the genera %04b, as in no table", step, table)
+		}
+	}
+}
+
+func TestTaxa_entriesDoNotGrowWithEachImport(t *testing.T) {
+	t.Parallel()
+	station := NewFleet(t, 1, 4).Stations[0]
+	var sizes [10]int
+	for i := range sizes {
+		Must(station.ImportTaxa(Patient, taxaOf(animals...), TaxaOptions{}))
+		station.MustSync()
+		db := station.Core().DB
+		Check(t, db.EachTaxon(Patient, db.Head(), func(_ []byte, s record.State) error { sizes[i] += len(s); return nil }))
+	}
+	if sizes[9] > sizes[2] {
+		t.Errorf("the entries take %v bytes", sizes)
 	}
 }

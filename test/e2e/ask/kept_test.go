@@ -45,6 +45,11 @@ func TestKeptQueriesAnswerThoseInside(t *testing.T) {
 				Must(station.ImportTaxa(Patient, taxaOf(withOtherTaxa(20_000)...), TaxaOptions{}))
 				cases = append(cases, []Filter{ofTaxon("Mollusca"), ofTaxon("Mytilidae"), ofTaxon("Mytilus edulis"), ofTaxon("Perna ungulina")})
 			}
+			for c, unlisted := range map[int]bool{0: true, 3: !classified} {
+				for i := range cases[c] {
+					cases[c][i].StatedOnly = unlisted && cases[c][i].Taxon != nil
+				}
+			}
 			station.MustSync()
 			var boats []*TestPeer
 			for _, c := range cases {
@@ -68,7 +73,7 @@ func TestKeptQueriesAnswerThoseInside(t *testing.T) {
 					agreesWithScan(t, boats[i], station, Query{Filter: filter})
 				}
 			}
-			Must(boats[0].Keep(Hasty, Filter{Taxon: []string{"Gadidae"}, WKT: bay}))
+			Must(boats[0].Keep(Hasty, Filter{Taxon: []string{"Gadidae"}, WKT: bay, StatedOnly: true}))
 			if _, err := boats[0].Ask(Hasty, Query{Filter: ofTaxon("Animalia")}); !errors.Is(err, ErrUnreachable) {
 				t.Errorf("a taxon above the kept one gives %v", err)
 			}

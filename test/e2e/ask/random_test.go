@@ -109,9 +109,13 @@ func (s survey) narrow(f *Filter) {
 func agreesWithScan(t *testing.T, p, judge *TestPeer, q Query) {
 	t.Helper()
 	count, err := p.Query(Patient, Query{Filter: q.Filter, Root: q.Root, Count: true}, io.Discard)
-	if errors.Is(err, ErrBadInput) { // a word may be an author
-		if _, errScan := judge.Ask(Patient, Query{Filter: q.Filter, Root: count.Root, Scan: true}); !errors.Is(errScan, ErrBadInput) {
+	if errors.Is(err, ErrBadInput) { // a word may be an author, or no classification has the taxon
+		if _, errScan := judge.Ask(Patient, Query{Filter: q.Filter, Root: q.Root, Scan: true}); !errors.Is(errScan, ErrBadInput) {
 			t.Errorf("%+v gives %v, and a scan %v", q, err, errScan)
+		}
+		if !q.StatedOnly {
+			q.StatedOnly = true
+			agreesWithScan(t, p, judge, q)
 		}
 		return
 	} else if err != nil {

@@ -76,7 +76,9 @@ func TestTaxaAreVersioned(t *testing.T) {
 	reader := f.Join("reader")
 	finds(t, reader, inTaxon("Mollusca", ""), "cod", "mussel")
 	finds(t, reader, inTaxon("Mollusca", classified), "mussel", "synonym")
-	finds(t, reader, inTaxon("Mollusca", before))
+	if _, err := reader.Ask(Patient, inTaxon("Mollusca", before)); !errors.Is(err, ErrBadInput) {
+		t.Errorf("before there was a classification, the phylum gives %v", err)
+	}
 	boat.MustCommit(`{"op":"patch","id":"cod","set":{"sex":"f"}}`, seen("other", "Aus bus", 1))
 	var changed, pending bytes.Buffer
 	Must(boat.DiffWith(Patient, DiffQuery{From: classified, Filter: inTaxon("Mollusca", "").Filter}, &changed))

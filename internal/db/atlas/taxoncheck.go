@@ -1,0 +1,186 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"tidewater/internal/base/op"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/tally"
+	"tidewater/internal/model/taxa"
+)
+
+// A TaxonCheck asks whether a search finds all the records of its taxa. journal/whole-taxa.md has the reasons.
+type TaxonCheck struct {
+	Version history.Version
+	Filter  index.Filter
+	Among   Scan        // the records that the search is of, if those are not all of the version's
+	AtSea   func() bool // reports whether no station answers; it is called only if that matters
+}
+
+// ErrUnchecked matches a search by a taxon that no classification has, if the records that it may miss are out of reach.
+var ErrUnchecked = errors.New("the records that don't name the taxon could not be checked, which --stated-only does without")
+
+// CheckTaxa refuses a search by a taxon above a genus that no classification has, if a record that doesn't name it may
+// lie in it. At sea it passes one that is kept.
+func (db *DB) CheckTaxa(ctx context.Context, c TaxonCheck) error {
+	if len(c.Filter.Taxon) == 0 && c.Filter.StatedOnly {
+		return op.BadInput("--stated-only says how --taxon matches; give a taxon too, or leave it out")
+	} else if len(c.Filter.Taxon) == 0 || c.Filter.StatedOnly {
+		return nil
+	}
+	if isKept, mayBeKept := db.keepsTaxa(c.Filter); mayBeKept {
+		aboard := c
+		aboard.AtSea = func() bool { return true }
+		err := taxonCheck{aboard, db}.run(Offline(ctx))
+		if err == nil || (isKept || !errors.Is(err, op.ErrBadInput)) && c.AtSea() {
+			return nil
+		}
+	}
+	return taxonCheck{c, db}.run(ctx)
+}
+
+// keepsTaxa reports whether a filter is within a kept search by taxon, and whether it is if its taxa lie in that one's.
+func (db *DB) keepsTaxa(f index.Filter) (is, may bool) {
+	kept, _ := db.Kept() // or it is checked like any other
+	for _, k := range kept {
+		wider := f
+		if wider.Taxon = k.Filter.Taxon; len(wider.Taxon) > 0 && wider.Within(k.Filter, false) {
+			is, may = is || f.Within(k.Filter, false), true
+		}
+	}
+	return is, may
+}
+
+type taxonCheck struct {
+	TaxonCheck
+	db *DB
+}
+
+func (c taxonCheck) run(ctx context.Context) error {
+	var keys []string
+	for i, name := range index.Readings(c.Filter.Taxon) {
+		key := index.TaxonKey(name)
+		if key != "" && !strings.Contains(key, " ") && (i < len(c.Filter.Taxon) || taxa.RankByName(key) > taxa.Genus) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	unlisted := keys
+	err := c.withClassification(ctx, func(lookup taxa.Lookup) (err error) {
+		unlisted, err = taxa.Lacked(keys, lookup) // none if their entries are not aboard: then no record aboard has them
+		return err
+	})
+	for i := 0; i < len(unlisted) && err == nil; i++ {
+		err = c.checkUnlisted(ctx, unlisted[i])
+	}
+	return err
+}
+
+// withClassification calls read if there is one. At sea it is no failure that read lacks some of it.
+func (c taxonCheck) withClassification(ctx context.Context, read func(taxa.Lookup) error) error {
+	err := c.db.readTaxa(Offline(ctx), c.Version, read)
+	if err == nil || c.AtSea() {
+		return nil
+	}
+	return c.db.readTaxa(ctx, c.Version, read)
+}
+
+// maxKin bounds the names of which other records are asked where they lie.
+const maxKin = 2000
+
+func (c taxonCheck) checkUnlisted(ctx context.Context, key string) error {
+	u, err := c.learn(ctx, key)
+	if err != nil || u.Rank() <= taxa.Genus {
+		return err
+	}
+	open, err := c.searched(ctx, u.Rank())
+	if errors.Is(err, op.ErrUnreachable) {
+		return fmt.Errorf("%w: %w", ErrUnchecked, err)
+	} else if open = u.Missed(open); err != nil || len(open) == 0 {
+		return err
+	}
+	if err := c.withClassification(ctx, func(lookup taxa.Lookup) error { return taxa.Classify(open, lookup) }); err != nil {
+		return err
+	}
+	if open = u.Missed(open); len(open) > 0 && len(open) <= maxKin {
+		var names []string
+		for _, p := range open {
+			names = append(names, p.Lowest())
+		}
+		kin, err := c.naming(ctx, names...)
+		if err != nil {
+			return err
+		}
+		u.Learn(kin)
+	}
+	if open = u.Missed(open); len(open) == 0 {
+		return nil
+	}
+	return op.BadInput("no classification has the taxon %s, so this search could miss records that state no %s, such as those of %s; "+
+		"import one that has it with `taxa import`, or ask for only the records that name it with --stated-only (over HTTP, stated_only=true)",
+		quoteName(key), cmp.Or(u.Rank().Field(), "taxon of that rank"), quoteName(open[0].Lowest()))
+}
+
+func quoteName(key string) string { return fmt.Sprintf("%.100q", index.Capitalised(key)) }
+
+// learn returns a taxon with what the search's records show of it or, if nothing else tells its rank, all others.
+func (c taxonCheck) learn(ctx context.Context, key string) (*taxa.Unlisted, error) {
+	u := taxa.NewUnlisted(key)
+	members, err := c.naming(ctx, key)
+	if u.Learn(members); err != nil || u.Rank() != taxa.UnknownRank {
+		return u, err
+	}
+	everywhere := index.Filter{Taxon: []string{key}, StatedOnly: true}
+	if (c.Among != nil || !everywhere.Within(c.Filter, false)) && !c.AtSea() {
+		members, err = c.db.placings(ctx, c.Version, everywhere, taxa.UnknownRank)
+		u.Learn(members)
+	}
+	return u, err
+}
+
+// naming returns at least the placings of the search's records that have one of some names.
+func (c taxonCheck) naming(ctx context.Context, keys ...string) ([]taxa.Placing, error) {
+	f := c.Filter
+	if f.Taxon, f.StatedOnly = keys, true; c.Among == nil {
+		return c.db.placings(ctx, c.Version, f, taxa.UnknownRank)
+	}
+	aboard, _ := c.db.placings(Offline(ctx), c.Version, f, taxa.UnknownRank) // they only add to what is known
+	own, err := c.searched(ctx, taxa.UnknownRank)
+	return append(own, aboard...), err
+}
+
+// searched returns the placings of the records that the search has in any taxon. See tally.Spec for open.
+func (c taxonCheck) searched(ctx context.Context, open taxa.Rank) ([]taxa.Placing, error) {
+	f := c.Filter
+	if f.Taxon = nil; c.Among == nil {
+		return c.db.placings(ctx, c.Version, f, open)
+	}
+	m, err := index.Compile(f)
+	if err != nil {
+		return nil, err
+	}
+	t, _ := tally.New(tally.Spec{Placings: true, Open: open}) // it has no keys
+	errScan := c.Among(func(id []byte, s record.State) bool {
+		if err == nil && m.Match(id, s) {
+			err = t.Add(id, s)
+		}
+		return err != nil
+	})
+	return t.Placings(), cmp.Or(errScan, err)
+}
+
+func (db *DB) placings(ctx context.Context, version history.Version, f index.Filter, open taxa.Rank) ([]taxa.Placing, error) {
+	t, _, err := db.Tally(ctx, version, Query{Filter: f}, tally.Spec{Placings: true, Open: open})
+	if err != nil {
+		return nil, err
+	}
+	return t.Placings(), nil
+}

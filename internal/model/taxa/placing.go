@@ -1,0 +1,88 @@
+package taxa
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
+)
+
+// A Placing is what a record states of its place among the taxa, from its genus up.
+type Placing struct {
+	// Names has the first words, in small letters, of its scientificName and of its name at each rank that has a field.
+	Names [7]string `json:"n"`
+	Rank  Rank      `json:"r"` // to which it was identified
+}
+
+var (
+	rankField = record.NameOf("taxonRank")
+	// noNames are the first words with which people say that they know none.
+	noNames = strings.Fields("- ? na n/a none not null unknown unassigned unclassified unidentified incertae indet.")
+)
+
+// A Placer reads placings. It remembers some, as many records have the same names. The zero value is ready.
+type Placer struct {
+	scratch []byte
+	known   map[string]Placing
+}
+
+// Of returns a record's placing.
+func (r *Placer) Of(s record.State) Placing {
+	rank := s.Lookup(rankField).Bytes
+	r.scratch = index.AppendLineage(append(r.scratch[:0], rank...), s)
+	p, isKnown := r.known[string(r.scratch)]
+	if !isKnown {
+		if r.known == nil || len(r.known) == namesAtOnce {
+			r.known = map[string]Placing{}
+		}
+		if p = placingOf(index.ParseLineage(string(r.scratch[len(rank):])), parseRank(string(rank))); len(r.scratch) <= maxName {
+			r.known[string(r.scratch)] = p
+		}
+	}
+	return p
+}
+
+func placingOf(lineage []index.Ranked, stated Rank) (p Placing) {
+	isSpecies := false
+	for _, n := range lineage {
+		if keys := index.NameKeys(n.Name); len(keys) > 0 && !slices.Contains(noNames, keys[len(keys)-1]) {
+			at := max(slices.Index(fieldRanks, n.Field), 0)
+			p.Names[at], isSpecies = keys[len(keys)-1], isSpecies || at == 0 && index.HasEpithet(n.Name)
+		}
+	}
+	byField := Rank(2 * (1 + slices.IndexFunc(p.Names[1:], func(name string) bool { return name != "" && name == p.Lowest() })))
+	if isSpecies && mayBeGenus(p.Names[0]) {
+		p.Rank = cmp.Or(byField, stated, Genus)
+	} else {
+		p.Rank = cmp.Or(byField, RankByName(p.Names[0]), stated)
+	}
+	p.state(p.Rank, p.Names[0])
+	return p
+}
+
+// Lowest returns the lowest of the names, which is empty if there are none.
+func (p Placing) Lowest() string { return cmp.Or(p.Names[:]...) }
+
+// state gives p a name at a rank, unless it has one.
+func (p *Placing) state(r Rank, name string) {
+	if r.Field() != "" {
+		p.Names[r/2] = cmp.Or(p.Names[r/2], name)
+	}
+}
+
+// LeavesOpen reports whether the record is identified to below a rank, and doesn't state that.
+func (p Placing) LeavesOpen(r Rank) bool {
+	return p.Lowest() != "" && p.Rank < r && (r.Field() == "" || p.Names[r/2] == "")
+}
+
+// rankOf returns the highest rank at which p has a name, and whether it has that name at all.
+func (p Placing) rankOf(key string) (Rank, bool) {
+	for r := kingdom; r > UnknownRank; r -= 2 {
+		if p.Names[r/2] == key {
+			return r, true
+		}
+	}
+	return p.Rank, p.Names[0] == key
+}

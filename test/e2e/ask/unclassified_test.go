@@ -1,0 +1,138 @@
+package ask_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	. "tidewater"
+	. "tidewater/test/harness"
+)
+
+const (
+	bareCod   = `"scientificName":"Gadus morhua"`
+	placedCod = bareCod + `,"family":"Gadidae","phylum":"Chordata"`
+)
+
+func refusesAPart(err error) bool {
+	return errors.Is(err, ErrBadInput) && strings.Contains(err.Error(), "--stated-only")
+}
+
+func TestUnclassifiedTaxon_isWholeOrRefused(t *testing.T) {
+	t.Parallel()
+	const refused = -1
+	for name, c := range map[string]struct {
+		taxon   string
+		want    int
+		records []string
+	}{
+		"species":            {"Gadus morhua", 2, []string{placedCod, bareCod}},
+		"genus":              {"gadus", 2, []string{placedCod, bareCod}},
+		"absent_genus":       {"Molva", 0, []string{bareCod}},
+		"genus_like_a_class": {"Ctenophora", 1, []string{bareCod, `"scientificName":"Ctenophora pulchella"`}},
+		"all_state_a_family": {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea","family":"Soleidae"`, `"sex":"f"`}},
+		"kin_state_another":  {"Gadidae", 1, []string{placedCod, `"scientificName":"Solea solea"`, `"genus":"Solea","family":"Soleidae"`}},
+		"another_phylum":     {"Gadidae", 1, []string{placedCod, `"scientificName":"Abra alba","phylum":"Mollusca"`}},
+		"coarser_records":    {"Gadidae", 1, []string{placedCod, `"scientificName":"Soleidae"`, `"scientificName":"Aus","taxonRank":"Suborder"`}},
+		"same_species":       {"Gadidae", refused, []string{placedCod, bareCod}},
+		"with_an_author":     {"gadidae rafinesque, 1810", refused, []string{placedCod, bareCod}},
+		"empty_family":       {"Gadidae", refused, []string{placedCod, bareCod + `,"family":" "`}},
+		"unknown_family":     {"Gadidae", refused, []string{placedCod, bareCod + `,"family":"NA"`}},
+		"another_genus":      {"Gadidae", refused, []string{placedCod, `"scientificName":"Pollachius virens"`}},
+		"nobody_names_it":    {"Gadiformes", refused, []string{placedCod}},
+		"rank_without_field": {"Crustacea", refused, []string{`"scientificName":"Crustacea"`, `"scientificName":"Cancer pagurus"`}},
+		"stage_of_life":      {"Gadidae", refused, []string{`"scientificName":"Gadidae larvae"`, bareCod}},
+		"rank_by_field":      {"Mytilida", refused, []string{`"order":"Mytilida"`, `"scientificName":"Mytilus edulis"`}},
+		"rank_shown_outside": {"Mytilida", refused, []string{`"order":"Mytilida","occurrenceStatus":"absent"`, `"scientificName":"Mytilus edulis"`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			for i, fields := range c.records {
+				f.Stations[0].MustCommit(putOf(fmt.Sprint(i), fields))
+			}
+			f.Stations[0].MustSync()
+			boat := f.Join("boat")
+			boat.MustSync()
+			lines, err := boat.Ask(Patient, Query{Filter: Filter{Taxon: []string{c.taxon}, Where: []string{"_absent=false"}}})
+			if c.want == refused && !refusesAPart(err) || c.want != refused && (err != nil || len(lines) != c.want) {
+				t.Errorf("it finds %d records, %v; want %d", len(lines), err, c.want)
+			}
+		})
+	}
+}
+
+func TestUnclassifiedTaxon_inEveryCommand(t *testing.T) {
+	t.Parallel()
+	boat := NewFleet(t, 1, 4).Join("boat")
+	before := boat.MustSync().Root
+	boat.MustCommit(putOf("bare", bareCod), putOf("placed", placedCod))
+	for name, count := range map[string]func(Filter) (int64, error){
+		"query": func(f Filter) (int64, error) {
+			r, err := boat.Query(Patient, Query{Filter: f}, io.Discard)
+			return r.Records, err
+		},
+		"summary": func(f Filter) (int64, error) {
+			r, err := boat.Summary(Patient, SummaryQuery{Filter: f, By: []string{"year"}}, io.Discard)
+			return r.Records, err
+		},
+		"keep": func(f Filter) (int64, error) {
+			r, err := boat.Keep(Patient, f)
+			return r.Records, err
+		},
+		"delete": func(f Filter) (int64, error) {
+			r, err := boat.Delete(Patient, Selection{Filter: f, DryRun: true})
+			return r.Records, err
+		},
+		"diff": func(f Filter) (int64, error) {
+			r, err := boat.DiffWith(Patient, DiffQuery{From: before, Filter: f, Stat: true}, io.Discard)
+			return r.Added, err
+		},
+		"pending": func(f Filter) (int64, error) {
+			var lines strings.Builder
+			err := boat.Pending(Patient, f, &lines)
+			return int64(strings.Count(lines.String(), "\n")), err
+		},
+	} {
+		if n, err := count(ofTaxon("Gadidae")); !refusesAPart(err) {
+			t.Errorf("%s has %d cod, %v; want a refusal", name, n, err)
+		}
+		if n, err := count(Filter{Taxon: []string{"Gadidae"}, StatedOnly: true}); n != 1 || err != nil {
+			t.Errorf("%s has %d cod that state their family, %v", name, n, err)
+		}
+	}
+}
+
+func TestUnclassifiedTaxon_besideAClassification(t *testing.T) {
+	t.Parallel()
+	station := NewFleet(t, 1, 4).Stations[0]
+	Must(station.ImportTaxa(Patient, taxaOf(animals...), TaxaOptions{}))
+	station.MustCommit(putOf("cod", placedCod), seen("mussel", "Mytilus edulis", 1), putOf("stated", `"family":"Mytilidae"`))
+	station.MustSync()
+	finds(t, station, inTaxon("Gadidae", ""), "cod") // as that has the mussel in another family
+	finds(t, station, Query{Filter: Filter{Taxon: []string{"Mytilidae"}, StatedOnly: true}}, "stated")
+}
+
+func TestUnclassifiedTaxon_keptWorksAtSea(t *testing.T) {
+	t.Parallel()
+	for name, kept := range map[string]Filter{"alone": ofTaxon("Gadidae"), "in_an_area": {Taxon: []string{"Gadidae"}, BBox: "0,0,9,9"}} {
+		t.Run(name, func(t *testing.T) {
+			f := NewFleet(t, 1, 4)
+			f.Stations[0].MustCommit(putOf("placed", placedCod))
+			f.Stations[0].MustSync()
+			boat := f.Join("boat")
+			boat.MustSync()
+			Must(boat.Keep(Patient, kept))
+			boat.MustCommit(seen("sole", "Solea solea", 1))
+			if _, err := boat.Ask(Patient, Query{Filter: kept}); !refusesAPart(err) {
+				t.Errorf("in port it gives %v", err)
+			}
+			f.CutOff(true)
+			if lines, err := boat.Ask(Hasty, Query{Filter: kept}); err != nil || !slices.Equal(idsOf(lines), []string{"placed"}) {
+				t.Errorf("at sea it finds %q, %v", idsOf(lines), err)
+			}
+		})
+	}
+}
