@@ -43,7 +43,7 @@ func TestNewsOfAKeptRecordWithNoName(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 6)
 	f.Load(500)
-	ask := editKept(t, f, Filter{Taxon: []string{"Majidae"}}, `"family":"Majidae"`)
+	ask := editKept(t, f, Filter{Taxon: []string{"Majidae"}, StatedOnly: true}, `"family":"Majidae"`)
 	ctx, cancel := context.WithTimeout(Patient, 5*time.Second)
 	defer cancel()
 	if news, err := ask(ctx); !news {
