@@ -22,7 +22,7 @@ Each group has its worst first.
 | `lost-lock-loses-commits` | If `store/LOCK` is lost while a command runs, a second one opens the folder too, and confirmed commits vanish | disks | [Fixed](bugs/lost-lock-loses-commits.md) | `TestOpen_hasOneWriter`, `TestDeletedFolder_takesNoWritesFromItsOldUser` |
 | `symlink-opens-a-folder-twice` | `tidewater.Open` through a symbolic link opens a folder twice, and confirmed commits are lost | leads | [Fixed](bugs/symlink-opens-a-folder-twice.md) | `TestOpen_hasOneWriter` |
 | `power-cut-replays-an-old-journal` | After a power cut, edits of an earlier, settled journal are committed anew, and silently overwrite later corrections | disks | [Fixed](bugs/power-cut-replays-an-old-journal.md) | `TestJournal_ignoresBlocksOfAnEarlierOne`, `TestOwnEntries` |
-| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Partly fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_keepsOwnCommitsThatStandOnTheRoot`, `TestGoBack_hasOwnCommitsOnALaterRootSavedFirst` |
+| `back-to-drops-a-stations-pending-commit` | The guide's way to save a station's pending commits before `repair --back-to` loses them, without `--drop-pending` | operations | [Fixed](bugs/back-to-drops-a-stations-pending-commit.md) | `TestGoBack_tellsOfOwnCommitsThatWereDroppedAsSurplus`, `test/e2e/restore` |
 | `revoked-station-cannot-be-rescued` | The pending commits of a revoked station can't be rescued once it has rebooted, or from a copy of its folder | operations | [Fixed](bugs/revoked-station-cannot-be-rescued.md) | `TestPendingEdits_ofAStationThatCannotCatchUp`, `test/e2e/repair` |
 | `damaged-identity-strands-commits` | Damage to a boat's `identity` leaves no command that can get its intact pending commits out | disks | [Fixed](bugs/damaged-identity-strands-commits.md) | `TestLostIdentity_strandsNoCommit`, `test/e2e/repair` |
 | `sharing-a-tag-moves-it` | `tag --share NAME` silently moves the peer's own tag NAME to the head, for good, and the tagged root is collected | guards | [Fixed](bugs/sharing-a-tag-moves-it.md) | `TestTag_is_not_moved/by_sharing_it`, `test/e2e/tags` |
@@ -243,6 +243,7 @@ Each group has its worst first.
 | `refused-tag-moves-all-the-same` | A `tag NAME ROOT` that is refused has moved the tag all the same, and the root that it held is collected | operations | [Fixed](bugs/refused-tag-moves-all-the-same.md) | `TestTag_is_not_moved/to_a_collected_root`, `test/e2e/tags` |
 | `renamed-edited-column-becomes-new-field` | If most cells of a column whose heading a program has changed are edited, they go to a new field and the old values stay | fixes | [Fixed](bugs/renamed-edited-column-becomes-new-field.md) | `TestARenamedColumnThatIsEditedThroughout` |
 | `repair-gives-up-sent-commit-after-restore` | After a restore in place, `repair` gives up a commit that has left, without `--give-up`, and a deleted record comes back | operations | [Fixed](bugs/repair-gives-up-sent-commit-after-restore.md) | `TestRestore_overABoatTakesNoCommitForUnsent`, `test/e2e/restore` |
+| `rescue-after-restore-omits-settled` | After a restore that undoes a revocation, the boat's rescue leaves out all that it synced since the backup | operations | [Fixed](bugs/rescue-after-restore-omits-settled.md) | `TestRestore_ofBeforeARevocationLosesNoSyncedCommit` |
 | `rescue-of-old-put-adds-conflicts` | Rescuing a put of d98252e2 with the new build adds conflicts that the put itself doesn't have, and they stay when it arrives | fixes | [Fixed](bugs/rescue-of-old-put-adds-conflicts.md) | `TestEditsOfFolder7/are_rescued_with_the_same_conflicts` |
 | `resolve-drops-unlisted-latitude` | `resolve` of a longitude drops a latitude that came after the conflict was listed | clients | [Fixed](bugs/resolve-drops-unlisted-latitude.md) | `TestResolveRefusesWhatHasComeSince` |
 | `resolve-of-event-leaves-its-conflict` | `resolve ID eventID=...` exits 0 and leaves `eventID` in conflict | fixes | [Fixed](bugs/resolve-of-event-leaves-its-conflict.md) | `TestAChoiceOfEventEndsTheConflictsAboveIt` |
@@ -254,6 +255,8 @@ Each group has its worst first.
 | `revert-undoes-tail-of-rescued-import` | `revert` of one import that was rescued with a filter undoes only its last parts, and lists nothing | clients | [Fixed](bugs/revert-undoes-tail-of-rescued-import.md) | `TestRescue_OfPartsWithAGapIsUndoneWhole` |
 | `reverted-large-import-is-refused` | After a revert, the same file is refused if it has a record over 4 MiB | clients | [Fixed](bugs/reverted-large-import-is-refused.md) | `TestLargeRowComesAgainAfterItsRevert` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
+| `revoked-station-rescue-is-empty` | A revoked station's own commits that settled only on its side of a split can't be rescued | operations | [Fixed](bugs/revoked-station-rescue-is-empty.md) | `TestRescue_OfWhatSettledAtRevokedStations` |
+| `revoked-write-settles-by-a-boats-base` | A commit made after its author's revocation settles, unlisted, by way of a revoked station's root | operations | [Fixed](bugs/revoked-write-settles-by-a-boats-base.md) | `TestRevoke_ABoatsBaseBringsNoRevokedCommitUnsaid` |
 | `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
 | `same-sheet-revives-removed-field` | Importing a sheet again brings back a field that was removed since its first import, with no conflict | fixes | [Fixed](bugs/same-sheet-revives-removed-field.md) | `TestUpdateAgain/filled_in` |
 | `second-sheet-undoes-other-coordinate` | A second sheet that corrects a longitude puts back the latitude that the first had corrected, even with `--untouched decimalLatitude` | fixes | [Fixed](bugs/second-sheet-undoes-other-coordinate.md) | `TestUpdateAgain/the_other_coordinate` |
@@ -278,7 +281,8 @@ Each group has its worst first.
 | `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | [Fixed](bugs/way-back-after-a-restore.md) | `TestRevoke_OfAStationThatARestoreLacksMovesNoHead` |
 | `way-back-doubles-commits` | After the way back, originals settle beside their copies: a deleted record and a removed field come back, the field with no conflict | fixes | [Fixed](bugs/way-back-doubles-commits.md) | `TestRevoke_OriginalsSettleAfterTheWayBack` |
 | `way-back-drops-swapped-commits` | The way back from a revoked station's root silently drops a current member's commits that the boat carried ashore | fixes | [Fixed](bugs/way-back-drops-swapped-commits.md) | `TestRevoke_ABoatLeavesTheRootOfStationsThatDidNotKnow` |
-| `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Partly fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict` |
+| `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
+| `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
 | `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |

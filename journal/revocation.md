@@ -58,6 +58,6 @@ A rescue now always has a new root. `TestRescue_GivesWhatASyncWould`, `TestRescu
 ## What is left
 - A station takes a run whole. If a member builds on its start, the later commits of that run settle too. `sync` names them all.
 - A boat that hands over to two such stations, and then sinks, has its commits only on their disks.
-- A correction that takes the way back before what it corrects is [a listed conflict](bugs/way-back-forgets-order-of-edits.md).
+- A correction that takes the way back before what it corrects is [a listed conflict](bugs/way-back-forgets-order-of-edits.md) until its boat calls again.
 - A rescue still moves a manual boat's head.
 - The checker doesn't yet revoke while commits are under way.

@@ -11,6 +11,6 @@ Otherwise it refuses, and notes the head's base as lost, by which `pending --edi
 
 **Cost.** To undo a station's own work by going back now takes `--drop-pending`.
 
-**Limit.** A station may have dropped its own run as a surplus copy. If that was of its last writer, the refusal says that some must be made again. An earlier writer's is not recognized.
+**Surplus copies.** A station may have dropped its own run, once its custodians had it. The refusal then says that some must be made again. At first only its last writer was recognized, so it now notes each writer of its own as it drops a run (`TestGoBack_tellsOfOwnCommitsThatWereDroppedAsSurplus`).
 
 **Tests.** `TestGoBack_keepsOwnCommitsThatStandOnTheRoot` and `TestGoBack_hasOwnCommitsOnALaterRootSavedFirst` in `test/e2e/restore`.

@@ -6,7 +6,7 @@
 
 **Cause.** A copy can build only on what is ashore, so the two boats' copies are concurrent. And a put left no mark on a field that it had not seen.
 
-**Fix.** A put's [omissions](../exact-edits.md) are conflicts now, so nothing comes back unlisted, and the later boat's `sync` names each record. The order is still forgotten.
-To keep it, a boat would have to wait for every other that had called there, and two that had each seen the other's commits would wait for ever. A rescue by hand gives the same conflicts.
+**Fix.** A put's [omissions](../exact-edits.md) are conflicts now, so nothing comes back unlisted, and the later boat's `sync` names each record.
+The correcting boat's next `sync` then [puts its copies in order](../rescue-without-a-call.md#copies-that-came-early), which ends those conflicts. Waiting for the other boat was no option: two that had each seen the other's commits would wait for ever.
 
-**Test.** `TestRevoke_ACorrectionThatComesBackFirstIsAListedConflict`.
+**Test.** `TestRevoke_TheWayBackKeepsTheOrderOfCorrections`.

@@ -12,10 +12,10 @@ export class HandOver {
     );
   }
 
-  show({ refused, role, pending, carried }) {
+  show({ refused, role }) {
     $('#by-file').hidden = role === 'reader';
     $('#refused').hidden = !refused;
-    $('#refused span').hidden = !pending && !carried;
+    $('#refused span').hidden = role === 'reader';
   }
 
   #offer() {

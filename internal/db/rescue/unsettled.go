@@ -15,8 +15,8 @@ import (
 // outsideHead returns the commits that are not pending, and yet may never settle: this member's that it carries, and the
 // orphans. Those are in the head's base, but the stations lack them, and have lost a commit that they build on.
 func outsideHead(ctx context.Context, db *atlas.DB, h atlas.Holdings, lacks []history.Stretch, use purpose) (parts []history.Part, err error) {
-	unwanted := func(run history.Info) bool {
-		return recovery.IsAnothers(ctx, db, run) && (use == forList || db.IsRevoked(ctx, run))
+	unwanted := func(run history.Info) bool { // a station holds other members' runs only as their custodian
+		return recovery.IsAnothers(ctx, db, run) && (use == forList || db.Config().Ashore || db.IsRevoked(ctx, run))
 	}
 	for _, t := range recovery.OwnCarried(ctx, db, h) {
 		lacks = append(slices.Clip(lacks), history.StretchTo(0, t))

@@ -129,7 +129,8 @@ func TestRevoke_ARevertedCorrectionIsNotPutInOrder(t *testing.T) {
 	tern.MustCommit(PutA(`"n":1`))
 	here := heal()
 	tern.SyncWith(here)
-	copied := tern.LastRun().Tip.String()
+	db := tern.Core().DB
+	copied := Must(db.LogTips(Patient, db.Head()))[0].Hash.String() // the only commit
 	skua.SyncWith(here)
 	Must(skua.Revert(Patient, RevertOptions{Root: copied}))
 	skua.MustSync()

@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestGoBack_keepsOwnCommitsThatStandOnTheRoot(t *testing.T) {
@@ -60,27 +59,25 @@ func TestGoBack_hasOwnCommitsOnALaterRootSavedFirst(t *testing.T) {
 	}
 }
 
-func TestKnownBugGoingBackOverlooksACommitThatWasDroppedAsSurplus(t *testing.T) {
+func TestGoBack_tellsOfOwnCommitsThatWereDroppedAsSurplus(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "neither saved nor told of", func(t *testing.T) {
-		f, s := Witnesses(t, 1)
-		f.Load(1)
-		office := s[0]
-		office.MustCommit(Put(1))
-		surplus := office.LastRun()
-		office.MustSync()
-		Check(t, os.Remove(atlas.NotePath(surplus.LastTip()))) // as a reboot does, which ends that writer
-		settleFresh(office, 2)
-		Stop(office)
-		office.OpenAtRest()
-		Check(t, office.Core().DB.Unshelve([]history.Info{surplus}))
-		_, refusal := office.GoBack(Patient, f.Loaded, false)
-		var file bytes.Buffer
-		Check(t, office.PendingEdits(Hasty, Filter{}, &file))
-		if !strings.Contains(file.String(), IDOf(1)) && !strings.Contains(refusal.Error(), "must be made again") {
-			t.Error("a commit is neither saved nor told of")
-		}
-	})
+	f, s := Witnesses(t, 1)
+	f.Load(1)
+	office := s[0]
+	office.MustCommit(Put(1))
+	surplus := office.LastRun()
+	office.MustSync()
+	Check(t, os.Remove(atlas.NotePath(surplus.LastTip()))) // as a reboot does, which ends that writer
+	settleFresh(office, 2)
+	Stop(office)
+	office.OpenAtRest()
+	Check(t, office.Core().DB.Unshelve([]history.Info{surplus}))
+	_, refusal := office.GoBack(Patient, f.Loaded, false)
+	var file bytes.Buffer
+	Check(t, office.PendingEdits(Hasty, Filter{}, &file))
+	if !strings.Contains(file.String(), IDOf(1)) && !strings.Contains(refusal.Error(), "must be made again") {
+		t.Error("a commit is neither saved nor told of")
+	}
 }
 
 func TestGoBack_toATag(t *testing.T) {

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"strings"
 	"testing"
 
 	. "tidewater"
@@ -54,4 +55,30 @@ func TestRevoke_OfAStationThatARestoreLacksMovesNoHead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestore_ofBeforeARevocationLosesNoSyncedCommit(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 5)
+	boat := f.Join("boat")
+	boat.MustCommit(Put(1), Put(2))
+	boat.MustSync()
+	restoreAll := backUpAll(f)
+	for _, edit := range []string{Put(3), Put(4), Remove(1), Remove(3)} {
+		boat.MustCommit(edit)
+		boat.MustSync()
+	}
+	Check(t, f.Stations[0].Revoke(Patient, boat.Core().Self.ID().String()))
+	if _, err := boat.Sync(Patient, SyncOptions{}); err == nil {
+		t.Fatal("the revoked boat has synced")
+	}
+	restoreAll()
+	var file strings.Builder
+	Check(t, boat.PendingEdits(Patient, Filter{}, &file))
+	heir := f.Join("boat")
+	Must(heir.Commit(Patient, strings.NewReader(file.String()), CommitOptions{}))
+	if r := heir.MustSync(); r.Conflicts != 0 {
+		t.Errorf("the sync gives %+v", r)
+	}
+	heir.Shows("", []string{Sighting(2) + "\n", Sighting(4) + "\n"})
 }
