@@ -9,17 +9,14 @@ import (
 	"tidewater/internal/model/index"
 )
 
-// typicalRecordBytes is what a kept record takes on disk, as measured on survey data.
-const typicalRecordBytes = 130
-
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 	ctx = op.Begin(ctx)
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return Size{}, err
 	}
-	records, aboard, err := p.core.DB.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Aboard: aboard, Stale: p.stale("")}, err
+	c, err := p.core.DB.Measure(ctx, index.Filter(f))
+	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: p.stale("")}, err
 }
 
 // Keep implements DB.

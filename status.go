@@ -19,8 +19,10 @@ import (
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
 	p.core.EndIdling(ctx)
-	p.core.CheckLink()
-	return p.status(ctx, true)
+	silent := p.core.ShoreIsSilent(ctx)
+	st, err := p.status(ctx, true)
+	st.Online = st.Online && !silent
+	return st, err
 }
 
 // AwaitCaughtUp implements FullDB.

@@ -376,12 +376,14 @@ type VerifyResult struct {
 	Problems []string `json:"problems,omitempty"`
 }
 
-// Size is an estimate of what keeping a filter takes.
+// Size bounds what it takes to search for a filter, or to keep it.
 type Size struct {
 	Records int64  `json:"records"` // at most
 	Bytes   int64  `json:"bytes"`
 	Aboard  bool   `json:"aboard,omitempty"` // this peer holds it all, so a query downloads nothing
 	Stale   *Stale `json:"stale,omitempty"`
+	// TaxaBytes is the download of the whole classification, if Keep would fetch that too.
+	TaxaBytes int64 `json:"taxa_bytes,omitempty"`
 }
 
 // KeepResult describes a kept query.

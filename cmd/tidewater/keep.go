@@ -47,6 +47,10 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 			return err
 		}
 		const estimate = "That is at most %s, about %s."
+		if s.TaxaBytes > 0 {
+			s.Bytes += s.TaxaBytes
+			a.note("The size includes the whole classification, which takes up to %s.", size(s.TaxaBytes))
+		}
 		if dryRun {
 			a.noteStale(s.Stale)
 			return a.reportLine(s, estimate, count(s.Records, "record"), size(s.Bytes))

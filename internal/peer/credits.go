@@ -47,6 +47,9 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	if err != nil {
 		return
 	}
+	if !head.Version.IsSettled() {
+		_ = p.DB.PlacePendingNames(op.Within(ctx, keptCreditsTimeout)) // or a search by taxon says at sea that it needs them
+	}
 	tally := credit.Tally{}
 	since, _, _ := history.ReadMeta[atlas.KeptMark](p.Store, creditedKey)
 	mark, unread := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)

@@ -49,9 +49,14 @@ func (p *Peer) idle(pause time.Duration) (done func()) {
 	syncing, done := context.WithCancel(p.Ctx)
 	p.Syncer.idling.Store(&idling{end: end, waiting: ctx, syncing: syncing})
 	p.awaitReason(ctx, q)
-	lastCall := time.Duration(p.Syncer.lastCall.Load()) // a satellite link's proxy may hide its delay from TCP
-	time.AfterFunc(min(ProbeTimeout+2*lastCall, longestWaking), done)
+	time.AfterFunc(p.answerLimit(), done)
 	return done
+}
+
+// answerLimit is how long those who can do without a station wait for one.
+func (p *Peer) answerLimit() time.Duration {
+	lastCall := time.Duration(p.Syncer.lastCall.Load()) // a satellite link's proxy may hide its delay from TCP
+	return min(ProbeTimeout+2*lastCall, longestWaking)
 }
 
 func (p *Peer) awaitReason(ctx context.Context, asked exchange.NewsRequest) {

@@ -112,3 +112,40 @@ func (p *Peer) Online() bool {
 	}
 	return false
 }
+
+// A status pings the shore, but a page asks for one every two seconds. So after pingBurst, there is one ping in each
+// pingInterval, as on a link that is kept alive.
+const (
+	pingBurst    = 20
+	pingInterval = 50 * time.Second
+)
+
+// ShoreIsSilent pings the stations to which a boat or reader is connected, and reports whether none answers in time.
+// A link that has broken in silence looks sound until then.
+func (p *Peer) ShoreIsSilent(ctx context.Context) bool {
+	if p.IsStation() || !p.Online() {
+		return false
+	}
+	stations := p.Rosters.Roster().Stations()
+	now := time.Now().UnixNano()
+	if next := max(p.pingsSpent.Load(), now) + int64(pingInterval); next-now <= int64(pingBurst*pingInterval) {
+		p.pingsSpent.Store(next)
+		for _, s := range stations {
+			p.Node.Probe(s.ID)
+		}
+	}
+	limit := op.AtMost(ctx, p.answerLimit())
+	for {
+		awaited := false
+		for _, s := range stations {
+			silence := p.Node.Silence(s.ID)
+			if silence == 0 && p.Node.Connected(s.ID) {
+				return false
+			}
+			awaited = awaited || 0 < silence && silence < limit
+		}
+		if !awaited || op.Sleep(ctx, time.Millisecond) != nil {
+			return true
+		}
+	}
+}

@@ -111,7 +111,8 @@ export class Peer {
     const size = await api.get('measure', filter);
     const cost = size.aboard ? `about ${bytes(size.bytes)}, all downloaded already` : `about ${bytes(size.bytes)} to download`;
     const age = size.stale ? ` ${explainStale(size.stale)}` : '';
-    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, ${cost}.${age}`, 'Keep')) return;
+    const taxa = size.taxa_bytes ? ` The classification is downloaded too: up to ${bytes(size.taxa_bytes)}.` : '';
+    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, ${cost}.${taxa}${age}`, 'Keep')) return;
     const { records } = await this.#doing('Downloading for offline use…', () => api.post('keep', filter));
     notify(`${count(records, 'record')} kept for offline use.`);
   }

@@ -28,6 +28,7 @@ import (
 	"tidewater/internal/merge/recipe"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/net/member"
 	"tidewater/internal/store/chunk"
 	"tidewater/internal/store/extsort"
@@ -36,6 +37,8 @@ import (
 // A Network is the other peers.
 type Network interface {
 	fetch.Remote
+	// Weigh is Estimate, with the stored bytes too.
+	Weigh(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error)
 	// Runs describes runs that cover the stretches. Nothing in the answer has been checked.
 	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
 	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.

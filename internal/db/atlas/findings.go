@@ -26,7 +26,7 @@ func (f finding) covers() index.Filter { return *cmp.Or(f.Wider, &f.Select.Filte
 
 // namedTaxa returns the taxa of which the finding has the names of all that it covers.
 func (f finding) namedTaxa() []string {
-	if f.covers().Event != f.Select.Filter.Event {
+	if f.covers().Event != f.Select.Filter.Event || !slices.Equal(f.covers().Where, f.Select.Filter.Where) {
 		return nil
 	}
 	return f.Select.Filter.Taxon

@@ -1,37 +1,49 @@
 package atlas
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/sift"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/tally"
 	"tidewater/internal/model/taxa"
 	"tidewater/internal/store/chunk"
 )
 
 // Nothing in two filters shows that Gadus lies in Gadidae, or a haul in a cruise. So a peer that keeps only the
 // matches of a taxon or an event also asks for all that those have under it, and notes that in their findings.
+// So it does for the hauls that may yet be recorded, and for the dates that a tighter bound on a number would take.
 
 // maxInnerTaxa keeps such a question to a few megabytes.
 const maxInnerTaxa = 100_000
 
 // holdKept is hold for a kept query.
-func (db *DB) holdKept(ctx context.Context, root history.Root, k index.Selection, warm bool) error {
-	if err := db.hold(ctx, root, k, warm); err != nil || !isNarrowed(k) || len(k.Filter.Taxon) == 0 && k.Filter.Event == "" {
+func (db *DB) holdKept(ctx context.Context, root history.Root, k index.Selection, warm bool) (err error) {
+	if err := db.hold(ctx, root, k, warm); err != nil || !isNarrowed(k) {
 		return err
 	}
-	wider, err := db.withInner(ctx, root, k)
-	if err != nil || len(wider.Taxon) > maxInnerTaxa || slices.Equal(wider.Taxon, widened(k).Filter.Taxon) && wider.Event == k.Filter.Event {
-		return err
-	}
-	widerParts := partsOf(index.Selection{Range: k.Range, Filter: wider})
-	for i, part := range needsOf(k) {
-		if err := db.extendFinding(ctx, root, part, widerParts[i]); err != nil {
+	own := widened(k).Filter
+	wider := own
+	if len(own.Taxon) > 0 || own.Event != "" {
+		if wider, err = db.withInner(ctx, root, k); err != nil || len(wider.Taxon) > maxInnerTaxa {
 			return err
 		}
+	}
+	extended := false
+	for i, part := range partsOf(index.Selection{Range: k.Range, Filter: wider}) {
+		done, err := db.extendFinding(ctx, root, needsOf(k)[i], part)
+		if extended = extended || done; err != nil {
+			return err
+		}
+	}
+	if !extended {
+		return nil
 	}
 	return db.hold(ctx, root, k, true)
 }
@@ -56,12 +68,51 @@ func (db *DB) withInner(ctx context.Context, root history.Root, k index.Selectio
 
 // extendFinding makes the finding of a selection serve for a wider one, unless that has far more records. It has if
 // the inner names are mostly used elsewhere, as where every cruise has a haul "1".
-func (db *DB) extendFinding(ctx context.Context, root history.Root, s, wider index.Selection) error {
+func (db *DB) extendFinding(ctx context.Context, root history.Root, s, inner index.Selection) (done bool, err error) {
 	own, found := db.leavesOf(finding{Top: root.Top, Select: s})
-	a, err := db.findLeaves(ctx, root, wider)
-	if err != nil || !found || a.Entries > 2*own.Entries+smallScope {
-		return err
+	if !found {
+		return false, nil
 	}
-	f := finding{Top: root.Top, Select: s, Wider: &wider.Filter}
-	return db.remember(ctx, f, sift.Answer{Spans: a.Spans, Entries: a.Entries, Names: own.Names})
+	most, choices := 2*own.Entries+smallScope, []index.Selection{inner}
+	widest := index.Selection{Range: inner.Range, Filter: inner.Filter.WithSeries().WithDates()}
+	if !sameFilter(widest, inner) {
+		few, err := db.hasAtMost(ctx, root, widest, most)
+		// At sea, a query can be kept without that. A refresh is of a root that the head doesn't have yet.
+		if err != nil && !(errors.Is(err, op.ErrUnreachable) && slices.Contains(db.Head().Bases, root.Hash)) {
+			return false, err
+		} else if few {
+			choices = []index.Selection{widest, inner}
+		}
+	}
+	for _, wider := range choices {
+		if sameFilter(wider, s) {
+			break
+		}
+		if a, err := db.findLeaves(ctx, root, wider); err != nil {
+			return false, err
+		} else if a.Entries <= most {
+			f := finding{Top: root.Top, Select: s, Wider: &wider.Filter}
+			return true, db.remember(ctx, f, sift.Answer{Spans: a.Spans, Entries: a.Entries, Names: own.Names})
+		}
+	}
+	return false, nil
+}
+
+func sameFilter(a, b index.Selection) bool {
+	return bytes.Equal(history.Marshal(a.Filter), history.Marshal(b.Filter))
+}
+
+// hasAtMost reports whether a selection's matches are aboard, or few. A count is short, as a list of leaves may not be.
+func (db *DB) hasAtMost(ctx context.Context, root history.Root, s index.Selection, most uint64) (bool, error) {
+	if known := db.recall(ctx, root, s); known != nil && known.aboard || db.holdsAll(ctx, root, []index.Selection{s}) {
+		return true, nil
+	}
+	o, err := db.ask(ctx, root, sift.Question{Select: s, Tally: &tally.Spec{}})
+	var records int64
+	for _, a := range o.Answers {
+		if a.Sums != nil {
+			records += a.Sums.Records
+		}
+	}
+	return err == nil && uint64(records) <= most, err
 }

@@ -39,36 +39,6 @@ func (db *DB) everyKept() (kept []index.Selection, err error) {
 	return kept, err
 }
 
-// Measure returns at most how many records keeping a filter would fetch, and whether the store holds them all.
-func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64, held bool, err error) {
-	m, err := index.Compile(filter)
-	if err != nil {
-		return 0, false, err
-	}
-	base, err := db.Base(ctx, db.Head())
-	if err != nil {
-		return 0, false, err
-	}
-	if filter.Selective() && !keepsScope(filter) {
-		s, err := db.planToHold(ctx, base, filter, m)
-		if err != nil {
-			return 0, false, err
-		} else if isNarrowed(s) && (len(partsOf(s)) > 1 || !db.holdsAll(ctx, base, partsOf(s))) {
-			pieces, entries, err := db.piecesAt(ctx, base, s)
-			return entries, err == nil && db.holdsAll(ctx, base, pieces), err
-		}
-	}
-	candidates, err := db.candidates(filter, m)
-	if err != nil {
-		return 0, false, err
-	}
-	if r, entries, err := db.smallestHeld(ctx, base, m, candidates); r != 0 || err != nil {
-		return entries, err == nil, err
-	}
-	_, entries, err = db.smallest(ctx, base, filter, worthwhileRanges(filter, m))
-	return entries, false, err
-}
-
 // Keep fetches a filter's data and holds it from now on. It returns the version
 // that it read, and how many records match there. It passes any observers each record that it holds.
 func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(record.State)) (history.Version, int64, error) {

@@ -37,7 +37,11 @@ func (db *DB) keptPieces(root history.Root, kept []index.Selection) (all []index
 func (db *DB) holdAllKept(ctx context.Context, root history.Root, kept []index.Selection) (err error) {
 	defer db.refreshes.Add(1)
 	for _, k := range kept {
-		if err := db.holdKept(ctx, root, k, false); err != nil {
+		hold := db.holdKept
+		if db.hasFindings(root, k) { // so that nothing is asked at sea
+			hold = db.hold
+		}
+		if err := hold(ctx, root, k, false); err != nil {
 			return err
 		}
 	}
@@ -123,12 +127,15 @@ func (db *DB) KeptAt(ctx context.Context, root history.Root) ([]index.Selection,
 // knowsLeaves reports whether a narrowed query has its findings at a root. A boat makes them if what is aboard is
 // enough for that. Without them the query can't be answered there at sea, whichever leaves are spared.
 func (db *DB) knowsLeaves(ctx context.Context, root history.Root, k index.Selection) bool {
-	lacks := func(need index.Selection) bool {
+	if !db.cfg.Ashore && !db.hasFindings(root, k) {
+		_ = db.holdKept(Offline(ctx), root, k, false) // or they are still lacking
+	}
+	return db.hasFindings(root, k)
+}
+
+func (db *DB) hasFindings(root history.Root, k index.Selection) bool {
+	return !slices.ContainsFunc(needsOf(k), func(need index.Selection) bool {
 		_, found := db.leavesOf(finding{Top: root.Top, Select: need})
 		return !found
-	}
-	if !slices.ContainsFunc(needsOf(k), lacks) {
-		return true
-	}
-	return !db.cfg.Ashore && (db.holdKept(Offline(ctx), root, k, false) == nil || !slices.ContainsFunc(needsOf(k), lacks))
+	})
 }

@@ -94,11 +94,10 @@ func (db *DB) planToHold(ctx context.Context, root history.Root, filter index.Fi
 	return db.narrowIfLarge(ctx, root, s)
 }
 
-// piecesAt returns the pieces of a root that a query of a selection reads, and how many entries they have. It makes
-// sure that there are findings of them. A selection that is not narrowed is its own piece, and is not counted.
-func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection) (pieces []index.Selection, entries uint64, err error) {
+// piecesAt returns the pieces of a root that a query of a selection reads. It makes sure that there are findings of them.
+func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection) (pieces []index.Selection, err error) {
 	if !isNarrowed(s) {
-		return []index.Selection{s}, 0, nil
+		return needsOf(s), nil
 	}
 	for _, part := range needsOf(s) {
 		a, found := db.leavesOf(finding{Top: root.Top, Select: part})
@@ -107,12 +106,12 @@ func (db *DB) piecesAt(ctx context.Context, root history.Root, s index.Selection
 				err = db.remember(ctx, finding{Top: root.Top, Select: part}, a)
 			}
 			if err != nil && !fetch.MayCarryOn(ctx, err) {
-				return nil, 0, err
+				return nil, err
 			}
 		}
-		pieces, entries = append(pieces, piecesOf(part, a.Spans, pieceSpans)...), entries+a.Entries
+		pieces = append(pieces, piecesOf(part, a.Spans, pieceSpans)...)
 	}
-	return pieces, entries, nil
+	return pieces, nil
 }
 
 // findLeaves finds the leaves of a selection's matches. It asks nobody if they are known to be aboard.
@@ -135,7 +134,7 @@ func (db *DB) findLeaves(ctx context.Context, root history.Root, s index.Selecti
 
 // hold makes the store hold all that a query of a selection reads of a root.
 func (db *DB) hold(ctx context.Context, root history.Root, s index.Selection, warm bool) error {
-	pieces, _, err := db.piecesAt(ctx, root, s)
+	pieces, err := db.piecesAt(ctx, root, s)
 	if err != nil || db.holdsAll(ctx, root, pieces) {
 		return err
 	}

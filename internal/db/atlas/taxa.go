@@ -119,8 +119,10 @@ var allTaxa = index.Selection{Spans: prolly.Spans{index.TaxaSpan}}
 // taxaPerRecord bounds a whole classification that is kept unasked, by the records that are kept.
 const taxaPerRecord = 10
 
-// holdTaxaIfFew makes the store hold the whole classification, if that is small beside some kept queries, or is one of
-// them. Only the whole can place any name that a crew may record.
+func areFewTaxa(names, records uint64) bool { return names <= smallScope+taxaPerRecord*records }
+
+// holdTaxaIfFew makes the store hold the whole classification, if that is small beside some kept queries, or one of them
+// needs it. Only the whole can place any name that a crew may record.
 func (db *DB) holdTaxaIfFew(ctx context.Context, root history.Root, kept []index.Selection) (held bool, err error) {
 	if len(kept) == 0 {
 		return false, nil
@@ -133,8 +135,7 @@ func (db *DB) holdTaxaIfFew(ctx context.Context, root history.Root, kept []index
 	}
 	names, _, errNames := db.atMost(ctx, root, allTaxa)
 	records, _, err := db.atMost(ctx, root, db.keptPieces(root, kept)...)
-	asked := slices.ContainsFunc(kept, func(k index.Selection) bool { return k.Filter.IDFrom == record.TaxonPrefix })
-	if err = errors.Join(errNames, err); err != nil || !asked && names > smallScope+taxaPerRecord*records {
+	if err = errors.Join(errNames, err); err != nil || !slices.ContainsFunc(kept, needsAllTaxa) && !areFewTaxa(names, records) {
 		return false, err
 	} else if db.holdsAll(ctx, root, all) {
 		return true, nil
@@ -195,7 +196,7 @@ func (db *DB) addedTaxa(ctx context.Context, root history.Root, oldTop chunk.Has
 	} else if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
 		return sought, err
 	}
-	names := taxa.Names{}
+	names := db.pendingNames(ctx)
 	if err := db.eachKept(ctx, root, oldTop, kept, names.Add); err != nil {
 		return sought, err
 	}

@@ -235,7 +235,7 @@ func (db *DB) outermost(head history.Version, carried []history.Tip) []history.T
 }
 
 // readableWith returns head joined with other peers' commits, if that can be
-// read offline and a station would take commits that build on it.
+// read offline, the kept searches too, and a station would take commits that build on it.
 func (db *DB) readableWith(ctx context.Context, head history.Version, lasts []history.Part, checked map[chunk.Hash]error) (history.Version, bool) {
 	pieces := []history.Version{{Tips: history.EndsOf(lasts)}}
 	for _, p := range lasts {
@@ -251,5 +251,5 @@ func (db *DB) readableWith(ctx context.Context, head history.Version, lasts []hi
 	if err != nil || db.checkBases(ctx, added, checked) != nil {
 		return head, false
 	}
-	return joined, db.FetchPriors(ctx, joined) == nil
+	return joined, db.FetchPriors(ctx, joined) == nil && (!db.endsKeptSearch(ctx, joined) || db.endsKeptSearch(ctx, head))
 }

@@ -449,6 +449,7 @@ paths:
                 additionalProperties: false
                 required: [records, bytes]
                 properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale,
+                  taxa_bytes: {type: integer, description: "The download of the whole classification, if a keep would fetch that too."},
                   aboard: {type: boolean, description: "This peer holds it all, so a query downloads nothing."}}
         default: *error
   /api/commit:

@@ -70,8 +70,9 @@ type Remote interface {
 
 // An Extent is about how much a selection would have a walk read.
 type Extent struct {
-	Entries  uint64 `cbor:"1,keyasint"` // in its leaves
-	Segments uint64 `cbor:"2,keyasint"` // that those lie in
+	Entries  uint64 `cbor:"1,keyasint"`           // in its leaves
+	Segments uint64 `cbor:"2,keyasint"`           // that those lie in
+	Bytes    uint64 `cbor:"3,keyasint,omitempty"` // of its nodes as they are stored, if it was weighed
 }
 
 // A Reader reads from Store, and gets what that lacks from Remote, which may be nil.

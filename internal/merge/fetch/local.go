@@ -47,7 +47,8 @@ type survey struct {
 	depth  Depth
 	lacked func(prolly.Subtree) // its root is not in the store
 	leaf   func(prolly.Subtree) // which may not be either
-	enough bool                 // set by either to end the walk
+	inner  func(prolly.Subtree) // unless it is nil, is passed the other nodes
+	enough bool                 // set by any of them to end the walk
 }
 
 func (v *survey) walk(ctx context.Context, from []prolly.Subtree) error {
@@ -75,7 +76,11 @@ func (v *survey) walk(ctx context.Context, from []prolly.Subtree) error {
 		if n.Kind() == prolly.Leaf {
 			s.Count = n.Count()
 			v.leaf(s)
-		} else if err := v.walk(ctx, n.Children(s)); err != nil {
+			continue
+		} else if v.inner != nil {
+			v.inner(s)
+		}
+		if err := v.walk(ctx, n.Children(s)); err != nil {
 			return err
 		}
 	}

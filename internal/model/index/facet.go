@@ -52,16 +52,28 @@ func (m *Matcher) Facets() (facets []Facet) {
 	return facets
 }
 
-// facet has short hashes for values, as a segment may have thousands of events with long ids.
+// facet has short hashes for values, as a segment may have thousands of events with long ids. For a series they are of
+// the ids without their digits.
 func (c membership) facet() Facet {
+	kind, hash := c.kind, func(name []byte) uint32 { return uint32(xxh3.Hash(name)) }
+	if len(c.series) > 0 {
+		var form []byte
+		kind, hash = "series", func(name []byte) uint32 {
+			form = appendWithoutDigits(form[:0], name)
+			return uint32(xxh3.Hash(form))
+		}
+	}
 	wanted, scratch := make(map[uint32]bool, len(c.wanted)), make([]byte, 0, 4)
 	for name := range c.wanted {
-		wanted[uint32(xxh3.HashString(name))] = true
+		wanted[hash([]byte(name))] = true
+	}
+	for form := range c.series {
+		wanted[hash([]byte(form))] = true
 	}
 	return Facet{
-		Name: c.kind, Fields: c.fields,
+		Name: kind, Fields: c.fields,
 		Values: func(s record.State, f func([]byte)) {
-			c.each(s, func(name []byte) { f(binary.BigEndian.AppendUint32(scratch, uint32(xxh3.Hash(name)))) })
+			c.each(s, func(name []byte) { f(binary.BigEndian.AppendUint32(scratch, hash(name))) })
 		},
 		MayHold: func(hash []byte) bool { return wanted[binary.BigEndian.Uint32(hash)] },
 	}

@@ -90,3 +90,19 @@ func firstWords(names map[string]bool) (words []string) {
 	slices.Sort(words)
 	return words
 }
+
+// anyDateMark, a noncharacter, follows a bound that also holds of every date.
+const anyDateMark = "\U0010FFFF"
+
+// WithDates widens each bound on a number that has years within it, so that any date meets it too. A bound such as
+// n>=1000 is also one on dates, so only then does it lie within n>=50.
+func (f Filter) WithDates() Filter {
+	f.Where = slices.Clone(f.Where)
+	for i, text := range f.Where {
+		c, err := parseCondition(text + anyDateMark)
+		if err == nil && c.anyDate && (c.holdsOf([]byte("1000"), false) || c.holdsOf([]byte("9999"), false)) {
+			f.Where[i] += anyDateMark
+		}
+	}
+	return f
+}

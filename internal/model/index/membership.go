@@ -39,30 +39,31 @@ type membership struct {
 	kind   string
 	fields []record.Name
 	wanted map[string]bool
+	series seriesSet // of more events
 }
 
 func (m *Matcher) compileMemberships(f Filter) error {
-	add := func(kind string, fields []record.Name, names ...string) {
+	add := func(kind string, fields []record.Name, series seriesSet, names ...string) {
 		wanted := make(map[string]bool, len(names))
 		for _, name := range names {
 			wanted[name] = true
 		}
-		m.memberships = append(m.memberships, membership{kind, fields, wanted})
+		m.memberships = append(m.memberships, membership{kind, fields, wanted, series})
 	}
 	if slices.Contains(f.Dataset, "") {
 		return op.BadInput("the data set is empty; give its datasetID, datasetKey or datasetName")
 	}
 	if len(f.Dataset) > 0 {
-		add("dataset", datasetFields, f.Dataset...)
+		add("dataset", datasetFields, nil, f.Dataset...)
 	}
 	if f.Event != "" {
-		add(eventKind, eventFields, f.events()...)
+		add(eventKind, eventFields, seriesAmong(f.events()), f.events()...)
 	}
 	return nil
 }
 
 func (c membership) holds(s record.State) (found bool) {
-	c.each(s, func(name []byte) { found = found || c.wanted[string(name)] })
+	c.each(s, func(name []byte) { found = found || c.wanted[string(name)] || c.series.has(name, len(name)) })
 	return found
 }
 

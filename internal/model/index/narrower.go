@@ -29,8 +29,9 @@ func (f Filter) Within(wider Filter, synonyms bool) bool {
 	m, err := Compile(f)
 	w, errWider := Compile(wider)
 	return err == nil && errWider == nil &&
-		isAmong(f.Species, wider.Species) && isAmong(f.Dataset, wider.Dataset) &&
-		isAmong(f.events(), wider.events()) && (wider.WKT == "" || f.WKT == wider.WKT) &&
+		(isAmong(f.Dataset, wider.Dataset) || isAmong(m.required(datasetFields), wider.Dataset)) &&
+		(eventsWithin(f.events(), wider.events()) || eventsWithin(m.required(eventRanks[:2]), wider.events())) &&
+		isAmong(f.Species, wider.Species) && (wider.WKT == "" || f.WKT == wider.WKT) &&
 		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.implies(c) }) &&
 		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, synonyms)
 }
@@ -45,12 +46,22 @@ func isAmong(some, more []string) bool {
 	return len(more) == 0 || len(some) > 0 && all(some, func(s string) bool { _, found := slices.BinarySearch(more, s); return found })
 }
 
+// required returns a list of one text that m's conditions require of one of some fields, or nil.
+func (m *Matcher) required(fields []record.Name) []string {
+	for _, c := range m.conditions {
+		if c.operator == "=" && c.number == nil && slices.ContainsFunc(fields, func(f record.Name) bool { return bytes.Equal(f, c.field) }) {
+			return []string{string(c.text)}
+		}
+	}
+	return nil
+}
+
 // implies reports whether one of m's conditions leaves no value that fails another.
 func (m *Matcher) implies(text string) bool {
 	w, err := parseCondition(text)
 	return err == nil && slices.ContainsFunc(m.conditions, func(c condition) bool {
 		switch {
-		case !bytes.Equal(c.field, w.field):
+		case !bytes.Equal(c.field, w.field), c.anyDate && !w.anyDate:
 			return false
 		case c.operator == "=":
 			return w.saysOfValue(&c, true)
@@ -76,7 +87,7 @@ func (c *condition) boundsWithin(w *condition) bool {
 	switch {
 	case (c.number == nil) != (w.number == nil), c.number != nil && !within(c.number.compare(w.number)):
 		return false
-	case c.date != nil:
+	case c.date != nil && !w.anyDate:
 		return w.date != nil && within(c.date.compare(*w.date))
 	}
 	return c.number != nil || w.date == nil && within(bytes.Compare(c.text, w.text))

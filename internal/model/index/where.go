@@ -22,6 +22,7 @@ type condition struct {
 	text     []byte
 	number   *decimal // if the text is one, and wasn't quoted
 	date     *instant // likewise; a year is both
+	anyDate  bool     // it also holds of every date that is no number; see WithDates
 }
 
 // dateFields are the standard's fields that hold dates.
@@ -35,6 +36,12 @@ var (
 // parseCondition refuses what would match nothing, and is more likely a slip than meant.
 func parseCondition(text string) (c condition, err error) {
 	refuse := func(advice string) (condition, error) { return c, op.BadInput("where %q: %s", text, advice) }
+	if bound, ok := strings.CutSuffix(text, anyDateMark); ok && !strings.HasSuffix(bound, anyDateMark) {
+		if c, err := parseCondition(bound); err == nil && c.orders() && c.number != nil && c.date == nil {
+			c.anyDate = true
+			return c, nil
+		}
+	}
 	parts := conditionSyntax.FindStringSubmatch(text)
 	if parts == nil || parts[1] == "" {
 		return refuse("write a field, then one of = != < <= > >=, then a value, such as individualCount>=10")
@@ -117,6 +124,10 @@ func (c *condition) holdsOf(text []byte, isString bool) bool {
 		return c.equals(text, isString) == (c.operator == "=")
 	}
 	order, ok := c.compare(text, isString)
+	if !ok && c.anyDate {
+		_, isDate := parseInstant(text)
+		return isDate
+	}
 	return ok && c.allows(order)
 }
 

@@ -34,11 +34,15 @@ type estimateRequest struct {
 	Selections []index.Selection
 	Timeout    time.Duration `cbor:",omitempty"` // for the custodians' counts, if it is less than countTimeout
 	BestEffort bool          `cbor:",omitempty"` // as in a walk
+	Weigh      bool          `cbor:",omitempty"`
 }
 
 // Estimate implements fetch.Remote.
-func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) (extents []fetch.Extent, err error) {
-	req := estimateRequest{Top: top, Selections: sels}
+func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error) {
+	return x.askEstimate(ctx, estimateRequest{Top: top, Selections: sels})
+}
+
+func (x *Exchange) askEstimate(ctx context.Context, req estimateRequest) (extents []fetch.Extent, err error) {
 	if timeout := op.Share(ctx, countTimeout); timeout < countTimeout {
 		req.Timeout = timeout
 	}
@@ -54,7 +58,7 @@ func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 				return true, fetch.BestEffort(ctx)
 			} else if said {
 				fetch.SettleDoubts(ctx)
-			} else if err == nil && len(extents) != len(sels) {
+			} else if err == nil && len(extents) != len(req.Selections) {
 				err = errors.New("its estimate is cut short")
 			}
 			return err == nil, err
@@ -77,7 +81,7 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 		var wg sync.WaitGroup
 		for i, s := range req.Selections {
 			wg.Go(func() {
-				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Timeout, countTimeout), countTimeout))
+				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Timeout, countTimeout), countTimeout), req.Weigh)
 			})
 		}
 		wg.Wait()
@@ -85,18 +89,21 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 	})
 }
 
-func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection, timeout time.Duration) (fetch.Extent, error) {
+func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection, timeout time.Duration,
+	weigh bool) (fetch.Extent, error) {
 	const unknown = 1 << 62
 	sel, err := s.Selector()
 	if err != nil {
 		return fetch.Extent{}, err
 	}
 	if !x.isStation() {
-		entries, whole, err := fetch.Whole(ctx, x.Store, top, sel, unknown)
-		if !whole {
-			entries = unknown
+		held, lacked, err := fetch.Weigh(ctx, x.Store, top, sel)
+		if len(lacked) > 0 && weigh {
+			return held, op.Unreachable("this boat doesn't hold all of that")
+		} else if len(lacked) > 0 {
+			held.Entries = unknown
 		}
-		return fetch.Extent{Entries: entries}, err
+		return held, err
 	}
 	if err := x.reader().Ensure(ctx, fetch.Want{From: top, Select: s, Depth: fetch.Top}); err != nil {
 		return fetch.Extent{}, err
@@ -106,15 +113,32 @@ func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.S
 		return fetch.Extent{}, err
 	}
 	sample := sampleOf(segments)
+	if weigh && entriesIn(segments) <= mostWeighed {
+		e, err := x.weigh(ctx, segments, s, sel, timeout)
+		return scaled(e, segments, segments), err
+	}
 	entries, lacked, err := fetch.Count(ctx, x.Store, sample, sel)
 	if err != nil {
 		return fetch.Extent{}, err
 	}
 	entries += x.countAshore(ctx, lacked, s, timeout)
-	if len(sample) < len(segments) {
-		entries = uint64(float64(entries) * float64(entriesIn(segments)) / float64(entriesIn(sample)))
+	e := scaled(fetch.Extent{Entries: entries}, sample, segments)
+	if !weigh {
+		return e, nil
+	} else if e.Entries <= mostWeighed {
+		sample = segments
 	}
-	return fetch.Extent{Entries: entries, Segments: uint64(len(segments))}, nil
+	e, err = x.weigh(ctx, sample, s, sel, timeout)
+	return scaled(e, sample, segments), err
+}
+
+// scaled returns the extent of some segments, from that of a sample of them.
+func scaled(e fetch.Extent, sample, segments []prolly.Subtree) fetch.Extent {
+	if e.Segments = uint64(len(segments)); len(sample) < len(segments) {
+		by := float64(entriesIn(segments)) / float64(entriesIn(sample))
+		e.Entries, e.Bytes = uint64(float64(e.Entries)*by), uint64(float64(e.Bytes)*by)
+	}
+	return e
 }
 
 // sampleOf picks evenly from many segments. Counting in them all would put a

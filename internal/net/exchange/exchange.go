@@ -89,6 +89,7 @@ func (x *Exchange) Serve(library Library) {
 	x.Node.Handle(pagesMethod, x.servePages)
 	link.HandleCall(x.Node, seekMethod, x.serveSeek)
 	link.HandleCall(x.Node, countMethod, x.serveCount)
+	link.HandleCall(x.Node, weighMethod, x.serveWeigh)
 	link.HandleCall(x.Node, estimateMethod, x.serveEstimate)
 	link.HandleCall(x.Node, runsMethod, x.serveRuns)
 	link.HandleCall(x.Node, locateMethod, x.serveLocate)

@@ -8,7 +8,6 @@ import (
 	. "tidewater"
 	"tidewater/internal/db/atlas"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // settleDataSet settles n records of 2020, each with so many bytes that no codec can shrink. Their ids start with its name.
@@ -21,18 +20,43 @@ func settleDataSet(f *Fleet, name string, n, noise int) {
 	f.Stations[0].MustSync()
 }
 
-func TestKnownBugADryRunIsNoUpperBound(t *testing.T) {
+func TestADryRunBoundsTheDownload(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the dry run said at most [1-9]\d* bytes, and the boat received`, func(t *testing.T) {
-		f, season := NewFleet(t, 1, 8), Filter{From: "2020"}
-		settleDataSet(f, "genes", 500, 1000)
-		boat := f.Join("boat")
-		boat.MustSync()
-		said := Must(boat.Measure(Patient, season)).Bytes
-		if got := boat.Received(func() { Must(boat.Query(Patient, Query{Filter: season}, io.Discard)) }); got > said {
-			t.Errorf("the dry run said at most %d bytes, and the boat received %d", said, got)
-		}
-	})
+	for name, c := range map[string]struct{ stations, bits, records, noise int }{
+		"genes": {1, 8, 500, 1000}, "tiny": {1, 14, 5000, 1}, "huge": {1, 8, 8, 400_000}, "one": {1, 8, 1, 10},
+		"shared_out": {5, 5, 2000, 300},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, c.stations, c.bits)
+			settleDataSet(f, "genes", c.records, c.noise)
+			settleDataSet(f, "small", 500, 1)
+			for _, filter := range []Filter{{From: "2020"}, {}, {Dataset: []string{"genes"}}, {BBox: "1,1,3,3", From: "2020"}} {
+				boat := f.Join("boat")
+				boat.MustSync()
+				said := Must(boat.Measure(Patient, filter)).Bytes
+				got := boat.Received(func() { Must(boat.Query(Patient, Query{Filter: filter}, io.Discard)) })
+				if t.Logf("%d of %d bytes", got, said); got > said || said > 10*got+200_000 {
+					t.Errorf("the dry run of %+v said at most %d bytes, and the boat received %d", filter, said, got)
+				}
+			}
+		})
+	}
+}
+
+func TestADryRunCountsTheClassificationOfAKeptTaxon(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	keeperOfAMussel(t, f, withOtherTaxa(20_000), West)
+	boat := f.Join("boat")
+	boat.MustSync()
+	if size := Must(boat.Measure(Patient, West)); size.TaxaBytes != 0 {
+		t.Errorf("an area takes %+v", size)
+	}
+	size := Must(boat.Measure(Patient, ofTaxon("Mollusca")))
+	if got := boat.Received(func() { Must(boat.Keep(Patient, ofTaxon("Mollusca"))) }); got > size.Bytes+size.TaxaBytes {
+		t.Errorf("the dry run said %+v, and the boat received %d bytes", size, got)
+	}
 }
 
 func TestASmallKeepStaysSmallAsTheAtlasGrows(t *testing.T) {

@@ -93,18 +93,53 @@ func TestAKeptEventLeavesOthersThatShareItsHaulsAshore(t *testing.T) {
 	}
 }
 
-func TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea(t *testing.T) {
+func TestAHaulThatIsNewToAKeptCruiseIsFoundAtSea(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "part of the answer is not aboard", func(t *testing.T) {
+	f := NewFleet(t, 1, 6)
+	newSurvey(9).load(f, 1500)
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, Filter{Event: "cruise3"}))
+	f.CutOff(true)
+	boat.MustCommit(putOf("new", `"eventID":"haul900","parentEventID":"cruise3"`))
+	if lines, err := boat.Ask(Hasty, Query{Filter: Filter{Event: "haul900"}}); err != nil || len(lines) != 1 {
+		t.Errorf("the haul has %q, %v", lines, err)
+	}
+}
+
+func TestSearchesWithinKeptMatchesHaveTheRecordsBesideThem(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	var puts []string
+	for i := range 15_000 {
+		puts = append(puts, putOf(idOf(i), fmt.Sprintf(`"eventID":"C%d:st1:haul%d","parentEventID":"C%[1]d","n":1`, i/100, i%3)))
+	}
+	stray, dated, large := idOf(9000)+"x", idOf(12_000)+"x", idOf(14_000)+"x"
+	f.Stations[0].MustCommit(append(puts, putOf(stray, `"eventID":"C3:st2:haul7"`), putOf(dated, `"n":"2020-03-04"`), putOf(large, `"n":1500`))...)
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, Filter{Event: "C3"}))
+	Must(boat.Keep(Patient, Filter{Where: []string{"n>=50"}}))
+	dropCache(boat)
+	f.CutOff(true)
+	boat.MustCommit(putOf("z", `"eventID":"C3:st2:haul7","parentEventID":"C3"`))
+	findsAtSea(t, "for a new haul", boat, Filter{Event: "C3:st2:haul7"}, stray, "z")
+	findsAtSea(t, "by a condition", boat, Filter{Where: []string{"eventID=C3:st2:haul7"}}, stray, "z")
+	findsAtSea(t, "with a year for a bound", boat, Filter{Where: []string{"n>=1000"}}, dated, large)
+	if _, err := boat.Ask(Hasty, Query{Filter: Filter{Event: "C30:st1:haul1"}}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("another cruise's haul gives %v", err)
+	}
+}
+
+func TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "for the new haul, the kept search is out of reach", func(t *testing.T) {
 		f := NewFleet(t, 1, 6)
-		newSurvey(9).load(f, 1500)
+		f.Load(1500)
 		boat := f.Join("boat")
 		Must(boat.Keep(Patient, Filter{Event: "cruise3"}))
 		f.CutOff(true)
-		boat.MustCommit(putOf("new", `"eventID":"haul900","parentEventID":"cruise3"`))
-		if lines, err := boat.Ask(Hasty, Query{Filter: Filter{Event: "haul900"}}); err != nil || len(lines) != 1 {
-			t.Errorf("the haul has %q, %v", lines, err)
-		}
+		boat.MustCommit(putOf("new", `"eventID":"night tow","parentEventID":"cruise3"`))
+		findsAtSea(t, "for the new haul", boat, Filter{Event: "night tow"}, "new")
 	})
 }
 

@@ -36,31 +36,50 @@ func findsAtSea(t *testing.T, when string, boat *TestPeer, kept Filter, want ...
 	}
 }
 
-func TestKnownBugAnothersPendingTaxaEndAKeptSearch(t *testing.T) {
+func TestAnothersPendingTaxaLeaveAKeptSearchWorking(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "with the other's taxa, the kept search is out of reach", func(t *testing.T) {
-		f := NewFleet(t, 1, 6)
-		f.Load(2000)
-		boat, other := keeperOfAMussel(t, f, animals, ofTaxon("Mollusca")), f.Join("boat")
-		other.MustSync()
-		Must(other.ImportTaxa(Patient, taxaOf(append(slices.Clone(animals), "10|7||Solea")...), TaxaOptions{}))
-		f.CutOff(true)
-		var file bytes.Buffer
-		Must(other.SyncToFile(Patient, &file))
-		if r := Must(boat.SyncFromFile(atlas.Offline(Patient), &file)); r.Commits != 1 {
-			t.Fatalf("the file has %d commits", r.Commits)
-		}
-		findsAtSea(t, "with the other's taxa", boat, ofTaxon("Mollusca"), "mussel")
-	})
+	f := NewFleet(t, 1, 6)
+	f.Load(2000)
+	boat, other := keeperOfAMussel(t, f, animals, ofTaxon("Mollusca")), f.Join("boat")
+	other.MustSync()
+	Must(other.ImportTaxa(Patient, taxaOf(append(slices.Clone(animals), "10|7||Solea")...), TaxaOptions{}))
+	f.CutOff(true)
+	var file bytes.Buffer
+	Must(other.SyncToFile(Patient, &file))
+	if r := Must(boat.SyncFromFile(atlas.Offline(Patient), &file)); r.Commits != 1 {
+		t.Fatalf("the file has %d commits", r.Commits)
+	}
+	findsAtSea(t, "with the other's taxa", boat, ofTaxon("Mollusca"), "mussel")
 }
 
-func TestKnownBugANewNameEndsAKeptSearchByTaxon(t *testing.T) {
+func TestAKeptTaxonPlacesANewName(t *testing.T) {
+	t.Parallel()
+	f, kept := NewFleet(t, 1, 8), Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}
+	boat := keeperOfAMussel(t, f, withOtherTaxa(20_000), kept)
+	f.CutOff(true)
+	boat.MustCommit(seen("new", otherTaxon(9), 2))
+	findsAtSea(t, "with a new name", boat, kept, "mussel", "new")
+}
+
+func TestAKeptAreaPlacesTheNamesThatWerePendingInPort(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 8)
+	boat := keeperOfAMussel(t, f, withOtherTaxa(20_000), West)
+	boat.MustCommit(seen("new", otherTaxon(9), 2))
+	Must(boat.Keep(Patient, East))
+	boat.MustCommit(seen("newer", otherTaxon(10), 2))
+	Must(boat.Sync(Patient, SyncOptions{NoWait: true}))
+	dropCache(boat)
+	findsAtSea(t, "with pending names", boat, Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}, "mussel", "new", "newer")
+}
+
+func TestKnownBugANewNameEndsASearchByTaxonInAKeptArea(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "with a new name, the kept search is out of reach", func(t *testing.T) {
-		f, kept := NewFleet(t, 1, 8), Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}
-		boat := keeperOfAMussel(t, f, withOtherTaxa(20_000), kept)
+		f := NewFleet(t, 1, 8)
+		boat := keeperOfAMussel(t, f, withOtherTaxa(20_000), West)
 		f.CutOff(true)
 		boat.MustCommit(seen("new", otherTaxon(9), 2))
-		findsAtSea(t, "with a new name", boat, kept, "mussel", "new")
+		findsAtSea(t, "with a new name", boat, Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}, "mussel", "new")
 	})
 }

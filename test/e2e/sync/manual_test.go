@@ -9,18 +9,16 @@ import (
 	"tidewater/test/knownbug"
 )
 
-func TestKnownBugAManualBoatIsOnlineAfterItsLinkHasBroken(t *testing.T) {
+func TestAManualBoatIsOfflineOnceItsLinkHasBroken(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "is called online", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		boat, gate := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Stations[0].Gate
-		boat.MustSync()
-		gate.Forget()
-		Check(t, gate.Listener.Close())
-		if Must(boat.Status(Patient)).Online {
-			t.Error("a boat that can reach no station is called online")
-		}
-	})
+	f := NewFleet(t, 1, 5)
+	boat, gate := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Stations[0].Gate
+	boat.MustSync()
+	gate.Forget()
+	Check(t, gate.Listener.Close())
+	if Must(boat.Status(Patient)).Online {
+		t.Error("a boat that can reach no station is called online")
+	}
 }
 
 func TestKnownBugARescueMovesAManualBoatsHead(t *testing.T) {

@@ -72,12 +72,19 @@ func (l Link) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) er
 func (l Link) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error) {
 	counts := make([]fetch.Extent, len(sels))
 	for i, s := range sels {
-		err := prolly.Scan(ctx, l, history.Tree(top), Must(s.Selector()), func(_, _ []byte) error { counts[i].Entries++; return nil })
+		err := prolly.Scan(ctx, l, history.Tree(top), Must(s.Selector()), func(key, state []byte) error {
+			counts[i].Add(fetch.Extent{Entries: 1, Bytes: uint64(len(key) + len(state))})
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}
 	}
 	return counts, nil
+}
+
+func (l Link) Weigh(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error) {
+	return l.Estimate(ctx, top, sels)
 }
 
 // Rebuild has the first peer in reach write the recipes.

@@ -1,0 +1,121 @@
+package atlas
+
+import (
+	"context"
+
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
+)
+
+// A Cost bounds what it takes to search for a filter, or to keep it.
+type Cost struct {
+	Entries, Bytes uint64
+	Held           bool   // the store has all of those
+	TaxaBytes      uint64 // of the classification, if to keep the filter would fetch that whole
+}
+
+// Measure returns the cost of a filter at the head.
+func (db *DB) Measure(ctx context.Context, filter index.Filter) (c Cost, err error) {
+	m, err := index.Compile(filter)
+	if err != nil {
+		return c, err
+	}
+	base, err := db.Base(ctx, db.Head())
+	if err != nil {
+		return c, err
+	}
+	pieces, err := db.piecesToMeasure(ctx, base, filter, m)
+	if err != nil {
+		return c, err
+	}
+	records, lacked, err := db.weighHeld(ctx, base, pieces)
+	c = Cost{Entries: records.Entries, Bytes: records.Bytes, Held: len(lacked) == 0}
+	if err != nil {
+		return c, err
+	}
+	var taxa fetch.Extent
+	classified, _ := base.MayHaveTaxa(Offline(ctx), db.reader)
+	lacksTaxa := classified && !db.holdsAll(ctx, base, []index.Selection{allTaxa})
+	if c.Held || db.reader.Alone() || db.mergedHere(base.Hash) { // no station is needed, or none has this root
+		rest, err := db.guessExtent(ctx, base, lacked...)
+		if records.Add(rest); err == nil && lacksTaxa {
+			taxa, err = db.guessExtent(ctx, base, allTaxa)
+		}
+		if err != nil {
+			return c, err
+		}
+	} else {
+		if lacksTaxa {
+			lacked = append(lacked, allTaxa)
+		}
+		extents, err := db.cfg.Network.Weigh(ctx, base.Top, lacked)
+		if err != nil {
+			return c, err
+		} else if lacksTaxa {
+			extents, taxa = extents[:len(extents)-1], extents[len(extents)-1]
+		}
+		for _, e := range extents {
+			records.Add(e)
+		}
+	}
+	if c.Entries = records.Entries; !c.Held {
+		c.Bytes = onTheLink(records)
+	}
+	if lacksTaxa && (needsAllTaxa(index.Selection{Filter: filter}) || areFewTaxa(taxa.Entries, c.Entries)) {
+		c.TaxaBytes = onTheLink(taxa)
+	}
+	return c, nil
+}
+
+// onTheLink bounds the download of some stored nodes, which are packed one by one. Sent together they mostly take less.
+// The rest is for their framing, the top tree and a handshake. journal/bugs/dry-run-is-no-upper-bound.md has measurements.
+func onTheLink(e fetch.Extent) uint64 { return e.Bytes + e.Bytes/4 + 512*e.Segments + 32<<10 }
+
+// guessExtent is for what no station can be asked about. It takes an entry to be as large as a survey's usually is.
+func (db *DB) guessExtent(ctx context.Context, base history.Root, pieces ...index.Selection) (fetch.Extent, error) {
+	const usualEntry = 130
+	entries, _, err := db.atMost(ctx, base, pieces...)
+	return fetch.Extent{Entries: entries, Bytes: entries * usualEntry}, err
+}
+
+// weighHeld weighs the pieces that the store holds whole, and returns the others.
+func (db *DB) weighHeld(ctx context.Context, base history.Root, pieces []index.Selection) (held fetch.Extent, others []index.Selection, err error) {
+	for _, piece := range pieces {
+		piece.Filter = piece.Filter.Scope()
+		sel, err := piece.Selector()
+		if err != nil {
+			return held, nil, err
+		}
+		e, lacked, err := fetch.Weigh(ctx, db.store, history.Tree(base.Top), sel)
+		if held.Add(e); err != nil {
+			return held, nil, err
+		} else if len(lacked) > 0 {
+			others = append(others, piece)
+		}
+	}
+	return held, others, nil
+}
+
+// piecesToMeasure selects what Keep would hold of a filter's records, which is at least what a query reads.
+func (db *DB) piecesToMeasure(ctx context.Context, base history.Root, filter index.Filter, m *index.Matcher) ([]index.Selection, error) {
+	if filter.Selective() && !keepsScope(filter) {
+		s, err := db.planToHold(ctx, base, filter, m)
+		if err != nil {
+			return nil, err
+		} else if isNarrowed(s) && (len(partsOf(s)) > 1 || !db.holdsAll(ctx, base, partsOf(s))) {
+			return db.piecesAt(ctx, base, s)
+		}
+	}
+	candidates, err := db.candidates(filter, m)
+	if err != nil {
+		return nil, err
+	}
+	r, _, err := db.smallestHeld(ctx, base, m, candidates)
+	if ranges := worthwhileRanges(filter, m); r == 0 && len(ranges) == 1 {
+		r = ranges[0]
+	} else if r == 0 && err == nil {
+		r, _, err = db.smallest(ctx, base, filter, ranges)
+	}
+	return []index.Selection{{Range: r, Filter: filter}}, err
+}
