@@ -52,11 +52,15 @@ func (p *Peer) NoteKeptCredits(ctx context.Context, automatic bool) {
 	}
 	tally := credit.Tally{}
 	since, _, _ := history.ReadMeta[atlas.KeptMark](p.Store, creditedKey)
+	var lacking error
+	if !since.IsOf(kept) { // as after an upgrade, when the root may have stayed the same
+		lacking = p.DB.CompleteKept(op.Within(ctx, keptCreditsTimeout))
+	}
 	mark, unread := p.DB.EachKeptSince(ctx, since, head.Version, tally.Add)
 	ctx, finder := p.CreditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
 	var b chunk.Batch
 	p.wantAuthors(&b, tally)
-	if err := errors.Join(unread, finder.Note(ctx, tally)); err == nil && mark != since {
+	if err := errors.Join(lacking, unread, finder.Note(ctx, tally)); err == nil && mark != since {
 		b.Set(creditedKey, history.Marshal(mark))
 	} else if err != nil && !automatic {
 		p.Log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)

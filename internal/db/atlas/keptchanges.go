@@ -17,6 +17,17 @@ type KeptMark struct {
 	Top     chunk.Hash // the root's top tree
 }
 
+// IsOf reports whether the mark was made for some kept queries, and for all that they need today.
+func (m KeptMark) IsOf(kept []index.Selection) bool { return m.Queries == digestOfNeeds(kept) }
+
+func digestOfNeeds(kept []index.Selection) chunk.Hash {
+	needs := make([][]index.Selection, len(kept))
+	for i, k := range kept {
+		needs[i] = needsOf(k)
+	}
+	return chunk.Sum(history.Marshal(needs))
+}
+
 // EachKeptSince calls f with at least those kept records of a version that are aboard, and are not among the mark's.
 // It returns the mark to give next time. Where the trees can be compared, it reads only what differs.
 func (db *DB) EachKeptSince(ctx context.Context, since KeptMark, version history.Version, f func(record.State)) (KeptMark, error) {
@@ -30,11 +41,7 @@ func (db *DB) EachKeptSince(ctx context.Context, since KeptMark, version history
 		return since, err
 	}
 	defer v.close()
-	needs := make([][]index.Selection, len(kept))
-	for i, k := range kept {
-		needs[i] = needsOf(k)
-	}
-	now := KeptMark{Queries: chunk.Sum(history.Marshal(needs)), Top: v.base.Top}
+	now := KeptMark{Queries: digestOfNeeds(kept), Top: v.base.Top}
 	if version.IsSettled() && since.Queries == now.Queries && (since == now || db.diffKept(ctx, since.Top, v.base, kept, f)) {
 		return now, nil
 	}

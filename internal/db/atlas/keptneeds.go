@@ -54,6 +54,29 @@ func (db *DB) holdAllKept(ctx context.Context, root history.Root, kept []index.S
 	return err
 }
 
+// CompleteKept fetches what the kept queries need of the head and lack, as those of an earlier build may.
+func (db *DB) CompleteKept(ctx context.Context) error {
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.keepMu.Unlock()
+	base, err := db.Base(ctx, db.Head())
+	if err != nil {
+		return err
+	}
+	kept, err := db.Kept()
+	for _, k := range kept {
+		if err == nil && isNarrowed(k) { // its findings may cover too little
+			err = db.holdKept(ctx, base, k, true)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return db.holdAllKept(ctx, base, kept)
+}
+
 // eachHeld passes f the settled records that some kept queries hold of a view's base, and then the pending ones.
 func (v *view) eachHeld(ctx context.Context, kept []index.Selection, f func(record.State)) error {
 	live := onlyRecords(f)

@@ -73,6 +73,18 @@ func TestAKeptAreaPlacesTheNamesThatWerePendingInPort(t *testing.T) {
 	findsAtSea(t, "with pending names", boat, Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}, "mussel", "new", "newer")
 }
 
+// An earlier build kept an area with a taxon as this one keeps the area alone.
+func TestASyncCompletesAnEarlierBuildsKeepAtTheSameRoot(t *testing.T) {
+	t.Parallel()
+	boat := keeperOfAMussel(t, NewFleet(t, 1, 8), withOtherTaxa(20_000), West)
+	k := Must(boat.Core().DB.Kept())[0]
+	k.Filter.Taxon = []string{"Mollusca"}
+	boat.Core().Note("keep/earlier", k)
+	boat.MustSync()
+	boat.MustCommit(seen("new", otherTaxon(9), 2))
+	findsAtSea(t, "with a new name", boat, Filter(k.Filter), "mussel", "new")
+}
+
 func TestKnownBugANewNameEndsASearchByTaxonInAKeptArea(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "with a new name, the kept search is out of reach", func(t *testing.T) {
