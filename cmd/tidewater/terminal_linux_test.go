@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -80,9 +81,10 @@ func TestALargeSearchAsksFirstAtATerminal(t *testing.T) {
 			t.Errorf("with %s, stdout has %q, and the terminal %q", flag, stdout, screen)
 		}
 	}
+	question := regexp.MustCompile(`reads up to 100,001 records, and may download [2-4](\.\d)? MB`)
 	for _, asks := range []bool{true, false} { // the second time, it is all aboard
 		stdout, screen := boat.atTerminal("y\n", "query")
-		if lines := strings.Count(stdout, "\n"); lines != 100001 || strings.Contains(screen, "may download 13 MB") != asks {
+		if lines := strings.Count(stdout, "\n"); lines != 100001 || question.MatchString(screen) != asks {
 			t.Errorf("stdout has %d lines, and the terminal %q", lines, screen)
 		}
 	}

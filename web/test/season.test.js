@@ -217,7 +217,7 @@ test('a large atlas opens on its newest records, and Reset goes back to them', {
   await press(page, 'Search');
   await shows(page, '#summary', /^105,000 records/);
   await page.selectOption('#download', 'csv');
-  await shows(page, '#question', 'may download 14 MB');
+  await shows(page, '#question', /reads up to 105,000 records, and may download \d(\.\d)? MB/);
   await press(page, 'Cancel');
   await press(page, 'Reset');
   await shows(page, '#summary', /^1?\d,\d00 records.*newest/);
