@@ -104,8 +104,8 @@ Each group has its worst first.
 | `pending-lists-settled-records` | At sea, `pending` lists a settled record as if it were deleted, once a file or swap has brought its commit back | K36 | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
 | `members-gives-an-old-last-call` | With one station down, `members` gives an older last call, with exit 0 | page | [Fixed](bugs/members-gives-an-old-last-call.md) | `TestMembers_HasTheCallsOfAStationThatIsDown` |
 | `wide-record-breaks-parquet` | One accepted record with very many fields makes every member's Parquet export panic | guards | [Fixed](bugs/wide-record-breaks-parquet.md) | `TestGeoParquetRefusesTooManyColumns` |
-| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | Open | `TestKnownBugABodyOfTinyItemsTakesFarMoreMemoryThanItsSize` |
-| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | Open | `TestKnownBugControlCharactersReachTheTerminal` (`history` only) |
+| `one-json-body-takes-a-gigabyte` | One JSON body within the API's limit takes a serving peer to a gigabyte | guards | [Fixed](bugs/one-json-body-takes-a-gigabyte.md) | `TestBodyOfTinyItems` |
+| `control-characters-reach-the-terminal` | Another member's values reach a terminal as control sequences | guards | [Fixed](bugs/control-characters-reach-the-terminal.md) | `TestTerminal_GetsNoControlCharacters` |
 
 ### Files
 | Bug | What goes wrong | Found by | State | Test |
@@ -149,18 +149,18 @@ Each group has its worst first.
 | `strain-number-passes-for-a-year` | `--taxon "Synechococcus sp. WH 8102"` finds, and deletes, every other strain | leads | [Fixed](bugs/strain-number-passes-for-a-year.md) | `TestTaxon_is_never_widened` |
 | `species-with-year-means-genus` | `--taxon "gadus morhua 1758"` finds the whole genus | K33 | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
 | `author-with-small-particle` | `--taxon` finds nothing if the author's name starts with a small word, as in "ten Hove, 1984" | clients | [Fixed](bugs/author-with-small-particle.md) | `TestTaxonKey` |
-| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | Open | `TestKnownBugAClassifiedFamilyWithItsAuthorFindsNothing` |
+| `author-of-a-classified-taxon` | A family with a bare or two-word author finds nothing, and is not refused, if its records come from the classification | clients | [Fixed](bugs/author-of-a-classified-taxon.md) | `TestClassifiedFamily_withADoubtfulAuthor` |
 | `classification-keeps-part-of-an-author` | `taxa import` files "Owenia Delle Chiaje, 1844" as "owenia delle", so that genus's records silently drop out of its family | clients | [Fixed](bugs/classification-keeps-part-of-an-author.md) | `TestWithin_author_of_a_genus` |
-| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | Open | `TestKnownBugAChecklistWithoutLinksEmptiesTheClassification` |
-| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
-| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | Open | `TestKnownBugConcurrentClassificationsMakeACycle` |
-| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | Open | `TestKnownBugAnEarlierClassificationKeepsADroppedName` |
+| `checklist-without-links-empties-classification` | `taxa import` takes a checklist archive that has no links, and searches by taxon then find nothing | files | [Fixed](bugs/checklist-without-links-empties-classification.md) | `TestImportTaxa_withoutLinks` |
+| `unclassified-taxon-gives-a-part` | A family that is in no classification gives a part of its records with exit 0, and `keep`, `diff` and `pending` don't even say so | K22 | [Fixed](bugs/unclassified-taxon-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
+| `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | [Fixed](bugs/concurrent-classifications-make-a-cycle.md) | `TestConcurrentTaxa_makeNoCycle` |
+| `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | [Fixed](bugs/earlier-classification-wins.md) | `TestConcurrentTaxa_laterDropsAName` |
 | `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | [Fixed](bugs/concurrent-taxa-cannot-be-reverted.md) | `TestConcurrentTaxa_canBeReverted` |
 | `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | `TestKnownBugABoxEndsAt180` |
 | `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | `TestKnownBugAPolygonMissesItsEdgeAt180` |
 | `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | [Fixed](bugs/sorted-page-hides-the-rest.md) | `TestSortedPage_withoutIDs` |
-| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | Open | `TestKnownBugPagesOfFlawsChangeTheirOrder` |
-| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | Open | `TestKnownBugGDALRoundsLongNumbers` |
+| `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | [Fixed](bugs/flaws-pages-change-order.md) | `TestPagesOfFlaws_HaveOneOrder` |
+| `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | [Fixed](bugs/gdal-rounds-long-numbers.md) | `TestGDAL_GetsLongNumbersWhole` |
 | `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | `TestKnownBugEqualDatesAreComparedAsText` |
 | `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | `TestKnownBugASummarySplitsEqualNumbers` |
 | `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | `TestKnownBugADiffComparesEscapes` |
@@ -175,7 +175,7 @@ Each group has its worst first.
 | `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | [Fixed](bugs/small-keep-grows-into-the-atlas.md) | `TestASmallKeepStaysSmallAsTheAtlasGrows` |
 | `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | [Fixed](bugs/tag-and-keep-unbound-the-cache.md) | `TestATagAndAKeepLeaveTheCacheBounded` |
 | `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | [Fixed](bugs/dry-run-is-no-upper-bound.md) | `TestADryRunBoundsTheDownload` |
-| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | Open | `TestKnownBugGDALFiltersSpeciesByItself` |
+| `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | [Fixed](bugs/gdal-species-filter-not-pushed.md) | `TestGDAL_PassesTheSpeciesOn` |
 
 ### Stalls and crashes
 | Bug | What goes wrong | Found by | State | Test |
@@ -183,14 +183,14 @@ Each group has its worst first.
 | `lag-never-ends` | After a late vote, an idle station's checkpoint lag grows although it has all its copies | review | [Fixed](bugs/lag-never-ends.md) | `TestLag` |
 | `crash-exits-2` | A station that crashes exits 2, and the packaged service then never restarts it | review | [Fixed](bugs/crash-exits-2.md) | `TestACrashIsNotTakenForBadInput`, `TestACrashIsNotTakenForBadInput` |
 | `sequencer-hoards-small-calls` | While the checkpoint lags, the sequencer keeps the rows of every small call in memory, and passes 700 MiB | stress | Open | None |
-| `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | Open | None |
+| `few-open-files-crash-serve` | A peer that is short of open files for a moment panics in a compaction of its index | disks | [Fixed](bugs/few-open-files-crash-serve.md) | `TestTable_AnOpeningThatMayBeCompactingIsClosedInOrder` |
 | `closed-log-kills-serve` | A station dies at its next log line once the reader of its log has gone | review | [Fixed](bugs/closed-log-kills-serve.md) | `TestServeOutlivesTheReaderOfItsLog`, `TestServeOutlivesTheReaderOfItsLog` |
-| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | Open | `TestKnownBugAScratchThatCannotFlushHangs` |
+| `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | [Fixed](bugs/full-tmpdir-hangs-a-large-import.md) | `TestScratch_FailsIfItCannotFlush` |
 | `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
 | `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
 | `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | Open | `TestKnownBugAJobLosesTheRowsThatItHasBorrowed` |
-| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | Open | `TestKnownBugAnUnwritableStdoutHidesACommit` |
-| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | Open | `TestKnownBugAQueryWhosePeerStopsExits1` |
+| `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
+| `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
 | `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | `TestKnownBugALogBesideAnotherBoatGetsASecondTimeout` |
 
 ## Found since
@@ -216,8 +216,8 @@ Each group has its worst first.
 | `formatted-codes-gain-zeros` | Untouched codes 7, 8 and 9.5 are rewritten as 7.00, 8.00 and 9.50 if their column also has a code 010 | fixes | [Fixed](bugs/formatted-codes-gain-zeros.md) | `TestUpdateColumn/formatted_beside_a_code` |
 | `full-station-answers-from-a-frozen-head` | A station whose disk is full answers from a frozen head, and doesn't say that it is stale | recorder | [Fixed](bugs/full-station-answers-from-a-frozen-head.md) | `TestStale_OnAStationThatCannotSaveANewRoot` |
 | `gdal-cuts-a-hauls-interval` | An untouched export that has been through GDAL loses the end of a haul's interval | fixes | [Fixed](bugs/gdal-cuts-a-hauls-interval.md) | `TestUpdateColumn/only_the_start_read` |
-| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | Open | `TestKnownBugGDALGarblesListsAndMixedColumns` |
-| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | Open | `TestKnownBugGDALFindsNothingByAFieldNamedID` |
+| `gdal-garbles-lists` | `ogr2ogr` turns lists into `(2:Smith, J.,Ng, A.)`, and 1.1 in a mixed column into `1.1000000000000001` | clients | [Fixed](bugs/gdal-garbles-lists.md) | `TestGDAL_GetsListsAndMixedColumnsAsStored` |
+| `gdal-where-id-finds-nothing` | GDAL's `-where "id='u1'"` finds nothing, although the layer shows that value | clients | [Fixed](bugs/gdal-where-id-finds-nothing.md) | `TestGDAL_FindsByAFieldNamedID` |
 | `geojson-update-moves-to-coarse-point` | `--update` of somebody's own GeoJSON moves records to a point that the plain import had passed over, and back again the next time | fixes | [Fixed](bugs/geojson-update-moves-to-coarse-point.md) | `TestMovedPoint/in_a_file_with_no_root` |
 | `go-empty-list-deletes-whole-area` | In Go, `Delete` with an area and an empty list of species deletes every species there | clients | [Fixed](bugs/go-empty-list-deletes-whole-area.md) | `TestUpdate/of_an_empty_list_is_refused` |
 | `hard-link-backup-shares-the-pack` | A backup made with hard links goes on changing, and edits that are tried on it settle in the atlas | operations | [Fixed](bugs/hard-link-backup-shares-the-pack.md) | `TestBackup_ofHardLinksStaysApart` |
@@ -262,7 +262,7 @@ Each group has its worst first.
 | `sheet-that-moves-event-is-refused-again` | A sheet that has moved a record to another event is refused when it comes again, for a cell that nobody changed | fixes | [Fixed](bugs/sheet-that-moves-event-is-refused-again.md) | `TestUpdateAgain/moved_to_another_event` |
 | `slow-link-delete-comes-back` | A record that is deleted in port comes back after the sync, if the station takes over a second to answer | fixes | [Fixed](bugs/slow-link-delete-comes-back.md) | `TestCorrectedRow_EditReplacesTheBoatsOwnPatch` |
 | `slow-link-query-misses-record` | One root has two answers in port: a query omits a record, with exit 0, if the station takes over a second | fixes | [Fixed](bugs/slow-link-query-misses-record.md) | `TestCorrectedRow_QueryHasOneAnswer` |
-| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | Open | `TestKnownBugASortedPageHoldsWholeRecords` |
+| `sorted-page-holds-whole-records` | One sorted page of large records takes a serving peer to 1.4 GiB | clients | [Fixed](bugs/sorted-page-holds-whole-records.md) | `TestSortedPage_HoldsNoWholeRecords` |
 | `stale-head-copy-drops-commits` | A leftover `head.copy` silently drops a boat's confirmed commits at an upgrade | fixes | [Fixed](bugs/stale-head-copy-drops-commits.md) | `TestClaim_dropsTheCopyOfAnotherHead` |
 | `swap-drops-commits-on-read-error` | A swap, or `sync --from-file`, exits 0 and drops the commits, if a read of the disk fails meanwhile | recorder | [Fixed](bugs/swap-drops-commits-on-read-error.md) | `TestUnpack_FailsIfACommitCannotBeChecked` |
 | `tag-list-needs-every-station` | After all stations reboot, `tag` lists not even a station's own tags while one of three stays down | fixes | Open, as the cost of a fix | None |
@@ -350,7 +350,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |
 | K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
 | K21 | See `lone-coordinates-are-mixed` | [Fixed](bugs/lone-coordinates-are-mixed.md) | `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits` |
-| K22 | See `unclassified-taxon-gives-a-part` | Open | `TestKnownBugAnUnclassifiedFamilyGivesAPart` |
+| K22 | See `unclassified-taxon-gives-a-part` | [Fixed](bugs/unclassified-taxon-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
 | K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
 | K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
 | K25 | See `later-sheet-passes-for-notes` | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
@@ -439,7 +439,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
-| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | Open | `TestKnownBugASoundZipIsRefused/glossary` |
+| K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow` |
 | K112 | Patches can grow a record beyond 1 MiB, which is more than a put or an import takes | Fixed before | None |
 | K113 | The first `history` after a station's start waits for an index of all commits, and a boat exits 3 after two minutes | Open | `TestKnownBugTheFirstHistoryAfterAStartIndexesEveryCommit` |
 | K114 | A station with hundreds of thousands of segments passes 700 MiB under large calls (871 MiB), and calls take minutes | Open | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |

@@ -63,7 +63,7 @@ func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.Co
 	if a.warnOfFlaws(start.text); result.Skipped > 0 {
 		a.note("Skipped %s that this peer had already.", count(result.Skipped, "commit"))
 	}
-	return a.reportLine(result, "%s", result.Root)
+	return a.reportSaved(result, result.Root)
 }
 
 // commitEdits commits edits that were put together from arguments.

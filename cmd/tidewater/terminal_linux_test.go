@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/test/harness"
 )
 
 // atTerminal runs a command with a terminal as its stdin and stderr, on which typed is typed.
@@ -25,14 +27,8 @@ func (f folder) answering(meanwhile func(), typed string, args ...string) (stdou
 			f.t.Fatal(err)
 		}
 	}
-	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
-	check(err)
-	defer keyboard.Close()
-	check(unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
-	n, err := unix.IoctlGetInt(int(keyboard.Fd()), unix.TIOCGPTN)
-	check(err)
-	terminal, err := os.OpenFile(fmt.Sprint("/dev/pts/", n), os.O_RDWR|unix.O_NOCTTY, 0)
-	check(err)
+	keyboard, terminal := openTerminal(f.t)
+	var err error
 	var out strings.Builder
 	cmd := f.command("", args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = terminal, &out, terminal
@@ -177,5 +173,37 @@ func TestCommitsAndConflictsOfAnOldHeadSaySoAtATerminal(t *testing.T) {
 		if strings.Contains(screen, "from the last sync") != (len(args) < 3) {
 			t.Errorf("after %q, the terminal has %q", args, screen)
 		}
+	}
+}
+
+func openTerminal(t *testing.T) (keyboard, terminal *os.File) {
+	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	harness.Check(t, err)
+	t.Cleanup(func() { keyboard.Close() })
+	harness.Check(t, unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
+	n, err := unix.IoctlGetInt(int(keyboard.Fd()), unix.TIOCGPTN)
+	harness.Check(t, err)
+	terminal, err = os.OpenFile(fmt.Sprint("/dev/pts/", n), os.O_RDWR|unix.O_NOCTTY, 0)
+	harness.Check(t, err)
+	return keyboard, terminal
+}
+
+func TestTerminal_GetsNoControlCharacters(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t, t.TempDir())
+	f.must("", "put", `{"occurrenceID":"a","scientificName":"Ål\u001b]0;x\u0007 `+"\u009b2J"+`"}`)
+	for _, command := range []string{"query --format csv", "query --format ndjson", "get a", "history a", "checklist"} {
+		keyboard, terminal := openTerminal(t)
+		cmd := f.command("", strings.Fields(command)...)
+		cmd.Stdout = terminal
+		harness.Check(t, cmd.Run())
+		terminal.Close()
+		shown, _ := io.ReadAll(keyboard) // which ends with an error
+		if strings.ContainsAny(string(shown), "\x1b\a\u009b") || !strings.Contains(string(shown), `\u009b2J`) || !strings.Contains(string(shown), "Ål") {
+			t.Errorf("%s shows %q", command, shown)
+		}
+	}
+	if piped := f.must("", "query", "--format", "csv"); !strings.Contains(piped, "Ål\x1b]0;x\a \u009b2J") {
+		t.Errorf("a pipe gets %q", piped)
 	}
 }

@@ -97,7 +97,7 @@ func (a *app) correct(s *tidewater.Selection, verb string,
 		if r.Conflicted > 0 {
 			a.note("%s", leftInConflict(r, verb))
 		}
-		return a.reportLine(r, "%s", r.Root)
+		return a.reportSaved(r, r.Root)
 	}
 	return a.report(r, func(w io.Writer) {
 		fmt.Fprintf(w, "This would %s %s at root %s%s. Nothing was written.\n",

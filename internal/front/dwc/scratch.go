@@ -3,6 +3,7 @@ package dwc
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 
@@ -22,6 +23,11 @@ type scratch struct {
 	dir   string
 	disk  *pebble.DB
 	err   error
+
+	// Pebble retries a failed flush for ever, and would have writes wait for that. So the scratch does the waiting.
+	unflushed int             // bytes since the last flush began
+	flushed   <-chan struct{} // closed when that has ended
+	failed    chan error      // the first failure in the background
 
 	// recent has the values that were last read from the disk or set there. Rows that follow each other mostly ask
 	// for the same keys.
@@ -71,6 +77,7 @@ func (s *scratch) append(key, value string) {
 	if s.overflows(key, value, true) {
 		delete(s.recent, key)
 		s.fail(s.disk.Merge([]byte(key), []byte(value), pebble.NoSync)) // Pebble's default merge concatenates
+		s.pace(len(key) + len(value))
 	}
 }
 
@@ -78,7 +85,28 @@ func (s *scratch) set(key, value string) {
 	if s.overflows(key, value, false) {
 		s.remember(key, strings.Clone(value)) // which may be a part of a large text
 		s.fail(s.disk.Set([]byte(key), []byte(value), pebble.NoSync))
+		s.pace(len(key) + len(value))
 	}
+}
+
+const memTableSize = 8 << 20
+
+// pace counts what was written to Pebble, and keeps that at most one flush ahead of the disk.
+func (s *scratch) pace(size int) {
+	if s.unflushed += size + entryOverhead/2; s.unflushed < memTableSize {
+		return
+	}
+	var err error
+	if s.flushed != nil {
+		select {
+		case <-s.flushed:
+		case err = <-s.failed:
+		}
+	}
+	if s.unflushed = 0; err == nil {
+		s.flushed, err = s.disk.AsyncFlush()
+	}
+	s.fail(err)
 }
 
 const entryOverhead = 96 // of Go's map, with its slack
@@ -99,7 +127,17 @@ func (s *scratch) openDisk() (err error) {
 	if s.dir, err = os.MkdirTemp("", "tidewater-import-"); err != nil {
 		return err
 	}
-	o := &pebble.Options{DisableWAL: true, MemTableSize: 8 << 20, CacheSize: 48 << 20, Logger: quietLogger{pebble.DefaultLogger}}
+	s.failed = make(chan error, 1)
+	o := &pebble.Options{
+		DisableWAL: true, MemTableSize: memTableSize, CacheSize: 48 << 20, Logger: quietLogger{pebble.DefaultLogger},
+		MemTableStopWritesThreshold: math.MaxInt16, L0StopWritesThreshold: math.MaxInt16, // see pace
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
+			select {
+			case s.failed <- err:
+			default:
+			}
+		}},
+	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most lookups are of ids not seen before
 	s.disk, err = pebble.Open(s.dir, o)
 	return err
