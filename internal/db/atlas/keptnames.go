@@ -19,7 +19,7 @@ func needsAllTaxa(k index.Selection) bool {
 	return k.Filter.IDFrom == record.TaxonPrefix || isClassified(k)
 }
 
-func isClassified(k index.Selection) bool { return len(k.Filter.Taxon) > 0 }
+func isClassified(k index.Selection) bool { return len(k.Filter.Taxon) > 0 && !k.Filter.StatedOnly }
 
 // pendingNames returns the names in the head's pending records, as far as those are aboard.
 func (db *DB) pendingNames(ctx context.Context) taxa.Names {

@@ -73,6 +73,21 @@ func TestAKeptAreaPlacesTheNamesThatWerePendingInPort(t *testing.T) {
 	findsAtSea(t, "with pending names", boat, Filter{BBox: West.BBox, Taxon: []string{"Mollusca"}}, "mussel", "new", "newer")
 }
 
+func TestAKeepOfStatedNamesNeedsNoClassification(t *testing.T) {
+	t.Parallel()
+	const others = 20_000
+	f, kept := NewFleet(t, 1, 8), Filter{Taxon: []string{"Mytilus"}, StatedOnly: true}
+	keeperOfAMussel(t, f, withOtherTaxa(others), West)
+	boat := f.Join("boat")
+	boat.MustSync()
+	if got := boat.Received(func() { Must(boat.Keep(Patient, kept)) }); got > others*otherTaxonBytes/4 {
+		t.Errorf("the boat received %d bytes for one name", got)
+	}
+	dropCache(boat)
+	boat.MustCommit(seen("new", "Mytilus novus", 2), seen("other", otherTaxon(9), 2))
+	findsAtSea(t, "with new names", boat, kept, "mussel", "new")
+}
+
 // An earlier build kept an area with a taxon as this one keeps the area alone.
 func TestASyncCompletesAnEarlierBuildsKeepAtTheSameRoot(t *testing.T) {
 	t.Parallel()
