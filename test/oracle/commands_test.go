@@ -3,6 +3,7 @@ package oracle_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"regexp"
 	"slices"
@@ -114,8 +115,9 @@ func (w *world) readScopes(f *folder, tip history.Tip, c model.Commit) {
 			return nil
 		}
 		e := c.Edits[id]
-		e.Undoes, e.Scope = scope.Undoes, slices.DeleteFunc(w.Commits(w.Originals(c.Past)), func(d *model.Commit) bool {
-			return !slices.ContainsFunc(scope.Origins, func(o record.Dot) bool { return modelDot(o) == d.Dot })
+		e.Undoes, e.Hides, e.Scope = scope.Undoes, scope.Hides, slices.DeleteFunc(w.Commits(w.Originals(c.Past)), func(d *model.Commit) bool {
+			return !slices.ContainsFunc(scope.Origins, func(o record.Dot) bool { return modelDot(o) == d.Dot }) &&
+				!slices.ContainsFunc(scope.Writers, func(o record.Writer) bool { return string(o[:]) == d.Dot.Writer })
 		})
 		w.met[string(e.Op)+" has a scope"]++
 		if c.Edits[id] = e; e.PickedBy != "" {
@@ -177,6 +179,12 @@ func (w *world) resolve(f *folder, s step) {
 	if field == model.Mark {
 		e = map[string]model.Edit{model.Live: w.Root(f.Head)[id].Keeping(), model.Deleted: {Op: model.Delete}}[value]
 	}
+	if slices.Contains(f.resolved, id) { // a second choice counts as the first one again, unless the conflict is listed anew
+		if w.refused(f, s, f.ExplainConflicts(w.context(f, s), ConflictQuery{ID: id}, io.Discard), false) {
+			return
+		}
+	}
+	f.resolved = append(f.resolved, id)
 	result, err := f.Resolve(w.context(f, s), Resolution{ID: id, Field: storedName(field), Value: storedValue(field, value)})
 	if !w.refused(f, s, err, conflicts[field] == nil || field != model.Mark && conflicts[model.Mark] != nil) {
 		w.newCommit(f, result.Root, model.Commit{Kind: model.ByEdit, Edits: map[string]model.Edit{id: e}})
@@ -262,6 +270,10 @@ func (w *world) revert(f *folder, s step) {
 	if target == nil {
 		return
 	}
+	whole := map[string]bool{}
+	for id := range target.Edits {
+		_, whole[id], _ = f.Core().DB.GetWhole(offline, f.Core().DB.Head(), id)
+	}
 	result, err := f.Revert(w.context(f, s), RevertOptions{Root: w.rootOf(target), Anyway: target.Old})
 	if w.refused(f, s, err, false) {
 		return
@@ -272,6 +284,9 @@ func (w *world) revert(f *folder, s step) {
 	}
 	for id := range target.Edits {
 		u, atSea := f.PlanUndo(id, target), w.context(f, s) == offline
+		if atSea && !whole[id] && u.Edit.Op != model.Seen {
+			u.Edit = f.PlanUndoOfRow(id, target)
+		}
 		switch allowed[id] = []model.Edit{u.Edit}; {
 		case atSea && slices.Contains(listed[id], outOfReach):
 			w.met["revert leaves a record for port"]++
