@@ -116,7 +116,7 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	}
 	options := bulk.Options{Parent: s.Parent, Message: s.Message, DryRun: s.DryRun}
 	ctx = op.Begin(ctx)
-	if err := p.checkTaxaAt(ctx, s.Parent, s.Filter); err != nil {
+	if err := p.checkFilterAt(ctx, s.Parent, s.Filter); err != nil {
 		return CorrectionResult{}, err
 	}
 	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)

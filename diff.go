@@ -40,7 +40,7 @@ func (s *DiffStat) add(d atlas.Difference) {
 		s.Removed++
 	default:
 		s.Changed++
-		for name := range d.Before.Differing(d.After) {
+		for name := range d.Fields() {
 			s.Fields[name.String()]++
 		}
 	}
@@ -55,6 +55,8 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 // DiffWith implements FullDB.
 func (p *Peer) DiffWith(ctx context.Context, q DiffQuery, w io.Writer) (DiffStat, error) {
 	if _, err := index.Compile(index.Filter(q.Filter)); err != nil {
+		return DiffStat{}, err
+	} else if err := index.CheckSlips(index.Filter(q.Filter)); err != nil {
 		return DiffStat{}, err
 	}
 	ctx = p.core.OfflineIfAtSea(fetch.ForTrees(op.Begin(ctx)), q.To)

@@ -28,7 +28,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
-	if err := p.checkTaxa(ctx, p.core.DB.Head(), f, nil); err != nil {
+	if err := p.checkFilter(ctx, p.core.DB.Head(), f, nil); err != nil {
 		return KeepResult{}, err
 	}
 	tally := credit.Tally{}

@@ -64,7 +64,7 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 		err = p.core.DB.Classify(ctx, p.core.DB.Head(), m, showPending)
 	}
 	if err == nil {
-		err = p.checkTaxa(ctx, p.core.DB.Head(), f, showPending)
+		err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
 	}
 	return m.Match, err
 }

@@ -52,7 +52,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err == nil && q.After == "" { // or the first page has been checked
-		err = p.checkTaxa(ctx, root.Version, q.Filter, nil)
+		err = p.checkFilter(ctx, root.Version, q.Filter, nil)
 	}
 	if err != nil {
 		return QueryResult{}, err

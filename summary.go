@@ -69,7 +69,7 @@ func (p *Peer) counting(ctx context.Context, q Query, work func(counter) error) 
 	root, release, err := p.core.DB.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err == nil {
-		err = p.checkTaxa(ctx, root.Version, q.Filter, nil)
+		err = p.checkFilter(ctx, root.Version, q.Filter, nil)
 	}
 	if err != nil {
 		return QueryResult{}, err

@@ -43,8 +43,11 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
 
-// checkTaxa refuses a search that may miss records of its taxa. It is of all records unless among passes some.
-func (p *Peer) checkTaxa(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
+// checkFilter refuses a search that looks like a slip, or may miss records of its taxa. It is of all records unless among passes some.
+func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
+	if err := index.CheckSlips(index.Filter(f)); err != nil {
+		return err
+	}
 	atSea := sync.OnceValue(func() bool {
 		probing := ctx
 		if op.Timeout(ctx) > 0 {
@@ -56,10 +59,10 @@ func (p *Peer) checkTaxa(ctx context.Context, version history.Version, f Filter,
 	return p.core.Explain(ctx, err, version)
 }
 
-// checkTaxaAt is checkTaxa for a root by its name.
-func (p *Peer) checkTaxaAt(ctx context.Context, name string, f Filter) error {
+// checkFilterAt is checkFilter for a root by its name.
+func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) error {
 	if len(f.Taxon) == 0 && !f.StatedOnly {
-		return nil
+		return index.CheckSlips(index.Filter(f))
 	}
 	ctx = fetch.ForTrees(ctx)
 	root, release, err := p.core.DB.ResolveToRead(ctx, name)
@@ -67,5 +70,5 @@ func (p *Peer) checkTaxaAt(ctx context.Context, name string, f Filter) error {
 	if err != nil {
 		return p.core.Explain(ctx, err)
 	}
-	return p.checkTaxa(ctx, root.Version, f, nil)
+	return p.checkFilter(ctx, root.Version, f, nil)
 }

@@ -156,14 +156,14 @@ Each group has its worst first.
 | `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | [Fixed](bugs/concurrent-classifications-make-a-cycle.md) | `TestConcurrentTaxa_makeNoCycle` |
 | `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | [Fixed](bugs/earlier-classification-wins.md) | `TestConcurrentTaxa_laterDropsAName` |
 | `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | [Fixed](bugs/concurrent-taxa-cannot-be-reverted.md) | `TestConcurrentTaxa_canBeReverted` |
-| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | `TestKnownBugABoxEndsAt180` |
-| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | `TestKnownBugAPolygonMissesItsEdgeAt180` |
+| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | [Fixed](bugs/bbox-ends-at-180.md) | `TestBox_beyond180` |
+| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | [Fixed](bugs/polygon-edge-at-180.md) | `TestPolygon_edgeAt180` |
 | `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | [Fixed](bugs/sorted-page-hides-the-rest.md) | `TestSortedPage_withoutIDs` |
 | `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | Open | `TestKnownBugPagesOfFlawsChangeTheirOrder` |
 | `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | Open | `TestKnownBugGDALRoundsLongNumbers` |
-| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | `TestKnownBugEqualDatesAreComparedAsText` |
-| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | `TestKnownBugASummarySplitsEqualNumbers` |
-| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | `TestKnownBugADiffComparesEscapes` |
+| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | [Fixed](bugs/equal-dates-are-compared-as-text.md) | `TestWhere_equalDates` |
+| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | [Fixed](bugs/summary-splits-equal-numbers.md) | `TestSummary_equalNumbers` |
+| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | [Fixed](bugs/diff-compares-json-escapes.md) | `TestDiff_otherEscapes` |
 | `sorted-page-omits-other-datums` | A sorted page of `/api/query` doesn't say that its records are on another datum | leads | [Fixed](bugs/sorted-page-omits-other-datums.md) | `TestSortedPage_hasItsNotes` |
 | `update-takes-a-name-twice` | `/api/update` takes a field that is named twice, and writes the last value to every match | clients | [Fixed](bugs/update-takes-a-name-twice.md) | `TestASlipInABodyChangesNothing`, `corrections.txtar` |
 | `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | `TestKnownBugAnothersPendingTaxaEndAKeptSearch` |
@@ -351,8 +351,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
 | K21 | See `lone-coordinates-are-mixed` | [Fixed](bugs/lone-coordinates-are-mixed.md) | `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits` |
 | K22 | See `unclassified-taxon-gives-a-part` | [Fixed](bugs/unclassified-taxon-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
-| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
-| K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
+| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | [Fixed](bugs/area-misses-other-datums.md) | `TestPolygon_otherDatumNearItsEdge` |
+| K24 | See `bbox-ends-at-180` | [Fixed](bugs/bbox-ends-at-180.md) | `TestBox_beyond180` |
 | K25 | See `later-sheet-passes-for-notes` | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
 | K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
@@ -362,7 +362,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
-| K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |
+| K34 | See `diff-compares-json-escapes` | [Fixed](bugs/diff-compares-json-escapes.md) | `TestDiff_otherEscapes` |
 | K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |
 | K36 | See `pending-lists-settled-records` | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
 | K37 | See `undone-import-leaves-a-stump` | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
@@ -379,7 +379,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
-| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | Open | `TestKnownBugACountRestsOnTheOnlyCustodiansWord` |
+| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
 | K53 | A manual boat's first `status` after its link has broken says `online` | Open | `TestKnownBugAManualBoatIsOnlineAfterItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |

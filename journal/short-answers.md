@@ -12,6 +12,8 @@ that it saw, and a request that names another is refused before any handler runs
 other write too. The draft stays with its own atlas. `TestAnotherAtlasIsRefused` and `web/test/tabs.test.js` check it.
 
 ## Areas and datums
+The product has this for polygons and OGC, [with some changes](bugs/area-misses-other-datums.md).
+
 OGC gave a feature a shifted geometry, but selected it by its stored numbers. So a GIS could get a point outside its box,
 and miss one inside.
 

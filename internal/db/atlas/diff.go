@@ -1,8 +1,10 @@
 package atlas
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"sync/atomic"
 
@@ -26,6 +28,28 @@ type Difference struct {
 	ID            []byte
 	Before, After record.State
 	Unseen        string // "before" or "after", if that side is not aboard
+}
+
+// Fields yields the names of those whose values differ, other than in how they are written.
+func (d Difference) Fields() iter.Seq[record.Name] {
+	return func(yield func(record.Name) bool) {
+		before, after := record.Iterate(d.Before.AppendShown(nil)), record.Iterate(d.After.AppendShown(nil))
+		for name := range d.Before.Differing(d.After) {
+			if !index.SameValue(seekField(&before, name), seekField(&after, name)) && !yield(name) {
+				return
+			}
+		}
+	}
+}
+
+// seekField moves on to a field, and returns its value.
+func seekField(it *record.FieldIter, name record.Name) record.Text {
+	for (it.Name == nil || it.Name.Compare(name) < 0) && it.Next() {
+	}
+	if !bytes.Equal(it.Name, name) {
+		return record.Text{}
+	}
+	return it.Value
 }
 
 // Diff calls f for each difference, in order of id. It is valid during the call.
@@ -119,7 +143,7 @@ func showSame(a, b record.State) bool {
 	if !a.Live() || !b.Live() {
 		return a.Live() == b.Live()
 	}
-	for range a.Differing(b) {
+	for range (Difference{Before: a, After: b}).Fields() {
 		return false
 	}
 	return true

@@ -30,6 +30,7 @@ type search struct {
 }
 
 func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
+	q.Filter = db.asKept(ctx, version, q.Filter)
 	s := &search{Query: q, mayAsk: q.Range == 0 && db.cfg.Shore != nil}
 	if s.matcher, err = index.Compile(q.Filter); err != nil {
 		return ctx, nil, err

@@ -178,6 +178,7 @@ func featureQuery(p url.Values, c collection) (tidewater.Query, error) {
 		_, err = index.Compile(index.Filter{BBox: q.BBox})
 		q.BBox = ""
 	}
+	q.Filter = tidewater.Filter(index.Filter(q.Filter).BoxOnWGS84()) // the standard compares it with the geometry
 	return q, err
 }
 

@@ -27,8 +27,8 @@ type citation struct {
 }
 
 // DatumRemark says what becomes of positions on other datums.
-const DatumRemark = "Their coordinates are stored, and compared with areas, as they were given. " +
-	"The geometries of GeoJSON and GeoParquet are shifted to WGS 84 where the datum is a common one."
+const DatumRemark = "Their coordinates are stored, and compared with a box, as they were given. " +
+	"For polygons, OGC, GeoJSON and GeoParquet they are shifted to WGS 84 where the datum is a common one."
 
 func (a *Answer) citation(mixed ...string) string {
 	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil, "", mixed}

@@ -25,15 +25,18 @@ var likeWGS84 = strings.Fields(`wgs84 wgs1984 worldgeodeticsystem1984 worldgeode
 // unstated are the ways to say that nobody knows. Such a position is taken as it is, like one that names no datum.
 var unstated = strings.Fields(`unknown notrecorded notspecified unspecified notprovided notavailable na none null nodata`)
 
-// A shift takes a datum's ellipsoid to that of WGS 84.
-type shift struct {
+// A Shift takes a datum's ellipsoid to that of WGS 84.
+type Shift struct {
 	names            string  // as in likeWGS84
 	axis, flattening float64 // the semi-major axis in metres, and the inverse of the flattening
 	x, y, z          float64 // of the ellipsoid's centre, in metres
 }
 
+// MaxShift, in degrees of a great circle, is more than any of the shifts moves a point. It is about 1,100 m.
+const MaxShift = 0.01
+
 // shifts are from the EPSG data set, by the code of the transformation. They are good to some tens of metres.
-var shifts = []shift{
+var shifts = []Shift{
 	{"4301 tokyo", 6377397.155, 299.1528128, -146.414, 507.337, 680.507},                                // 15484
 	{"4230 ed50 ed1950 european1950 europeandatum1950", 6378388, 297, -87, -98, -121},                   // 1133
 	{"4267 nad27 nad1927 northamerican1927 northamericandatum1927", 6378206.4, 294.97870, -8, 160, 176}, // 1173
@@ -90,17 +93,30 @@ func IsOther(name string) bool {
 
 // ToWGS84 returns a position on a named datum in WGS 84. One on a datum that it can't shift stays as it is.
 func ToWGS84(name string, lon, lat float64) (_, _ float64) {
-	if !IsOther(name) {
-		return lon, lat
-	}
-	k := key(name)
-	for _, s := range shifts {
-		if isOneOf(k, strings.Fields(s.names)) {
-			lon, lat = s.apply(lon*math.Pi/180, lat*math.Pi/180)
-			return degrees(lon), degrees(lat)
-		}
+	if s := shiftFrom(name); s != nil {
+		return s.Apply(lon, lat)
 	}
 	return lon, lat
+}
+
+// shiftFrom returns nil for a datum that needs no shift, or whose shift is not known.
+func shiftFrom(name string) *Shift {
+	if !IsOther(name) {
+		return nil
+	}
+	k := key(name)
+	for i := range shifts {
+		if isOneOf(k, strings.Fields(shifts[i].names)) {
+			return &shifts[i]
+		}
+	}
+	return nil
+}
+
+// Apply returns a position in WGS 84, to a millionth of a degree.
+func (s *Shift) Apply(lon, lat float64) (_, _ float64) {
+	lon, lat = s.move(lon*math.Pi/180, lat*math.Pi/180)
+	return degrees(lon), degrees(lat)
 }
 
 // FromWGS84 is the inverse of ToWGS84.
@@ -118,8 +134,8 @@ func FromWGS84(name string, lon, lat float64) (_, _ float64) {
 
 func degrees(radians float64) float64 { return math.Round(radians*180/math.Pi*1e6) / 1e6 }
 
-// apply moves a point on the ellipsoid, in radians, by way of coordinates from the Earth's centre.
-func (s shift) apply(lon, lat float64) (_, _ float64) {
+// move moves a point on the ellipsoid, in radians, by way of coordinates from the Earth's centre.
+func (s *Shift) move(lon, lat float64) (_, _ float64) {
 	eccentricity := func(flattening float64) float64 { return (2 - 1/flattening) / flattening } // squared
 	e := eccentricity(s.flattening)
 	radius := s.axis / math.Sqrt(1-e*math.Sin(lat)*math.Sin(lat))

@@ -92,3 +92,28 @@ func TestPolygonWithLongEdges(t *testing.T) {
 		}
 	}
 }
+
+func TestBox_isWrapped(t *testing.T) {
+	for edges, want := range map[[2]string]string{
+		{"177", "183.1"}: "177 -176.9", {"-183", "-177"}: "177 -177", {"190", "200"}: "-170 -160", {"350", "10"}: "-10 10",
+		{"0", "360"}: "-180 180", {"-200", "200"}: "-180 180", {"-1e99", "1e99"}: "-180 180", {"0", "359.9"}: "0 -0.1",
+		{"530", "540"}: "170 -180", {"-540", "-530"}: "180 -170", {"170", "180"}: "170 180",
+	} {
+		b, err := parseBox(edges[0] + ",0," + edges[1] + ",1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := string(b.west.append(nil)) + " " + string(b.east.append(nil)); got != want {
+			t.Errorf("%v becomes %s, want %s", edges, got, want)
+		}
+	}
+}
+
+func TestPolygon_strayRingIsRefused(t *testing.T) {
+	const outline, hole, beside, apart = "(0 0,9 0,0 9,0 0)", "(1 1,2 1,1 2,1 1)", "(8 8,9 8,8 9,8 8)", "(20 0,21 0,20 1,20 0)"
+	for rings, isSound := range map[[2]string]bool{{outline, hole}: true, {hole, outline}: false, {outline, beside}: false, {outline, apart}: false} {
+		if _, err := Compile(Filter{WKT: "POLYGON(" + rings[0] + "," + rings[1] + ")"}); (err == nil) != isSound {
+			t.Errorf("%v gives %v", rings, err)
+		}
+	}
+}

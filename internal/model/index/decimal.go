@@ -133,3 +133,27 @@ func (d *decimal) float() float64 {
 	f, _ := strconv.ParseFloat(string(text), 64) // the syntax is ours, and a coordinate is in range
 	return float64(d.sign) * f
 }
+
+// append appends the number as JSON, in the one spelling that all equal numbers get.
+func (d *decimal) append(dst []byte) []byte {
+	const mostZeros = 30
+	if d.sign < 0 {
+		dst = append(dst, '-')
+	}
+	point, isPlain := 1, -mostZeros <= d.exponent && d.exponent <= int64(d.digits()+mostZeros)
+	if isPlain {
+		point = int(d.exponent)
+	}
+	for i := min(point-1, 0); i < max(point, d.digits()); i++ {
+		if i == point {
+			dst = append(dst, '.')
+		}
+		if dst = append(dst, '0'); i >= 0 {
+			dst[len(dst)-1] += byte(d.digit(i))
+		}
+	}
+	if isPlain {
+		return dst
+	}
+	return strconv.AppendInt(append(dst, 'e'), d.exponent-1, 10)
+}

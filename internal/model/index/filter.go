@@ -57,7 +57,9 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 	}
 	for _, text := range f.Where {
-		if test, err := parseDerived(text); err != nil {
+		if isOfArea(text) && f.BBox+f.WKT != "" {
+			continue
+		} else if test, err := parseDerived(text); err != nil {
 			return nil, err
 		} else if test != nil {
 			m.derived = append(m.derived, test)
@@ -107,7 +109,7 @@ const maxScopeText = 4 << 20
 
 // compileScope reads only the parts of a filter that select keys. Filters are stored with
 // kept queries, and both ends of a walk must select alike, whatever their builds. So what
-// this accepts and selects must not change: new conditions and checks belong in Compile.
+// this accepts and selects changes only with the protocol: new conditions and checks belong in Compile.
 func compileScope(f Filter) (*Matcher, error) {
 	if len(f.WKT)+len(f.BBox)+len(f.From)+len(f.To) > maxScopeText {
 		return nil, op.BadInput("the area and dates may have %d MiB of text at most; give a simpler area", maxScopeText>>20)
@@ -136,19 +138,25 @@ func (m *Matcher) compileSpecies(names []string) {
 }
 
 func (m *Matcher) compileArea(f Filter) (err error) {
-	area := region{world()}
+	area, widen := region{world()}, region.withMargin
+	if slices.Contains(f.Where, noMargin) {
+		widen = slices.Clone
+	}
 	if f.BBox != "" {
 		if m.box, err = parseBox(f.BBox); err != nil {
 			return err
 		}
 		area = area.clip(m.box.region())
+		if m.box.onWGS84 = slices.Contains(f.Where, OnWGS84); m.box.onWGS84 {
+			area = widen(area)
+		}
 		m.scope.region = area
 	}
 	if f.WKT != "" {
 		if m.shape, err = parseShape(f.WKT); err != nil {
 			return err
 		}
-		m.scope.region = area.clip(m.shape.region())
+		m.scope.region = area.clip(widen(m.shape.region()))
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func (m *Matcher) matchAnyTaxon(id []byte, s record.State) bool {
 		return false
 	}
 	name, longitude, latitude, date := s.Indexed()
-	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
+	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(s, longitude, latitude) &&
 		m.matchDepth(s) && m.matchConditions(id, s)
 }
 
@@ -59,12 +59,19 @@ func (m *Matcher) matchTime(date record.Text) bool {
 	return ok && (m.from == nil || t.compare(*m.from) >= 0) && (m.to == nil || t.compare(*m.to) < 0)
 }
 
-func (m *Matcher) matchArea(longitude, latitude record.Text) bool {
+func (m *Matcher) matchArea(s record.State, longitude, latitude record.Text) bool {
 	if m.box == nil && m.shape == nil {
 		return true
 	}
 	p, ok := readPosition(longitude, latitude)
-	return ok && (m.box == nil || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p))
+	boxOnWGS84 := m.box != nil && m.box.onWGS84
+	if !ok || m.box != nil && !boxOnWGS84 && !m.box.contains(&p) {
+		return false
+	}
+	if boxOnWGS84 || m.shape != nil {
+		p = p.onWGS84(s)
+	}
+	return (!boxOnWGS84 || m.box.contains(&p)) && (m.shape == nil || m.shape.contains(&p))
 }
 
 func (m *Matcher) matchDepth(s record.State) bool {

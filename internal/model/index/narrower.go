@@ -15,7 +15,7 @@ func (f Filter) Selective() bool {
 		return false
 	}
 	return len(f.Taxon)+len(f.Dataset) > 0 || f.Event+f.MinDepth+f.MaxDepth != "" ||
-		slices.ContainsFunc(f.Where, func(c string) bool { return c != OnlyPresences && c != OnlyPlaced })
+		slices.ContainsFunc(f.Where, func(c string) bool { return c != OnlyPresences && c != OnlyPlaced && !isOfArea(c) })
 }
 
 // HasScope reports whether a filter has a part that selects keys.
@@ -66,6 +66,9 @@ func (c *condition) saysOfValue(of *condition, verdict bool) bool {
 	if _, isNumber := parseDecimal(c.text); of.number != nil && c.number == nil && (isNumber || c.date != nil) {
 		return false // c tells 2020 from 2020.0
 	}
+	if of.date != nil && (c.date == nil || c.number != nil) {
+		return false // c tells one spelling of an instant from another
+	}
 	onlyString := of.number == nil && !json.Valid(of.text)
 	return c.holdsOf(of.text, true) == verdict && (onlyString || c.holdsOf(of.text, false) == verdict)
 }
@@ -83,7 +86,7 @@ func (c *condition) boundsWithin(w *condition) bool {
 }
 
 func (b *box) within(w *box) bool {
-	if b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
+	if b.onWGS84 != w.onWGS84 || b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
 		return false
 	}
 	west, east := b.west.compare(&w.west) >= 0, b.east.compare(&w.east) <= 0

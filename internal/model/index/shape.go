@@ -63,13 +63,8 @@ func parseShape(text string) (*shape, error) {
 const halfTurn, fullTurn = 180, 360
 
 // withinOneTurn returns the copies of a polygon, whole turns apart, that overlap the longitudes within ±180.
-// A hole goes with its polygon, on whichever turn it was written.
 func withinOneTurn(p orb.Polygon) (copies []orb.Polygon) {
-	b := p.Bound()
-	p = slices.Clone(p)
-	for i, hole := range p[1:] {
-		p[i+1] = turn(hole, int(math.Round((b.Center()[0]-hole.Bound().Center()[0])/fullTurn)))
-	}
+	b, p := p.Bound(), withItsHoles(p)
 	if -halfTurn <= b.Min[0] && b.Max[0] <= halfTurn {
 		return []orb.Polygon{p}
 	}
@@ -81,6 +76,30 @@ func withinOneTurn(p orb.Polygon) (copies []orb.Polygon) {
 		copies = append(copies, turned)
 	}
 	return copies
+}
+
+// withItsHoles brings a polygon's holes to its turn, on whichever they were written.
+func withItsHoles(p orb.Polygon) orb.Polygon {
+	middle, p := p.Bound().Center()[0], slices.Clone(p)
+	for i, hole := range p[1:] {
+		p[i+1] = turn(hole, int(math.Round((middle-hole.Bound().Center()[0])/fullTurn)))
+	}
+	return p
+}
+
+// hasStrayRing reports whether a ring after the first plainly reaches outside that. Only a few corners are tried
+// against the ring itself, as each takes a pass over it.
+func hasStrayRing(p orb.Polygon) bool {
+	const triedCorners = 16
+	b, tried := p.Bound().Pad(edgeWidth), 0
+	for _, hole := range withItsHoles(p)[1:] {
+		for _, corner := range hole {
+			if tried++; !b.Contains(corner) || tried <= triedCorners && !planar.RingContains(p[0], corner) && !onEdge(p[0], corner) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // turn moves a ring east by whole turns. It adds to the decimals that were typed, so 183.1 becomes exactly what -176.9 is.
@@ -110,6 +129,10 @@ func (s *shape) checkPlain() error {
 				}
 			}
 		}
+		if hasStrayRing(p) {
+			return op.BadInput("the WKT has a polygon whose later ring is not inside its first; " +
+				"give the outline first and then its holes, and separate areas as a MULTIPOLYGON")
+		}
 	}
 	return nil
 }
@@ -137,16 +160,30 @@ func badRing(r orb.Ring) bool {
 // around converts through the shortest decimal text, which is what was typed, so
 // that a polygon selects no more than the bbox with the same edges.
 func around(b orb.Bound) rectangle {
-	edge := func(degrees float64) decimal {
-		d, _ := parseDecimal(strconv.AppendFloat(nil, degrees, 'e', -1, 64))
-		return d
-	}
+	edge := shortestDecimal
 	return (&box{west: edge(b.Min[0]), south: edge(b.Min[1]), east: edge(b.Max[0]), north: edge(b.Max[1])}).region()[0]
 }
 
-// contains includes edges, also those of holes. Floating point decides only within the bounds,
-// so a match is always in the region.
+func shortestDecimal(f float64) decimal {
+	d, _ := parseDecimal(strconv.AppendFloat(nil, f, 'e', -1, 64))
+	return d
+}
+
+// contains takes 180 and -180 for one meridian.
 func (s *shape) contains(p *position) bool {
+	if s.hasOnPlane(p) {
+		return true
+	} else if p.longitude.compare(&farEast) != 0 && p.longitude.compare(&farWest) != 0 {
+		return false
+	}
+	twin := *p
+	twin.longitude.sign, twin.x = -p.longitude.sign, world().east-p.x
+	return s.hasOnPlane(&twin)
+}
+
+// hasOnPlane includes edges, also those of holes. Floating point decides only within the bounds,
+// so a match is always in the region.
+func (s *shape) hasOnPlane(p *position) bool {
 	for i, r := range s.bounds {
 		if !r.contains(p.x, p.y) {
 			continue

@@ -12,12 +12,13 @@ import (
 
 // A condition compares a field with a value. A record that lacks the field meets none, not even !=.
 //
-// For = and !=, a string must equal the text, a number must have its value, and
-// anything else must be written exactly like it: so the catalogue number "007" is
+// For = and !=, a string must equal the text, a date must have its first instant, and
+// anything else must have its value: so the catalogue number "007" is
 // not 7. The other operators order numbers, dates, or quoted text, as the value is.
 type condition struct {
 	field    record.Name
 	ofID     bool // the field is the id, which a state doesn't hold
+	ofDates  bool // it is one of dateFields
 	operator string
 	text     []byte
 	number   *decimal // if the text is one, and wasn't quoted
@@ -29,6 +30,9 @@ var dateFields = []string{"eventDate", "dateIdentified", "georeferencedDate", "m
 
 var (
 	conditionSyntax = regexp.MustCompile(`(?s)^\s*("[^"]+"|'[^']+'|[^=<>]*?)(\s*)(!=|<=|>=|=|<|>)(.*)$`)
+	// plainDate is one that equals others in any field, as it can't be a code such as 2020-001 or 2020-03-04/2.
+	plainDate       = regexp.MustCompile(`^\d{4}-\d\d-\d\d([Tt ]\d\d:[^/]*)?$`)
+	numberList      = regexp.MustCompile(`^[-+]?[\d.]+( ?[,;] ?[-+]?[\d.]+)+$`)
 	joinedCondition = regexp.MustCompile(`(?i)(\s(and|or)\s|&&|\|\|)\s*\w+\s*(!=|[=<>])`)
 )
 
@@ -66,8 +70,9 @@ func parseCondition(text string) (c condition, err error) {
 			c.text = bytes.TrimSpace(c.text)
 		}
 	}
-	if t, ok := parseInstant(c.text); ok {
-		if c.date = &t; c.orders() && slices.Contains(dateFields, field) {
+	c.ofDates = slices.Contains(dateFields, field)
+	if t, ok := parseInstant(c.text); ok && (c.orders() || c.ofDates || plainDate.Match(c.text) && !strings.HasSuffix(field, "ID")) {
+		if c.date = &t; c.orders() && c.ofDates {
 			c.number = nil // or 20200304 would be later than 2025
 		}
 	}
@@ -86,6 +91,23 @@ func parseCondition(text string) (c condition, err error) {
 		return refuse(c.operator + " needs a number such as 2.5, a date such as 2024-03-09, or text in quotes")
 	}
 	return c, nil
+}
+
+// CheckSlips refuses a condition that would spare no record, and is more likely a slip than meant. Compile doesn't,
+// as a boat may be keeping one.
+func CheckSlips(f Filter) error {
+	for _, text := range f.Where {
+		parts := conditionSyntax.FindStringSubmatch(text)
+		if parts == nil || parts[3] != "!=" {
+			continue
+		}
+		if value := strings.TrimSpace(parts[4]); value == "" {
+			return op.BadInput(`where %q: the value is missing; for an empty text, write ""`, text)
+		} else if numberList.MatchString(value) {
+			return op.BadInput("where %q: give each number a condition of its own, with a point for decimals; if this is one text, put it in quotes", text)
+		}
+	}
+	return nil
 }
 
 func unquote(s string) (_ string, quoted bool) {
@@ -125,12 +147,25 @@ func (c *condition) allows(order int) bool {
 	return order < 0 && c.operator[0] == '<' || order > 0 && c.operator[0] == '>' || order == 0 && len(c.operator) == 2
 }
 
+// equals copies the text where a library gets it, so that the caller's can stay on the stack.
 func (c *condition) equals(text []byte, isString bool) bool {
 	if c.number != nil && !isString {
 		d, ok := parseDecimal(text)
 		return ok && d.compare(c.number) == 0
 	}
+	if c.date != nil && (c.ofDates || plainDate.MatchString(string(text))) {
+		order, ok := c.compareDate(text, isString)
+		return ok && order == 0
+	}
+	if !isString && isNested(text) && isNested(c.text) {
+		return bytes.Equal(AppendValue(nil, record.Text{Bytes: bytes.Clone(text)}), AppendValue(nil, record.Text{Bytes: c.text}))
+	}
 	return bytes.Equal(text, c.text)
+}
+
+func (c *condition) compareDate(text []byte, isString bool) (order int, ok bool) {
+	t, ok := parseInstant(text)
+	return t.compare(*c.date), ok && (isString || len(text) == len("2006"))
 }
 
 // compare orders a record's value against the condition's, if they are of one kind.
@@ -139,9 +174,8 @@ func (c *condition) compare(text []byte, isString bool) (order int, ok bool) {
 	if d, ok := parseDecimal(text); ok && c.number != nil {
 		return d.compare(c.number), true
 	}
-	if c.date != nil && (isString || len(text) == len("2006")) {
-		t, ok := parseInstant(text)
-		return t.compare(*c.date), ok
+	if c.date != nil {
+		return c.compareDate(text, isString)
 	}
 	return bytes.Compare(text, c.text), isString && c.number == nil && c.date == nil
 }

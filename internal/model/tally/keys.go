@@ -61,13 +61,7 @@ func parseKey(text string) (key, error) {
 		return nil, op.BadInput("by %q: a key is year, month, cell:DEGREES or a field's name", text)
 	}
 	field := record.NameOf(text)
-	return func(dst, _ []byte, s record.State) []byte {
-		value := s.Lookup(field)
-		if value.Quoted {
-			return record.AppendString(dst, value.Unescaped(nil)) // in one spelling, whatever its escapes
-		}
-		return append(dst, value.Bytes...)
-	}, nil
+	return func(dst, _ []byte, s record.State) []byte { return index.AppendValue(dst, s.Lookup(field)) }, nil
 }
 
 func appendYear(dst, _ []byte, s record.State) []byte {

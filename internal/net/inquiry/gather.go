@@ -24,7 +24,6 @@ type gathering struct {
 	// forItself is set if this peer is the asker. A station needs nobody to confirm its own word.
 	forItself bool
 	advanced  func()
-	began     time.Time // to ask the custodians
 }
 
 // A share is the segments that have the same custodians, in the order in which those are asked.
@@ -63,7 +62,6 @@ func (g *gathering) shares(answered map[uint32]bool) map[string]*share {
 func (g *gathering) gather(ctx context.Context, answered map[uint32]bool, f func(opened)) {
 	var wg sync.WaitGroup
 	var mu sync.Mutex
-	g.began = time.Now()
 	for _, s := range g.shares(answered) {
 		wg.Go(func() {
 			if o, ok := g.agree(ctx, s); ok {
@@ -76,14 +74,14 @@ func (g *gathering) gather(ctx context.Context, answered map[uint32]bool, f func
 	wg.Wait()
 }
 
-// agree returns the statement of two custodians who agree, or of one if no other is up. It asks two, and another
+// agree returns the statement of two custodians who agree, or of an atlas's only station. It asks two, and another
 // whenever one fails, differs, or takes twice as long as the first.
 func (g *gathering) agree(ctx context.Context, s *share) (_ opened, ok bool) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies, unasked, awaited, began := make(chan reply, len(s.custodians)), s.custodians, 0, time.Now()
+	replies, unasked, awaited, began := make(chan *opened, len(s.custodians)), s.custodians, 0, time.Now()
 	askNext := func() {
 		if len(unasked) > 0 {
 			id := unasked[0]
@@ -97,21 +95,17 @@ func (g *gathering) agree(ctx context.Context, s *share) (_ opened, ok bool) {
 	}
 	var heard []opened
 	var late <-chan time.Time
-	up := 0
 	for awaited > 0 {
-		var r reply
+		var o *opened
 		select {
 		case <-late:
-		case r = <-replies:
-			if awaited--; r.up {
-				up++
-			}
+		case o = <-replies:
+			awaited--
 		}
-		o := r.statement
 		if o == nil {
 			askNext()
 			continue
-		} else if hasOwnWord && o.signedBy(g.x.Self.ID()) {
+		} else if hasOwnWord && o.signedBy(g.x.Self.ID()) || g.convinces(*o) {
 			return *o, true
 		}
 		if i := slices.IndexFunc(heard, func(h opened) bool { return h.digest == o.digest }); i >= 0 {
@@ -124,10 +118,7 @@ func (g *gathering) agree(ctx context.Context, s *share) (_ opened, ok bool) {
 		}
 		late = time.After(max(time.Since(began), g.silence/2))
 	}
-	if len(heard) != 1 || up != 1 || ctx.Err() != nil {
-		return opened{}, false
-	}
-	return heard[0], true
+	return opened{}, false
 }
 
 func (g *gathering) noteOutvoted(statements []opened) {
@@ -137,13 +128,8 @@ func (g *gathering) noteOutvoted(statements []opened) {
 	}
 }
 
-// A reply is what has come of asking one custodian.
-type reply struct {
-	statement *opened // nil if it has given none that holds
-	up        bool
-}
-
-func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint32) reply {
+// statementOf returns nil if the custodian gives none that holds.
+func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint32) *opened {
 	var statement Statement
 	var err error
 	if id == g.x.Self.ID() {
@@ -160,16 +146,13 @@ func (g *gathering) statementOf(ctx context.Context, id member.ID, places []uint
 			return nil
 		})
 	}
-	_, said := errors.AsType[*link.RemoteError](err)
-	// One that is only late with this request must not leave another's word to count alone.
-	up := err == nil || said || err == errStandstill || g.x.Node.HeardSince(id, g.began)
 	var o opened
 	if err == nil {
 		o, err = statement.open(g.x.Rosters.Roster(), g.digest)
 	}
 	if err == nil && len(o.Signatures) == 1 && o.signedBy(id) && int(o.Total) == len(g.segments) && slices.Equal(o.Places, places) {
-		return reply{&o, true}
+		return &o
 	}
 	g.x.Log.Debug("a custodian gave no statement", "station", id, "error", err)
-	return reply{up: up}
+	return nil
 }

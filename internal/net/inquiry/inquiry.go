@@ -2,7 +2,7 @@
 // records in order to leave them out or to count them. It has both ends. docs/protocol.md has the messages.
 //
 // Hashes can't prove that nothing else matches. That rests on the signatures of two stations, which a boat checks
-// itself. It takes the word of one only when it has itself found the other custodians down.
+// itself. Where it can't have two it reads the segments, unless the atlas has only one station.
 package inquiry
 
 import (
@@ -140,7 +140,7 @@ func (g *gathering) take(s Statement, v *verdict) {
 	}
 }
 
-// convinces reports whether a statement counts for a peer that has not seen who was down.
+// convinces reports whether a statement has enough signatures.
 func (sh *Shore) convinces(o opened) bool {
 	return len(o.Signatures) >= min(2, len(sh.x.Rosters.Roster().Stations()))
 }

@@ -7,15 +7,12 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func placed(id string, longitude, latitude float64, datum string) string {
 	return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"decimalLongitude":%v,"decimalLatitude":%v,"geodeticDatum":%q}}`,
 		id, longitude, latitude, datum)
 }
-
-const missesTheEdge = `the area has \[middle\],`
 
 // areaHasBoth checks that an area has two records, whose ids are middle and edge.
 func areaHasBoth(t *testing.T, area Filter, middle, edge string) {
@@ -30,30 +27,24 @@ func areaHasBoth(t *testing.T, area Filter, middle, edge string) {
 	}
 }
 
-func TestKnownBugABoxEndsAt180(t *testing.T) {
+func TestBox_beyond180(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, missesTheEdge, func(t *testing.T) {
-		areaHasBoth(t, Filter{BBox: "177,-20,183,-15"}, placed("middle", 178, -17, "WGS84"), placed("edge", -178, -17, "WGS84"))
-	})
+	areaHasBoth(t, Filter{BBox: "177,-20,183,-15"}, placed("middle", 178, -17, "WGS84"), placed("edge", -178, -17, "WGS84"))
 }
 
-func TestKnownBugAPolygonMissesItsEdgeAt180(t *testing.T) {
+func TestPolygon_edgeAt180(t *testing.T) {
 	t.Parallel()
 	for name, sign := range map[string]float64{"east": 1, "west": -1} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, missesTheEdge, func(t *testing.T) {
-				area := Filter{WKT: fmt.Sprintf("POLYGON((%[1]v 0,%[2]v 0,%[2]v 9,%[1]v 9,%[1]v 0))", sign*175, sign*180)}
-				areaHasBoth(t, area, placed("middle", sign*178, 5, "WGS84"), placed("edge", -sign*180, 5, "WGS84"))
-			})
+			area := Filter{WKT: fmt.Sprintf("POLYGON((%[1]v 0,%[2]v 0,%[2]v 9,%[1]v 9,%[1]v 0))", sign*175, sign*180)}
+			areaHasBoth(t, area, placed("middle", sign*178, 5, "WGS84"), placed("edge", -sign*180, 5, "WGS84"))
 		})
 	}
 }
 
 // 34.999°N on the Tokyo datum is 35.002°N on WGS 84.
-func TestKnownBugAnAreaMissesOtherDatumsNearItsEdge(t *testing.T) {
+func TestPolygon_otherDatumNearItsEdge(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, missesTheEdge, func(t *testing.T) {
-		area := Filter{WKT: "POLYGON((139 35,140 35,140 36,139 36,139 35))"}
-		areaHasBoth(t, area, placed("middle", 139.5, 35.5, "Tokyo"), placed("edge", 139.5, 34.999, "Tokyo"))
-	})
+	area := Filter{WKT: "POLYGON((139 35,140 35,140 36,139 36,139 35))"}
+	areaHasBoth(t, area, placed("middle", 139.5, 35.5, "Tokyo"), placed("edge", 139.5, 34.999, "Tokyo"))
 }

@@ -27,14 +27,14 @@ func TestWaitingForSilentCustodiansStaysOnTheClock(t *testing.T) {
 			f := NewFleet(t, 5, 4)
 			f.Load(1000)
 			f.AwaitCopies()
-			asker := f.Stations[0]
+			asker, silent := f.Stations[0], f.Stations[1:]
 			if role == "boat" {
-				asker = f.Join(role)
+				asker, silent = f.Join(role), f.Stations[2:] // it needs the word of two
 				asker.SyncWith(f.Stations[0].Addr())
 			}
 			db := asker.Core().DB
 			q := sift.Question{Top: Must(db.Base(Patient, db.Head())).Top, Select: index.Selection{Range: index.Documents}}
-			for _, s := range f.Stations[1:] {
+			for _, s := range silent {
 				s.Gate.Paused.Lock()
 				defer s.Gate.Paused.Unlock()
 			}

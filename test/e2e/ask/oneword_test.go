@@ -8,19 +8,21 @@ import (
 	. "tidewater"
 	"tidewater/internal/net/inquiry"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
-func TestKnownBugACountRestsOnTheOnlyCustodiansWord(t *testing.T) {
+func TestALyingStation_whoseFellowsAreDown(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it counts 0 of", func(t *testing.T) {
-		const records = 500
-		f := NewFleet(t, 1, 6)
-		f.Load(records)
-		boat := callsOnly(f, f.Stations[0])
+	f := NewFleet(t, 3, 6)
+	newSurvey(5).load(f, 500)
+	f.AwaitAllCopies()
+	boat := callsOnly(f, f.Stations[0])
+	for _, q := range []Query{{Count: true}, {Filter: Filter{Where: []string{"sex=f"}}}} {
+		want := len(Must(f.Stations[0].Ask(Patient, Query{Filter: q.Filter, Scan: true})))
 		lie(f.Stations[0], new(atomic.Int64), func(*inquiry.Statement) {})
-		if res, err := boat.Query(Patient, Query{Count: true}, io.Discard); err == nil && res.Records != records {
-			t.Errorf("it counts %d of %d records", res.Records, records)
+		Stop(f.Stations[1:]...)
+		dropCache(boat)
+		if res, err := boat.Query(Patient, q, io.Discard); err != nil || res.Records != int64(want) {
+			t.Errorf("%+v has %d of %d records, %v", q, res.Records, want, err)
 		}
-	})
+	}
 }

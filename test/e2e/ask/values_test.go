@@ -9,7 +9,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 // spelt returns a station whose records a, b, ... each have one spelling of a field's value.
@@ -22,39 +21,33 @@ func spelt(t *testing.T, field string, spellings ...string) *TestPeer {
 	return station
 }
 
-func TestKnownBugEqualDatesAreComparedAsText(t *testing.T) {
+func TestWhere_equalDates(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `= finds \[a\], and != finds \[b c d\]`, func(t *testing.T) {
-		station := spelt(t, "eventDate", `"2020-03-04T10:00:00Z"`, `"2020-03-04T10:00Z"`, `"2020-03-04T12:00:00+02:00"`, `"2020-03-05"`)
-		where := func(operator string) []string {
-			return idsOf(Must(station.Ask(Patient, Query{Filter: Filter{Where: []string{"eventDate" + operator + "2020-03-04T10:00:00Z"}}})))
-		}
-		if same, other := where("="), where("!="); !slices.Equal(same, []string{"a", "b", "c"}) || !slices.Equal(other, []string{"d"}) {
-			t.Errorf("= finds %v, and != finds %v, though only d is of another instant", same, other)
-		}
-	})
+	station := spelt(t, "eventDate", `"2020-03-04T10:00:00Z"`, `"2020-03-04T10:00Z"`, `"2020-03-04T12:00:00+02:00"`, `"2020-03-05"`)
+	where := func(operator string) []string {
+		return idsOf(Must(station.Ask(Patient, Query{Filter: Filter{Where: []string{"eventDate" + operator + "2020-03-04T10:00:00Z"}}})))
+	}
+	if same, other := where("="), where("!="); !slices.Equal(same, []string{"a", "b", "c"}) || !slices.Equal(other, []string{"d"}) {
+		t.Errorf("= finds %v, and != finds %v, though only d is of another instant", same, other)
+	}
 }
 
-func TestKnownBugASummarySplitsEqualNumbers(t *testing.T) {
+func TestSummary_equalNumbers(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the groups have \[1,1,1\] records`, func(t *testing.T) {
-		var groups strings.Builder
-		Must(spelt(t, "depth", "10", "10.0", "10.00").Summary(Patient, SummaryQuery{By: []string{"depth"}}, &groups))
-		if got := gjson.Get(groups.String(), "..#.records").Raw; got != "[3]" {
-			t.Errorf("the groups have %s records, want [3]", got)
-		}
-	})
+	var groups strings.Builder
+	Must(spelt(t, "depth", "10", "10.0", "10.00").Summary(Patient, SummaryQuery{By: []string{"depth"}}, &groups))
+	if got := gjson.Get(groups.String(), "..#.records").Raw; got != "[3]" {
+		t.Errorf("the groups have %s records, want [3]", got)
+	}
 }
 
-func TestKnownBugADiffComparesEscapes(t *testing.T) {
+func TestDiff_otherEscapes(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the diff counts 1 changes, and lists \["a"\]`, func(t *testing.T) {
-		station := spelt(t, "locality", `"a/b"`)
-		before, after := station.MustSync().Root, station.MustCommit(PutA(`"locality":"a\/b"`))
-		var lines strings.Builder
-		Check(t, station.Diff(Patient, before, after, &lines))
-		if stat := Must(station.DiffWith(Patient, DiffQuery{From: before, To: after, Stat: true}, &lines)); stat.Changed > 0 || lines.Len() > 0 {
-			t.Errorf("the diff counts %d changes, and lists %s; want none", stat.Changed, gjson.Get(lines.String(), "..#.id").Raw)
-		}
-	})
+	station := spelt(t, "locality", `"a/b"`)
+	before, after := station.MustSync().Root, station.MustCommit(putOf("a", `"locality":"a\/b"`))
+	var lines strings.Builder
+	Check(t, station.Diff(Patient, before, after, &lines))
+	if stat := Must(station.DiffWith(Patient, DiffQuery{From: before, To: after, Stat: true}, &lines)); stat.Changed > 0 || lines.Len() > 0 {
+		t.Errorf("the diff counts %d changes, and lists %s; want none", stat.Changed, gjson.Get(lines.String(), "..#.id").Raw)
+	}
 }

@@ -1,0 +1,67 @@
+package index
+
+import (
+	"math"
+	"slices"
+
+	"tidewater/internal/model/datum"
+	"tidewater/internal/model/record"
+)
+
+// The index has a record at the coordinates that it was given, on whatever datum. So an area on WGS 84 selects the keys
+// of a margin around it too, and is compared with each record's shifted position. A polygon is always such an area.
+// journal/short-answers.md has the reasons.
+
+// OnWGS84 is the condition that makes a filter's box such an area. Without it, a box compares plain numbers.
+const OnWGS84 = "_bbox=WGS84"
+
+// BoxOnWGS84 returns the filter with that condition, if it has a box.
+func (f Filter) BoxOnWGS84() Filter {
+	if f.BBox != "" && !slices.Contains(f.Where, OnWGS84) {
+		f.Where = append(slices.Clip(f.Where), OnWGS84)
+	}
+	return f
+}
+
+// noMargin is the condition that has an area select only its own keys, as earlier builds kept them.
+const noMargin = "_margin=none"
+
+// WithoutMargin returns the filter with that condition, and whether it had a margin.
+func (f Filter) WithoutMargin() (_ Filter, had bool) {
+	had = f.WKT != "" || f.BBox != "" && slices.Contains(f.Where, OnWGS84)
+	f.Where = append(slices.Clip(f.Where), noMargin)
+	return f, had
+}
+
+// isOfArea reports whether a condition only says how an area is read.
+func isOfArea(condition string) bool { return condition == OnWGS84 || condition == noMargin }
+
+// onWGS84 returns where a record with this position lies on WGS 84, as its exported geometry has it.
+func (p position) onWGS84(s record.State) position {
+	shift := datum.ShiftOf(s)
+	if shift == nil {
+		return p
+	}
+	longitude, latitude := shift.Apply(p.longitude.float(), p.latitude.float())
+	p.longitude, p.latitude = shortestDecimal(longitude), shortestDecimal(latitude)
+	p.x, _ = gridOffset(&p.longitude, maxLongitude)
+	p.y, _ = gridOffset(&p.latitude, maxLatitude)
+	return p
+}
+
+// withMargin returns a region that holds every position that a datum's shift can bring into g.
+func (g region) withMargin() region {
+	const margin, turn = datum.MaxShift * 1e6, 2 * maxLongitude
+	wider := region{}
+	for _, r := range g.clip(region{world()}) {
+		r.south, r.north = r.south-margin, r.north+margin
+		across := int64(turn) // a shift may cross the pole
+		if latitude := float64(max(r.north-maxLatitude, maxLatitude-r.south)); latitude < maxLatitude-margin {
+			across = int64(math.Ceil(margin / math.Cos(latitude/maxLongitude*math.Pi)))
+		}
+		for _, by := range []int64{-turn, 0, turn} {
+			wider = append(wider, rectangle{r.west - across + by, r.south, r.east + across + by, r.north})
+		}
+	}
+	return wider.clip(region{world()})
+}
