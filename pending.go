@@ -90,7 +90,15 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
 	ids := rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo}
 	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
-		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) || match != nil && !match(r.ID, r.State) {
+		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) {
+			return nil
+		}
+		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), r.ID, r.State); err == nil {
+			r.State = whole
+		} else if match != nil { // or else its edits are worth listing anyway
+			return err
+		}
+		if match != nil && !match(r.ID, r.State) {
 			return nil
 		}
 		line := PendingRecord{ID: string(r.ID), Op: r.Op.String(), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}

@@ -222,7 +222,7 @@ Each group has its worst first.
 | `go-empty-list-deletes-whole-area` | In Go, `Delete` with an area and an empty list of species deletes every species there | clients | [Fixed](bugs/go-empty-list-deletes-whole-area.md) | `TestUpdate/of_an_empty_list_is_refused` |
 | `hard-link-backup-shares-the-pack` | A backup made with hard links goes on changing, and edits that are tried on it settle in the atlas | operations | [Fixed](bugs/hard-link-backup-shares-the-pack.md) | `TestBackup_ofHardLinksStaysApart` |
 | `homonym-ignores-the-records-own-rank` | `delete --taxon Chromista` deletes a comb jelly whose record says phylum Ctenophora, kingdom Animalia | fixes | [Fixed](bugs/homonym-ignores-the-records-own-rank.md) | `TestHomonym_means_one_taxon_in_each_record` |
-| `huge-record-loses-uncontested-fields` | A record that merges beyond 16 MiB loses untouched fields from queries, filters and exports, and `resolve` can't bring them back | clients | [Partly fixed](bugs/huge-record-loses-uncontested-fields.md) | `TestRecordBeyondItsSummary`, `TestKnownBugFiltersMissFieldsBeyondASummary` |
+| `huge-record-loses-uncontested-fields` | A record that merges beyond 16 MiB loses untouched fields from queries, filters and exports, and `resolve` can't bring them back | clients | [Fixed](bugs/huge-record-loses-uncontested-fields.md) | `TestRecordBeyondItsSummary`, `TestRecordBeyondItsSummary_isSearchedWhole` |
 | `import-settles-in-halves` | A settled, fresh root holds only some parts of one import, and stays the head if the call is cut | clients | [Fixed](bugs/import-settles-in-halves.md) | `TestWholeInstalments` |
 | `joined-exports-undo-later-edit` | Two exports that are joined by `occurrenceID` undo an edit made between them, in silence | fixes | [Fixed](bugs/joined-exports-undo-later-edit.md) | `TestUpdateFindsTheRoot/of_each_row` |
 | `large-record-blocks-corrections` | A record that has merged beyond 1 MiB can't have its conflict resolved to the longer value, and blocks bulk corrections | clients | [Fixed](bugs/large-record-blocks-corrections.md) | `TestARecordThatHasMergedPastTheLimitIsStillCorrected` |

@@ -10,6 +10,10 @@
 
 **Test.** `TestRecordBeyondItsSummary`.
 
-## Still open
-Filters, counts, summaries, `diff` and `pending` still see only the summary (`TestKnownBugFiltersMissFieldsBeyondASummary`). The custodians test an index's entries, and the shares lie in another segment, with other custodians.
+## Searches
+Filters, counts, summaries, `diff` and `pending` at first still saw only the summary. The custodians test an index's entries, and the shares lie in another segment, with other custodians.
 To cut the largest fields, and not the last, would mend nearly every such filter. But the summary is hashed, so old roots would change.
+
+So a custodian now takes a condition on a field beyond the cut to hold, and leaves such a record out of a count, naming it instead. The asker looks it up, and decides
+(`TestRecordBeyondItsSummary_isSearchedWhole`). Only a search that needs such a field pays for that download, and it fails on a record of over 48 MiB.
+Names, areas and dates are standard terms, which come first: it would take sixteen of those, of 1 MiB each, to cut one.

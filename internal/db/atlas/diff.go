@@ -78,7 +78,7 @@ func (db *DB) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) e
 	if err != nil {
 		return err
 	}
-	return EachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
+	return EachKeys(suspects, func(keys prolly.Keys) error { return q.compare(ctx, views, keys, f) })
 }
 
 // openViews returns a piecemeal view of each version, and a function that closes them.
@@ -120,11 +120,17 @@ func (db *DB) suspects(ctx context.Context, views []*view, limit int64, out *ext
 	return errors.Join(views[0].addEdited(w), views[1].addEdited(w), w.Close())
 }
 
-func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(Difference) error) error {
+func (q DiffQuery) compare(ctx context.Context, views []*view, keys prolly.Keys, f func(Difference) error) error {
 	var states [2][]record.State
 	var sides errgroup.Group
 	for side, v := range views {
-		sides.Go(func() (err error) { states[side], err = v.states(ctx, keys); return err })
+		sides.Go(func() (err error) {
+			states[side], err = v.states(ctx, keys)
+			for i := 0; i < len(keys) && err == nil; i++ {
+				states[side][i], err = v.db.Uncut(ctx, []history.Version{q.From, q.To}[side], index.ID(keys[i]), states[side][i])
+			}
+			return err
+		})
 	}
 	if err := sides.Wait(); err != nil {
 		return err

@@ -102,6 +102,9 @@ func (db *DB) differingMatches(ctx context.Context, q DiffQuery, out *extsort.Se
 		w := digests.NewWriter()
 		_, err := db.Query(ctx, version, Query{Filter: q.Filter}, func(entry []byte, state record.State) error {
 			key, fields = index.DocKey(key[:0], index.ID(entry)), state.AppendShown(fields[:0])
+			if index.MayBeCut(state) {
+				fields = append(fields[:0], state...) // which has a hash of the rest
+			}
 			digest := chunk.Sum(fields)
 			return w.Add(key, digest[:])
 		})

@@ -20,6 +20,7 @@ import (
 type search struct {
 	*view
 	Query
+	at      history.Version
 	matcher *index.Matcher
 	others  []index.Range // that may be read in place of the one that is chosen
 	mayAsk  bool          // the caller has named no range
@@ -31,7 +32,7 @@ type search struct {
 
 func (db *DB) search(ctx context.Context, version history.Version, q Query) (_ context.Context, _ *search, err error) {
 	q.Filter = db.asKept(ctx, version, q.Filter)
-	s := &search{Query: q, mayAsk: q.Range == 0 && db.cfg.Shore != nil}
+	s := &search{Query: q, at: version, mayAsk: q.Range == 0 && db.cfg.Shore != nil}
 	if s.matcher, err = index.Compile(q.Filter); err != nil {
 		return ctx, nil, err
 	}
@@ -120,13 +121,27 @@ func (s *search) run(ctx context.Context, parts []part, f func(key []byte, state
 		if i > 0 {
 			after, pass = index.UnnamedAfter(s.After), func(key []byte, state record.State) error { return f(index.UnnamedKey(index.ID(key)), state) }
 		}
-		reading, err = s.readPart(ctx, parts[i], after, func(id []byte, state record.State) bool { return s.matcher.Match(id, state) }, pass)
+		mayMatch := func(id []byte, state record.State) bool { return s.matcher.MayMatch(id, state) }
+		reading, err = s.readPart(ctx, parts[i], after, mayMatch, s.ifMatchesUncut(ctx, pass))
 		total.add(reading)
 	}
 	if errors.Is(err, Stop) {
 		err = nil
 	}
 	return total, err
+}
+
+// ifMatchesUncut returns f for just the matches among the records that may match.
+func (s *search) ifMatchesUncut(ctx context.Context, f func([]byte, record.State) error) func([]byte, record.State) error {
+	return func(key []byte, state record.State) error {
+		if index.MayBeCut(state) && !s.matcher.Match(index.ID(key), state) {
+			whole, err := s.db.Uncut(ctx, s.at, index.ID(key), state)
+			if err != nil || !s.matcher.Match(index.ID(key), whole) {
+				return err
+			}
+		}
+		return f(key, state)
+	}
 }
 
 // scanParts returns a scan of all the records in the leaves that some parts read, and of the pending ones.

@@ -14,6 +14,27 @@ import (
 
 // Tally counts the matches of a query. The shore counts those of the base, unless they are aboard.
 func (db *DB) Tally(ctx context.Context, version history.Version, q Query, spec tally.Spec) (*tally.Tally, Reading, error) {
+	t, reading, err := db.tallyEntries(ctx, version, q, spec)
+	if err != nil {
+		return t, reading, err
+	}
+	for _, id := range t.Cut() {
+		q.Range, q.Filter.IDFrom, q.Filter.IDTo = index.Documents, id, id+"\x00"
+		_, err := db.Query(ctx, version, q, func(_ []byte, s record.State) (err error) {
+			if s, err = db.Uncut(ctx, version, []byte(id), s); err != nil {
+				return err
+			}
+			return t.AddWhole([]byte(id), s)
+		})
+		if err != nil {
+			return t, reading, err
+		}
+	}
+	return t, reading, nil
+}
+
+// tallyEntries is Tally, but for the records that tally.Cut lists.
+func (db *DB) tallyEntries(ctx context.Context, version history.Version, q Query, spec tally.Spec) (*tally.Tally, Reading, error) {
 	t, err := tally.New(spec)
 	if err != nil {
 		return nil, Reading{}, err
@@ -64,7 +85,10 @@ func (s *search) tallyAshore(ctx context.Context, parts []part, spec tally.Spec,
 		id := index.ID(key)
 		if reading.PendingEdits++; !pending.Add(id) {
 			return errManyPending
-		} else if !m.Match(id, state) {
+		} else if !m.MayMatch(id, state) {
+			return nil
+		} else if index.MayBeCut(state) && !m.Match(id, state) {
+			t.AddCut(id)
 			return nil
 		}
 		return t.Add(id, state)

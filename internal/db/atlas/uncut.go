@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
@@ -15,14 +16,10 @@ const maxUncut = 3 * record.MaxShown
 // Uncut returns a record's state at version with the fields that its summary had no room for. It fails if they are
 // too many to hold, as a part of a record must not pass for the whole.
 func (db *DB) Uncut(ctx context.Context, version history.Version, id []byte, state record.State) (record.State, error) {
-	if len(state) < record.MaxShown-2*record.MaxSize { // the next field would have fitted
+	if !index.MayBeCut(state) {
 		return state, nil
 	}
-	var last record.Name
-	_, shown := state.Cut()
-	for it := record.Iterate(shown); it.Next(); {
-		last = it.Name
-	}
+	last := index.LastField(state)
 	state = slices.Clip(state)
 	err := db.EachConflict(ctx, version, string(id), func(field string, v record.Value) error {
 		if name := record.NameOf(field); field != record.DeletedField && name.Compare(last) > 0 {

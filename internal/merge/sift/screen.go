@@ -2,6 +2,7 @@ package sift
 
 import (
 	"bytes"
+	"math"
 
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -49,6 +50,12 @@ func passAll(screens []*screen, s record.State) bool {
 }
 
 func (c *screen) passes(s record.State) bool {
+	if index.MayBeCut(s) {
+		if c.draft != nil {
+			c.draft.Various, c.draft.Lo, c.draft.Hi = true, math.Inf(-1), math.Inf(1)
+		}
+		return true
+	}
 	if c.fields != nil {
 		if c.next = c.fields.Append(c.next[:0], s); bytes.Equal(c.next, c.last) {
 			return c.mayMatch

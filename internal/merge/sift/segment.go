@@ -95,12 +95,15 @@ func (r attempt) classify(ctx context.Context, segment prolly.Subtree) ([]string
 func (r attempt) count(ctx context.Context, segment prolly.Subtree, m *index.Matcher) (Answer, error) {
 	t, _ := tally.New(*r.Tally) // prepare has checked it
 	err := r.scan(ctx, segment, m.Facets(), func(_ *prolly.Subtree, id []byte, s record.State) error {
-		if !m.Match(id, s) || r.excepted(id) {
+		if !m.MayMatch(id, s) || r.excepted(id) {
+			return nil
+		} else if index.MayBeCut(s) && !m.Match(id, s) {
+			t.AddCut(id)
 			return nil
 		}
 		return t.Add(id, s)
 	})
-	if t.Records == 0 {
+	if t.Records == 0 && len(t.Cut()) == 0 {
 		return Answer{}, err
 	}
 	const speciesOfASegment = 500
@@ -111,7 +114,7 @@ func (r attempt) locate(ctx context.Context, segment prolly.Subtree, m *index.Ma
 	var last chunk.Hash
 	met := taxa.Names{}
 	err = r.scan(ctx, segment, m.Facets(), func(leaf *prolly.Subtree, id []byte, s record.State) error {
-		if leaf.Hash == last && len(within) == 0 || !m.Match(id, s) {
+		if leaf.Hash == last && len(within) == 0 || !m.MayMatch(id, s) {
 			return nil
 		}
 		if leaf.Hash != last {

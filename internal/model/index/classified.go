@@ -121,7 +121,7 @@ func (m *Matcher) TaxonKeys() (keys []string) {
 
 // AwaitsClassification reports whether a record matches only if a classification puts it in one of the filter's taxa.
 func (m *Matcher) AwaitsClassification(id []byte, s record.State) bool {
-	return m.matchAnyTaxon(id, s) && !m.matchTaxa(s)
+	return m.asFarAs(s).matchAnyTaxon(id, s) && !m.matchTaxa(s)
 }
 
 // Including returns a matcher that also takes the records with some names, as EachName gives them, or lineages, to be in its taxa.

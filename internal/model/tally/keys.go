@@ -26,6 +26,10 @@ func NameOf(key string) string {
 	return key
 }
 
+func isField(key string) bool {
+	return !slices.Contains([]string{"year", "month", "cell", Absent, record.IDField}, NameOf(key))
+}
+
 func parseKeys(texts []string) (keys []key, err error) {
 	if len(texts) > maxKeys {
 		return nil, op.BadInput("a summary may have %d keys at most", maxKeys)

@@ -14,12 +14,13 @@ type Sums struct {
 	Chart       *Chart   `cbor:"5,keyasint,omitempty"`
 	Points      []Point  `cbor:"6,keyasint,omitempty"`
 	// TooManyGroups stands for a tally that has failed with ErrTooManyGroups.
-	TooManyGroups bool `cbor:"7,keyasint,omitempty"`
+	TooManyGroups bool     `cbor:"7,keyasint,omitempty"`
+	Cut           []string `cbor:"8,keyasint,omitempty"` // see Tally.Cut
 }
 
 // Sums returns the tally's sums, with at most so many species in their chart.
 func (t *Tally) Sums(species int) Sums {
-	s := Sums{Records: t.Records, OtherDatums: t.OtherDatums(), Points: t.Points()}
+	s := Sums{Records: t.Records, OtherDatums: t.OtherDatums(), Points: t.Points(), Cut: t.Cut()}
 	for _, values := range slices.Sorted(maps.Keys(t.groups)) {
 		s.Groups, s.Counts = append(s.Groups, []byte(values)), append(s.Counts, *t.groups[values])
 	}
@@ -35,6 +36,7 @@ func (t *Tally) Merge(s Sums) error {
 		return ErrTooManyGroups
 	}
 	t.Records, t.datums.Others = t.Records+s.Records, t.datums.Others+s.OtherDatums
+	t.cut = append(t.cut, s.Cut...)
 	if t.addPoints(s.Points...); s.Chart != nil {
 		t.plotter.merge(*s.Chart)
 	}

@@ -51,6 +51,7 @@ type Tally struct {
 	plotter    plotter
 	points     []Point
 
+	cut         []string // see Cut
 	placer      taxa.Placer
 	lastPlacing taxa.Placing // which scratch has
 }
@@ -69,8 +70,23 @@ func (t *Tally) Len() int { return len(t.groups) }
 // OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
 func (t *Tally) OtherDatums() int64 { return t.datums.Others }
 
-// Add counts a record. It fails with op.ErrBadInput once there are too many groups.
+// Cut returns the ids of the records that are not counted yet, as that takes a field for which their entries had no room.
+func (t *Tally) Cut() []string { return slices.Sorted(slices.Values(t.cut)) }
+
+// AddCut adds one to those.
+func (t *Tally) AddCut(id []byte) { t.cut = append(t.cut, string(id)) }
+
+// Add counts the record of an entry. It fails with op.ErrBadInput once there are too many groups.
 func (t *Tally) Add(id []byte, s record.State) error {
+	if index.MayBeCut(s) && slices.ContainsFunc(t.spec.By, func(key string) bool { return isField(key) && index.MayLack(s, record.NameOf(key)) }) {
+		t.AddCut(id)
+		return nil
+	}
+	return t.AddWhole(id, s)
+}
+
+// AddWhole is Add for a state that is known to have all its fields.
+func (t *Tally) AddWhole(id []byte, s record.State) error {
 	if t.Records++; t.spec.Datums {
 		t.datums.Add(s)
 	}

@@ -2,12 +2,12 @@ package undo_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func photoField(n int) string {
@@ -16,7 +16,10 @@ func photoField(n int) string {
 
 // withPhotos returns a station whose record has had so many concurrent patches of a megabyte.
 func withPhotos(t *testing.T, photos int) *TestPeer {
-	s := NewFleet(t, 1, 3).Stations[0]
+	return addPhotos(NewFleet(t, 1, 3).Stations[0], photos)
+}
+
+func addPhotos(s *TestPeer, photos int) *TestPeer {
 	base := s.MustCommit(PutA(`"vesselCallSign":"Skua"`))
 	for n := range photos {
 		Must(s.Commit(Patient, strings.NewReader(SetA(photoField(n))), CommitOptions{Parent: base}))
@@ -43,14 +46,6 @@ func TestRecordBeyondItsSummary(t *testing.T) {
 	})
 }
 
-func TestKnownBugFiltersMissFieldsBeyondASummary(t *testing.T) {
-	knownbug.Expect(t, "it finds 0 records", func(t *testing.T) {
-		if found := Must(withPhotos(t, 17).Ask(Patient, Query{Filter: Filter{Where: []string{"vesselCallSign=Skua"}}})); len(found) != 1 {
-			t.Errorf("it finds %d records", len(found))
-		}
-	})
-}
-
 func TestLargeRowComesAgainAfterItsRevert(t *testing.T) {
 	for _, photos := range []int{2, 6} {
 		s := NewFleet(t, 1, 3).Stations[0]
@@ -67,5 +62,33 @@ func TestLargeRowComesAgainAfterItsRevert(t *testing.T) {
 		if r := Must(s.Get(Patient, "a", "")); string(r.Doc) != doc || r.Conflicted {
 			t.Errorf("the record has %d of its %d bytes, and is in conflict: %v", len(r.Doc), len(doc), r.Conflicted)
 		}
+	}
+}
+
+func TestRecordBeyondItsSummary_isSearchedWhole(t *testing.T) {
+	f := NewFleet(t, 1, 3)
+	s, reader := addPhotos(f.Stations[0], 17), f.Join("reader")
+	check := func(p *TestPeer) {
+		t.Helper()
+		for condition, want := range map[string]int64{"vesselCallSign=Skua": 1, "vesselCallSign=Tern": 0} {
+			for _, count := range []bool{true, false} {
+				q := Query{Filter: Filter{Where: []string{condition}}, Count: count}
+				if got := Must(p.Query(Patient, q, io.Discard)).Records; got != want {
+					t.Errorf("%s has %d records; counted: %v", condition, got, count)
+				}
+			}
+		}
+		var groups strings.Builder
+		if Must(p.Summary(Patient, SummaryQuery{By: []string{"vesselCallSign"}}, &groups)); !strings.Contains(groups.String(), "Skua") {
+			t.Errorf("the groups are %s", &groups)
+		}
+	}
+	check(s)
+	before := s.MustSync().Root
+	reader.MustSync()
+	check(reader)
+	s.MustCommit(SetA(`"vesselCallSign":"Tern"`))
+	if stat := Must(s.DiffWith(Patient, DiffQuery{From: before, Stat: true}, io.Discard)); stat.Fields["vesselCallSign"] != 1 {
+		t.Errorf("the diff counts %+v", stat)
 	}
 }
