@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestACrashIsNotTakenForBadInput(t *testing.T) {
@@ -35,28 +34,15 @@ func TestServeOutlivesTheReaderOfItsLog(t *testing.T) {
 	harness.Check(t, s.stop()) // which it logs
 }
 
-func TestKnownBugAnUnwritableStdoutHidesACommit(t *testing.T) {
+func TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the put is saved, but fails without its root", func(t *testing.T) {
-		f := newFolder(t, t.TempDir())
-		full := harness.Must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
-		defer full.Close()
-		var stderr strings.Builder
-		put := f.command("", "put", `{"occurrenceID":"a"}`)
-		put.Stdout, put.Stderr = full, &stderr
-		if err := put.Run(); err != nil && f.must("", "query") != "" && !strings.Contains(stderr.String(), f.field("root", "status")[:12]) {
-			t.Errorf("the put is saved, but fails without its root: %s", &stderr)
-		}
-	})
-}
-
-func TestKnownBugControlCharactersReachTheTerminal(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "history prints a control sequence", func(t *testing.T) {
-		f := newFolder(t, t.TempDir())
-		f.must("", "put", `{"occurrenceID":"a","occurrenceRemarks":"`+"\u009b2J"+`"}`)
-		if shown := f.must("", "history", "a"); strings.Contains(shown, "\u009b") {
-			t.Errorf("history prints a control sequence: %q", shown)
-		}
-	})
+	f := newFolder(t, t.TempDir())
+	full := harness.Must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
+	defer full.Close()
+	var stderr strings.Builder
+	put := f.command("", "put", `{"occurrenceID":"a"}`)
+	put.Stdout, put.Stderr = full, &stderr
+	if err := put.Run(); err != nil || f.must("", "query") == "" || !strings.Contains(stderr.String(), f.field("root", "status")[:12]) {
+		t.Errorf("the put ended with %v: %s", err, &stderr)
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +26,7 @@ type guard struct {
 	onFault func() // called once; must not block; may be nil
 
 	fault, corrupt atomic.Pointer[error]
+	listed         sync.Map // the names that each folder last had
 }
 
 func (g *guard) fail(err error) {
@@ -95,6 +98,19 @@ func (g *guard) Lock(name string) (io.Closer, error) {
 		return io.NopCloser(nil), nil
 	}
 	return lock, err
+}
+
+// List implements vfs.FS. An opening lists its folder again after it may have started a compaction, which panics if the
+// opening then fails. So such a failure is a fault, and is hidden by the earlier list.
+func (g *guard) List(dir string) ([]string, error) {
+	names, err := g.FS.List(dir)
+	if err == nil {
+		g.listed.Store(dir, slices.Clone(names))
+	} else if earlier, ok := g.listed.Load(dir); ok {
+		g.fail(err)
+		return slices.Clone(earlier.([]string)), nil
+	}
+	return names, err
 }
 
 // OpenDir implements vfs.FS.
