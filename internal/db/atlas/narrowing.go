@@ -82,7 +82,11 @@ func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selecti
 	if err != nil {
 		return s, err
 	}
-	return s, db.holdKept(ctx, root, s, false)
+	err = db.holdKept(ctx, root, s, false)
+	if errors.Is(err, op.ErrUnreachable) && !isNarrowed(s) && db.holdsAll(ctx, root, partsOf(s)) {
+		return s, nil // a box's margin can come with the next refresh
+	}
+	return s, err
 }
 
 // planToHold returns what to hold of a root for a query of a filter.

@@ -137,7 +137,7 @@ func mayMatch(f index.Filter) recordTest {
 	compiled := sync.OnceValues(func() (*index.Matcher, error) { return index.Compile(f) })
 	return func(id []byte, state record.State) bool {
 		m, err := compiled()
-		return err != nil || m.Match(id, state) && !(hasTaxa && len(state.AppendShown(nil)) == 0)
+		return err != nil || m.MayMatch(id, state) && !(hasTaxa && len(state.AppendShown(nil)) == 0)
 	}
 }
 
