@@ -26,6 +26,10 @@ func NameOf(key string) string {
 	return key
 }
 
+func isField(key string) bool {
+	return !slices.Contains([]string{"year", "month", "cell", Absent, record.IDField}, NameOf(key))
+}
+
 func parseKeys(texts []string) (keys []key, err error) {
 	if len(texts) > maxKeys {
 		return nil, op.BadInput("a summary may have %d keys at most", maxKeys)
@@ -61,13 +65,7 @@ func parseKey(text string) (key, error) {
 		return nil, op.BadInput("by %q: a key is year, month, cell:DEGREES or a field's name", text)
 	}
 	field := record.NameOf(text)
-	return func(dst, _ []byte, s record.State) []byte {
-		value := s.Lookup(field)
-		if value.Quoted {
-			return record.AppendString(dst, value.Unescaped(nil)) // in one spelling, whatever its escapes
-		}
-		return append(dst, value.Bytes...)
-	}, nil
+	return func(dst, _ []byte, s record.State) []byte { return index.AppendValue(dst, s.Lookup(field)) }, nil
 }
 
 func appendYear(dst, _ []byte, s record.State) []byte {
