@@ -36,7 +36,7 @@ Each group has its worst first.
 | `one-survivor-lets-boats-onto-an-unreadable-head` | If one station was not restored, boats are moved to the unreadable head of backups of different times | operations | [Fixed](bugs/one-survivor-lets-boats-onto-an-unreadable-head.md) | `TestRestore_ofMostStationsMovesNoBoatToAnUnreadableHead`, `test/e2e/restore` |
 | `join-gets-an-unreadable-head` | `join` puts a new member on the unreadable head of stations that were all restored, while they refuse it to every `sync` | operations | [Fixed](bugs/join-gets-an-unreadable-head.md) | `test/e2e/restore/loss_test.go` |
 | `merge-root-needs-its-station` | The root that `merge` printed can't be read while that one station is down | K12 | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
-| `commit-on-collected-root-unreadable` | A commit with `--root` on a collected root prints a root that other peers call collected | K106 | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
+| `commit-on-collected-root-unreadable` | A commit with `--root` on a collected root prints a root that other peers call collected | K106 | [Partly fixed](bugs/commit-on-collected-root-unreadable.md) | `TestCommitOnACollectedRoot_IsReadElsewhere`, `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
 | `collected-merge-exits-3` | Once a root that `merge` printed is collected, reads of it exit 3 for ever, and blame stations that are up | recorder | [Fixed](bugs/collected-merge-exits-3.md) | `TestMerge_IsCollectedOnEveryPeer` |
 | `back-to-refuses-a-tag` | `repair --back-to` refuses a tag, which is what the guide suggests for it | operations | [Fixed](bugs/back-to-refuses-a-tag.md) | `TestGoBack_toATag`, `test/e2e/restore` |
 
@@ -275,7 +275,7 @@ Each group has its worst first.
 | `unchanged-import-overrides-corrections` | An import that reports "0 changed, 3 unchanged" revives a deleted record and overrides a correction | fixes | [Partly fixed](bugs/unchanged-import-overrides-corrections.md) | `TestImportThatAgreesWithAnOldHead` |
 | `undoing-every-edit-loses-the-field` | After three concurrent edits of a field are all reverted, its first value is gone, with no conflict | fixes | [Fixed](bugs/undoing-every-edit-loses-the-field.md) | `TestUndo/removal_by_a_put_and_both_later_values` |
 | `undone-import-returns-without-conflict` | An undone import's row comes back, with no conflict, after every write to the record has been undone | fixes | [Fixed](bugs/undone-import-returns-without-conflict.md) | `TestUndo/put_over_a_row_that_was_undone_meanwhile` |
-| `untagged-merge-has-no-grace` | A tagged root of `merge` is called collected the moment that its tag is deleted | fixes | Open | `TestKnownBugAnOldMergeGoesWithItsTag` |
+| `untagged-merge-has-no-grace` | A tagged root of `merge` is called collected the moment that its tag is deleted | fixes | [Fixed](bugs/untagged-merge-has-no-grace.md) | `TestMerge_OutlastsItsTag` |
 | `update-puts-agreed-fields-in-conflict` | `update` or a sheet that touches one conflicted field puts all its other fields in conflict too | fixes | [Fixed](bugs/update-puts-agreed-fields-in-conflict.md) | `TestUpdateOfSeveralFieldsLeavesOnlyTheDisputedOneInConflict` |
 | `upgraded-no-wait-undoes-removal` | After an upgrade, `sync --no-wait` of a pending corrected import brings back a field that another member removed, with no conflict | operations | [Fixed](bugs/upgraded-no-wait-undoes-removal.md) | `TestNoWaitChecksAnOldImport` |
 | `way-back-after-a-restore` | After a restore, revoking a lost station makes a boat's head shrink, and undoes its settled corrections | fixes | [Fixed](bugs/way-back-after-a-restore.md) | `TestRevoke_OfAStationThatARestoreLacksMovesNoHead` |
@@ -284,7 +284,7 @@ Each group has its worst first.
 | `way-back-forgets-order-of-edits` | If the correcting boat takes the way back first, its corrections are undone: a removed field comes back with no conflict | fixes | [Fixed](bugs/way-back-forgets-order-of-edits.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `way-back-undoes-own-corrections` | A boat's corrections of its own work are undone if a boat that it swapped with takes the way back first | fixes | [Fixed](bugs/way-back-undoes-own-corrections.md) | `TestRevoke_TheWayBackKeepsTheOrderOfCorrections` |
 | `wiped-station-lists-no-shared-tags` | A station with an empty disk lists no shared tags, with exit 0, before it has caught up | recorder | [Fixed](bugs/wiped-station-lists-no-shared-tags.md) | `TestAwaitCaughtUp_BringsTheSharedTags`, `TestListTags_WaitsUntilCaughtUp` |
-| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | Open | `TestKnownBugACommitsRootIsCollectedWithItsOlderBase` |
+| `young-commit-root-is-collected` | The root that a commit returned is collected long before `--retention` has passed, and the commit can't be reverted | operations | [Fixed](bugs/young-commit-root-is-collected.md) | `TestRetention_StartsAgainWhenARootIsBuiltOn` |
 | `later-sheet-with-unknown-headings` | A workbook's later sheet of records is left out, if none of its headings is known | files | [Fixed](bugs/later-sheet-with-unknown-headings.md) | `TestOtherTables` |
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
@@ -438,7 +438,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K103 | After one failed epoch, a `sync` may exit 3 just before its commits settle | Open | None |
 | K104 | A write exits 1, and not 3, if the peer that serves its folder is paused | Open | `TestKnownBugAWriteToAStoppedPeerExits1` |
 | K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | Open | None |
-| K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
+| K106 | See `commit-on-collected-root-unreadable` | [Partly fixed](bugs/commit-on-collected-root-unreadable.md) | `TestCommitOnACollectedRoot_IsReadElsewhere`, `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
 | K107 | See `search-within-kept-one-fails` | [Partly fixed](bugs/search-within-kept-one-fails.md) | `TestAHaulThatIsNewToAKeptCruiseIsFoundAtSea`, `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
 | K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |

@@ -27,7 +27,7 @@ it leaves out all that those had seen. It runs before the commit takes its turn 
 That can be gigabytes, so a large atlas's rescues are best committed on a station. No format has changed.
 
 ## Still open
-The root that such a commit returns is R and that commit. Another peer can't tell it from any old commit's root, and says that it was collected (`TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere`).
+The root that such a commit returns is R and that commit. Another peer couldn't tell it from any old commit's root, and said that it was collected, until [it was told](commit-on-collected-root-unreadable.md).
 So does the peer that made it, if it would have to read over 250,000 edits, or R has a fork. The commit is safe, and is in the head. To return the head would break the promise that a commit's root is its parent and itself, and to refuse the commit would lose the rescue.
 
 Reading any commit's root from its commits was tried, if a station has collected its base. That test then passed. But the root of an old `put` was answered too, where it must be said to be collected (promise 46),

@@ -51,7 +51,7 @@ func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.
 	return changed, err
 }
 
-// noteOnCollected notes the root of a commit that has just been made on a collected one, as NoteParent does that one.
+// noteOnCollected notes the root of a commit that was made on a collected one, as NoteParent does that one.
 func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
 	if known, _ := db.Known(ctx, root.String()); len(known) == 1 {
 		if _, isCommit := known[0].Tip(); isCommit {
@@ -63,13 +63,30 @@ func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
 	}
 }
 
+// noteIfOnCollected has a station note, as part of b, a new run on a collected root. Unlike that of an old commit, its
+// root has never had its retention period, so any peer reads it from commits.
+func (db *DB) noteIfOnCollected(b *chunk.Batch, run history.Info) {
+	if !db.cfg.Ashore || !slices.ContainsFunc(run.Parent.Bases, db.IsCollected) {
+		return
+	}
+	settled := history.NewPast(context.Background(), db.store, history.Version{Bases: db.Head().Bases})
+	if settled.Seq(run.Writer) < run.Last {
+		b.Set(onCollectedPrefix+run.Hash.String(), history.Marshal(true))
+	}
+}
+
 // fromCommits returns such a root as pending commits over one that is retained, unless they are too many or out of reach.
 func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
 	if _, isCommit := named.Tip(); !isCommit || len(named.Version.Bases) > 1 {
 		return history.Version{}, false
-	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted {
+	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted && !named.OnCollected {
 		return history.Version{}, false
 	}
-	v, err := db.standIn(ctx, named.Version.Bases[0])
+	var gone func(history.Named) bool
+	if !db.cfg.Ashore && !IsOffline(ctx) { // the stations have collected the earlier roots too
+		tagged, _ := db.tagged() // the empty root will do
+		gone = func(n history.Named) bool { return !slices.Contains(tagged, n.Hash) }
+	}
+	v, err := db.standIn(ctx, named.Version.Bases[0], gone)
 	return v.With(named.Version.Tips...), err == nil
 }

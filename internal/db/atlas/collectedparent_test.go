@@ -18,7 +18,6 @@ import (
 	"tidewater/internal/db/blame"
 	"tidewater/internal/db/gc"
 	"tidewater/internal/model/history"
-	"tidewater/test/knownbug"
 )
 
 func TestAnEditOnACollectedRootNeedsARecordThatWasThere(t *testing.T) {
@@ -154,8 +153,8 @@ func TestThePeerThatCommitsOnACollectedRootCanReadTheResult(t *testing.T) {
 	}
 }
 
-func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing.T) {
-	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
+func TestCommitOnACollectedRoot_IsReadElsewhere(t *testing.T) {
+	readsOnACollectedRoot(t, 1, 2)
 }
 
 // The boat has never had the commit that it builds on, and has collected the root under it, which the station retains.

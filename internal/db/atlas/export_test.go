@@ -56,7 +56,7 @@ func (in Inside) MergeRoots(ctx context.Context, a, b history.Root) (history.Roo
 }
 
 func (in Inside) StandIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
-	return in.db.standIn(ctx, h)
+	return in.db.standIn(ctx, h, nil)
 }
 
 func (in Inside) CoverLocally(ctx context.Context, base history.Root, tips []history.Tip) ([]history.Part, []history.Stretch, error) {

@@ -28,6 +28,8 @@ const (
 	outgrownPrefix = "outgrown/"
 	// parentPrefix lists the roots that a boat has committed on, and whose records it can't vouch for.
 	parentPrefix = "parent/"
+	// onCollectedPrefix lists the runs that reached this station after it had collected their base.
+	onCollectedPrefix = "on-collected/"
 	// underForkPrefix and the hash of a root that joins two branches of a writer hold the roots that it was merged
 	// from, and shares its other segments with.
 	underForkPrefix = "under-fork/"

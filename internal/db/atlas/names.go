@@ -409,8 +409,13 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 		return found, err
 	}
 	addCommits := func(info history.Info, hashes []chunk.Hash) {
+		_, late, _ := db.store.Meta(onCollectedPrefix + info.Hash.String())
 		for i, h := range hashes {
-			_ = add(history.Named{Hash: h, Version: info.Parent.With(history.Tip{Writer: info.Writer, Seq: info.First + uint64(i), Hash: h})})
+			tip := history.Tip{Writer: info.Writer, Seq: info.First + uint64(i), Hash: h}
+			if strings.HasPrefix(h.String(), prefix) {
+				_, noted, _ := db.store.Meta(parentPrefix + h.String())
+				_ = add(history.Named{Hash: h, Version: info.Parent.With(tip), OnCollected: late || noted})
+			}
 		}
 	}
 	start, _ := hex.DecodeString(prefix[:len(prefix)&^1])
@@ -473,6 +478,9 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 			err = claimErr
 		} else if h == claim.Hash {
 			found = append(found, claim)
+			if slices.ContainsFunc(claims, func(n history.Named) bool { return n.Hash == h && n.OnCollected }) {
+				db.noteOnCollected(ctx, h)
+			}
 			if claim.Version.IsSettled() { // only of such a root is the stations' word counted
 				verdict{}.with(h, claims).noteForRead(ctx, h)
 			}

@@ -197,6 +197,7 @@ func (db *DB) fetchStarts(ctx context.Context, runs []history.Info) error {
 func (db *DB) ShelveChecked(b *chunk.Batch, runs []history.Info) error {
 	for _, info := range runs {
 		db.runIndex.Add(b, info)
+		db.noteIfOnCollected(b, info)
 	}
 	err := db.persistFacts(b)
 	db.mu.Lock()

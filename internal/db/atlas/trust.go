@@ -173,7 +173,7 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 	v := history.Settled(h)
 	err := db.vouch(op.Within(ctx, AskTimeout), h)
 	if errors.Is(err, op.ErrUnreachable) {
-		if v, err = db.standIn(ctx, h); errors.Is(err, errTooFar) {
+		if v, err = db.standIn(ctx, h, nil); errors.Is(err, errTooFar) {
 			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchTimeout), h)
 		}
 	}
@@ -186,11 +186,13 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 var errTooFar = errors.New("no known root is near it")
 
 // newestUnder returns the newest known root that a root's log holds.
-func (db *DB) newestUnder(ctx context.Context, claimed history.Root) (history.Root, error) {
+func (db *DB) newestUnder(ctx context.Context, claimed history.Root, unwanted func(history.Named) bool) (history.Root, error) {
 	base := db.Empty()
 	known, err := db.Retained()
 	if err != nil {
 		return base, err
+	} else if unwanted != nil {
+		known = slices.DeleteFunc(known, unwanted)
 	}
 	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
 	for i, named := range known {
@@ -215,12 +217,12 @@ func (db *DB) newestUnder(ctx context.Context, claimed history.Root) (history.Ro
 }
 
 // standIn returns the commits of a root's log, as pending ones over the newest known root that the log holds.
-func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
+func (db *DB) standIn(ctx context.Context, h chunk.Hash, unwanted func(history.Named) bool) (history.Version, error) {
 	claimed, err := history.LoadRoot(ctx, db.reader, h)
 	if err != nil {
 		return history.Version{}, err
 	}
-	base, err := db.newestUnder(ctx, claimed)
+	base, err := db.newestUnder(ctx, claimed, unwanted)
 	if err != nil {
 		return history.Version{}, err
 	}

@@ -143,7 +143,7 @@ func (db *DB) CheckOrigin(named history.Named) Check {
 		if named.MadeOf != nil && vouched(named.MadeOf.Bases[0]) {
 			return db.CheckCommits(named.MadeOf.Bases[0])(ctx, base, report)
 		}
-		since, err := db.newestUnder(ctx, base)
+		since, err := db.newestUnder(ctx, base, nil)
 		if err != nil {
 			return db.asProblem(report, "the log", err)
 		}

@@ -62,14 +62,21 @@ func (c claim) with(o claim) claim {
 	for id := range sum.Withdrawn {
 		delete(sum.Tags, id)
 	}
-	maps.DeleteFunc(sum.Aliases, func(id string, _ history.Alias) bool { _, stands := sum.Tags[id]; return !stands })
+	for id, alias := range sum.Aliases {
+		if at, withdrawn := sum.Withdrawn[id]; withdrawn && alias.Merged != nil { // the merge has another retention period
+			sum.Merges = append(sum.Merges, merged{alias, at})
+		}
+		if _, stands := sum.Tags[id]; !stands {
+			delete(sum.Aliases, id)
+		}
+	}
 	newestFirst := slices.SortedFunc(maps.Keys(sum.Withdrawn), func(a, b string) int {
 		return cmp.Or(cmp.Compare(sum.Withdrawn[b], sum.Withdrawn[a]), cmp.Compare(a, b))
 	})
 	for _, id := range newestFirst[min(len(newestFirst), maxWithdrawn):] {
 		delete(sum.Withdrawn, id)
 	}
-	sum.Merges = latestMerges(slices.Concat(c.Merges, o.Merges))
+	sum.Merges = latestMerges(slices.Concat(sum.Merges, c.Merges, o.Merges))
 	return sum
 }
 

@@ -70,8 +70,9 @@ func (cu *Custodian) Entrust(f chunk.Frame) {
 // editBytes is about what an edit takes in a run.
 const editBytes = 64
 
-// Settled tells the station that a run which it holds is in its head.
-func (cu *Custodian) Settled(run history.Info) {
+// Settled tells the station that a run which it holds is in its head. What it notes is part of b.
+func (cu *Custodian) Settled(b *chunk.Batch, run history.Info) {
+	cu.noteBuiltOn(b, run)
 	if !cu.InCustody(run.Key()) {
 		cu.collector.surplus.Add(int64(run.Edits) * editBytes)
 	}
@@ -93,7 +94,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	everyone = slices.Compact(everyone)
 	var inv inventory
 	err = whileSlow(ctx, timeout, func(ctx context.Context) (err error) {
-		inv, err = cu.takeInventory(ctx, everyone)
+		inv, err = cu.takeInventory(ctx, everyone, retention)
 		return err
 	})
 	if err != nil {
@@ -120,7 +121,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	}
 	grace := min(retention, maxGrace)
 	// An epoch that is under way began on a root that was still a head at the time.
-	if err := cu.expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
+	if err := cu.expire(ctx, retention+retentionSlack(retention)+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}
 	cu.giveUpOutdated(ctx, true)

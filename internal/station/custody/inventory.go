@@ -41,6 +41,7 @@ type inventoryRequest struct {
 	Aliases chunk.Hash    `cbor:",omitzero"` // with Records, the aliases that were handed on too, unless this is their sum
 	// Collected has the sums of the roots that the caller has collected. It needs none of a bucket whose sum is the same.
 	Collected map[history.Bucket]uint64 `cbor:",omitempty"`
+	Retention time.Duration             `cbor:",omitempty"` // if the caller is about to collect
 }
 
 // A inventoryReport is followed by any pages of aliases, and then by pages of listedRoot.
@@ -49,11 +50,12 @@ type inventoryReport struct {
 	Roster     chunk.Hash
 	Busy       time.Duration // how long its oldest work has been under way, repairs aside
 	Heads      []history.Root
-	Tips       []history.Root // that it is working on as sequencer; they may be unknown to any other
-	Wanted     []chunk.Hash   // roots to retain
-	Claims     []claim        `cbor:",omitempty"`
-	Tokens     []Redemption   `cbor:",omitempty"`
-	AliasPages int            `cbor:",omitempty"`
+	Tips       []history.Root       // that it is working on as sequencer; they may be unknown to any other
+	Wanted     []chunk.Hash         // roots to retain
+	Claims     []claim              `cbor:",omitempty"`
+	Tokens     []Redemption         `cbor:",omitempty"`
+	BuiltOn    map[chunk.Hash]int64 `cbor:",omitempty"` // within that retention, and how many seconds ago
+	AliasPages int                  `cbor:",omitempty"`
 
 	unstored bool // the disk that it was asked for is too full to take in its roots
 }
@@ -94,6 +96,10 @@ const adoptedPrefix = "station/adopted/"
 func (cu *Custodian) forgetAdopted() {
 	var keys []string
 	_ = cu.store.ScanMeta(adoptedPrefix, func(key string, _ []byte) error { keys = append(keys, key); return nil })
+	cu.forgetNotes(keys)
+}
+
+func (cu *Custodian) forgetNotes(keys []string) {
 	for batch := range slices.Chunk(keys, 4096) {
 		var b chunk.Batch
 		for _, key := range batch {
@@ -180,7 +186,7 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 		defer done()
 	}
 	began := time.Now()
-	_, err := p.takeInventory(ctx, peers.RecordKeepers(p.x))
+	_, err := p.takeInventory(ctx, peers.RecordKeepers(p.x), 0)
 	if u > sometime {
 		p.inventory.needed.Store(&began)
 	}
@@ -220,11 +226,14 @@ func (cu *Custodian) mostWitnesses(are func(member.ID) bool) bool {
 }
 
 // takeInventory takes in the reports of the given stations and this one. It fails
-// unless most witnesses answer, as then it may have missed a root or a tag.
-func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inventory, error) {
+// unless most witnesses answer, as then it may have missed a root or a tag. Only a collection gives its retention.
+func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID, retention time.Duration) (inventory, error) {
 	began, keepers := time.Now(), peers.RecordKeepers(cu.x)
 	cu.inventory.last.Store(&began)
 	own, err := cu.ownReport(ctx)
+	if err == nil && retention > 0 {
+		err = cu.renewOwnBuiltOn(retention)
+	}
 	if err != nil {
 		return inventory{}, err
 	}
@@ -233,7 +242,7 @@ func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inven
 	var wg sync.WaitGroup
 	for _, id := range from {
 		wg.Go(func() {
-			report, err := cu.askInventory(ctx, id, inventoryRequest{Records: slices.Contains(keepers, id)})
+			report, err := cu.askInventory(ctx, id, inventoryRequest{Records: slices.Contains(keepers, id), Retention: retention})
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -336,7 +345,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 			return report, err
 		}
 	}
-	if err := cmp.Or(cu.mergeClaims(report.Claims), cu.mergeRedemptions(report.Tokens)); err != nil {
+	if err := cmp.Or(cu.mergeClaims(report.Claims), cu.mergeRedemptions(report.Tokens), cu.renewBuiltOn(report.BuiltOn)); err != nil {
 		return report, err
 	}
 	if disputed := cu.disputed(report.Tokens); len(disputed) > 0 {
@@ -467,6 +476,9 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		return err
 	}
 	report, err := cu.ownReport(op.WithTimeout(ctx, inventoryTimeout))
+	if err == nil && req.Retention > 0 {
+		report.BuiltOn, _, err = cu.builtOnWithin(req.Retention)
+	}
 	if err == nil && req.Records {
 		report.Claims, err = cu.claims()
 	}

@@ -219,7 +219,7 @@ func (cu *Custodian) HandOn(ctx context.Context, retention time.Duration) error 
 }
 
 func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftovers, err error) {
-	if inv, err := cu.takeInventory(ctx, peers.RecordKeepers(cu.x)); err != nil {
+	if inv, err := cu.takeInventory(ctx, peers.RecordKeepers(cu.x), 0); err != nil {
 		return left, err
 	} else if !inv.sure {
 		return left, errNotCaughtUp

@@ -209,7 +209,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool {
 		if !stays[r.LastTip()] {
 			b.Delete(inboxPrefix + r.Hash.String())
-			ib.custody.Settled(r)
+			ib.custody.Settled(&b, r)
 		}
 		return !stays[r.LastTip()]
 	})

@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestMerge_OutlivesThePeerThatMadeIt(t *testing.T) {
@@ -118,24 +117,22 @@ func TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt(t *testing.T) 
 	}
 }
 
-func TestKnownBugAnOldMergeGoesWithItsTag(t *testing.T) {
+func TestMerge_OutlastsItsTag(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "just after its tag went.*was collected", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		f.Load(20)
-		station, maker := f.Stations[0], f.Join("boat")
-		Must(maker.Tag(Patient, "base", maker.MustSync().Root))
-		merged := Must(maker.Merge(Patient, []string{maker.MustCommit(Put(100))}))
-		Must(maker.Tag(Patient, "paper", merged))
-		station.MustCommit(Put(101))
-		station.MustSync()
-		maker.MustSync()
-		time.Sleep(2 * time.Second) // a merge's age is counted in seconds
-		station.CollectWith(Brief)
-		Check(t, maker.Untag(Patient, "paper"))
-		Stop(maker)
-		if _, err := f.Join("reader").Ask(Patient, Query{Root: merged}); err != nil {
-			t.Errorf("just after its tag went, a read says: %v", err)
-		}
-	})
+	f := NewFleet(t, 1, 5)
+	f.Load(20)
+	station, maker := f.Stations[0], f.Join("boat")
+	Must(maker.Tag(Patient, "base", maker.MustSync().Root))
+	merged := Must(maker.Merge(Patient, []string{maker.MustCommit(Put(100))}))
+	Must(maker.Tag(Patient, "paper", merged))
+	station.MustCommit(Put(101))
+	station.MustSync()
+	maker.MustSync()
+	time.Sleep(2 * time.Second) // a merge's age is counted in seconds
+	station.CollectWith(Brief)
+	Check(t, maker.Untag(Patient, "paper"))
+	Stop(maker)
+	if _, err := f.Join("reader").Ask(Patient, Query{Root: merged}); err != nil {
+		t.Errorf("just after its tag went, a read says: %v", err)
+	}
 }

@@ -1,0 +1,84 @@
+package custody
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+	"time"
+
+	"tidewater/internal/model/history"
+	"tidewater/internal/store/chunk"
+)
+
+// A commit's root is read over the settled root that it builds on, which may be a voyage older. So that root's retention
+// starts again when the commit settles. The stations that hold the commit note that, and tell each one that collects.
+//
+// Most commits build on a root that was the head a moment ago. Those are not told of, and every root stays a little longer.
+
+// builtOnPrefix and a root hold a builtOn.
+const builtOnPrefix = "station/built-on/"
+
+// A builtOn is when a commit on a root last settled, and how long that was after the root's time, in seconds.
+type builtOn struct{ Time, Lag int64 }
+
+// retentionSlack is that little.
+func retentionSlack(retention time.Duration) time.Duration {
+	return (retention / 100).Truncate(time.Second)
+}
+
+func (cu *Custodian) noteBuiltOn(b *chunk.Batch, run history.Info) {
+	now := time.Now().Unix()
+	for _, h := range run.Parent.Bases {
+		named, known, _ := history.Names{Store: cu.store}.Get(h)
+		if known && !named.Collected && named.Time < now {
+			was, _, _ := history.ReadMeta[builtOn](cu.store, builtOnPrefix+h.String())
+			b.Set(builtOnPrefix+h.String(), history.Marshal(builtOn{now, max(was.Lag, now-named.Time)}))
+		}
+	}
+}
+
+// maxBuiltOn keeps a report within a message, and a batch small. It is many times the voyages of all boats in a month.
+const maxBuiltOn = 1 << 16
+
+// builtOnWithin returns the ages in seconds of the notes that matter under a retention, and the keys of the others.
+func (cu *Custodian) builtOnWithin(retention time.Duration) (ages map[chunk.Hash]int64, stale []string, err error) {
+	ages, now := map[chunk.Hash]int64{}, time.Now().Unix()
+	err = history.ScanMetaInPages(cu.store, builtOnPrefix, func(key string, n builtOn) error {
+		h, err := chunk.ParseHash(strings.TrimPrefix(key, builtOnPrefix))
+		if err != nil || now-n.Time > int64(retention.Seconds())+1 || n.Lag <= int64(retentionSlack(retention).Seconds()) {
+			stale = append(stale, key)
+		} else if len(ages) < maxBuiltOn {
+			ages[h] = now - n.Time
+		}
+		return nil
+	})
+	return ages, stale, history.SkipUnreadable(err)
+}
+
+// renewOwnBuiltOn applies this station's own notes, and forgets those that no longer matter.
+func (cu *Custodian) renewOwnBuiltOn(retention time.Duration) error {
+	ages, stale, err := cu.builtOnWithin(retention)
+	cu.forgetNotes(stale)
+	return cmp.Or(err, cu.renewBuiltOn(ages))
+}
+
+// renewBuiltOn gives retained roots the times at which they were last built on.
+func (cu *Custodian) renewBuiltOn(ages map[chunk.Hash]int64) error {
+	if len(ages) == 0 {
+		return nil
+	}
+	cu.host.NamesLock().Lock()
+	defer cu.host.NamesLock().Unlock()
+	var b chunk.Batch
+	names, now := history.Names{Store: cu.store}, time.Now().Unix()
+	for h, age := range ages {
+		if named, known, _ := names.Get(h); known && !named.Collected && named.Time < now-max(age, 0) {
+			named.Time = now - max(age, 0)
+			names.Set(&b, named)
+		}
+	}
+	if err := cu.store.Apply(&b); !errors.Is(err, chunk.ErrDiskFull) { // which must not stop the collection
+		return err
+	}
+	return nil
+}
