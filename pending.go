@@ -121,12 +121,8 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 func (p *Peer) PendingEdits(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = fetch.ForReading(op.Begin(ctx))
 	match, err := p.pendingMatcher(ctx, f)
-	write := rescue.Write
-	if p.core.Node.Refused() {
-		write = rescue.WriteShutOut
-	}
 	if err == nil {
-		err = write(ctx, p.core.DB, rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)
+		err = rescue.WriteOn(ctx, p.core.DB, p.core.JudgeBase(ctx), rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo, Match: match}, w)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
 		if _, stranded := recovery.Stranded(ctx, p.core.DB); stranded {

@@ -39,5 +39,6 @@ A boat remembers its way back for a year, and replays it when its log gains a wr
 Looking for this showed that a replay missed a member's copies of its own imports, unless the originals were in the file: those writers carry their member's mark, and are not tied to their origin. It now reads the first run's description of each writer of that day.
 
 ## What is left
-- A revoked peer that has met nobody since doesn't know it, and prints only what is pending. Run `sync` there first.
+- A revoked peer that has met nobody since doesn't know it. A random run with real processes met that, so `pending --edits` now asks for 0.8 s if its base was never fresh, and prints steps in any case. Out of reach, it still has only what is pending.
+- A correction whose first copy was replaced before its past arrived leaves that past as a conflict.
 - A station prints none of its commits that it has dropped as other stations' to keep.

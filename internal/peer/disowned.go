@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/db/rescue"
 	"tidewater/internal/model/history"
 	"tidewater/internal/store/chunk"
 )
@@ -82,4 +83,21 @@ func (p *Peer) noteBroughtInBase(ctx context.Context, base chunk.Hash) {
 		}
 	}
 	p.noteBrought(commits)
+}
+
+// JudgeBase says how sure it is that the stations have the head's base. A peer whose last sync was not fresh first tries to
+// hear whether it has been revoked since.
+func (p *Peer) JudgeBase(ctx context.Context) rescue.Base {
+	fresh, _, _ := history.ReadMeta[chunk.Hash](p.Store, lastFreshKey)
+	_, called, _ := p.Store.Meta(baseFromKey)
+	doubted := called && !slices.Contains(p.DB.Head().Bases, fresh)
+	if doubted && !p.Node.Refused() {
+		p.hearOfRevocations(ctx)
+	}
+	if p.Node.Refused() {
+		return rescue.ShutOut
+	} else if doubted {
+		return rescue.Doubted
+	}
+	return rescue.Safe
 }

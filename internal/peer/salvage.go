@@ -59,5 +59,5 @@ func SalvageEdits(ctx context.Context, dir string, o Options, w io.Writer) (err 
 	if err := db.UseSpares(ctx, false); err != nil {
 		log.Warn("the spares of pending commits could not be used", "error", err)
 	}
-	return rescue.WriteShutOut(ctx, db, rescue.Filter{}, w)
+	return rescue.WriteOn(ctx, db, rescue.ShutOut, rescue.Filter{}, w)
 }

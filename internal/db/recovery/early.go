@@ -144,7 +144,8 @@ func (f *earlyFinder) judge(ctx context.Context, r *earlyRecord, e scriptEdit) (
 }
 
 // addUntouched empties the batch. It leaves a record as it is, with its conflicts, if another edit has seen the copies.
-// That may be a revert, which would not bring back what a second copy replaced.
+// That may be a revert, which would not bring back what a second copy replaced. A patch that still has all its fields
+// has not been reverted.
 func (f *earlyFinder) addUntouched(ctx context.Context) error {
 	head, err := f.db.Snapshot(ctx, f.head, atlas.SnapshotOptions{})
 	if err != nil {
@@ -157,16 +158,23 @@ func (f *earlyFinder) addUntouched(ctx context.Context) error {
 	}
 	err = head.Visit(ctx, settle.SortKeys(keys), func(int, record.State) {}) // which fetches them together
 	for _, r := range f.batch {
-		untouched := false
+		untouched, intact := false, map[int]bool{}
 		if err == nil {
 			err = head.EachShare(ctx, index.DocKey(nil, r.id), func(s record.Share) error {
 				isIts := func(c standIn) bool { return c.tip.Writer == s.Dot.Writer && c.tip.Seq == s.Dot.Seq }
 				untouched = untouched || s.Mark.Stands() && len(s.Hiders) == 0 && slices.ContainsFunc(f.commits[r.lastHeld], isIts)
+				for _, i := range r.early {
+					if s.Stamp == 0 && len(s.Fields) > 0 && len(s.Lost)+len(s.Hiders) == 0 && !s.Undone && slices.ContainsFunc(f.commits[i], isIts) {
+						intact[i] = f.script.commits[i].Kind == history.Edit
+					}
+				}
 				return nil
 			})
 		}
-		for i := 0; untouched && i < len(r.early) && err == nil; i++ {
-			err = f.early.Add(editAt(r.early[i], r.id))
+		for _, i := range r.early {
+			if err == nil && (untouched || intact[i]) {
+				err = f.early.Add(editAt(i, r.id))
+			}
 		}
 	}
 	f.batch = f.batch[:0]

@@ -17,11 +17,13 @@ import (
 // of their bases follows from an earlier root. Whoever commits the file passes over what has settled, and puts the rest
 // on the newest of those roots that is left.
 
-// withSettled adds those commits to the others of a file, and describes them in its first line.
-func withSettled(ctx context.Context, db *atlas.DB, head history.Version, others []history.Part, first *begin) ([]history.Part, error) {
-	settled, err := ownSettled(ctx, db, head, others)
-	if err != nil {
-		return nil, err
+// withSteps describes the bases of a file's commits in its first line, and adds the settled ones if it is for those.
+func withSteps(ctx context.Context, db *atlas.DB, head history.Version, others []history.Part, use purpose, first *begin) (_ []history.Part, err error) {
+	var settled []history.Part
+	if use == forShutOut {
+		if settled, err = ownSettled(ctx, db, head, others); err != nil {
+			return nil, err
+		}
 	}
 	parts := slices.Concat(settled, others)
 	l, err := newLadder(ctx, db, history.BasesOf(history.RunsOf(parts), head.Bases...))

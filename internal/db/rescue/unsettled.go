@@ -122,3 +122,12 @@ func (r *restater) isLost(ctx context.Context, h chunk.Hash) (bool, error) {
 	lost := slices.ContainsFunc(r.lacks, func(s history.Stretch) bool { return past.Seq(s.Writer) >= s.From })
 	return lost, past.Err()
 }
+
+// isAstray reports whether a commit that is set aside builds on a root which the head is not known to hold.
+func isAstray(ctx context.Context, db *atlas.DB, aboard atlas.Unsettled) bool {
+	past := history.NewPast(ctx, db.Store(), aboard.Head)
+	return slices.ContainsFunc(history.BasesOf(history.RunsOf(aboard.Aside)), func(h chunk.Hash) bool {
+		held, _ := past.HasRoot(h)
+		return !held
+	})
+}

@@ -20,15 +20,24 @@ import (
 // Write prints the file of the head's pending commits, of this member's others that may never settle, and of those that
 // are set aside. If there are none, it prints nothing.
 func Write(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
-	return writeFiltered(ctx, db, f, forRescue, w)
+	return WriteOn(ctx, db, Safe, f, w)
 }
 
-// WriteShutOut is Write for a peer that can call no station. It adds this member's settled commits.
-func WriteShutOut(ctx context.Context, db *atlas.DB, f Filter, w io.Writer) error {
-	return writeFiltered(ctx, db, f, forShutOut, w)
-}
+// A Base is what a peer knows of whether the stations have its base.
+type Base int
 
-func writeFiltered(ctx context.Context, db *atlas.DB, f Filter, use purpose, w io.Writer) error {
+const (
+	// Safe is a base that most witnesses have had.
+	Safe Base = iota
+	// Doubted may be from the wrong side of a split. The file then says how it follows from earlier roots.
+	Doubted
+	// ShutOut is that of a peer which can ask no station. The file then has this member's settled commits too.
+	ShutOut
+)
+
+// WriteOn is Write for any such base.
+func WriteOn(ctx context.Context, db *atlas.DB, base Base, f Filter, w io.Writer) error {
+	use := forRescue + purpose(base)
 	defer db.Work()()
 	var keep recovery.EditFilter
 	if f.Match != nil {
@@ -54,6 +63,7 @@ const (
 	forList    purpose = iota // no more
 	forWayBack                // other current members' that only a lost base holds, if they are aboard
 	forRescue                 // those too that are set aside
+	forDoubted                // the same, with steps
 	forShutOut                // and this member's settled ones
 )
 
@@ -88,8 +98,8 @@ func fill(ctx context.Context, db *atlas.DB, script *recovery.Script, keep recov
 		parts = append(parts, aboard.Aside...)
 	}
 	first := begin{Rescue: beginLine, Format: format, BaseLost: len(lacks) > 0}
-	if use == forShutOut {
-		if parts, err = withSettled(ctx, db, aboard.Head, parts, &first); err != nil {
+	if use >= forDoubted || use == forRescue && isAstray(ctx, db, aboard) {
+		if parts, err = withSteps(ctx, db, aboard.Head, parts, use, &first); err != nil {
 			return begin{}, err
 		}
 	}

@@ -68,6 +68,23 @@ func TestRescue_OfWhatSettledAtRevokedStations(t *testing.T) {
 	}
 }
 
+func TestRescue_OfABoatThatHasYetToHearOfItsRevocation(t *testing.T) {
+	t.Parallel()
+	tern, skua, there, heal := lostBase(t)
+	skua.MustCommit(Put(2), Put(3))
+	skua.SyncWith(there)
+	skua.MustCommit(Remove(2))
+	id := skua.Core().Self.ID().String()
+	Stop(skua)
+	founder := heal()
+	tern.SyncWith(founder.Addr())
+	Check(t, founder.Revoke(Patient, id))
+	skua.OpenAtRest()
+	adopt(skua, tern, Filter{})
+	tern.MustSync()
+	showsWithoutConflict(tern, []string{Sighting(3) + "\n"})
+}
+
 func TestRescue_OfABoatWhoseCommitsHaveAllSettled(t *testing.T) {
 	t.Parallel()
 	f := NewFleet(t, 1, 4)

@@ -75,14 +75,14 @@ func TestRevoke_OriginalsSettleAfterTheWayBack(t *testing.T) {
 }
 
 // lostBase has two boats on a root of revoked stations that can never settle. heal brings the current stations back.
-func lostBase(t *testing.T) (tern, skua *TestPeer, there string, heal func() (here string)) {
+func lostBase(t *testing.T) (tern, skua *TestPeer, there string, heal func() (founder *TestPeer)) {
 	f, pair := twoRevokedStations(t, func(f *Fleet) { tern, skua = f.Join("boat"), f.Join("boat") })
 	f.CutOff(true)
 	Start(pair...)
 	pair[0].MustCommit(Put(1))
 	pair[0].MustSync()
 	skua.SyncWith(pair[0].Addr())
-	return tern, skua, pair[0].Addr(), func() string { Stop(pair...); f.CutOff(false); return f.Stations[0].Addr() }
+	return tern, skua, pair[0].Addr(), func() *TestPeer { Stop(pair...); f.CutOff(false); return f.Stations[0] }
 }
 
 func TestRevoke_TheWayBackKeepsTheOrderOfCorrections(t *testing.T) {
@@ -102,7 +102,7 @@ func TestRevoke_TheWayBackKeepsTheOrderOfCorrections(t *testing.T) {
 				tern.MustCommit(corrections...)
 				tern.SyncWith(there)
 			}
-			here, calls := heal(), []*TestPeer{tern, skua, tern}
+			here, calls := heal().Addr(), []*TestPeer{tern, skua, tern}
 			if name == "another's come last" {
 				calls = calls[1:]
 			} else if strings.HasPrefix(name, "its own") {
@@ -127,7 +127,7 @@ func TestRevoke_ARevertedCorrectionIsNotPutInOrder(t *testing.T) {
 	skua.SyncWith(there)
 	tern.SyncWith(there)
 	tern.MustCommit(PutA(`"n":1`))
-	here := heal()
+	here := heal().Addr()
 	tern.SyncWith(here)
 	db := tern.Core().DB
 	copied := Must(db.LogTips(Patient, db.Head()))[0].Hash.String() // the only commit
