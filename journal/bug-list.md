@@ -347,8 +347,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K12 | See `merge-root-needs-its-station` | [Partly fixed](bugs/merge-root-needs-its-station.md) | `TestMerge_OutlivesThePeerThatMadeIt`, `TestMerge_AtSeaIsToldAtTheNextCall` |
 | K13 | A `merge` of both branches of a fork needs the peer that made it, even if it is tagged | Open | `TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt` |
 | K14 | After all stations are restored, a root that was tagged since the backup can never be read, even if boats bring back all its commits | Open | `TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain` |
-| K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | Open | `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` |
-| K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | Open | `TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt` |
+| K15 | On a full disk, `gc` drops the kept data under a sector that gives read errors | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_OnAFullDiskCostsNoKeptData` |
+| K16 | Under a second bad sector, `gc` drops the kept data that came since the first failed, on any disk | [Fixed](bugs/gc-drops-kept-data-under-later-bad-sectors.md) | `TestBadSector_ASecondOneCostsNoNewerData` |
 | K17 | A backup from before folder version 4 doesn't learn of the imports that such a build made later | [Partly fixed](bugs/old-backup-misses-an-edited-import.md) | `TestOldLogInPort` |
 | K18 | See `revert-ends-conflict-with-null` | [Fixed](bugs/revert-ends-conflict-with-null.md) | `test/editcheck`, `TestUndo/choice_against_a_puts_removal` |
 | K19 | Of two names that are given to a member apart, the later can lose in silence. The same for tags is fixed | Partly fixed | `TestOfManyThatShareOneNameAtOnceJustOneGetsIt` |

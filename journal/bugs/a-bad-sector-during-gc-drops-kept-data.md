@@ -32,7 +32,4 @@ spares every chunk that the store had when the first such collection ran. `store
 If there is an `.unread` file, that must be deleted too. `repair` leaves it on purpose: nobody can tell what the hidden part holds, and it may be the only copy of a commit. That costs only room.
 Older builds ignore the file.
 
-**Limits.** A second sector that fails before the first is mended is covered only for the older chunks (`TestKnownBugASecondBadSectorCostsTheNewerDataUnderIt`), as to spare the newer ones too would leave the cache unbounded. Chunks that are moved [needed another fix](a-kill-after-a-wary-collection-drops-kept-data.md).
-
-**Open.** On a full disk, a collection still drops what lies under the node. It must drop something for the boat to work again, and no chunk says what refers to it: any that is unmarked may be garbage, or lie under the node.
-To refuse would leave a boat with one dead sector full for good, while what is dropped can be fetched again in port, and queries of it exit 3 until then. `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` shows it.
+Chunks that are moved [needed another fix](a-kill-after-a-wary-collection-drops-kept-data.md), and so did [a second sector and a full disk](gc-drops-kept-data-under-later-bad-sectors.md).

@@ -64,13 +64,19 @@ func collect(ctx context.Context, db *atlas.DB, p Policy) (chunk.CollectStats, e
 	}
 	// Work that ended before now has written its notes, and mark will read them.
 	busySince := db.BusySince()
+	var missed *unseen
+	var mayBeUnseen func(chunk.Chunk) bool
+	if !db.Config().Ashore && db.Store().Room() != nil {
+		missed = new(unseen)
+		mayBeUnseen = func(c chunk.Chunk) bool { return missed.mayHave(ctx, db, c) }
+	}
 	return db.Store().Sweep(ctx, chunk.Sweep{
 		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
 		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince, Tight: p.Tight,
-		Wary: !db.Config().Ashore && db.Store().Room() == nil, // a station can fetch it again, and a full disk must make room
+		Wary: !db.Config().Ashore, MayBeUnseen: mayBeUnseen, // a station can fetch it again
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			before := db.Store().ReadErrors()
-			if err := mark(op.WithTimeout(ctx, atlas.SeaTimeout), db, Marker{db.Store(), keep, cache}, p); err != nil {
+			if err := mark(op.WithTimeout(ctx, atlas.SeaTimeout), db, Marker{db.Store(), keep, cache, missed}, p); err != nil {
 				return err
 			}
 			return awaitDisk(db, db.Store().ReadErrors() != before)
@@ -105,4 +111,4 @@ func awaitDisk(db *atlas.DB, misread bool) error {
 }
 
 var errMisread = errors.New("the disk has failed a read, so nothing was dropped; check it, and run repair in reach of a station: " +
-	"after a day, or once the disk is full, gc goes on without what it can't read")
+	"after a day, or once the disk is full, gc goes on, and spares what may depend on that")

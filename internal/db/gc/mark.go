@@ -145,6 +145,9 @@ func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
 		if err != nil {
 			return err
 		}
+		if root.Hash.IsZero() {
+			m.noteUnseen(prolly.Subtree{Hash: h})
+		}
 		kept, err := db.KeptAt(ctx, root)
 		for _, k := range kept {
 			if err == nil {
@@ -158,7 +161,7 @@ func markKept(ctx context.Context, db *atlas.DB, m Marker) error {
 	if db.Config().Ashore {
 		return nil
 	}
-	err = db.EachPrior(ctx, func(list chunk.Hash) { m.keep(list) }, func(base history.Root, keys prolly.Keys) error {
+	err = db.EachPrior(ctx, func(list chunk.Hash) { m.keep(list); m.noteUnseen(prolly.Subtree{Hash: list}) }, func(base history.Root, keys prolly.Keys) error {
 		return m.selected(ctx, base, index.Selection{Keys: keys})
 	})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 type Marker struct {
 	store       *chunk.Store
 	keep, cache func(chunk.Hash) (already bool)
+	unseen      *unseen // nil unless the disk is full
 }
 
 // Whole keeps trees that the store should hold all of, and fails if it lacks an
@@ -30,7 +31,7 @@ func (m Marker) Keep(ctx context.Context, trees ...prolly.Subtree) error {
 
 // Cache keeps what the store holds of some trees, as far as there is room.
 func (m Marker) Cache(ctx context.Context, trees ...prolly.Subtree) error {
-	return m.walk(ctx, trees, nil, m.cache)
+	return Marker{store: m.store}.walk(ctx, trees, nil, m.cache)
 }
 
 // Top keeps what the store holds of top trees, and passes f the segments
@@ -57,10 +58,18 @@ func (m Marker) Top(ctx context.Context, trees []prolly.Subtree, f func(segment 
 // under one that it has had.
 func (m Marker) walk(ctx context.Context, from []prolly.Subtree, sel prolly.Selector, mark func(chunk.Hash) (already bool)) error {
 	for _, s := range from {
-		if sel != nil && !sel.Overlaps(s.Span.Lo, s.Span.Hi) || !m.store.Has(s.Hash) || mark(s.Hash) || s.Kind == prolly.Leaf {
+		if sel != nil && !sel.Overlaps(s.Span.Lo, s.Span.Hi) {
+			continue
+		} else if !m.store.Has(s.Hash) {
+			m.noteUnseen(s)
+			continue
+		} else if mark(s.Hash) || s.Kind == prolly.Leaf {
 			continue
 		}
 		children, err := m.children(ctx, s)
+		if len(children) == 0 {
+			m.noteUnseen(s)
+		}
 		if err == nil {
 			err = m.walk(ctx, children, sel, mark)
 		}
@@ -69,6 +78,12 @@ func (m Marker) walk(ctx context.Context, from []prolly.Subtree, sel prolly.Sele
 		}
 	}
 	return nil
+}
+
+func (m Marker) noteUnseen(s prolly.Subtree) {
+	if m.unseen != nil && s.Kind != prolly.Leaf && !m.store.Has(s.Hash) {
+		m.unseen.spans = append(m.unseen.spans, s.Span)
+	}
 }
 
 // children returns none for a node that the store lacks, or that is malformed:

@@ -18,7 +18,6 @@ import (
 	"tidewater/internal/db/atlas"
 	. "tidewater/internal/db/atlas/atlastest"
 	"tidewater/internal/db/gc"
-	"tidewater/test/knownbug"
 )
 
 func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
@@ -30,8 +29,8 @@ func TestASectorThatComesBackAfterADayHasCostNothing(t *testing.T) {
 }
 
 // See journal/bugs/a-bad-sector-during-gc-drops-kept-data.md.
-func TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt(t *testing.T) {
-	knownbug.Expect(t, "the kept area has", func(t *testing.T) { collectTwiceWithoutEachSector(t, 0, true) })
+func TestBadSector_OnAFullDiskCostsNoKeptData(t *testing.T) {
+	collectTwiceWithoutEachSector(t, 0, true)
 }
 
 // Each chunk that a collection reads is in turn on a sector that stays bad for so long, while the rest of the disk answers.
@@ -80,6 +79,9 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool)
 		if got, _ := boat.Ask(boat.Head(), atlas.Query{Filter: KeptArea}); len(got) != len(want) {
 			t.Fatalf("after a collection without offset %d, the kept area has %d records, not %d", offset, len(got), len(want))
 		}
+	}
+	if full { // which waits for no read error
+		return
 	}
 	startWithout(waitedFor)
 	if _, err := gc.Collect(ctx, boat.DB, gc.Policy{}); !errors.Is(err, gc.ErrMisread) {

@@ -43,6 +43,8 @@ type Sweep struct {
 	Tight bool
 	// Wary spares what Mark may have missed for a bad sector; see spareUnseen.
 	Wary bool
+	// MayBeUnseen, if not nil, takes the place of Wary where room must be made: only the chunks that it accepts are spared.
+	MayBeUnseen func(Chunk) bool
 	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
 	Dropped func()
 	// Pause, if not nil, is called often, and holds up no read or write if it waits. Mark then uses one goroutine.
@@ -72,12 +74,15 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 		func(context.Context) error { return s.findHidden() },
 		c.list,
 		func(context.Context) error {
+			s.misread.Clear()
 			before := s.ReadErrors()
 			defer func() { misread = s.ReadErrors() != before }()
 			return s.Steadily(func() error { return sweep.Mark(c.paced(c.marks.keep), c.paced(c.marks.cache)) })
 		},
 		func(ctx context.Context) error {
-			if !sweep.Wary {
+			if sweep.MayBeUnseen != nil {
+				return c.spareByContent(ctx, misread, sweep.MayBeUnseen)
+			} else if !sweep.Wary {
 				return nil
 			}
 			return c.spareUnseen(ctx, misread)

@@ -293,6 +293,7 @@ func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 	if err != nil {
 		if s.readErrors.Add(1); errors.Is(err, syscall.EIO) {
 			s.ioErrors.Add(1)
+			s.misread.Store(placeName(r.pack, int64(r.offset)), true)
 		}
 		s.misreadAt.Store(new(time.Now()))
 		return Frame{}, errDamaged

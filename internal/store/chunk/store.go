@@ -79,6 +79,7 @@ type Store struct {
 	outages atomic.Int64 // read errors while no other place could be read either, and lookups that failed
 
 	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
+	misread   sync.Map                  // the places of the I/O errors since the last marking began, by placeName
 
 	losses losses
 	wrong  sync.Map // the places of chains that revive has read in vain

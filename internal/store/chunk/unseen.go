@@ -1,7 +1,8 @@
 package chunk
 
 // A marking that can't read a node misses all that lies under it, and the node may yet be read. All that was
-// in the store when this began therefore stays, for as long as it lasts. What arrives later is collected as usual.
+// in the store when this began therefore stays, for as long as it lasts. What arrives later is collected as usual,
+// until another place fails.
 
 import (
 	"context"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 )
 
 const sparedName = "spared"
@@ -18,7 +20,8 @@ func (c *collection) spareUnseen(ctx context.Context, misread bool) error {
 	s := c.store
 	path := s.disk.PathJoin(s.dir, sparedName)
 	noted, _, err := readWhatIsThere(s.disk, path)
-	if !misread && !slices.ContainsFunc(s.packs.all(), func(p *pack) bool { return len(p.hidden()) > 0 }) {
+	places := s.badPlaces(misread)
+	if len(places) == 0 {
 		if len(noted) > 0 {
 			_ = s.disk.Remove(path) // the next collection tries again
 		}
@@ -29,9 +32,12 @@ func (c *collection) spareUnseen(ctx context.Context, misread bool) error {
 	// A replay renews a chunk's time, but its pack stays; see forgetSpared. One that is repaired gets another.
 	var lastPack uint32
 	var lastPut int64
-	if _, err := fmt.Sscan(string(noted), &lastPack, &lastPut); err != nil {
+	_, listed, _ := strings.Cut(string(noted), "\n")
+	known := strings.Fields(listed)
+	places = slices.Compact(slices.Sorted(slices.Values(append(places, known...))))
+	if _, err := fmt.Sscan(string(noted), &lastPack, &lastPut); err != nil || len(places) > len(known) {
 		lastPack, lastPut = s.packs.newest.Load(), s.now()
-		if replaceFile(s.disk, path, fmt.Appendln(nil, lastPack, lastPut)) == nil { // without it, the next one spares more
+		if replaceFile(s.disk, path, fmt.Appendf(nil, "%d %d\n%s\n", lastPack, lastPut, strings.Join(places, " "))) == nil { // without it, the next one spares more
 			_ = syncDir(s.disk, s.dir)
 		}
 	}
@@ -44,6 +50,50 @@ func (c *collection) spareUnseen(ctx context.Context, misread bool) error {
 			}
 		}
 		return nil
+	})
+}
+
+func placeName(pack uint32, offset int64) string { return fmt.Sprintf("%d:%d", pack, offset) }
+
+// badPlaces returns the hidden parts of packs and, if the marking has met any, the places of its read errors.
+func (s *Store) badPlaces(misread bool) (places []string) {
+	if misread {
+		s.misread.Range(func(place, _ any) bool { places = append(places, place.(string)); return true })
+	}
+	for _, p := range s.packs.all() {
+		for _, hidden := range p.hidden() {
+			places = append(places, placeName(p.id, hidden.from))
+		}
+	}
+	return places
+}
+
+// spareByContent reads each chunk that would be dropped after such a marking. It spares those that may have been
+// missed, and those that can't be read themselves.
+func (c *collection) spareByContent(ctx context.Context, misread bool, mayBeUnseen func(Chunk) bool) error {
+	s := c.store
+	if len(s.badPlaces(misread)) == 0 {
+		return nil
+	}
+	buf := borrow()
+	defer buf.release()
+	return c.eachPage(ctx, func(rows []row) error {
+		return s.shared(func() error {
+			for _, r := range rows {
+				if c.marks.needs(r.key) {
+					continue
+				}
+				var content Chunk
+				chain, err := s.chain(nil, r.key)
+				if err == nil {
+					_, content, err = s.readChain(buf, chain, nil)
+				}
+				if err != nil || mayBeUnseen(content) {
+					c.marks.need(r.key)
+				}
+			}
+			return nil
+		})
 	})
 }
 
