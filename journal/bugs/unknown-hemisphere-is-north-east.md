@@ -6,6 +6,6 @@
 
 **Cause.** A word that was no known hemisphere counted as none.
 
-**Fix.** Under a heading such as `N/S` or `E/W`, it has an unsigned coordinate refused. Under vaguer headings, such as `lat_ref`, it is still passed over, as they may hold other things.
+**Fix.** The words of western Europe's languages are read, in headings too. Any other has an unsigned coordinate refused, under a heading such as `N/S`, `lat_dir` or `hemisphere`. Under vaguer headings, such as `lat_ref`, it is still passed over, as they may hold other things.
 
-**Test.** `TestHemisphereColumns`, in `internal/front/dwc`.
+**Test.** `TestHemisphereColumns` and `TestCompanions`, in `internal/front/dwc`.

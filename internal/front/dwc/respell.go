@@ -141,7 +141,9 @@ func (t respelt) each(sum *Summary, f func(row) error) error {
 func (s *respeller) start(r *row) error {
 	if s.rows++; s.header != r.header {
 		s.header, s.own, s.scales = r.header, findOwnFields(r.header.cols), findScales(r.header.cols)
-		s.positions.beside = [2]companions{findCompanions(r.header, latitude), findCompanions(r.header, longitude)}
+		for i, k := range []kind{latitude, longitude} {
+			s.positions.beside[i], s.positions.next[i] = findCompanions(r.header.cols, k)
+		}
 	}
 	if err := s.own.takeRoot(r, s.update); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/spelling"
 )
 
 // A scale is what a heading such as "Depth (ft)" or "Lat S", or the row of units under it, says of a column's numbers.
@@ -74,6 +75,8 @@ func headingWords(heading string) []string {
 	for i, word := range words {
 		if words[i] = strings.ToLower(word); slices.Contains([]string{"north", "south", "east", "west"}, words[i]) {
 			words[i] = words[i][:1]
+		} else if letter := spelling.Axis("NSEW").Hemisphere(word); len(word) > 2 && i == len(words)-1 && words[i] != "est" && letter != "" {
+			words[i] = strings.ToLower(letter) // elsewhere, "sur" is French
 		}
 	}
 	return words
@@ -96,6 +99,9 @@ func findScales(cols []column) (scales []scale) {
 
 // unclearLength is the factor of what may be a unit, and is not known for one.
 const unclearLength = math.MaxFloat64
+
+// unclearSign is that of a longitude whose heading names the hemisphere O.
+const unclearSign = -2
 
 // lengthOf returns the metres in a column's unit, or 0 if it names none.
 func lengthOf(c column, cols []column) float64 {
@@ -148,6 +154,8 @@ func signIn(heading string, k kind, others []column) float64 {
 	words, hemispheres := headingWords(heading), strings.ToLower(string(k.axis()))
 	at := slices.Index(words, hemispheres[1:])
 	switch {
+	case at < 0 && k == longitude && len(words) > 1 && words[len(words)-1] == "o" && !slices.Contains(words, "e") && strings.Contains(heading, "O"):
+		return unclearSign
 	case at < 0, slices.Contains(words, hemispheres[:1]), signedHeading().MatchString(heading):
 		return 0
 	case at > 0 && words[at] == "s" && words[at-1] == "m": // seconds
@@ -210,6 +218,9 @@ func (s *respeller) scaled(sc *scale, r *row, c cell, n float64) (string, error)
 	switch {
 	case ownHemisphere().MatchString(c.text) || s.positions.beside[c.kind-latitude].letter(r, c.kind.axis()) != "":
 		return "", nil
+	case n > 0 && sc.factor == unclearSign:
+		return "", op.BadInput("%v is under %q, and O is east in some languages and west in others; write E or W in that heading",
+			r.quote(c), sc.title())
 	case n < 0 && sc.negative == nil:
 		sc.negative = r.quote(c)
 	case n > 0 && sc.positive == nil:

@@ -3,8 +3,6 @@ package dwc
 import (
 	"cmp"
 	"math"
-	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -16,59 +14,13 @@ import (
 type positions struct {
 	beside [2]companions // of the latitude and the longitude
 
+	next [2]companions // those that they would have if the columns after them were of hemispheres
+
 	// A GPS writes 0°30.2' as 0030.2, of which a spreadsheet makes 30.2. So a table may not have both of these.
 	gps, short *quote
 
 	bares int64 // rows whose coordinates look like a GPS's, but name no hemisphere
 	bare  *quote
-}
-
-// companions name the other columns that a coordinate is spread over, if any.
-type companions struct{ hemisphere, minutes, seconds string }
-
-var hemisphereHeadings = map[spelling.Axis]func() *regexp.Regexp{
-	spelling.Latitude:  hemisphereHeading("lat(itude)?", "ns|northsouth"),
-	spelling.Longitude: hemisphereHeading("(lon(g|gitude)?|lng)", "ew|we|eo|oe|eastwest"),
-}
-
-func hemisphereHeading(axis, letters string) func() *regexp.Regexp {
-	word := "(" + letters + "|h|hem|hemi|hemis|hemisphere|dir|direction|ref|ind|indicator)"
-	return lazyRegexp("^((" + letters + ")" + word + "?|(decimal|gps)?" + axis + word + "|" + word + axis + ")$")
-}
-
-func findCompanions(h *header, k kind) (found companions) {
-	cols := h.cols
-	at := slices.IndexFunc(cols, func(c column) bool { return c.kind == k })
-	if at < 0 {
-		return found
-	}
-	// "lat_min" is minutes only beside "lat_deg". Elsewhere it is a minimum.
-	stem, inDegrees := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(letters(cols[at].heading), "rees"), "ree"), "deg")
-	beside := false
-	for i, c := range cols {
-		heading := letters(c.heading)
-		part, ofStem := strings.CutPrefix(heading, stem)
-		switch {
-		case i == at+1 && isHemisphereOf(heading, letters(cols[at].heading), k.axis()):
-			found.hemisphere, beside = c.name, true // a haul's end may have such a column too
-		case !beside && hemisphereHeadings[k.axis()]().MatchString(heading), i == at+1 && (heading == "" || strings.HasPrefix(heading, "hem")):
-			found.hemisphere = c.name
-		case heading == "hemisphere": // which may be that of both coordinates
-			found.hemisphere = cmp.Or(found.hemisphere, c.name)
-		case inDegrees && ofStem && slices.Contains([]string{"min", "mins", "minute", "minutes", "decmin"}, part):
-			found.minutes = c.name
-		case inDegrees && ofStem && slices.Contains([]string{"sec", "secs", "second", "seconds"}, part):
-			found.seconds = c.name
-		}
-	}
-	return found
-}
-
-// isHemisphereOf reports whether a heading names a hemisphere, by itself or after its coordinate's own, as start_lon_dir does.
-func isHemisphereOf(heading, own string, axis spelling.Axis) bool {
-	word := map[spelling.Axis]string{spelling.Latitude: "lat", spelling.Longitude: "lon"}[axis]
-	rest, follows := strings.CutPrefix(heading, own)
-	return hemisphereHeadings[axis]().MatchString(heading) || follows && hemisphereHeadings[axis]().MatchString(word+rest)
 }
 
 // markOfAngle returns the decimal mark that a coordinate has. It has no thousands.
@@ -91,6 +43,7 @@ type coordinate struct {
 func (s *respeller) readPosition(r *row) error {
 	p := &s.positions
 	both := r.coordinates()
+	p.findByLetters(r)
 	if s.Positions != gpsPositions && p.beside == [2]companions{} && both[0].isPlainDegrees() && both[1].isPlainDegrees() {
 		return nil
 	}
@@ -134,50 +87,6 @@ func (c coordinate) isPlainDegrees() bool {
 
 func (c coordinate) isPadded() bool {
 	return strings.HasPrefix(strings.TrimLeft(c.text, "+-NSEW "), "0")
-}
-
-// letter returns the hemisphere that a row's other columns give a coordinate, or "".
-func (b companions) letter(r *row, axis spelling.Axis) string {
-	if b.hemisphere == "" {
-		return ""
-	}
-	return axis.Hemisphere(r.fields.text(b.hemisphere))
-}
-
-// hasUnknownWord reports, of a row with no letter, whether it has a word in a column that can only be one of hemispheres.
-func (b companions) hasUnknownWord(r *row) bool {
-	return slices.Contains([]string{"ns", "northsouth", "ew", "we", "eo", "oe", "eastwest"}, letters(b.hemisphere)) &&
-		letters(r.fields.text(b.hemisphere)) != ""
-}
-
-// complete returns a coordinate's text with what its other columns add.
-func (b companions) complete(r *row, c cell) (string, error) {
-	text, axis := spelling.Trim(c.text), c.kind.axis()
-	if minutes := r.fields.text(b.minutes); b.minutes != "" && minutes != "" {
-		text = strings.TrimSuffix(text, ".0") + " " + minutes
-		if b.seconds != "" {
-			text = strings.TrimSuffix(text, ".0") + " " + r.fields.text(b.seconds)
-		}
-	}
-	letter := b.letter(r, axis)
-	if axis == spelling.Longitude && b.hemisphere != "" && strings.EqualFold(r.fields.text(b.hemisphere), "O") {
-		return "", op.BadInput("%v has the hemisphere O, which is east in some languages and west in others; write E or W", r.quote(c))
-	} else if letter == "" && b.hasUnknownWord(r) && spelling.Decimal(text, true) != "" && text[0] != '-' {
-		return "", op.BadInput("%v has the hemisphere %q, which is not known; write N, S, E or W, or leave that column out with --map %q",
-			r.quote(c), clip(r.fields.text(b.hemisphere), 40), b.hemisphere+"=")
-	} else if letter == "" || text == "" {
-		return text, nil
-	}
-	own := axis.Read(text)
-	negative := strings.HasPrefix(cmp.Or(own.Degrees, own.GPS), "-")
-	lettered := strings.ContainsAny(strings.ToUpper(text[:1]+text[len(text)-1:]), string(axis))
-	if (negative || lettered) && negative != (letter == string(axis[1:])) && own.Degrees != "0" {
-		return "", op.BadInput("%v disagrees with %s %q; correct one of them, or leave that column out with --map %q",
-			r.quote(c), b.hemisphere, letter, b.hemisphere+"=")
-	} else if negative || lettered {
-		return text, nil
-	}
-	return strings.TrimPrefix(text, "+") + " " + letter, nil
 }
 
 // isGPS reports whether a row's coordinates are degrees and minutes that run together.

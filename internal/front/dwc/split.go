@@ -48,8 +48,11 @@ type splitter struct {
 }
 
 func newSplitter(r io.Reader, file string, d dialect) *splitter {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(make([]byte, 64<<10), maxRow)
+	lines, size := bufio.NewScanner(r), 64<<10
+	if _, inMemory := r.(*bytes.Reader); inMemory { // as for each line that is tried for the headings
+		size = 256
+	}
+	lines.Buffer(make([]byte, size), maxRow)
 	if lines.Split(scanLine); d.lineEnd != "" {
 		lines.Split(d.scanToLineEnd)
 	}

@@ -58,12 +58,21 @@ func (a Axis) Hemisphere(text string) string {
 	if both := strings.ToUpper(text); slices.Contains([]string{"NE", "NW", "SE", "SW"}, both) {
 		return string(both[strings.IndexAny(both, string(a))])
 	}
-	for _, name := range []string{"North", "South", "East", "West"} {
-		if strings.Contains(string(a), name[:1]) && (strings.EqualFold(text, name) || strings.EqualFold(text, name[:1])) {
-			return name[:1]
+	word := strings.ToLower(strings.Trim(text, "°. "))
+	for _, letter := range strings.Split(string(a), "") {
+		if slices.Contains(hemisphereNames[letter], word) {
+			return letter
 		}
 	}
 	return ""
+}
+
+// hemisphereNames lacks O, which is east in some languages and west in others.
+var hemisphereNames = map[string][]string{
+	"N": {"n", "north", "northern", "nord", "noord", "norte"},
+	"S": {"s", "south", "southern", "sud", "süd", "sur", "sul", "zuid", "syd", "sør"},
+	"E": {"e", "east", "eastern", "est", "este", "leste", "ost", "oost", "øst", "öst"},
+	"W": {"w", "west", "western", "ouest", "oeste", "ovest", "vest", "väst"},
 }
 
 // An Angle is a coordinate's two readings, in decimal degrees. One that it can't have is "".
