@@ -9,3 +9,13 @@
 **Fix.** Their cells are looked at too. A line is refused if they fit the columns better as the rest of the line before than as a row. Where all columns look alike, the count still decides.
 
 **Test.** `TestSplitRows_amongShortOnes`.
+
+**Measured** on 1,500 random cuts of the four sample data sets, with cells emptied and each row's last empty ones left out.
+No version refused a sound one that passed before. In 962 of them, one text was then split.
+
+| Rule | Splits missed |
+|---|---|
+| Numbers, codes and words | 277 |
+| A capital letter counts as a form too | 228 |
+| And a split in the first cell, whose rest is a whole row | 92 |
+| And a value in a column that is otherwise empty (chosen) | 22 |

@@ -3,6 +3,8 @@ package dwc
 import (
 	"cmp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"tidewater/internal/base/op"
 )
@@ -69,7 +71,7 @@ func (t *tails) add(cells []string, width int, at place) {
 	if t.columns == nil {
 		t.columns, t.joint, t.found = make([]cellForm, width), -1, map[tail]place{}
 	}
-	switch mayGoOn := t.joint >= 0 && len(cells) < width && t.joint+len(cells) <= width; {
+	switch mayGoOn := t.joint >= 0 && t.joint+len(cells) <= width; {
 	case mayGoOn && t.size < maxCell:
 		if key := (tail{formsOf(cells), t.joint}); t.found[key].n == 0 {
 			t.found[key], t.size = t.before, t.size+len(cells)+100
@@ -85,13 +87,18 @@ func (t *tails) add(cells []string, width int, at place) {
 	}
 }
 
-// formsOf takes words and prose for one form.
+// formsOf tells words from prose by their first letter, as the rest of a text seldom starts with a capital.
 func formsOf(cells []string) string {
 	forms := make([]byte, len(cells))
 	for i, cell := range cells {
-		if forms[i] = byte(formOf(strings.TrimSpace(cell))); cellForm(forms[i]) == formProse {
-			forms[i] = byte(formWords)
+		cell = strings.TrimSpace(cell)
+		form := formOf(cell)
+		if first, _ := utf8.DecodeRuneInString(cell); form&(formWords|formProse) != 0 {
+			if form = formProse; unicode.IsUpper(first) {
+				form = formWords
+			}
 		}
+		forms[i] = byte(form)
 	}
 	return string(forms)
 }
@@ -99,7 +106,7 @@ func formsOf(cells []string) string {
 // misfits counts the cells that are unlike all of their column's, if the first is put in a given one.
 func (t *tails) misfits(forms string, first int) (n int) {
 	for i, form := range []byte(forms) {
-		if known := t.columns[first+i] &^ formEmpty; cellForm(form) != formEmpty && known&cellForm(form) == 0 && known != 0 && (i > 0 || first == 0) {
+		if known := t.columns[first+i]; cellForm(form) != formEmpty && known&cellForm(form) == 0 && known != 0 {
 			n++
 		}
 	}
@@ -109,7 +116,7 @@ func (t *tails) misfits(forms string, first int) (n int) {
 func (t *tails) firstSplit() (first place) {
 	for l, at := range t.found {
 		// One odd cell, such as a count of "many", is no sign. Nor is a fit with columns that no row has.
-		asRow, asRest, isKnown := t.misfits(l.forms, 0), t.misfits(l.forms, l.joint), t.columns[l.joint+len(l.forms)-1]&^formEmpty != 0
+		asRow, asRest, isKnown := t.misfits(l.forms, 0), t.misfits(l.forms[1:], l.joint+1), t.columns[l.joint+len(l.forms)-1]&^formEmpty != 0
 		if (asRow > asRest+1 || asRow > asRest && isKnown && t.misfits(l.forms[:1], 0) > 0) && (first.n == 0 || at.n < first.n) {
 			first = at
 		}

@@ -11,6 +11,7 @@ func TestSplitRows_amongShortOnes(t *testing.T) {
 	for _, split := range []string{
 		"h5,Cod,net torn\nthen mended,2020-05-05,55.2,2,Oban\n",
 		"h5,Cod,net torn\nthen mended,2020-05-05,55.2\n",
+		"h5\nagain,Cod,calm,2020-05-05,55.2,2,Oban\n",
 		"h5,Cod,net\ntorn\nthen mended,2020-05-05,55.2,2,Oban\n",
 		"h5,Cod,,2020-05-05,55.2,2,North of\nOban\n",
 	} {
