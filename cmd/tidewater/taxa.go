@@ -64,7 +64,7 @@ func (a *app) importTaxa(path string, how tidewater.TaxaOptions) error {
 		return err
 	}
 	a.hint("Taxa read: %s. Names that are new, gone or changed: %s.", humanize.Comma(result.Taxa), humanize.Comma(result.Changed))
-	return a.reportLine(result, "%s", result.Root)
+	return a.reportSaved(result, result.Root)
 }
 
 func (a *app) keepTaxa() error {
