@@ -23,3 +23,8 @@ func TestSplitRows_amongShortOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugASplitRowWhoseHalvesLookLikeRowsIsTwoRecords(t *testing.T) {
+	const table = "scientificName,locality,recordedBy\nCod,Oban,Ann\nLing,Mull\nCod,Oban,Ann\nHake,Mull\nCod,Oban,Ann\nSole,North\nUist,Ann\n"
+	expectBugs(t, map[string]fileCase{"only_names": {got: givenCSV(table).gives("#"), want: "6", wrong: "7", mayRefuse: true}})
+}
