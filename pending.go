@@ -66,7 +66,12 @@ func (p *Peer) pendingMatcher(ctx context.Context, f Filter) (func([]byte, recor
 	if err == nil {
 		err = p.checkFilter(ctx, p.core.DB.Head(), f, showPending)
 	}
-	return m.Match, err
+	return func(id []byte, s record.State) bool {
+		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), id, s); err == nil {
+			return m.Match(id, whole)
+		}
+		return m.MayMatch(id, s)
+	}, err
 }
 
 // testsValues reports whether a filter has any condition but bounds of ids. An empty list is none, and is not encoded.
@@ -90,16 +95,11 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	encoder, authors := newEncoder(out), atlas.NewAuthors(p.core.DB)
 	ids := rescue.Filter{IDFrom: f.IDFrom, IDTo: f.IDTo}
 	err = rescue.EachRecord(ctx, p.core.DB, func(r rescue.Record) error {
-		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) {
+		if record.IsTaxon(r.ID) || !ids.HasID(r.ID) || match != nil && !match(r.ID, r.State) {
 			return nil
 		}
-		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), r.ID, r.State); err == nil {
+		if whole, err := p.core.DB.Uncut(ctx, p.core.DB.Head(), r.ID, r.State); err == nil { // its edits are worth listing anyway
 			r.State = whole
-		} else if match != nil { // or else its edits are worth listing anyway
-			return err
-		}
-		if match != nil && !match(r.ID, r.State) {
-			return nil
 		}
 		line := PendingRecord{ID: string(r.ID), Op: r.Op.String(), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
 		for _, e := range r.Edits {

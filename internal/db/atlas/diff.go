@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -124,25 +125,33 @@ func (q DiffQuery) compare(ctx context.Context, views []*view, keys prolly.Keys,
 	var states [2][]record.State
 	var sides errgroup.Group
 	for side, v := range views {
-		sides.Go(func() (err error) {
-			states[side], err = v.states(ctx, keys)
-			for i := 0; i < len(keys) && err == nil; i++ {
-				states[side][i], err = v.db.Uncut(ctx, []history.Version{q.From, q.To}[side], index.ID(keys[i]), states[side][i])
-			}
-			return err
-		})
+		sides.Go(func() (err error) { states[side], err = v.states(ctx, keys); return err })
 	}
 	if err := sides.Wait(); err != nil {
 		return err
 	}
 	for i, key := range keys {
-		if before, after := states[0][i], states[1][i]; !showSame(before, after) {
-			if err := f(Difference{ID: index.ID(key), Before: before, After: after}); err != nil {
+		d := Difference{ID: index.ID(key), Before: states[0][i], After: states[1][i]}
+		if err := q.uncut(ctx, views[0].db, &d); err != nil {
+			return err
+		}
+		if !showSame(d.Before, d.After) {
+			if err := f(d); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// uncut gives both sides of a difference the fields that their entries had no room for, or else neither.
+func (q DiffQuery) uncut(ctx context.Context, db *DB, d *Difference) error {
+	before, errBefore := db.Uncut(ctx, q.From, d.ID, d.Before)
+	after, err := db.Uncut(ctx, q.To, d.ID, d.After)
+	if err = cmp.Or(errBefore, err); err == nil {
+		d.Before, d.After = before, after
+	}
+	return err
 }
 
 func showSame(a, b record.State) bool {

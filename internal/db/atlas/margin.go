@@ -32,3 +32,12 @@ func (db *DB) asKept(ctx context.Context, version history.Version, f index.Filte
 	}
 	return f
 }
+
+// asKeptWhole is asKept for a filter whose margin is needed even if its area is a plain box.
+func (db *DB) asKeptWhole(ctx context.Context, f index.Filter) index.Filter {
+	whole := f.BoxOnWGS84()
+	if kept := db.asKept(ctx, db.Head(), whole); !slices.Equal(kept.Where, whole.Where) {
+		return kept
+	}
+	return f
+}

@@ -17,6 +17,7 @@ type Cost struct {
 
 // Measure returns the cost of a filter at the head.
 func (db *DB) Measure(ctx context.Context, filter index.Filter) (c Cost, err error) {
+	filter = db.asKeptWhole(ctx, filter)
 	m, err := index.Compile(filter)
 	if err != nil {
 		return c, err

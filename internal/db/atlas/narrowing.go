@@ -83,8 +83,9 @@ func (db *DB) holdToKeep(ctx context.Context, root history.Root, s index.Selecti
 		return s, err
 	}
 	err = db.holdKept(ctx, root, s, false)
-	if errors.Is(err, op.ErrUnreachable) && !isNarrowed(s) && db.holdsAll(ctx, root, partsOf(s)) {
-		return s, nil // a box's margin can come with the next refresh
+	bare, _ := s.Filter.WithoutMargin()
+	if errors.Is(err, op.ErrUnreachable) && !isNarrowed(s) && db.holdsAll(ctx, root, []index.Selection{{Range: s.Range, Filter: bare}}) {
+		return s, nil // an area's margin can come with the next refresh
 	}
 	return s, err
 }

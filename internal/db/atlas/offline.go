@@ -216,7 +216,8 @@ func (db *DB) heldDiff(ctx context.Context, q DiffQuery, views []*view, suspects
 		}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			d := Difference{ID: index.ID(keys[i]), Before: before[i], After: after[i]}
-			switch whole = whole && heldBefore[i] && heldAfter[i]; {
+			isUncut := q.uncut(ctx, db, &d) == nil
+			switch whole = whole && heldBefore[i] && heldAfter[i] && isUncut; {
 			case heldAfter[i] && !heldBefore[i]:
 				d.Unseen = "before"
 			case heldBefore[i] && !heldAfter[i]:

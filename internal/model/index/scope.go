@@ -14,7 +14,7 @@ import (
 func (f Filter) Scope() Filter {
 	scope := Filter{Species: f.Species, BBox: f.BBox, WKT: f.WKT, From: f.From, To: f.To, IDFrom: f.IDFrom, IDTo: f.IDTo}
 	for _, c := range f.Where {
-		if strings.HasPrefix(c, record.IDField+"=") {
+		if strings.HasPrefix(c, record.IDField+"=") || c == noMargin {
 			scope.Where = append(scope.Where, c)
 		}
 	}

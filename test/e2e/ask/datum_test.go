@@ -39,6 +39,11 @@ func TestAreasOnWGS84(t *testing.T) {
 	Must(early.Ask(Patient, Query{Filter: Filter{BBox: box}, Credits: true}))
 	f.CutOff(true)
 	Must(early.Keep(Hasty, Filter{BBox: box}))
+	for _, filter := range []Filter{{BBox: box}, {WKT: polygon}} {
+		if _, err := early.Ask(Hasty, Query{Filter: filter}); err != nil || !Must(early.Measure(Hasty, filter)).Aboard {
+			t.Errorf("without its margin, %+v is not aboard: %v", filter, err)
+		}
+	}
 	f.CutOff(false)
 	writer.MustCommit(`{"op":"patch","id":"m1000-enters","set":{"sex":"female"}}`)
 	writer.MustSync()
