@@ -253,6 +253,14 @@ Each group has its worst first.
 | `revert-of-a-side-revives-replaced-value` | Reverting one side of a conflict brings back the value from before it, if someone ends the conflict meanwhile | fixes | [Fixed](bugs/revert-of-a-side-revives-replaced-value.md) | `TestUndo/one_side_while_another_chooses_the_other` |
 | `revert-undoes-tail-of-rescued-import` | `revert` of one import that was rescued with a filter undoes only its last parts, and lists nothing | clients | [Fixed](bugs/revert-undoes-tail-of-rescued-import.md) | `TestRescue_OfPartsWithAGapIsUndoneWhole` |
 | `reverted-large-import-is-refused` | After a revert, the same file is refused if it has a record over 4 MiB | clients | [Fixed](bugs/reverted-large-import-is-refused.md) | `TestLargeRowComesAgainAfterItsRevert` |
+| `sheets-event-undoes-later-move` | A sheet that changes an `eventID` overwrites a later edit of `parentEventID`, with no conflict | clients | [Fixed](bugs/sheets-event-undoes-later-move.md) | `TestUpdateOfEvents/after_a_later_move` |
+| `renumbered-hauls-change-cruise` | A file that renumbers hauls moves their records to other stations and cruises | clients | [Fixed](bugs/renumbered-hauls-change-cruise.md) | `TestUpdateOfEvents/renumbered` and `TestMovesOfOneCommit` |
+| `renamed-haul-merges-into-other-cruise` | A renamed haul and a concurrent move merge to a place that neither member meant | clients | [Fixed](bugs/renamed-haul-merges-into-other-cruise.md) | `TestARenamedEvent` |
+| `move-at-sea-keeps-old-cruise` | At sea, a record that is moved to another haul stays in its old cruise | clients | [Fixed](bugs/move-at-sea-keeps-old-cruise.md) | `TestAMoveAtSea` and `TestAMoveAtSeaOfALoneRecordIsInDoubt` |
+| `sheet-cannot-rename-a-station` | `import --update` refuses a corrected `parentEventID`, and asks for `higherEventIDs`, which the file has | clients | [Fixed](bugs/sheet-cannot-rename-a-station.md) | `TestUpdateOfEvents/station_renamed` |
+| `sheet-overrides-reverts-removal` | A sheet writes over a field that a revert has removed since the export | clients | [Fixed](bugs/sheet-overrides-reverts-removal.md) | `TestUpdateMeetsLaterEdits` |
+| `same-sheet-again-covers-correction` | The same sheet, imported again, is shown over a later correction | clients | [Fixed](bugs/same-sheet-again-covers-correction.md) | `TestUpdateAgain/after_it_has_only_agreed` and `TestSheet/of_a_root_ahead_of_the_head` |
+| `contested-cell-spreads-to-its-row` | One contested cell puts the other changed cells of its row in conflict with their own exported values | clients | [Fixed](bugs/contested-cell-spreads-to-its-row.md) | `TestUpdateMeetsLaterEdits/in_a_row_that_was_written_again` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
 | `same-sheet-revives-removed-field` | Importing a sheet again brings back a field that was removed since its first import, with no conflict | fixes | [Fixed](bugs/same-sheet-revives-removed-field.md) | `TestUpdateAgain/filled_in` |

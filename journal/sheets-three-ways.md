@@ -78,5 +78,4 @@ Each has its account in `bugs/`. After their fixes, seeds 2000 to 2199 passed to
 - Two copies of one export, imported by one folder, that change the same cell: the second is taken for a correction of the first.
 - A file with no root whose point and coordinates disagree: the point may be a station's nominal one, and never moved. It is refused.
 - An edit in an archive's table of events: that row may also be a record of its own, whose values its occurrences never had. It is listed, and not written.
-- A cell that is changed after the edit that had added its field was reverted: that leaves no value to conflict with, as for any concurrent patch.
 - A lone `007` that is made `7` on purpose in a spreadsheet, which would have done so anyway. It is listed, and `--edited` writes it.

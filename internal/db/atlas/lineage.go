@@ -1,9 +1,9 @@
 package atlas
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -13,112 +13,202 @@ import (
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/extsort"
 )
 
-// Each record names all the events above its own. A patch that moves it to another event must bring those along, or it
-// would still be found, and deleted, with its old cruise. Only the new event's other records can say what they are.
+// Only an event's other records can say what is above it: those that are in it both before and after the command, as
+// the command leaves them. So hauls that are renumbered together don't take each other's stations.
 
-var eventName, parentName, higherName = record.NameOf("eventID"), record.NameOf("parentEventID"), record.NameOf(index.HigherEventsField)
+// lineages are the different lists of the events above one, nearest first, that the records of one data set have.
+type lineages [][]string
 
-// IsEventField reports whether a field names a record's event, or some above that.
-func IsEventField(name record.Name) bool {
-	return slices.Equal(name, eventName) || slices.Equal(name, parentName) || slices.Equal(name, higherName)
+// maxLineages bounds those, as haul 1 may be the name of every station's first.
+const maxLineages = 1 << 10
+
+// agreeing returns the index of one that is the same as far as both go, or -1. A record may know only the nearest events.
+func (l lineages) agreeing(above []string) int {
+	return slices.IndexFunc(l, func(known []string) bool {
+		n := min(len(above), len(known))
+		return slices.Equal(above[:n], known[:n])
+	})
 }
 
-// A move is a patch's change of a record's event or of its parent, which says nothing of the events above.
-type move struct {
-	to, dataset string
-	ofParent    bool
-	above       []string // what the record has had above that rank
-}
-
-func moveOf(e record.Edit, state record.State) (_ move, ok bool) {
-	if !mayMove(e) || !state.Live() {
-		return move{}, false
-	}
-	patched := state.Showing(e.Plain())
-	was, is := index.EventsOf(state), index.EventsOf(patched)
-	if record.Names(e.Fields, parentName) {
-		return move{is[1], index.DatasetOf(patched), true, was[2:]}, is[1] != was[1]
-	}
-	return move{is[0], index.DatasetOf(patched), false, was[1:]}, is[0] != was[0] && is[0] != "" && was[1] != ""
-}
-
-func mayMove(e record.Edit) bool {
-	return e.Op == record.Patch && (record.Names(e.Fields, eventName) || record.Names(e.Fields, parentName)) &&
-		!record.Names(e.Fields, higherName)
-}
-
-// isUp reports whether the record itself knows what is above its new place.
-func (m move) isUp() bool { return m.to == "" || m.ofParent && slices.Contains(m.above, m.to) }
-
-// A lineage is the events above one, nearest first, as the records of one data set have them.
-type lineage struct {
-	above    []string
-	disputed bool
-}
-
-// add takes what one record says. It may know only the nearest events.
-func (l lineage) add(above []string) lineage {
-	n := min(len(above), len(l.above))
-	if l.disputed = l.disputed || !slices.Equal(above[:n], l.above[:n]); len(above) > n {
-		l.above = above
+func (l lineages) add(above []string) lineages {
+	if at := l.agreeing(above); at < 0 && len(l) < maxLineages {
+		return append(l, above)
+	} else if at >= 0 && len(above) > len(l[at]) {
+		l[at] = above
 	}
 	return l
 }
 
 // Lineages completes the patches of one command. The zero value knows no event yet. It is safe for concurrent use.
 type Lineages struct {
-	mu    sync.Mutex
-	known map[string]map[string]lineage // by event and data set
+	mu      sync.Mutex
+	known   map[string]map[string]lineages // by event and data set
+	partial bool                           // only the records aboard could be read
+}
+
+// ErrEventsUnknown matches the refusal of a move that must be given with the events above.
+var ErrEventsUnknown = errors.New("the records in reach don't say, or don't agree, which are above")
+
+// Prepare readies Complete for all the patches of a command, which each passes to its argument with their records.
+func (l *Lineages) Prepare(ctx context.Context, db *DB, version history.Version, each func(func(record.Edit, record.State) error) error) error {
+	edits := db.cfg.Space.NewSet()
+	defer edits.Close()
+	w, events := edits.NewWriter(), soughtEvents{}
+	err := each(func(e record.Edit, state record.State) error {
+		events.add(e, state)
+		return w.Add(index.DocKey(nil, e.ID), lineEdit{Edit: e}.appendRow(nil))
+	})
+	if err = cmp.Or(err, w.Close()); err != nil {
+		return err
+	}
+	return l.find(ctx, db, version, events, edits)
 }
 
 // Complete returns a patch as a commit on version would write it, with the events above any that it moves its record to.
 func (l *Lineages) Complete(ctx context.Context, db *DB, version history.Version, e record.Edit, state record.State) (record.Edit, error) {
-	if m, ok := moveOf(e, state); ok && !m.isUp() {
-		if err := l.find(ctx, db, version, []string{m.to}); err != nil {
-			return e, err
-		}
+	events := soughtEvents{}
+	events.add(e, state)
+	if err := l.find(ctx, db, version, events); err != nil {
+		return e, err
 	}
 	return l.complete(e, state)
 }
 
-// find looks for the records of those events that it has not looked for yet. At sea it makes do with the ones aboard.
-func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, events []string) error {
+// findLineages readies the folder to complete some edits.
+func (f *editFolder) findLineages(ctx context.Context, v *view, edits []unsureEdit) error {
+	var keys [][]byte
+	var movers []record.Edit
+	for _, e := range edits {
+		if f.lineages != nil && openRank(e.Edit) >= 0 {
+			keys, movers = append(keys, e.key), append(movers, e.Edit)
+		}
+	}
+	events := soughtEvents{}
+	err := v.visit(ctx, keys, func(i int, state record.State) { events.add(movers[i], state) })
+	if err != nil || len(events) == 0 {
+		return err
+	}
+	return f.lineages.find(ctx, f.db, *cmp.Or(f.trusted, &f.parent), events, f.in.byID)
+}
+
+// soughtEvents is true for the events that records are moved to, and false for those that they only leave.
+type soughtEvents map[string]bool
+
+func (s soughtEvents) add(e record.Edit, state record.State) {
+	if m, ok := moveOf(e, state); ok && m.needsOthers() {
+		if s[m.to] = true; !s[m.from] {
+			s[m.from] = false
+		}
+	}
+}
+
+// find looks for the records of those events that it has not looked for yet. edits has the command's, as rows of lineEdit.
+func (l *Lineages) find(ctx context.Context, db *DB, version history.Version, events soughtEvents, edits ...*extsort.Set) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	found := map[string]map[string]lineage{}
-	for _, id := range events {
-		if l.known[id] == nil {
-			found[id] = map[string]lineage{}
+	for {
+		maps.DeleteFunc(events, func(id string, _ bool) bool { return l.known[id] != nil })
+		if !slices.Contains(slices.Collect(maps.Values(events)), true) && (!l.partial || len(events) == 0) {
+			return nil
+		}
+		members, err := l.membersOf(ctx, db, version, events)
+		if err == nil {
+			events, err = l.learn(events, members, edits)
+		}
+		if members.Close(); err != nil {
+			return err
 		}
 	}
-	if len(found) == 0 {
-		return nil
+}
+
+// membersOf returns the states of the events' records by their documents' keys, even with an error. At sea it makes do
+// with those aboard, and only there does it keep the events that are left: they show whether the records' neighbours are.
+func (l *Lineages) membersOf(ctx context.Context, db *DB, version history.Version, events soughtEvents) (*extsort.Set, error) {
+	members := db.cfg.Space.NewSet()
+	w := members.NewWriter()
+	add := func(key []byte, state record.State) error {
+		if !state.Live() || !slices.ContainsFunc(index.EventsOf(state), func(id string) bool { _, ok := events[id]; return ok }) {
+			return nil
+		}
+		return w.Add(index.DocKey(nil, index.ID(key)), state)
 	}
-	see := func(_ []byte, state record.State) error {
-		ids := slices.Compact(slices.DeleteFunc(index.EventsOf(state), func(id string) bool { return id == "" }))
-		for i, id := range ids {
-			if sets := found[id]; sets != nil {
-				dataset := index.DatasetOf(state)
-				sets[dataset] = sets[dataset].add(ids[i+1:])
+	var err error
+	if !l.partial {
+		targets := slices.DeleteFunc(slices.Sorted(maps.Keys(events)), func(id string) bool { return !events[id] })
+		for some := range slices.Chunk(targets, lookupKeys) {
+			if err == nil {
+				_, err = db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: index.InAnyEvent(some)}, add)
 			}
 		}
-		return nil
+		l.partial = errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx)
 	}
-	_, err := db.Query(op.Within(ctx, LookupTimeout), version, Query{Filter: index.InAnyEvent(slices.Sorted(maps.Keys(found)))}, see)
-	if errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !IsOffline(ctx) {
-		err = db.eachAboard(ctx, version, see)
+	if l.partial {
+		err = db.eachAboard(ctx, version, add)
 	}
-	if err == nil && l.known == nil {
+	return members, cmp.Or(err, w.Close())
+}
+
+// learn notes what some records say of their events. It returns the parents to which the command moves those events.
+func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*extsort.Set) (further soughtEvents, err error) {
+	found, further := map[string]map[string]lineages{}, soughtEvents{}
+	for id, isTarget := range events {
+		if isTarget || l.partial {
+			found[id] = map[string]lineages{}
+		}
+	}
+	it, edited := members.Read(nil, nil), extsort.Merge(edits, nil, nil)
+	defer it.Close()
+	defer edited.Close()
+	for it.Next() {
+		state, e := record.State(it.Value()), patchOf(edited, it.Key())
+		patched := state.Showing(e.Fields)
+		was, is, dataset := index.EventsOf(state), index.EventsOf(patched), index.DatasetOf(patched)
+		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to != m.from {
+			is = is[:2]
+			further[m.to] = m.to != ""
+		}
+		is = slices.Compact(slices.DeleteFunc(is, func(id string) bool { return id == "" }))
+		for i, id := range is {
+			if sets := found[id]; sets != nil && slices.Contains(was, id) {
+				sets[dataset] = sets[dataset].add(is[i+1:])
+			}
+		}
+		for _, id := range was {
+			if sets := found[id]; sets != nil && sets[dataset] == nil {
+				sets[dataset] = lineages{} // it was seen, though none of its records may stay
+			}
+		}
+	}
+	if err = cmp.Or(it.Err(), edited.Err()); err == nil && l.known == nil {
 		l.known = found
 	} else if err == nil {
 		maps.Copy(l.known, found)
 	}
-	return err
+	return further, err
 }
 
-// eachAboard passes f the records with pending edits, and the settled ones of the kept areas.
+// patchOf returns all that some rows of lineEdit write to a document, as one patch.
+func patchOf(edits *extsort.Iter, key []byte) record.Edit {
+	var rows [][]byte
+	for edits.Seek(key, append(slices.Clip(key), 0)); edits.Next(); {
+		rows = append(rows, bytes.Clone(edits.Value()))
+	}
+	slices.SortFunc(rows, bytes.Compare)
+	e := record.Edit{Op: record.Patch, ID: index.ID(key)}
+	for _, row := range rows {
+		for it := record.Iterate(readLineEdit(e.ID, row).Plain()); it.Next(); {
+			if IsEventField(it.Name) || record.IsTerm(it.Name.String()) { // as those of its data set are
+				e = e.With(it.Name, it.Value)
+			}
+		}
+	}
+	return e
+}
+
+// eachAboard passes f the records with pending edits, and the other ones of the kept areas.
 func (db *DB) eachAboard(ctx context.Context, version history.Version, f func(key []byte, state record.State) error) error {
 	ctx = Offline(ctx)
 	v, err := db.view(ctx, version)
@@ -126,11 +216,23 @@ func (db *DB) eachAboard(ctx context.Context, version history.Version, f func(ke
 		return err
 	}
 	defer v.close()
-	kept, err := db.Kept()
-	for _, area := range kept {
-		err = cmp.Or(err, db.scanHeld(ctx, v.base, area, func(key, state []byte) error { return f(key, state) }))
+	pending := db.cfg.Space.NewMembers()
+	defer pending.Close()
+	err = v.overlay(ctx, nil, func(key []byte, state record.State) error { return cmp.Or(pending.Add(index.ID(key)), f(key, state)) })
+	if err != nil && !NotAboard(ctx, err) {
+		return err
 	}
-	if err = cmp.Or(err, v.overlay(ctx, nil, f)); NotAboard(ctx, err) {
+	kept, err := db.Kept()
+	err = cmp.Or(err, pending.Seal())
+	for i := 0; i < len(kept) && err == nil; i++ {
+		err = db.scanHeld(ctx, v.base, kept[i], func(key, state []byte) error {
+			if superseded, err := pending.Has(index.ID(key)); superseded || err != nil {
+				return err
+			}
+			return f(key, state)
+		})
+	}
+	if NotAboard(ctx, err) {
 		return nil
 	}
 	return err
@@ -142,59 +244,38 @@ func (l *Lineages) complete(e record.Edit, state record.State) (record.Edit, err
 	if !ok {
 		return e, nil
 	}
+	above, ok := l.above(m)
+	if !ok {
+		return e, op.BadInput("record %q is under the events %.200s, and %w %q; set %s too, to what it is or to another value, or unset it",
+			e.ID, eventText(m.above, true).Bytes, ErrEventsUnknown, m.to, EventFields[m.rank+1])
+	}
+	return m.withAbove(e, state, above), nil
+}
+
+// above returns the events above a move's new place, unless they are in doubt.
+func (l *Lineages) above(m move) (_ []string, ok bool) {
 	l.mu.Lock()
-	to, known := l.known[m.to][m.dataset]
-	l.mu.Unlock()
-	switch known = known && !to.disputed; {
+	defer l.mu.Unlock()
+	told := l.known[m.to][m.dataset]
+	switch {
+	case m.to == m.from, m.to == "" && m.rank == 0:
+		return m.above, true
 	case m.to == "":
-	case m.isUp():
-		to.above = m.above[slices.Index(m.above, m.to)+1:]
-	case known && (m.ofParent || len(to.above) > 0):
-	case !m.ofParent || len(m.above) == 0 || state.HoldsAll(e.Plain()): // a new event under the same parent, or a side of a conflict
-		return e, nil
-	default:
-		return e, op.BadInput("record %q is under the events %.200s, and the records in reach don't say which are above %q; "+
-			"set %s too, to that list or to another, or unset it", e.ID, eventList(m.above).Bytes, m.to, index.HigherEventsField)
-	}
-	had := m.above
-	if !m.ofParent {
-		parent := state.Lookup(parentName)
-		if to.above[0] != had[0] {
-			id, _ := json.Marshal(to.above[0]) // a string always is JSON
-			parent = record.TextOfJSON(id)
+		return nil, true
+	case !m.needsOthers():
+		return m.above[slices.Index(m.above, m.to)+1:], true
+	case len(told) == 1 && len(told[0]) > 0:
+		if further := l.known[told[0][0]][m.dataset]; len(told[0]) == 1 && len(further) == 1 { // the command moves that event too
+			return slices.Concat(told[0], further[0]), true
 		}
-		e, to.above, had = e.With(parentName, parent), to.above[1:], had[1:]
+		return told[0], true
+	case len(told) == 1 && m.rank == 1:
+		return nil, true
+	case m.isSide || len(m.above) == 0:
+		return m.above, true
+	case len(told) > 0: // several events have that name, and it may be the one beside the record's own
+		return m.above, m.rank == 0 && told.agreeing(m.above) >= 0
 	}
-	if len(had)+len(to.above) > 0 { // even if they are the same, or two moves could merge to a place that neither meant
-		e = e.With(higherName, eventList(to.above))
-	}
-	return e, nil
-}
-
-func eventList(ids []string) (list record.Text) {
-	if len(ids) > 0 {
-		list.Bytes, _ = json.Marshal(ids) // strings always are JSON
-	}
-	return list
-}
-
-// findLineages readies the folder to complete some edits.
-func (f *editFolder) findLineages(ctx context.Context, v *view, edits []unsureEdit) error {
-	var keys [][]byte
-	var movers []record.Edit
-	for _, e := range edits {
-		if f.lineages != nil && mayMove(e.Edit) {
-			keys, movers = append(keys, e.key), append(movers, e.Edit)
-		}
-	}
-	var events []string
-	err := v.visit(ctx, keys, func(i int, state record.State) {
-		if m, ok := moveOf(movers[i], state); ok && !m.isUp() {
-			events = append(events, m.to)
-		}
-	})
-	if err != nil || events == nil {
-		return err
-	}
-	return f.lineages.find(ctx, f.db, *cmp.Or(f.trusted, &f.parent), events)
+	// A new event is under the same parent. At sea it is known to be new only if the record's neighbours are aboard.
+	return m.above, m.rank == 0 && (!l.partial || l.known[m.from][m.dataset] != nil)
 }

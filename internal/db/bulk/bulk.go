@@ -55,6 +55,7 @@ type correction struct {
 	emit     func(record.Edit) error
 	unshown  func(id []byte, state record.State, f func(record.Name, record.Value)) error
 	complete func(record.Edit, record.State) (record.Edit, error) // as the commit would
+	lineages atlas.Lineages
 	result   Result
 	scratch  []byte
 }
@@ -76,9 +77,8 @@ func run(ctx context.Context, db *atlas.DB, o Options, plan func(context.Context
 	c.unshown = func(id []byte, state record.State, f func(record.Name, record.Value)) error {
 		return db.EachUnshown(trees, c.version, id, state, f)
 	}
-	var lineages atlas.Lineages
 	c.complete = func(e record.Edit, state record.State) (record.Edit, error) {
-		return lineages.Complete(trees, db, c.version, e, state)
+		return c.lineages.Complete(trees, db, c.version, e, state)
 	}
 	edits := func(emit func(record.Edit) error) error { c.emit = emit; return plan(trees, c) }
 	if o.DryRun {

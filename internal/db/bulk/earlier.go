@@ -26,7 +26,7 @@ const importsPrefix = "sheet-imports/"
 const maxNoted = 200
 
 // noteImport remembers a sheet's commit. That is saved already, so a failure here is not the command's.
-func noteImport(ctx context.Context, db *atlas.DB, exports []chunk.Hash, parent history.Version, root chunk.Hash) {
+func noteImport(ctx context.Context, db *atlas.DB, exports []string, parent history.Version, root chunk.Hash) {
 	named, err := db.Resolve(atlas.Offline(context.WithoutCancel(ctx)), root.String())
 	at := slices.IndexFunc(named.Version.Tips, func(t history.Tip) bool { return t.Seq > parent.Seq(t.Writer) })
 	if err != nil || at < 0 {
@@ -35,9 +35,9 @@ func noteImport(ctx context.Context, db *atlas.DB, exports []chunk.Hash, parent 
 	tip := named.Version.Tips[at]
 	var b chunk.Batch
 	for _, export := range exports {
-		noted, _, _ := history.ReadMeta[[]history.Stretch](db.Store(), importsPrefix+export.String())
+		noted, _, _ := history.ReadMeta[[]history.Stretch](db.Store(), importsPrefix+export)
 		noted = append(noted[max(len(noted)+1-maxNoted, 0):], history.Stretch{Writer: tip.Writer, From: tip.Seq, To: tip.Seq})
-		b.Set(importsPrefix+export.String(), history.Marshal(noted))
+		b.Set(importsPrefix+export, history.Marshal(noted))
 	}
 	if db.Store().Apply(&b) == nil {
 		_ = db.Store().Sync()

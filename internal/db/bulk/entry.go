@@ -49,7 +49,7 @@ func valueIn(state record.State, field string) string {
 }
 
 // writeExactly writes every value that differs in more than how a string is escaped.
-func (e *entry) writeExactly(c *correction) error {
+func (s *sheet) writeExactly(c *correction, e *entry) error {
 	var differing []byte
 	for it := record.Iterate(e.fields); it.Next(); {
 		shown := e.now.Lookup(it.Name)
@@ -60,7 +60,11 @@ func (e *entry) writeExactly(c *correction) error {
 	if differing == nil {
 		return nil
 	}
-	return c.patch(e.id, e.now, differing)
+	return s.writeOrHold(c, e, withGivenEvents(e.patch(differing), e.fields))
+}
+
+func (e *entry) patch(fields []byte) record.Edit {
+	return record.Edit{Op: record.Patch, ID: e.id, Fields: fields}
 }
 
 // eachCell passes f the row's cells, with their fields and exported values.
@@ -125,7 +129,12 @@ func (s *sheet) decide(c *correction, e *entry) error {
 			}
 		}
 	}
-	return s.write(c, e, changes)
+	s.addGivenEvents(e, changes, sheetShows, untouched)
+	patch, err := s.patchOf(e, changes)
+	if err != nil {
+		return err
+	}
+	return s.writeOrHold(c, e, patch)
 }
 
 // changesIn returns the values of a row's changed cells, and the fields of the others.
@@ -151,22 +160,23 @@ func (s *sheet) changesIn(e *entry, records int64) (changes map[string]string, u
 	return changes, untouched, err
 }
 
-func (s *sheet) write(c *correction, e *entry, changes map[string]string) error {
+func (s *sheet) patchOf(e *entry, changes map[string]string) (record.Edit, error) {
 	var set []byte
 	for field, value := range changes {
 		set = append(append(record.AppendString(append(set, ','), []byte(field)), ':'), value...)
 	}
 	patch, err := s.parser.Edit(slices.Concat([]byte(`{"op":"patch","id":"x","set":{`), set[1:], []byte("}}")))
 	if err != nil {
-		return op.BadInput("record %q: %w", e.id, err)
+		return patch, op.BadInput("record %q: %w", e.id, err)
 	}
-	scope, contested := e.scopeOf(changes)
-	if !contested {
-		return c.patch(e.id, e.now, patch.Fields)
+	return e.patch(patch.Fields), nil
+}
+
+// write commits a row's whole patch, which replaces only what the sheet has shown.
+func (s *sheet) write(c *correction, e *entry, patch record.Edit) error {
+	scope, contested := e.scopeOf(patch.Fields)
+	if s.wrote = true; contested {
+		s.contested++
 	}
-	s.contested++
-	emit := c.emit
-	defer func() { c.emit = emit }()
-	c.emit = func(edit record.Edit) error { return emit(edit.Within(scope)) }
-	return c.patch(e.id, e.now, patch.Fields)
+	return c.write(patch.Within(scope), e.now)
 }

@@ -1,7 +1,7 @@
 package bulk
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"tidewater/internal/db/atlas"
@@ -17,8 +17,8 @@ const (
 	emptiedBack = "an earlier import of this export has set it, and only `update --unset` removes a field"
 )
 
-// meetLaterEdits takes out of a row's changes those that the parent has, or has had, and adds those that take back an
-// earlier import of the same export.
+// meetLaterEdits takes out of a row's changes those that an earlier import of the same export has written, and adds those
+// that take such an import back. To agree with somebody else's later edit is an edit too.
 func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []string) {
 	if !e.hasMoved() {
 		return
@@ -31,27 +31,28 @@ func (s *sheet) meetLaterEdits(e *entry, changes map[string]string, untouched []
 			}
 		}
 	}
-	isEvent := func(field string) bool { return atlas.IsEventField(record.NameOf(field)) }
-	if slices.ContainsFunc(slices.Collect(maps.Keys(changes)), isEvent) { // a record that is moved gets the events above with it
-		untouched = slices.DeleteFunc(untouched, func(field string) bool { return field != "eventID" && isEvent(field) && e.showsOwn(field) })
-	}
 	for field, value := range changes {
 		switch now := valueIn(e.now, field); {
-		case now != valueIn(e.was, field) && resave.Same(value, now):
+		case resave.Same(value, now) && (e.showsOwn(field) || e.isAnswered(field, value)):
 			delete(changes, field)
 		case e.isAnswered(field, value):
 			s.unwritten.add(e.id, field, writtenOnce, value, now)
 			delete(changes, field)
+		case now != valueIn(e.was, field) && resave.Same(value, now):
+			changes[field] = now // or its spelling would be a conflict
 		}
 	}
 	for _, field := range untouched {
 		// It was changed back, or this is another copy of the export. Nothing in the file tells which.
 		switch was, now := valueIn(e.was, field), valueIn(e.now, field); {
 		case was == now || was == "":
+		case isAboveAChange(field, changes) && (!e.showsOwn(field) || e.wasBroughtAlong(field)):
 		case !e.showsOwn(field) || slices.Contains(s.table.Untouched, field):
 			s.unwritten.add(e.id, field, laterEdit, was, now)
 		case slices.Contains(s.table.Edited, field):
 			changes[field] = was
+		case e.wasBroughtAlong(field):
+			s.unwritten.add(e.id, field, followsEvent, was, now)
 		default:
 			s.doubts.add(e.id, field, changedBack, was, now)
 		}
@@ -125,7 +126,7 @@ func (e *entry) laterValues(field string) (later []record.Value) {
 	seen, was, now, accounted := e.seen(), valueIn(e.was, field), valueIn(e.now, field), false
 	for _, v := range e.values(field) {
 		shown := string(v.JSON) == now
-		restored := shown && now != was && !e.isOwn(v.Origin) // which keeps its first origin
+		restored := (shown || now == "" && string(v.JSON) == "null") && now != was && !e.isOwn(v.Origin) // which keeps its first origin
 		if accounted = accounted || shown; restored || string(v.JSON) != "null" && !slices.Contains(seen, v.Origin) {
 			later = append(later, v)
 		}
@@ -145,21 +146,44 @@ func (e *entry) isRemovedLater(field string) (removed bool) {
 	return removed || slices.ContainsFunc(e.values(field), func(v record.Value) bool { return !v.Displaced && !slices.Contains(seen, v.Origin) })
 }
 
-// scopeOf reports whether a plain patch of some fields would replace a value that the sheet has never shown, and
-// returns the scope that spares those.
-func (e *entry) scopeOf(changes map[string]string) (scope record.Scope, contested bool) {
+// scopeOf returns the scope in which a patch of some fields spares the values that the sheet has never shown, and
+// reports whether any of those differs from the patch's. In its other fields it acts as a plain patch does.
+func (e *entry) scopeOf(fields []byte) (_ record.Scope, contested bool) {
 	if !e.hasMoved() {
 		return record.Scope{}, false
 	}
-	scope = record.ScopeOf(e.seen()...)
-	for field := range changes {
+	seen, edited := e.seen(), map[string]bool{}
+	var spared []record.Spare
+	for it := record.Iterate(fields); it.Next(); {
+		field := it.Name.String()
 		for _, v := range e.laterValues(field) {
-			if string(v.JSON) == valueIn(e.was, field) {
-				continue
-			} else if contested = true; v.Origin != (record.Dot{}) && scope.Has(v.Origin) {
-				scope = scope.Sparing(record.Spare{Origin: v.Origin, Name: record.NameOf(field)})
+			if string(v.JSON) != valueIn(e.was, field) {
+				contested = contested || cmp.Or(string(v.JSON), "null") != string(it.Value.AppendJSON(nil))
+				edited[wholeOf(field)], spared = true, append(spared, record.Spare{Origin: v.Origin, Name: it.Name})
 			}
 		}
 	}
-	return scope, contested
+	for it := record.Iterate(fields); it.Next(); {
+		field := it.Name.String()
+		e.now.Sources(func(s record.Source) { // which may have unset the field, or left it out, or written it as it was
+			holds := func(v record.Value) bool { return v.Origin == s.Origin }
+			if edited[wholeOf(field)] && !slices.Contains(seen, s.Origin) && (s.Omits || slices.ContainsFunc(e.values(field), holds)) {
+				spared = append(spared, record.Spare{Origin: s.Origin, Name: it.Name})
+			}
+		})
+	}
+	if spared == nil {
+		return record.Scope{}, false
+	} else if !e.now.Crowded() { // a summary doesn't say whose its values are
+		e.now.Sources(func(s record.Source) { seen = append(seen, s.Origin) })
+	}
+	return record.ScopeOf(seen...).Sparing(slices.DeleteFunc(spared, func(s record.Spare) bool { return s.Origin == record.Dot{} })...), contested
+}
+
+// wholeOf returns one name for the fields that are one value: a position, or an event with those above it.
+func wholeOf(field string) string {
+	if slices.Contains(atlas.EventFields, field) {
+		return atlas.EventFields[0]
+	}
+	return max(field, record.OtherCoordinate(field))
 }

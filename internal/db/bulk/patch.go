@@ -12,11 +12,17 @@ func (c *correction) patch(id []byte, state record.State, fields []byte) error {
 	if c.scratch = appendDiffering(c.scratch[:0], fields, state); len(c.scratch) == 0 {
 		return nil
 	}
-	e := withGivenEvents(record.Edit{Op: record.Patch, ID: id, Fields: c.scratch}.WithWholePosition(state), fields)
-	if err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e)); err != nil {
-		return err
+	return c.write(withGivenEvents(record.Edit{Op: record.Patch, ID: id, Fields: c.scratch}, fields), state)
+}
+
+// write commits a patch, and counts it unless the record shows all its values already.
+func (c *correction) write(e record.Edit, state record.State) error {
+	e = e.WithWholePosition(state)
+	err := cmp.Or(e.Validate(), atlas.CheckGrowth(state, e))
+	if err == nil && appendDiffering(nil, e.Plain(), state) != nil {
+		_, err = c.count(e.Within(record.Scope{}), state, &contradiction{fields: e.Plain()})
 	}
-	if _, err := c.count(e, state, &contradiction{fields: e.Fields}); err != nil {
+	if err != nil {
 		return err
 	}
 	return c.emit(e)

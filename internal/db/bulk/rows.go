@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/resave"
+	"tidewater/internal/store/extsort"
 )
 
 // SheetOptions say how to take a sheet's rows.
@@ -46,6 +47,8 @@ type sheet struct {
 	rowNumbers []string          // the columns in which a program has numbered an export's rows
 	sides      sides
 	earlier    earlierImports
+	moves      *extsort.Writer // see writeOrHold
+	wrote      bool
 	triedIDs   int // by checkID
 	parser     record.Parser
 	report
@@ -73,8 +76,8 @@ func UpdateRows(ctx context.Context, db *atlas.DB, rows io.Reader, o SheetOption
 	}
 	if roots := s.sides.roots(); len(roots) > 0 && o.DryRun {
 		done.Root = roots[0]
-	} else if len(roots) > 0 && done.Changed > 0 {
-		noteImport(ctx, db, roots, s.sides.parent.version, done.Root)
+	} else if s.roots != nil && s.wrote && !o.DryRun {
+		noteImport(ctx, db, s.roots, s.sides.parent.version, done.Root)
 	}
 	return SheetResult{done, s.contested, s.unwritten.list()}, nil
 }
@@ -125,13 +128,24 @@ func (s *sheet) plan(ctx context.Context, c *correction) error {
 	} else if err := s.earlier.load(ctx, s.db, s.sides.roots()); err != nil {
 		return err
 	}
+	moves := s.db.Config().Space.NewSet()
+	defer moves.Close()
+	s.moves = moves.NewWriter()
+	if err := cmp.Or(s.compare(ctx, c), s.moves.Close(), s.refusal()); err != nil {
+		return err
+	}
+	return s.writeMoves(ctx, c, moves)
+}
+
+// compare goes through the rows twice: to see what each column shows, and then to decide those that differ.
+func (s *sheet) compare(ctx context.Context, c *correction) error {
 	differing := s.db.Config().Space.NewSet()
 	defer differing.Close()
 	w := differing.NewWriter()
 	err := s.eachEntry(ctx, s.in.Rows(), func(e *entry) error {
 		c.result.Records++
 		if s.isExact() {
-			return e.writeExactly(c)
+			return s.writeExactly(c, e)
 		} else if s.observe(e) {
 			return w.Add(e.key, nil)
 		}
@@ -140,5 +154,5 @@ func (s *sheet) plan(ctx context.Context, c *correction) error {
 	if err = cmp.Or(err, w.Close()); err == nil {
 		err = s.eachEntry(ctx, differing, func(e *entry) error { return cmp.Or(s.checkID(ctx, e), s.decide(c, e)) })
 	}
-	return cmp.Or(err, s.refusal())
+	return err
 }

@@ -154,8 +154,14 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 		d.wantConflicts(count)
 		d.want("sex", "")
 	})
-	// The revert of an added field leaves no value, so that no concurrent patch conflicts with it.
-	for field, conflicts := range map[string]string{count: count, "lifeStage": ""} {
+	t.Run("in_a_row_that_was_written_again", func(t *testing.T) {
+		d := newDesk(t, hauledCod, hauledBream)
+		sheet, _ := d.export(CSV)
+		d.commit(`{"op":"put","doc":` + strings.Replace(hauledCod, "male", "unknown", 1) + "}")
+		d.update("a.csv", sheet, ",777,", ",9,", "male", "female", "a,,,55.5", "a,Gadus,,55.5")
+		d.wantConflicts("sex")
+	})
+	for _, field := range []string{count, "lifeStage"} {
 		t.Run("reverted_"+field, func(t *testing.T) {
 			d := newDesk(t, hauledCod)
 			d.patch("a", quoted(field)+":8")
@@ -164,7 +170,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 			must(t, err)
 			d.update("a.csv", sheet, ",8,", ",9,", "male", "female")
 			d.want(field, "9")
-			d.wantConflicts(conflicts)
+			d.wantConflicts(field)
 		})
 	}
 	t.Run("deleted", func(t *testing.T) {
@@ -210,6 +216,18 @@ func TestUpdateAgain(t *testing.T) {
 		d.update("a.csv", sheet, ",777,", ",9,", "male", "female")
 		d.want(count, "777|5")
 		d.wantConflicts("")
+	})
+	t.Run("after_it_has_only_agreed", func(t *testing.T) {
+		d := newDesk(t, hauledCod)
+		sheet, _ := d.export(CSV)
+		for _, n := range []string{"9", "10"} {
+			d.patch("a", `"individualCount":`+n)
+			if r := d.update("a.csv", sheet, ",777,", ",9,"); r.Changed+r.Contested != 0 {
+				t.Errorf("it counts %+v", r.ImportCounts)
+			}
+			d.want(count, n)
+			d.wantConflicts("")
+		}
 	})
 	t.Run("after_its_revert", func(t *testing.T) {
 		d, sheet, first := start(t)

@@ -100,3 +100,83 @@ func TestAChoiceOfEventEndsTheConflictsAboveIt(t *testing.T) {
 		t.Errorf("its events are %s", got)
 	}
 }
+
+func (d desk) wantEvents(id, want string) {
+	d.t.Helper()
+	if got := eventsOf(Must(d.Get(Patient, id, "")).Doc); got != want {
+		d.t.Errorf("the events of %s are %s, and not %s", id, got, want)
+	}
+}
+
+func TestARenamedEvent(t *testing.T) {
+	renamed, moved := SetA(`"eventID":"new"`), SetA(`"eventID":"haul2"`)
+	for name, edits := range map[string][2]string{"shown": {moved, renamed}, "unshown": {renamed, moved}} {
+		for choice, want := range map[string]string{"new": `["new","st1","test","2020"]`, "haul2": `["haul2","st2","real","2021"]`} {
+			t.Run(name+"_beside_a_move/"+choice, func(t *testing.T) {
+				d := newDesk(t)
+				base := d.bring("", hauls...)
+				d.on(base, edits[0])
+				nextMillisecond()
+				d.on(base, edits[1])
+				Must(d.Resolve(Patient, Resolution{ID: "a", Field: "eventID", Value: fmt.Appendf(nil, "%q", choice)}))
+				hasConflicts(t, d.Peer, "")
+				d.wantEvents("a", want)
+			})
+		}
+	}
+	t.Run("stays_whole_if_its_move_is_reverted", func(t *testing.T) {
+		d := newDesk(t)
+		move := d.on(d.bring("", hauls...), moved)
+		d.on(move, renamed)
+		Must(d.Revert(Patient, RevertOptions{Root: move}))
+		d.wantEvents("a", `["new","st2","real","2021"]`)
+	})
+}
+
+func TestMovesOfOneCommit(t *testing.T) {
+	for name, c := range map[string]struct{ b, want string }{
+		"renumbered":            {`"eventID":"haul9"`, `["haul2","st1","test","2020"]`},
+		"into_a_moved_event":    {`"parentEventID":"st9","higherEventIDs":["c9"]`, `["haul2","st9","c9"]`},
+		"into_one_that_follows": {`"parentEventID":"st5"`, `["haul2","st5","c5"]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			base := d.bring("", append([]string{haul("f", "survey", "haul5", "st5", `"c5"`)}, hauls...)...)
+			d.on(base, SetA(`"eventID":"haul2"`)+"\n"+`{"op":"patch","id":"b","set":{`+c.b+"}}")
+			d.wantEvents("a", c.want)
+		})
+	}
+}
+
+func TestAMoveAtSea(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	desk{f.Stations[0].Peer, t}.bring("", hauls...)
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Keep(Patient, Filter{IDTo: "f"}))
+	f.CutOff(true)
+	for _, edit := range []string{`{"op":"patch","id":"b","set":{"parentEventID":"st9","higherEventIDs":["c9"]}}`, SetA(`"eventID":"haul2"`), SetA(`"eventID":"new"`)} {
+		Must(boat.Commit(Hasty, strings.NewReader(edit), CommitOptions{}))
+	}
+	desk{boat.Peer, t}.wantEvents("a", `["new","st9","c9"]`)
+}
+
+func TestAMoveAtSeaOfALoneRecordIsInDoubt(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(400)
+	desk{f.Stations[0].Peer, t}.bring("", hauls...)
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	boat.MustSync()
+	Must(boat.Get(Patient, "a", ""))
+	f.CutOff(true)
+	if _, err := boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"haul2"`)), CommitOptions{}); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("it gives %v", err)
+	}
+	Must(boat.Commit(Hasty, strings.NewReader(SetA(`"eventID":"new","parentEventID":"st1"`)), CommitOptions{}))
+	desk{boat.Peer, t}.wantEvents("a", `["new","st1","test","2020"]`)
+}

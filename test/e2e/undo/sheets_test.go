@@ -67,6 +67,10 @@ func TestSheet(t *testing.T) {
 		if boat.MustSync(); done.Changed != 1 || conflictCount(boat) != 0 {
 			t.Fatalf("it did %+v, with %d conflicts", done.ImportCounts, conflictCount(boat))
 		}
+		boat.MustCommit(Patch(0, `"count":110`))
+		if again := Must(boat.Import(Patient, strings.NewReader(row), ImportOptions{Update: true})); again.Changed != 0 {
+			t.Fatalf("after a correction the same sheet did %+v", again.ImportCounts)
+		}
 	})
 	t.Run("of_a_root_out_of_reach", func(t *testing.T) {
 		f, boat := start(t)
