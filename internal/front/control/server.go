@@ -17,7 +17,7 @@ import (
 // closeGrace is how long cancelled calls get to tell their clients so.
 const closeGrace = 2 * time.Second
 
-var errStopping = errors.New("the peer is stopping; run the command again")
+var errStopping = op.Unreachable("the peer is stopping; run the command again")
 
 // A Server offers a DB on a folder's socket.
 type Server struct {
