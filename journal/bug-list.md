@@ -261,6 +261,14 @@ Each group has its worst first.
 | `sheet-overrides-reverts-removal` | A sheet writes over a field that a revert has removed since the export | clients | [Fixed](bugs/sheet-overrides-reverts-removal.md) | `TestUpdateMeetsLaterEdits` |
 | `same-sheet-again-covers-correction` | The same sheet, imported again, is shown over a later correction | clients | [Fixed](bugs/same-sheet-again-covers-correction.md) | `TestUpdateAgain/after_it_has_only_agreed` and `TestSheet/of_a_root_ahead_of_the_head` |
 | `contested-cell-spreads-to-its-row` | One contested cell puts the other changed cells of its row in conflict with their own exported values | clients | [Fixed](bugs/contested-cell-spreads-to-its-row.md) | `TestUpdateMeetsLaterEdits/in_a_row_that_was_written_again` |
+| `open-range-becomes-negative-depth` | A depth `20-` or a count `(5)` in a sheet is stored as -20 or -5 | clients | [Fixed](bugs/open-range-becomes-negative-depth.md) | `TestUpdateColumn/open_ranges` |
+| `edited-code-is-rewritten-as-date` | A `catalogNumber` that is corrected from `2021-15` to `2021-5` is stored as `2021-05` | clients | [Fixed](bugs/edited-code-is-rewritten-as-date.md) | `TestUpdateColumn/codes_like_months` |
+| `swapped-code-is-taken-for-a-date` | Corrections of codes such as `21-03-05` to `21-05-03`, or `OCT101` to `OCT201`, are not written | clients | [Fixed](bugs/swapped-code-is-taken-for-a-date.md) | `TestUpdateColumn/codes_swapped` and `TestUpdateColumn/codes_with_months` |
+| `pandas-comma-adds-point-zero-to-code` | A station that is corrected to 99 in pandas is stored as the text `99.0` | clients | [Fixed](bugs/pandas-comma-adds-point-zero-to-code.md) | `TestUpdateColumn/pandas_with_commas` |
+| `gdal-csv-adds-x-y-and-text-booleans` | An export that GDAL saves as CSV gives every record the fields `X` and `Y`, and an edited `false` becomes text | clients | [Fixed](bugs/gdal-csv-adds-x-y-and-text-booleans.md) | `TestMovedPoint/saved_as_X_and_Y` and `TestUpdateColumn/bits` |
+| `sheet-mishandles-edited-lists` | A list that is reordered in a sheet is dropped unlisted, and one that is typed into an empty cell becomes text | clients | [Fixed](bugs/sheet-mishandles-edited-lists.md) | `TestUpdateColumn/a_list_reordered` and `TestUpdateColumn/a_new_list` |
+| `reprojected-wkt-moves-every-record` | A column of WKT that GDAL has reprojected moves every record | fixes | [Fixed](bugs/reprojected-wkt-moves-every-record.md) | `TestMovedPoint/saved_on_another_datum` |
+| `rare-respellings-are-written` | What programs make of `5 PM`, `1 1/2`, `T24:00` and `[true]` is written, as is their spelling of a new `F`, `50%` or code | fixes | [Fixed](bugs/rare-respellings-are-written.md) | `TestUpdateColumn/odd_respellings`, `TestUpdateColumn/lists_of_GDAL` and `TestCodesThatAProgramHasMadeNumbersInJSON` |
 | `reverted-sheet-skips-contested-cells` | A sheet that is imported again after a revert leaves out its contested cells | fixes | [Fixed](bugs/reverted-sheet-skips-contested-cells.md) | `TestUpdateAgain/after_the_revert_of_its_conflict` |
 | `rsync-backup-revives-deleted-notes` | In a backup that is refreshed without `--delete`, deleted tags and released areas come back when the index is rebuilt | operations | [Fixed](bugs/rsync-backup-revives-deleted-notes.md) | `TestBackup_withRemovedPacksRevivesNoNote` |
 | `same-sheet-revives-removed-field` | Importing a sheet again brings back a field that was removed since its first import, with no conflict | fixes | [Fixed](bugs/same-sheet-revives-removed-field.md) | `TestUpdateAgain/filled_in` |

@@ -29,6 +29,11 @@ Wrong guesses on the way:
 A column of new values nearly always has one that looks like its old value rounded, so one in twenty passes as an edit. These thresholds are judgements, and were not fitted to data.
 Whatever is passed over is listed in the summary, so a wrong judgement is not silent.
 
+### How an edit is read
+At first an edited cell went through every reader that knows untouched ones, so a typed `20-` became -20, and a code a date. Other respellings were known only in untouched cells,
+so an edited `false` stayed GDAL's `0`. Now a column notes what has been done to its untouched cells, and just that is undone in its edits. The cost: a date with a short year,
+outside the terms for dates, stays as it is typed unless another cell of its column is respelt.
+
 ### Where it commits
 | Option | Outcome |
 |---|---|

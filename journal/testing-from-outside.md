@@ -85,8 +85,5 @@ These were seen once, or only read in the code. None has a reproduction.
 
 **Sheets**
 - A narrow sheet with UUIDs and one full new row probably strips fields.
-- A sheet's change of `eventID` replaces a later edit of `parentEventID`, with no conflict.
-- A WKT column that GDAL has reprojected moves every record.
-- LibreOffice's respellings of `5 PM`, `1 1/2` and `T24:00` are written, and so is GDAL's `(1:1)` for `[true]`.
 
 **Not tried:** Excel itself, Parquet that another program wrote, QGIS, real power cuts on the salted journals, an upgrade that is cut short, and roll calls on slow links.

@@ -31,8 +31,8 @@ func (s *sheet) newEntry(key []byte, sorted [][]byte, was, now record.State) (e 
 		e.own, err = s.earlier.of(key)
 		err = cmp.Or(err, s.sides.checkHeld(e))
 	}
-	if s.wkt != "" && e.Point == nil {
-		e.takePointFrom(s.wkt)
+	if s.geometry != nil && e.Point == nil {
+		e.takePointFrom(s.geometry)
 	}
 	return e, err
 }

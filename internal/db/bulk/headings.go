@@ -83,9 +83,10 @@ func (s *sheet) matchHeadings(ctx context.Context, known map[string]bool) error 
 	if len(strays) == 0 {
 		return nil
 	}
-	rows := 0
+	rows, atXY := 0, false
 	err := s.eachEntry(ctx, s.in.Rows(), func(e *entry) error {
 		rows++
+		atXY = atXY || strays[xy[0]] != nil && strays[xy[1]] != nil && e.isPlacedBy(xy)
 		for it := record.Iterate(e.fields); it.Next(); {
 			if column := strays[it.Name.String()]; column != nil {
 				column.add(string(it.Value.AppendJSON(nil)), e.was)
@@ -93,6 +94,9 @@ func (s *sheet) matchHeadings(ctx context.Context, known map[string]bool) error 
 		}
 		return nil
 	})
+	if atXY {
+		s.geometry = xy
+	}
 	taken := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(strays)) {
 		column, heading := strays[name], s.headings[name]
@@ -101,7 +105,7 @@ func (s *sheet) matchHeadings(ctx context.Context, known map[string]bool) error 
 		} else if resave.IsRowNumbers(heading) && column.digits == rows && s.headings["Y"] == "" {
 			s.rowNumbers = append(s.rowNumbers, name)
 		} else if slices.Contains([]string{"wkt", "wktgeom", "geom", "geometry"}, resave.Stem(heading)) {
-			s.wkt = name
+			s.geometry = []string{name}
 		}
 	}
 	return err
@@ -179,7 +183,7 @@ func (s *sheet) readOptions() error {
 		return op.BadInput("--edited and --untouched take names with commas between them: %w", err)
 	}
 	s.table.Edited, s.table.Untouched = slices.Concat(edited...), slices.Concat(untouched...)
-	columns := map[string]bool{geometryColumn: s.hasPoints || s.wkt != ""}
+	columns := map[string]bool{geometryColumn: s.hasPoints || s.geometry != nil}
 	for name := range s.headings {
 		columns[s.fieldOf(name)] = true
 	}

@@ -50,19 +50,36 @@ func (e *entry) isAt(place [2]float64, within float64) bool {
 
 func degrees(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 
-// takePointFrom makes a cell the row's point, if it is the WKT of one in degrees.
-func (r *row) takePointFrom(column string) {
+// xy are the headings that GDAL gives a point's coordinates.
+var xy = []string{"X", "Y"}
+
+// takePointFrom makes some cells the row's point, if they are the WKT or the two coordinates of one in degrees.
+func (r *row) takePointFrom(columns []string) {
 	var rest []byte
+	texts := make([]string, len(columns))
 	for it := record.Iterate(r.fields); it.Next(); {
-		if it.Name.String() == column {
-			if p, err := wkt.UnmarshalPoint(string(it.Value.Bytes)); err == nil && math.Abs(p.Lon()) <= 180 && math.Abs(p.Lat()) <= 90 {
-				r.Point = p[:]
-				continue
-			}
+		if at := slices.Index(columns, it.Name.String()); at >= 0 {
+			texts[at] = string(it.Value.Bytes)
+		} else {
+			rest = record.AppendField(rest, it.Name, it.Value)
 		}
-		rest = record.AppendField(rest, it.Name, it.Value)
 	}
-	r.fields = rest
+	if len(texts) == len(xy) {
+		texts[0] = "POINT(" + spelling.Decimal(texts[0], true) + " " + spelling.Decimal(texts[1], true) + ")"
+	}
+	if p, err := wkt.UnmarshalPoint(texts[0]); err == nil && math.Abs(p.Lon()) <= 180 && math.Abs(p.Lat()) <= 90 {
+		r.Point, r.fields = p[:], rest
+	}
+}
+
+// isPlacedBy reports whether some cells have the very point that was exported.
+func (e entry) isPlacedBy(columns []string) bool {
+	e.Point = nil
+	if e.takePointFrom(columns); e.Point == nil {
+		return false
+	}
+	cells, was := e.pointCells()
+	return cells[0].Value == was[0] && cells[1].Value == was[1]
 }
 
 // pointCells returns the two coordinates of an entry's point, and those that were exported.
@@ -86,6 +103,11 @@ func (s *sheet) observePoint(e *entry) (differs bool) {
 	cells, was := e.pointCells()
 	for i, c := range cells {
 		differs = s.table.Observe(geometryColumn, c, was[i]) || differs
+	}
+	if !differs {
+		s.points.stayed++
+	} else if was[0] != "" {
+		s.points.moved++
 	}
 	return differs
 }
@@ -114,10 +136,10 @@ func (s *sheet) decidePoint(e *entry, changes map[string]string, untouched []str
 	if s.hasMovedPoint(e) {
 		typed, _, ok := position(e.was, changes)
 		onlyPoint := changes[axes[0]] == "" && changes[axes[1]] == ""
-		switch {
-		case onlyPoint && s.roots == nil && slices.Contains(untouched, axes[0]) && !slices.Contains(s.table.Edited, geometryColumn):
+		switch doubt := s.doubtOfPoints(untouched); {
+		case onlyPoint && doubt != "" && !slices.Contains(s.table.Edited, geometryColumn):
 			s.noteLoss(e, geometryColumn, resave.Verdict{
-				Loss: "the point is not at the row's coordinates, and may never have been", Doubt: !slices.Contains(s.table.Untouched, geometryColumn),
+				Loss: doubt, Doubt: !slices.Contains(s.table.Untouched, geometryColumn),
 				Cell: degrees(e.Point[1]) + ", " + degrees(e.Point[0]), Was: degrees(typed[1]) + ", " + degrees(typed[0]),
 			})
 		case onlyPoint:
@@ -134,6 +156,17 @@ func (s *sheet) decidePoint(e *entry, changes map[string]string, untouched []str
 		}
 	}
 	return untouched, nil
+}
+
+// doubtOfPoints says why a row's point may not have been moved on purpose, or returns "".
+func (s *sheet) doubtOfPoints(untouched []string) string {
+	switch {
+	case s.roots == nil && slices.Contains(untouched, axes[0]):
+		return "the point is not at the row's coordinates, and may never have been"
+	case s.geometry != nil && s.points.stayed == 0 && s.points.moved > 1:
+		return "every point has moved, as if they were saved on another datum"
+	}
+	return ""
 }
 
 // followPoint changes the coordinates to those of the point, on the record's own datum.

@@ -43,8 +43,9 @@ type sheet struct {
 	table     resave.Table
 
 	fields     map[string]string // the records' name for each column, where it is another; "" if it is no field
-	wkt        string            // the column in which a GIS has saved an export's points, if any
-	rowNumbers []string          // the columns in which a program has numbered an export's rows
+	geometry   []string          // the columns in which a GIS has saved an export's points, if any: one of WKT, or X and Y
+	points     struct{ moved, stayed int }
+	rowNumbers []string // the columns in which a program has numbered an export's rows
 	sides      sides
 	earlier    earlierImports
 	moves      *extsort.Writer // see writeOrHold

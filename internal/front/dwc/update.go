@@ -71,7 +71,8 @@ func put[V any](m *map[string]V, key string, value V) {
 
 // startUpdate starts the line of a row that is to update a record.
 func (r *row) startUpdate(line []byte) []byte {
-	if r.written.Feature = r.feature; r.header != nil || r.feature || r.root != "" { // any other JSON is exact
+	if r.header != nil || r.feature || r.root != "" { // any other JSON is exact
+		r.written.Feature, r.written.JSON, r.written.Joined = r.feature, r.header == nil, r.link != ""
 		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return len(f.value) <= len(`"<NA>"`) && resave.IsBlank(plain(f.value)) })
 	}
 	if lon, ok := r.point.number("decimalLongitude"); ok {

@@ -128,6 +128,27 @@ func TestUpdateColumn(t *testing.T) {
 		"spaces_mended": {field: "scientificName", was: `"Abra  alba"|"Abra "|"Abra "`, cells: "Abra alba|Abra|Abra ", want: `"Abra alba"|"Abra"|"Abra "`},
 		"females_in_R":  {field: "sex", was: `"F"|"F"`, cells: "FALSE|M", want: `"F"|"M"`},
 		"percentages":   {field: "organismQuantity", was: `"25%"|"5%"|"5%"`, cells: "0.25|0.05|0.3", want: `"25%"|"5%"|"30%"`},
+		"open_ranges":   {field: depth, was: "5|3|4", cells: "20-|(5)|4", want: `"20-"|"(5)"|4`},
+		"accounts":      {field: "temp", was: "-5|-3", cells: "(5)|(4)", want: "-5|-4"},
+		"codes_like_months": {field: code, was: `"2021-15"|"2021-11"|"2021-05"|"2021-10"`, cells: "2021-5|21-3-12|2021-5|2021-10",
+			want: `"2021-5"|"21-3-12"|"2021-5"|"2021-10"`},
+		"own_dates":          {field: "landed", was: `"2021-03-14"|"2021-03-14"`, cells: "3/14/21|3/15/21", want: `"2021-03-14"|"2021-03-15"`},
+		"own_date_typed":     {field: "landed", was: `"2021-03-14"`, cells: "15.03.2021", want: `"2021-03-15"`},
+		"codes_swapped":      {field: code, was: `"21-03-04"|"21-03-05"|"21-03-06"`, cells: "21-04-03|21-05-03|21-03-06", want: `"21-04-03"|"21-05-03"|"21-03-06"`},
+		"all_codes_swapped":  {field: code, was: `"21-03-04"|"21-03-05"`, cells: "04-03-21|05-03-21", refusal: "another order"},
+		"codes_with_months":  {field: code, was: `"OCT101"|"OCT102"|"May 6"`, cells: "OCT201|OCT202|June 5", want: `"OCT201"|"OCT202"|"June 5"`},
+		"codes_made_dates":   {field: code, was: `"1-2"|"3-4"|"13-14"|"2-30"|"3-30"`, cells: "2-Jan|4-Mar|13-14|2-30|30-Mar"},
+		"pandas_with_commas": {field: "station", was: `"10"|"11"|`, cells: "99,0|11,0|", want: `"99"|"11"|`},
+		"bits":               {field: "alive", was: "true|true|5", cells: "0|1|1", want: "false|true|1"},
+		"a_new_female_in_R":  {field: "sex", was: `"F"|`, cells: "FALSE|FALSE", want: `"F"|"F"`},
+		"a_new_percentage":   {field: "cover", was: `"25%"|"5%"|`, cells: "0.25|0.05|0.5", want: `"25%"|"5%"|"50%"`, onlyExports: true},
+		"a_tag_mended": {field: "tag", was: `"9851210123456781"|"9851210123456793"`, cells: "9851210123456780|9851210123456793",
+			want: `"9851210123456780"|"9851210123456793"`},
+		"tags_rounded":     {field: "tag", was: `"9851210123456781"|"9851210123456792"|"1851210123456793"`, cells: "9851210123456780|9851210123456792|1851210123456793"},
+		"odd_respellings":  {field: "note", was: `"5 PM"|"1 1/2"|"2021-03-04T24:00"`, cells: "05:00:00 PM|1.5|2021-03-05T00:00:00", onlyExports: true},
+		"lists_of_GDAL":    {field: "tags", was: `[true]|["a","b"]|[1]`, cells: "(1:1)|(2:a,7)|(2:1,2)", want: `[true]|["a","7"]|[1,2]`},
+		"a_list_reordered": {field: "multimedia", was: `[{"a":1.50},{"a":2}]`, cells: `[{"a":2},{"a":1.5}]`, want: `[{"a":2},{"a":1.50}]`},
+		"a_new_list":       {field: "tags", was: `["a"]|`, cells: `["a"]|["c"]`, want: `["a"]|["c"]`, onlyExports: true},
 		"in_a_list": {field: "measurements", was: `[{"t":"a","v":1.50,"n":3},{"t":"b","v":2.50,"u":"NA"}]`,
 			cells: `[{"n":"3","t":"a","v":1.5},{"t":"c","v":2.5}]`, want: `[{"t":"a","v":1.50,"n":3},{"t":"c","v":2.50,"u":"NA"}]`},
 	} {
@@ -205,4 +226,11 @@ func TestARenamedColumnThatIsEditedThroughout(t *testing.T) {
 	for _, field := range []string{"wetWeight", "dry weight", "Länge"} {
 		d.want(field, "2")
 	}
+}
+
+func TestCodesThatAProgramHasMadeNumbersInJSON(t *testing.T) {
+	d := newDesk(t, `{"occurrenceID":"a","station":"10"}`, `{"occurrenceID":"b","station":"11"}`)
+	layer, _ := d.export(GeoJSON)
+	d.update("a.geojson", layer, `"10"`, "99", `"11"`, "11")
+	d.want("station", `"99"|"11"`)
 }

@@ -372,6 +372,22 @@ func TestMovedPoint(t *testing.T) {
 			d.want(field, values)
 		}
 	})
+	t.Run("saved_as_X_and_Y", func(t *testing.T) {
+		d, _ := start(t)
+		_, root := d.export(CSV)
+		d.update("a.csv", "X,Y,occurrenceID,_root\n4.5,56.75,a,R\n139.75,35.5,b,R\n", "R", root)
+		d.want(lat, "56.75|35.5")
+		d.want("X", "|")
+		d.update("a.csv", "X,Y,occurrenceID,_root\n1,2,b,R\n", "R", root)
+		d.want("X", `|"1"`)
+	})
+	t.Run("saved_on_another_datum", func(t *testing.T) {
+		d, _ := start(t)
+		_, root := d.export(CSV)
+		sheet := fmt.Sprintf("WKT,occurrenceID,_root\nPOINT (3.2514 55.5007),a,%s\nPOINT (139.7512 35.5013),b,%[1]s\n", root)
+		_, err := d.try("a.csv", sheet, tidewater.ImportOptions{}, Options{})
+		wantRefusal(t, err, "every point has moved")
+	})
 	t.Run("beside_an_emptied_property", func(t *testing.T) {
 		d, layer := start(t)
 		d.update("a.geojson", layer, from, to, `"male"`, `""`)

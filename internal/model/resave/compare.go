@@ -104,6 +104,7 @@ var (
 	madeNumber    = &loss{"it is the same number, in another form", program}
 	madeNumberInR = &loss{"R reads that code as a number", either}
 	madeFraction  = &loss{"a percentage has become a fraction", programIfAnySign}
+	madeDecimal   = &loss{"a fraction has become decimals", programIfAnySign}
 	lostDigits    = &loss{"a long number is rounded off", program}
 	lostDecimals  = &loss{"decimals are cut", either}
 	lostWords     = &loss{"only the number that a text starts with is left", either}
@@ -119,6 +120,7 @@ var (
 	movedZone     = &loss{"the same moment is in another zone", programIfColumn}
 	lostEnd       = &loss{"an interval's end is gone", personIfLone}
 	madeDate      = &loss{"a code has become a date", programIfAnySign}
+	reordered     = &loss{"a code has its parts in another order, as a date may", either}
 	madeLocal     = &loss{"a date is in a local spelling", program}
 	tidied        = &loss{"only the spelling differs", program}
 	guessed       = &loss{"a value that was in doubt is settled", personIfNoSign}
@@ -166,6 +168,8 @@ func compare(c Cell, was string, in reading) likeness {
 	}
 	if isNumberInR(text, old) {
 		return lost(madeNumberInR, "", extent{})
+	} else if isMixedNumber(text, old) {
+		return lost(madeDecimal, "", extent{})
 	}
 	return best(compareDates(value, old, in.order), compareShown(text, old))
 }
@@ -178,6 +182,9 @@ func eachForm(value string, f func(form, extent)) {
 	} else if text != "" && len(text) <= maxSpelled && strings.ContainsAny(text[:1], "0123456789+-.") {
 		numberForms(text, isText(value), f)
 		dateForms(text, f)
+	}
+	if isText(value) {
+		codeForms(text, f)
 	}
 }
 
@@ -199,7 +206,7 @@ func best(a, b likeness) likeness {
 // Same reports whether a new value says just what an old one does.
 func Same(value, old string) bool {
 	same := true
-	changed := eachLeaf("", Cell{Value: value}, old, func(_ string, c Cell, was string) string {
+	changed := eachLeaf("", Cell{Value: value}, old, false, func(_ string, c Cell, was string) string {
 		like := compare(c, was, reading{mark: spelling.Point})
 		same = same && like.relation >= respelt && !like.doubt
 		return ""

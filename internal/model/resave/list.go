@@ -24,13 +24,15 @@ const maxDepth = 4
 func isStructure(value string) bool { return value != "" && (value[0] == '[' || value[0] == '{') }
 
 // eachLeaf passes f a cell, or the values in it, and returns the whole with what f has changed, or "" if nothing is.
-func eachLeaf(column string, c Cell, was string, f leafFunc) string {
-	return walker{f, maxDepth}.walk(column, c, was)
+// If the cell's lists are joined from other tables, their order says nothing.
+func eachLeaf(column string, c Cell, was string, joined bool, f leafFunc) string {
+	return walker{f, maxDepth, joined}.walk(column, c, was)
 }
 
 type walker struct {
-	leaf  leafFunc
-	depth int
+	leaf   leafFunc
+	depth  int
+	joined bool
 }
 
 func (w walker) walk(column string, c Cell, was string) string {
@@ -59,9 +61,31 @@ func (w walker) walk(column string, c Cell, was string) string {
 func asGDALList(list string) string {
 	var items []string
 	for _, item := range gjson.Parse(list).Array() {
+		if item.IsBool() {
+			item = gjson.Parse(strconv.FormatInt(item.Int(), 10))
+		}
 		items = append(items, item.String())
 	}
 	return fmt.Sprintf("(%d:%s)", len(items), strings.Join(items, ","))
+}
+
+var gdalList = lazyRegexp(`^\((\d+):(.+)\)$`)
+
+// readGDALList returns such a list with items of the kind that another has, or "".
+func readGDALList(text, like string) string {
+	m, first := gdalList().FindStringSubmatch(text), gjson.Get(like, "0")
+	if m == nil || !strings.HasPrefix(like, "[") || m[1] != strconv.Itoa(strings.Count(m[2], ",")+1) {
+		return ""
+	}
+	items := strings.Split(m[2], ",")
+	for i, item := range items {
+		if truth, isBit := bitOf(item); isBit && first.IsBool() {
+			items[i] = strconv.FormatBool(truth)
+		} else if first.Type != gjson.Number || !isNumber(item) || !gjson.Valid(item) {
+			items[i] = quoted(item)
+		}
+	}
+	return "[" + strings.Join(items, ",") + "]"
 }
 
 func compact(value gjson.Result) string { return gjson.Get(value.Raw, "@ugly").Raw }
@@ -110,7 +134,7 @@ func (w walker) list(column string, cell, was gjson.Result) string {
 			continue
 		}
 		edit := w.walk(column+"[]", Cell{Value: items[i]}, before[at].Raw)
-		items[i], changed = cmp.Or(edit, before[at].Raw), changed || edit != ""
+		items[i], changed = cmp.Or(edit, before[at].Raw), changed || edit != "" || at != i && !w.joined
 	}
 	if !changed {
 		return ""

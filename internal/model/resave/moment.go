@@ -36,6 +36,16 @@ func parseMoment(iso string) (moment, bool) {
 	return moment{m[1], m[2], m[3], strings.TrimRight(m[5], "0"), strings.Replace(m[6], "+00:00", "Z", 1)}, true
 }
 
+// isISODate reports whether a text is a month or a day that exists, with or without a time.
+func isISODate(text string) bool {
+	if len(text) < len("2006-01") || text[4] != '-' {
+		return false
+	}
+	m, _ := parseMoment(text)
+	_, err := time.Parse(time.DateOnly[:len(m.date)], m.date)
+	return m.date != "" && err == nil
+}
+
 const midnight = "00:00:00"
 
 // The precisions of a time, which follow those of a year, a month and a day.
@@ -107,6 +117,9 @@ func orderShown(text string) spelling.Order {
 var numberedDate = lazyRegexp(`^\d\d?[-/.] ?\d\d?[-/.] ?\d\d`)
 
 func compareDates(text, old string, order spelling.Order) (like likeness) {
+	if m := endOfDay(old); m != "" && compareDates(text, m, order).relation != edited {
+		return lost(tidied, "24:00", extent{})
+	}
 	was := readings(old, 0)
 	iso := cmp.Or(was[0], was[spelling.DayFirst])
 	if start, _, isInterval := strings.Cut(old, "/"); isInterval && len(start) >= len(time.DateOnly) && text == start {
@@ -135,6 +148,19 @@ func compareDates(text, old string, order spelling.Order) (like likeness) {
 	}
 	like.doubt = order == 0 && len(cell) > 1 && was[0] != ""
 	return like
+}
+
+// endOfDay returns the next day's start for a time of 24:00, and else "".
+func endOfDay(text string) string {
+	if !strings.Contains(text, "24:00") {
+		return ""
+	}
+	m, _ := parseMoment(text)
+	day, err := time.Parse(time.DateOnly, m.date)
+	if err != nil || m.clock != "24:00:00" {
+		return ""
+	}
+	return day.AddDate(0, 0, 1).Format(time.DateOnly) + "T" + midnight + m.zone
 }
 
 var digitRun = lazyRegexp(`\d+`)
@@ -206,45 +232,7 @@ func partOfDate(text, iso string) string {
 	return spelling.ReadDate(m[1]+" "+iso[:4], 0).In(spelling.YearFirst)
 }
 
-var (
-	dateLike   = lazyRegexp(`^(\d{1,4}|\pL{3,9})\.?[-/. ]?(\d{1,4}|\pL{3,9})(?:[-/. ](\d{1,4}))?(?:[T ]00:00(?::00)?)?$`)
-	shortClock = lazyRegexp(`^(\d\d:\d\d)[.,]\d$`)
-)
-
-// partsOfDate returns the numbers in a text that a spreadsheet may take for a date, and whether one is a month's name.
-func partsOfDate(text string) (parts []int, named bool) {
-	m := dateLike().FindStringSubmatch(text)
-	if m == nil || spelling.Digits(text) {
-		return nil, false
-	}
-	for _, word := range m[1:] {
-		if n, err := strconv.Atoi(word); err == nil {
-			parts = append(parts, n%100)
-		} else if month := spelling.Month(word); month > 0 {
-			parts, named = append(parts, month), true
-		} else if word != "" {
-			return nil, false
-		}
-	}
-	return parts, named
-}
-
-// compareCode finds the date that a spreadsheet makes of a text such as 1-2, 3/4 or MAR1.
-func compareCode(text, old string) likeness {
-	code, _ := partsOfDate(old)
-	date, named := partsOfDate(text)
-	if code == nil || !named && (len(date) < 3 || spelling.ReadDate(text, 20).Fits == 0) {
-		return likeness{}
-	}
-	for _, part := range code {
-		at := slices.Index(date, part)
-		if at < 0 {
-			return likeness{}
-		}
-		date = slices.Delete(date, at, at+1)
-	}
-	return lost(madeDate, "", unbounded)
-}
+var shortClock = lazyRegexp(`^(\d\d:\d\d)[.,]\d$`)
 
 var hours = lazyRegexp(`^(\d{1,4}):(\d{1,6})(?::(\d\d?))?(?: AM| vorm\.)?$`)
 
@@ -265,10 +253,15 @@ func secondsIn(text string) (seconds int) {
 	return seconds
 }
 
+var bareHour = lazyRegexp(`^(\d\d?) ?((?i)[AP]M)$`)
+
 // compareShown finds what the formats [h]:mm:ss, d-mmm and mm:ss.0 show of a value.
 func compareShown(text, old string) likeness {
 	if seconds := secondsIn(text); seconds >= 0 && seconds == secondsIn(old) {
 		return likeness{relation: respelt}
+	}
+	if m := bareHour().FindStringSubmatch(old); m != nil {
+		return compareDates(text, m[1]+":00 "+strings.ToUpper(m[2]), 0)
 	}
 	was, ok := parseMoment(old)
 	if !ok || was.time().IsZero() {
@@ -277,7 +270,7 @@ func compareShown(text, old string) likeness {
 	at := was.time().Round(time.Second / 10)
 	parts, named := partsOfDate(text)
 	m := shortClock().FindStringSubmatch(text)
-	if named && slices.Equal(parts, []int{at.Day(), int(at.Month())}) || m != nil && m[1] == at.Format("04:05") {
+	if named != 0 && slices.Equal(parts, []int{at.Day(), int(at.Month())}) || m != nil && m[1] == at.Format("04:05") {
 		return lost(lostTime, was.shape(), unbounded)
 	}
 	return likeness{}

@@ -52,6 +52,7 @@ func (n numeral) roundsTo(x float64, decimals int) bool {
 type amount struct {
 	spelling.Number
 	bare, unit string
+	inAccounts bool // its minus is shown as accountants' formats do
 }
 
 func readAmount(text string) amount {
@@ -62,11 +63,12 @@ func readAmount(text string) amount {
 	if bare == "" {
 		return amount{}
 	}
-	signed := bare
-	if end := len(bare) - 1; end > 0 && (bare[0] == '(' && bare[end] == ')' || bare[end] == '-') { // as accountants' formats show a minus
+	signed, end := bare, len(bare)-1
+	inAccounts := end > 0 && (bare[0] == '(' && bare[end] == ')' || bare[end] == '-')
+	if inAccounts {
 		signed = "-" + strings.TrimPrefix(bare[:end], "(")
 	}
-	return amount{spelling.ReadNumber(signed), bare, spelling.Trim(strings.Replace(text, bare, "", 1))}
+	return amount{spelling.ReadNumber(signed), bare, spelling.Trim(strings.Replace(text, bare, "", 1)), inAccounts}
 }
 
 // readExported is readAmount for a record's value, in which a point is the decimal mark if it can be.
@@ -186,6 +188,18 @@ func isNumberInR(text, old string) bool {
 	return err == nil && text == strconv.FormatInt(hex, 10) || err != nil && (text == "0+"+old || text == strings.TrimRight(old, "DEde"))
 }
 
+var mixedNumber = lazyRegexp(`^(\d+) (\d+)/([1-9]\d*)$`)
+
+// isMixedNumber reports whether a text is the number that a spreadsheet makes of one such as 1 1/2.
+func isMixedNumber(text, old string) bool {
+	m := mixedNumber().FindStringSubmatch(old)
+	if m == nil {
+		return false
+	}
+	part := func(text string) float64 { x, _ := strconv.ParseFloat(text, 64); return x }
+	return math.Abs(part(spelling.Decimal(text, true))-part(m[1])-part(m[2])/part(m[3])) < 1e-8
+}
+
 func hasZeros(text string) bool {
 	return len(text) > 1 && text[0] == '0' && spelling.Digits(text[1:2])
 }
@@ -217,7 +231,9 @@ func isSameFloat(x, y numeral) bool {
 
 func compareRounded(x, y numeral) likeness {
 	if isRoundedOff(x, y) {
-		if x.scientific || y.roundsTo(x.value, heldDigits-y.magnitude()) {
+		if shape := longShape(y); shape != "" && !x.scientific {
+			return lost(lostDigits, shape, extent{})
+		} else if x.scientific || y.roundsTo(x.value, heldDigits-y.magnitude()) {
 			return lost(lostDigits, "", unbounded)
 		}
 		width := max(len(x.whole+x.fraction), shownDigits) + 1 // a minus takes the room of a digit
@@ -237,13 +253,25 @@ func compareRounded(x, y numeral) likeness {
 	return lost(lostDecimals, "", extent{decimals, digits})
 }
 
+// longShape tells the whole numbers that only a spreadsheet rounds from those that any float does. It is "" for others.
+func longShape(n numeral) string {
+	if n.scientific || n.fraction != "" || len(n.digits()) <= heldDigits {
+		return ""
+	}
+	return strconv.FormatBool(math.Abs(n.value) < 1<<53)
+}
+
+// isFloat reports whether a whole number is what some program prints of the float y.
+func (n numeral) isFloat(y float64) bool {
+	return n.whole == strconv.FormatFloat(math.Abs(y), 'f', 0, 64) || n.whole == strconv.FormatFloat(math.Abs(y), 'f', -1, 64)
+}
+
 // isRoundedOff reports whether x is all that a program holds or shows of y when no format is set.
 func isRoundedOff(x, y numeral) bool {
 	agree := func(digits int) bool { return y.roundsTo(x.value, digits-y.magnitude()) }
 	switch kept := len(x.digits()); {
 	case kept > heldDigits && x.fraction == "":
-		return x.whole == strconv.FormatFloat(math.Abs(y.value), 'f', 0, 64) ||
-			x.whole == strconv.FormatFloat(math.Abs(y.value), 'f', -1, 64)
+		return x.isFloat(y.value)
 	case kept > heldDigits:
 		return agree(heldDigits)
 	case kept >= len(y.digits()):
@@ -263,6 +291,8 @@ func numberForms(text string, isText bool, f func(form, extent)) {
 	if a.With(0) == "" || a.Ambiguous() {
 		if isText && codeInR().MatchString(text) {
 			f(form{madeNumberInR, ""}, whole)
+		} else if strings.Contains(text, " ") && mixedNumber().MatchString(text) {
+			f(form{madeDecimal, ""}, whole)
 		}
 		return
 	}
@@ -285,6 +315,9 @@ func numberForms(text string, isText bool, f func(form, extent)) {
 	f(form{lostDecimals, ""}, extent{n.decimals(), len(n.digits())})
 	if width := min(len(n.whole+n.fraction), heldDigits); n.fraction != "" && width > shownDigits {
 		f(form{lostDigits, ""}, extent{width, width})
+	}
+	if shape := longShape(n); shape != "" && (math.Abs(n.value) < 1<<53 || !n.isFloat(n.value)) {
+		f(form{lostDigits, shape}, whole)
 	}
 	if shape := pointShape(text); shape != "" && n.whole != "0" && len(n.whole) <= 3 {
 		f(form{lostPoint, shape}, whole)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -20,8 +21,8 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 	if IsError(text) {
 		return "", errors.New("a spreadsheet's error; mend the formula, or empty the cell to keep the record's value")
 	}
-	if truth, ok := truthOf(text); ok && (col.truths || Plain(like) == "true" || Plain(like) == "false") {
-		return asKindOf(strconv.FormatBool(truth), cmp.Or(like, c.Value)), nil
+	if truth := col.readTruth(c, like); truth != "" {
+		return truth, nil
 	}
 	if date, err := t.readDate(name, c, Plain(like), in.order); date != "" || err != nil {
 		return quoted(col.withoutMidnight(date)), err
@@ -44,7 +45,7 @@ func (t *Table) read(name string, c Cell, like string, in reading) (string, erro
 	if isStructure(like) && strings.HasPrefix(text, like[:1]) && gjson.Valid(text) {
 		return gjson.Get(text, "@ugly").Raw, nil
 	}
-	return c.Value, nil
+	return cmp.Or(readGDALList(text, like), c.Value), nil
 }
 
 // withoutMidnight takes the time 00:00 off an edited date, if all the days of its column have gained that.
@@ -69,13 +70,13 @@ func isNumber(value string) bool { return value != "" && strings.ContainsAny(val
 // readNumber returns "" for a cell that is no number, or is to stay as it is written.
 func (t *Table) readNumber(col *column, c Cell, like string, mark spelling.Mark) (string, error) {
 	text := Plain(c.Value)
-	n, typed := readAmount(text), isNumber(c.Value) || c.Number || isNumber(like)
+	n, typed := readAmount(text), c.Number || isNumber(like) || isNumber(c.Value) && (!col.unquoted || col.hasNumbers)
 	commas := mark == spelling.Comma && (col.marks == spelling.Comma || spelling.Decimal(Plain(like), false) != "")
 	number := n.With(mark)
 	switch {
 	case isNumber(c.Value):
 		number = withoutNoise(c.Value)
-	case number == "" || n.unit != "" || hasZeros(text) || text[0] == '+':
+	case number == "" || n.unit != "" || hasZeros(text) || text[0] == '+' || n.inAccounts && !col.accounts:
 		return "", nil
 	case !typed && !commas && number != text, !typed && strings.Contains(text, ".") && number != text:
 		return "", nil
@@ -115,7 +116,7 @@ func errMark(n spelling.Number) error {
 }
 
 // readDate returns "" for a cell that is no date, or is to stay as it is written. Outside the terms for dates, it reads
-// only what takes the place of a date in ISO 8601.
+// only what takes the place of a date in ISO 8601, and what may be a code only if the column's dates are respelt.
 func (t *Table) readDate(name string, c Cell, old string, order spelling.Order) (string, error) {
 	text, col := Plain(c.Value), t.column(name)
 	was, wasISO := parseMoment(old)
@@ -126,7 +127,7 @@ func (t *Table) readDate(name string, c Cell, old string, order spelling.Order) 
 			return readings(text, 0)[0], nil
 		}
 	}
-	if !spelling.IsDateTerm(name) && (len(was.date) <= len("2006") || readAmount(text).With(0) != "") ||
+	if !spelling.IsDateTerm(name) && (!isISODate(old) || !col.dates && !isPlainlyDate(text, was) || readAmount(text).With(0) != "") ||
 		index.IsDate(record.Text{Bytes: []byte(text), Quoted: true}) {
 		return "", nil
 	} else if month := partOfDate(text, was.date); month != "" {
@@ -139,6 +140,13 @@ func (t *Table) readDate(name string, c Cell, old string, order spelling.Order) 
 		order = 0
 	}
 	return t.readLocalDate(halvesOfDay.Replace(text), was.date, cmp.Or(t.Dates.Order, order), name == "eventDate" || wasISO)
+}
+
+var endsInYear = lazyRegexp(`^(\d\d?|\pL+)\.?[-/. ]+(\d\d?|\pL+)[-/., ]+\d{4}\b`)
+
+// isPlainlyDate reports whether a text that replaces a day has a time, or ends in a whole year.
+func isPlainlyDate(text string, was moment) bool {
+	return len(was.date) == len(time.DateOnly) && (strings.Contains(text, ":") || endsInYear().MatchString(text))
 }
 
 // nearYears is how far from the exported date a year of two digits may lie, and be taken to be in its century.

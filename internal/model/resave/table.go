@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +22,8 @@ type Hints struct {
 	Semicolons bool                `json:"semicolons,omitempty"` // which are a sign of a decimal comma
 	Workbook   bool                `json:"workbook,omitempty"`
 	Feature    bool                `json:"feature,omitempty"` // it is JSON, but may have been through a GIS
+	JSON       bool                `json:"json,omitempty"`    // so its values have types, which a program may have guessed
+	Joined     bool                `json:"joined,omitempty"`  // its lists are made of other tables' rows, which have no order
 }
 
 // A Table is what the cells of one file show of the programs that have saved it. The zero value is ready for use.
@@ -53,12 +56,12 @@ type column struct {
 	forms map[form]*tally
 	cells int
 	edits int
-	// sample is an exported value that is a number or a boolean, if all of them are.
-	sample    string
-	mixed     bool
-	truths    bool // a boolean is respelt
-	pointZero bool // a whole number has gained ".0"
-	disputed  bool // the caller has a doubt of its own
+	// sample is an exported value that is no plain text, if all are of its kind.
+	sample     string
+	mixed      bool
+	hasNumbers bool
+	respellings
+	disputed bool // the caller has a doubt of its own
 	// fitting has, by order, some of the dates that are as exported if they are read in it.
 	fitting map[spelling.Order][]string
 }
@@ -102,7 +105,10 @@ func (c *column) keep(f form, e extent) {
 // Observe learns from a cell and its exported value, and reports whether they differ at all. All cells must be
 // observed before any is decided.
 func (t *Table) Observe(name string, c Cell, was string) (differs bool) {
-	eachLeaf(name, c, was, func(name string, c Cell, was string) string {
+	if isStructure(was) { // whose values are columns of their own
+		t.column(name).observeKind(was)
+	}
+	eachLeaf(name, c, was, t.Joined, func(name string, c Cell, was string) string {
 		differs = t.observe(name, c, was) != identical || differs
 		return ""
 	})
@@ -112,10 +118,11 @@ func (t *Table) Observe(name string, c Cell, was string) (differs bool) {
 func (t *Table) observe(name string, c Cell, was string) relation {
 	col, like := t.column(name), t.compare(name, c, was, reading{t.Mark, t.Dates.Order & dayOrMonth})
 	col.observeKind(was)
+	col.unquoted = col.unquoted || t.JSON && like.relation != edited && isText(was) && isNumber(c.Value)
 	switch col.cells++; like.relation {
 	case identical:
-		if eachForm(was, col.keep); isVerbatimDay(name, was) {
-			col.keep(form{madeLocal, ""}, whole)
+		if eachForm(was, col.keep); keepsSpelling(name, was) {
+			col.keep(form{madeLocal, strconv.Itoa(len(was))}, whole)
 		}
 		if !t.points {
 			_, _, mark := spelling.Plain(c.text())
@@ -124,7 +131,7 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 		return identical
 	case respelt:
 		eachForm(was, func(f form, e extent) {
-			if f.loss != tidied && f.loss != madeNumber {
+			if !slices.Contains([]*loss{tidied, madeNumber, madeDate, reordered}, f.loss) {
 				col.keep(f, e)
 			}
 		})
@@ -136,9 +143,8 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 		col.edits++
 	}
 	text := spelling.Trim(c.text())
-	col.pointZero = col.pointZero || like.relation != edited && strings.HasSuffix(text, ".0") && !strings.Contains(was, ".")
-	if _, isTruth := truthOf(text); isTruth && like.relation == respelt && len(was) > len(`"T"`) {
-		col.truths = true
+	if like.relation != edited {
+		col.note(text, c.Value, was)
 	}
 	if like.doubt && like.relation != edited {
 		col.observeFit(c, was)
@@ -150,13 +156,27 @@ func (t *Table) observe(name string, c Cell, was string) relation {
 }
 
 func (c *column) observeKind(was string) {
+	c.hasNumbers = c.hasNumbers || isNumber(was)
 	switch {
 	case was == "" || c.mixed:
-	case isText(was) || isStructure(was) || c.sample != "" && isNumber(was) != isNumber(c.sample):
+	case kindOf(was) == '"' || c.sample != "" && kindOf(was) != kindOf(c.sample):
 		c.sample, c.mixed = "", true
 	case c.sample == "":
 		c.sample = strings.Clone(was)
 	}
+}
+
+// kindOf returns a character that stands for numbers, percentages, booleans, lists, objects or other text.
+func kindOf(value string) byte {
+	switch {
+	case isNumber(value):
+		return '0'
+	case strings.HasSuffix(value, `%"`):
+		return '%'
+	case value == "false":
+		return 't'
+	}
+	return value[0]
 }
 
 func (t *Table) observeLoss(name string, c Cell, was string, l *loss) {
@@ -248,21 +268,25 @@ func (t *Table) compare(name string, c Cell, was string, in reading) likeness {
 	if like.loss == lostEnd && t.Feature && strings.Contains(was, ":") { // as GDAL does
 		return lost(lostTime, "/", unbounded)
 	}
-	if like.relation == respelt && isVerbatimDay(name, was) {
-		return lost(madeLocal, "", extent{})
+	if like.relation == respelt && keepsSpelling(name, was) {
+		return lost(madeLocal, strconv.Itoa(len(was)), extent{})
 	}
-	if like.loss == madeDate && spelling.IsDateTerm(name) { // where people complete dates too
-		like.loss = guessed
+	if (like.loss == madeDate || like.loss == reordered) && spelling.IsDateTerm(name) { // where people complete dates too
+		like.form = form{guessed, ""}
 	}
 	return like
 }
 
-// isVerbatimDay reports whether a value is a day that a spreadsheet may respell, in a field that is there for its spelling.
-func isVerbatimDay(name, value string) bool {
-	if !strings.HasPrefix(name, "verbatim") {
+// keepsSpelling reports whether a spreadsheet may respell a value as a date, and somebody may as well mean that: a day in a
+// field that is there for its spelling, or a month outside the terms for dates, as 2021-05 may be a number in a catalogue.
+func keepsSpelling(name, value string) bool {
+	layout := `"2006-01"`
+	if strings.HasPrefix(name, "verbatim") && len(value) > len(layout) {
+		layout = `"2006-01-02"`
+	} else if len(value) != len(layout) || spelling.IsDateTerm(name) {
 		return false
 	}
-	day, err := time.Parse(time.DateOnly, Plain(value))
+	day, err := time.Parse(layout, value)
 	return err == nil && day.Year() >= 1900
 }
 

@@ -2,6 +2,7 @@ package resave
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -185,6 +186,6 @@ func sameTruth(text, old string) bool {
 	case isTruth:
 		return now && old == "T" || !now && old == "F"
 	}
-	text = strings.TrimSuffix(text, ".0")
-	return old == "true" && text == "1" || old == "false" && text == "0"
+	bit, isBit := bitOf(text)
+	return isBit && old == strconv.FormatBool(bit)
 }

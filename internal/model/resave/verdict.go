@@ -26,7 +26,7 @@ func (t *Table) Cells(name string) int { return t.column(name).cells }
 // Decide judges a cell. An edit takes the kind of the value like, if it can. An error says why the cell can't be read,
 // in words that follow its text.
 func (t *Table) Decide(name string, c Cell, was, like string) (v Verdict, err error) {
-	value := eachLeaf(name, c, was, func(leaf string, c Cell, old string) string {
+	value := eachLeaf(name, c, was, t.Joined, func(leaf string, c Cell, old string) string {
 		kind := like
 		if leaf != name {
 			kind = old
