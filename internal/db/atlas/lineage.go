@@ -166,9 +166,10 @@ func (l *Lineages) learn(events soughtEvents, members *extsort.Set, edits []*ext
 		state, e := record.State(it.Value()), patchOf(edited, it.Key())
 		patched := state.Showing(e.Fields)
 		was, is, dataset := index.EventsOf(state), index.EventsOf(patched), index.DatasetOf(patched)
-		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to != m.from {
-			is = is[:2]
-			further[m.to] = m.to != ""
+		if m, ok := moveOf(e, state); ok && m.rank == 1 && m.to == "" {
+			is = is[:1]
+		} else if ok && m.rank == 1 && m.to != m.from {
+			further[m.to] = true
 		}
 		is = slices.Compact(slices.DeleteFunc(is, func(id string) bool { return id == "" }))
 		for i, id := range is {
@@ -265,8 +266,8 @@ func (l *Lineages) above(m move) (_ []string, ok bool) {
 	case !m.needsOthers():
 		return m.above[slices.Index(m.above, m.to)+1:], true
 	case len(told) == 1 && len(told[0]) > 0:
-		if further := l.known[told[0][0]][m.dataset]; len(told[0]) == 1 && len(further) == 1 { // the command moves that event too
-			return slices.Concat(told[0], further[0]), true
+		if further := l.known[told[0][0]][m.dataset]; len(further) == 1 { // the command may move that event too
+			return slices.Concat(told[0][:1], further[0]), true
 		}
 		return told[0], true
 	case len(told) == 1 && m.rank == 1:

@@ -3,6 +3,7 @@ package atlas
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
@@ -101,7 +102,9 @@ func (m move) withAbove(e record.Edit, state record.State, above []string) recor
 	had := index.EventsOf(state)
 	if m.rank == 0 {
 		parent := state.Lookup(parentName)
-		if above[0] != had[1] {
+		if _, err := strconv.Atoi(above[0]); err == nil && had[1] != "" && !parent.Quoted && json.Valid([]byte(above[0])) {
+			parent = record.TextOfJSON([]byte(above[0])) // its data set numbers its events
+		} else if above[0] != had[1] {
 			parent = eventText(above[0], above[0] != "")
 		}
 		if above[0]+had[1] != "" {
@@ -110,16 +113,12 @@ func (m move) withAbove(e record.Edit, state record.State, above []string) recor
 		above = above[1:]
 	}
 	switch {
-	case record.Names(e.Fields, higherName), len(above)+len(had[2:]) == 0 && !isInConflict(state, index.HigherEventsField):
+	case record.Names(e.Fields, higherName), !record.Names(e.Fields, parentName):
 		return e
 	case slices.Equal(above, had[2:]):
 		return e.With(higherName, state.Lookup(higherName))
 	}
 	return e.With(higherName, eventText(above, len(above) > 0))
-}
-
-func isInConflict(state record.State, field string) bool {
-	return slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool { return c.Field == field })
 }
 
 // eventText returns an id or a list of them as a value, or null if there is none.

@@ -59,6 +59,17 @@ func TestUpdateOfEvents(t *testing.T) {
 		d.want(station, `"S9"|"S2"`)
 		d.want(cruise, `["C1"]|["C2"]`)
 	})
+	t.Run("into_a_renamed_station", func(t *testing.T) {
+		d, sheet := start(t)
+		d.update("a.csv", sheet, "S2", "S9", "H1", "H2")
+		d.want(station, `"S9"|"S9"`)
+		d.want(cruise, `["C2"]|["C2"]`)
+	})
+	t.Run("that_are_numbers", func(t *testing.T) {
+		d := newDesk(t, `{"occurrenceID":"a","eventID":1,"parentEventID":10}`, `{"occurrenceID":"b","eventID":2,"parentEventID":20}`)
+		d.update("a.csv", "occurrenceID,eventID\na,2\n")
+		d.want(station, "20|20")
+	})
 	t.Run("after_a_later_move", func(t *testing.T) {
 		d, sheet := start(t)
 		d.patch("a", `"parentEventID":"S3","higherEventIDs":["C3"]`)

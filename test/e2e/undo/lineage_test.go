@@ -124,6 +124,14 @@ func TestARenamedEvent(t *testing.T) {
 			})
 		}
 	}
+	t.Run("under_no_cruise_beside_a_move", func(t *testing.T) {
+		d := newDesk(t)
+		base := d.bring("", `{"occurrenceID":"a","datasetName":"survey","eventID":"haul1","parentEventID":"st1"}`, hauls[1])
+		d.on(base, moved)
+		nextMillisecond()
+		d.on(base, renamed)
+		d.wantEvents("a", `["new","st1"]`)
+	})
 	t.Run("stays_whole_if_its_move_is_reverted", func(t *testing.T) {
 		d := newDesk(t)
 		move := d.on(d.bring("", hauls...), moved)
