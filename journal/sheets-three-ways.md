@@ -29,6 +29,11 @@ Wrong guesses on the way:
 A column of new values nearly always has one that looks like its old value rounded, so one in twenty passes as an edit. These thresholds are judgements, and were not fitted to data.
 Whatever is passed over is listed in the summary, so a wrong judgement is not silent.
 
+### How an edit is read
+At first an edited cell went through every reader that knows untouched ones, so a typed `20-` became -20, and a code a date. Other respellings were known only in untouched cells,
+so an edited `false` stayed GDAL's `0`. Now a column notes what has been done to its untouched cells, and just that is undone in its edits. The cost: a date with a short year,
+outside the terms for dates, stays as it is typed unless another cell of its column is respelt.
+
 ### Where it commits
 | Option | Outcome |
 |---|---|
@@ -78,5 +83,4 @@ Each has its account in `bugs/`. After their fixes, seeds 2000 to 2199 passed to
 - Two copies of one export, imported by one folder, that change the same cell: the second is taken for a correction of the first.
 - A file with no root whose point and coordinates disagree: the point may be a station's nominal one, and never moved. It is refused.
 - An edit in an archive's table of events: that row may also be a record of its own, whose values its occurrences never had. It is listed, and not written.
-- A cell that is changed after the edit that had added its field was reverted: that leaves no value to conflict with, as for any concurrent patch.
 - A lone `007` that is made `7` on purpose in a spreadsheet, which would have done so anyway. It is listed, and `--edited` writes it.
