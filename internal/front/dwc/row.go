@@ -18,6 +18,13 @@ type table interface {
 // errEnough ends the reading of a table early.
 var errEnough = errors.New("enough rows were read")
 
+func unlessEnough(err error) error {
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
 // A row starts as the literal reading of its cells. A respelt table then reads it anew, and keeps that one in literal.
 type row struct {
 	at     place
@@ -29,11 +36,14 @@ type row struct {
 	// What a table hands on for respelling.
 	header  *header
 	cells   []cell
+	shown   *row   // its fields and cells as a sheet shows them, if that is otherwise
 	amended object // fields to set, or with no value to remove
 	coreID  string // a link that the literal reading doesn't see
 
 	scope        string // of an occurrenceID that was made of a Data Package's key
 	higherEvents string // see lineage.go
+
+	resavedDate bool // its eventDate lacks the quotes of an export; see isLocalDate
 
 	root    string // that it was exported from
 	point   object // the coordinates of its geometry, if that is one point
@@ -76,7 +86,6 @@ type header struct {
 	delimiter string
 	dates     spelling.DateFormat
 	workbook  bool
-	crlf      bool   // its lines end as Excel's do, and not as an export's
 	exported  bool   // by Tidewater, so that its cells hold what records held, unless a program has respelt them
 	typed     bool   // its values are just what records held, and no cells to read
 	root      string // that the file names for all its rows
