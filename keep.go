@@ -35,6 +35,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	}
 	p.core.LearnKeptAuthors(ctx, tally) // before Note uses the tally up
 	noting, finder := p.core.CreditFinder(ctx, version)
+	finder.Outlines = true // which a sync leaves ashore
 	if err := finder.Note(noting, tally); err != nil {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}

@@ -83,6 +83,9 @@ type Query struct {
 	// Credits also looks up the data sets that the records were imported with, which can take two round trips.
 	// So it is off. Turn it on to publish the records with their licences. The gain was not measured. See journal/bugs/licences-are-lost.md.
 	Credits bool `json:"credits,omitempty"`
+	// Outlines adds to the Credits what it takes to give an archive the shape that it came in. It is off, as only the
+	// export of an archive reads that. See journal/archives-to-publish.md.
+	Outlines bool `json:"outlines,omitempty"`
 }
 
 // A Credit is a data set's title, licence and citation. Pass Credit.Message as the message of an import.

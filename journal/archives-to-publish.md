@@ -24,7 +24,7 @@ program that reads only `occurrence.txt` still has every place and date.
 The hard case is a measurement that names its event. It may be the event's, or one fish's from a table that has both
 ids. It goes to the event only if all the records under that have it, and either the event is an ancestor, or a record
 has other rows that name no event, or the event has several records and no event's records disagree anywhere. In doubt
-it stays with its record, which loses nothing.
+it stays with its record. That seemed to lose nothing, but it [gave rows wrong owners](whole-places-and-owners.md#owners).
 
 The North Sea Benthos Survey has 1,429 events, 16,846 occurrences and 22,123 measurements. Imported with
 `--event-records`, it leaves with the same three counts.
@@ -77,6 +77,29 @@ every other haul the station's position, so places, dates and depths count as wh
 **What is still not exact.** Whether events repeat a field is noted once for the file, and not for each row. Where a table's rows about
 one fish name their event too, the guess above still says whose a row is. Two tables with one field and the same columns leave as one.
 The core's own ids are not kept, and neither is the order of rows and columns.
+
+## Outlines
+That table left any other extension as JSON. Worse, a parent event had no records of its own to be found from, so it left
+with only its id. What its children override, such as a cruise's dates or type, was stored nowhere.
+
+| Where to keep it | |
+|---|---|
+| A field in each record | Two members who import one file with two versions would conflict in every record, as a field that only one import has is in conflict with `null`. The merge rule is frozen |
+| A hidden field | The same conflict, and nobody could see or resolve it |
+| Entries beside the taxa | They could be edited, but counts, reverts, rescues and kept areas would each need a new case |
+| Messages of empty commits before the import | 4 kB each, and all in the log |
+| A part of the import's header | Built first. But `log`, `history` and a sync's credits all fetch headers, so one large archive would cost each up to 512 KiB |
+| **A block without edits, which the header names** | Chosen. Uploads, copies and collection treat it as any block. No record, id or fingerprint changes, so the same file again changes nothing. It is found, and passed on by a revert, as a credit is |
+
+A file of `pending --edits` doesn't carry it, and it can't be edited. So the export trusts it only as far as the records bear it out.
+With each parent goes its basis: the values that its records had inherited, and where they had their own, the first one's.
+So a locality that is withheld in the records is withheld in their cruise too.
+
+A first version also kept what a haul's own records override, and gave plain measurements their own row type back. Both were dropped: an event
+that contradicts its occurrences looks edited to `import --update`, and programs rely on one table of measurements.
+
+**What is still not exact.** Whether events repeat a field is noted once for the file, and not for each row. Two tables with one field and the same
+columns leave as one. The core's own ids are not kept, and neither is the order of rows and columns.
 
 ## Data Packages
 The standard's drafts differ: 0.1 joins by `eventID`, and the later one by `event_pk` and `event_fk`. Rows are rewritten

@@ -371,7 +371,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K40 | A revert that an earlier build made of a rescued copy of an import stays unknown to the ledger, so the same file leaves its rows out | Open | `TestKnownBugAnEarlierBuildsRevertOfACopyIsUnknownToTheLedger` |
 | K41 | Rows that another member imported with folder version 1 are doubled, if their ids were made of their event's date | [Partly fixed](bugs/anothers-old-rows-are-doubled.md) | `TestOldID_OfAnotherMembersImport`, `TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea` |
 | K42 | A value remembers only 256 writers that imported over it | [Fixed: it is a conflict](exact-edits.md) | `TestImportBeyondTheHidersIsAConflict` |
-| K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | Open | None |
+| K43 | An archive's uncommon extensions leave as a column of JSON, and a parent event's fields leave in its children | [Fixed](bugs/archive-leaves-in-another-shape.md) | `TestOutline` |
 | K44 | A commit that exited 1 on a failing disk is there after a reboot | Open | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
 | K45 | A `tag` whose timeout is spent exits 0 though no station has heard of it, and prints no warning | Open, and as promised | `TestAClaimThatIsCutShortIsReportedAndMadeByTheNextSync` |
 | K46 | A first station whose whole machine goes back to before any other joined takes itself for the only one | Open | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |

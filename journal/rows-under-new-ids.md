@@ -27,6 +27,13 @@ Here the rows are known again, as only the start of the id differs: they take th
 data sets, so the titles must agree, and the rows are still compared as those of any two tables that share ids. Another member's revision is not in the ledger. With a
 station in reach, three rows are looked up under the 32 nearest revisions.
 
+## Rows that were misread
+A row carries the digest of its literal reading. If that is what was last imported under its id, it is the same row, and replaces that
+import without being compared as another table might be (`TestARowThatWasMisreadIsMended`).
+
+A workbook's own id `0007` used to be read as `7`. It keeps that id if its member has imported it from a workbook, and is refused if
+another's record shows the row under it (`TestAFormattedID`).
+
 ## What is not caught
 - Another member's import of the same rows with other options, and at sea of another revision.
 - A file with less than half of an earlier import's sampled rows.

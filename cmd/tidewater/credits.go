@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/front/dwc"
 )
 
 func (a *app) creditsCommand() *cobra.Command {
@@ -57,6 +58,9 @@ func (a *app) partUnlessCredited(c *tidewater.Credits) {
 }
 
 func (a *app) noteCredits(c *tidewater.Credits) {
+	if c != nil && c.LacksOutlines {
+		a.note("tidewater: warning: %s", dwc.TablesRemark)
+	}
 	for _, line := range c.Lines() {
 		a.hint("Credit: %s", line)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/model/editblock"
 	"tidewater/internal/model/history"
 	"tidewater/internal/model/record"
 	"tidewater/internal/store/chunk"
@@ -15,10 +16,11 @@ import (
 // A Command is edits that are ready to be committed as they are: at most one for each id, and maybe none at all.
 type Command struct {
 	// Parent is what the edits were decided on. Whatever the head has gained since is concurrent with them.
-	Parent history.Version
-	Writer WriterChoice
-	Header history.Header // its parts are counted here
-	Time   int64          // in Unix milliseconds; 0 for the clock's
+	Parent  history.Version
+	Writer  WriterChoice
+	Header  history.Header // its parts are counted here
+	Outline []byte         // of an import, for the header to name
+	Time    int64          // in Unix milliseconds; 0 for the clock's
 	// Messages returns the commits' messages, given the first one's writer and number. The edits get the last.
 	// Each of the others goes before them, in a commit of no edits. If it is nil, all have Message.
 	Messages func(w record.Writer, first uint64) []string
@@ -43,6 +45,11 @@ func (db *DB) Write(ctx context.Context, c Command) (commits []Logged, err error
 		c.Edits = func(func(record.Edit) error) error { return nil }
 	}
 	defer db.Work()()
+	if len(c.Outline) > 0 {
+		if c.Header.Outline, err = db.putBlock(editblock.Annex(c.Outline)); err != nil {
+			return nil, err
+		}
+	}
 	drafts, stop := db.startDrafts(ctx, c)
 	defer stop()
 	if c.Beside == nil {
@@ -127,6 +134,9 @@ func (tx *Tx) write(ctx context.Context, c Command, drafted func() ([]Draft, err
 		commit.Before, commit.After = uint32(i), uint32(len(drafts)-1-i)
 		if err := tx.db.MayWrite(commit.Message); err != nil {
 			return nil, err
+		}
+		if len(c.Outline) > 0 {
+			d.blocks = append(slices.Clip(d.blocks), &c.Header.Outline)
 		}
 		written, err := chain.Append(c.Parent, d)
 		if err != nil {

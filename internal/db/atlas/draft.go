@@ -79,7 +79,21 @@ func (db *DB) DraftRun(ctx context.Context, commits []history.Commit, edits Edit
 		return Draft{}, errors.New("the commits of a draft don't have as many edits as they say")
 	}
 	copy(d.Commits, commits)
-	return d, nil
+	return db.withOutline(ctx, d)
+}
+
+// withOutline gives the copy of an import its original's outline, if the store has that.
+func (db *DB) withOutline(ctx context.Context, d Draft) (Draft, error) {
+	if d.Commits[0].Outline.IsZero() {
+		return d, nil
+	}
+	block, err := chunk.GetOne(ctx, db.store, d.Commits[0].Outline)
+	if _, isAnnex := editblock.CutAnnex(block.Data); err != nil || !isAnnex {
+		return d, nil
+	}
+	h, err := db.putBlock(block.Data)
+	d.blocks = append(d.blocks, &h)
+	return d, err
 }
 
 // A drafter cuts edits into blocks, which it encodes in parallel.

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"tidewater/internal/model/record"
@@ -22,6 +23,9 @@ type SortedRow struct{ Key, Value []byte }
 
 // A LineFunc returns the edit and the row of a line. It may change text, and reuse the buffers of the last row.
 type LineFunc func(p *record.Parser, line uint64, text []byte, last SortedRow) (record.Edit, SortedRow, error)
+
+// ErrNoEdit is what a LineFunc returns for a line that it has taken for itself.
+var ErrNoEdit = errors.New("the line is no edit")
 
 // Read parses NDJSON, in parallel. Its error names the first bad line.
 func (in Input) Read(ctx context.Context, r io.Reader, parse LineFunc) error {

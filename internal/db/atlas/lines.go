@@ -129,7 +129,9 @@ func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error
 			continue
 		}
 		e, err := p.parse(&p.lineParser, line, text)
-		if err != nil {
+		if err == ErrNoEdit {
+			continue
+		} else if err != nil {
 			bad.note(line, err)
 			return 0, nil
 		}

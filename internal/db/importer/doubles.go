@@ -75,7 +75,7 @@ func (p *plan) eachNewRow(ctx context.Context, s Scope, f func(*row)) (others bo
 		r := readRow(it.Key(), it.Value())
 		if past, err := p.reader.history(ctx, r.id()); err != nil {
 			return false, err
-		} else if past.digest != 0 || len(past.last) > 0 {
+		} else if past.stands() {
 			others = true
 		} else {
 			f(&r)

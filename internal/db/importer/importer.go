@@ -136,8 +136,12 @@ func (im *Importer) commit(ctx context.Context, p *plan) (chunk.Hash, error) {
 	indexed := err == nil && l.Epoch == p.ledger.Epoch
 	var tree chunk.Hash
 	table := p.label().encode()
+	var outline []byte
+	if p.edits > 0 { // or no record would lead to it
+		outline = []byte(p.records.outline)
+	}
 	commits, err := im.db.Write(ctx, atlas.Command{
-		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit,
+		Parent: p.head, Writer: atlas.ImportWriter, Message: p.Message, Edits: p.eachEdit, Outline: outline,
 		Header:       history.Header{Kind: history.Import, Table: table},
 		DraftOptions: atlas.DraftOptions{InParts: true, Count: p.edits},
 		Beside: func(ctx context.Context, _ *chunk.Batch, _ record.Dot) (err error) {

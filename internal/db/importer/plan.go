@@ -70,6 +70,9 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 		}
 	}
 	p.records = openRecords(ctx, db, head, o.Message)
+	if outline := in.outline.Load(); outline != nil {
+		p.records.outline = *outline
+	}
 	p.records.input, p.columns.inputFields = &in.fields, &in.fields
 	defer p.records.close()
 	p.currency = im.currencyOf(ctx, p)
@@ -162,10 +165,17 @@ func (p *plan) eachBatch(ctx context.Context, check func([]row)) error {
 func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values [][]byte) (_ []row, err error) {
 	slices.SortFunc(values, bytes.Compare)
 	first := -1
-	key, renamed := p.renaming.of(key)
-	for _, value := range values {
+	under, renamed := key, false
+	for i, value := range values {
 		r := readRow(key, value)
-		r.moved = renamed
+		if i == 0 {
+			if under, renamed, err = p.earlierKey(ctx, key, r); err != nil {
+				return nil, err
+			}
+		}
+		if r.moved = renamed; renamed {
+			r.key = slices.Concat(under, r.key[len(key):])
+		}
 		if r.past, err = p.reader.history(ctx, r.id()); err != nil {
 			return nil, err
 		}
@@ -183,7 +193,7 @@ func (p *plan) readGroup(ctx context.Context, group []row, key []byte, values []
 			}
 		}
 	}
-	return p.withEarlierIDs(ctx, key, group)
+	return p.withEarlierIDs(ctx, under, group)
 }
 
 // supersede puts a later line in the place of one with the same id, unless they are of different data sets.
@@ -214,7 +224,7 @@ func (p *plan) check(ctx context.Context, rows []row) error {
 	if err := p.records.lookUp(ctx, unsure, p.Replace); err != nil {
 		return err
 	}
-	if err := p.checkOldIDs(ctx, unsure); err != nil {
+	if err := cmp.Or(p.checkOldIDs(ctx, unsure), p.checkFormerIDs(ctx, unsure)); err != nil {
 		return err
 	}
 	for _, r := range unsure {

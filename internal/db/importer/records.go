@@ -45,7 +45,8 @@ type records struct {
 	blind       atomic.Bool // peers have been waited for in vain
 	authors     *atlas.Authors
 	credit      credit.Credit // of the import
-	credits     sync.Map      // dot → func() bool, which says whether its commit has that
+	outline     string        // likewise
+	credits     sync.Map      // dot → func() bool, which says whether its commit has those
 	oldPuts     sync.Map      // dot → func() map[putRow]bool
 	fromFolder0 bool
 	imports     sync.Map // dot → func() bool, which says whether its commit is an old import
@@ -247,9 +248,10 @@ func (rs *records) isOthers(ctx context.Context, s record.Source) (others, known
 	return isOther(rs.authors.Of(ctx, s.Origin).ID), true
 }
 
-// lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.
+// lacksCredit reports whether a record is known not to have the import's credit and outline, which only writing it again
+// can give it.
 func (rs *records) lacksCredit(ctx context.Context, state record.State) bool {
-	has := rs.credit == credit.Credit{}
+	has := rs.credit == credit.Credit{} && rs.outline == ""
 	state.Credits(func(d record.Dot) {
 		has = has || askOnce(&rs.credits, d, func() bool { return rs.mayHaveCredit(ctx, d) })
 	})
@@ -266,11 +268,12 @@ func askOnce[T any](answers *sync.Map, d record.Dot, ask func() T) T {
 }
 
 func (rs *records) mayHaveCredit(ctx context.Context, d record.Dot) bool {
-	finder := credit.Finder{Reader: rs.db.Reader(), FindRuns: rs.db.FindRuns}
+	finder := credit.Finder{Reader: rs.db.Reader(), FindRuns: rs.db.FindRuns, Outlines: rs.outline != ""}
 	c, err := finder.Find(rs.within(ctx), credit.Tally{d.Writer: {d.Seq: 1}})
-	if err != nil || c.Incomplete {
+	if err != nil || c.Incomplete || c.LacksOutlines {
 		rs.blind.Store(true)
 		return true
 	}
-	return c.Joined() == rs.credit
+	isOwn := func(outline []byte) bool { return string(outline) == rs.outline }
+	return (rs.credit == credit.Credit{} || c.Joined() == rs.credit) && (rs.outline == "" || slices.ContainsFunc(c.Outlines, isOwn))
 }

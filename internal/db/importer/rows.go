@@ -3,9 +3,11 @@ package importer
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -13,6 +15,7 @@ import (
 	"tidewater/internal/base/op"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/db/atlas"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
@@ -29,11 +32,16 @@ const (
 	RepeatPrefix = `{"_repeat":true,`
 	// MadePrefix says that the id was made, and that another table's row may have got the same.
 	MadePrefix = `{"_made":true,`
+	// FormerPrefix, a string and a comma give the id that earlier builds read from the same cell, without a repeat's number.
+	FormerPrefix = `{"_former":`
 	// WasPrefix, an object and a comma say how an older build read the row, and may be repeated. The object has the
 	// fields that it read otherwise, with null for one that it didn't have. A row that it imported so counts as
 	// unchanged. Or else the object has just the occurrenceID that the oldest builds made for the row.
 	WasPrefix = `{"_was":`
 )
+
+// OutlinePrefix starts a line that is no record. Its one field has, in base64, the import's outline.
+const OutlinePrefix = `{"_outline":`
 
 // The marks of a row.
 const (
@@ -48,13 +56,14 @@ const withoutLineage = `{"` + index.HigherEventsField + `":null}`
 
 // A row is one record of an import, without its fields.
 type row struct {
-	key   []byte // of its document
-	line  uint64
-	size  int // of its edit
-	print fingerprint
-	past  idHistory
-	was   []byte // the digests of older builds' readings
-	oldID *oldID // nil unless the oldest builds made another id for it
+	key    []byte // of its document
+	line   uint64
+	size   int // of its edit
+	print  fingerprint
+	past   idHistory
+	was    []byte // the digests of older builds' readings
+	former []byte // the key of its FormerPrefix, or nil
+	oldID  *oldID // nil unless the oldest builds made another id for it
 
 	marks     byte
 	repeat    bool
@@ -92,18 +101,23 @@ type input struct {
 	fields  inputFields
 	scopes  inputScopes
 	replace bool
+	outline atomic.Pointer[string]
 }
 
 // parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
 //
 //	line (64 bits), size (32 bits), marks, bytes(fingerprint), bytes(was), bytes(old id), [bytes(its own date)],
-//	the rest of its id
+//	bytes(former id), the rest of its id
 func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
+	if bytes.HasPrefix(text, []byte(OutlinePrefix)) && in.takeOutline(text) {
+		return record.Edit{}, s, atlas.ErrNoEdit
+	}
 	if line == 1 {
 		text = in.fields.cutHeadings(text)
 	}
 	text, repeat := cutPrefix(in.scopes.cut(text), RepeatPrefix)
 	text, made := cutPrefix(text, MadePrefix)
+	text, former := cutValue(text, FormerPrefix, '"')
 	text, readings := cutReadings(text)
 	e, err := p.LargeDoc(text)
 	if err != nil {
@@ -134,11 +148,18 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	if s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID); len(oldID) > 0 {
 		s.Value = wire.AppendBytes(s.Value, appendOwnDate(nil, e.Fields))
 	}
-	s.Value = append(s.Value, e.ID[end:]...)
+	s.Value = append(wire.AppendBytes(s.Value, former.Str), e.ID[end:]...)
 	if !in.replace {
 		e.Op = record.Import
 	}
 	return e, s, nil
+}
+
+// takeOutline is false for a malformed line or a second one, which is then refused for its reserved name.
+func (in *input) takeOutline(text []byte) bool {
+	var outline []byte
+	err := json.Unmarshal(bytes.TrimSuffix(bytes.TrimSpace(text[len(OutlinePrefix):]), []byte("}")), &outline)
+	return err == nil && len(outline) > 0 && len(outline) <= history.MaxOutline && in.outline.CompareAndSwap(nil, new(string(outline)))
 }
 
 // readRow reads what parseLine sorted. The row has its own copy of the bytes.
@@ -148,6 +169,9 @@ func readRow(key, value []byte) (r row) {
 	r = row{line: binary.BigEndian.Uint64(value), marks: value[sortedHead-1], print: in.Bytes(), was: in.Bytes()}
 	if id := in.Bytes(); len(id) > 0 {
 		r.oldID = &oldID{key: index.DocKey(nil, id), date: in.Bytes()}
+	}
+	if id := in.Bytes(); len(id) > 0 {
+		r.former = index.DocKey(nil, id)
 	}
 	r.size, r.repeat = int(binary.BigEndian.Uint32(value[8:])), in.Len() > 0
 	r.key = append(own[len(value)-sortedHead:], in.Rest()...)

@@ -95,3 +95,6 @@ func (h *idHistory) lastImport() entry {
 	}
 	return h.last[0]
 }
+
+// stands reports whether an id has an import that is not undone.
+func (h *idHistory) stands() bool { return h.digest != 0 || len(h.last) > 0 }

@@ -99,6 +99,7 @@ func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format)
 		}
 	}
 	q.Credits = q.Credits || format != NDJSON && format != Table
+	q.Outlines = format == Archive
 	a := &Answer{format: format, query: q}
 	if len(q.Fields) > 0 && len(format.needs()) > 0 && !slices.Contains(q.Fields, datum.Field) {
 		q.Fields = append(slices.Clip(q.Fields), datum.Field) // it gets a column only if some record has it

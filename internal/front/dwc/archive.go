@@ -20,6 +20,7 @@ import (
 type meta struct {
 	XMLName    xml.Name
 	Metadata   string      `xml:"metadata,attr"`
+	Comment    string      `xml:",comment"` // in an export, the eventsChecksum
 	Core       metaTable   `xml:"core"`
 	Extensions []metaTable `xml:"extension"`
 }
@@ -81,6 +82,7 @@ func (s *source) openArchive(files fs.FS, rename *renamer) (dataset, error) {
 			s.name, m.Core.RowType)
 	}
 	d.described, d.occurrences, d.occurrenceCore = true, open(tables[at]), at == 0
+	d.eventsTouched = d.exported && rename.updates && m.eventsDiffer(files, dir)
 	for i, t := range tables {
 		switch {
 		case i == at:

@@ -21,6 +21,7 @@ type citation struct {
 	Records int64              `json:"records"`
 	Partial bool               `json:"partial,omitempty"` // a limit left some matches out
 	Credits *tidewater.Credits `json:"credits,omitempty"`
+	Tables  string             `json:"tables,omitempty"`
 	Datums  string             `json:"datums,omitempty"`
 	// Mixed has GeoParquet's columns of text in which what looks like a number or a boolean is one.
 	Mixed []string `json:"mixed,omitempty"`
@@ -30,8 +31,15 @@ type citation struct {
 const DatumRemark = "Their coordinates are stored, and compared with areas, as they were given. " +
 	"The geometries of GeoJSON and GeoParquet are shifted to WGS 84 where the datum is a common one."
 
+// TablesRemark is for an archive whose credits lack outlines.
+const TablesRemark = "The records are whole, but the outlines of some of their files were out of reach, so events and " +
+	"extensions may not be as they came. Export again with a station in reach."
+
 func (a *Answer) citation(mixed ...string) string {
-	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil, "", mixed}
+	c := citation{Root: a.Root, Filter: a.query.Filter, Records: a.Records, Partial: a.Next != "" || a.query.After != "", Mixed: mixed}
+	if a.Credits != nil && a.Credits.LacksOutlines {
+		c.Tables = TablesRemark
+	}
 	if a.OtherDatums > 0 {
 		c.Datums = fmt.Sprintf("The geodeticDatum of %d of the records is not WGS 84. %s", a.OtherDatums, DatumRemark)
 	}

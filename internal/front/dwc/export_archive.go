@@ -27,6 +27,7 @@ type rowFunc func(table *extensionType, link string, row object)
 
 // An itemList is the rows that a record has of one extension.
 type itemList struct {
+	field string
 	table *extensionType
 	rows  []object
 }
@@ -35,16 +36,20 @@ type itemList struct {
 func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 	memory := newScratch(defaultMemory)
 	defer memory.close()
-	l, err := a.chooseCore(p.Core, memory)
+	events := &eventSurvey{memory: memory, outlined: outlinedEvents{memory: memory, fields: a.query.Fields}}
+	events.catalogue = newCatalogue(a.Credits.Outlines, &events.outlined)
+	l, err := a.chooseCore(p.Core, events)
 	if err != nil {
 		return err
 	}
 	m := meta{XMLName: xml.Name{Space: "http://rs.tdwg.org/dwc/text/", Local: "archive"}, Metadata: "eml.xml"}
 	var files []*outTable
-	for _, x := range append([]*extensionType{eventType, occurrenceType}, extensionTypes...) {
+	names := map[string]int{}
+	for _, x := range append([]*extensionType{eventType, occurrenceType}, events.extensions...) {
 		if t := l.tables[x]; t != nil {
 			defer t.held.Close()
-			files, m.Extensions = append(files, t), append(m.Extensions, t.start(x, l.core))
+			t.file = freeName(x.file, 0, names) + ".txt"
+			files, m.Extensions = append(files, t), append(m.Extensions, t.start(x, l.core, events.catalogue))
 		}
 	}
 	m.Core, m.Extensions = m.Extensions[0], m.Extensions[1:]
@@ -57,6 +62,13 @@ func (a *Answer) writeArchive(w io.Writer, p Publication) error {
 	if err = cmp.Or(err, memory.err); err != nil {
 		return err
 	}
+	if l.core == eventType {
+		content, err := files[0].held.Reader()
+		if err != nil {
+			return err
+		}
+		m.Comment = eventsChecksum(content)
+	}
 	return writeZip(w, files, m, a.eml(p))
 }
 
@@ -65,6 +77,7 @@ type splitFunc func(record object, lists []itemList, emit rowFunc)
 
 // An archiveLayout says how an answer's records become the rows of tables.
 type archiveLayout struct {
+	*catalogue
 	core   *extensionType
 	split  splitFunc
 	tables outTables
@@ -72,14 +85,14 @@ type archiveLayout struct {
 }
 
 // chooseCore takes events for the core if that is wanted, or if some of the records are known to have come so.
-func (a *Answer) chooseCore(wanted string, memory *scratch) (flat archiveLayout, err error) {
+func (a *Answer) chooseCore(wanted string, events *eventSurvey) (flat archiveLayout, err error) {
+	c := events.catalogue
 	if wanted == occurrenceCore || wanted == "" && (a.Records == 0 || !a.Credits.Events) {
-		if flat, err = a.layOut(occurrenceType, splitOccurrence); err != nil || wanted != "" || !flat.traced {
+		if flat, err = a.layOut(c, occurrenceType, splitOccurrence); err != nil || wanted != "" || !flat.traced {
 			return flat, err
 		}
 	}
-	events := &eventSurvey{memory: memory}
-	err = a.objects(func(o object) error { return events.add(splitLists(o)) })
+	err = a.objects(func(o object) error { return events.add(c.splitLists(o)) })
 	if err == nil && events.nested {
 		err = a.objects(events.withhold)
 	}
@@ -88,24 +101,24 @@ func (a *Answer) chooseCore(wanted string, memory *scratch) (flat archiveLayout,
 		return flat, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",
 			events.obstacle)
 	case events.obstacle != "" && flat.core == nil:
-		return a.layOut(occurrenceType, splitOccurrence)
+		return a.layOut(c, occurrenceType, splitOccurrence)
 	case events.obstacle != "":
 		return flat, nil
 	case err != nil:
 		return flat, err
 	}
-	return a.layOut(eventType, events.split)
+	return a.layOut(c, eventType, events.split)
 }
 
 // layOut reads the answer through to find its tables and their columns.
-func (a *Answer) layOut(core *extensionType, split splitFunc) (archiveLayout, error) {
-	l := archiveLayout{core: core, split: split, tables: outTables{}}
+func (a *Answer) layOut(c *catalogue, core *extensionType, split splitFunc) (archiveLayout, error) {
+	l := archiveLayout{catalogue: c, core: core, split: split, tables: outTables{}}
 	l.tables.of(core)
 	l.tables.of(occurrenceType)
 	err := mapBlocks(a, func(lines string, _ bool) archiveLayout {
 		part := archiveLayout{tables: outTables{}}
 		for _, o := range recordsOf(lines) {
-			record, lists := splitLists(o)
+			record, lists := l.splitLists(o)
 			part.traced = part.traced || core == occurrenceType && hasTraces(record, lists)
 			split(record, lists, func(x *extensionType, _ string, row object) { part.tables.of(x).columns.add(row) })
 		}
@@ -139,7 +152,7 @@ func (l archiveLayout) rowsOf(lines string, _ bool) map[*extensionType]*tablePar
 		part.text = appendCSVRow(part.text, values)
 	}
 	for _, o := range recordsOf(lines) {
-		record, lists := splitLists(o)
+		record, lists := l.splitLists(o)
 		l.split(record, lists, write)
 	}
 	return parts
@@ -156,9 +169,9 @@ func splitOccurrence(record object, lists []itemList, emit rowFunc) {
 }
 
 // splitLists takes a record's extensions out. A field that is anything but a list of objects stays a column.
-func splitLists(o object) (record object, lists []itemList) {
+func (c *catalogue) splitLists(o object) (record object, lists []itemList) {
 	record = slices.DeleteFunc(o, func(f field) bool {
-		if f.value[0] != '[' || typeOfList(f.name, nil) == nil {
+		if f.value[0] != '[' || !c.isList(f.name) {
 			return false
 		}
 		var rows []object
@@ -167,11 +180,11 @@ func splitLists(o object) (record object, lists []itemList) {
 				return false
 			}
 			row := parseRecord(make(object, 0, 8), item)
-			if rows = append(rows, row); len(row) == 0 || row.has(idField) {
+			if rows = append(rows, row); len(row) == 0 && c.declared[f.name] == nil || row.has(idField) {
 				return false
 			}
 		}
-		lists = append(lists, itemList{typeOfList(f.name, rows), rows})
+		lists = c.appendLists(lists, f.name, rows)
 		return true
 	})
 	return record, lists
@@ -199,7 +212,7 @@ func (tables outTables) of(x *extensionType) *outTable {
 const linkColumn = "_coreid"
 
 // start writes the headings, and returns the table's part of meta.xml. Its first column has the links.
-func (t *outTable) start(x, core *extensionType) metaTable {
+func (t *outTable) start(x, core *extensionType, c *catalogue) metaTable {
 	link := linkColumn
 	if x == eventType {
 		link = "eventID"
@@ -207,16 +220,17 @@ func (t *outTable) start(x, core *extensionType) metaTable {
 		link = idField
 	}
 	t.columns.schema[link] |= 0
+	c.addTwins(x, t.columns.schema)
 	columns := t.columns.schema.ordered(slices.Concat([]string{link}, leadingFields(),
 		[]string{"measurementType", "measurementValue", "measurementUnit"}))
-	t.file, t.grid = x.file+".txt", newGrid(columns)
+	t.grid = newGrid(columns)
 	m := metaTable{RowType: x.rowType, Encoding: "UTF-8", Delimiter: ",", Quote: new(`"`), HeaderLines: 1, Files: []string{t.file}}
 	if m.CoreID = (&metaField{Index: new(uint16)}); x == core {
 		m.ID, m.CoreID = m.CoreID, nil
 	}
 	for i, name := range columns {
 		if i > 0 || x == core || x == measurementsType && link == idField {
-			m.Fields = append(m.Fields, metaField{Index: new(uint16(i)), Term: x.termOf(name, t.columns.schema[name]&^hasAddress != 0)})
+			m.Fields = append(m.Fields, metaField{Index: new(uint16(i)), Term: c.termOf(x, name, t.columns.schema[name]&^hasAddress != 0)})
 		}
 	}
 	_ = csv.NewWriter(&t.held).WriteAll([][]string{columns}) // its failure sticks

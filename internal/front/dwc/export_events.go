@@ -1,7 +1,6 @@
 package dwc
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,10 +12,13 @@ import (
 )
 
 // An import copies each event into its records. An eventSurvey finds the events again: one has the fields, and the
-// rows of extensions, on which all the records under it agree. The occurrences keep all their own fields even so.
+// rows of extensions, on which all the records under it agree. The import's outline adds its parents'.
+// The occurrences keep all their fields even so.
 type eventSurvey struct {
-	mu       sync.Mutex // guards memory once all records are added
+	*catalogue
+	mu       sync.Mutex // guards the next two once all records are added
 	memory   *scratch
+	outlined outlinedEvents
 	nested   bool   // some event has a parent, or a record of its own
 	obstacle string // why the records can't be put under events
 }
@@ -86,6 +88,7 @@ func (s *eventSurvey) add(record object, lists []itemList) error {
 			s.link(event, noParent)
 		}
 		s.agreeOnItems(event, record.get(idField), rows)
+		s.outlined.compare(event, record)
 	}
 	if s.agreeOnFields(lineage[0], record); s.obstacle != "" {
 		return errEnough
@@ -123,7 +126,7 @@ func (s *eventSurvey) agreeOnFields(event string, record object) {
 		s.memory.set(recordKey+event, record.get(idField))
 		s.memory.set(rowKey+event, string(asEvent(record).appendJSON(nil)))
 	}
-	fields := slices.DeleteFunc(slices.Clone(record), func(f field) bool { return !eventTerms()[f.name] })
+	fields := slices.DeleteFunc(slices.Clone(record), func(f field) bool { return !eventTerms()[f.name] && !s.eventFields[f.name] })
 	if fields.has("decimalLatitude") != fields.has("decimalLongitude") {
 		fields = fields.withoutWholes(func(name string) bool { return name == "decimalLatitude" })
 	}
@@ -159,11 +162,11 @@ func (s *eventSurvey) withhold(record object) error {
 // split is the splitFunc of a core of events. Its caller must check the memory's err in the end.
 func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 	id, lineage := record.get(idField), lineageOf(record)
-	for _, event := range slices.Backward(lineage) {
+	for i, event := range slices.Backward(lineage) {
 		if s.get(firstKey+event) != id {
 			continue
 		}
-		row := s.rowOf(event)
+		row := s.withoutInherited(s.rowOf(event), lineage[i+1:])
 		if parent := s.get(parentKey + event); parent != "" && parent != noParent {
 			row = row.set("parentEventID", parent)
 		}
@@ -184,6 +187,27 @@ func (s *eventSurvey) get(key string) string {
 	return s.memory.get(key)
 }
 
+// rowOf returns an event's fields. A parent's are those of its outline, as far as its own records agree.
 func (s *eventSurvey) rowOf(event string) object {
-	return parseObject(nil, cmp.Or(s.get(rowKey+event), s.get(agreedKey+event), "{}"))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if text := s.memory.get(rowKey + event); text != "" {
+		return parseObject(nil, text)
+	}
+	text := s.memory.get(agreedKey + event)
+	agreed := parseObject(nil, text)
+	if row, found := s.outlined.rowOf(event); found {
+		return row.withoutWholes(func(name string) bool { return text != "" && row.has(name) && row.get(name) != agreed.get(name) })
+	}
+	return slices.DeleteFunc(agreed, func(f field) bool { g, _ := groupOf(f.name); return !s.eventFields[f.name] && !s.eventGroups[g] })
+}
+
+// withoutInherited takes from an event's fields those that its ancestors' rows give it, unless its file repeated them.
+func (s *eventSurvey) withoutInherited(row object, ancestors []string) object {
+	var above object
+	for _, event := range ancestors {
+		above = inherit(above, s.rowOf(event), true)
+	}
+	spare := redundant(row, above, s.repeated).values()
+	return slices.DeleteFunc(row, func(f field) bool { return spare(f.name) != "" })
 }

@@ -89,14 +89,14 @@ func (s *eventSurvey) sortOut(rows, others object, id string) object {
 
 // isEvents reports whether a row is a copy of its event's. Any other stays with its record.
 func (s *eventSurvey) isEvents(r eventRow, ancestor, partial bool) bool {
-	if s.get(provenKey+r.list.table.rowType+r.event) != "" {
+	if s.ofEvents[r.list.field] || s.get(provenKey+r.list.table.rowType+r.event) != "" {
 		return true
 	}
 	return !partial && (ancestor || s.get(sharedKey+r.kind()) != "" && s.get(variedKey+r.kind()) == "")
 }
 
 // splitItems emits the rows that a record is the first to have. It returns the labels that the record is to list, and
-// whether any row is its own. Those of an event's record that name it are that event's.
+// whether any row is its own.
 func (s *eventSurvey) splitItems(record object, lists []itemList, lineage []string, emit rowFunc) (labels []string, owns bool) {
 	id := record.get(idField)
 	for _, r := range eventRowsOf(lists, lineage) {

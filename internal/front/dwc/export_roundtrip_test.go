@@ -36,7 +36,7 @@ func makeSurvey(seed uint64) *madeSurvey {
 	for e := range 2 + s.IntN(5) {
 		event := fmt.Sprint("e", e)
 		s.events += fmt.Sprintf("%s,%s,%s\n", event, s.pick(append(events, "")...), cells())
-		if events = append(events, event); s.IntN(2) == 0 {
+		if events = append(events, event); e == 0 || s.IntN(2) == 0 {
 			s.measurements, s.owned = s.measurements+event+",,weight,1\n", append(s.owned, event+" weight")
 		}
 		for range 1 + s.IntN(3) {
@@ -147,6 +147,9 @@ func TestArchiveExport_MeasurementsKeepTheirOwners(t *testing.T) {
 	surveys := []*madeSurvey{
 		{given: givenCSV(twoFish).with(oneHaul, columns+"h1,,catch,120\nh1,a,length,41\nh1,b,length,61\n"), owned: []string{"a length", "b length", "h1 catch"}},
 		{given: givenCSV(twoFish).with(oneHaul, columns+"h1,a,count,1\nh1,b,count,1\n"), owned: []string{"a count", "b count"}},
+	}
+	for seed := range uint64(10) {
+		surveys = append(surveys, makeSurvey(seed))
 	}
 	for i, s := range surveys {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {

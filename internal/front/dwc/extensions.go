@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/model/spelling"
 )
 
-// An import keeps only the last part of each term's address. An extensionType gives the rest back, for the extensions
-// that https://rs.gbif.org/extension/ registers and marine data sets use.
+// A record has only the last part of each term's address. Where no outline has the rest, an extensionType gives it
+// back, for the extensions that https://rs.gbif.org/extension/ registers and marine data sets use.
 type extensionType struct {
 	rowType, file string
 	spaces        map[string]string // the names in each

@@ -210,6 +210,9 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 		orphan = out.event
 	}
 	j := newJoin(data, o, memory, sum)
+	if o.marked {
+		j.outliner = newOutliner(cmp.Or(o.Dataset, data.name, fileName), data, sum)
+	}
 	if err := j.run(out.occurrence, orphan); err != nil {
 		return err
 	}
@@ -221,6 +224,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	if err := out.ids.checkColumns(src.name, rename.named); err != nil {
 		return err
 	}
+	j.outliner.write(out.w)
 	return out.w.Flush()
 }
 

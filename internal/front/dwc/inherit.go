@@ -119,3 +119,18 @@ func endsOnItsDay(start, end string) bool {
 	day, _, _ := strings.Cut(strings.Replace(start, " ", "T", 1), "T")
 	return strings.HasPrefix(end, day) || strings.Index(end, ":") == len("15")
 }
+
+// redundant returns the fields that an event could leave out, as it would inherit the same. It must have those in kept.
+func redundant(event, above object, kept map[string]bool) object {
+	handed := above.values()
+	var own [groups]bool
+	for _, f := range event {
+		if g, _ := groupOf(f.name); g != noGroup && (kept[f.name] || handed(f.name) != f.value) {
+			own[g] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(event), func(f field) bool {
+		g, _ := groupOf(f.name)
+		return own[g] || kept[f.name] || handed(f.name) != f.value
+	})
+}

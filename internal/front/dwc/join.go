@@ -24,6 +24,7 @@ type dataset struct {
 	described      bool   // by a meta.xml
 	exported       bool   // by Tidewater
 	root           string // that it was exported from
+	eventsTouched  bool   // an export's table of events is not as it was written
 }
 
 // respelt returns the data set with its cells read as their writers meant them.
@@ -101,6 +102,8 @@ type join struct {
 	oldest  bool // rows are to have their oldest form too
 	whole   bool // the occurrences have all their fields, as an export's do, and inherit none
 
+	outliner *outliner
+
 	// literal joins the literal reading of the same tables. It is loaded only if that can give other results.
 	literal *join
 	differs bool // some row of the other tables, or some key, is respelt
@@ -177,11 +180,13 @@ func (j *join) bothReadings(r *row, complete func(*join, *row) error) (err error
 	}
 	err = cmp.Or(err, complete(j, r))
 	r.higherEvents = j.eventsAbove(*r)
+	j.outliner.noteRecord(r.fields, j.lineage)
 	return err
 }
 
 func (j *join) keyDiffers(r row) bool {
-	return r.literal != nil && (r.link != r.literal.link || r.fields.get("eventID") != r.literal.fields.get("eventID"))
+	return r.literal != nil && (r.link != r.literal.link || r.fields.get("eventID") != r.literal.fields.get("eventID") ||
+		r.fields.get(idField) != r.literal.fields.get(idField))
 }
 
 func (j *join) completeOccurrence(r *row) error {
@@ -276,6 +281,8 @@ func (j *join) loadItem(extension int, r row) error {
 		r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
 	} else if !ok && owner != "" && j.wouldPassForEvents(r) {
 		r.fields, j.differs = r.fields.without("eventID"), true
+	} else if !ok && r.fields.has("eventID") && (j.exported || j.occurrenceCore) {
+		j.outliner.noteMixed(j.extensions[extension].field)
 	}
 	item := string(r.fields.without(idField).appendJSON(nil)) + ","
 	if owner == "" {
@@ -327,6 +334,7 @@ func (j *join) loadEvent(r row) error {
 		j.sum.noteAt(repeatedEvent, r.at, "eventID", link)
 		return nil
 	}
+	j.outliner.noteEvent(r.fields)
 	j.scratch.append(eventKey+link, string(r.fields.appendJSON(nil)))
 	if id := r.fields.text("eventID"); id != "" && id != link && j.scratch.get(eventLinkKey+id) == "" {
 		j.scratch.append(eventLinkKey+id, link)

@@ -13,6 +13,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/importer"
 )
 
 // idsMadeOfDates returns the ids that rows of the events "cruise" and "haul" get from their species and dates.
@@ -67,7 +68,7 @@ type recorder struct {
 
 func (r *recorder) Import(_ context.Context, in io.Reader, _ tidewater.ImportOptions) (tidewater.ImportResult, error) {
 	text, err := io.ReadAll(in)
-	r.lines = strings.Split(strings.TrimSpace(string(text)), "\n")
+	r.lines = strings.Split(strings.TrimSpace(strings.Split(string(text), importer.OutlinePrefix)[0]), "\n")
 	return tidewater.ImportResult{}, err
 }
 

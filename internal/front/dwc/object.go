@@ -61,6 +61,12 @@ func (o object) without(name string) object {
 	return slices.DeleteFunc(o, func(f field) bool { return f.name == name })
 }
 
+// sorted puts the fields in order of name, in place.
+func (o object) sorted() object {
+	slices.SortFunc(o, func(a, b field) int { return strings.Compare(a.name, b.name) })
+	return o
+}
+
 func (o object) appendJSON(dst []byte) []byte {
 	dst = append(dst, '{')
 	for i, f := range o {

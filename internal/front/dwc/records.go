@@ -113,11 +113,23 @@ func (rw *recordWriter) event(r row) error {
 }
 
 func (rw *recordWriter) identified(r row, key string) error {
-	id, repeat, err := rw.ids.identify(*r.asLiteral(), key)
+	named := *r.asLiteral()
+	if r.formerID() != "" {
+		named = r
+	}
+	id, repeat, err := rw.ids.identify(named, key)
 	if err != nil {
 		return err
 	}
 	return rw.write(r, id, repeat, rw.ids.oldestID(*r.asLiteral()))
+}
+
+// formerID returns a row's own id as a workbook stores it, if it shows another, as it does 0007 for 7.
+func (r *row) formerID() string {
+	if r.literal == nil || !r.fields.has(idField) || r.fields.get(idField) == r.literal.fields.get(idField) {
+		return ""
+	}
+	return r.literal.fields.text(idField)
 }
 
 func (rw *recordWriter) write(r row, id string, repeat bool, oldestID string) error {
@@ -187,7 +199,11 @@ func (rw *recordWriter) mark(r row, repeat bool, oldestID string) {
 	if r.fields.text(idField) == "" && rw.ids.options.Dataset == "" && rw.ids.metadata == "" {
 		prefix(tidewater.MadePrefix)
 	}
-	differences := r.literalDifferences()
+	if former := r.formerID(); former != "" {
+		prefix(importer.FormerPrefix)
+		rw.line = append(appendQuoted(rw.line, toUTF8(rw.ids.options.IDPrefix+former)), ',')
+	}
+	differences := r.literalDifferences().without(idField)
 	if r.higherEvents != "" { // which builds up to folder version 5 left out
 		if len(differences) > 0 {
 			was(object{{index.HigherEventsField, "null"}})

@@ -103,3 +103,37 @@ func TestPackageRevisions(t *testing.T) {
 		"other_package":  {revisions("-", " II", "edi.123.4", "edi.124.4"), `["edi.123.4:1","edi.124.4:1","edi.124.4:2"]`},
 	})
 }
+
+func TestAFormattedID(t *testing.T) {
+	book := func(format, name string) given {
+		files := bookWith(idField, "7", format, "styles.xml")
+		files["xl/a.xml"] = strings.Replace(files["xl/a.xml"], "Cod", name, 1)
+		return given{name: "a.xlsx", content: zipped(t, files)}
+	}
+	after := func(files ...given) func(*testing.T) (string, error) {
+		return func(t *testing.T) (string, error) { return importAll(t, "#.[occurrenceID,scientificName]", files...) }
+	}
+	wantOutcomes(t, map[string]outcome{
+		"first_import":  {after(book("0000", "Cod")), `[["0007","Cod"]]`},
+		"imported_as_7": {after(book("General", "Cod"), book("0000", "Cod"), book("0000", "Ling")), `[["7","Ling"]]`},
+		"another_table": {after(givenCSV("occurrenceID,scientificName\n7,Ling\n"), book("0000", "Cod")), `[["0007","Cod"],["7","Ling"]]`},
+		"not_own_import": {func(t *testing.T) (string, error) {
+			d := desk{newPeer(t), t}
+			d.commit(`{"op":"put","doc":{"occurrenceID":"7","scientificName":"Cod"}}`)
+			return "", book("0000", "Cod").into(t, d.Peer)
+		}, `refused: has the row "0007" as "7"`},
+	})
+}
+
+func TestARowThatWasMisreadIsMended(t *testing.T) {
+	const tables = "Occurrence fish.txt - occurrenceID scientificName"
+	p := newPeer(t, `{"occurrenceID":"a","eventID":"h1","scientificName":"Cod","occurrence":[{"scientificName":"Abra","eventID":"h1"}]}`,
+		`{"occurrenceID":"b","eventID":"h1","scientificName":"Ling","occurrence":[{"scientificName":"Abra","eventID":"h1"}]}`)
+	res, err := attempt{name: "a.zip", content: zipped(t, map[string]string{
+		metaFile: metaOfTables("Event e.txt eventID", tables, "Occurrence more.txt - scientificName"),
+		"e.txt":  "id\nh1\n", "fish.txt": "id,key,name\nh1,a,Cod\nh1,b,Ling\n", "more.txt": "id,name\nh1,Abra\n",
+	})}.into(t, p)
+	if err != nil || res.Changed != 2 || res.New != 1 {
+		t.Errorf("got %+v, %v", res.ImportCounts, err)
+	}
+}

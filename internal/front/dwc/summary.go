@@ -59,6 +59,7 @@ const (
 	unusedEvent
 	unusedRow
 	repeatedEvent
+	partOutline
 	unknownEvent
 	unknownParent
 	overruled
@@ -102,6 +103,7 @@ func (o oddity) describe() (kind, meaning string) {
 		unusedEvent:     {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
 		unusedRow:       {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
 		repeatedEvent:   {"repeated_event", "Events left out, as an earlier row has the same id"},
+		partOutline:     {"part_outline", "Too many parent events to keep each as it came. Some will be exported with their fields in their children"},
 		unknownEvent:    {"unknown_event", "Occurrences whose event is not in the table of events"},
 		unknownParent:   {"unknown_parent", "Events whose parent is not in the table of events, so that they inherit nothing"},
 		overruled:       {"overruled", "Datums and uncertainties of rows without coordinates, replaced by those that came with their event's"},

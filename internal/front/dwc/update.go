@@ -94,16 +94,6 @@ func (r *row) withoutOpen(fields object) object {
 	})
 }
 
-// noteEventValues notes where an exported archive's event says something else than one of its occurrences.
-func (j *join) noteEventValues(r *row) {
-	own := r.fields.values()
-	for i := 0; len(j.lineage) > 0 && i < len(j.lineage[0].fields); i++ {
-		if f := j.lineage[0].fields[i]; plain(own(f.name)) != plain(f.value) {
-			j.sum.noteAt(eventDiffers, r.at, f.name, plain(f.value))
-		}
-	}
-}
-
 // noteUnwritten adds what the database has said of an update's cells.
 func (s *Summary) noteUnwritten(left *tidewater.Unwritten) {
 	if left == nil {

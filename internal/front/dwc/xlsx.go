@@ -154,7 +154,7 @@ func (b workbook) addShown(r *row, raw sheetRow, cells []string, sum *Summary) e
 			break
 		}
 		c := r.header.cols[at-1]
-		if shown := b.shown(cell, cells[at-1], c); shown != "" && shown != cells[at-1] && c.name != "" && c.name != idField {
+		if shown := b.shown(cell, cells[at-1], c); shown != "" && shown != cells[at-1] && c.name != "" {
 			sum.noteRead(formatted, r.at, c.name, cells[at-1], shown)
 			cells[at-1], differs = shown, true
 		}

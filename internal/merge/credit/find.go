@@ -26,6 +26,11 @@ type Credits struct {
 	Incomplete bool `json:"incomplete,omitempty"`
 	// Events says that some of the records were imported under a table of events.
 	Events bool `json:"-" cbor:"events,omitempty"`
+	// Outlines has those of the records' imports, the newest first, if they were asked for. An empty one stands for
+	// imports under a table of events that have none.
+	Outlines [][]byte `json:"-" cbor:"outlines,omitempty"`
+	// LacksOutlines says that some of those were out of reach, and are empty too.
+	LacksOutlines bool `json:"-" cbor:"lacks_outlines,omitempty"`
 }
 
 // A Dataset is a credit, and how many of an answer's records it is for.
@@ -101,6 +106,8 @@ type Finder struct {
 	FindRuns func(context.Context, []history.Stretch) ([]history.Info, error)
 	// Past, unless it is nil, is that of the records. A message may name any commit, but only one in there has a credit to give.
 	Past *history.Past
+	// Outlines are wanted too.
+	Outlines bool
 }
 
 const (
@@ -112,9 +119,10 @@ const (
 type note struct {
 	First, Last uint64
 	Credit      Credit
-	Sources     []source `cbor:",omitempty"` // whose credits they have instead
-	Copy        bool     `cbor:",omitempty"` // of a commit whose sources may have been lost since
-	Events      bool     `cbor:",omitempty"` // its records came under events
+	Sources     []source   `cbor:",omitempty"` // whose credits they have instead
+	Copy        bool       `cbor:",omitempty"` // of a commit whose sources may have been lost since
+	Events      bool       `cbor:",omitempty"` // its records came under events
+	Outline     outlineRef `cbor:",omitzero"`
 }
 
 // Find returns the credits of the tallied records, the largest data set first.
@@ -131,6 +139,9 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 		}
 	}
 	slices.SortFunc(c.Datasets, largestFirst)
+	if f.Outlines {
+		c.Outlines, c.LacksOutlines = f.readOutlines(ctx, found.outlines)
+	}
 	return c, nil
 }
 
@@ -141,6 +152,9 @@ func (f Finder) Note(ctx context.Context, t Tally) error {
 	if err == nil && slices.ContainsFunc(found.unknown, func(s source) bool { return s != source{} }) {
 		err = op.Unreachable("some of their data sets' credits are out of reach")
 	}
+	if err == nil && f.Outlines {
+		f.readOutlines(ctx, found.outlines) // an export says if it lacks one
+	}
 	return cmp.Or(err, found.unsaved)
 }
 
@@ -150,16 +164,17 @@ func (f Finder) madeUp(s source) bool {
 }
 
 type finding struct {
-	records map[Credit]int64
-	sources map[Credit]source // a commit that has each
-	unknown []source          // those that were out of reach
-	unsaved error             // why some of the notes are not in the store
-	events  bool
+	records  map[Credit]int64
+	sources  map[Credit]source // a commit that has each
+	unknown  []source          // those that were out of reach
+	unsaved  error             // why some of the notes are not in the store
+	events   bool
+	outlines outlineSet
 }
 
 // find looks up the tallied commits, and then those whose credits they have taken over.
 func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
-	found := finding{records: map[Credit]int64{}, sources: map[Credit]source{}}
+	found := finding{records: map[Credit]int64{}, sources: map[Credit]source{}, outlines: outlineSet{}}
 	for followed := map[source]bool{}; len(t) > 0; {
 		next := Tally{}
 		take := func(w record.Writer, n note) {
@@ -169,6 +184,7 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 					continue
 				}
 				found.events = found.events || n.Events
+				found.outlines.add(n, at)
 				if len(n.Sources) == 0 || n.Copy && slices.ContainsFunc(n.Sources, f.madeUp) {
 					found.records[n.Credit], found.sources[n.Credit] = found.records[n.Credit]+records, at
 				}
@@ -253,6 +269,7 @@ func (f Finder) read(ctx context.Context, info history.Info) (n note, err error)
 		return n, op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
 	}
 	n = note{First: info.First, Last: info.Last, Copy: run.Commits[0].IsCopy(), Events: hasEventsMark(run.Commits[0].Message)}
+	n.Outline = outlineOf(run)
 	if n.Credit, n.Sources = parseWithSources(run.Commits[0].Message); n.Copy && len(n.Sources) > 0 {
 		err = f.renameCopied(ctx, run.Parent, n.Sources)
 	}

@@ -43,12 +43,12 @@ func (f Finder) PassOn(ctx context.Context, t Tally, message string) (Passed, er
 	}
 	delete(found.sources, Credit{})
 	var all Credits
-	var sources []source
+	sources := found.outlines.preferIn(found.sources)
 	for _, c := range slices.SortedFunc(maps.Keys(found.sources), func(a, b Credit) int { return cmp.Compare(a.String(), b.String()) }) {
 		all.Datasets, sources = append(all.Datasets, Dataset{Credit: c}), append(sources, found.sources[c])
 	}
 	joined := all.Joined()
-	if len(sources) <= 1 && len(found.unknown) == 0 {
+	if len(sources) <= 1 && len(found.unknown) == 0 && len(found.outlines) == 0 {
 		return Passed{message: message, joined: joined}, nil
 	}
 	slices.SortFunc(found.unknown, func(a, b source) int {

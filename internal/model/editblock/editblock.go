@@ -20,6 +20,7 @@ const (
 	codecZstd          // the same, as a zstd frame
 	codecTable         // columns, with ops up to record.Import
 	codecAnyOps        // columns, with a third bit for each op
+	codecAnnex         // no edits, but bytes that go wherever their run does
 )
 
 // minTableRows is the fewest edits for which planning columns, which takes
@@ -62,6 +63,14 @@ func clearlySmaller(block, rows []byte) bool {
 // edits that will never cross a slow link.
 func EncodeFast(edits []record.Edit) []byte { return squeezeWith(zstdpool.Fast, appendRows(edits)) }
 
+// Annex returns a block that has no edits, and carries other content.
+func Annex(content []byte) []byte { return append([]byte{codecAnnex}, content...) }
+
+// CutAnnex is the inverse of Annex.
+func CutAnnex(block []byte) (content []byte, isAnnex bool) {
+	return bytes.CutPrefix(block, []byte{codecAnnex})
+}
+
 func equal(a, b record.Edit) bool {
 	return a.Op == b.Op && bytes.Equal(a.ID, b.ID) && bytes.Equal(a.Fields, b.Fields)
 }
@@ -70,6 +79,9 @@ func equal(a, b record.Edit) bool {
 // bytes. The edits don't alias b. Blocks carry no checksum, and edits from
 // other peers still need Edit.Validate.
 func Decode(b []byte) ([]record.Edit, error) {
+	if _, isAnnex := CutAnnex(b); isAnnex {
+		return nil, nil
+	}
 	decode := decodeRows
 	if len(b) > 0 && (b[0] == codecTable || b[0] == codecAnyOps) {
 		decode = decodeTable

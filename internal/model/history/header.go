@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
+	"tidewater/internal/store/chunk"
 )
 
 // A Kind is the command that made a commit.
@@ -22,8 +23,8 @@ const (
 
 func (k Kind) String() string { return [...]string{"", "edit", "import", "revert"}[k&kindMask] }
 
-// MaxTable bounds the table of an import, in bytes.
-const MaxTable = 1024
+// MaxTable and MaxOutline bound the table and the outline of an import, in bytes.
+const MaxTable, MaxOutline = 1024, 512 << 10
 
 // A Header says what a commit is, so that no later command has to guess. It is hashed and signed with the commit.
 // An old commit has the zero header.
@@ -36,6 +37,9 @@ type Header struct {
 	Before, After uint32
 	// Table is what the ids that an import makes leave out of its file's name, in a form that the importer chooses.
 	Table string
+	// Outline names what an imported file's tables had that its records don't show, in a form that its reader chooses.
+	// That is an editblock.Annex among the run's blocks, so that to read the run alone stays cheap. A copy's run may lack it.
+	Outline chunk.Hash
 	// Target is the origin of the last commit of the command that a revert undoes.
 	Target record.Dot
 	// Original is the origin of a copy, however often its edits have been copied. It has the copy's time.
@@ -60,6 +64,7 @@ const (
 	isCopy   = 0x08
 	isExact  = 0x10
 	stays    = 0x20
+	outlined = 0x40
 )
 
 // Append adds the header's canonical bytes to dst.
@@ -85,6 +90,10 @@ func (h Header) Append(dst []byte) []byte {
 	if h.IsCopy() {
 		dst[at] |= isCopy
 		dst = appendOrigin(dst, h.Original)
+	}
+	if !h.Outline.IsZero() {
+		dst[at] |= outlined
+		dst = append(dst, h.Outline[:]...)
 	}
 	return dst
 }
@@ -112,7 +121,12 @@ func ReadHeader(in *wire.Reader) Header {
 	if first&isCopy != 0 {
 		h.Original = readOrigin(in)
 	}
-	if first&^(kindMask|hasParts|isCopy|isExact|stays) != 0 || h.IsCopy() != (first&isCopy != 0) || !h.WellFormed() {
+	if first&outlined != 0 {
+		if in.Fill(h.Outline[:]); h.Outline.IsZero() {
+			in.Fail()
+		}
+	}
+	if first&^(kindMask|hasParts|isCopy|isExact|stays|outlined) != 0 || h.IsCopy() != (first&isCopy != 0) || !h.WellFormed() {
 		in.Fail()
 	}
 	return h
@@ -130,7 +144,7 @@ func (h Header) WellFormed() bool {
 	switch {
 	case h.Kind > Revert, h.Kind == Old && (h.Before|h.After != 0 || h.Exact), h.Stays && !h.IsCopy():
 		return false
-	case h.Kind != Import && h.Table != "", len(h.Table) > MaxTable:
+	case h.Kind != Import && (h.Table != "" || !h.Outline.IsZero()), len(h.Table) > MaxTable:
 		return false
 	case h.Kind == Revert && !isOrigin(h.Target), h.Kind != Revert && h.Target != record.Dot{}:
 		return false
@@ -160,10 +174,10 @@ func (c Commit) lineage(after int) Lineage {
 	return l
 }
 
-// MayFollow reports whether c can be the next commit of a run that has the given ones.
+// MayFollow reports whether c can be the next commit of a run that has the given ones. Only the first may have an outline.
 func (c Commit) MayFollow(earlier []Commit) bool {
 	return len(earlier) == 0 ||
-		len(earlier) < MaxCommits && c.IsCopy() == earlier[0].IsCopy() && c.lineage(len(earlier)) == earlier[0].lineage(0)
+		len(earlier) < MaxCommits && c.Outline.IsZero() && c.IsCopy() == earlier[0].IsCopy() && c.lineage(len(earlier)) == earlier[0].lineage(0)
 }
 
 // IsOld reports whether the run's commits are applied by the rule of commits without headers.

@@ -65,6 +65,22 @@ func TestHeaderIsHashedAndSigned(t *testing.T) {
 	}
 }
 
+func TestHeaderWithAnOutline(t *testing.T) {
+	outlined := Header{Kind: Import, Outline: chunk.Hash{1}}
+	r, signed, _ := runOf(outlined)
+	if plain, _, _ := runOf(Header{Kind: Import}); r.Tip == plain.Tip || !slices.Equal(must(DecodeRun(signed)).Commits, r.Commits) {
+		t.Error("the outline is not hashed, or doesn't come back")
+	}
+	for name, headers := range map[string][]Header{
+		"of_an_edit": {{Kind: Edit, Outline: outlined.Outline}}, "twice": {outlined, outlined},
+	} {
+		_, signed, _ := runOf(headers...)
+		if _, err := DecodeRun(signed); err == nil {
+			t.Errorf("%s: the run is read", name)
+		}
+	}
+}
+
 func TestHeaderOfAnEditTakesNoRoom(t *testing.T) {
 	_, old, _ := runOf(make([]Header, MaxCommits)...)
 	_, headed, _ := runOf(slices.Repeat([]Header{{Kind: Edit}}, MaxCommits)...)
