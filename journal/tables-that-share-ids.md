@@ -120,8 +120,10 @@ The thresholds are judgements, tried on the made-up tables of `TestSecondTable`.
 `long_ids_of_a_tiny_file` in `TestTablesThatShareIDs` expected two rows with another position and date to pass, and now expects the refusal.
 
 ## What remains
-Under the same file name, or with none, a table that differs in only one thing is a correction of that thing: the argument above still holds for it. So is one under another name that agrees in a column,
-or that keeps its place and date and changes only its counts. `revert` brings the first table back.
+Under the same file name, or with none, a table that differs in only one thing is a correction of that thing: the argument above still holds for it. `revert` brings the first table back.
+
+At first, so was one under another name that agreed in a column, or changed only its counts. But a yearly survey of fixed stations is just that. With three rows or more it is now refused,
+which costs a correction under a wholly new name one `--corrects`. To refuse under the same name too would ask that of every column that is mended in place.
 
 ## Other records that were left out
 - **A workbook's later sheets** were listed in the summary, in the same words for `Notes` as for `2021`. One that holds occurrences makes the import ask for `--sheet`.

@@ -163,10 +163,19 @@ func tidyIfStopped(paths []string) (done func()) {
 	}
 }
 
-func createPartial(name string) (*os.File, error) {
+// createPartial begins the file that is to replace path, with the permissions of that.
+func createPartial(path string) (*os.File, error) {
 	beginning.Lock()
 	defer beginning.Unlock()
-	return os.Create(name)
+	old, err := os.Stat(path)
+	if err != nil {
+		return os.Create(partialName(path))
+	}
+	f, err := os.OpenFile(partialName(path), os.O_RDWR|os.O_CREATE|os.O_TRUNC, old.Mode().Perm())
+	if err == nil {
+		_ = f.Chmod(old.Mode().Perm()) // gives back what the umask took, where the file system can
+	}
+	return f, err
 }
 
 func partialName(path string) string { return fmt.Sprintf("%s.%d.partial", path, os.Getpid()) }
@@ -198,7 +207,7 @@ func replaceFile(path string, write func(*os.File) error) error {
 	if !isFile(path) {
 		partial, create = path, os.Create // which waits for a pipe's reader
 	}
-	f, err := create(partial)
+	f, err := create(path)
 	if err != nil {
 		return op.BadInput("%w", err)
 	}

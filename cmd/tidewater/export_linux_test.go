@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -97,5 +98,15 @@ func TestAnExportFollowsNoLinkThatTheSystemWouldNot(t *testing.T) {
 	}()
 	if name := <-got; name != link {
 		t.Errorf("the export would go to %s", name)
+	}
+}
+
+func TestReplaceFile_KeepsItsPermissions(t *testing.T) {
+	for _, mode := range []os.FileMode{0o600, 0o664} {
+		path := filepath.Join(t.TempDir(), "out.csv")
+		err := errors.Join(os.WriteFile(path, nil, mode), os.Chmod(path, mode), replaceFile(path, func(*os.File) error { return nil }))
+		if info, _ := os.Stat(path); err != nil || info.Mode() != mode {
+			t.Errorf("a file of mode %v has become %+v, %v", mode, info, err)
+		}
 	}
 }

@@ -11,6 +11,7 @@ So the record must have no import's stamp, and must have the row's year, month a
 
 **Test.** `TestOldID_OfAnotherMembersImport`.
 
-## Still open
-At sea, with that record out of reach, the rows are added and counted as unchecked (`TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea`). The boat holds only the hash of the subtree that would tell.
-To refuse would stop every such logbook at sea, in atlases that never had such a build too. Nothing is overwritten, and `revert` takes the rows back.
+## At sea
+With that record out of reach, the rows were still added: the boat holds only the hash of the subtree that would tell, and nothing aboard shows whether an atlas ever had such a build.
+The first import of such a file now exits 3 (`TestOldID_OutOfReach`). That takes `--id-columns` with a date, a table of events, and rows with a day of their own that differs from their event's.
+It costs such a logbook `--corrects` once: a file of which this member has imported any row passes.

@@ -7,9 +7,9 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// A plain correction is the same log with some rows mended, or with one thing mended throughout. Any other file that
-// replaces values may well be another table with the same ids. To fill in what was empty replaces nothing.
-// journal/tables-that-share-ids.md has the reasons.
+// A plain correction is the same log with some rows mended, or under its own name with one thing mended throughout. Any
+// other file that replaces values may well be another table with the same ids.
+// To fill in what was empty replaces nothing. journal/tables-that-share-ids.md has the reasons.
 
 // A likeness compares all the fields of some rows with those that were last imported under their ids.
 type likeness struct {
@@ -116,12 +116,13 @@ const leastWeight, leastRows = 5, 3
 
 // mayBeOtherTable reports whether the rows are no plain correction.
 func (l *likeness) mayBeOtherTable() bool {
-	agrees := l.agreesRowByRow()
-	if l.isMostlySeveral() && (l.several.weight >= leastWeight || l.renamed.rows > 0) {
+	agrees, r := l.agreesRowByRow(), l.renamed
+	if l.isNearlyAll(r.rows) && r.rows >= leastRows {
+		return true // a survey of fixed stations agrees with last year's in all but its dates or its counts
+	} else if l.isMostlySeveral() && (l.several.weight >= leastWeight || r.rows > 0) {
 		return l.several.adrift || !agrees
 	}
-	r := l.renamed
-	return l.isNearlyAll(r.rows) && r.adrift && !agrees && (r.lost&identity != 0 || r.rows >= leastRows)
+	return l.isNearlyAll(r.rows) && !agrees && r.lost&identity != 0
 }
 
 // isUnknown reports whether too few rows are unchanged to vouch for those that can't be compared.

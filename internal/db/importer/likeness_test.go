@@ -44,14 +44,16 @@ func TestSecondTable(t *testing.T) {
 		"next_day_all_alike":  {seals(id, alike...), seals(id, append(nextDay, alike...)...), "other", `"eventDate"`},
 		"next_day_of_one_row": {seals(id)[:1], seals(id, nextDay...)[:1], "other", `"eventDate"`},
 		"placed_by_its_name":  {seals(id, "locality", "a"), seals(id, "locality", "a", "#0", "#7"), "other", `"individualCount"`},
+		"only_its_counts":     {seals(id), seals(id, "#0", "#7"), "other", `"individualCount"`},
+		"a_column_is_alike":   {seals(id), seals(id, nextDay...), "other", `"eventDate"`},
 
-		"counts_mended":          {seals(id), seals(id, "#0", "#7"), "other", ""},
-		"date_mended":            {seals(id), seals(id, nextDay...), "other", ""},
+		"counts_mended":          {seals(id), seals(id, "#0", "#7"), "log", ""},
+		"date_mended":            {seals(id), seals(id, nextDay...), "log", ""},
 		"date_of_like_rows":      {seals(id, alike...), seals(id, append(nextDay, alike...)...), "Log - corrected (2)", ""},
 		"two_rows_mended_wholly": {seals(id), append(seals(id)[2:], seals(id, elsewhere...)[:2]...), "other", ""},
 		"only_the_mended_row":    {seals(id), seals(id, "boat", "drone", "#0", "#7")[:1], "log", ""},
-		"columns_filled_in":      {seals(id), seals(id, "#0", `#7,"sex":"f","a":1,"b":2`), "other", ""},
-		"two_columns_of_a_track": {seals(id, "Oban", "Oban #a"), seals(id, "Oban", "Oban #a", "boat", "drone", "#0", "#7"), "other", ""},
+		"columns_filled_in":      {seals(id), seals(id, "#0", `#7,"sex":"f","a":1,"b":2`), "log", ""},
+		"two_columns_of_a_track": {seals(id, "Oban", "Oban #a"), seals(id, "Oban", "Oban #a", "boat", "drone", "#0", "#7"), "log", ""},
 		"unique_ids":             {seals(unique), seals(unique, elsewhere...), "other", ""},
 	} {
 		stories[name] = func(h *harbour) {

@@ -68,9 +68,21 @@ func (p *plan) checkOldIDs(ctx context.Context, rows []*row) error {
 				"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have "+
 				"a date of their own, and import again", index.ID(keys[i]))
 		}
-		r.unchecked = r.unchecked || !reached[i]
+		if !reached[i] {
+			r.unchecked = true
+			p.oldIDsUnread.Store(true)
+		}
 	}
 	return nil
+}
+
+// checkOldIDsRead refuses the first import of a file whose rows may be under old ids that are out of reach.
+func (p *plan) checkOldIDsRead() error {
+	if !p.oldIDsUnread.Load() || p.Corrects || p.Replace || len(p.comparisons) > 0 {
+		return nil
+	}
+	return op.Unreachable("these ids are made of dates that folder version 1 read otherwise, and whether anyone imported the rows with " +
+		"that is out of reach, so nothing was imported; import the file with a station in reach, or give --corrects if nobody has")
 }
 
 // mayHoldRow reports whether the record under an old id may be the row. The id may also be that of a like row of the

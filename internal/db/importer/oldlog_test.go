@@ -263,15 +263,14 @@ func TestOldID_OfAnotherMembersImport(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea(t *testing.T) {
-	knownbug.Expect(t, `the atlas shows .*"h2"`, func(t *testing.T) {
-		h := newHarbour(t)
-		h.oldestBuildImports(`"day":5,"n":1`)
-		h.atSea = true
-		_, _ = h.try(h.a, plain, datedRow) // a refusal would do
-		h.call(h.a)
-		h.shows(one(`"day":5,"n":1`))
-	})
+func TestOldID_OutOfReach(t *testing.T) {
+	h := newHarbour(t)
+	h.oldestBuildImports(`"day":5,"n":1`)
+	h.atSea = true
+	h.refuses(h.a, plain, op.ErrUnreachable, "folder version 1", datedRow)
+	h.call(h.a)
+	h.shows(one(`"day":5,"n":1`))
+	Must(h.try(h.a, options{Corrects: true}, datedRow))
 }
 
 // Earlier builds gave the revert of a rescued copy a writer without its member's mark.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,16 +28,17 @@ const (
 // A plan is what an import is to do with each of its rows. It must be closed.
 type plan struct {
 	Options
-	head     history.Version
-	in       atlas.Input
-	ledger   *ledger
-	reader   *ledgerReader
-	records  *records
-	currency currency
-	renaming renaming
-	scopes   []Scope
-	oldHash  uint32 // of the table, as the old log has it
-	probe    []byte // a buffer of leftOver's
+	head         history.Version
+	in           atlas.Input
+	ledger       *ledger
+	reader       *ledgerReader
+	records      *records
+	currency     currency
+	renaming     renaming
+	scopes       []Scope
+	oldIDsUnread atomic.Bool // some were out of reach
+	oldHash      uint32      // of the table, as the old log has it
+	probe        []byte      // a buffer of leftOver's
 
 	entries  *extsort.Set // id → its entry in the ledger
 	removals *extsort.Set // id → the edit that removes a surplus copy
@@ -88,7 +90,7 @@ func (im *Importer) makePlan(ctx context.Context, l *ledger, head history.Versio
 		})
 	})
 	err = cmp.Or(checks.Wait(), err, p.amender.Close(), p.newEntries.Close(), p.newRemovals.Close(), p.newReplaced.Close())
-	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown())
+	err = cmp.Or(err, p.columns.check(), p.checkComparisons(), p.columns.checkKnown(), p.checkOldIDsRead())
 	p.result.TakenAsCorrected = p.takenAsCorrected()
 	for i := 0; i < len(p.scopes) && err == nil && p.renaming.from == nil; i++ {
 		err = p.checkDoubles(ctx, p.scopes[i])
