@@ -61,7 +61,7 @@ resolved in this terminal. Scripts that run side by side under one account must 
 			if err != nil {
 				return err
 			}
-			return a.reportLine(result, "%s", result.Root)
+			return a.reportSaved(result, result.Root)
 		},
 	}
 	// Saves merging two lists by hand. Off, as the choice is the member's, and not all lists can be combined. Turn it on if the sides

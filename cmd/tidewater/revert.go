@@ -75,5 +75,5 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	if r.OutOfReach > 0 {
 		a.hint("No station is in reach. To undo the other %s, revert %s again in port.", count(r.OutOfReach, "record"), printable(o.Root))
 	}
-	return a.reportLine(r, "%s", r.Root)
+	return a.reportSaved(r, r.Root)
 }

@@ -51,6 +51,8 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 		return result, context.Cause(ctx)
 	case err != nil && answer.silent:
 		return result, silenceError(c.dir, method, in != nil && input.withhold())
+	case errors.Is(err, errGone):
+		return result, goneError(err, method, in != nil && input.withhold())
 	case err != nil:
 		return result, err
 	}
@@ -119,11 +121,26 @@ func silenceError(dir, method string, withheld bool) error {
 	if method == "ping" || withheld {
 		return op.Unreachable("%s; nothing was changed", silence)
 	}
-	switch method {
-	case "commit", "import", "import-taxa", "resolve", "revert", "update", "delete":
+	if mayCommit(method) {
 		return fmt.Errorf("%s; it may yet make this commit, so check `tidewater log` once it goes on", silence)
 	}
 	return op.Unreachable("%s; it may yet carry out this command", silence)
+}
+
+// goneError is like silenceError, for a peer that has ended.
+func goneError(err error, method string, withheld bool) error {
+	if mayCommit(method) && !withheld {
+		return fmt.Errorf("%w; the commit may or may not have been saved, so check `tidewater log`", err)
+	}
+	return op.Unreachable("%v; run the command again", err)
+}
+
+func mayCommit(method string) bool {
+	switch method {
+	case "commit", "import", "import-taxa", "resolve", "revert", "update", "delete":
+		return true
+	}
+	return false
 }
 
 // newRequest builds a request that calls abort if in can't be read.
@@ -223,7 +240,7 @@ func copyData(out io.Writer, r io.Reader, size int64, buffer []byte) error {
 	return nil
 }
 
+var errGone = errors.New("the running peer went away before it had answered")
+
 // cutShort doesn't wrap its cause, which is often io.EOF.
-func cutShort(cause error) error {
-	return fmt.Errorf("the running peer went away before it had answered (%v); a write may or may not have been saved, so check `tidewater log`", cause)
-}
+func cutShort(cause error) error { return fmt.Errorf("%w (%v)", errGone, cause) }
