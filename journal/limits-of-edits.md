@@ -75,7 +75,7 @@ to import the latest files again, which then writes the row (`TestRestoredFolder
 An import in port could also ask for the newest root, and refuse. That was not built. It adds a call to each import that leaves a row out, or a wait for one at sea, and makes the result depend on more than the head and the file.
 
 ## Rows of folder version 1
-`TestKnownBugAnothersRowsOfFolderVersion1AreDoubledAtSea`
+It is [now refused at sea](bugs/anothers-old-rows-are-doubled.md#at-sea).
 
 Those builds made some ids of the event's date, where later ones take the row's. The import looked for such an id only among its own member's imports, so another's rows were doubled. **In port that was a bug.**
 The import now reads the record under the old id too, and refuses the file if that may be the row (`TestOldID_OfAnotherMembersImport`).
