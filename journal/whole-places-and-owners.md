@@ -21,6 +21,8 @@ data sets of the tests give the very same records.
 **A wrong guess.** I first let an event's datum overrule the row's where that event gave the coordinates. But a haul may repeat
 its station's position and leave the datum to the station. So the row's is set aside until all events have been gone through.
 
+A record that `--event-records` made left as an event without its id, so the benthos survey came back with 508 other ids. The event now has that id.
+
 ## Owners
 | Option | |
 |---|---|

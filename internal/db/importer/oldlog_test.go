@@ -219,7 +219,7 @@ func TestOldLog(t *testing.T) {
 		}
 		h.upgradeWith(held, first)
 		h.refuses(h.a, replace, op.ErrBadInput, "twice", row("h"))
-		Must(h.try(h.a, options{DryRun: true}, row("h3")))
+		Must(h.try(h.a, options{DryRun: true, Corrects: h.atSea}, row("h3")))
 		h.edit(Remove("h"))
 		Must(h.now(h.a, plain, row("h")))
 		h.leavesOut(row("h"))

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -116,6 +117,9 @@ func (s *eventSurvey) link(event, parent string) {
 	}
 }
 
+// eventRecordField has, in an exported event, the id of the record that left as just that event.
+const eventRecordField = "eventRecordID"
+
 // asEvent returns the row of a record that is an event.
 func asEvent(record object) object {
 	return slices.Clone(record).without(idField).without("basisOfRecord").without(index.HigherEventsField)
@@ -162,22 +166,26 @@ func (s *eventSurvey) withhold(record object) error {
 // split is the splitFunc of a core of events. Its caller must check the memory's err in the end.
 func (s *eventSurvey) split(record object, lists []itemList, emit rowFunc) {
 	id, lineage := record.get(idField), lineageOf(record)
+	labels, owns := s.splitItems(record, lists, lineage, emit)
+	if labels != nil {
+		record = record.set(labelsField, quoted(strings.Join(labels, " ")))
+	}
+	onlyEvent := !owns && isEventRecord(record) && s.get(recordKey+lineage[0]) == id && len(s.rowOf(lineage[0])) == len(asEvent(record))
+	if !onlyEvent {
+		emit(occurrenceType, lineage[0], record)
+	}
 	for i, event := range slices.Backward(lineage) {
-		if s.get(firstKey+event) != id {
+		if cmp.Or(s.get(recordKey+event), s.get(firstKey+event)) != id {
 			continue
 		}
 		row := s.withoutInherited(s.rowOf(event), lineage[i+1:])
 		if parent := s.get(parentKey + event); parent != "" && parent != noParent {
 			row = row.set("parentEventID", parent)
 		}
+		if i == 0 && onlyEvent {
+			row = row.set(eventRecordField, id)
+		}
 		emit(eventType, event, row)
-	}
-	labels, owns := s.splitItems(record, lists, lineage, emit)
-	if labels != nil {
-		record = record.set(labelsField, quoted(strings.Join(labels, " ")))
-	}
-	if owns || !isEventRecord(record) || s.get(recordKey+lineage[0]) != id || len(s.rowOf(lineage[0])) < len(asEvent(record)) {
-		emit(occurrenceType, lineage[0], record)
 	}
 }
 

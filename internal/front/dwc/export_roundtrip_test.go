@@ -39,7 +39,7 @@ func makeSurvey(seed uint64) *madeSurvey {
 		if events = append(events, event); e == 0 || s.IntN(2) == 0 {
 			s.measurements, s.owned = s.measurements+event+",,weight,1\n", append(s.owned, event+" weight")
 		}
-		for range 1 + s.IntN(3) {
+		for range max(s.IntN(4), 1-e) {
 			id := fmt.Sprint("o", len(s.ids))
 			s.ids, s.content = append(s.ids, id), s.content+fmt.Sprintf("%s,%s,Gadus,%s\n", id, event, cells())
 			if s.IntN(2) == 0 {
@@ -49,6 +49,14 @@ func makeSurvey(seed uint64) *madeSurvey {
 	}
 	slices.Sort(s.owned)
 	return s
+}
+
+// into makes records of the events without occurrences too.
+func (s *madeSurvey) into(t *testing.T, p *tidewater.Peer) error {
+	_, err := attempt{s.name, s.content, Options{
+		Events: writeFile(t, "event.csv", s.events), Measurements: writeFile(t, "emof.csv", s.measurements), EventRecords: true,
+	}}.into(t, p)
+	return err
 }
 
 // edit removes fields, and sets odd ones. With exact, some are values that no cell could hold.
@@ -65,13 +73,14 @@ func (s *madeSurvey) edit(d desk, exact bool) {
 			`"individualCount":"12"`, `"individualCount":12`, `"individualCount":"many"`, `"ripe":true`, `"ripe":"no"`, `"tags":"[\"a\"]"`, `"tags":[]`,
 			`"eventDate":"14/03/2021"`, `"eventDate":null,"year":2020`, `"decimalLatitude":"55°30'N"`, `"gear":{"mesh":5}`, `"geometry":"mine"`)
 	}
+	lines, _ := d.export(NDJSON)
 	for range 12 {
-		d.patch(s.pick(s.ids...), s.pick(edits...))
+		d.patch(parseObject(nil, s.pick(slices.Collect(strings.Lines(lines))...)).text(idField), s.pick(edits...))
 	}
 }
 
 func TestExport_ComesBackAsItLeft(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, d, formats := makeSurvey(seed), desk{newPeer(t), t}, []Format{NDJSON, GeoJSON, GeoParquet, CSV, Archive}

@@ -29,7 +29,8 @@ func inherit(o, from object, ancestor bool) object {
 
 // handsDown is false for the fields that identify a record, or an event above its own.
 func handsDown(name string, ancestor bool) bool {
-	return name != idField && name != "id" && !(ancestor && slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, name))
+	return name != idField && name != "id" && name != eventRecordField &&
+		!(ancestor && slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, name))
 }
 
 // sharesGroup reports whether o has no value of its own in a group, or repeats its event's, or that has none.

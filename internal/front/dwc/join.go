@@ -158,10 +158,27 @@ func (j *join) run(emit, orphan func(row) error) error {
 		}
 		return emit(r)
 	})
+	if err == nil && j.exported && !j.whole && j.events != nil {
+		err = j.events.each(new(Summary), func(r row) error { return j.restoreEventRecord(r, emit) })
+	}
 	if err != nil {
 		return err
 	}
 	return j.sweep(orphan)
+}
+
+// restoreEventRecord emits the record that an exported event stands for, if any.
+func (j *join) restoreEventRecord(r row, emit func(row) error) error {
+	id := r.fields.get(eventRecordField)
+	if id == "" {
+		return nil
+	} else if err := j.bothReadings(&r, (*join).completeEvent); err != nil {
+		return err
+	}
+	for each := &r; each != nil; each = each.literal {
+		each.fields = each.fields.without(eventRecordField).set(idField, id).set("basisOfRecord", `"Event"`)
+	}
+	return emit(r)
 }
 
 // bothReadings completes a row, and its literal reading.
