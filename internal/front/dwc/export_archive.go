@@ -88,7 +88,7 @@ type archiveLayout struct {
 func (a *Answer) chooseCore(wanted string, events *eventSurvey) (flat archiveLayout, err error) {
 	c := events.catalogue
 	if wanted == occurrenceCore || wanted == "" && (a.Records == 0 || !a.Credits.Events) {
-		if flat, err = a.layOut(c, occurrenceType, splitOccurrence); err != nil || wanted != "" || !flat.traced {
+		if flat, err = a.layOut(c, occurrenceType, c.splitOccurrence); err != nil || wanted != "" || !flat.traced {
 			return flat, err
 		}
 	}
@@ -101,7 +101,7 @@ func (a *Answer) chooseCore(wanted string, events *eventSurvey) (flat archiveLay
 		return flat, op.BadInput("the archive can't have a core of events, as %s; export fewer records, or occurrences as the core",
 			events.obstacle)
 	case events.obstacle != "" && flat.core == nil:
-		return a.layOut(c, occurrenceType, splitOccurrence)
+		return a.layOut(c, occurrenceType, c.splitOccurrence)
 	case events.obstacle != "":
 		return flat, nil
 	case err != nil:
@@ -119,7 +119,7 @@ func (a *Answer) layOut(c *catalogue, core *extensionType, split splitFunc) (arc
 		part := archiveLayout{tables: outTables{}}
 		for _, o := range recordsOf(lines) {
 			record, lists := l.splitLists(o)
-			part.traced = part.traced || core == occurrenceType && hasTraces(record, lists)
+			part.traced = part.traced || core == occurrenceType && c.hasTraces(record, lists)
 			split(record, lists, func(x *extensionType, _ string, row object) { part.tables.of(x).columns.add(row) })
 		}
 		return part
@@ -158,12 +158,18 @@ func (l archiveLayout) rowsOf(lines string, _ bool) map[*extensionType]*tablePar
 	return parts
 }
 
-func splitOccurrence(record object, lists []itemList, emit rowFunc) {
+// splitOccurrence must repeat an event's row for each of its records, but doesn't give it their ids as its own.
+func (c *catalogue) splitOccurrence(record object, lists []itemList, emit rowFunc) {
 	id := record.get(idField)
 	emit(occurrenceType, id, record)
 	for _, l := range lists {
 		for _, row := range l.rows {
-			emit(l.table, id, row.set(idField, id))
+			if !c.ofEvents[l.field] || !row.has("eventID") || !slices.Contains(lineageOf(record), eventIDOf(row.get("eventID"))) {
+				row = row.set(idField, id)
+			} else if l.table == measurementsType {
+				row = row.set(linkColumn, id)
+			}
+			emit(l.table, id, row)
 		}
 	}
 }
@@ -216,7 +222,7 @@ func (t *outTable) start(x, core *extensionType, c *catalogue) metaTable {
 	link := linkColumn
 	if x == eventType {
 		link = "eventID"
-	} else if core == occurrenceType {
+	} else if core == occurrenceType && t.columns.schema[linkColumn] == 0 {
 		link = idField
 	}
 	t.columns.schema[link] |= 0

@@ -37,7 +37,7 @@ const (
 
 // hasTraces reports whether a record is an event, names the events above its parent, or has rows that are copies of an
 // event's. A flat table may have any eventID and parentEventID, and an occurrence's own rows may all name its event.
-func hasTraces(record object, lists []itemList) bool {
+func (c *catalogue) hasTraces(record object, lists []itemList) bool {
 	lineage := lineageOf(record)
 	if len(lineage) == 0 {
 		return false
@@ -45,7 +45,7 @@ func hasTraces(record object, lists []itemList) bool {
 	return isEventRecord(record) || len(lineage) > 2 || slices.ContainsFunc(lists, func(l itemList) bool {
 		return slices.ContainsFunc(l.rows, func(row object) bool {
 			event := row.text("eventID")
-			return event != l.rows[0].text("eventID") || event != "" && !sameEvent(event, plain(lineage[0]))
+			return event != l.rows[0].text("eventID") || event != "" && (c.ofEvents[l.field] || !sameEvent(event, plain(lineage[0])))
 		})
 	})
 }

@@ -175,3 +175,17 @@ func TestArchiveExport_MeasurementsKeepTheirOwners(t *testing.T) {
 		})
 	}
 }
+
+func TestArchiveExport_AnEventsMeasurementNamesNoOccurrence(t *testing.T) {
+	for occurrences, want := range map[string]string{twoFish: "h1: h1:a", twoFish + "c,,Abra alba\n": "a: a:a b:"} {
+		p := newPeer(t)
+		must(t, givenCSV(occurrences).with("", "eventID,occurrenceID,measurementType\nh1,,catch\nh1,a,length\n").into(t, p))
+		var got []string
+		for _, row := range rowsOfTable(t, p, measurementsType.file+".txt") {
+			got = append(got, row[linkColumn]+":"+row[idField])
+		}
+		if slices.Sort(got); strings.Join(got, " ") != want {
+			t.Errorf("the links and ids are %q, want %s", got, want)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package dwc
+
+import (
+	"hash/crc32"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/base/op"
+)
+
+// loadItem adds a row of an extension to its owner's list. One that has no owner is left for sweep to report.
+func (j *join) loadItem(extension int, r row) error {
+	if j.extensions[extension].hasRecords() && r.fields.has(idField) {
+		return nil
+	}
+	j.relink(&r, true)
+	j.differs = j.differs || r.literal != nil
+	owner, err := j.ownerOf(r)
+	key, _ := j.keyOf(r)
+	if err != nil || owner == "" && key == "" {
+		return err
+	}
+	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
+		r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
+	} else if !ok && owner != "" && j.wouldPassForEvents(r) {
+		r.fields, j.differs = r.fields.without("eventID"), true
+	} else if !ok && r.fields.has("eventID") && (j.exported && r.fields.has(idField) || !j.exported && j.occurrenceCore) {
+		j.outliner.noteMixed(j.extensions[extension].field)
+	}
+	item := string(r.fields.without(idField).appendJSON(nil)) + ","
+	if owner == "" {
+		j.addStray(list(extension, ownedByRecord+key), item)
+		return j.scratch.err
+	} else if j.strays && j.scratch.get(strayMarkKey+list(extension, owner)) != "" {
+		j.addStray(list(extension, owner), item)
+	}
+	return j.addToList(list(extension, owner), item, r.at)
+}
+
+// wouldPassForEvents reports whether a row about one record names an event of that record's, as in a list only the rows
+// about events do. An export's rows are as their records had them.
+func (j *join) wouldPassForEvents(r row) bool {
+	if j.literal == nil || j.exported || j.occurrenceCore || !r.fields.has("eventID") {
+		return false
+	}
+	key, event := j.keyOf(r)
+	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
+	if j.times(key) > 1 {
+		own, parent = event, ""
+	}
+	named := j.linkOf(r.fields.text("eventID"))
+	return sameEvent(own, named) || j.liesUnder(own, named) || j.liesUnder(j.linkOf(parent), named)
+}
+
+// addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
+func (j *join) addToList(key, item string, at place) error {
+	j.scratch.append(key, item)
+	added := &j.added[crc32.ChecksumIEEE([]byte(key))%uint32(len(j.added))]
+	if *added += len(item); *added > maxCell {
+		if *added = 0; len(j.scratch.get(key)) > maxCell {
+			return tooLarge(at)
+		}
+	}
+	return j.scratch.err
+}
+
+func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
+
+// ownerOf says whom an extension's row belongs to, or "" if to nobody.
+func (j *join) ownerOf(r row) (string, error) {
+	switch key, event := j.keyOf(r); {
+	case key != "" && j.times(key) < 2:
+		if linked := j.occurrenceCore && r.link != ""; !linked && !j.mayBeOf(key, event) {
+			return "", nil
+		}
+		return ownedByRecord + key, nil
+	case key != "" && j.times(inEvent(key, event)) == 1:
+		return ownedByRecord + inEvent(key, event), nil
+	case key != "":
+		return "", op.BadInput("%v: several occurrences have the id %q, and no eventID says which this row is about; give each an id of its own", r.at, clip(key, 80))
+	case event != "":
+		return ownedByEvent + event, nil
+	}
+	return "", nil
+}
+
+// mayBeOf reports whether the only occurrence with a key can be the one that a row of an event means.
+// If neither's event lies under the other's, the row is about another with that key, which the file lacks.
+func (j *join) mayBeOf(key, event string) bool {
+	if event == "" || j.times(inEvent(key, event)) > 0 {
+		return true
+	}
+	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
+	return own == "" || sameEvent(own, event) || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
+}
