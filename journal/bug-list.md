@@ -156,25 +156,25 @@ Each group has its worst first.
 | `concurrent-classifications-make-a-cycle` | Two concurrent `taxa import`s can merge into a cycle, and a search for any higher taxon then misses those records | edits | [Fixed](bugs/concurrent-classifications-make-a-cycle.md) | `TestConcurrentTaxa_makeNoCycle` |
 | `earlier-classification-wins` | Of two concurrent classifications the earlier one wins, for each name that the later one drops | clients | [Fixed](bugs/earlier-classification-wins.md) | `TestConcurrentTaxa_laterDropsAName` |
 | `concurrent-taxa-cannot-be-reverted` | A `taxa import` that was concurrent with another can never be reverted, for any name that both changed | clients | [Fixed](bugs/concurrent-taxa-cannot-be-reverted.md) | `TestConcurrentTaxa_canBeReverted` |
-| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | Open | `TestKnownBugABoxEndsAt180` |
-| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | Open | `TestKnownBugAPolygonMissesItsEdgeAt180` |
+| `bbox-ends-at-180` | `--bbox=177,-20,183,-15` leaves out the records beyond 180° | K24 | [Fixed](bugs/bbox-ends-at-180.md) | `TestBox_beyond180` |
+| `polygon-edge-at-180` | A polygon that ends at 180° misses the records on that edge whose longitude is written −180, and the reverse | clients | [Fixed](bugs/polygon-edge-at-180.md) | `TestPolygon_edgeAt180` |
 | `sorted-page-hides-the-rest` | A sorted first page passes for the whole answer if `fields` lacks `occurrenceID` | clients | [Fixed](bugs/sorted-page-hides-the-rest.md) | `TestSortedPage_withoutIDs` |
 | `flaws-pages-change-order` | Paging through `/api/flaws` at one root repeats some flaws and never gives others | clients | [Fixed](bugs/flaws-pages-change-order.md) | `TestPagesOfFlaws_HaveOneOrder` |
 | `gdal-rounds-long-numbers` | `ogr2ogr` silently changes whole numbers of over 15 digits, because the layer's schema calls them `number` | clients | [Fixed](bugs/gdal-rounds-long-numbers.md) | `TestGDAL_GetsLongNumbersWhole` |
-| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | Open | `TestKnownBugEqualDatesAreComparedAsText` |
-| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | Open | `TestKnownBugASummarySplitsEqualNumbers` |
-| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | Open | `TestKnownBugADiffComparesEscapes` |
+| `equal-dates-are-compared-as-text` | `--where 'eventDate=…'` and `!=` compare dates as text, though the manual says by their first instant | clients | [Fixed](bugs/equal-dates-are-compared-as-text.md) | `TestWhere_equalDates` |
+| `summary-splits-equal-numbers` | `summary` lists one number as several groups, if records spell it `10` and `10.0` | clients | [Fixed](bugs/summary-splits-equal-numbers.md) | `TestSummary_equalNumbers` |
+| `diff-compares-json-escapes` | `diff` lists a record as changed if a string is only escaped otherwise, as `"a/b"` and `"a\/b"` | K34 | [Fixed](bugs/diff-compares-json-escapes.md) | `TestDiff_otherEscapes` |
 | `sorted-page-omits-other-datums` | A sorted page of `/api/query` doesn't say that its records are on another datum | leads | [Fixed](bugs/sorted-page-omits-other-datums.md) | `TestSortedPage_hasItsNotes` |
 | `update-takes-a-name-twice` | `/api/update` takes a field that is named twice, and writes the last value to every match | clients | [Fixed](bugs/update-takes-a-name-twice.md) | `TestASlipInABodyChangesNothing`, `corrections.txtar` |
-| `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | Open | `TestKnownBugAnothersPendingTaxaEndAKeptSearch` |
-| `search-within-kept-one-fails` | At sea, searches that lie within a kept one exit 3, if the boat keeps only its matches | K107 | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
+| `swapped-taxa-end-kept-search` | A kept `--taxon` search exits 3 for the rest of the voyage once another boat's pending `taxa import` comes aboard | clients | [Fixed](bugs/swapped-taxa-end-kept-search.md) | `TestAnothersPendingTaxaLeaveAKeptSearchWorking` |
+| `search-within-kept-one-fails` | At sea, searches that lie within a kept one exit 3, if the boat keeps only its matches | K107 | [Partly fixed](bugs/search-within-kept-one-fails.md) | `TestAHaulThatIsNewToAKeptCruiseIsFoundAtSea`, `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
 | `export-of-held-area-at-sea` | At sea, a search in a held area works, but its export exits 3, as `keep` brought only the credits of its matches | clients | [Fixed](bugs/export-of-held-area-at-sea.md) | `TestAHeldAreaHasItsCreditsAtSea` |
 | `upgraded-polygon-gets-no-credits` | After the upgrade, an area that was kept with a polygon that is now refused can't be exported at sea | operations | [Fixed](bugs/upgraded-polygon-gets-no-credits.md) | `TestAnEarlierBuildsPolygonGetsCredits` |
 | `idle-boat-misses-unnamed-records` | An idle boat that keeps a taxon doesn't refresh when a kept record with no `scientificName` changes | clients | [Fixed](bugs/idle-boat-misses-unnamed-records.md) | `TestNewsOfAKeptRecordWithNoName` |
 | `idle-boat-resends-its-area` | An idle boat that keeps a detailed area sends 140 to 210 MB an hour | guards | [Fixed](bugs/idle-boat-resends-its-area.md) | `TestNewsOfADetailedArea` |
 | `small-keep-grows-into-the-atlas` | `keep --dataset D --from DATE`, made early in a season, has every later sync download the whole fleet's records of that season | clients | [Fixed](bugs/small-keep-grows-into-the-atlas.md) | `TestASmallKeepStaysSmallAsTheAtlasGrows` |
 | `tag-and-keep-unbound-the-cache` | A tag on an older root and a `keep` of matches together stop the cache from ever being evicted | clients | [Fixed](bugs/tag-and-keep-unbound-the-cache.md) | `TestATagAndAKeepLeaveTheCacheBounded` |
-| `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | Open | `TestKnownBugADryRunIsNoUpperBound` |
+| `dry-run-is-no-upper-bound` | `query --dry-run` is no upper bound of the download: it is 130 bytes a record, whatever the records hold | clients | [Fixed](bugs/dry-run-is-no-upper-bound.md) | `TestADryRunBoundsTheDownload` |
 | `gdal-species-filter-not-pushed` | GDAL never passes `-where "scientificName='…'"` to the peer, so that search downloads the whole atlas | clients | [Fixed](bugs/gdal-species-filter-not-pushed.md) | `TestGDAL_PassesTheSpeciesOn` |
 
 ### Stalls and crashes
@@ -222,7 +222,7 @@ Each group has its worst first.
 | `go-empty-list-deletes-whole-area` | In Go, `Delete` with an area and an empty list of species deletes every species there | clients | [Fixed](bugs/go-empty-list-deletes-whole-area.md) | `TestUpdate/of_an_empty_list_is_refused` |
 | `hard-link-backup-shares-the-pack` | A backup made with hard links goes on changing, and edits that are tried on it settle in the atlas | operations | [Fixed](bugs/hard-link-backup-shares-the-pack.md) | `TestBackup_ofHardLinksStaysApart` |
 | `homonym-ignores-the-records-own-rank` | `delete --taxon Chromista` deletes a comb jelly whose record says phylum Ctenophora, kingdom Animalia | fixes | [Fixed](bugs/homonym-ignores-the-records-own-rank.md) | `TestHomonym_means_one_taxon_in_each_record` |
-| `huge-record-loses-uncontested-fields` | A record that merges beyond 16 MiB loses untouched fields from queries, filters and exports, and `resolve` can't bring them back | clients | [Partly fixed](bugs/huge-record-loses-uncontested-fields.md) | `TestRecordBeyondItsSummary`, `TestKnownBugFiltersMissFieldsBeyondASummary` |
+| `huge-record-loses-uncontested-fields` | A record that merges beyond 16 MiB loses untouched fields from queries, filters and exports, and `resolve` can't bring them back | clients | [Fixed](bugs/huge-record-loses-uncontested-fields.md) | `TestRecordBeyondItsSummary`, `TestRecordBeyondItsSummary_isSearchedWhole` |
 | `import-settles-in-halves` | A settled, fresh root holds only some parts of one import, and stays the head if the call is cut | clients | [Fixed](bugs/import-settles-in-halves.md) | `TestWholeInstalments` |
 | `joined-exports-undo-later-edit` | Two exports that are joined by `occurrenceID` undo an edit made between them, in silence | fixes | [Fixed](bugs/joined-exports-undo-later-edit.md) | `TestUpdateFindsTheRoot/of_each_row` |
 | `large-record-blocks-corrections` | A record that has merged beyond 1 MiB can't have its conflict resolved to the longer value, and blocks bulk corrections | clients | [Fixed](bugs/large-record-blocks-corrections.md) | `TestARecordThatHasMergedPastTheLimitIsStillCorrected` |
@@ -351,8 +351,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K20 | See `revoke-strands-swapped-commits` | [Fixed](bugs/revoke-strands-swapped-commits.md) | `TestRevoke_SetsAsideWhatOthersHold` |
 | K21 | See `lone-coordinates-are-mixed` | [Fixed](bugs/lone-coordinates-are-mixed.md) | `TestCommitsOfOneCoordinateEachAreAConflict`, `TestExactEdits` |
 | K22 | See `unclassified-taxon-gives-a-part` | [Fixed](bugs/unclassified-taxon-gives-a-part.md) | `TestUnclassifiedTaxon_isWholeOrRefused` |
-| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | Open | `TestKnownBugAnAreaMissesOtherDatumsNearItsEdge` |
-| K24 | See `bbox-ends-at-180` | Open | `TestKnownBugABoxEndsAt180` |
+| K23 | An area is compared with unshifted coordinates, so it misses records on other datums near its edge | [Fixed](bugs/area-misses-other-datums.md) | `TestPolygon_otherDatumNearItsEdge` |
+| K24 | See `bbox-ends-at-180` | [Fixed](bugs/bbox-ends-at-180.md) | `TestBox_beyond180` |
 | K25 | See `later-sheet-passes-for-notes` | [Fixed](bugs/later-sheet-passes-for-notes.md) | `TestLaterSheetsWithoutHeadings`, `TestOtherTables` |
 | K26 | A table with unknown headings in another folder of a zip is not read, nor an `.xls`, `.xlsb` or `.ods` whose first 16 MiB show no known heading | [Fixed](bugs/table-in-another-folder-left-out.md) | `TestOtherTables`, `TestContainers` |
 | K27 | See `statistics-become-records` | [Partly fixed](bugs/statistics-become-records.md) | `TestStatistics`, `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
@@ -362,7 +362,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K31 | `12.345` in a table with commas and points is read as a decimal, though it may be thousands, unless a later cell of its column has a decimal comma | [Fixed](bugs/count-with-a-point-is-a-fraction.md) | `TestRespellNumbers` |
 | K32 | See `geojson-line-is-dropped` | [Fixed](bugs/geojson-line-is-dropped.md) | `TestFeatureGeometry` |
 | K33 | See `species-with-year-means-genus` | [Fixed](bugs/species-with-year-means-genus.md) | `TestTaxon_is_never_widened`, `TestAuthorshipIsLeftOutInAnyCase` |
-| K34 | See `diff-compares-json-escapes` | Open | `TestKnownBugADiffComparesEscapes` |
+| K34 | See `diff-compares-json-escapes` | [Fixed](bugs/diff-compares-json-escapes.md) | `TestDiff_otherEscapes` |
 | K35 | `history` in JSON showed a withdrawn import as a delete | Fixed before | None |
 | K36 | See `pending-lists-settled-records` | [Fixed](bugs/pending-lists-settled-records.md) | `TestPending_LeavesOutASettledCommitThatAFileBringsBack` |
 | K37 | See `undone-import-leaves-a-stump` | [Fixed](bugs/undone-import-leaves-a-stump.md) | `test/editcheck` |
@@ -379,9 +379,9 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K48 | If the disks of all witnesses that have a root go back block by block, a `sync` is `fresh` without that root | Open | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K49 | Among five witnesses or fewer, one that is resumed from a snapshot of its memory passes for current, and a stale `sync` is `fresh` | Open | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
 | K50 | A faulty station that alters an entry after its sums are taken publishes a wrong root | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
-| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | Open | `TestKnownBugACountRestsOnTheOnlyCustodiansWord` |
+| K51 | A count or an unindexed filter goes by one station's word if it is the only custodian up, or by two that sign the same false answer | [Fixed](bugs/count-rests-on-one-station.md) | `TestALyingStation_whoseFellowsAreDown` |
 | K52 | `all_copies` is true, and the checkpoint passes, with copies that are wrong and not yet checked | [Partly fixed](bugs/unchecked-copies-count.md) | `TestCheckShare_WaitsForUncheckedCopies`, `TestIdleCheck_Frames/a_lone_early_delta` |
-| K53 | A manual boat's first `status` after its link has broken says `online` | Open | `TestKnownBugAManualBoatIsOnlineAfterItsLinkHasBroken` |
+| K53 | A manual boat's first `status` after its link has broken says `online` | [Fixed](bugs/manual-boat-online-after-a-break.md) | `TestAManualBoatIsOfflineOnceItsLinkHasBroken` |
 | K54 | A hostile station makes a wrong root, by sending well-formed rows or segments that its commits don't have | Open | `TestKnownBugAStationsFalseRowsMakeAWrongRoot` |
 | K55 | A hostile station answers a boat's call with a wrong root, and the boat reads false records | Open | `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers` |
 | K56 | Any member can make up a root, with true commits over false records | Open | `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` |
@@ -435,8 +435,8 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K104 | A write exits 1, and not 3, if the peer that serves its folder is paused | Open | `TestKnownBugAWriteToAStoppedPeerExits1` |
 | K105 | With one of five stations paused, every query at a collected root that a boat still kept exited 1, in two fleets | Open | None |
 | K106 | See `commit-on-collected-root-unreadable` | Open | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` |
-| K107 | See `search-within-kept-one-fails` | Open | `TestKnownBugAHaulThatIsNewToAKeptCruiseIsNotFoundAtSea` |
-| K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | Open | `TestKnownBugANewNameEndsAKeptSearchByTaxon` |
+| K107 | See `search-within-kept-one-fails` | [Partly fixed](bugs/search-within-kept-one-fails.md) | `TestAHaulThatIsNewToAKeptCruiseIsFoundAtSea`, `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
+| K108 | At sea, a search by taxon exits 3 if it meets a pending record whose name the kept part of a large classification lacks | [Partly fixed](bugs/new-name-ends-a-search-by-taxon.md) | `TestAKeptTaxonPlacesANewName`, `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
 | K109 | At sea an edit of a new record can't be undone | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `TestRevertAtSea_EditsOfANewRecord` |
 | K110 | See `revert-lists-only-1000` | [Fixed](bugs/revert-lists-only-1000.md) | `TestRevertListsAllThatItLeft` |
 | K111 | Sound files are refused with exit 2: a sheet of a few columns after its fields were unset, five shapes of CSV, zips with a glossary or a list of species, and an edited record that is too large for one edit, after the ledger is rebuilt | [Partly fixed](bugs/sound-tables-are-refused.md) | `TestOtherTables`, `TestDialects_thatOnlyTheRowsShow` |

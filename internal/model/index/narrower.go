@@ -15,7 +15,7 @@ func (f Filter) Selective() bool {
 		return false
 	}
 	return len(f.Taxon)+len(f.Dataset) > 0 || f.Event+f.MinDepth+f.MaxDepth != "" ||
-		slices.ContainsFunc(f.Where, func(c string) bool { return c != OnlyPresences && c != OnlyPlaced })
+		slices.ContainsFunc(f.Where, func(c string) bool { return c != OnlyPresences && c != OnlyPlaced && !isOfArea(c) })
 }
 
 // HasScope reports whether a filter has a part that selects keys.
@@ -29,8 +29,9 @@ func (f Filter) Within(wider Filter, synonyms bool) bool {
 	m, err := Compile(f)
 	w, errWider := Compile(wider)
 	return err == nil && errWider == nil &&
-		isAmong(f.Species, wider.Species) && isAmong(f.Dataset, wider.Dataset) &&
-		isAmong(f.events(), wider.events()) && (wider.WKT == "" || f.WKT == wider.WKT) &&
+		(isAmong(f.Dataset, wider.Dataset) || isAmong(m.required(datasetFields), wider.Dataset)) &&
+		(eventsWithin(f.events(), wider.events()) || eventsWithin(m.required(eventRanks[:2]), wider.events())) &&
+		isAmong(f.Species, wider.Species) && (wider.WKT == "" || f.WKT == wider.WKT) &&
 		all(wider.Where, func(c string) bool { return slices.Contains(f.Where, c) || m.implies(c) }) &&
 		(w.box == nil || m.box != nil && m.box.within(w.box)) && m.boundsWithin(w) && m.taxaWithin(w, synonyms)
 }
@@ -45,12 +46,22 @@ func isAmong(some, more []string) bool {
 	return len(more) == 0 || len(some) > 0 && all(some, func(s string) bool { _, found := slices.BinarySearch(more, s); return found })
 }
 
+// required returns a list of one text that m's conditions require of one of some fields, or nil.
+func (m *Matcher) required(fields []record.Name) []string {
+	for _, c := range m.conditions {
+		if c.operator == "=" && c.number == nil && slices.ContainsFunc(fields, func(f record.Name) bool { return bytes.Equal(f, c.field) }) {
+			return []string{string(c.text)}
+		}
+	}
+	return nil
+}
+
 // implies reports whether one of m's conditions leaves no value that fails another.
 func (m *Matcher) implies(text string) bool {
 	w, err := parseCondition(text)
 	return err == nil && slices.ContainsFunc(m.conditions, func(c condition) bool {
 		switch {
-		case !bytes.Equal(c.field, w.field):
+		case !bytes.Equal(c.field, w.field), c.anyDate && !w.anyDate:
 			return false
 		case c.operator == "=":
 			return w.saysOfValue(&c, true)
@@ -66,6 +77,9 @@ func (c *condition) saysOfValue(of *condition, verdict bool) bool {
 	if _, isNumber := parseDecimal(c.text); of.number != nil && c.number == nil && (isNumber || c.date != nil) {
 		return false // c tells 2020 from 2020.0
 	}
+	if of.date != nil && (c.date == nil || c.number != nil) {
+		return false // c tells one spelling of an instant from another
+	}
 	onlyString := of.number == nil && !json.Valid(of.text)
 	return c.holdsOf(of.text, true) == verdict && (onlyString || c.holdsOf(of.text, false) == verdict)
 }
@@ -76,14 +90,14 @@ func (c *condition) boundsWithin(w *condition) bool {
 	switch {
 	case (c.number == nil) != (w.number == nil), c.number != nil && !within(c.number.compare(w.number)):
 		return false
-	case c.date != nil:
+	case c.date != nil && !w.anyDate:
 		return w.date != nil && within(c.date.compare(*w.date))
 	}
 	return c.number != nil || w.date == nil && within(bytes.Compare(c.text, w.text))
 }
 
 func (b *box) within(w *box) bool {
-	if b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
+	if b.onWGS84 != w.onWGS84 || b.south.compare(&w.south) < 0 || b.north.compare(&w.north) > 0 {
 		return false
 	}
 	west, east := b.west.compare(&w.west) >= 0, b.east.compare(&w.east) <= 0
