@@ -62,6 +62,9 @@ type columns struct {
 	observed difference // the aspects that the records had, as far as they may be lost
 	// How many rows would make their records lose none of those, some, or what is not known.
 	whole, stripped, unknown int64
+	// How many rows have several fields fewer than their records, whatever other rows have, and the least id of those.
+	narrow   int64
+	narrowID []byte
 	// The least id of a record that would lose a field, one that has no column, and fields that are not known.
 	id, headlessID, unknownID []byte
 }
@@ -81,6 +84,7 @@ func (c *columns) add(r *row, unchanged bool) {
 	case r.replaced != nil:
 		c.observed |= aspectsOf(r.unfilled)
 		c.lose(r, r.unfilled)
+		c.compareWidth(r, r.replaced.columns())
 	default:
 		c.addUnread(r)
 	}
@@ -89,8 +93,12 @@ func (c *columns) add(r *row, unchanged bool) {
 // addUnread goes by the ledger. A row that has no sketch there may have had any field of its file.
 func (c *columns) addUnread(r *row) {
 	var had []record.Name
+	width := 0
 	for _, wrote := range r.past.wrote {
 		sketch := wrote.print.sketch()
+		if width = max(width, sketch.columns()); sketch == nil && sparsest*int(r.width) <= len(wrote.fields) {
+			width = len(wrote.fields)
+		}
 		for _, name := range wrote.fields {
 			if !c.filled.mayHave(name) && (sketch == nil || sketch.mayHave(columnOf(name))) {
 				had = append(had, name)
@@ -104,6 +112,7 @@ func (c *columns) addUnread(r *row) {
 			}
 		}
 	}
+	c.compareWidth(r, width)
 	had = slices.DeleteFunc(had, c.filled.mayHave)
 	c.observed |= aspectsOf(had)
 	if len(had) == 0 && slices.ContainsFunc(r.past.wrote, func(e entry) bool { return e.fields == nil }) {
@@ -112,6 +121,24 @@ func (c *columns) addUnread(r *row) {
 		return
 	}
 	c.lose(r, had)
+}
+
+// A whole row is taken to fill more than one in so many of its file's columns.
+const sparsest = 3
+
+func countFields(fields []byte) (n byte) {
+	for it := record.Iterate(fields); n < maxCells && it.Next(); {
+		n++
+	}
+	return n
+}
+
+// compareWidth takes a row whose record has so many fields.
+func (c *columns) compareWidth(r *row, had int) {
+	if had > int(r.width)+1 {
+		c.narrow++
+		keepLeast(&c.narrowID, r.id())
+	}
 }
 
 // lose counts a row whose record would lose some fields that no row has.
@@ -143,6 +170,8 @@ func (c *columns) check() error {
 			listNames(slices.DeleteFunc(lost, c.headings.mayHave)), c.headlessID)
 	case c.stripped > c.whole && (len(lost) > 1 || !c.isSheet && c.stripped > 1):
 		return op.BadInput("no row has %s, which records such as %q would lose, "+advice, listNames(lost), c.id)
+	case c.narrow > 1 && 2*c.narrow > c.whole+c.stripped+c.unknown:
+		return op.BadInput("most rows leave several fields empty, which %d records such as %q would lose, "+advice, c.narrow, c.narrowID)
 	}
 	return nil
 }

@@ -30,6 +30,10 @@ func TestSheetOfFewColumns(t *testing.T) {
 				h.Errorf("the record was in reach: %+v", w)
 			}
 		},
+		"beside_a_whole_new_row": func(h *harbour) {
+			h.bring(h.a, plain, Doc(uuid, cod), Doc("h2", cod))
+			h.refuses(h.a, plain, op.ErrBadInput, "--update", Doc(uuid, `"sex":"f"`), Doc("h2", `"sex":"f"`), Doc("h3", cod))
+		},
 		"most_fields": func(h *harbour) {
 			h.bring(h.a, plain, Doc("h1", cod+`,"a":1,"b":2,"c":3,"d":4,"e":5`))
 			h.refuses(h.a, plain, op.ErrBadInput, "--update", Doc("h1", cod+`,"sex":"f"`))

@@ -66,6 +66,7 @@ type row struct {
 	oldID  *oldID // nil unless the oldest builds made another id for it
 
 	marks     byte
+	width     byte // how many fields it has, up to maxCells
 	repeat    bool
 	moved     bool // it has the id of a like row or of another revision, not that of its line
 	surplus   bool // it is no row, but the record of an exact copy that is gone from the input
@@ -106,8 +107,8 @@ type input struct {
 
 // parseLine is the atlas.LineFunc of an import. Like rows are sorted under one key, each with the rest of its id:
 //
-//	line (64 bits), size (32 bits), marks, bytes(fingerprint), bytes(was), bytes(old id), [bytes(its own date)],
-//	bytes(former id), the rest of its id
+//	line (64 bits), size (32 bits), marks, number of fields (8 bits), bytes(fingerprint), bytes(was), bytes(old id),
+//	[bytes(its own date)], bytes(former id), the rest of its id
 func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.SortedRow) (record.Edit, atlas.SortedRow, error) {
 	if bytes.HasPrefix(text, []byte(OutlinePrefix)) && in.takeOutline(text) {
 		return record.Edit{}, s, atlas.ErrNoEdit
@@ -144,7 +145,7 @@ func (in *input) parseLine(p *record.Parser, line uint64, text []byte, s atlas.S
 	s.Key = index.DocKey(s.Key[:0], e.ID[:end])
 	s.Value = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.Value[:0], line), uint32(e.Size()))
 	var print [256]byte
-	s.Value = wire.AppendBytes(append(s.Value, marks), appendFingerprint(print[:0], e.ID, e.Fields))
+	s.Value = wire.AppendBytes(append(s.Value, marks, countFields(e.Fields)), appendFingerprint(print[:0], e.ID, e.Fields))
 	if s.Value = wire.AppendBytes(wire.AppendBytes(s.Value, was), oldID); len(oldID) > 0 {
 		s.Value = wire.AppendBytes(s.Value, appendOwnDate(nil, e.Fields))
 	}
@@ -166,7 +167,7 @@ func (in *input) takeOutline(text []byte) bool {
 func readRow(key, value []byte) (r row) {
 	own := append(append(make([]byte, 0, len(key)+2*len(value)-sortedHead), value[sortedHead:]...), key...)
 	in := wire.NewReader(own[:len(value)-sortedHead])
-	r = row{line: binary.BigEndian.Uint64(value), marks: value[sortedHead-1], print: in.Bytes(), was: in.Bytes()}
+	r = row{line: binary.BigEndian.Uint64(value), marks: value[sortedHead-2], width: value[sortedHead-1], print: in.Bytes(), was: in.Bytes()}
 	if id := in.Bytes(); len(id) > 0 {
 		r.oldID = &oldID{key: index.DocKey(nil, id), date: in.Bytes()}
 	}
@@ -179,7 +180,7 @@ func readRow(key, value []byte) (r row) {
 }
 
 // sortedHead is the length of the fixed part of a sorted row.
-const sortedHead = 8 + 4 + 1
+const sortedHead = 8 + 4 + 2
 
 // cutPrefix takes a prefix off a line, in place.
 func cutPrefix(text []byte, prefix string) ([]byte, bool) {

@@ -68,6 +68,16 @@ func valueHash(id, text []byte) uint16 {
 	return uint16(xxh3.Hash(kept))
 }
 
+// columns counts the distinct ones.
+func (s sketch) columns() (n int) {
+	for ; len(s) > 0; s = s[cellSize:] {
+		if len(s) == cellSize || s[cellSize:].first().column() != s.first().column() {
+			n++
+		}
+	}
+	return n
+}
+
 // mayHave reports whether the row has a column, or too many to tell.
 func (s sketch) mayHave(c column) bool {
 	for rest := s; len(rest) > 0; rest = rest[cellSize:] {

@@ -86,6 +86,7 @@ const (
 	strayMarkKey   = "m" // + a list's key: "1" if it has strays
 	seenKey        = "s" // + id: how often it has come up
 	eventNumberKey = "a" // the numberIndex of eventIDs
+	eventIDKey     = "d" // + eventID: "1" if the table of events has it
 	linkNumberKey  = "b" // that of events' links
 	keyNumberKey   = "c" // that of records' keys
 	literalKey     = "w" // + any of those: the same, for the join of the literal reading
@@ -101,6 +102,8 @@ type join struct {
 	whole   bool // the occurrences have all their fields, as an export's do, and inherit none
 
 	outliner *outliner
+	// parentsApart says, of parents that are mere digits and of the others, that they are another series than the events.
+	parentsApart map[bool]bool
 
 	// literal joins the literal reading of the same tables. It is loaded only if that can give other results.
 	literal *join
@@ -240,9 +243,9 @@ func (j *join) countKeys(r row) error {
 	j.relink(&r, false)
 	j.differs = j.differs || j.keyDiffers(r)
 	if key, event := j.keyOf(r); key != "" {
-		j.numbers(keyNumberKey).add(key)
+		j.numbers(keyNumberKey).addRow(r, idField, key)
 		if j.events == nil {
-			j.numbers(eventNumberKey).add(event)
+			j.numbers(eventNumberKey).addRow(r, "eventID", event)
 		}
 		if event != "" && j.times(key) == 0 {
 			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
@@ -258,7 +261,7 @@ func (j *join) countKeys(r row) error {
 
 func (j *join) load() error {
 	if j.loaded = true; j.events != nil && j.literal != nil {
-		if err := j.events.each(new(Summary), j.numberEvent); err != nil {
+		if err := j.numberEvents(); err != nil {
 			return err
 		}
 	}

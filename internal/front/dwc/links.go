@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+
+	"tidewater/internal/model/spelling"
 )
 
 // Programs respell ids that are numbers, and not alike in each column: pandas writes 7.0 where some cell is empty, a
@@ -34,8 +36,11 @@ type numberIndex struct{ keyspace }
 
 const severalIDs = "-"
 
-func (x numberIndex) add(id string) {
-	if n := numberOfID(id); n == "" {
+func (x numberIndex) add(id string) { x.addAs(id, id) }
+
+// addAs adds an id under the number that another text spells.
+func (x numberIndex) addAs(id, number string) {
+	if n := numberOfID(number); n == "" {
 	} else if known := x.get(n); known == "" {
 		x.set(n, id)
 	} else if known != id {
@@ -44,11 +49,20 @@ func (x numberIndex) add(id string) {
 }
 
 // find returns the only id with a link's number, or else the link.
-func (x numberIndex) find(link string) string {
+func (x numberIndex) find(link string) string { return cmp.Or(x.only(link), link) }
+
+func (x numberIndex) only(link string) string {
 	if n := numberOfID(link); n != "" && x.get(n) != severalIDs {
-		return cmp.Or(x.get(n), link)
+		return x.get(n)
 	}
-	return link
+	return ""
+}
+
+// addRow adds a row's id, also under the number that a workbook stores for it.
+func (x numberIndex) addRow(r row, name, id string) {
+	if x.add(id); r.asLiteral().fields.text(name) != r.fields.text(name) {
+		x.addAs(id, r.literal.fields.text(name))
+	}
 }
 
 // numbers returns the index under one of the join's prefixes.
@@ -63,13 +77,19 @@ func (j *join) relink(r *row, isItem bool) {
 	}
 	respell := func(name, prefix string) {
 		link := r.fields.text(name)
-		if id := j.numbers(prefix).find(link); id != link {
+		id := j.numbers(prefix).find(link)
+		if stored := r.asLiteral().fields.text(name); stored != link && !j.leadsSomewhere(name, id) {
+			id = cmp.Or(j.numbers(prefix).only(stored), id) // a workbook shows 1 as H001, and the other table doesn't
+		}
+		if id != link {
 			r.keepLiteral()
 			r.fields = r.fields.set(name, quoted(id))
 		}
 	}
 	respell("eventID", eventNumberKey)
-	respell("parentEventID", eventNumberKey)
+	if parent := r.fields.text("parentEventID"); !j.parentsApart[spelling.Digits(parent)] {
+		respell("parentEventID", eventNumberKey)
+	}
 	core := linkNumberKey
 	if isItem && j.occurrenceCore {
 		core = keyNumberKey
@@ -82,11 +102,31 @@ func (j *join) relink(r *row, isItem bool) {
 	}
 }
 
-// numberEvent indexes an event's ids.
-func (j *join) numberEvent(r row) error {
-	j.numbers(eventNumberKey).add(cmp.Or(r.fields.text("eventID"), r.link))
-	j.numbers(linkNumberKey).add(eventLink(r))
-	return j.scratch.err
+// numberEvents indexes the events' ids, and finds out whether their parents are numbered apart, as cruise 01 is from haul 1.
+// They are if one would be its own parent. Where only zeros differ, it is enough that one would still lead nowhere.
+func (j *join) numberEvents() error {
+	ids, numbered := j.numbers(eventNumberKey), false
+	err := j.events.each(new(Summary), func(r row) error {
+		id := cmp.Or(r.fields.text("eventID"), r.link)
+		ids.addRow(r, "eventID", id)
+		j.scratch.set(eventIDKey+id, "1")
+		j.numbers(linkNumberKey).add(eventLink(r))
+		numbered = numbered || numberOfID(r.asLiteral().fields.text("parentEventID")) != "" || numberOfID(r.fields.text("parentEventID")) != ""
+		return j.scratch.err
+	})
+	if err != nil || !numbered {
+		return err
+	}
+	j.parentsApart = map[bool]bool{}
+	return j.events.each(new(Summary), func(r row) error {
+		written := r.fields.text("parentEventID")
+		j.relink(&r, false)
+		parent, digits := r.fields.text("parentEventID"), spelling.Digits(written)
+		if parent != written && parent == r.fields.text("eventID") || parent != "" && digits && j.scratch.get(eventIDKey+parent) == "" {
+			j.parentsApart[digits] = true
+		}
+		return j.scratch.err
+	})
 }
 
 func (j *join) noteUnknownParent(r *row) {
@@ -94,4 +134,11 @@ func (j *join) noteUnknownParent(r *row) {
 	if parent := r.fields.text("parentEventID"); parent != "" && j.scratch.get(eventKey+j.linkOf(parent)) == "" {
 		j.sum.noteAt(unknownParent, r.at, "parentEventID", parent)
 	}
+}
+
+func (j *join) leadsSomewhere(name, link string) bool {
+	if name == idField {
+		return j.times(link) > 0
+	}
+	return j.scratch.get(eventIDKey+link) != ""
 }
