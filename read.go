@@ -131,6 +131,7 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
+	stale := p.stale(root) // of this head, which the peer may have left by the time that the record has come
 	state, whole, err := p.getWithConflicts(ctx, named.Version, id)
 	if err == nil {
 		state, err = p.core.DB.Uncut(ctx, named.Version, []byte(id), state)
@@ -139,13 +140,13 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 		return Record{}, p.core.Explain(ctx, err, named.Version)
 	}
 	if !state.Live() {
-		return Record{Stale: p.stale(root)}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
+		return Record{Stale: stale}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
 	var writers atlas.Sample
 	writers.Add(state)
 	p.core.NoteAuthors(writers)
 	return Record{
-		Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root),
+		Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: stale,
 		Conflicted: state.HasConflict(), ConflictsUnknown: !whole,
 	}, nil
 }

@@ -188,7 +188,7 @@ Each group has its worst first.
 | `full-tmpdir-hangs-a-large-import` | If `$TMPDIR` fills up during a large import, the import spins for ever | disks | [Fixed](bugs/full-tmpdir-hangs-a-large-import.md) | `TestScratch_FailsIfItCannotFlush` |
 | `lan-after-serve` | Boats never find each other on a LAN that comes up after `serve` has started | review | Open | `TestKnownBugABoatIsNotFoundOnALANThatComesUpLater` (15 s; needs root, else skips) |
 | `lists-dead-address` | A station with no `--advertise` lists itself at the address of an interface that is down | review | Open | `TestKnownBugAStationListsTheAddressOfAnInterfaceThatIsDown` |
-| `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | Open | `TestKnownBugAJobLosesTheRowsThatItHasBorrowed` |
+| `borrowed-rows-are-closed` | K82, reproduced: a job reads rows that their call has closed, and fails with `sheet: already closed` | stress | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | `unwritable-stdout-hides-a-commit` | A write whose root can't be printed exits 1 with "no space left on device", though its commit was made | disks | [Fixed](bugs/unwritable-stdout-hides-a-commit.md) | `TestAWriteWhoseRootCannotBePrintedSaysThatItIsSaved` |
 | `restart-of-serve-exits-1` | A `query` or `sync` exits 1, not 3, if the peer that serves its folder is stopped or killed meanwhile | disks | [Fixed](bugs/restart-of-serve-exits-1.md) | `TestAQueryWhosePeerStopsExits3` |
 | `log-gets-second-timeout` | At sea beside another boat, `log` takes "no station answered" for progress, and exits 3 s late | recorder | Open | `TestKnownBugALogBesideAnotherBoatGetsASecondTimeout` |
@@ -410,7 +410,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K79 | While a segment is lost for good, a large call that doesn't need it waits behind those that do, 20 s for each half, and may exit 3 | Open | None |
 | K80 | Among hundreds of one-core stations, a fault in a burst doubles the calls' time | Open | `TestKnownBugABusyStationAmongHundredsIsReplaced` |
 | K81 | 250 stations settle about 90 large calls a minute, and more pile up without end | Open | None |
-| K82 | See `borrowed-rows-are-closed` | Open | `TestKnownBugAJobLosesTheRowsThatItHasBorrowed` |
+| K82 | See `borrowed-rows-are-closed` | [Fixed](bugs/borrowed-rows-are-closed.md) | `TestJob_HoldsTheRowsThatItHasBorrowed` |
 | K83 | A witness's machine was lost during `verify --all-copies` on 250 stations, perhaps for want of memory | Open | None |
 | K84 | If a fault has left a record wrong in the settled root, every `sync` that edits it exits 3 until `recompute` | Open | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K85 | A builder with faulty memory gets a hash wrong | Open | None |

@@ -69,7 +69,7 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 }
 
 func (a *app) serve(f serveFlags) error {
-	log, err := f.logger(a.stderr)
+	log, err := f.logger(&impatientWriter{to: a.stderr})
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ type job struct {
 	pullCtx   context.Context
 	stopPulls context.CancelFunc
 	local     map[epoch.Name]*extsort.Set // rows that this station holds itself, and so needn't pull
+	loans     []func()                    // which give those back
 	arrivals  inflow
 
 	arrival  sync.Once // of the old segments
@@ -59,9 +60,7 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	holders := map[member.ID]bool{}
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {
-			if sets, _ := b.held.find([]epoch.Name{from.Name}); from.Holder == b.self && sets != nil {
-				j.local[from.Name] = sets[0]
-			} else {
+			if from.Holder != b.self || !j.borrow(from.Name) {
 				j.arrivals.expect(from)
 				holders[from.Holder] = true
 			}
@@ -75,11 +74,32 @@ func (b *Builder) beginJob(a epoch.Fetch) *job {
 	return j
 }
 
+// borrow holds rows of this station's for the job, if they are still there.
+func (j *job) borrow(name epoch.Name) bool {
+	sets, _ := j.held.find([]epoch.Name{name})
+	if sets == nil {
+		return false
+	}
+	giveBack, ok := sets[0].Borrow()
+	if ok {
+		j.local[name], j.loans = sets[0], append(j.loans, giveBack)
+	}
+	return ok
+}
+
+// freeInputs may be called again.
+func (j *job) freeInputs() {
+	j.pulled.Close()
+	for _, giveBack := range j.loans {
+		giveBack()
+	}
+}
+
 func (b *Builder) dropJob(attempt epoch.Attempt) {
 	j := b.jobs[attempt]
 	delete(b.jobs, attempt)
 	j.Close(func() {
-		j.pulled.Close()
+		j.freeInputs()
 		for _, free := range slices.Backward(j.free) {
 			free()
 		}
@@ -207,7 +227,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
 			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", m.result.Took.Round(time.Millisecond))
 	}
-	j.pulled.Close()
+	j.freeInputs()
 	return epoch.Built{Attempt: j.attempt, Result: m.result}
 }
 

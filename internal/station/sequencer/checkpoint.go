@@ -19,6 +19,9 @@ const (
 	longestCopy = 3 * time.Minute
 	// maxRemembered bounds the segments of the epochs in flight, which take about 200 bytes each. Beyond it, the oldest published ones end.
 	maxRemembered = 1_200_000
+	// maxInline does the same for the bytes of the rows that came with published epochs' calls. Those, and the rows that
+	// are derived from them, are in the memory of the sequencer and the builders.
+	maxInline = 48 << 20
 	// repairedTimeout is how long a job may take to find a segment that has been made again.
 	repairedTimeout = 3 * time.Second
 	// maxPublished bounds the roots that are remembered while some station doesn't catch up.
@@ -38,6 +41,7 @@ type checkpoint struct {
 	caughtUpAt epoch.Time // when one of those that do last got somewhere
 
 	uncopied   []*flight          // the epochs that made those roots, oldest first
+	inline     int                // the bytes of their calls' inline rows
 	names      map[epoch.Name]int // how many of them have each name
 	repairing  []*flight          // those of them that are making lost segments again
 	repairedBy epoch.Time         // when the jobs that waited for those should have them
@@ -63,6 +67,8 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
 		s.names[f.name]++
+		f.inline = inlineBytes(f.calls)
+		s.inline += f.inline
 		if !f.minor() {
 			s.backUpPublished(f)
 		}
@@ -71,6 +77,13 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, st := range s.listed() {
 		s.noteHolds(st, st.holds)
 	}
+}
+
+func inlineBytes(calls []*call) (n int) {
+	for _, c := range calls {
+		n += c.Rows.InlineBytes()
+	}
+	return n
 }
 
 // noteHolds takes a station's word for how far its copies have come.
@@ -117,6 +130,7 @@ func (s *Sequencer) checkRepairing() {
 
 func (s *Sequencer) endPublished(f *flight) {
 	s.repairing = slices.DeleteFunc(s.repairing, func(other *flight) bool { return other == f })
+	s.inline -= f.inline
 	if s.names[f.name]--; s.names[f.name] == 0 {
 		delete(s.names, f.name)
 	}
@@ -181,7 +195,7 @@ func (s *Sequencer) letGo(copied uint64) {
 	for len(s.uncopied) > 0 {
 		f := s.uncopied[0]
 		if !done(f.published) && s.now-f.published.at <= longestCopy && s.numbered-f.published.number < maxPublished &&
-			len(s.bySegment) <= maxRemembered {
+			len(s.bySegment) <= maxRemembered && s.inline <= maxInline {
 			break
 		}
 		s.uncopied[0], s.uncopied = nil, s.uncopied[1:]

@@ -50,7 +50,8 @@ type Set struct {
 
 	mu                sync.Mutex
 	sheets            []*sheet
-	closed            bool
+	closed, closing   bool
+	borrowers         int
 	buffered, writers int64 // this set's part of the space's counts
 }
 
@@ -63,10 +64,33 @@ func (s *Set) Rows() int64 { return s.rows.Load() }
 // Bytes is the total length of the set's keys and values.
 func (s *Set) Bytes() int64 { return s.bytes.Load() }
 
-// Close frees the set's memory and files, as soon as its open readers are
+// Borrow puts off any Close until giveBack is called, which may be done more than once. It fails if Close has come first.
+func (s *Set) Borrow() (giveBack func(), ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing {
+		return nil, false
+	}
+	s.borrowers++
+	return sync.OnceFunc(func() {
+		s.mu.Lock()
+		s.borrowers--
+		closing := s.closing
+		s.mu.Unlock()
+		if closing {
+			s.Close()
+		}
+	}), true
+}
+
+// Close frees the set's memory and files, as soon as it is given back and its open readers are
 // closed too. Writers that were left open stop counting against the budget.
 func (s *Set) Close() {
 	s.mu.Lock()
+	if s.closing = true; s.borrowers > 0 {
+		s.mu.Unlock()
+		return
+	}
 	sheets := s.sheets
 	s.space.buffered.Add(-s.buffered)
 	s.space.writers.Add(-s.writers)
