@@ -3,9 +3,14 @@ package tidewater
 import (
 	"context"
 	"io"
+	"sync"
 
 	"tidewater/internal/base/op"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/db/classification"
+	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
+	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
 )
 
@@ -37,3 +42,33 @@ func (p *Peer) ImportTaxa(ctx context.Context, taxa io.Reader, o TaxaOptions) (T
 
 // AllTaxa returns the filter with which Keep holds the whole classification.
 func AllTaxa() Filter { return Filter{IDFrom: record.TaxonPrefix} }
+
+// checkFilter refuses a search that looks like a slip, or may miss records of its taxa. It is of all records unless among passes some.
+func (p *Peer) checkFilter(ctx context.Context, version history.Version, f Filter, among atlas.Scan) error {
+	if err := index.CheckSlips(index.Filter(f)); err != nil {
+		return err
+	}
+	atSea := sync.OnceValue(func() bool {
+		probing := ctx
+		if op.Timeout(ctx) > 0 {
+			probing = op.Within(ctx, atlas.LookupTimeout)
+		}
+		return atlas.IsOffline(p.core.OfflineIfAtSea(probing, ""))
+	})
+	err := p.core.DB.CheckTaxa(ctx, atlas.TaxonCheck{Version: version, Filter: index.Filter(f), Among: among, AtSea: atSea})
+	return p.core.Explain(ctx, err, version)
+}
+
+// checkFilterAt is checkFilter for a root by its name.
+func (p *Peer) checkFilterAt(ctx context.Context, name string, f Filter) error {
+	if len(f.Taxon) == 0 && !f.StatedOnly {
+		return index.CheckSlips(index.Filter(f))
+	}
+	ctx = fetch.ForTrees(ctx)
+	root, release, err := p.core.DB.ResolveToRead(ctx, name)
+	defer release()
+	if err != nil {
+		return p.core.Explain(ctx, err)
+	}
+	return p.checkFilter(ctx, root.Version, f, nil)
+}

@@ -96,6 +96,8 @@ func (p *Peer) Explain(ctx context.Context, err error, versions ...history.Versi
 	case errors.Is(err, op.ErrUnreachable) && errors.Is(err, atlas.ErrUnclassified) && !p.IsStation():
 		return op.Unreachable("no station is in reach, and the classification of a name in this search is not aboard, " +
 			"as when it is new to the kept areas; search by species, or try again in port, where `taxa keep` takes all of it aboard")
+	case errors.Is(err, atlas.ErrUnchecked) && !p.IsStation():
+		return op.Unreachable("no station is in reach, so %v", atlas.ErrUnchecked)
 	case errors.Is(err, op.ErrUnreachable) && !p.IsStation():
 		p.Log.Debug("a read failed at sea", "error", err)
 		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
@@ -111,4 +113,41 @@ func (p *Peer) Online() bool {
 		}
 	}
 	return false
+}
+
+// A status pings the shore, but a page asks for one every two seconds. So after pingBurst, there is one ping in each
+// pingInterval, as on a link that is kept alive.
+const (
+	pingBurst    = 20
+	pingInterval = 50 * time.Second
+)
+
+// ShoreIsSilent pings the stations to which a boat or reader is connected, and reports whether none answers in time.
+// A link that has broken in silence looks sound until then.
+func (p *Peer) ShoreIsSilent(ctx context.Context) bool {
+	if p.IsStation() || !p.Online() {
+		return false
+	}
+	stations := p.Rosters.Roster().Stations()
+	now := time.Now().UnixNano()
+	if next := max(p.pingsSpent.Load(), now) + int64(pingInterval); next-now <= int64(pingBurst*pingInterval) {
+		p.pingsSpent.Store(next)
+		for _, s := range stations {
+			p.Node.Probe(s.ID)
+		}
+	}
+	limit := op.AtMost(ctx, p.answerLimit())
+	for {
+		awaited := false
+		for _, s := range stations {
+			silence := p.Node.Silence(s.ID)
+			if silence == 0 && p.Node.Connected(s.ID) {
+				return false
+			}
+			awaited = awaited || 0 < silence && silence < limit
+		}
+		if !awaited || op.Sleep(ctx, time.Millisecond) != nil {
+			return true
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
 	"tidewater/internal/merge/settle"
 	"tidewater/internal/model/history"
@@ -56,7 +57,12 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 		return nil, err
 	}
 	within, _, err := taxa.Within(names.Sorted(), m.TaxonKeys(), lookup)
-	if err != nil {
+	if err == nil && len(m.Unsettled()) > 0 {
+		err = taxa.CheckReadings(names.Sorted(), m, lookup)
+	}
+	if errors.Is(err, op.ErrBadInput) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnclassified, err)
 	}
 	return m.Including(within), nil
@@ -65,28 +71,35 @@ func (v *view) classify(ctx context.Context, m *index.Matcher, scan Scan) (*inde
 // ErrUnclassified matches a search by taxon that had its records, but not what the classification says of their names.
 var ErrUnclassified = errors.New("the classification could not be read")
 
-// LacksTaxa reports whether a version has no classification, or one that the store shows to lack one of some names.
-// A search for that name finds only the records that have it. It fetches nothing.
-func (db *DB) LacksTaxa(ctx context.Context, version history.Version, names []string) bool {
-	if len(names) == 0 {
+// LacksTaxa reports whether a version has no classification, or one that the store shows to lack one of a filter's taxa.
+// A search for that finds only the records that name it, which is no news if it asks for just those. It fetches nothing.
+func (db *DB) LacksTaxa(ctx context.Context, version history.Version, f index.Filter) bool {
+	if len(f.Taxon) == 0 || f.StatedOnly {
 		return false
 	}
-	ctx = Offline(ctx)
+	lacked := make([]string, len(f.Taxon))
+	for i, name := range f.Taxon {
+		lacked[i] = index.TaxonKey(name)
+	}
+	err := db.readTaxa(Offline(ctx), version, func(lookup taxa.Lookup) (err error) {
+		lacked, err = taxa.Lacked(lacked, lookup)
+		return err
+	})
+	return err == nil && len(lacked) > 0
+}
+
+// readTaxa calls read if a version has a classification.
+func (db *DB) readTaxa(ctx context.Context, version history.Version, read func(taxa.Lookup) error) error {
 	v, err := db.view(ctx, version)
 	if err != nil {
-		return false
+		return err
 	}
 	defer v.close()
 	lookup, err := v.taxa(ctx)
 	if lookup == nil {
-		return err == nil
+		return err
 	}
-	keys := make([]string, len(names))
-	for i, name := range names {
-		keys[i] = index.TaxonKey(name)
-	}
-	lacks, err := taxa.Lacks(keys, lookup)
-	return lacks && err == nil
+	return read(lookup)
 }
 
 // taxa returns the way to read the view's classification, or nil if it has none.
@@ -119,8 +132,10 @@ var allTaxa = index.Selection{Spans: prolly.Spans{index.TaxaSpan}}
 // taxaPerRecord bounds a whole classification that is kept unasked, by the records that are kept.
 const taxaPerRecord = 10
 
-// holdTaxaIfFew makes the store hold the whole classification, if that is small beside some kept queries, or is one of
-// them. Only the whole can place any name that a crew may record.
+func areFewTaxa(names, records uint64) bool { return names <= smallScope+taxaPerRecord*records }
+
+// holdTaxaIfFew makes the store hold the whole classification, if that is small beside some kept queries, or one of them
+// needs it. Only the whole can place any name that a crew may record.
 func (db *DB) holdTaxaIfFew(ctx context.Context, root history.Root, kept []index.Selection) (held bool, err error) {
 	if len(kept) == 0 {
 		return false, nil
@@ -133,8 +148,7 @@ func (db *DB) holdTaxaIfFew(ctx context.Context, root history.Root, kept []index
 	}
 	names, _, errNames := db.atMost(ctx, root, allTaxa)
 	records, _, err := db.atMost(ctx, root, db.keptPieces(root, kept)...)
-	asked := slices.ContainsFunc(kept, func(k index.Selection) bool { return k.Filter.IDFrom == record.TaxonPrefix })
-	if err = errors.Join(errNames, err); err != nil || !asked && names > smallScope+taxaPerRecord*records {
+	if err = errors.Join(errNames, err); err != nil || !slices.ContainsFunc(kept, needsAllTaxa) && !areFewTaxa(names, records) {
 		return false, err
 	} else if db.holdsAll(ctx, root, all) {
 		return true, nil
@@ -195,7 +209,7 @@ func (db *DB) addedTaxa(ctx context.Context, root history.Root, oldTop chunk.Has
 	} else if has, err := root.MayHaveTaxa(ctx, db.reader); !has {
 		return sought, err
 	}
-	names := taxa.Names{}
+	names := db.pendingNames(ctx)
 	if err := db.eachKept(ctx, root, oldTop, kept, names.Add); err != nil {
 		return sought, err
 	}

@@ -36,6 +36,8 @@ type Filter struct {
 	Dataset []string `json:"dataset,omitempty" cbor:"12,keyasint,omitempty"`
 	// Event is the id of the record's event, or of any above that.
 	Event string `json:"event,omitempty" cbor:"13,keyasint,omitempty"`
+	// StatedOnly has Taxon go by the names that a record states, and by no classification.
+	StatedOnly bool `json:"stated_only,omitempty" cbor:"14,keyasint,omitempty"`
 }
 
 // Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
@@ -55,7 +57,9 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 	}
 	for _, text := range f.Where {
-		if test, err := parseDerived(text); err != nil {
+		if isOfArea(text) && f.BBox+f.WKT != "" {
+			continue
+		} else if test, err := parseDerived(text); err != nil {
 			return nil, err
 		} else if test != nil {
 			m.derived = append(m.derived, test)
@@ -74,6 +78,7 @@ func Compile(f Filter) (*Matcher, error) {
 		}
 		m.taxa = append(m.taxa, t)
 	}
+	m.statedOnly = f.StatedOnly
 	m.listTaxa()
 	return m, cmp.Or(m.compileMemberships(f), m.compileDepth(f))
 }
@@ -104,7 +109,7 @@ const maxScopeText = 4 << 20
 
 // compileScope reads only the parts of a filter that select keys. Filters are stored with
 // kept queries, and both ends of a walk must select alike, whatever their builds. So what
-// this accepts and selects must not change: new conditions and checks belong in Compile.
+// this accepts and selects changes only with the protocol: new conditions and checks belong in Compile.
 func compileScope(f Filter) (*Matcher, error) {
 	if len(f.WKT)+len(f.BBox)+len(f.From)+len(f.To) > maxScopeText {
 		return nil, op.BadInput("the area and dates may have %d MiB of text at most; give a simpler area", maxScopeText>>20)
@@ -133,19 +138,25 @@ func (m *Matcher) compileSpecies(names []string) {
 }
 
 func (m *Matcher) compileArea(f Filter) (err error) {
-	area := region{world()}
+	area, widen := region{world()}, region.withMargin
+	if slices.Contains(f.Where, noMargin) {
+		widen = slices.Clone
+	}
 	if f.BBox != "" {
 		if m.box, err = parseBox(f.BBox); err != nil {
 			return err
 		}
 		area = area.clip(m.box.region())
+		if m.box.onWGS84 = slices.Contains(f.Where, OnWGS84); m.box.onWGS84 {
+			area = widen(area)
+		}
 		m.scope.region = area
 	}
 	if f.WKT != "" {
 		if m.shape, err = parseShape(f.WKT); err != nil {
 			return err
 		}
-		m.scope.region = area.clip(m.shape.region())
+		m.scope.region = area.clip(widen(m.shape.region()))
 	}
 	return nil
 }

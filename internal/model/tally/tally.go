@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/datum"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/taxa"
 )
 
 // A Spec says what to count, besides the records.
@@ -22,6 +23,9 @@ type Spec struct {
 	Cell   float64  `cbor:"3,keyasint,omitempty"` // a chart, whose cells are at least so many degrees wide
 	Points bool     `cbor:"4,keyasint,omitempty"`
 	Fields bool     `cbor:"5,keyasint,omitempty"` // their types, in place of groups
+	// Placings asks for those in place of groups: all, or only those that leave the rank Open open.
+	Placings bool      `cbor:"6,keyasint,omitempty"`
+	Open     taxa.Rank `cbor:"7,keyasint,omitempty"`
 }
 
 // A tally is held in memory, so its groups are bounded.
@@ -46,6 +50,10 @@ type Tally struct {
 	scratch    []byte
 	plotter    plotter
 	points     []Point
+
+	cut         []string // see Cut
+	placer      taxa.Placer
+	lastPlacing taxa.Placing // which scratch has
 }
 
 // New returns a tally of no records. Its errors are op.ErrBadInput.
@@ -62,8 +70,23 @@ func (t *Tally) Len() int { return len(t.groups) }
 // OtherDatums returns the number of records that are not on WGS 84, if the spec asks for it.
 func (t *Tally) OtherDatums() int64 { return t.datums.Others }
 
-// Add counts a record. It fails with op.ErrBadInput once there are too many groups.
+// Cut returns the ids of the records that are not counted yet, as that takes a field for which their entries had no room.
+func (t *Tally) Cut() []string { return slices.Sorted(slices.Values(t.cut)) }
+
+// AddCut adds one to those.
+func (t *Tally) AddCut(id []byte) { t.cut = append(t.cut, string(id)) }
+
+// Add counts the record of an entry. It fails with op.ErrBadInput once there are too many groups.
 func (t *Tally) Add(id []byte, s record.State) error {
+	if index.MayBeCut(s) && slices.ContainsFunc(t.spec.By, func(key string) bool { return isField(key) && index.MayLack(s, record.NameOf(key)) }) {
+		t.AddCut(id)
+		return nil
+	}
+	return t.AddWhole(id, s)
+}
+
+// AddWhole is Add for a state that is known to have all its fields.
+func (t *Tally) AddWhole(id []byte, s record.State) error {
 	if t.Records++; t.spec.Datums {
 		t.datums.Add(s)
 	}
@@ -77,6 +100,8 @@ func (t *Tally) Add(id []byte, s record.State) error {
 	}
 	if t.spec.Fields {
 		return t.addFields(s)
+	} else if t.spec.Placings {
+		return t.addPlacing(s)
 	} else if len(t.keys) == 0 {
 		return nil
 	}
