@@ -119,8 +119,9 @@ func (p *Peer) correct(ctx context.Context, s Selection,
 	if err := p.checkFilterAt(ctx, s.Parent, s.Filter); err != nil {
 		return CorrectionResult{}, err
 	}
+	stale := p.stale(options.Parent)
 	done, err := run(askIf(ctx, s.Ask), index.Filter(s.Filter), options)
-	return p.corrected(ctx, options, done, err)
+	return p.corrected(ctx, options, stale, done, err)
 }
 
 // emptyList names a list of a filter that has come out empty. To take that for no condition would select more than was meant.
@@ -143,12 +144,13 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 		return ImportResult{}, op.BadInput("--update keeps a record's other fields and --replace removes them; choose one")
 	}
 	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
+	stale := p.stale(o.Parent)
 	done, err := bulk.UpdateRows(ctx, p.core.DB, rows,
 		bulk.SheetOptions{Options: options, Untyped: o.Untyped, Edited: o.Edited, Untouched: o.Untouched})
 	if errors.Is(err, bulk.ErrExportUnread) { // which says more than Explain would
 		return ImportResult{}, err
 	}
-	r, err := p.corrected(ctx, options, done.Result, err)
+	r, err := p.corrected(ctx, options, stale, done.Result, err)
 	result := ImportResult{Root: r.Root, Records: r.Records}
 	result.ImportCounts = &ImportCounts{Changed: r.Changed, Unchanged: r.Records - r.Changed, Contested: done.Contested}
 	for _, u := range done.Unwritten {
@@ -161,12 +163,12 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 	return result, err
 }
 
-// corrected follows a correction that has ended with err.
-func (p *Peer) corrected(ctx context.Context, o bulk.Options, done bulk.Result, err error) (CorrectionResult, error) {
+// corrected follows a correction that has ended with err. stale is of the head at its start.
+func (p *Peer) corrected(ctx context.Context, o bulk.Options, stale *Stale, done bulk.Result, err error) (CorrectionResult, error) {
 	if err != nil {
 		return CorrectionResult{}, p.core.Explain(ctx, err)
 	}
-	result := CorrectionResult{Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Stale: p.stale(o.Parent)}
+	result := CorrectionResult{Root: done.Root.String(), Records: done.Records, Changed: done.Changed, Stale: stale}
 	result.Conflicted, result.Unclassified = done.Conflicted, done.Unclassified
 	for _, c := range done.Sample {
 		result.Sample = append(result.Sample, RecordChange{c.ID, c.Before, c.After, c.Unshown, c.Conflicted})

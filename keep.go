@@ -15,8 +15,9 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 	if err := p.core.AwaitHead(ctx); err != nil {
 		return Size{}, err
 	}
+	stale := p.stale("")
 	c, err := p.core.DB.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: p.stale("")}, err
+	return Size{Records: int64(c.Entries), Bytes: int64(c.Bytes), TaxaBytes: int64(c.TaxaBytes), Aboard: c.Held, Stale: stale}, err
 }
 
 // Keep implements DB.
@@ -28,7 +29,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err := p.checkFilter(ctx, p.core.DB.Head(), f, nil); err != nil {
 		return KeepResult{}, err
 	}
-	tally := credit.Tally{}
+	tally, stale := credit.Tally{}, p.stale("")
 	version, records, err := p.core.DB.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {
 		return KeepResult{}, err
@@ -39,7 +40,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
 	}
 	named, err := p.core.DB.Name(ctx, version)
-	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
+	return KeepResult{Root: named.Hash.String(), Records: records, Stale: stale}, err
 }
 
 // Release implements DB.

@@ -171,7 +171,11 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 	case u == soon:
 		gap = inventoryGap
 	}
-	if last := p.inventory.last.Load(); last != nil && time.Since(*last) < gap {
+	last := p.inventory.last.Load()
+	if u == soon { // a collection's inventory doesn't stand for one that is due
+		last = p.inventory.needed.Load()
+	}
+	if last != nil && time.Since(*last) < gap {
 		return nil
 	}
 	if len(p.gaps) > 0 { // that the others list their roots must not renew the search for what is lost

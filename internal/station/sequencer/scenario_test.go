@@ -224,6 +224,9 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 	if c.Has("recompute") {
 		offer.Runs[0].Writer[0], offer.Runs[0].Writer[1] = 0xff, 0xff
 	}
+	if mib := scenario.Number(c.Value("mib")); mib > 0 {
+		offer.Rows.Inline = [][]byte{make([]byte, mib<<20)}
+	}
 	if c.Has("large") {
 		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
 		w.needs[offer.Rows.Name] = c.Value("needs")

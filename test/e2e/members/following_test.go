@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/tidwall/gjson"
 
 	. "tidewater"
+	"tidewater/internal/base/op"
 	"tidewater/internal/net/directory"
 	"tidewater/internal/peer"
 	. "tidewater/test/harness"
@@ -94,4 +96,23 @@ func TestStale_OnAStationThatCannotSaveANewRoot(t *testing.T) {
 		status := Must(s[3].Status(Patient))
 		return status.Base == root && status.Stale == nil
 	})
+}
+
+func TestStale_IsOfTheHeadThatWasRead(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(1000)
+	boat := f.Join("boat")
+	boat.SyncWith(f.Stations[0].Addr())
+	f.Stations[0].Gate.Paused.Lock()
+	ctx, waiting := op.Waits(Patient)
+	got := make(chan Record)
+	go func() { got <- Must(boat.Get(ctx, gjson.Get(Sighting(500), "occurrenceID").Str, "")) }()
+	Eventually(t, "the boat waited for the record", waiting)
+	boat.Core().Syncer.Periodic.Store(true) // so from now on it keeps its head new
+	f.Stations[0].Gate.Paused.Unlock()
+	record := <-got
+	if now := Must(boat.Status(Patient)).Stale; record.Stale == nil || now != nil {
+		t.Errorf("the record is marked %v, and the head now %v", record.Stale, now)
+	}
 }

@@ -206,6 +206,17 @@ func TestAllCopies_RestsOnNewAnswersInALargeFleet(t *testing.T) {
 	restsOnNewAnswers(t, member.SmallFleet+1)
 }
 
+func TestAllCopies_ComesWhileAStationKeepsCollecting(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, member.SmallFleet+1, 5)
+	f.AwaitAllCopies()
+	f.Join("station").MustServe(ServeOptions{})
+	Eventually(t, "everything had all its copies", func() bool {
+		f.Stations[0].MustCollect()
+		return Must(f.Stations[0].Status(Patient)).AllCopies
+	})
+}
+
 func restsOnNewAnswers(t *testing.T, stations int) {
 	t.Parallel()
 	f := NewFleet(t, stations, 5)
