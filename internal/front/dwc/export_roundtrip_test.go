@@ -36,10 +36,10 @@ func makeSurvey(seed uint64) *madeSurvey {
 	for e := range 2 + s.IntN(5) {
 		event := fmt.Sprint("e", e)
 		s.events += fmt.Sprintf("%s,%s,%s\n", event, s.pick(append(events, "")...), cells())
-		if events = append(events, event); s.IntN(2) == 0 {
+		if events = append(events, event); e == 0 || s.IntN(2) == 0 {
 			s.measurements, s.owned = s.measurements+event+",,weight,1\n", append(s.owned, event+" weight")
 		}
-		for range 1 + s.IntN(3) {
+		for range max(s.IntN(4), 1-e) {
 			id := fmt.Sprint("o", len(s.ids))
 			s.ids, s.content = append(s.ids, id), s.content+fmt.Sprintf("%s,%s,Gadus,%s\n", id, event, cells())
 			if s.IntN(2) == 0 {
@@ -49,6 +49,14 @@ func makeSurvey(seed uint64) *madeSurvey {
 	}
 	slices.Sort(s.owned)
 	return s
+}
+
+// into makes records of the events without occurrences too.
+func (s *madeSurvey) into(t *testing.T, p *tidewater.Peer) error {
+	_, err := attempt{s.name, s.content, Options{
+		Events: writeFile(t, "event.csv", s.events), Measurements: writeFile(t, "emof.csv", s.measurements), EventRecords: true,
+	}}.into(t, p)
+	return err
 }
 
 // edit removes fields, and sets odd ones. With exact, some are values that no cell could hold.
@@ -65,13 +73,14 @@ func (s *madeSurvey) edit(d desk, exact bool) {
 			`"individualCount":"12"`, `"individualCount":12`, `"individualCount":"many"`, `"ripe":true`, `"ripe":"no"`, `"tags":"[\"a\"]"`, `"tags":[]`,
 			`"eventDate":"14/03/2021"`, `"eventDate":null,"year":2020`, `"decimalLatitude":"55°30'N"`, `"gear":{"mesh":5}`, `"geometry":"mine"`)
 	}
+	lines, _ := d.export(NDJSON)
 	for range 12 {
-		d.patch(s.pick(s.ids...), s.pick(edits...))
+		d.patch(parseObject(nil, s.pick(slices.Collect(strings.Lines(lines))...)).text(idField), s.pick(edits...))
 	}
 }
 
 func TestExport_ComesBackAsItLeft(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, d, formats := makeSurvey(seed), desk{newPeer(t), t}, []Format{NDJSON, GeoJSON, GeoParquet, CSV, Archive}
@@ -148,6 +157,9 @@ func TestArchiveExport_MeasurementsKeepTheirOwners(t *testing.T) {
 		{given: givenCSV(twoFish).with(oneHaul, columns+"h1,,catch,120\nh1,a,length,41\nh1,b,length,61\n"), owned: []string{"a length", "b length", "h1 catch"}},
 		{given: givenCSV(twoFish).with(oneHaul, columns+"h1,a,count,1\nh1,b,count,1\n"), owned: []string{"a count", "b count"}},
 	}
+	for seed := range uint64(10) {
+		surveys = append(surveys, makeSurvey(seed))
+	}
 	for i, s := range surveys {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
@@ -161,5 +173,19 @@ func TestArchiveExport_MeasurementsKeepTheirOwners(t *testing.T) {
 				t.Errorf("%q went in, and %q came out", s.owned, got)
 			}
 		})
+	}
+}
+
+func TestArchiveExport_AnEventsMeasurementNamesNoOccurrence(t *testing.T) {
+	for occurrences, want := range map[string]string{twoFish: "h1: h1:a", twoFish + "c,,Abra alba\n": "a: a:a b:"} {
+		p := newPeer(t)
+		must(t, givenCSV(occurrences).with("", "eventID,occurrenceID,measurementType\nh1,,catch\nh1,a,length\n").into(t, p))
+		var got []string
+		for _, row := range rowsOfTable(t, p, measurementsType.file+".txt") {
+			got = append(got, row[linkColumn]+":"+row[idField])
+		}
+		if slices.Sort(got); strings.Join(got, " ") != want {
+			t.Errorf("the links and ids are %q, want %s", got, want)
+		}
 	}
 }

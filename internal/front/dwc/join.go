@@ -2,9 +2,7 @@ package dwc
 
 import (
 	"cmp"
-	"hash/crc32"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tidewater"
@@ -24,6 +22,7 @@ type dataset struct {
 	described      bool   // by a meta.xml
 	exported       bool   // by Tidewater
 	root           string // that it was exported from
+	eventsTouched  bool   // an export's table of events is not as it was written
 }
 
 // respelt returns the data set with its cells read as their writers meant them.
@@ -87,6 +86,7 @@ const (
 	strayMarkKey   = "m" // + a list's key: "1" if it has strays
 	seenKey        = "s" // + id: how often it has come up
 	eventNumberKey = "a" // the numberIndex of eventIDs
+	eventIDKey     = "d" // + eventID: "1" if the table of events has it
 	linkNumberKey  = "b" // that of events' links
 	keyNumberKey   = "c" // that of records' keys
 	literalKey     = "w" // + any of those: the same, for the join of the literal reading
@@ -100,6 +100,10 @@ type join struct {
 	sum     *Summary
 	oldest  bool // rows are to have their oldest form too
 	whole   bool // the occurrences have all their fields, as an export's do, and inherit none
+
+	outliner *outliner
+	// parentsApart says, of parents that are mere digits and of the others, that they are another series than the events.
+	parentsApart map[bool]bool
 
 	// literal joins the literal reading of the same tables. It is loaded only if that can give other results.
 	literal *join
@@ -155,10 +159,27 @@ func (j *join) run(emit, orphan func(row) error) error {
 		}
 		return emit(r)
 	})
+	if err == nil && j.exported && !j.whole && j.events != nil {
+		err = j.events.each(new(Summary), func(r row) error { return j.restoreEventRecord(r, emit) })
+	}
 	if err != nil {
 		return err
 	}
 	return j.sweep(orphan)
+}
+
+// restoreEventRecord emits the record that an exported event stands for, if any.
+func (j *join) restoreEventRecord(r row, emit func(row) error) error {
+	id := r.fields.get(eventRecordField)
+	if id == "" {
+		return nil
+	} else if err := j.bothReadings(&r, (*join).completeEvent); err != nil {
+		return err
+	}
+	for each := &r; each != nil; each = each.literal {
+		each.fields = each.fields.without(eventRecordField).set(idField, id).set("basisOfRecord", `"Event"`)
+	}
+	return emit(r)
 }
 
 // bothReadings completes a row, and its literal reading.
@@ -177,11 +198,13 @@ func (j *join) bothReadings(r *row, complete func(*join, *row) error) (err error
 	}
 	err = cmp.Or(err, complete(j, r))
 	r.higherEvents = j.eventsAbove(*r)
+	j.outliner.noteRecord(r.fields, j.lineage)
 	return err
 }
 
 func (j *join) keyDiffers(r row) bool {
-	return r.literal != nil && (r.link != r.literal.link || r.fields.get("eventID") != r.literal.fields.get("eventID"))
+	return r.literal != nil && (r.link != r.literal.link || r.fields.get("eventID") != r.literal.fields.get("eventID") ||
+		r.fields.get(idField) != r.literal.fields.get(idField))
 }
 
 func (j *join) completeOccurrence(r *row) error {
@@ -220,9 +243,9 @@ func (j *join) countKeys(r row) error {
 	j.relink(&r, false)
 	j.differs = j.differs || j.keyDiffers(r)
 	if key, event := j.keyOf(r); key != "" {
-		j.numbers(keyNumberKey).add(key)
+		j.numbers(keyNumberKey).addRow(r, idField, key)
 		if j.events == nil {
-			j.numbers(eventNumberKey).add(event)
+			j.numbers(eventNumberKey).addRow(r, "eventID", event)
 		}
 		if event != "" && j.times(key) == 0 {
 			j.scratch.append(eventOfKey+key, event+"\x00"+r.fields.text("parentEventID"))
@@ -238,7 +261,7 @@ func (j *join) countKeys(r row) error {
 
 func (j *join) load() error {
 	if j.loaded = true; j.events != nil && j.literal != nil {
-		if err := j.events.each(new(Summary), j.numberEvent); err != nil {
+		if err := j.numberEvents(); err != nil {
 			return err
 		}
 	}
@@ -260,62 +283,6 @@ func (j *join) load() error {
 	return nil
 }
 
-// loadItem adds a row of an extension to its owner's list. One that has no owner is left for sweep to report.
-func (j *join) loadItem(extension int, r row) error {
-	if j.extensions[extension].hasRecords() && r.fields.has(idField) {
-		return nil
-	}
-	j.relink(&r, true)
-	j.differs = j.differs || r.literal != nil
-	owner, err := j.ownerOf(r)
-	key, _ := j.keyOf(r)
-	if err != nil || owner == "" && key == "" {
-		return err
-	}
-	if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
-		r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
-	} else if !ok && owner != "" && j.wouldPassForEvents(r) {
-		r.fields, j.differs = r.fields.without("eventID"), true
-	}
-	item := string(r.fields.without(idField).appendJSON(nil)) + ","
-	if owner == "" {
-		j.addStray(list(extension, ownedByRecord+key), item)
-		return j.scratch.err
-	} else if j.strays && j.scratch.get(strayMarkKey+list(extension, owner)) != "" {
-		j.addStray(list(extension, owner), item)
-	}
-	return j.addToList(list(extension, owner), item, r.at)
-}
-
-// wouldPassForEvents reports whether a row about one record names an event of that record's, as in a list only the rows
-// about events do. An export's rows are as their records had them.
-func (j *join) wouldPassForEvents(r row) bool {
-	if j.literal == nil || j.exported || j.occurrenceCore || !r.fields.has("eventID") {
-		return false
-	}
-	key, event := j.keyOf(r)
-	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
-	if j.times(key) > 1 {
-		own, parent = event, ""
-	}
-	named := j.linkOf(r.fields.text("eventID"))
-	return sameEvent(own, named) || j.liesUnder(own, named) || j.liesUnder(j.linkOf(parent), named)
-}
-
-// addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
-func (j *join) addToList(key, item string, at place) error {
-	j.scratch.append(key, item)
-	added := &j.added[crc32.ChecksumIEEE([]byte(key))%uint32(len(j.added))]
-	if *added += len(item); *added > maxCell {
-		if *added = 0; len(j.scratch.get(key)) > maxCell {
-			return tooLarge(at)
-		}
-	}
-	return j.scratch.err
-}
-
-func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
-
 func (j *join) loadEvent(r row) error {
 	j.relink(&r, false)
 	j.differs = j.differs || r.literal != nil
@@ -327,39 +294,12 @@ func (j *join) loadEvent(r row) error {
 		j.sum.noteAt(repeatedEvent, r.at, "eventID", link)
 		return nil
 	}
+	j.outliner.noteEvent(r.fields)
 	j.scratch.append(eventKey+link, string(r.fields.appendJSON(nil)))
 	if id := r.fields.text("eventID"); id != "" && id != link && j.scratch.get(eventLinkKey+id) == "" {
 		j.scratch.append(eventLinkKey+id, link)
 	}
 	return j.scratch.err
-}
-
-// ownerOf says whom an extension's row belongs to, or "" if to nobody.
-func (j *join) ownerOf(r row) (string, error) {
-	switch key, event := j.keyOf(r); {
-	case key != "" && j.times(key) < 2:
-		if linked := j.occurrenceCore && r.link != ""; !linked && !j.mayBeOf(key, event) {
-			return "", nil
-		}
-		return ownedByRecord + key, nil
-	case key != "" && j.times(inEvent(key, event)) == 1:
-		return ownedByRecord + inEvent(key, event), nil
-	case key != "":
-		return "", op.BadInput("%v: several occurrences have the id %q, and no eventID says which this row is about; give each an id of its own", r.at, clip(key, 80))
-	case event != "":
-		return ownedByEvent + event, nil
-	}
-	return "", nil
-}
-
-// mayBeOf reports whether the only occurrence with a key can be the one that a row of an event means.
-// If neither's event lies under the other's, the row is about another with that key, which the file lacks.
-func (j *join) mayBeOf(key, event string) bool {
-	if event == "" || j.times(inEvent(key, event)) > 0 {
-		return true
-	}
-	own, parent, _ := strings.Cut(j.scratch.get(eventOfKey+key), "\x00")
-	return own == "" || sameEvent(own, event) || j.liesUnder(own, event) || j.liesUnder(j.linkOf(parent), event) || j.liesUnder(event, own)
 }
 
 // sameEvent reports whether two ids differ only by space around them, or as "1" and "1.0" do.

@@ -71,7 +71,8 @@ func put[V any](m *map[string]V, key string, value V) {
 
 // startUpdate starts the line of a row that is to update a record.
 func (r *row) startUpdate(line []byte) []byte {
-	if r.written.Feature = r.feature; r.header != nil || r.feature || r.root != "" { // any other JSON is exact
+	if r.header != nil || r.feature || r.root != "" { // any other JSON is exact
+		r.written.Feature, r.written.JSON, r.written.Joined = r.feature, r.header == nil, r.link != ""
 		r.fields = slices.DeleteFunc(r.fields, func(f field) bool { return len(f.value) <= len(`"<NA>"`) && resave.IsBlank(plain(f.value)) })
 	}
 	if lon, ok := r.point.number("decimalLongitude"); ok {
@@ -92,16 +93,6 @@ func (r *row) withoutOpen(fields object) object {
 		return slices.Contains(r.written.Numbers, f.name) ||
 			f.name == "eventDate" && !usableDate(f.value) && spelling.ReadDate(plain(f.value), 0).Fits != 0
 	})
-}
-
-// noteEventValues notes where an exported archive's event says something else than one of its occurrences.
-func (j *join) noteEventValues(r *row) {
-	own := r.fields.values()
-	for i := 0; len(j.lineage) > 0 && i < len(j.lineage[0].fields); i++ {
-		if f := j.lineage[0].fields[i]; plain(own(f.name)) != plain(f.value) {
-			j.sum.noteAt(eventDiffers, r.at, f.name, plain(f.value))
-		}
-	}
 }
 
 // noteUnwritten adds what the database has said of an update's cells.

@@ -154,8 +154,14 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 		d.wantConflicts(count)
 		d.want("sex", "")
 	})
-	// The revert of an added field leaves no value, so that no concurrent patch conflicts with it.
-	for field, conflicts := range map[string]string{count: count, "lifeStage": ""} {
+	t.Run("in_a_row_that_was_written_again", func(t *testing.T) {
+		d := newDesk(t, hauledCod, hauledBream)
+		sheet, _ := d.export(CSV)
+		d.commit(`{"op":"put","doc":` + strings.Replace(hauledCod, "male", "unknown", 1) + "}")
+		d.update("a.csv", sheet, ",777,", ",9,", "male", "female", "a,,,55.5", "a,Gadus,,55.5")
+		d.wantConflicts("sex")
+	})
+	for _, field := range []string{count, "lifeStage"} {
 		t.Run("reverted_"+field, func(t *testing.T) {
 			d := newDesk(t, hauledCod)
 			d.patch("a", quoted(field)+":8")
@@ -164,7 +170,7 @@ func TestUpdateMeetsLaterEdits(t *testing.T) {
 			must(t, err)
 			d.update("a.csv", sheet, ",8,", ",9,", "male", "female")
 			d.want(field, "9")
-			d.wantConflicts(conflicts)
+			d.wantConflicts(field)
 		})
 	}
 	t.Run("deleted", func(t *testing.T) {
@@ -210,6 +216,18 @@ func TestUpdateAgain(t *testing.T) {
 		d.update("a.csv", sheet, ",777,", ",9,", "male", "female")
 		d.want(count, "777|5")
 		d.wantConflicts("")
+	})
+	t.Run("after_it_has_only_agreed", func(t *testing.T) {
+		d := newDesk(t, hauledCod)
+		sheet, _ := d.export(CSV)
+		for _, n := range []string{"9", "10"} {
+			d.patch("a", `"individualCount":`+n)
+			if r := d.update("a.csv", sheet, ",777,", ",9,"); r.Changed+r.Contested != 0 {
+				t.Errorf("it counts %+v", r.ImportCounts)
+			}
+			d.want(count, n)
+			d.wantConflicts("")
+		}
 	})
 	t.Run("after_its_revert", func(t *testing.T) {
 		d, sheet, first := start(t)
@@ -353,6 +371,22 @@ func TestMovedPoint(t *testing.T) {
 		for field, values := range map[string]string{lat: "56.75|35.5", "WKT": "|", "fid": "|", "id": "|"} {
 			d.want(field, values)
 		}
+	})
+	t.Run("saved_as_X_and_Y", func(t *testing.T) {
+		d, _ := start(t)
+		_, root := d.export(CSV)
+		d.update("a.csv", "X,Y,occurrenceID,_root\n4.5,56.75,a,R\n139.75,35.5,b,R\n", "R", root)
+		d.want(lat, "56.75|35.5")
+		d.want("X", "|")
+		d.update("a.csv", "X,Y,occurrenceID,_root\n1,2,b,R\n", "R", root)
+		d.want("X", `|"1"`)
+	})
+	t.Run("saved_on_another_datum", func(t *testing.T) {
+		d, _ := start(t)
+		_, root := d.export(CSV)
+		sheet := fmt.Sprintf("WKT,occurrenceID,_root\nPOINT (3.2514 55.5007),a,%s\nPOINT (139.7512 35.5013),b,%[1]s\n", root)
+		_, err := d.try("a.csv", sheet, tidewater.ImportOptions{}, Options{})
+		wantRefusal(t, err, "every point has moved")
 	})
 	t.Run("beside_an_emptied_property", func(t *testing.T) {
 		d, layer := start(t)
