@@ -21,7 +21,7 @@ const mergeLinger = 250 * time.Millisecond
 // NoteMerge has the stations told of a root that this peer has merged: now if it is in touch with them, or else at its next call.
 func (p *Peer) NoteMerge(ctx context.Context, root chunk.Hash) error {
 	named, _, err := history.Names{Store: p.Store}.Get(root)
-	if err != nil || named.MadeOf == nil {
+	if err != nil || !named.MergedHere() {
 		return err
 	}
 	if alias, ok := history.AliasOf(ctx, p.Store, named); ok && len(history.Marshal(alias)) <= exchange.MaxAliasBytes {

@@ -260,7 +260,7 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
 	ctx = op.Afresh(ctx)
 	_ = p.DB.AdoptTags() // until that works, they are claimed under the ids that they came with
-	for range 2 {        // a tag that a copy has withdrawn gets a new id, to be claimed at once
+	for range 2 {        // a tag that a copy has withdrawn, or whose root is made again, gets a new id, to be claimed at once
 		claim, _, due := p.unclaimedFor(interval)
 		interval = renewInterval
 		local := p.WorkingStation() != nil
@@ -276,7 +276,14 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 			p.Log.Debug("the stations don't know of the tags yet", "error", err)
 			return
 		}
-		p.Note(lateKey, append(answer.Late, p.lostAshore(answer)...))
+		lost := slices.DeleteFunc(p.lostAshore(answer), func(h chunk.Hash) bool {
+			remade, err := p.DB.RemakeTagged(ctx, h)
+			if err != nil {
+				p.Log.Debug("a tagged root that the stations have lost was not made again", "error", err)
+			}
+			return remade
+		})
+		p.Note(lateKey, append(answer.Late, lost...))
 		p.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
 	}
 }

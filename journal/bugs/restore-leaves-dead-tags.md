@@ -20,8 +20,9 @@ The tester of that fix found that all stations were asked only when a claim was 
 Now all are asked whenever none is down and the station doesn't know a claimed root, other than a merge. That costs such a member's syncs a message to every station, until it deletes the tag.
 `TestInALargeFleetAnOldClaimHearsThatNoStationKnowsItsRoot`.
 
-## Still open
+## Making the root again
+For stations to rebuild a root on a member's word would let any member keep them at that. So the member does it. When its claim finds the root lost, it merges that root's commits over one that the stations retain, compares the hash, and claims it as any merge, with an alias.
+`TestRestore_aTaggedRootIsMadeAgain` shows it. `TestATagOfARootThatARestoreHasLostIsLateAndNotShared` now has a root that is too far for that, and the same checks.
 
-The lost root is not made again, although its commits may be ashore. So a shared tag from after the backup can't be read, and only a member who has it as a tag of its own is told.
-Stations would have to list a root on a member's word, and rebuild it from all commits to find out whether it is true. Any member could then keep them at that, so it was not done.
-`TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain` shows it.
+## Still open
+Each reader repeats that merge, so it is limited to 250,000 edits (`TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain`). A root that only a station had tagged is lost with that tag.

@@ -34,4 +34,4 @@ Both were found by the tester of that fix.
 [The stations now hear of merges](merge-root-needs-its-station.md). Without a tag, a union can still be read only while the peer that named it is in reach, or has retired. It is lost with that peer's disk: `TestKnownBugAnUntaggedUnionIsLostWithItsStationsDisk`.
 No record is lost. Copying each alias before its name is given out would make every read of a pending head wait for other stations, and a boat at sea can't. Copying them later, as upkeep, was not tried.
 
-A merge of both branches of a fork has no alias, as no version stands for it (`TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt`). That would take another kind of alias, with its own check, and was not tried. Nor have a member's tags beyond that allowance, which is over a thousand such roots.
+A merge of both branches of a fork [has an alias now](merge-of-a-fork-needs-its-peer.md). There is none for a member's tags beyond that allowance, which is over a thousand such roots.

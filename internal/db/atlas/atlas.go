@@ -336,7 +336,7 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 	if err != nil {
 		return history.Root{}, err
 	}
-	return root, db.nameMerge(ctx, root, v)
+	return root, db.nameMerge(ctx, root, v, tips...)
 }
 
 // Base returns the settled root under v, merging its bases if it has several.

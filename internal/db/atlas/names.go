@@ -92,8 +92,8 @@ func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error)
 	return history.Name(ctx, db.reader, v, parts)
 }
 
-// nameMerge lists a root that this peer merged from v, once its chunks are durable.
-func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Version) error {
+// nameMerge lists a root that this peer merged from v and any more tips, once its chunks are durable.
+func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Version, tips ...history.Tip) error {
 	named, known, err := db.names.Get(root.Hash)
 	if err != nil {
 		return err
@@ -118,6 +118,9 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 				under = append(append(under, h), db.underFork(h)...)
 			}
 			b.Set(underForkPrefix+root.Hash.String(), history.Marshal(under))
+			if err := db.noteForkAlias(ctx, &b, root, v.Bases, history.DistinctTips(v.Tips, tips)); err != nil {
+				return err
+			}
 		}
 	}
 	named.Time, named.Collected = time.Now().Unix(), false
@@ -348,7 +351,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, op.Unreachable("no peer in reach knows a root %s", ref)
 	case found[0].Hash == head.Hash:
 		return head, nil // the head's way of writing it is the one that is kept readable
-	case found[0].Collected && known && found[0].MadeOf != nil:
+	case found[0].Collected && known && found[0].MergedHere():
 		return db.collectedMerge(ctx, found[0])
 	case found[0].Collected && known:
 		return found[0], db.uncollected(ctx, found[0].Version)
@@ -383,7 +386,7 @@ func (db *DB) collectedMerge(ctx context.Context, named history.Named) (history.
 // EachAlias calls f with the aliases of the unions and merges that this peer has named.
 func (db *DB) EachAlias(ctx context.Context, f func(history.Alias) error) (err error) {
 	each := func(named history.Named) error {
-		if alias, ok := history.AliasOf(ctx, db.store, named); ok && !(named.Collected && named.MadeOf != nil) {
+		if alias, ok := history.AliasOf(ctx, db.store, named); ok && !(named.Collected && named.MergedHere()) {
 			return f(alias)
 		}
 		return nil

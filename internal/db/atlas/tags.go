@@ -140,6 +140,11 @@ func (db *DB) Tag(name string, root history.Named) error {
 	}
 	db.tagMu.Lock()
 	defer db.tagMu.Unlock()
+	return db.setTag(name, root)
+}
+
+// setTag needs tagMu.
+func (db *DB) setTag(name string, root history.Named) error {
 	var b chunk.Batch
 	if _, err := db.withdraw(&b, name); err != nil {
 		return err
@@ -148,11 +153,21 @@ func (db *DB) Tag(name string, root history.Named) error {
 	return db.persist(&b)
 }
 
+// retag gives a tag another way of writing its root, unless it has been moved or removed.
+func (db *DB) retag(name string, root history.Named) error {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	if old, _, err := history.ReadMeta[tag](db.store, tagPrefix+name); err != nil || old.Hash != root.Hash {
+		return err
+	}
+	return db.setTag(name, root)
+}
+
 // MergeAgain makes a merged root here that only another peer has, and returns this peer's name for it. No station keeps such a
 // root, so a tag can hold only one that is made here. It leaves any other root as it is.
 func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Named, error) {
 	switch known, listed, err := db.names.Get(named.Hash); {
-	case err != nil || listed && (known.MadeOf == nil || !known.Collected):
+	case err != nil || listed && (!known.MergedHere() || !known.Collected):
 		return named, err
 	case named.MadeOf == nil:
 		return named, db.refuseMergedFork(ctx, named)
@@ -161,7 +176,11 @@ func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Name
 	if err != nil {
 		return named, err
 	}
-	root, err := db.Merge(ctx, v)
+	versions := []history.Version{v}
+	for _, t := range named.Branches {
+		versions = append(versions, history.Version{Tips: []history.Tip{t}})
+	}
+	root, err := db.Merge(ctx, versions...)
 	if err != nil {
 		return named, err
 	} else if root.Hash != named.Hash {

@@ -191,8 +191,6 @@ func (db *DB) newestUnder(ctx context.Context, claimed history.Root, unwanted fu
 	known, err := db.Retained()
 	if err != nil {
 		return base, err
-	} else if unwanted != nil {
-		known = slices.DeleteFunc(known, unwanted)
 	}
 	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
 	for i, named := range known {
@@ -209,7 +207,7 @@ func (db *DB) newestUnder(ctx context.Context, claimed history.Root, unwanted fu
 		}
 		if err != nil {
 			return base, err
-		} else if later {
+		} else if later && (unwanted == nil || !unwanted(named)) {
 			base = root
 		}
 	}
@@ -244,7 +242,7 @@ func (db *DB) standIn(ctx context.Context, h chunk.Hash, unwanted func(history.N
 	}
 	// Tips can't stand for both branches of a fork.
 	forked, forkErr := claimed.Forked(ctx, db.reader)
-	if err = cmp.Or(err, forkErr); err == nil && (edits > MaxSearched || forked && claimed.Log != base.Log) {
+	if err = cmp.Or(err, forkErr); err == nil && (edits > min(MaxSearched, db.MostSearched.Load()) || forked && claimed.Log != base.Log) {
 		err = errTooFar
 	}
 	return v, err

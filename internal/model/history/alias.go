@@ -15,13 +15,23 @@ type Alias struct {
 	Version Version
 	Merged  *Root `cbor:",omitempty"` // what Version settles to, if Hash is that
 	Expired bool  `cbor:",omitempty"` // the station that keeps it has found that merge older than its retention
+	// Branches are more commits of a merge. Unlike a version's tips, they may be on another branch of a writer than the rest.
+	Branches []Tip `cbor:",omitempty"`
 }
+
+// SetForkAlias notes, as part of b, what this peer's merge of both branches of a fork is made of.
+func SetForkAlias(b *chunk.Batch, a Alias) { b.Set(forkAliasPrefix+a.Hash.String(), Marshal(a)) }
 
 // AliasOf returns the alias of a root, if it needs one and can have one. The stations know commits and their own roots.
 func AliasOf(ctx context.Context, store *chunk.Store, named Named) (_ Alias, ok bool) {
 	if named.MadeOf != nil {
 		root, err := LoadRoot(ctx, store, named.Hash)
 		return Alias{Hash: named.Hash, Version: *named.MadeOf, Merged: &root}, err == nil
+	}
+	if named.Hearsay {
+		if a, noted, _ := ReadMeta[Alias](store, forkAliasPrefix+named.Hash.String()); noted {
+			return a, true
+		}
 	}
 	isCommit := slices.ContainsFunc(named.Version.Tips, func(t Tip) bool { return t.Hash == named.Hash })
 	return Alias{Hash: named.Hash, Version: named.Version}, !isCommit && !named.Version.IsSettled()
@@ -83,6 +93,9 @@ func (s Aliases) Find(ctx context.Context, prefix string) (found []Named, err er
 }
 
 func readsBetter(a, b Named) bool {
+	if (len(a.Branches) == 0) != (len(b.Branches) == 0) { // only the one has been checked
+		return len(a.Branches) == 0
+	}
 	if a.Collected != b.Collected {
 		return b.Collected
 	}
@@ -91,7 +104,7 @@ func readsBetter(a, b Named) bool {
 
 // check reports whether an alias stands on roots that the shore has settled, and has the log that its hash covers.
 func (s Aliases) check(ctx context.Context, a Alias) (named Named, ok bool) {
-	if !a.Version.WellFormed() || a.Version.IsSettled() || ctx.Err() != nil {
+	if !a.Version.WellFormed() || a.Version.IsSettled() && len(a.Branches) == 0 || ctx.Err() != nil {
 		return named, false
 	}
 	named = Named{Hash: a.Hash, Version: a.Version, Hearsay: true, Collected: a.Expired}
@@ -109,8 +122,9 @@ func (s Aliases) check(ctx context.Context, a Alias) (named Named, ok bool) {
 	}
 	log, err := LogOf(ctx, s.Store, a.Version)
 	if a.Merged == nil {
-		return named, err == nil && unionName(log) == a.Hash
+		return named, err == nil && len(a.Branches) == 0 && unionName(log) == a.Hash
 	}
-	named.MadeOf = &a.Version
-	return named, err == nil && a.Merged.Valid() && a.Merged.Hash == a.Hash && a.Merged.Log == log && named.ToMerge()
+	// The log of a fork takes its runs to work out. That is left to whoever merges it, and compares the hash.
+	named.MadeOf, named.Branches = &a.Version, a.Branches
+	return named, err == nil && a.Merged.Valid() && a.Merged.Hash == a.Hash && (a.Merged.Log == log || len(a.Branches) > 0) && named.ToMerge()
 }

@@ -14,10 +14,11 @@ import (
 
 // The store's metadata that this package owns.
 const (
-	runIndexPrefix        = "run/"      // see RunIndex
-	namePrefix            = "name/"     // see Names
-	aliasPrefix           = "alias/"    // see Aliases
-	ancestrySummaryPrefix = "pedigree/" // see AncestrySummaries
+	runIndexPrefix        = "run/"        // see RunIndex
+	namePrefix            = "name/"       // see Names
+	aliasPrefix           = "alias/"      // see Aliases
+	forkAliasPrefix       = "fork-alias/" // and the hash of a merge of a fork that was made here: its Alias
+	ancestrySummaryPrefix = "pedigree/"   // see AncestrySummaries
 )
 
 // hexDigits divide a long list into scans, each of which holds all that it finds.

@@ -95,6 +95,8 @@ type Named struct {
 	// Hearsay marks an answer that came from a peer other than a station. It also marks
 	// a root that this peer merged by itself from both branches of a fork, which has no MadeOf.
 	Hearsay bool `cbor:",omitempty"`
+	// Branches are those of an alias, for a root that is yet to be merged.
+	Branches []Tip `cbor:",omitempty"`
 	// OnCollected marks the root of a commit that reached a station after its base had been collected.
 	OnCollected bool `cbor:",omitempty"`
 }

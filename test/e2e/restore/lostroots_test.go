@@ -36,7 +36,8 @@ func backUpAll(f *Fleet) (restoreAll func()) {
 }
 
 // restoredPastATag returns a fleet that was restored to before a boat tagged a root as paper. The boat has another tag, and is in port.
-func restoredPastATag(t *testing.T) (f *Fleet, boat *TestPeer, lost string) {
+// If tooFar is set, that root has more edits than the boat will merge again.
+func restoredPastATag(t *testing.T, tooFar bool) (f *Fleet, boat *TestPeer, lost string) {
 	f, _ = Witnesses(t, 3)
 	f.Load(5)
 	boat = f.Join("boat")
@@ -47,25 +48,41 @@ func restoredPastATag(t *testing.T) (f *Fleet, boat *TestPeer, lost string) {
 	Must(boat.ShareTag(Patient, "paper", lost))
 	boat.MustCommit(Put(11))
 	boat.MustSync()
-	restoreAll()
+	if restoreAll(); tooFar {
+		boat.Core().DB.MostSearched.Store(0)
+	}
 	boat.MustServe(ServeOptions{ManualSync: true}).MustSync() // both commits settle again at once, so the root between them is not made
 	return f, boat, lost
 }
 
-func TestKnownBugATaggedRootThatARestoreHasLostIsNotMadeAgain(t *testing.T) {
+func TestRestore_aTaggedRootIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	f, boat, lost := restoredPastATag(t, false)
+	want := boat.All(lost)
+	if late := boat.MustSync().LateTags; len(late) > 0 {
+		t.Errorf("the late tags are %v", late)
+	}
+	Stop(boat)
+	f.AwaitAllCopies()
+	if _, err := f.Stations[0].Query(AWhile, Query{Root: lost}, io.Discard); err != nil {
+		t.Fatalf("a tagged root can't be read, though all its commits are ashore: %v", err)
+	}
+	f.Join("reader").Shows(lost, want)
+}
+
+func TestKnownBugALostTaggedRootWithManyEditsIsNotMadeAgain(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "can't be read", func(t *testing.T) {
-		f, _, lost := restoredPastATag(t)
-		f.AwaitAllCopies()
+		f, _, lost := restoredPastATag(t, true)
 		if _, err := f.Stations[0].Query(AWhile, Query{Root: lost}, io.Discard); err != nil {
-			t.Fatalf("a tagged root can't be read, though all its commits are ashore: %v", err)
+			t.Fatalf("the root can't be read: %v", err)
 		}
 	})
 }
 
 func TestATagOfARootThatARestoreHasLostIsLateAndNotShared(t *testing.T) {
 	t.Parallel()
-	f, boat, lost := restoredPastATag(t)
+	f, boat, lost := restoredPastATag(t, true)
 	Eventually(t, "the tag of the lost root alone was called late", func() bool { return slices.Equal(boat.MustSync().LateTags, []string{"paper"}) })
 	if _, err := boat.ShareTag(Patient, "second", lost); !errors.Is(err, ErrCollected) {
 		t.Errorf("sharing a root that no station has ended with: %v", err)

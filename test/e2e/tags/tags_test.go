@@ -123,18 +123,17 @@ func TestATagOfAMergedForkKeepsTheRootsUnderIt(t *testing.T) {
 	}
 }
 
-func TestKnownBugATaggedMergeOfAForkNeedsThePeerThatMadeIt(t *testing.T) {
+func TestMerge_OfAForkOutlivesThePeerThatMadeIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "could not find root", func(t *testing.T) {
-		f, boat, merged := mergedFork(t)
-		Must(boat.Tag(Patient, "paper", merged))
-		f.Stations[0].MustCommit(Put(2000)) // so that the shore never settles that very root
-		f.Stations[0].MustSync()
-		boat.MustSync()
-		Stop(boat)
-		_, err := f.Join("boat").Ask(WithTimeout(Patient, 3*time.Second), Query{Root: merged})
-		Check(t, err)
-	})
+	f, boat, merged := mergedFork(t)
+	Must(boat.Tag(Patient, "paper", merged))
+	f.Stations[0].MustCommit(Put(2000)) // so that the shore never settles that very root
+	f.Stations[0].MustSync()
+	boat.MustSync()
+	want := boat.All(merged)
+	Stop(boat)
+	f.Join("boat").Shows(merged, want)
+	f.Stations[0].Shows(merged, want)
 }
 
 // Nobody else knows what such a root was merged from, so a tag could hold it only while the merger does.
