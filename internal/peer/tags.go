@@ -26,6 +26,9 @@ const (
 	// for, after automaticRenewal at the others, and otherwise after renewInterval.
 	automaticRenewal = time.Minute
 	renewInterval    = 24 * time.Hour
+
+	// mostRedrawn is well within the withdrawals that stations remember of a member.
+	mostRedrawn = 1 << 10
 )
 
 type claimed struct {
@@ -285,6 +288,9 @@ func (p *Peer) RenewClaim(ctx context.Context, interval time.Duration) {
 		})
 		p.Note(lateKey, append(answer.Late, lost...))
 		p.Note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
+		if len(claim.Tags) <= mostRedrawn && p.DB.RoomForNote() == nil {
+			_ = p.DB.RedrawTags() // they stay claimed under their old ids
+		}
 	}
 }
 

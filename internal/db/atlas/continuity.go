@@ -63,18 +63,22 @@ func (c *continuity) create(path string) {
 	}
 }
 
+func (c *continuity) tagPath(id string) string { return filepath.Join(c.dir, "tag-"+id) }
+
+// TagNotePath returns where a peer notes that it has drawn a tag's id since the last boot.
+func TagNotePath(id string) string { return (&continuity{dir: VolatileDir()}).tagPath(id) }
+
+func (c *continuity) has(path string) bool {
+	_, err := os.Stat(path)
+	return c.dir != "" && err == nil
+}
+
 const failedSuffix = ".failed"
 
 // noteFailed records that t was not saved, where a disk that takes no more writes may have it all the same.
 func (c *continuity) noteFailed(t history.Tip) { c.create(c.path(t) + failedSuffix) }
 
-func (c *continuity) hasFailed(t history.Tip) bool {
-	if c.dir == "" {
-		return false
-	}
-	_, err := os.Stat(c.path(t) + failedSuffix)
-	return err == nil
-}
+func (c *continuity) hasFailed(t history.Tip) bool { return c.has(c.path(t) + failedSuffix) }
 
 const (
 	noteLife     = 21 * 24 * time.Hour

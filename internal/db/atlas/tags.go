@@ -24,7 +24,37 @@ type tag struct {
 }
 
 func (db *DB) newTag(root history.Named) []byte {
-	return history.Marshal(tag{root, rand.Text(), db.cfg.Place})
+	return history.Marshal(tag{root, db.newTagID(), db.cfg.Place})
+}
+
+func (db *DB) newTagID() string {
+	id := rand.Text()
+	db.continuity.create(db.continuity.tagPath(id))
+	return id
+}
+
+// RedrawTags gives a new id to each tag from before the last boot, and withdraws the old. An image of this disk has the
+// same place and ids, and could otherwise withdraw them.
+func (db *DB) RedrawTags() error {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	var b chunk.Batch
+	some, notes := false, &db.continuity
+	err := history.ScanMeta(db.store, tagPrefix, func(key string, t tag) error {
+		if db.isInherited(t) || notes.has(notes.tagPath(t.ID)) {
+			return nil
+		}
+		if id := db.newTagID(); notes.has(notes.tagPath(id)) { // or boots can't be told apart here
+			b.Set(withdrawnPrefix+t.ID, history.Marshal(t.ID))
+			b.Set(key, history.Marshal(tag{t.Named, id, db.cfg.Place}))
+			some = true
+		}
+		return nil
+	})
+	if err != nil || !some {
+		return err
+	}
+	return db.persist(&b)
 }
 
 // isInherited reports whether a tag came with a copy of another folder, which may still have it.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/db/atlas"
 	"tidewater/internal/model/history"
 	"tidewater/internal/net/exchange"
 	"tidewater/internal/net/link"
@@ -386,6 +387,31 @@ func isOpen(c <-chan struct{}) bool {
 }
 
 // One folder stands in turn for an image of its disk, and for the original.
+func TestTag_OutlastsItsRemovalByAnImageOnceBothHaveCalled(t *testing.T) {
+	t.Parallel()
+	if atlas.VolatileDir() == "" {
+		t.Skip("this system can't tell boots apart")
+	}
+	f, boat, _, retentionPasses := copyWithATag(t)
+	boot := func(meanwhile func()) {
+		claims, _, err := boat.Core().DB.TagClaims()
+		Check(t, err)
+		for id := range claims {
+			Check(t, os.RemoveAll(atlas.TagNotePath(id)))
+		}
+		boat.Reopen(Options{}, meanwhile)
+		boat.MustSync()
+	}
+	var toImage func()
+	boot(func() { toImage = boat.Image() })
+	boot(toImage)
+	Check(t, boat.Untag(Patient, "paper"))
+	retentionPasses()
+	if f.Stations[0].MustCollect(); f.Stations[0].HasGivenUp(f.Loaded) {
+		t.Error("the root was collected, although the original still has the tag")
+	}
+}
+
 func TestKnownBugADiskImageRemovesItsOriginalsTag(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the original still has the tag", func(t *testing.T) {
