@@ -62,9 +62,9 @@ func (a *app) updateCommand() *cobra.Command {
 // many records.
 func checkNoConditions(assignments []string) error {
 	for _, arg := range assignments {
-		if field, _, _ := strings.Cut(arg, "="); field != strings.TrimRight(field, "!<> ") {
+		if field, value, _ := strings.Cut(arg, "="); field != strings.TrimRight(field, "!<> ") || strings.HasPrefix(value, "=") {
 			return op.BadInput("%q looks like a condition, so nothing was changed; give it as --where, "+
-				"or write FIELD=VALUE with no space before the sign", arg)
+				"or write FIELD=VALUE with one sign and no space before it; put a value that starts with = in double quotes", arg)
 		}
 	}
 	return nil

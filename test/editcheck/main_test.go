@@ -55,20 +55,6 @@ func TestKnownBugAnEditOfAnUndoneRowRevivesALaterOne(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnImportBetweenTwoDeletesIsNotUndone(t *testing.T) {
-	knownbug.Expect(t, "undone: r has b=16", func(t *testing.T) {
-		check(t, parseHistory("1 A put r:a=1,b=2,sp=A; 2 B import corrects r:a=5,sp=B; 13 A delete r:; "+
-			"17 A import corrects r:a=1,b=16,sp=A; 20 A delete r:; 21 A revert 17"))
-	})
-}
-
-func TestKnownBugOneOfTwoRevertsVanishesBesideAPatch(t *testing.T) {
-	knownbug.Expect(t, "lost: lon=null", func(t *testing.T) {
-		check(t, parseHistory("1 B import r:a=3,b=4; 5 B replace r:a=7,lat=8,lon=9; 6 B sync; 7 A sync; 10 A revert 5; "+
-			"13 B revert 5; 27 A patch r:lon=23"))
-	})
-}
-
 func TestReplay(t *testing.T) {
 	if *replayed == "" {
 		t.Skip("give -history")

@@ -161,6 +161,12 @@ func (s states) undo() Undoing {
 		u.Edit = s.deletion()
 	case since == nil:
 		u.Edit = s.restoring(distinct(changed, disagreeing(s.whole[0].spares().unhidden(), s.whole[1].spares().unhidden())), nil)
+	case !exists(s.before) && !isBlank(s.before) && !exists(s.now) && !isSince(stamp) && s.stands(stamp):
+		u.Edit = s.restoring(untouched, since)
+		u.Edit.restored[Mark] = nil
+		for _, v := range s.now.cellsOf(Mark) {
+			u.Edit.restore(again(v, false, nil))
+		}
 	case !exists(s.before), exists(s.after) && !exists(s.now):
 	case !exists(s.after), isSince(Mark), isSince(stamp), slices.ContainsFunc(since, s.stands), slices.ContainsFunc(changed, s.omittedBesideRival):
 		u.Edit = s.takeBack(changed, since)
@@ -215,6 +221,9 @@ func (s states) deletion() Edit {
 func (s states) undoRow(changed []string) Edit {
 	replaced := s.before.lackedBy(s.after).any(isValue)
 	isDeleted := isBlank(s.before) && !exists(s.now)
+	if exists(s.before) && len(s.before.cellsOf(Mark)) == len(s.before) {
+		return Edit{}
+	}
 	if !s.stands(stamp) || !isDeleted && (!exists(s.now) || exists(s.before) && replaced || !exists(s.before) && s.rival(stamp).field == "") {
 		return Edit{}
 	}
@@ -250,7 +259,7 @@ func (s states) restoring(fields, since []string) Edit {
 	for _, v := range where(s.before, func(v cell) bool { return v.field == Mark || isNamed(v) }) {
 		e.restore(again(v, s.pin, since))
 	}
-	e.restore(s.removals(fields, slices.Contains(fields, stamp))...)
+	e.restore(s.removals(fields)...)
 	for _, row := range e.restored[stamp] { // another member may have undone it while the target had replaced it
 		takesBack := func(v cell) bool { return v.field == Mark && v.value != Live && v.origin == row.origin }
 		if !s.whole[1].any(takesBack) {
@@ -261,8 +270,8 @@ func (s states) restoring(fields, since []string) Edit {
 	return e
 }
 
-// removals returns a null for each of the fields that the record lacked before, unless its row comes back with those.
-func (s states) removals(fields []string, withStamps bool) (nulls []cell) {
+// removals returns a null for each of the fields that the record lacked before.
+func (s states) removals(fields []string) (nulls []cell) {
 	row, live := cell{origin: s.origin}, s.whole[0].live()
 	for i, v := range where(s.whole[0].active(), func(v cell) bool { return live || !v.undone }) {
 		if i == 0 || v.field == stamp && !s.before.displaces(v) {
@@ -270,7 +279,7 @@ func (s states) removals(fields []string, withStamps bool) (nulls []cell) {
 		}
 	}
 	for _, field := range where(fields, isField) {
-		if s.before.cellsOf(field) == nil && !(withStamps && row.field == stamp && len(row.answered) == 0) {
+		if s.before.cellsOf(field) == nil {
 			nulls = append(nulls, cell{field: field, origin: row.origin, flagged: true})
 		}
 	}
@@ -309,7 +318,7 @@ func (s states) takeBack(changed, since []string) Edit {
 			e.restore(again(v, false, nil))
 		}
 	}
-	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }), isTaken(stamp))...)
+	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }))...)
 	if exists(s.now) {
 		e.restore(cell{field: Mark, value: Live})
 	}

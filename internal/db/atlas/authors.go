@@ -216,7 +216,7 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 		}
 		for i, state := range states {
 			others := false
-			if state.Live() && (batch[i].Op == record.Delete || !bytes.Equal(state.AppendShown(nil), batch[i].Fields)) {
+			if state.Live() && removesFrom(state, batch[i]) {
 				state.Dots(func(d record.Dot) { others = others || !authors.IsOwn(ctx, d) })
 			}
 			if others {
@@ -231,7 +231,7 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 		return InPieces(full, countSome)
 	}
 	err = edits(func(e record.Edit) error {
-		if e.Op == record.Put || e.Op == record.Delete {
+		if e.Op == record.Put || e.Op == record.Delete || e.Op == record.Patch && len(e.Unset()) > 0 {
 			batch, size = append(batch, e.Clone()), size+e.Size()
 		}
 		if len(batch) < lookupKeys && size < lookupBytes {
@@ -242,7 +242,18 @@ func (db *DB) Confirm(ctx context.Context, parent history.Version, edits Edits, 
 	if err == nil {
 		err = count()
 	}
-	return cmp.Or(err, Unconfirmed(counts[record.Delete], counts[record.Put]))
+	if n := counts[record.Patch]; err == nil && n >= manyRecords && len(counts) == 1 {
+		return UnconfirmedError{Reason: op.BadInput("this removes fields from %d records that other members have written", n)}
+	}
+	return cmp.Or(err, Unconfirmed(counts[record.Delete], counts[record.Put]+counts[record.Patch]))
+}
+
+// removesFrom reports whether an edit deletes a live record, replaces it by another, or unsets a field that it shows.
+func removesFrom(state record.State, e record.Edit) bool {
+	if e.Op == record.Patch {
+		return slices.ContainsFunc(e.Unset(), func(name record.Name) bool { return !state.Lookup(name).IsNull() })
+	}
+	return e.Op == record.Delete || !bytes.Equal(state.AppendShown(nil), e.Fields)
 }
 
 // Unconfirmed returns the refusal of a commit that asks first, and deletes and replaces so many records of other

@@ -32,8 +32,10 @@ func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 		steps = v.withoutWithdrawn(steps)
 	}
 	alone := slices.ContainsFunc(steps, mayEndRow)
+	behind := v.lastBehind(steps)
 	for i := range steps {
-		s, holding := &steps[i], v.holdsBase(&steps[i])
+		s := &steps[i]
+		holding := v.holdsBase(s) && (s.Part == nextPart || !slices.ContainsFunc(behind, func(d record.Dot) bool { return !v.batch.Saw(s, d) }))
 		c.edited, c.put = true, c.put || holding && s.Edit.Op == record.Put
 		c.writes = c.writes || !holding || s.Edit.Op != record.Delete || deletesAlone(*s)
 		if holding && s.Edit.Op == record.Import && !v.conflicts && (alone || !undoes || v.stands(s, steps)) {
@@ -45,6 +47,17 @@ func (v *view) cover(c *coverage, steps []settle.Step, all bool) (undoes bool) {
 		c.deleted, c.imported = v.judgeRow(steps, c.replaces)
 	}
 	return undoes || alone
+}
+
+// lastBehind returns the last step of each part that doesn't hold the base. The base may have a copy of such a step, and then
+// decides what is left of it. So only an edit that has seen them all covers anything.
+func (v *view) lastBehind(steps []settle.Step) (last []record.Dot) {
+	for i := range steps {
+		if s := &steps[i]; !v.holdsBase(s) && (i+1 == len(steps) || steps[i+1].Part != s.Part) {
+			last = append(last, s.Dot)
+		}
+	}
+	return last
 }
 
 func (v *view) holdsBase(s *settle.Step) bool { return s.Part == nextPart || v.holding[s.Part] }

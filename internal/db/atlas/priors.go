@@ -104,7 +104,7 @@ func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Versi
 		// A withdraw on the head is read with its import, as if neither had been made.
 		if e.Op != record.Seen && (!holding || readsBase(e) && e.Op != record.Withdraw || e.Op == record.Delete && e.Scope().Undoes) {
 			key := string(index.DocKey(nil, e.ID))
-			wanted[key] = max(wanted[key], v.needOf(e))
+			wanted[key] = max(wanted[key], v.needOf(e, holding))
 		}
 		if len(wanted) < lookupKeys {
 			return nil
@@ -118,21 +118,24 @@ func (db *DB) holdPriors(ctx context.Context, head, joined, parent history.Versi
 	return v.holdBaseOf(ctx, wanted, past)
 }
 
-// A baseNeed says when an edit makes a document need its base, although a pending import's row has covered that.
+// A baseNeed says when an edit makes a document need its base, although pending edits have covered that.
 type baseNeed int
 
 const (
 	ifRowIsUndone baseNeed = iota // the edit would bring that row back, unless the base has a record
 	ifEditedApart                 // it undoes or redoes the row and no more, so the same goes for an edit that it hasn't seen
-	always                        // it may take the import back
+	unlessPut                     // it may take the import back
+	always                        // its parent lacks some of the base
 )
 
-func (v *view) needOf(e record.Edit) baseNeed {
+func (v *view) needOf(e record.Edit, holding bool) baseNeed {
 	switch step := (settle.Step{Edit: e}); {
+	case !holding:
+		return always
 	case len(v.parts) > 0 && mayEndRow(step) && !v.mayReplace([]settle.Step{step}):
 		return ifEditedApart
 	case e.Op == record.Restore && mayUncover(e):
-		return always
+		return unlessPut
 	}
 	return ifRowIsUndone
 }
@@ -150,15 +153,16 @@ func (v *view) holdBaseOf(ctx context.Context, wanted map[string]baseNeed, paren
 	covered := map[string]bool{}
 	err := v.eachEdited(keys, func(batch []edited) error {
 		for _, e := range batch {
-			needed := e.deleted == rowUndone || wanted[string(e.key)] == always
-			if wanted[string(e.key)] == ifEditedApart {
+			need := wanted[string(e.key)]
+			needed := e.deleted == rowUndone || need == unlessPut
+			if need == ifEditedApart {
 				steps, err := v.batch.Steps(nil, index.ID(e.key), e.rows)
 				if err != nil {
 					return err
 				}
 				needed = v.mayReplace(steps) || slices.ContainsFunc(steps, func(s settle.Step) bool { return !deletesAlone(s) && !parent.Has(s.Dot) })
 			}
-			covered[string(e.key)] = e.put || e.imported && !needed
+			covered[string(e.key)] = need != always && (e.put || e.imported && !needed)
 		}
 		return nil
 	})

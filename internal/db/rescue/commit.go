@@ -106,7 +106,7 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 		return Result{}, err
 	}
 	defer c.db.Work()()
-	if err := c.resolveNewest(ctx); err != nil {
+	if err := c.resolveNewest(ctx, f); err != nil {
 		return Result{}, err
 	}
 	replaced, err := c.resolveBases(ctx, f)
@@ -126,14 +126,18 @@ func (c *committer) commitFile(ctx context.Context, in *lineReader) (Result, err
 	return c.replay(ctx, f.script, recovery.ReplayOptions{LostSettled: f.baseLost || replaced, Note: c.options.Message})
 }
 
-// resolveNewest has the head take in the stations' newest root. A replay skips only what the head holds, and a second
-// copy of a commit would bring back whatever has been corrected since the first.
-func (c *committer) resolveNewest(ctx context.Context) error {
+// resolveNewest has the head take in the stations' newest root, if the file needs that. A replay skips only what the head
+// holds, and a second copy of a commit would bring back whatever has been corrected since the first.
+func (c *committer) resolveNewest(ctx context.Context, f *file) error {
 	if c.options.Newest == nil {
 		return nil
 	}
 	root, err := c.options.Newest(ctx)
-	if err == nil {
+	needed := f.baseLost
+	if err == nil && !needed {
+		needed, err = recovery.Bears(ctx, c.db, f.script, history.Settled(root))
+	}
+	if err == nil && needed {
 		_, err = c.resolveBase(ctx, root)
 	}
 	if errors.Is(err, op.ErrUnreachable) {

@@ -117,22 +117,15 @@ func foldsWell(edits []atlas.PendingEdit) bool {
 		switch {
 		case e.Op > record.Delete, e.Credit != credit.Credit{}, i > 0 && size > record.MaxSize/2:
 			return false
+		case len(e.Plain()) < len(e.Fields): // a line has no scope
+			return false
 		case i > 0 && edits[i-1].Op == record.Delete && e.Op != record.Put:
 			return false
-		case afterPut && unsetsAField(e.Edit): // folded into the put, that would leave nothing to conflict with
+		case afterPut && len(e.Unset()) > 0: // folded into the put, that would leave nothing to conflict with
 			return false
 		}
 	}
 	return true
-}
-
-func unsetsAField(e record.Edit) bool {
-	for it := record.Iterate(e.Fields); it.Next(); {
-		if it.Value.IsNull() {
-			return true
-		}
-	}
-	return false
 }
 
 // An outside reads the edits of the commits of outsideHead, a record at a time.

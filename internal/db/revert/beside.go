@@ -45,6 +45,9 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 	if u.stands(stampField) && u.before.blank() && !u.now.live() { // its values would come back with any other row of that id
 		return u.undone(changed, record.Source{Mark: record.MarkWithdrawn})
 	}
+	if u.before.live() && u.before.hasOnlyMarks() { // an undone row would count beside a live mark alone
+		return nil
+	}
 	if !u.stands(stampField) || !u.now.live() || !u.before.live() && !hasRival || u.before.live() && slices.ContainsFunc(changed, replaced) {
 		return nil
 	}
@@ -126,7 +129,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 			r.Shares = append(r.Shares, s)
 		}
 	}
-	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }), r.Stamps)...)
+	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }))...)
 	if u.now.live() {
 		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
 	}

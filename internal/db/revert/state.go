@@ -212,8 +212,10 @@ func (s state) undone() map[record.Dot]bool {
 }
 
 // blank reports whether the record was never written, or only by commits that were undone.
-func (s state) blank() bool {
-	return !s.live() && !slices.ContainsFunc(s.cells, func(c cell) bool { return !c.isMark() })
+func (s state) blank() bool { return !s.live() && s.hasOnlyMarks() }
+
+func (s state) hasOnlyMarks() bool {
+	return !slices.ContainsFunc(s.cells, func(c cell) bool { return !c.isMark() })
 }
 
 // unwithdrawn returns the cells but for withdrawn marks, which are all that an undoing at sea leaves of an import.

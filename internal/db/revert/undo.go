@@ -70,6 +70,8 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 			changed = unite(changed, disagreeing(alone(u.before.spares...), alone(u.after.spares...)))
 		}
 		return u.restoring(changed, nil)
+	case !u.before.live() && !u.before.blank() && !u.now.live() && !since.has(stampField) && u.stands(stampField):
+		return u.underTombstone(changed, since)
 	case !u.before.live(), u.after.live() && !u.now.live(): // to delete a record, or bring it back, touches every field
 		return nil
 	case !u.after.live(), since.has(markField), since.has(stampField), slices.ContainsFunc(since, u.stands),
@@ -81,6 +83,16 @@ func (u undoing) restoration(changed, since names) *record.Restoration {
 		return nil
 	}
 	return u.restoring(restored, since)
+}
+
+// underTombstone brings back the values of a record that was deleted both before and after the target, as an edit may revive it.
+func (u undoing) underTombstone(changed, since names) *record.Restoration {
+	r := u.restoring(changed.where(func(name record.Name) bool { return !since.has(name) }).withoutLoneCoordinate(changed, since), since)
+	for i, s := range r.Shares {
+		r.Shares[i].Source = s.Unmark()
+	}
+	r.Shares = append(r.Shares, u.now.sharesOf(cell.isMark)...)
+	return r
 }
 
 // undoCrowded can only undo a change of marks, as the values are too many for an edit.
@@ -148,7 +160,7 @@ func (u undoing) restoring(fields, since names) *record.Restoration {
 		s.Pinned = s.Pinned || u.pin
 		r.Shares = append(r.Shares, record.Share{Source: s.Answer(answered), Fields: s.Fields})
 	}
-	r.Shares = slices.Concat(r.Shares, u.removals(r.Names, r.Stamps), u.undoneSince(r.Shares))
+	r.Shares = slices.Concat(r.Shares, u.removals(r.Names), u.undoneSince(r.Shares))
 	r.Shares = append(r.Shares, u.before.sparesOf(func(c cell) bool { return fields.has(c.field) })...)
 	return r
 }
@@ -170,8 +182,9 @@ func (u undoing) undoneSince(restored []record.Share) (marks []record.Share) {
 }
 
 // removals returns nulls for those of some fields that the record lacked before, so that a concurrent value is a conflict.
-// They have the origin of its row, and so go when an import replaces that. A stamp that comes back may have them itself.
-func (u undoing) removals(fields names, withStamps bool) []record.Share {
+// They have the origin of its row, and so go when an import replaces that.
+// Those of a stamp that comes back won't do: an edit that answers them also answers those of a concurrent revert.
+func (u undoing) removals(fields names) []record.Share {
 	row := record.Source{Origin: u.origin}
 	for i, s := range u.before.shares {
 		if s.Stamp != 0 && !u.before.stamps.Displaces(s.Source) || i == 0 {
@@ -179,7 +192,7 @@ func (u undoing) removals(fields names, withStamps bool) []record.Share {
 		}
 	}
 	fields = fields.where(func(name record.Name) bool { return len(u.before.cellsOf(name)) == 0 })
-	if len(fields) == 0 || withStamps && row.Omits && len(row.Answered) == 0 {
+	if len(fields) == 0 {
 		return nil
 	}
 	return []record.Share{removal(row.Origin, fields)}

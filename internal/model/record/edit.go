@@ -231,3 +231,13 @@ func Fold(first, then Edit) (Edit, error) {
 	}
 	return folded, nil
 }
+
+// Unset returns the fields for which the edit has a null.
+func (e Edit) Unset() (names []Name) {
+	for it := Iterate(e.Fields); it.Next(); {
+		if it.Value.IsNull() {
+			names = append(names, it.Name)
+		}
+	}
+	return names
+}

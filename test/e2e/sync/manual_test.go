@@ -23,18 +23,16 @@ func TestKnownBugAManualBoatIsOnlineAfterItsLinkHasBroken(t *testing.T) {
 	})
 }
 
-func TestKnownBugARescueMovesAManualBoatsHead(t *testing.T) {
+func TestManualSync_RescueBringsInNoOtherCommits(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "without a sync", func(t *testing.T) {
-		f := NewFleet(t, 1, 5)
-		boat, stranded := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Join("boat")
-		stranded.MustCommit(Put(1))
-		var file bytes.Buffer
-		Check(t, stranded.PendingEdits(Patient, Filter{}, &file))
-		f.Stations[0].MustCommit(Put(2))
-		f.Stations[0].MustSync()
-		if Must(boat.Commit(Patient, &file, CommitOptions{})); boat.Has(IDOf(2)) {
-			t.Error("another member's commit has joined the head without a sync")
-		}
-	})
+	f := NewFleet(t, 1, 5)
+	boat, stranded := f.Join("boat").MustServe(ServeOptions{ManualSync: true}), f.Join("boat")
+	stranded.MustCommit(Put(1))
+	var file bytes.Buffer
+	Check(t, stranded.PendingEdits(Patient, Filter{}, &file))
+	f.Stations[0].MustCommit(Put(2))
+	f.Stations[0].MustSync()
+	if Must(boat.Commit(Patient, &file, CommitOptions{})); boat.Has(IDOf(2)) || !boat.Has(IDOf(1)) {
+		t.Errorf("without a sync, the boat has %v", boat.All(""))
+	}
 }
