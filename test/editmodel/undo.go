@@ -11,8 +11,7 @@ func (c cell) isRemoval() bool { return c.flagged && c.value == "" }
 // counting returns what a revert compares: the active cells, with the null of each whole write beside a field's values.
 // A removal with no value beside it is as good as none, and a deleted record has no undone row.
 func (r Record) counting() Record {
-	live := r.live()
-	r = where(r.active(), func(v cell) bool { return live || !v.undone })
+	r = r.held()
 	all := Record(where(r, func(v cell) bool { return r.cellsOf(v.field).any(func(o cell) bool { return !o.isRemoval() }) }))
 	for _, field := range where(all.fields(), isField) {
 		for _, origin := range r.omitters(field) {
@@ -20,6 +19,12 @@ func (r Record) counting() Record {
 		}
 	}
 	return all
+}
+
+// held returns the active cells, less the undone rows of a deleted record.
+func (r Record) held() Record {
+	live := r.live()
+	return where(r.active(), func(v cell) bool { return live || !v.undone })
 }
 
 // spares returns the values that are idle behind a rival.
@@ -93,6 +98,12 @@ type states struct {
 // no trace of a field that it removes. If no value that the target left remains, there may have been such a put.
 func (s states) writtenSince() []string {
 	since := disagreeing(s.after, s.now)
+	for _, v := range where(s.whole[2].held(), cell.isRemoval) { // by a revert, from the row that the target has replaced
+		isRow := func(o cell) bool { return o.origin == v.origin }
+		if s.whole[0].held().any(isRow) && !s.whole[1].held().any(isRow) && s.before.cellsOf(v.field) != nil && s.after.cellsOf(v.field) == nil {
+			since = distinct(since, []string{v.field})
+		}
+	}
 	remains := s.after.any(func(v cell) bool {
 		id := v.identity()
 		id.displaced = s.after.displaces(v)
@@ -272,8 +283,8 @@ func (s states) restoring(fields, since []string) Edit {
 
 // removals returns a null for each of the fields that the record lacked before.
 func (s states) removals(fields []string) (nulls []cell) {
-	row, live := cell{origin: s.origin}, s.whole[0].live()
-	for i, v := range where(s.whole[0].active(), func(v cell) bool { return live || !v.undone }) {
+	row := cell{origin: s.origin}
+	for i, v := range s.whole[0].held() {
 		if i == 0 || v.field == stamp && !s.before.displaces(v) {
 			row = v
 		}
@@ -355,7 +366,7 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	case !exists(s.after) && exists(s.now):
 		return nil, s.stands(Mark) && field == Mark
 	case !exists(s.after):
-		if behind = s.rival(Mark).origin; s.whole[2].any(func(v cell) bool { return v.undone && v.origin == behind }) {
+		if behind = s.rival(Mark).origin; field != Mark || s.whole[2].any(func(v cell) bool { return v.undone && v.origin == behind }) {
 			behind = nil // that mark is no delete of this row
 		}
 		return behind, s.stands(Mark) && (field == Mark || rival.field == "")

@@ -39,15 +39,14 @@ test('undoing a correction', { skip }, async t => {
     assert.doesNotMatch(tern.run(['get', 'a']) + tern.run(['conflicts']), /":777/);
   });
 
-  await knownBug(t, 'the Undo that was offered at sea is refused', async reason => {
+  await t.test('of a new row works at sea', async () => {
     skua.run(['keep', '--species', 'Molva molva']);
     await station.stop();
     skua.run(['import', '-', '--timeout', '1s'], JSON.stringify({ occurrenceID: 'new', ...cod, scientificName: 'Molva molva' }));
     const page = await open(`${skua.url}#species=Molva+molva`, laptop);
     await correctAll(page, '777');
-    if (!(await page.locator('#notice').textContent()).includes('can undo it.')) return;
     await undoCorrection(page);
-    assert.equal(JSON.parse(skua.run(['query', '--species', 'Molva molva'])).individualCount, undefined, reason);
+    assert.equal(JSON.parse(skua.run(['query', '--species', 'Molva molva'])).individualCount, undefined);
   });
 });
 

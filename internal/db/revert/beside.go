@@ -167,7 +167,8 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 	rowStands := len(u.after.lackedBy(u.now, stampField)) == 0
 	switch {
 	case !u.after.live():
-		if rival, _ = u.rival(markField); u.now.live() || u.now.undone()[rival.origin] { // that is no delete of this row
+		// Only the mark waits for another delete of this row. Values that did would be missing once that was undone.
+		if rival, _ = u.rival(markField); !isMark(name) || u.now.live() || u.now.undone()[rival.origin] {
 			rival = cell{}
 		}
 		return rival.origin, u.stands(markField) && (rowStands || hasRow) && (isMark(name) || !u.now.live() && !hasRival)

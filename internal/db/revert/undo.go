@@ -111,7 +111,7 @@ func (u undoing) writtenSince() names {
 	if len(u.now.cells) > 0 && len(u.now.cells) == len(u.after.cells) && &u.now.cells[0] == &u.after.cells[0] {
 		return nil // they were read as one
 	}
-	since := disagreeing(u.after, u.now)
+	since := unite(disagreeing(u.after, u.now), u.removedApart())
 	if len(since) == 0 || len(u.now.cellsOf(stampField)) > 0 || len(u.now.cellsOf(crowdField)) > 0 {
 		return since
 	}
@@ -126,6 +126,22 @@ func (u undoing) writtenSince() names {
 	}
 	absent := func(name record.Name) bool { return isField(name) && len(u.after.cellsOf(name)) == 0 }
 	return unite(since, disagreeing(u.before, u.after).where(absent))
+}
+
+// removedApart returns the fields that the target removed, and that a revert has meanwhile removed from the row which it replaced.
+func (u undoing) removedApart() (fields names) {
+	for _, s := range u.now.shares {
+		isRow := func(o record.Share) bool { return o.Origin == s.Origin }
+		if s.Mark != record.MarkDisplaced || slices.ContainsFunc(u.after.shares, isRow) || !slices.ContainsFunc(u.before.shares, isRow) {
+			continue
+		}
+		for c := range u.now.cellsIn(s) {
+			if c.removal && len(u.before.cellsOf(c.field)) > 0 && len(u.after.cellsOf(c.field)) == 0 {
+				fields = append(fields, c.field)
+			}
+		}
+	}
+	return fields
 }
 
 // deletion leaves the record's values under its tombstone, undone: a concurrent edit finds a whole record, and another row
