@@ -140,7 +140,7 @@ func (a *app) importFile(path string, f importFlags) (err error) {
 	if result.Summary.Checked < result.Records {
 		a.hint("Only the start of NDJSON is checked on its way in; --dry-run checks it all.")
 	}
-	return a.reportLine(result, "%s", result.Root)
+	return a.reportSaved(result, result.Root)
 }
 
 func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) string {

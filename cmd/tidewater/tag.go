@@ -65,7 +65,7 @@ func (a *app) setTag(name, root string, share bool) error {
 	if err != nil {
 		return err
 	}
-	return a.reportLine(object{"tag": name, "root": hash}, "%s", hash)
+	return a.reportSaved(object{"tag": name, "root": hash}, hash)
 }
 
 func (a *app) deleteTag(name string, share bool) error {
