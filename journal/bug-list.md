@@ -285,11 +285,17 @@ Each group has its worst first.
 | `event-misses-older-imports` | `--event` misses records by their higher events, if folder version 5 or earlier imported them | clients | Open | `TestKnownBugAHigherEventMissesOlderImports` |
 | `notes-pile-up-in-shared-memory` | Notes of folders that are gone stay in `/dev/shm` until a reboot | stress | Open | None |
 | `get-calls-a-retained-root-collected` | `get` calls a merged root collected that another peer retains | `make test` | [Fixed](bugs/get-calls-a-retained-root-collected.md) | `TestMerge_ThatWasCollectedHereIsGotFromAStationThatSettledIt` |
-| `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | Open | `TestKnownBugOneOfTwoRevertsVanishesBesideAPatch` |
-| `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | Open | `TestKnownBugAnImportBetweenTwoDeletesIsNotUndone` |
+| `redone-record-has-only-its-id` | Redoing a put left a record with only its id | edits | [Fixed](bugs/redone-record-has-only-its-id.md) | `TestRedo_BringsTheValuesBack` |
+| `two-restorations-empty-the-record` | A record that two members removed and brought back had only its id | edits | [Fixed](bugs/two-restorations-empty-the-record.md) | `TestRedo_BringsTheValuesBack` |
+| `undone-put-revives-reverted-edit` | Undoing a put brought back a field that another member had reverted | edits | [Partly fixed](bugs/undone-put-revives-reverted-edit.md) | `TestListedHistories`, `TestKnownBugUndoingAPutBringsBackAnUndoneOne` |
+| `pending-line-loses-its-scope` | A line of `pending` could delete more than its edit had | edits | [Fixed](bugs/pending-line-loses-its-scope.md) | `TestPending_ListsNoLineThatDeletesMoreThanItsEdit` |
+| `update-removes-fields-unasked` | An update removed other members' fields without asking | edits | [Fixed](bugs/update-removes-fields-unasked.md) | `TestUpdate_AsksBeforeRemovingOthersFields` |
+| `redo-leaves-fields-unlisted` | A redo beside a narrower row leaves fields undone, and lists nothing | the oracle | [Fixed](bugs/redo-leaves-fields-unlisted.md) | `TestSequences` |
+| `one-of-two-reverts-vanishes` | If two members revert one put, a patch that has seen either revert has no conflict with the other's removal | edits | [Fixed](bugs/one-of-two-reverts-vanishes.md) | `TestListedHistories` |
+| `import-between-two-deletes` | An import between two deletes of its record is not undone | edits | [Fixed](bugs/import-between-two-deletes.md) | `TestListedHistories` |
 | `thin-sequencer-blames-another` | Calls wait for as long as the sequencer has a thin link, if it blames another station | the checker | [Fixed, probably](bugs/thin-sequencer-blames-another.md) | `TestSymptoms_chokedSequencerThatHasBlamedAnother` |
-| `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | Open | `TestKnownBugARescuedRowsOriginalShowsBesideAPendingPut` |
-| `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | Open | `TestKnownBugARevertDeletesAnOldRecordWithNoFields` |
+| `original-shows-beside-a-pending-put` | A rescued row's original shows beside a pending put, until that settles | the oracle | [Fixed](bugs/original-shows-beside-a-pending-put.md) | `TestSequences` |
+| `revert-deletes-an-old-record-with-no-fields` | A revert deletes an earlier build's record that has only its id | the oracle | [Fixed](bugs/revert-deletes-an-old-record-with-no-fields.md) | `TestSequences` |
 
 ## The page
 All were found by the tests of the page, at `d98252e2`.
@@ -301,7 +307,7 @@ All were found by the tests of the page, at `d98252e2`.
 | P3 | Correct all ends a conflict whose other value it never showed | [Fixed](bugs/update-ends-unshown-conflict.md) | `TestUpdateReplacesOnlyTheValueThatIsShown`, `TestUpdateWritesNothingWhereNothingChanges` |
 | P4 | At sea, a preview with one new row doesn't count the changed ones | [Fixed](bugs/dry-run-at-sea-omits-counts.md) | `TestImportCountsWhatItCanCompare` |
 | P5 | A save goes to another atlas that is served at the same address | [Fixed](bugs/page-saves-to-another-atlas.md) | `TestAnotherAtlasIsRefused`, `web/test/tabs.test.js` |
-| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | Open | `web/test/known-writing.test.js`: the Undo that was offered at sea is refused |
+| P6 | At sea, Correct all offers an Undo of newly imported rows, which is then refused | [Fixed](bugs/edit-of-a-new-record-waits-for-port.md) | `web/test/known-writing.test.js` |
 | P7 | Cancel closes Correct all, and the records change all the same | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
 | P8 | A coordinate that is typed as `003.1234567` or `55.1234567N` is rounded to six decimals | [Fixed](bugs/page-rounds-typed-degrees.md) | `web/test/searches.test.js` |
 | P9 | Correct all takes a value of only spaces | [Fixed](bugs/page-sends-a-correction-twice.md) | `web/test/unshown.test.js` |
@@ -451,7 +457,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K120 | Small calls wait for large ones after a split heals, and 20 s or more when over 2% of 100 or more stations hang | Open | None |
 | K121 | With two custodians down, a new segment that the stand-in misses stays on one disk | Open | None |
 | K122 | The last copy on a manual boat is not found after its link has broken without a reset, until its next command | Open | None |
-| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | Open | `TestKnownBugARescueMovesAManualBoatsHead` |
+| K123 | Committing a file of `pending --edits` moves the head, with `--sync manual` too | [Fixed](bugs/rescue-moves-a-manual-head.md) | `TestManualSync_RescueBringsInNoOtherCommits` |
 | K124 | A station that was deaf to some peers for 5 s was still benched two minutes later | Open | None |
 | K125 | Every search for a lost segment reaches every calling boat: about 4 MB each in an outage of 45 s | Open | `TestKnownBugEverySearchForALostSegmentReachesEveryBoat` |
 | K126 | After a station returns with a head that the others have collected, a read of that root exits 3, and not 1, until its next look | Open | None |

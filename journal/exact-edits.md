@@ -75,8 +75,6 @@ Users pay in conflicts: a put or a corrected row now conflicts with a field that
   To end the first, every removed source of every record would have to be kept.
 - [A redone row conflicts with corrections](bugs/redo-or-keep-conflicts-with-corrections.md), and [an edit may revive a later row than it saw](bugs/second-undo-leaves-a-silent-stump.md).
 - A value that counts as its rival is undone is idle again if the last undone source of that rival is removed. Only a random state has shown that (`TestRandomEdits`, seed 639).
-- The revert of an import leaves its values in a record that was deleted both before and after it. A concurrent edit that revives the record shows them.
-- Two reverts of one commit restore one null. A patch that has seen either ends it (`TestKnownBugOneOfTwoRevertsVanishesBesideAPatch`).
 
 ## How it is checked
 The random tests of `record`, `settle` and `atlas` draw old, inexact and exact commits, with scopes, rivals and copies, and demand one state by any order of applying and merging,

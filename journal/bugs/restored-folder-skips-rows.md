@@ -17,6 +17,8 @@ The ledger also notes which directory it is in. A folder that finds itself copie
 
 **Cost.** A boat's import that leaves out rows takes a few round trips more, and at sea up to a second, unless it has already waited for its records.
 
-**What remains.** At sea, a folder that was restored in place, or from an image, has the bytes and inodes of one that was not. Nor can any folder know of an import that is still pending on another boat. The row is then left out, and the same file writes it after a sync that has brought that import.
+A folder that was restored in place, or from an image, has the bytes and inodes of one that was not. But its writer's last commit is also noted in memory, outside the folder. If that is another than the folder knows, it counts as copied too.
 
-**Test.** `TestImportInARestoredFolder`.
+**What remains.** A restart of the machine wipes that note. At sea nothing then tells such a folder from one whose unchanged file must change nothing. Nor can any folder know of an import that is still pending on another boat. The row is then left out, and the same file writes it after a sync that has brought that import.
+
+**Test.** `TestImportInARestoredFolder`, `TestImport_InAFolderThatWasRestoredInPlace`.

@@ -106,7 +106,11 @@ func (h *History) CheckRevert(c, target *Commit, id string, listed []string) err
 	rivals := where(h.Commits(c.Past.Minus(target.Version())), func(d *Commit) bool {
 		return d.Kind != ByRevert && !undone.Has(d.Original) && !known.Has(d.Original)
 	})
-	if comesOrGoes && is.Shown == nil && before.Shown == nil && !h.Without(c.Past, Only(target), id).live() {
+	var kin Set
+	for _, d := range where(h.Commits(c.Past), func(d *Commit) bool { return d.Original == target.Original }) {
+		kin = kin.With(d)
+	}
+	if comesOrGoes && is.Shown == nil && before.Shown == nil && !h.Without(c.Past, kin, id).live() {
 		rivals = nil // they have left no record either, and only the target has kept theirs from being deleted
 	}
 	for _, field := range where(distinct(h.Root(target.Past)[id].fields(), h.Root(c.Past)[id].fields()), isField) {

@@ -11,10 +11,11 @@ func (c cell) isRemoval() bool { return c.flagged && c.value == "" }
 // counting returns what a revert compares: the active cells, with the null of each whole write beside a field's values.
 // A removal with no value beside it is as good as none, and a deleted record has no undone row.
 func (r Record) counting() Record {
+	active := r.active()
 	r = r.held()
 	all := Record(where(r, func(v cell) bool { return r.cellsOf(v.field).any(func(o cell) bool { return !o.isRemoval() }) }))
 	for _, field := range where(all.fields(), isField) {
-		for _, origin := range r.omitters(field) {
+		for _, origin := range active.omitters(field) {
 			all = append(all, cell{field: field, origin: origin, flagged: true})
 		}
 	}
@@ -249,6 +250,12 @@ func (s states) undoRow(changed []string) Edit {
 		mark.value, mark.pinned = Deleted, s.pin
 	}
 	e.restore(mark)
+	for _, v := range s.before.cellsOf(Mark).lackedBy(s.now) {
+		if !isDeleted && v.value != Live && s.whole[0].any(func(o cell) bool { return o.undone && o.origin == v.origin }) {
+			v.value = withdrawn
+			e.restore(again(v, false, nil))
+		}
+	}
 	e.Scope, e.Undoes = s.scope(changed...), true
 	return e
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tidewater/internal/model/history"
@@ -61,6 +62,24 @@ func (c *continuity) create(path string) {
 	if c.dir != "" && os.WriteFile(path, nil, 0o600) != nil && os.MkdirAll(c.dir, 0o700) == nil {
 		_ = os.WriteFile(path, nil, 0o600)
 	}
+}
+
+// LaterImport names the last commit of this folder's writer of imports, if that is not the one that the folder knows.
+// The folder has then been put back or copied since the machine started. Otherwise it returns "".
+func (db *DB) LaterImport() string {
+	before, _ := db.snapshot()
+	notes, _ := os.ReadDir(db.continuity.dir)
+	last := before.Imports.Tip
+	if now, _ := db.snapshot(); now.Imports.Tip != last {
+		return ""
+	}
+	for _, note := range notes {
+		hash, ok := strings.CutPrefix(note.Name(), last.Writer.String()+"-")
+		if ok && hash != last.Hash.String() && !strings.HasSuffix(hash, failedSuffix) {
+			return hash
+		}
+	}
+	return ""
 }
 
 const failedSuffix = ".failed"

@@ -18,7 +18,9 @@ import (
 // A placeNote says where the ledger is kept.
 type placeNote struct {
 	Place string // as in atlas.Config
-	// Copied is set from when the ledger is found in another place until a port call has settled.
+	// Later is what atlas.DB.LaterImport gave when the note was made.
+	Later string `cbor:",omitempty"`
+	// Copied is set from when the ledger is found in another place, or behind its writer, until a port call has settled.
 	Copied bool `cbor:",omitempty"`
 	// The ledger's Epoch and Notes when it was found there. Later notes are of this copy's time.
 	Epoch uint64 `cbor:",omitempty"`
@@ -27,19 +29,19 @@ type placeNote struct {
 
 // readPlace takes a folder without a note for the original.
 func (im *Importer) readPlace(l *ledger) placeNote {
-	here := im.db.Config().Place
+	here, later := im.db.Config().Place, im.db.LaterImport()
 	note, found, _ := history.ReadMeta[placeNote](im.store, placeKey)
 	if !found || im.db.Config().Ashore { // a station catches up before it imports
 		return placeNote{Place: here}
-	} else if note.Place != here || note.Copied && note.Epoch != l.Epoch {
-		return placeNote{Place: here, Copied: true, Epoch: l.Epoch, Notes: l.count()}
+	} else if note.Place != here || later != "" && later != note.Later || note.Copied && note.Epoch != l.Epoch {
+		return placeNote{Place: here, Later: later, Copied: true, Epoch: l.Epoch, Notes: l.count()}
 	}
 	return note
 }
 
 // NoteSettled comes after a port call that has settled. The head then has all of its member's imports that the shore has.
 func (im *Importer) NoteSettled() {
-	level := placeNote{Place: im.db.Config().Place}
+	level := placeNote{Place: im.db.Config().Place, Later: im.db.LaterImport()}
 	if note, _, _ := history.ReadMeta[placeNote](im.store, placeKey); note != level && !im.db.Config().Ashore {
 		var b chunk.Batch
 		b.Set(placeKey, history.Marshal(level))

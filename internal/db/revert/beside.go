@@ -64,6 +64,11 @@ func (u undoing) undoRow(changed names) *record.Restoration {
 		mark.Mark, mark.Pinned = record.MarkDeleted, u.pin
 	}
 	r := u.undone(changed, mark)
+	undone := u.before.undone() // the target may have removed the marks that took those rows back, and another revert may restore one
+	for _, s := range u.before.sharesOf(func(c cell) bool { return c.isMark() && undone[c.origin] && !u.now.has(c) }) {
+		s.Mark = record.MarkWithdrawn
+		r.Shares = append(r.Shares, s)
+	}
 	staysLive := func(s record.Share) bool { return s.Mark == record.MarkLive && !r.Scope.Has(s.Origin) }
 	if u.before.live() && !slices.ContainsFunc(u.after.shares, staysLive) { // a later commit of the target has patched the row
 		r.Shares = append(r.Shares, record.Share{Source: record.Source{Mark: record.MarkLive}})

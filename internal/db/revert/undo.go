@@ -45,7 +45,7 @@ func (u undoing) undo() outcome {
 	u.now = u.now.after(r)
 	left := changed.where(u.stillShows)
 	if !u.after.live() { // it had changed every field
-		left = since.where(func(name record.Name) bool { return isField(name) && !u.isAsBefore(u.now, name) })
+		left = unite(since, changed).where(func(name record.Name) bool { return isField(name) && !u.isAsBefore(u.now, name) })
 	}
 	if u.before.live() != u.now.live() || changed.has(markField) && u.now.live() && len(u.before.lackedBy(u.now, markField)) > 0 {
 		left = append(left, markField)
