@@ -1,8 +1,10 @@
 package atlas
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"sync/atomic"
 
@@ -26,6 +28,28 @@ type Difference struct {
 	ID            []byte
 	Before, After record.State
 	Unseen        string // "before" or "after", if that side is not aboard
+}
+
+// Fields yields the names of those whose values differ, other than in how they are written.
+func (d Difference) Fields() iter.Seq[record.Name] {
+	return func(yield func(record.Name) bool) {
+		before, after := record.Iterate(d.Before.AppendShown(nil)), record.Iterate(d.After.AppendShown(nil))
+		for name := range d.Before.Differing(d.After) {
+			if !index.SameValue(seekField(&before, name), seekField(&after, name)) && !yield(name) {
+				return
+			}
+		}
+	}
+}
+
+// seekField moves on to a field, and returns its value.
+func seekField(it *record.FieldIter, name record.Name) record.Text {
+	for (it.Name == nil || it.Name.Compare(name) < 0) && it.Next() {
+	}
+	if !bytes.Equal(it.Name, name) {
+		return record.Text{}
+	}
+	return it.Value
 }
 
 // Diff calls f for each difference, in order of id. It is valid during the call.
@@ -54,7 +78,7 @@ func (db *DB) Diff(ctx context.Context, q DiffQuery, f func(Difference) error) e
 	if err != nil {
 		return err
 	}
-	return EachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
+	return EachKeys(suspects, func(keys prolly.Keys) error { return q.compare(ctx, views, keys, f) })
 }
 
 // openViews returns a piecemeal view of each version, and a function that closes them.
@@ -96,11 +120,17 @@ func (db *DB) suspects(ctx context.Context, views []*view, limit int64, out *ext
 	return errors.Join(views[0].addEdited(w), views[1].addEdited(w), w.Close())
 }
 
-func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(Difference) error) error {
+func (q DiffQuery) compare(ctx context.Context, views []*view, keys prolly.Keys, f func(Difference) error) error {
 	var states [2][]record.State
 	var sides errgroup.Group
 	for side, v := range views {
-		sides.Go(func() (err error) { states[side], err = v.states(ctx, keys); return err })
+		sides.Go(func() (err error) {
+			states[side], err = v.states(ctx, keys)
+			for i := 0; i < len(keys) && err == nil; i++ {
+				states[side][i], err = v.db.Uncut(ctx, []history.Version{q.From, q.To}[side], index.ID(keys[i]), states[side][i])
+			}
+			return err
+		})
 	}
 	if err := sides.Wait(); err != nil {
 		return err
@@ -119,7 +149,7 @@ func showSame(a, b record.State) bool {
 	if !a.Live() || !b.Live() {
 		return a.Live() == b.Live()
 	}
-	for range a.Differing(b) {
+	for range (Difference{Before: a, After: b}).Fields() {
 		return false
 	}
 	return true
