@@ -56,7 +56,7 @@ test('at sea', { skip }, async t => {
     assert.equal(count('Orcinus orca'), '0');
   });
 
-  await part('a correction and a delete of an added record are written back', async page => {
+  await part('a correction and a delete of an added record are undone', async page => {
     const stored = () => skua.run(['query', '--bbox=2,54,6,57', '--species', 'Lamna nasus']);
     const saved = () => page.locator('#editor').waitFor({ state: 'hidden' });
     const edit = async () => {
@@ -78,7 +78,7 @@ test('at sea', { skip }, async t => {
     await fill(page, { Latitude: '56', Count: '', Remarks: 'thin' });
     await press(page, 'Save');
     await saved();
-    for (const answer of ['written back, as a new edit', 'already shows']) {
+    for (const answer of ['changes 1 record', 'already shows']) {
       await undoLast('Corrected on the map', answer);
       assert.deepEqual(JSON.parse(stored()), added);
     }
@@ -88,17 +88,17 @@ test('at sea', { skip }, async t => {
     await press(page, 'Delete');
     await page.locator('#question .primary').click();
     await saved();
-    await undoLast('Deleted on the map', 'written back, as a new edit');
+    await undoLast('Deleted on the map', 'changes 1 record');
     assert.deepEqual(JSON.parse(stored()), { ...added, individualCount: 9 });
     assert.match(stored(), /55\.50/);
   });
 
-  await part('a delete of an imported row waits for port, as a record ashore may lie under it', async page => {
+  await part('a delete of an imported row is undone', async page => {
     skua.run(['import', '-'], JSON.stringify(put('r1556').doc));
     skua.run(['commit', '-', '-m', 'a slip'], JSON.stringify({ op: 'delete', id: 'r1556' }));
     await undo(page, 'a slip');
-    await shows(page, '#panel .error', 'revert it in port');
-    assert.throws(() => skua.run(['get', 'r1556']));
+    await shows(page, '#panel', 'changes 1 record');
+    assert.deepEqual(JSON.parse(skua.run(['query', '--bbox=2,54,6,57', '--where', 'occurrenceID=r1556'])), put('r1556').doc);
   });
 
   await part('an undo says which records wait for a station', async page => {
