@@ -6,7 +6,6 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
-	"tidewater/test/knownbug"
 )
 
 func TestAManualBoatIsOfflineOnceItsLinkHasBroken(t *testing.T) {
