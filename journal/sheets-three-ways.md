@@ -65,6 +65,7 @@ Excel itself was not run, nor was any program that writes Parquet. The tests act
 
 Tests of the whole command then found 14 faults that no seed had, 9 of them new with this design: the seeds add no columns, and import each file once, on one peer.
 Each has its account in `bugs/`. After their fixes, seeds 2000 to 2199 passed too, with 248 odd files refused, and no ordinary one.
+Tests of the clients found 14 more, half of them new. After those fixes, seeds 5000 to 5199 passed, again with 248 odd files refused: 136 for texts made numbers, 51 for formulas, 42 for zones and 19 for thousands.
 
 ## Costs
 - **Time.** 300,000 rows of 12 columns, on the only station, with settling. Three runs each, in turn, on 32 cores with a load of 60, so the times are rough.
