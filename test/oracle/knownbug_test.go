@@ -6,16 +6,17 @@ import (
 	"tidewater/test/knownbug"
 )
 
-func TestKnownBugARescuedRowsOriginalShowsBesideAPendingPut(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "c shows s as y=56,z=1, and the model as z=1", func(t *testing.T) {
-		mustPlay(t, "a import s:y=56 +sea; c rescue a; c sync; c put s:z=1; a swap c")
-	})
-}
-
-func TestKnownBugARevertDeletesAnOldRecordWithNoFields(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the revert made s nothing, and it had been -", func(t *testing.T) {
-		mustPlay(t, "shore import s:- +old +sea; a sync; c: a import s:z=2 +replace; a revert c")
-	})
+func TestKnownBugUndoneRowsAreMisjudged(t *testing.T) {
+	for name, c := range map[string]struct{ steps, failure string }{
+		"over_an_old_record_with_no_fields": {"a put r:- +old; a sync; a forget; c: a import r:x=40 s:- +sea; a revert c +sea", "the withdrawal left r"},
+		"under_a_delete_that_is_undone": {"i: b import r:-; b revert i; b sync; j: a import r:y=14 +sea; shore import r:z=21 +old +sea; " +
+			"shore fill r:y=24; a revert j +sea; a sync; d: a delete r:-; a revert d", "the revert made r"},
+		"beside_a_rescued_copy": {"i: c import s:z=1 +table=v1 +sea; b rescue c; c revert i +sea; b swap c; c sync; " +
+			"j: c import r:y=2 s:z=1 +table=v2 +sea; c revert j +sea", "the withdrawal left s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, c.failure, func(t *testing.T) { mustPlay(t, c.steps) })
+		})
+	}
 }

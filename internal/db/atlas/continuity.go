@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tidewater/internal/model/history"
@@ -71,6 +72,24 @@ func TagNotePath(id string) string { return (&continuity{dir: VolatileDir()}).ta
 func (c *continuity) has(path string) bool {
 	_, err := os.Stat(path)
 	return c.dir != "" && err == nil
+}
+
+// LaterImport names the last commit of this folder's writer of imports, if that is not the one that the folder knows.
+// The folder has then been put back or copied since the machine started. Otherwise it returns "".
+func (db *DB) LaterImport() string {
+	before, _ := db.snapshot()
+	notes, _ := os.ReadDir(db.continuity.dir)
+	last := before.Imports.Tip
+	if now, _ := db.snapshot(); now.Imports.Tip != last {
+		return ""
+	}
+	for _, note := range notes {
+		hash, ok := strings.CutPrefix(note.Name(), last.Writer.String()+"-")
+		if ok && hash != last.Hash.String() && !strings.HasSuffix(hash, failedSuffix) {
+			return hash
+		}
+	}
+	return ""
 }
 
 const failedSuffix = ".failed"

@@ -39,7 +39,7 @@ func (db *DB) RedrawTags() error {
 	db.tagMu.Lock()
 	defer db.tagMu.Unlock()
 	var b chunk.Batch
-	some, notes := false, &db.continuity
+	some, notes := false, db.continuity
 	err := history.ScanMeta(db.store, tagPrefix, func(key string, t tag) error {
 		if db.isInherited(t) || notes.has(notes.tagPath(t.ID)) {
 			return nil
